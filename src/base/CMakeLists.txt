@@ -1,0 +1,1 @@
+qfence_add_library(base fmt::fmt tl::expected)
