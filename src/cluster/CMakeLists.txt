@@ -1,0 +1,2 @@
+qfence_add_proto_library(cluster)
+qfence_add_library(cluster qfence_base qfence_cluster_proto)

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "cluster/chunked_table.h"
+
+namespace qfence {
+
+// A hash map with string keys and the copy costs of ChunkedTable, for up to about 100,000 keys.
+template <typename Value>
+class ChunkedMap {
+ public:
+  const Value* find(std::string_view key) const {
+    if (const Bucket* bucket = buckets_.find(get_bucket_index(key))) {
+      for (const auto& [stored_key, value] : **bucket) {
+        if (stored_key == key) {
+          return &value;
+        }
+      }
+    }
+    return nullptr;
+  }
+
+  // Precondition: `key` is absent.
+  void insert(std::string_view key, Value value) {
+    buckets_.get_mutable(get_bucket_index(key)).get_mutable().emplace_back(key, std::move(value));
+  }
+
+  void erase(std::string_view key) {
+    std::erase_if(buckets_.get_mutable(get_bucket_index(key)).get_mutable(),
+                  [&](const auto& entry) { return entry.first == key; });
+  }
+
+ private:
+  static constexpr std::size_t kBucketCount = 4096;
+  using Bucket = CopyOnWrite<std::vector<std::pair<std::string, Value>>>;
+
+  static std::size_t get_bucket_index(std::string_view key) {
+    return std::hash<std::string_view>{}(key) % kBucketCount;
+  }
+
+  ChunkedTable<Bucket> buckets_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "cluster/vm.h"
+
+namespace qfence {
+
+enum class ClusterEventKind : std::uint8_t {
+  kVmChanged,  // The VM's state, host or epoch changed: one row of placements.csv.
+  kVmRemoved,
+  kHostAdded,
+  kHostRemoved,
+  kHostJoined,
+  kHostRevoked,
+  kHostFenced,
+  kHostLeaving,
+  kHostDrained,
+  kHostUndrained,
+  kHostQuarantined,
+  kHostStorageLost,
+  kHostStorageRestored,
+  kHostDisarmed,
+  kHostArmed,
+  kClusterDisarmed,
+  kClusterArmed,
+  kSettingsChanged,
+  kRulesChanged,
+};
+
+// One committed change. Every replica produces the same events in the same order.
+struct ClusterEvent {
+  ClusterEventKind kind = ClusterEventKind::kVmChanged;
+  LogIndex revision;
+  std::int64_t wall_time_ms = 0;
+  std::string host;         // A name; empty for a cluster event and for a VM without a host.
+  Incarnation incarnation;  // Host events only.
+  std::string vm;           // A name. This field and the next three are for VM events only.
+  VmState state = VmState::kStopped;
+  VmCause cause = VmCause::kAdded;
+  Epoch epoch;
+  std::string detail;
+};
+
+// "vm_changed", "joined", "revoked", "fenced", "cluster_disarmed" and so on.
+std::string_view get_event_name(ClusterEventKind kind);
+// The cause and the detail as one text; possibly empty.
+std::string describe_reason(const ClusterEvent& event);
+
+}  // namespace qfence

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+namespace qfence {
+
+// An amount of the two hard-limited resources.
+struct Resources {
+  std::int64_t memory_mib = 0;
+  std::int64_t vcpus = 0;
+
+  bool fits_in(const Resources& available) const {
+    return memory_mib <= available.memory_mib && vcpus <= available.vcpus;
+  }
+  Resources& operator+=(const Resources& other) {
+    memory_mib += other.memory_mib;
+    vcpus += other.vcpus;
+    return *this;
+  }
+  Resources& operator-=(const Resources& other) {
+    memory_mib -= other.memory_mib;
+    vcpus -= other.vcpus;
+    return *this;
+  }
+  friend Resources operator+(Resources left, const Resources& right) { return left += right; }
+  friend Resources operator-(Resources left, const Resources& right) { return left -= right; }
+  bool operator==(const Resources&) const = default;
+};
+
+}  // namespace qfence

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "cluster/chunked_map.h"
+#include "cluster/chunked_table.h"
+#include "cluster/host.h"
+#include "cluster/rule_set.h"
+#include "cluster/vm.h"
+#include "cluster/vm_id_set.h"
+
+namespace qfence {
+
+// The part of the state that rarely changes.
+struct ClusterMetadata {
+  std::string cluster_id;
+  std::string cluster_name;
+  cluster_pb::Settings settings;
+  std::uint32_t longest_lease_ms = 0;  // The maximum that settings.lease_ms ever had.
+  std::uint64_t arm_generation = 0;
+  bool is_disarmed = false;
+  std::string credentials;
+  std::uint64_t credentials_version = 0;
+  std::vector<cluster_pb::ApiToken> api_tokens;
+  std::vector<cluster_pb::JoinToken> join_tokens;
+};
+
+// The outcome of a request that had an idempotency key.
+struct IdempotencyRecord {
+  std::string scoped_key;
+  std::uint64_t command_hash = 0;
+  LogIndex revision;
+  Status status;
+};
+
+// The representation of ClusterState. Only this module modifies it.
+struct StateData {
+  LogIndex revision;
+  std::int64_t cluster_time_ms = 0;
+  std::int64_t wall_time_ms = 0;
+  CopyOnWrite<ClusterMetadata> metadata;
+
+  ChunkedTable<Host> hosts;
+  ChunkedTable<Vm> vms;
+  HostId last_host_id;
+  VmId last_vm_id;
+  CopyOnWrite<RuleSet> rule_set;
+
+  // A new VM may reuse the disk of a deleted one, so it inherits these maxima over the deleted VMs.
+  Epoch epoch_floor;
+  std::int64_t io_drain_floor_ms = 0;
+  // After a restore, no VM starts before the old cluster's leases have expired.
+  std::int64_t restore_wait_end_ms = 0;
+
+  // Ring buffers: record n is at index n % capacity.
+  ChunkedTable<std::shared_ptr<const cluster_pb::AuditRecord>> audit_records;
+  std::uint64_t audit_record_count = 0;
+  ChunkedTable<IdempotencyRecord> idempotency_records;
+  std::uint64_t idempotency_record_count = 0;
+
+  // Indexes, derived from the fields above.
+  ChunkedMap<HostId> host_ids;
+  ChunkedMap<VmId> vm_ids;
+  ChunkedMap<std::size_t> idempotency_indexes;
+  std::array<VmIdSet, kVmStateCount> vm_ids_by_state;
+  std::array<std::size_t, kVmStateCount> vm_counts{};
+  VmIdSet misplaced_vm_ids;
+};
+
+}  // namespace qfence

@@ -1,0 +1,42 @@
+#pragma once
+
+// Limits, defaults and the checks that need no cluster state.
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "cluster/records.pb.h"
+
+namespace qfence {
+
+inline constexpr std::size_t kMaxNameLength = 63;
+inline constexpr std::size_t kMaxHostCount = 2048;
+inline constexpr std::size_t kMaxVmCount = 100'000;
+inline constexpr std::size_t kMaxRuleCount = 10'000;
+inline constexpr std::size_t kMaxTokenCount = 1024;
+inline constexpr std::size_t kMaxLibvirtXmlBytes = 65'536;
+inline constexpr std::size_t kMaxCredentialBytes = 65'536;
+inline constexpr std::size_t kMaxIdempotencyKeyBytes = 128;
+inline constexpr std::uint64_t kMaxMemoryMib = 1U << 30U;
+inline constexpr std::uint32_t kMaxVcpus = 1'000'000;
+inline constexpr std::uint32_t kMaxPriority = 1000;
+
+// `field` names the value in the error message, for example "VM name".
+Status validate_name(std::string_view field, std::string_view name);
+Status validate_vm_spec(const cluster_pb::VmSpec& spec);
+Status validate_host_spec(const cluster_pb::HostSpec& spec);
+Status validate_rule(const cluster_pb::Rule& rule);
+// Checks the fields that are set.
+Status validate_settings(const cluster_pb::Settings& settings);
+
+// Sets each unset optional field, except `enabled`, to its default.
+cluster_pb::VmSpec fill_vm_defaults(cluster_pb::VmSpec spec);
+cluster_pb::Settings get_default_settings();
+
+// Truncates `text` to max_length bytes and replaces each byte outside printable ASCII with '?'.
+std::string sanitize_text(std::string_view text, std::size_t max_length = 512);
+
+}  // namespace qfence
