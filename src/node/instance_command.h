@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/host_runtime.h"
+
+namespace qfence {
+
+namespace cluster_pb {
+class VmSpec;
+}
+
+// The goal of one instance on this host. Commands are idempotent, and the hypervisor driver answers
+// each with an InstanceReport. The agent repeats a command until the reported phase satisfies it.
+struct InstanceCommand {
+  VmId vm;
+  Epoch epoch;
+  Incarnation incarnation;  // The watchdog admits a launch only under this incarnation's lease.
+  InstanceGoal goal = InstanceGoal::kStop;
+  std::shared_ptr<const cluster_pb::VmSpec> spec;  // Null only for kStop of a removed VM.
+  // kStop: kill at once, without the guest's shutdown timeout.
+  bool is_forced = false;
+  // kSend: the target's migration address and its identity, which the export names carry.
+  std::string migration_address;
+  std::string target_host_name;
+  Epoch target_epoch;
+};
+
+}  // namespace qfence
