@@ -1,0 +1,1 @@
+qfence_add_library(fencing qfence_base)
