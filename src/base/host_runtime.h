@@ -19,6 +19,7 @@ struct DurableMark {
   HostId vote;
   Term last_log_term;
   LogIndex last_log_index;
+  std::uint64_t write_sequence = 0;  // Counts the durable writes of this boot.
 
   bool operator==(const DurableMark&) const = default;
 };

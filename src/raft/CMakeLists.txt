@@ -1,0 +1,2 @@
+qfence_add_proto_library(raft)
+qfence_add_library(raft qfence_base qfence_raft_proto)

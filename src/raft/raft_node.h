@@ -1,0 +1,140 @@
+#pragma once
+
+#include "base/result.h"
+#include "base/time.h"
+#include "raft/raft.pb.h"
+#include "raft/stored_state.h"
+
+namespace qfence {
+
+struct RaftOptions {
+  HostId self;
+  std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: boot ids derive from it.
+  // Limits a snapshot chunk and a batch of entries. A larger entry is sent alone.
+  std::size_t max_message_bytes = std::size_t{512} * 1024;
+  // Entries kept in memory before the snapshot, for followers that lag slightly.
+  std::size_t retained_entry_count = 5000;
+};
+
+struct RaftMessage {
+  HostId to;
+  raft_pb::Message message;
+};
+
+// The read is linearizable once the entry at `index` is applied.
+struct ReadResult {
+  RequestId id;
+  LogIndex index;
+};
+
+struct [[nodiscard]] RaftOutput {
+  // At most one batch is outstanding. Retry it until it is durable, then call handle_persisted.
+  std::optional<WriteBatch> write;
+  std::vector<RaftMessage> messages;  // May be sent at once, before `write` is durable.
+  // If set, replaces the application's state, before committed_entries apply. The first output
+  // carries the stored snapshot and the stored entries that are known to be committed.
+  SnapshotPointer snapshot;
+  std::vector<LogEntryPointer> committed_entries;  // Consecutive; possibly not yet durable here.
+  std::vector<ReadResult> reads;
+};
+
+enum class RaftRole { kFollower, kCandidate, kLeader };
+
+// What the most recent election attempt that this host knows of lacked.
+struct ColdStartStatus {
+  std::size_t required_count = 0;     // Three quarters of the voters; a majority if overridden.
+  std::size_t counted_count = 0;      // Voters that answered and have a usable disk.
+  std::vector<HostId> missing_hosts;  // No answer, or an empty, corrupt or stale disk.
+};
+
+struct RaftStatus {
+  RaftRole role = RaftRole::kFollower;
+  Term term;
+  HostId leader;
+  DiskTrust trust = DiskTrust::kIncomplete;
+  bool is_recovering = true;
+  bool accepts_bare_majority = false;
+  LogIndex last_index;
+  LogIndex commit_index;
+  LogIndex durable_index;
+  LogIndex snapshot_index;
+  // Set while there is no leader and restarted voters prevent an ordinary majority.
+  std::optional<ColdStartStatus> cold_start;
+};
+
+// One voter of the replicated log. Performs no I/O and reads no clock. Not thread-safe.
+// After any number of inputs call take_output, and again at get_next_wakeup(). `now` never
+// decreases. Messages may be lost, duplicated, delayed and reordered.
+class RaftNode {
+ public:
+  // `mark` is what this host's running watchdog remembers, if anything.
+  RaftNode(const RaftOptions& options, const StoredState& stored,
+           const std::optional<DurableMark>& mark, MonotonicTime now);
+  RaftNode(RaftNode&&) noexcept;
+  RaftNode& operator=(RaftNode&&) noexcept;
+  ~RaftNode();
+
+  // Ignores a malformed message. `from` need not be a known voter.
+  void handle_message(HostId from, const raft_pb::Message& message, MonotonicTime now);
+  void handle_persisted(std::uint64_t sequence, MonotonicTime now);
+  RaftOutput take_output(MonotonicTime now);
+  // Valid after take_output.
+  MonotonicTime get_next_wakeup() const;
+
+  // Appends an entry in get_term(). It took effect if the entry committed at the returned index has
+  // that term. Fails with kNoQuorum, and stores nothing, unless can_propose().
+  Result<LogIndex> propose(std::string payload, MonotonicTime now);
+  // As propose. Fails with kConflict unless can_change_configuration(), and with kInvalidArgument
+  // if more than one voter differs or the leader itself is removed (transfer leadership first).
+  Result<LogIndex> propose_configuration(Configuration configuration, std::string payload,
+                                         MonotonicTime now);
+  // Works on any host. Retried across leader changes until it yields a ReadResult or is cancelled.
+  void request_read(RequestId id, MonotonicTime now);
+  void cancel_read(RequestId id);
+  // Hands over to the most up-to-date responsive, recovered voter of `targets` (empty: of all).
+  // Proposals are refused until that succeeds or one election timeout passes.
+  Status transfer_leadership(const std::vector<HostId>& targets, MonotonicTime now);
+  // Replaces the log through `index`, which was delivered as committed, with `payload`.
+  void compact_log(LogIndex index, std::string payload);
+  // The operator's override, on any one host with a usable disk: for the current cold start,
+  // restarted voters count toward an ordinary majority. Fails with kConflict if there is a leader.
+  Status accept_bare_majority(MonotonicTime now);
+
+  // False while a leader hears no quorum. It can become true again in the same term.
+  bool is_leader() const;
+  // is_leader(), and no transfer is in progress.
+  bool can_propose() const;
+  // can_propose(), an entry of this term is committed, and so is the latest configuration.
+  bool can_change_configuration() const;
+  // Unset if no leader with a quorum was heard within the election timeout.
+  HostId get_leader() const;
+  HostId get_last_known_leader() const;
+  std::optional<MonotonicTime> get_last_leader_contact() const;
+  // On the leader: when `follower` last responded in this term.
+  std::optional<MonotonicTime> get_last_follower_contact(HostId follower) const;
+  Term get_term() const;
+  // While true, the host must not grant leases.
+  bool is_recovering() const;
+  // True if the disk matched the watchdog's mark, so that this run never was recovering.
+  bool has_skipped_recovery() const;
+  // The median round trip between voters.
+  Duration get_round_trip() const;
+  Duration get_election_timeout() const;
+  RaftStatus get_status() const;  // O(voters) without a leader.
+
+  // Both have no voters on an empty disk.
+  const ConfigurationRecord& get_latest_configuration() const;
+  const ConfigurationRecord& get_committed_configuration() const;
+  LogIndex get_snapshot_index() const;
+  LogIndex get_commit_index() const;
+  LogIndex get_durable_index() const;
+  LogIndex get_last_index() const;
+  // Precondition: get_snapshot_index() < index <= get_last_index().
+  const LogEntry& get_entry(LogIndex index) const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace qfence
