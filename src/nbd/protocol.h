@@ -25,6 +25,8 @@ constexpr std::size_t kRequestHeaderBytes = 28;
 constexpr std::size_t kSimpleReplyHeaderBytes = 16;
 constexpr std::size_t kExportPaddingBytes = 124;
 constexpr std::uint32_t kMaxPayloadBytes = 32 << 20;
+// Our limit on an option or its reply: twice the protocol's limit on a string.
+constexpr std::uint32_t kMaxOptionBytes = 8192;
 
 // Handshake flags and client flags have the same values.
 constexpr std::uint16_t kFlagFixedNewstyle = 1 << 0;
@@ -86,6 +88,46 @@ Integer take_integer(std::string_view& input) {
   }
   input.remove_prefix(sizeof(Integer));
   return static_cast<Integer>(value);
+}
+
+inline std::string encode_option(std::uint32_t option, std::string_view data) {
+  std::string bytes;
+  append_integers(bytes, kOptionMagic, option, static_cast<std::uint32_t>(data.size()));
+  return bytes.append(data);
+}
+
+// Returns the data of NBD_OPT_GO or NBD_OPT_INFO with no information requests.
+inline std::string encode_export_selection(std::string_view export_name) {
+  std::string bytes;
+  append_integers(bytes, static_cast<std::uint32_t>(export_name.size()));
+  append_integers(bytes.append(export_name), std::uint16_t{0});
+  return bytes;
+}
+
+struct Request {
+  std::uint32_t magic = kRequestMagic;
+  std::uint16_t flags = 0;
+  std::uint16_t type = 0;
+  std::uint64_t cookie = 0;
+  std::uint64_t offset = 0;
+  std::uint32_t length = 0;
+};
+
+inline std::string encode_request(const Request& request) {
+  std::string bytes;
+  append_integers(bytes, request.magic, request.flags, request.type, request.cookie, request.offset,
+                  request.length);
+  return bytes;
+}
+
+// Precondition: bytes.size() >= kRequestHeaderBytes.
+inline Request decode_request(std::string_view bytes) {
+  return {.magic = take_integer<std::uint32_t>(bytes),
+          .flags = take_integer<std::uint16_t>(bytes),
+          .type = take_integer<std::uint16_t>(bytes),
+          .cookie = take_integer<std::uint64_t>(bytes),
+          .offset = take_integer<std::uint64_t>(bytes),
+          .length = take_integer<std::uint32_t>(bytes)};
 }
 
 }  // namespace qfence::nbd

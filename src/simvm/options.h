@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/time.h"
+#include "nbd/export_name.h"
+#include "system/socket_address.h"
+
+namespace qfence::simvm {
+
+struct Options {
+  SocketAddress server;
+  nbd::ExportName export_name;
+  Duration boot_time{};
+  Duration write_interval = 250ms;
+  int notify_descriptor = -1;
+  bool uses_fua = false;
+};
+
+enum class ExitStatus { kBadOption = 2, kLostData = 3, kOpenRefused = 4 };
+
+[[noreturn]] void exit_with_error(ExitStatus status, const std::string& message);
+
+// `arguments` excludes the program name. Exits the process after --help or a bad option.
+Options parse_options(std::span<char* const> arguments);
+
+}  // namespace qfence::simvm

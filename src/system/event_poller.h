@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/time.h"
+#include "system/file_descriptor.h"
+
+namespace qfence {
+
+// An epoll instance. Events identify their descriptor in data.fd. Closing a descriptor removes it.
+class EventPoller {
+ public:
+  EventPoller();
+
+  void add_descriptor(int descriptor, std::uint32_t events);
+  void set_events(int descriptor, std::uint32_t events);
+  // Rounds `timeout` up to milliseconds. The result is valid until the next call.
+  std::span<const epoll_event> wait_for_events(std::optional<Duration> timeout);
+
+ private:
+  void update_registration(int operation, int descriptor, std::uint32_t events);
+
+  FileDescriptor epoll_;
+  std::array<epoll_event, 64> events_{};
+};
+
+}  // namespace qfence

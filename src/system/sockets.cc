@@ -1,0 +1,49 @@
+#include "system/sockets.h"
+
+#include <netinet/tcp.h>
+#include <sys/resource.h>
+
+#include "system/files.h"
+
+namespace qfence {
+
+Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) {
+  const std::string operation = "listen on TCP " + format_socket_address(address);
+  FileDescriptor socket(
+      ::socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open()) {
+    return make_errno_error(operation);
+  }
+  set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  if (::bind(socket.get(), &address.generic, address.get_length()) != 0 ||
+      ::listen(socket.get(), SOMAXCONN) != 0) {
+    return make_errno_error(operation);
+  }
+  return socket;
+}
+
+Result<FileDescriptor> open_udp_socket(const SocketAddress& address) {
+  FileDescriptor socket(
+      ::socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_open() || ::bind(socket.get(), &address.generic, address.get_length()) != 0) {
+    return make_errno_error("bind UDP " + format_socket_address(address));
+  }
+  return socket;
+}
+
+SocketAddress get_local_address(int socket) {
+  SocketAddress address;
+  socklen_t length = sizeof(address);
+  ::getsockname(socket, &address.generic, &length);
+  return address;
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace qfence
