@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace qfence {
+
+enum class HypervisorKind { kStandIn, kLibvirt };
+
+struct HostRuntimeOptions {
+  std::string host_name;
+  HypervisorKind hypervisor = HypervisorKind::kLibvirt;
+  // qfence-watchdog's --runtime-directory.
+  std::filesystem::path watchdog_directory = "/run/qfence-watchdog";
+  // Holds qfence-simvm and qfence-libvirt. Empty: the directory of the running executable.
+  std::filesystem::path program_directory;
+  // The block service's shards as numeric "IP:PORT", in the same order on every host.
+  std::vector<std::string> storage_addresses;
+  // Files or block devices on shared storage, which the host reads to detect the loss of storage.
+  std::vector<std::string> storage_probe_paths;
+  // The IP address on which this host receives live migrations.
+  std::string migration_address = "127.0.0.1";
+  std::string libvirt_uri = "qemu:///system";
+  // The detected capacity is the machine's, less these reserves and the unmanaged domains.
+  std::uint64_t reserved_memory_mib = 4096;
+  std::uint32_t reserved_cpus = 1;
+  std::uint32_t vcpus_per_cpu = 1;
+};
+
+}  // namespace qfence
