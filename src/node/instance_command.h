@@ -19,12 +19,14 @@ struct InstanceCommand {
   Incarnation incarnation;  // The watchdog admits a launch only under this incarnation's lease.
   InstanceGoal goal = InstanceGoal::kStop;
   std::shared_ptr<const cluster_pb::VmSpec> spec;  // Null only for kStop of a removed VM.
+  bool is_adoption = false;  // kRun: take over the running domain; never launch it.
   // kStop: kill at once, without the guest's shutdown timeout.
   bool is_forced = false;
   // kSend: the target's migration address and its identity, which the export names carry.
   std::string migration_address;
   std::string target_host_name;
   Epoch target_epoch;
+  std::uint32_t migration_bandwidth_mib_s = 0;  // 0 is unlimited.
 };
 
 }  // namespace qfence

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cluster/cluster_state.h"
+#include "lease/lease_engine.h"
+#include "node/node_types.h"
+#include "raft/raft_node.h"
+
+namespace qfence {
+
+struct NodeOptions {
+  HostId self;
+  std::uint64_t random_seed = 0;  // Must differ in each run of a daemon.
+  // The log is compacted after this many entries, or more in proportion to the size of the state.
+  std::size_t snapshot_entry_count = 5000;
+};
+
+// Effects of the inputs since the previous output. The caller logs `events` before it sends
+// `messages`, applies watchdog_policy before instance_commands, and publishes get_state() before it
+// answers `outcomes`.
+struct [[nodiscard]] NodeOutput {
+  // At most one batch is outstanding. Retry it until it is durable, give its mark to the watchdog,
+  // then call handle_persisted.
+  std::optional<WriteBatch> write;
+  std::vector<PeerMessage> messages;
+  std::shared_ptr<const LeaseView> lease_view;  // Set if it changed.
+  std::optional<WatchdogPolicy> watchdog_policy;
+  std::vector<InstanceCommand> instance_commands;
+  std::vector<RequestOutcome> outcomes;
+
+  std::vector<ClusterEvent> events;
+  bool are_events_from_leader = false;  // This host committed them, so it writes the event log.
+  std::optional<Term> elected_term;     // Set if this host became the leader.
+  bool has_state_changed = false;       // Also give the new revision to the lease engine.
+  // Hosts, addresses, credentials or tokens may have changed.
+  bool have_credentials_changed = false;
+};
+
+// The local view of one host; possibly stale.
+struct NodeStatus {
+  RaftStatus raft;
+  // The state was up to date at some time after this daemon started.
+  bool is_synchronized = false;
+  HostId relay;  // Set while traffic to the leader passes through another host.
+  std::size_t pending_request_count = 0;
+};
+
+// One host's control logic: log replica, request handling, VM agent and, while it leads, the
+// cluster's controller. Performs no I/O and reads no clock. Not thread-safe. After any number of
+// inputs call take_output, and again at get_next_wakeup(). `now` never decreases.
+class Node {
+ public:
+  // `mark` is what this host's running watchdog remembers, if anything.
+  Node(const NodeOptions& options, const StoredState& stored,
+       const std::optional<DurableMark>& mark, MonotonicTime now);
+  ~Node();
+
+  // `from` is authenticated. Ignores malformed bytes.
+  void handle_message(HostId from, std::string_view bytes, MonotonicTime now);
+  void handle_persisted(std::uint64_t sequence, MonotonicTime now);
+  void handle_lease_report(std::shared_ptr<const LeaseReport> report);
+
+  // The watchdog connection was made anew or lost. The node forgets the status and the instances.
+  void handle_watchdog_reconnect();
+  void handle_watchdog_status(const WatchdogStatus& status);
+  void handle_instance_report(const InstanceReport& report);
+  void handle_storage_health(bool is_reachable);  // Initially true.
+  // Call before the first watchdog status, if the hypervisor detects a capacity.
+  void set_detected_capacity(Resources capacity);
+
+  // Each request gets exactly one RequestOutcome, within at most 60 s.
+  void submit_change(RequestId id, const ChangeRequest& request, MonotonicTime now);
+  // After a successful outcome, get_state() is linearizable for this read.
+  void submit_read(RequestId id, MonotonicTime now);
+  Status accept_bare_majority(MonotonicTime now);
+
+  // Clean shutdown of the host: moves its VMs and the leadership to other hosts.
+  void begin_host_shutdown();
+  bool is_host_shutdown_complete() const;
+
+  // wall_time_ms is Unix time, stamped on entries for display only.
+  NodeOutput take_output(MonotonicTime now, std::int64_t wall_time_ms);
+  // Valid after take_output.
+  MonotonicTime get_next_wakeup() const;
+
+  // The applied state. The stored state is loaded by the first take_output.
+  const ClusterState& get_state() const;
+  // A lower bound of the leader's cluster time.
+  std::int64_t get_cluster_time_ms(MonotonicTime now) const;
+  NodeStatus get_status() const;  // O(voters) without a leader.
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace qfence

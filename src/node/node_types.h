@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "cluster/cluster.pb.h"
+#include "node/instance_command.h"
+
+namespace qfence {
+
+// The transport may lose, duplicate, delay and reorder messages.
+struct PeerMessage {
+  HostId to;
+  std::string bytes;
+};
+
+struct ChangeRequest {
+  cluster_pb::Command command;  // An operator command.
+  std::string actor;
+  std::string idempotency_key;  // Optional.
+};
+
+struct RequestOutcome {
+  RequestId id;
+  // After any error except ErrorCode::kUnknownOutcome, the change never takes effect.
+  Status status;
+  LogIndex revision;
+};
+
+}  // namespace qfence
