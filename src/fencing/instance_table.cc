@@ -13,6 +13,10 @@ void InstanceTable::handle_request(const InstanceRequest& request) {
     return;
   }
   Instance& instance = position->second;
+  if (request.goal == InstanceGoal::kStop && request.is_forced) {
+    stop_instance(position, StopCause::kRequested, InstanceOperation::kKill);
+    return;
+  }
   if (instance.stop_cause != StopCause::kNone) {
     return;
   }

@@ -14,6 +14,7 @@ struct LaunchSpec {
   std::vector<std::string> arguments;  // arguments[0] is an absolute path.
   bool is_guest = false;   // The program supervises a QEMU process instead of being the VM itself.
   bool can_freeze = true;  // False if a disk's storage has no epochs: pause mode kills such a VM.
+  std::string input;       // The first packet on the program's standard input. It may hold secrets.
 };
 
 // The desired state of one instance. Requests are idempotent.
@@ -25,6 +26,7 @@ struct InstanceRequest {
   LaunchSpec launch;           // kRun and kReceive.
   Epoch target_epoch;          // kSend. Each target_epoch starts at most one transfer.
   std::string send_arguments;  // kSend. Opaque to the core.
+  bool is_forced = false;      // kStop: kill at once, without a guest shutdown.
 };
 
 enum class InstanceOperation {

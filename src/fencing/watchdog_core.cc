@@ -49,9 +49,14 @@ void WatchdogCore::bind_incarnation(const WatchdogPolicy& policy) {
 void WatchdogCore::handle_extension(const LeaseExtension& extension, MonotonicTime now) {
   const Duration stop_budget = extension.stop_budget + config_.extra_stop_budget;
   if (!is_bound() || extension.incarnation != status_.incarnation ||
-      extension.deadline <= deadline_ || extension.deadline - stop_budget <= now) {
+      extension.deadline <= deadline_) {
     return;
   }
+  if (extension.deadline - stop_budget <= now) {
+    is_device_too_slow_ = !deadline_ && extension.deadline - extension.stop_budget > now;
+    return;
+  }
+  is_device_too_slow_ = false;
   deadline_ = extension.deadline;
   status_.stop_budget = stop_budget;
   extensions_.push_back(extension);
@@ -66,6 +71,11 @@ void WatchdogCore::abandon_incarnation(const std::string& reason, MonotonicTime 
     return;
   }
   status_.last_fence_reason = fmt::format("incarnation {}: {}", status_.incarnation, reason);
+  if (std::exchange(is_device_too_slow_, false)) {
+    status_.last_fence_reason +=
+        fmt::format("; lease_ms is too short for the watchdog device, which needs {} ms to reset",
+                    to_milliseconds(config_.reset_latency));
+  }
   status_.phase = WatchdogPhase::kStopping;
   status_.incarnation = Incarnation();
   arm_timeout_.reset();

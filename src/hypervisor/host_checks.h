@@ -17,7 +17,9 @@ struct HostCheck {
 
 // The checks of `qfence doctor` for this host's watchdog, hypervisor and storage. Blocks for a few
 // seconds at most. Never opens a watchdog device. stop_budget is the one derived from `lease`.
+// vm_names are the cluster's VMs, of which none may have a persistent libvirt definition.
 std::vector<HostCheck> run_host_checks(const HostRuntimeOptions& options, Duration lease,
-                                       Duration stop_budget);
+                                       Duration stop_budget,
+                                       const std::vector<std::string>& vm_names = {});
 
 }  // namespace qfence

@@ -15,6 +15,8 @@ namespace qfence {
 struct DetectedCapacity {
   std::uint64_t memory_mib = 0;
   std::uint32_t vcpus = 0;
+
+  bool operator==(const DetectedCapacity&) const = default;
 };
 
 // What changed since the previous output. Deliver the fields in the order of their declaration.

@@ -23,6 +23,9 @@ struct HostRuntimeOptions {
   // The IP address on which this host receives live migrations.
   std::string migration_address = "127.0.0.1";
   std::string libvirt_uri = "qemu:///system";
+  // How other hosts' libvirtd reach this one. Empty: qemu+tls://MIGRATION_ADDRESS/system.
+  std::string libvirt_migration_uri;
+  std::filesystem::path libvirt_pid_directory = "/run/libvirt/qemu";  // Holds DOMAIN.pid.
   // The detected capacity is the machine's, less these reserves and the unmanaged domains.
   std::uint64_t reserved_memory_mib = 4096;
   std::uint32_t reserved_cpus = 1;

@@ -1,0 +1,44 @@
+#include "hypervisor/block_service_probe.h"
+
+#include <array>
+#include <cerrno>
+#include <tuple>
+
+#include "nbd/protocol.h"
+
+namespace qfence {
+
+bool BlockServiceProbe::run_round() {
+  // A fixed newstyle server must answer an option that it does not know with an error.
+  constexpr std::uint32_t kUnassignedOption = 0x71660000;
+  std::array<char, 1024> reply;
+  const ssize_t byte_count = ::recv(socket_.get(), reply.data(), reply.size(), 0);
+  if (byte_count <= 0) {
+    // A slow shard gets a second round to answer.
+    const bool is_pending = byte_count < 0 && errno == EAGAIN;
+    if (!is_pending || std::exchange(is_late_, true)) {
+      connect_to_next_shard();
+    }
+    return false;
+  }
+  is_late_ = false;
+  std::string request;
+  if (!std::exchange(has_greeting_, true)) {
+    nbd::append_integers(request, std::uint32_t{nbd::kFlagFixedNewstyle});
+  }
+  request += nbd::encode_option(kUnassignedOption, "");
+  ::send(socket_.get(), request.data(), request.size(), MSG_NOSIGNAL);
+  return true;
+}
+
+void BlockServiceProbe::connect_to_next_shard() {
+  shard_index_ = (shard_index_ + 1) % shards_.size();
+  const SocketAddress& address = shards_[shard_index_];
+  socket_.reset(::socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  enable_reset_on_close(socket_.get());
+  has_greeting_ = false;
+  is_late_ = false;
+  std::ignore = ::connect(socket_.get(), &address.generic, address.get_length());
+}
+
+}  // namespace qfence

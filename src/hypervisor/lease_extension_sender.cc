@@ -1,0 +1,21 @@
+#include "hypervisor/lease_extension_sender.h"
+
+#include <cerrno>
+
+#include "watchdog_protocol/messages.h"
+#include "watchdog_protocol/packet_socket.h"
+
+namespace qfence {
+
+void LeaseExtensionSender::send_extension(const LeaseExtension& extension) {
+  const std::string packet = encode_watchdog_message(extension);
+  if (socket_.is_open() && (send_packet(socket_.get(), packet) || errno == EAGAIN)) {
+    return;
+  }
+  socket_ = connect_to_watchdog(watchdog_directory_).value_or(FileDescriptor());
+  if (socket_.is_open()) {
+    send_packet(socket_.get(), packet);
+  }
+}
+
+}  // namespace qfence

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "system/process.h"
+
+namespace qfence {
+
+// A child that the kernel kills when the launching thread ends. Its standard input and output are
+// one packet socket. Destroy it only after it has exited.
+class ChildProcess {
+ public:
+  // Returns without waiting for the execve, which may have to read a stalled disk. The child
+  // inherits lock_descriptor as descriptor 3, and exits with status 127 if the execve fails.
+  // Preconditions: the caller is the main thread, and lock_descriptor exceeds 3.
+  static Result<ChildProcess> launch(const std::vector<std::string>& arguments,
+                                     int lock_descriptor);
+
+  const Process& get_process() const { return process_; }
+  int get_socket() const { return socket_.get(); }
+  // Reaps the child and describes how it ended. Precondition: it has exited.
+  std::string collect_exit_status();
+
+ private:
+  struct LaunchMemory;
+  static int execute_program(void* launch_memory);
+
+  Process process_;
+  FileDescriptor socket_;
+  std::shared_ptr<LaunchMemory> memory_;
+};
+
+}  // namespace qfence

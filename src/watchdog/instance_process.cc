@@ -1,0 +1,155 @@
+#include "watchdog/instance_process.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "system/files.h"
+#include "watchdog_protocol/packet_socket.h"
+
+namespace qfence {
+
+InstanceProcess::InstanceProcess(const InstanceRequest& request, ChildProcess child,
+                                 const RuntimeDirectory& directory, EventPoller& poller)
+    : vm_(request.vm),
+      epoch_(request.epoch),
+      is_guest_(request.launch.is_guest),
+      child_(std::move(child)),
+      directory_(directory),
+      poller_(poller) {
+  poller_.add_descriptor(child_.get_socket(), EPOLLIN | EPOLLET);
+  poller_.add_descriptor(child_.get_process().get_descriptor(), EPOLLIN | EPOLLET);
+  if (!request.launch.input.empty()) {
+    send_packet(child_.get_socket(), request.launch.input);
+  }
+}
+
+void InstanceProcess::perform_action(const InstanceAction& action) {
+  switch (action.operation) {
+    case InstanceOperation::kSend:
+      return send_line("send " + action.request.send_arguments);
+    case InstanceOperation::kResume:
+      return send_line("resume");
+    case InstanceOperation::kShutDown:
+      return is_guest_ ? send_line("shutdown") : send_signal(SIGKILL);
+    case InstanceOperation::kKill:
+      return send_signal(SIGKILL);
+    case InstanceOperation::kFreeze:
+      return send_signal(SIGSTOP);
+    case InstanceOperation::kThaw:
+      return send_signal(SIGCONT);
+    case InstanceOperation::kLaunch:
+    case InstanceOperation::kLaunchStandby:
+      return;
+  }
+}
+
+bool InstanceProcess::has_descriptor(int descriptor) const {
+  return descriptor == child_.get_socket() || descriptor == child_.get_process().get_descriptor() ||
+         descriptor == guest_.get_descriptor();
+}
+
+std::vector<InstanceReport> InstanceProcess::collect_reports() {
+  // Sampled first, so that every line of an exited child is read below.
+  const bool has_child_exited = child_.get_process().has_exited();
+  std::vector<InstanceReport> reports;
+  for (std::string line; !(line = receive_packet(child_.get_socket()).value_or("")).empty();) {
+    if (const auto report = handle_line(line.substr(0, line.find('\n')))) {
+      reports.push_back(*report);
+    }
+  }
+  if (!has_child_exited) {
+    return reports;
+  }
+  if (guest_.is_open()) {
+    if (!guest_.has_exited()) {
+      send_signal(SIGKILL);
+      return reports;
+    }
+    directory_.remove_guest_record(guest_);
+  }
+  const std::string exit_status = child_.collect_exit_status();
+  const bool needs_detail = error_.empty() && stop_cause_ != StopCause::kMigrated;
+  reports.push_back(
+      {vm_, epoch_, InstancePhase::kStopped, stop_cause_, needs_detail ? exit_status : error_});
+  return reports;
+}
+
+bool InstanceProcess::is_frozen() const {
+  return get_vm_process().is_open() && get_vm_process().are_all_threads_stopped();
+}
+
+void InstanceProcess::send_line(const std::string& line) const {
+  send_packet(child_.get_socket(), line + "\n");
+}
+
+// The child of a guest that is not yet attached stays alive: only it can learn whether libvirtd
+// has started a process.
+void InstanceProcess::send_signal(int signal_number) {
+  last_signal_ = signal_number;
+  get_vm_process().send_signal(signal_number);
+  if (signal_number == SIGKILL && guest_.is_open()) {
+    child_.get_process().send_signal(SIGKILL);
+  }
+}
+
+std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line) {
+  const std::string_view keyword = line.substr(0, line.find(' '));
+  const std::string argument =
+      sanitize_text(line.substr(std::min(keyword.size() + 1, line.size())));
+  if (keyword == "running" || keyword == "standby") {
+    stop_cause_ = StopCause::kCrashed;
+    const auto phase = keyword == "running" ? InstancePhase::kRunning : InstancePhase::kStandby;
+    return InstanceReport{vm_, epoch_, phase, StopCause::kNone, argument};
+  }
+  if (keyword == "send_failed") {
+    return InstanceReport{vm_, epoch_, InstancePhase::kSendFailed, StopCause::kNone, argument};
+  }
+  if (keyword == "migrated") {
+    stop_cause_ = StopCause::kMigrated;
+  } else if (keyword == "error") {
+    error_ = argument;
+  } else if (keyword == "attach" && is_guest_ && !guest_.is_open()) {
+    const Status status = attach_guest(std::atoi(argument.c_str()));
+    if (status) {
+      send_signal(last_signal_);
+      send_line("attached");
+    } else {
+      error_ = status.error().message;
+      child_.get_process().send_signal(SIGKILL);
+    }
+  }
+  return std::nullopt;
+}
+
+Status InstanceProcess::attach_guest(pid_t pid) {
+  const std::string operation = fmt::format("attach QEMU process {}", pid);
+  guest_ = Process(pid);
+  if (!guest_.is_open()) {
+    return make_errno_error(operation);
+  }
+  poller_.add_descriptor(guest_.get_descriptor(), EPOLLIN | EPOLLET);
+  std::array<int, 2> pipe_ends{};
+  if (!guest_.send_signal(0) || ::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
+    return make_errno_error(operation);
+  }
+  guest_kill_pipe_ = {FileDescriptor(pipe_ends[0]), FileDescriptor(pipe_ends[1])};
+  for (const int pipe_end : pipe_ends) {
+    if (::fcntl(pipe_end, F_SETOWN, pid) != 0 || ::fcntl(pipe_end, F_SETSIG, SIGKILL) != 0 ||
+        ::fcntl(pipe_end, F_SETFL, O_ASYNC) != 0) {
+      return make_errno_error(operation);
+    }
+  }
+  return directory_.add_guest_record(guest_);
+}
+
+std::string sanitize_text(std::string_view text) {
+  constexpr std::size_t kMaxLength = 500;
+  std::string result(text.substr(0, kMaxLength));
+  std::ranges::replace_if(
+      result, [](char character) { return character < ' ' || character > '~'; }, '?');
+  return result;
+}
+
+}  // namespace qfence

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fencing/instance_table.h"
+#include "system/event_poller.h"
+#include "watchdog/child_process.h"
+#include "watchdog/runtime_directory.h"
+
+namespace qfence {
+
+// The processes of one instance: a child, and for a guest the QEMU process that the child attaches.
+// docs/watchdog.md describes the lines that the child exchanges with the watchdog.
+class InstanceProcess {
+ public:
+  // Adds its descriptors to `poller`. `directory` and `poller` must outlive this object.
+  InstanceProcess(const InstanceRequest& request, ChildProcess child,
+                  const RuntimeDirectory& directory, EventPoller& poller);
+
+  void perform_action(const InstanceAction& action);
+  bool has_descriptor(int descriptor) const;
+  // Call it when a descriptor is readable. A kStopped report is verified, and is the last one.
+  std::vector<InstanceReport> collect_reports();
+  bool is_frozen() const;
+
+ private:
+  const Process& get_vm_process() const { return is_guest_ ? guest_ : child_.get_process(); }
+  void send_line(const std::string& line) const;
+  void send_signal(int signal_number);
+  std::optional<InstanceReport> handle_line(std::string_view line);
+  Status attach_guest(pid_t pid);
+
+  VmId vm_;
+  Epoch epoch_;
+  bool is_guest_;
+  ChildProcess child_;
+  const RuntimeDirectory& directory_;
+  EventPoller& poller_;
+  Process guest_;
+  // The two ends of a pipe. When either closes, the kernel sends SIGKILL to guest_.
+  std::array<FileDescriptor, 2> guest_kill_pipe_;
+  int last_signal_ = 0;  // Also applies to a guest that is attached later.
+  StopCause stop_cause_ = StopCause::kStartFailed;
+  std::string error_;
+};
+
+// Returns a prefix of `text` in printable ASCII, so that any log or message can hold it.
+std::string sanitize_text(std::string_view text);
+
+}  // namespace qfence

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "fencing/watchdog_core.h"
+#include "system/file_descriptor.h"
+#include "watchdog/background_writer.h"
+#include "watchdog/options.h"
+
+namespace qfence {
+
+// Writes the watchdog's lease log, event log and fence reason.
+class WatchdogRecorder {
+ public:
+  static Result<std::unique_ptr<WatchdogRecorder>> create(const WatchdogOptions& options);
+
+  // The reason that the previous run left. Blocks on the disk.
+  std::string read_fence_reason() const;
+  // Waits briefly for the row, so that it survives a SIGKILL after the deadline took effect.
+  void record_extension(const LeaseExtension& extension);
+  void record_status(const WatchdogStatus& status, bool is_shutting_down);
+  // Writes at most one row for each status.
+  void record_imminent_reset();
+
+ private:
+  void record_phase(const WatchdogStatus& status, bool is_shutting_down);
+  void append_event(std::string_view event, const std::string& reason);
+  void store_fence_reason(const std::string& reason);
+
+  std::string host_;
+  std::filesystem::path fence_reason_path_;
+  FileDescriptor lease_log_;
+  FileDescriptor event_log_;
+  WatchdogStatus status_;
+  bool has_recorded_reset_ = false;
+  BackgroundWriter writer_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,116 @@
+#include "watchdog/reset_timer.h"
+
+#include <fcntl.h>
+#include <linux/watchdog.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <csignal>
+#include <tuple>
+
+#include "base/check.h"
+#include "system/clock.h"
+#include "system/file_descriptor.h"
+#include "system/files.h"
+
+namespace qfence {
+namespace {
+
+class StandInTimer : public ResetTimer {
+ public:
+  explicit StandInTimer(timer_t timer) : timer_(timer) {}
+
+  // No timer runs on CLOCK_MONOTONIC_RAW, and NTP can slow CLOCK_BOOTTIME by just over 10%. So the
+  // timer covers 89% of the remaining time, and each update brings it closer to reset_time.
+  // CLOCK_BOOTTIME is read first and the expiry is absolute, so a stall here cannot delay it.
+  void set_reset_time(std::optional<MonotonicTime> reset_time) override {
+    itimerspec setting{};
+    if (reset_time) {
+      const Duration boot_time = read_clock(CLOCK_BOOTTIME);
+      const Duration remaining = std::max(*reset_time - read_monotonic_time(), 0ns);
+      const Duration expiry = boot_time + remaining / 100 * 89;
+      setting.it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()};
+    }
+    const int result = ::timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr);
+    QFENCE_CHECK(result == 0, "timer_settime failed: errno={}", errno);
+  }
+
+  // The time that the kernel needs to deliver SIGKILL to the watchdog, and then to its VMs.
+  Duration get_latency() const override { return 50ms; }
+  void stop_timer() override { set_reset_time(std::nullopt); }
+
+ private:
+  timer_t timer_;
+};
+
+class DeviceTimer : public ResetTimer {
+ public:
+  explicit DeviceTimer(FileDescriptor device) : device_(std::move(device)) {}
+
+  Status configure_timeout(const std::string& path, int timeout_s) {
+    watchdog_info info{};
+    if (::ioctl(device_.get(), WDIOC_GETSUPPORT, &info) != 0) {
+      return make_errno_error(fmt::format("use {} as a watchdog device", path));
+    }
+    if ((info.options & WDIOF_MAGICCLOSE) == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} lacks WDIOF_MAGICCLOSE, so a crash of qfence-watchdog would stop it; "
+                        "pass another --device",
+                        path);
+    }
+    // A device may round or refuse the value; only the one that it reports back counts.
+    ::ioctl(device_.get(), WDIOC_SETTIMEOUT, &timeout_s);
+    if (::ioctl(device_.get(), WDIOC_GETTIMEOUT, &timeout_s) != 0) {
+      auto error = make_errno_error("read the timeout of " + path);
+      stop_timer();
+      return error;
+    }
+    timeout_ = std::chrono::seconds(timeout_s);
+    return {};
+  }
+
+  void set_reset_time(std::optional<MonotonicTime> reset_time) override {
+    if (!reset_time || read_monotonic_time() < *reset_time) {
+      ::ioctl(device_.get(), WDIOC_KEEPALIVE, 0);
+    }
+  }
+
+  // Some devices fire at twice their timeout. The exit of this process just before that is one
+  // more keepalive, which doubles the time again.
+  Duration get_latency() const override { return 4 * timeout_ + 500ms; }
+
+  void stop_timer() override {
+    std::ignore = write_all(device_.get(), "V");
+    device_.reset();
+  }
+
+ private:
+  FileDescriptor device_;
+  Duration timeout_{};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ResetTimer>> create_stand_in_timer() {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGKILL;
+  timer_t timer{};
+  if (::timer_create(CLOCK_BOOTTIME, &event, &timer) != 0) {
+    return make_errno_error("create the stand-in timer");
+  }
+  return std::make_unique<StandInTimer>(timer);
+}
+
+Result<std::unique_ptr<ResetTimer>> open_device_timer(const std::filesystem::path& path,
+                                                      int requested_timeout_s) {
+  FileDescriptor device(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!device.is_open()) {
+    return make_errno_error("open the watchdog device " + path.string());
+  }
+  auto timer = std::make_unique<DeviceTimer>(std::move(device));
+  QFENCE_RETURN_IF_ERROR(timer->configure_timeout(path.string(), requested_timeout_s));
+  return timer;
+}
+
+}  // namespace qfence

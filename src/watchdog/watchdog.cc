@@ -1,0 +1,269 @@
+#include "watchdog/watchdog.h"
+
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <random>
+
+#include "fencing/watchdog_core.h"
+#include "system/clock.h"
+#include "system/files.h"
+#include "system/sockets.h"
+#include "watchdog/client_connections.h"
+#include "watchdog/instance_process.h"
+#include "watchdog/recorder.h"
+#include "watchdog/reset_timer.h"
+#include "watchdog_protocol/packet_socket.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kStopPollInterval = 5ms;
+constexpr Duration kResetWarningTime = 100ms;
+constexpr Duration kSuspendThreshold = 10ms;
+
+// Both functions bound the total time spent in suspend. A stall between the two readings only
+// loosens the bound.
+Duration read_min_suspended_time() {
+  const Duration boot_time = read_clock(CLOCK_BOOTTIME);
+  return boot_time - read_clock(CLOCK_MONOTONIC);
+}
+
+Duration read_max_suspended_time() {
+  const Duration monotonic_time = read_clock(CLOCK_MONOTONIC);
+  return read_clock(CLOCK_BOOTTIME) - monotonic_time;
+}
+
+WatchdogInfo make_info(const WatchdogOptions& options, const ResetTimer& timer) {
+  if (options.device.empty()) {
+    return {.accepts_guests = options.allows_lab_guests};
+  }
+  return {
+      .accepts_guests = true, .device = options.device, .extra_stop_budget = timer.get_latency()};
+}
+
+std::uint64_t generate_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+// Connects WatchdogCore to the clients, the VM processes and the reset timer.
+class MainLoop {
+ public:
+  MainLoop(const WatchdogOptions& options, const RuntimeDirectory& directory, ResetTimer& timer,
+           WatchdogRecorder& recorder, const std::string& last_fence_reason,
+           FileDescriptor listener, FileDescriptor signals)
+      : info_(make_info(options, timer)),
+        directory_(directory),
+        timer_(timer),
+        recorder_(recorder),
+        core_({.seed = generate_seed(),
+               .reset_latency = timer.get_latency(),
+               .extra_stop_budget = info_.extra_stop_budget,
+               .last_fence_reason = last_fence_reason}),
+        clients_(std::move(listener), poller_),
+        signals_(std::move(signals)) {
+    poller_.add_descriptor(signals_.get(), EPOLLIN | EPOLLONESHOT);
+    core_.handle_earlier_instances_gone();
+  }
+
+  void run_until_shutdown() {
+    std::optional<MonotonicTime> reset_time = apply_output();
+    while (!is_shutting_down_ || core_.get_status().phase != WatchdogPhase::kUnbound) {
+      const bool is_verifying = reset_time && core_.get_status().phase != WatchdogPhase::kLeased;
+      if (is_verifying && *reset_time - read_monotonic_time() < kResetWarningTime) {
+        recorder_.record_imminent_reset();
+      }
+      for (const epoll_event& event :
+           poller_.wait_for_events(is_verifying ? kStopPollInterval : get_timeout())) {
+        handle_descriptor(event.data.fd);
+      }
+      if (is_verifying && core_.get_status().phase == WatchdogPhase::kFrozen) {
+        verify_frozen_instances();
+      }
+      if (is_shutting_down_) {
+        core_.abandon_incarnation("the watchdog was shut down", read_monotonic_time());
+      }
+      detect_suspend();
+      reset_time = apply_output();
+    }
+  }
+
+ private:
+  Duration get_timeout() const {
+    if (has_failed_launch_) {
+      return 0s;
+    }
+    const MonotonicTime now = read_monotonic_time();
+    const MonotonicTime update_time = now + ResetTimer::kUpdateInterval;
+    return std::min(core_.get_next_wakeup().value_or(update_time), update_time) - now;
+  }
+
+  void handle_descriptor(int descriptor) {
+    is_shutting_down_ |= descriptor == signals_.get();
+    for (const WatchdogMessage& message : clients_.receive_messages(descriptor)) {
+      handle_message(descriptor, message);
+    }
+    const auto position = std::ranges::find_if(
+        instances_, [&](const auto& entry) { return entry.second.has_descriptor(descriptor); });
+    if (position == instances_.end()) {
+      return;
+    }
+    for (const InstanceReport& report : position->second.collect_reports()) {
+      core_.handle_report(report);
+      if (report.phase == InstancePhase::kStopped) {
+        instances_.erase(position);
+      }
+    }
+  }
+
+  void handle_message(int descriptor, const WatchdogMessage& message) {
+    if (const auto* policy = std::get_if<WatchdogPolicy>(&message)) {
+      core_.handle_policy(*policy, read_monotonic_time());
+    } else if (const auto* extension = std::get_if<LeaseExtension>(&message)) {
+      core_.handle_extension(*extension, read_monotonic_time());
+    } else if (const auto* request = std::get_if<InstanceRequest>(&message)) {
+      core_.handle_request(*request);
+    } else if (std::holds_alternative<Subscription>(message)) {
+      std::vector<WatchdogMessage> snapshot{info_};
+      std::ranges::copy(core_.get_reports(), std::back_inserter(snapshot));
+      snapshot.emplace_back(core_.get_status());
+      clients_.add_subscriber(descriptor, snapshot);
+    }
+  }
+
+  void verify_frozen_instances() {
+    for (const auto& [key, instance] : instances_) {
+      if (instance.is_frozen()) {
+        core_.handle_frozen(key.first, key.second);
+      }
+    }
+  }
+
+  void detect_suspend() {
+    if (read_min_suspended_time() > suspended_time_ + kSuspendThreshold) {
+      suspended_time_ = read_max_suspended_time();
+      core_.handle_suspend(read_monotonic_time());
+    }
+  }
+
+  // Returns the reset time that is now in force.
+  std::optional<MonotonicTime> apply_output() {
+    has_failed_launch_ = false;
+    const WatchdogOutput output = core_.take_output(read_monotonic_time());
+    if (!output.extensions.empty()) {
+      recorder_.record_extension(output.extensions.back());
+    }
+    timer_.set_reset_time(output.reset_time);
+    for (const InstanceAction& action : output.actions) {
+      perform_action(action);
+    }
+    if (output.status) {
+      recorder_.record_status(*output.status, is_shutting_down_);
+      clients_.publish_message(*output.status);
+    }
+    for (const InstanceReport& report : output.reports) {
+      clients_.publish_message(report);
+    }
+    return output.reset_time;
+  }
+
+  void perform_action(const InstanceAction& action) {
+    const InstanceRequest& request = action.request;
+    if (action.operation == InstanceOperation::kLaunch ||
+        action.operation == InstanceOperation::kLaunchStandby) {
+      if (const Status status = launch_instance(request); !status) {
+        has_failed_launch_ = true;
+        core_.handle_report({request.vm, request.epoch, InstancePhase::kStopped,
+                             StopCause::kStartFailed, sanitize_text(status.error().message)});
+      }
+    } else if (const auto position = instances_.find({request.vm, request.epoch});
+               position != instances_.end()) {
+      position->second.perform_action(action);
+    }
+  }
+
+  Status launch_instance(const InstanceRequest& request) {
+    if (request.launch.is_guest && !info_.accepts_guests) {
+      return make_error(
+          ErrorCode::kConflict,
+          "a QEMU guest needs a watchdog device; start qfence-watchdog with --device");
+    }
+    Result<ChildProcess> child =
+        ChildProcess::launch(request.launch.arguments, directory_.get_instance_lock());
+    QFENCE_RETURN_IF_ERROR(child);
+    instances_.try_emplace({request.vm, request.epoch}, request, std::move(*child), directory_,
+                           poller_);
+    return {};
+  }
+
+  WatchdogInfo info_;
+  const RuntimeDirectory& directory_;
+  ResetTimer& timer_;
+  WatchdogRecorder& recorder_;
+  WatchdogCore core_;
+  EventPoller poller_;
+  ClientConnections clients_;
+  FileDescriptor signals_;
+  std::map<std::pair<VmId, Epoch>, InstanceProcess> instances_;
+  Duration suspended_time_ = read_max_suspended_time();
+  bool is_shutting_down_ = false;
+  bool has_failed_launch_ = false;  // The core holds a report that no output has carried yet.
+};
+
+// Neither memory pressure nor busy guests may delay the main thread. Children inherit neither.
+Status enter_real_time_mode() {
+  if (::mlockall(MCL_CURRENT) != 0 || ::mlockall(MCL_FUTURE | MCL_ONFAULT) != 0) {
+    return make_errno_error("lock memory, which --device requires");
+  }
+  const sched_param parameters{.sched_priority = ::sched_get_priority_max(SCHED_RR)};
+  if (::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &parameters) != 0) {
+    return make_errno_error("set real-time priority, which --device requires");
+  }
+  return {};
+}
+
+FileDescriptor open_shutdown_signals() {
+  sigset_t signals{};
+  ::sigaddset(&signals, SIGTERM);
+  ::sigaddset(&signals, SIGINT);
+  FileDescriptor descriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
+  // The loss of a terminal or of a log reader must not reset the host.
+  ::sigaddset(&signals, SIGHUP);
+  ::sigaddset(&signals, SIGPIPE);
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return descriptor;
+}
+
+}  // namespace
+
+Status run_watchdog(const WatchdogOptions& options) {
+  raise_descriptor_limit();
+  // This precedes the opening of the device, which would cancel a pending reset.
+  const Result<RuntimeDirectory> directory = RuntimeDirectory::acquire(options.runtime_directory);
+  QFENCE_RETURN_IF_ERROR(directory);
+  if (!options.device.empty()) {
+    QFENCE_RETURN_IF_ERROR(enter_real_time_mode());
+  }
+  FileDescriptor signals = open_shutdown_signals();
+  const auto recorder = WatchdogRecorder::create(options);
+  QFENCE_RETURN_IF_ERROR(recorder);
+  const std::string last_fence_reason = (*recorder)->read_fence_reason();
+  Result<FileDescriptor> listener = open_watchdog_listener(options.runtime_directory);
+  QFENCE_RETURN_IF_ERROR(listener);
+  const auto timer = options.device.empty()
+                         ? create_stand_in_timer()
+                         : open_device_timer(options.device, options.device_timeout_s);
+  QFENCE_RETURN_IF_ERROR(timer);
+
+  MainLoop(options, *directory, **timer, **recorder, last_fence_reason, std::move(*listener),
+           std::move(signals))
+      .run_until_shutdown();
+  (*timer)->stop_timer();
+  return {};
+}
+
+}  // namespace qfence
