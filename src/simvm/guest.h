@@ -1,37 +1,57 @@
 #pragma once
 
-#include <csignal>
 #include <cstdint>
+#include <optional>
 
+#include "simvm/control_channel.h"
+#include "simvm/migration.h"
 #include "simvm/nbd_client.h"
 #include "simvm/options.h"
 
 namespace qfence::simvm {
 
-// The stand-in VM: opens its disk, boots, and writes until the process is killed.
+// The stand-in VM: opens its disk, boots, and writes until it is killed or has migrated.
 class Guest {
  public:
-  // Blocks SIGUSR1, SIGUSR2 and SIGPIPE in the calling thread.
   explicit Guest(Options options);
 
-  [[noreturn]] void run_until_killed();
+  [[noreturn]] void run_until_exit();
 
  private:
+  enum class Phase {
+    kRunning,
+    kCopying,        // A migration source that still writes.
+    kSendingState,   // A paused source that waits for the target's acknowledgement.
+    kAwaitingState,  // A target that must not be resumed yet.
+    kPaused,         // A target with the state, or a source whose target may have it.
+  };
+
   void open_disk();
+  void write_if_due();
   // Returns false if the disk could not be reached, which the caller retries early.
   bool write_next_record();
   bool verify_disk();
-  // Returns once `wakeup_time` has passed and the guest is not paused.
-  void wait_until(MonotonicTime wakeup_time);
-  void send_notification(char event) const;
+
+  // Handles the input that arrives first, or returns at the next timer.
+  void wait_for_input();
+  void handle_command(const Command& command);
+  void start_standby();
+  void advance_migration();
+  void receive_migration_state();
+  bool is_writing() const { return phase_ == Phase::kRunning || phase_ == Phase::kCopying; }
+  bool is_sending() const { return phase_ == Phase::kCopying || phase_ == Phase::kSendingState; }
 
   Options options_;
   std::string export_name_;
-  sigset_t control_signals_{};
+  CommandReader command_reader_;
   NbdClient client_;
-  bool is_paused_ = false;
+  Phase phase_ = Phase::kRunning;
   bool is_verified_ = false;  // The current connection has read the ring.
   std::uint64_t last_sequence_ = 0;
+  MonotonicTime write_time_;
+  std::optional<MigrationChannel> migration_;
+  MonotonicTime state_send_time_;
+  MonotonicTime migration_deadline_;
 };
 
 }  // namespace qfence::simvm

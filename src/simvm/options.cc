@@ -2,16 +2,17 @@
 
 #include "simvm/options.h"
 
-#include <climits>
 #include <cstdio>
 #include <cstdlib>
+
+#include "simvm/control_channel.h"
 
 namespace qfence::simvm {
 namespace {
 
 constexpr const char* kUsage =
     "Usage: qfence-simvm --server IP:PORT --disk NAME --epoch N --host NAME\n"
-    "         [--boot-ms N] [--write-interval-ms N] [--notify-fd N] [--standby] [--fua]";
+    "         [--boot-ms N] [--write-interval-ms N] [--standby IP] [--fua]";
 
 [[noreturn]] void reject_value(const std::string& option, const std::string& value,
                                const std::string& expected) {
@@ -36,13 +37,17 @@ std::string parse_identifier(const std::string& option, const std::string& value
   return value;
 }
 
+SocketAddress require_address(const std::string& option, const std::string& value,
+                              const std::optional<SocketAddress>& address) {
+  if (!address) {
+    reject_value(option, value, std::string("a numeric address\n") + kUsage);
+  }
+  return *address;
+}
+
 void set_option(Options& options, const std::string& option, const std::string& value) {
   if (option == "--server") {
-    const std::optional<SocketAddress> address = parse_socket_address(value);
-    if (!address) {
-      reject_value(option, value, "a numeric IP:PORT");
-    }
-    options.server = *address;
+    options.server = require_address(option, value, parse_socket_address(value));
   } else if (option == "--disk") {
     options.export_name.disk = parse_identifier(option, value);
   } else if (option == "--host") {
@@ -53,19 +58,15 @@ void set_option(Options& options, const std::string& option, const std::string& 
     options.boot_time = from_milliseconds(parse_number(option, value, 0, UINT32_MAX));
   } else if (option == "--write-interval-ms") {
     options.write_interval = from_milliseconds(parse_number(option, value, 1, UINT32_MAX));
-  } else if (option == "--notify-fd") {
-    options.notify_descriptor = static_cast<int>(parse_number(option, value, 0, INT_MAX));
+  } else if (option == "--standby") {
+    options.standby_address = require_address(option, value, parse_ip_address(value));
+    options.export_name.is_standby = true;
   } else {
     exit_with_error(ExitStatus::kBadOption, "unknown option '" + option + "'\n" + kUsage);
   }
 }
 
 }  // namespace
-
-void exit_with_error(ExitStatus status, const std::string& message) {
-  std::fprintf(stderr, "qfence-simvm: %s\n", message.c_str());
-  std::_Exit(static_cast<int>(status));
-}
 
 Options parse_options(std::span<char* const> arguments) {
   Options options;
@@ -74,8 +75,6 @@ Options parse_options(std::span<char* const> arguments) {
     if (option == "--help" || option == "--version") {
       std::puts(option == "--help" ? kUsage : QFENCE_VERSION);
       std::exit(0);
-    } else if (option == "--standby") {
-      options.export_name.is_standby = true;
     } else if (option == "--fua") {
       options.uses_fua = true;
     } else {

@@ -14,13 +14,9 @@ struct Options {
   nbd::ExportName export_name;
   Duration boot_time{};
   Duration write_interval = 250ms;
-  int notify_descriptor = -1;
+  SocketAddress standby_address;  // Set if export_name.is_standby.
   bool uses_fua = false;
 };
-
-enum class ExitStatus { kBadOption = 2, kLostData = 3, kOpenRefused = 4 };
-
-[[noreturn]] void exit_with_error(ExitStatus status, const std::string& message);
 
 // `arguments` excludes the program name. Exits the process after --help or a bad option.
 Options parse_options(std::span<char* const> arguments);

@@ -1,0 +1,28 @@
+#pragma once
+
+// The line protocol on standard input and output that docs/block-service.md describes.
+
+#include <string>
+#include <vector>
+
+namespace qfence::simvm {
+
+enum class ExitStatus { kBadOption = 2, kLostData = 3, kOpenRefused = 4, kMigrationFailed = 5 };
+
+void print_event(const std::string& line);
+[[noreturn]] void exit_with_error(ExitStatus status, const std::string& message);
+
+// The words of one input line; never empty.
+using Command = std::vector<std::string>;
+
+class CommandReader {
+ public:
+  // Reads standard input once and returns the lines that this completes.
+  // Exits the process at the end of input.
+  std::vector<Command> read_commands();
+
+ private:
+  Command partial_command_{""};
+};
+
+}  // namespace qfence::simvm
