@@ -61,6 +61,10 @@ struct Host {
 
   const std::string& get_name() const { return spec->name(); }
   Resources get_free_resources() const { return capacity - reserved; }
+  // The components of `amount` for which the capacity is detected rather than configured.
+  Resources select_detected_resources(const Resources& amount) const {
+    return {spec->memory_mib() == 0 ? amount.memory_mib : 0, spec->vcpus() == 0 ? amount.vcpus : 0};
+  }
   bool is_quarantined(std::int64_t cluster_time_ms) const {
     return cluster_time_ms < quarantine_end_ms;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 namespace qfence {
@@ -24,7 +25,8 @@ struct Resources {
   }
   friend Resources operator+(Resources left, const Resources& right) { return left += right; }
   friend Resources operator-(Resources left, const Resources& right) { return left -= right; }
-  bool operator==(const Resources&) const = default;
+  // Lexicographic, for sorting. Use fits_in() to compare with a capacity.
+  auto operator<=>(const Resources&) const = default;
 };
 
 }  // namespace qfence

@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "cluster/records.pb.h"
+#include "cluster/vm.h"
 
 namespace qfence {
 
@@ -24,10 +26,23 @@ struct RuleSet {
   // The connected components of the AFFINITY rules.
   std::vector<std::vector<VmId>> affinity_groups;
   std::unordered_map<VmId, std::uint32_t> affinity_group_indexes;
+  // For each VM that others start after: the highest priority among it and its dependents.
+  std::unordered_map<VmId, std::uint32_t> inherited_priorities;
 
   std::span<const std::uint32_t> get_rule_indexes(VmId vm) const;
   // Includes `vm` itself; empty if it has no AFFINITY rule.
   std::span<const VmId> get_affinity_group(VmId vm) const;
+  // The VMs that `vm` directly starts after.
+  std::vector<VmId> list_dependencies(VmId vm) const;
+  std::uint32_t get_effective_priority(const Vm& vm) const;
 };
+
+struct StateData;
+
+// Resolves the VM names of `rules`. Refuses an unknown VM and a START_AFTER cycle.
+Result<RuleSet> build_rule_set(const StateData& data, std::vector<cluster_pb::Rule> rules);
+
+// Whether a location rule names `host` or its rack.
+bool matches_location(const cluster_pb::Rule& rule, const cluster_pb::HostSpec& host);
 
 }  // namespace qfence

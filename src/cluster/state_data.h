@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -56,6 +57,9 @@ struct StateData {
   std::int64_t io_drain_floor_ms = 0;
   // After a restore, no VM starts before the old cluster's leases have expired.
   std::int64_t restore_wait_end_ms = 0;
+  // Fences up to this time belong to one failure, and their VMs share one queued_since_ms.
+  std::int64_t failure_window_end_ms = 0;
+  std::int64_t failure_window_start_ms = 0;
 
   // Ring buffers: record n is at index n % capacity.
   ChunkedTable<std::shared_ptr<const cluster_pb::AuditRecord>> audit_records;
@@ -70,6 +74,7 @@ struct StateData {
   std::array<VmIdSet, kVmStateCount> vm_ids_by_state;
   std::array<std::size_t, kVmStateCount> vm_counts{};
   VmIdSet misplaced_vm_ids;
+  CopyOnWrite<std::map<Resources, std::size_t>> vm_counts_by_size;
 };
 
 }  // namespace qfence

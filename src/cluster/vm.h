@@ -51,11 +51,13 @@ inline constexpr std::size_t kVmCauseCount = 18;
 
 enum class MigrationPhase : std::uint8_t {
   kNone = 0,
-  kPreparing = 1,  // Waits for the target's kStandby.
-  kSending = 2,    // Waits for the source's confirmed stop.
-  kAborting = 3,   // Waits for the target's confirmed stop.
+  kPreparing = 1,   // Waits for the target's kStandby.
+  kSending = 2,     // Waits for the source's confirmed stop.
+  kAborting = 3,    // Waits for the target's confirmed stop.
+  kCancelling = 4,  // Like kAborting, but the source was never told to send.
 };
 
+// How the instance came to exist. It becomes kLaunch once the instance is running.
 enum class InstanceOrigin : std::uint8_t { kLaunch = 0, kMigration = 1, kAdoption = 2 };
 
 struct VmTransition {
@@ -71,6 +73,8 @@ struct VmTransition {
 struct Vm {
   VmId id;
   std::shared_ptr<const cluster_pb::VmSpec> spec;
+  // A new size or domain definition. It replaces `spec` when the current instance ends.
+  std::shared_ptr<const cluster_pb::VmSpec> pending_spec;
   std::uint64_t version = 0;  // Increases with each change, so that a stale PlanAction is ignored.
 
   VmState state = VmState::kStopped;
@@ -78,9 +82,8 @@ struct Vm {
   InstanceOrigin origin = InstanceOrigin::kLaunch;
   MigrationPhase migration_phase = MigrationPhase::kNone;
   bool is_enabled = false;
-  bool is_removed = false;       // It is deleted once its stop is confirmed.
-  bool is_misplaced = false;     // Its host violates a rule that was set after it started.
-  bool is_target_fixed = false;  // The planner keeps target_host while that host is usable.
+  bool is_removed = false;    // It is deleted once its stop is confirmed.
+  bool is_misplaced = false;  // Its host violates a rule that was set after it started.
   bool avoids_previous_host = false;
 
   HostId host;  // Set exactly in kStarting, kRunning, kStopping and kMigrating.
@@ -103,8 +106,20 @@ struct Vm {
   CopyOnWrite<std::vector<VmTransition>> history;  // The latest transitions, oldest first.
 
   const std::string& get_name() const { return spec->name(); }
+  // The definition that the operator applied last.
+  const cluster_pb::VmSpec& get_latest_spec() const { return pending_spec ? *pending_spec : *spec; }
   Resources get_size() const {
     return {static_cast<std::int64_t>(spec->memory_mib()), spec->vcpus()};
+  }
+  // Whether the cluster tries to keep the VM running.
+  bool is_active() const {
+    return is_enabled && state != VmState::kStopped && state != VmState::kError;
+  }
+  bool awaits_start() const { return state == VmState::kQueued || state == VmState::kWaiting; }
+  // Whether the planner may stop the instance.
+  bool is_movable() const {
+    return state == VmState::kRunning ||
+           (state == VmState::kStarting && origin == InstanceOrigin::kLaunch);
   }
   // The host of the instance, or else of the reservation.
   HostId get_assigned_host() const { return host.is_set() ? host : target_host; }

@@ -1,0 +1,184 @@
+// Adding, changing and removing VM definitions.
+
+#include <unordered_set>
+
+#include "cluster/constraints.h"
+#include "cluster/handlers.h"
+#include "cluster/validation.h"
+#include "cluster/vm_lifecycle.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::VmSpec;
+using NameSet = std::unordered_set<std::string_view>;
+
+NameSet collect_selectors(const ClusterState& state) {
+  NameSet selectors = {"all"};
+  for (const Host& host : state.get_hosts()) {
+    if (!host.spec->is_witness()) {
+      selectors.insert({host.get_name(), host.spec->rack()});
+    }
+  }
+  return selectors;
+}
+
+Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_create_only,
+                        const NameSet& selectors) {
+  QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
+  QFENCE_RETURN_IF_ERROR(check_pause_mode(state.get_settings(), spec));
+  const Vm* existing = state.find_vm(spec.name());
+  if (existing != nullptr && existing->is_removed) {
+    return make_error(ErrorCode::kConflict,
+                      "VM {} is being removed; add it again once its stop is confirmed",
+                      spec.name());
+  }
+  if (existing != nullptr && is_create_only) {
+    return make_error(ErrorCode::kConflict, "VM {} already exists", spec.name());
+  }
+  for (const std::string& selector : spec.initial_hosts()) {
+    if (existing == nullptr && !selectors.contains(selector)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "VM {}: initial_hosts entry \"{}\" is neither a host nor a rack",
+                        spec.name(), selector);
+    }
+  }
+  return {};
+}
+
+Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& command) {
+  const NameSet selectors = collect_selectors(state);
+  const std::uint64_t last_vm_id = state.get_data().last_vm_id.get_value() + command.vms_size();
+  QFENCE_RETURN_IF_ERROR(validate_range("number of VMs ever added", last_vm_id, 0, kMaxId));
+  NameSet names;
+  std::size_t vm_count = state.get_vms().size();
+  for (const VmSpec& spec : command.vms()) {
+    QFENCE_RETURN_IF_ERROR(check_definition(state, spec, command.create_only(), selectors));
+    if (!names.insert(spec.name()).second) {
+      return make_error(ErrorCode::kInvalidArgument, "VM {} is defined twice", spec.name());
+    }
+    vm_count += state.find_vm(spec.name()) == nullptr ? 1 : 0;
+    if (vm_count > kMaxVmCount) {
+      return make_error(ErrorCode::kTooLarge, "cannot add VM {}: the limit is {} VMs", spec.name(),
+                        kMaxVmCount);
+    }
+  }
+  return {};
+}
+
+std::shared_ptr<const VmSpec> make_stored_spec(const VmSpec& spec) {
+  auto stored = std::make_shared<VmSpec>(fill_vm_defaults(spec));
+  stored->clear_enabled();
+  return stored;
+}
+
+// An instance keeps its size and domain definition; the other fields apply at once.
+void replace_spec(Vm& vm, const std::shared_ptr<const VmSpec>& spec) {
+  const Resources reserved_size = vm.get_size();
+  auto effective = std::make_shared<VmSpec>(*spec);
+  if (vm.host.is_set()) {
+    effective->set_memory_mib(vm.spec->memory_mib());
+    effective->set_vcpus(vm.spec->vcpus());
+    effective->set_libvirt_xml(vm.spec->libvirt_xml());
+    effective->set_storage_enforces_epochs(vm.spec->storage_enforces_epochs());
+  }
+  vm.pending_spec = effective->SerializeAsString() == spec->SerializeAsString() ? nullptr : spec;
+  vm.spec = std::move(effective);
+  if (!vm.get_size().fits_in(reserved_size)) {
+    release_target(vm);
+  }
+}
+
+void change_vm(Transaction& transaction, const Vm& existing, const VmSpec& spec) {
+  const std::shared_ptr<const VmSpec> stored = make_stored_spec(spec);
+  const bool is_enabled = spec.has_enabled() ? spec.enabled() : existing.is_enabled;
+  if (is_enabled == existing.is_enabled &&
+      stored->SerializeAsString() == existing.get_latest_spec().SerializeAsString()) {
+    return;
+  }
+  transaction.update_vm(existing.id, [&](Vm& vm) {
+    replace_spec(vm, stored);
+    if (is_enabled && !vm.is_enabled) {
+      enable_vm(vm, VmCause::kEnabled, transaction.get_time_ms());
+    } else if (!is_enabled && vm.is_enabled) {
+      disable_vm(vm, VmCause::kDisabled);
+    }
+  });
+}
+
+void create_vm(Transaction& transaction, const VmSpec& spec) {
+  transaction.update_vm(transaction.insert_vm(make_stored_spec(spec)), [&](Vm& vm) {
+    if (!spec.has_enabled() || spec.enabled()) {
+      enable_vm(vm, VmCause::kAdded, transaction.get_time_ms());
+    }
+  });
+}
+
+Status adopt_vm(Transaction& transaction, const VmSpec& spec) {
+  const ClusterState& state = transaction.get_state();
+  const Result<const Host*> current = resolve_host(state, spec.adopt_host());
+  QFENCE_RETURN_IF_ERROR(current);
+  if (spec.has_enabled() && !spec.enabled()) {
+    return make_error(ErrorCode::kInvalidArgument, "VM {}: adopt_host needs enabled=true",
+                      spec.name());
+  }
+  const VmId id = transaction.insert_vm(make_stored_spec(spec));
+  const Resources size = state.find_vm(id)->get_size();
+  Host& host = transaction.get_mutable_host((*current)->id);
+  // A detected capacity excluded this domain while it was unmanaged.
+  host.capacity += host.select_detected_resources(size);
+  const RuleFilter filter(state, *state.find_vm(id));
+  if (const Status status = check_destination(state, {&id, 1}, host, filter); !status) {
+    return make_error(status.error().code, "cannot adopt VM {} on host {}: {}", spec.name(),
+                      spec.adopt_host(), status.error().message);
+  }
+  transaction.update_vm(id, [&](Vm& vm) {
+    enable_vm(vm, VmCause::kAdopted, transaction.get_time_ms());
+    start_instance(vm, host.id);
+    vm.origin = InstanceOrigin::kAdoption;
+  });
+  return {};
+}
+
+Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  for (const VmSpec& spec : command.vms()) {
+    if (const Vm* existing = transaction.get_state().find_vm(spec.name())) {
+      change_vm(transaction, *existing, spec);
+    } else if (spec.adopt_host().empty()) {
+      create_vm(transaction, spec);
+    } else {
+      QFENCE_RETURN_IF_ERROR(adopt_vm(transaction, spec));
+    }
+  }
+  return merge_rules(transaction, {command.rules().begin(), command.rules().end()},
+                     command.create_only());
+}
+
+}  // namespace
+
+Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  QFENCE_RETURN_IF_ERROR(check_definitions(transaction.get_state(), command));
+  // Adoptions and rules can be checked only against the changed state, so a refusal rolls back.
+  StateData previous_data = transaction.get_data();
+  ApplyResult previous_result = transaction.get_result();
+  Status status = apply_definitions(transaction, command);
+  if (!status) {
+    transaction.get_data() = std::move(previous_data);
+    transaction.get_result() = std::move(previous_result);
+  }
+  return status;
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveVm& command) {
+  const Result<const Vm*> current = resolve_vm(transaction.get_state(), command.vm());
+  QFENCE_RETURN_IF_ERROR(current);
+  const VmId id = (*current)->id;
+  QFENCE_RETURN_IF_ERROR(remove_vm_from_rules(transaction, command.vm()));
+  transaction.update_vm(id, [](Vm& vm) {
+    disable_vm(vm, VmCause::kRemoved);
+    vm.is_removed = true;
+  });
+  return {};
+}
+
+}  // namespace qfence

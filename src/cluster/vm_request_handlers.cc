@@ -1,0 +1,153 @@
+// The operator's requests for one VM: enable, disable, relocate and migrate.
+
+#include <algorithm>
+
+#include "cluster/constraints.h"
+#include "cluster/handlers.h"
+#include "cluster/vm_lifecycle.h"
+
+namespace qfence {
+namespace {
+
+// The VMs that a relocation or migration moves, and their destination.
+struct Move {
+  std::vector<VmId> vms;
+  HostId destination;
+};
+
+struct MoveRequest {
+  std::string_view vm;
+  std::string_view to;
+  HostId suggested_host;
+  bool is_live = false;
+
+  std::string_view get_verb() const { return is_live ? "migrate" : "relocate"; }
+};
+
+Result<const Vm*> resolve_unremoved_vm(const ClusterState& state, std::string_view name) {
+  Result<const Vm*> vm = resolve_vm(state, name);
+  if (vm && (*vm)->is_removed) {
+    return make_error(ErrorCode::kConflict, "VM {} is being removed", name);
+  }
+  return vm;
+}
+
+Status check_movable(const ClusterState& state, const Vm& vm, const MoveRequest& request) {
+  const auto refuse = [&](std::string_view reason) {
+    return make_error(ErrorCode::kConflict, "cannot {} VM {} in state {}: {}", request.get_verb(),
+                      vm.get_name(), get_state_name(vm.state), reason);
+  };
+  if (!vm.is_enabled) {
+    return refuse("it is disabled; enable it first");
+  }
+  if (vm.state == VmState::kStopped || vm.state == VmState::kError) {
+    return refuse("enable it first");
+  }
+  if (vm.migration_phase != MigrationPhase::kNone || vm.origin == InstanceOrigin::kAdoption) {
+    return refuse("wait until its migration or adoption has ended");
+  }
+  if (request.is_live &&
+      (vm.state != VmState::kRunning || state.find_host(vm.host)->state != HostState::kOnline)) {
+    return refuse("a live migration needs a running VM on an online host; use relocate");
+  }
+  return {};
+}
+
+Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
+                                  const std::vector<VmId>& vms, const MoveRequest& request) {
+  const RuleFilter filter(state, vm, {.departing_vms = {vms.begin(), vms.end()}});
+  if (!request.to.empty()) {
+    const Result<const Host*> host = resolve_host(state, request.to);
+    QFENCE_RETURN_IF_ERROR(host);
+    if (const Status status = check_destination(state, vms, **host, filter); !status) {
+      return make_error(status.error().code, "cannot {} VM {} to host {}: {}; specify another host",
+                        request.get_verb(), request.vm, request.to, status.error().message);
+    }
+    return (*host)->id;
+  }
+  const auto is_suitable = [&](const Host& host) {
+    return (vm.get_size().fits_in(host.get_free_resources()) || host.id == vm.target_host) &&
+           check_destination(state, vms, host, filter);
+  };
+  if (const Host* host = state.find_host(request.suggested_host);
+      host != nullptr && is_suitable(*host)) {
+    return host->id;
+  }
+  if (const auto host = std::ranges::find_if(state.get_hosts(), is_suitable);
+      host != state.get_hosts().end()) {
+    return host->id;
+  }
+  return make_error(ErrorCode::kNoCapacity,
+                    "cannot {} VM {}: no other online host that its rules permit has "
+                    "memory_mib={} and vcpus={} free{}",
+                    request.get_verb(), request.vm, vm.spec->memory_mib(), vm.spec->vcpus(),
+                    vms.size() > 1 ? ", plus room for its affinity group" : "");
+}
+
+Result<Move> prepare_move(const ClusterState& state, const MoveRequest& request) {
+  const Result<const Vm*> vm = resolve_unremoved_vm(state, request.vm);
+  QFENCE_RETURN_IF_ERROR(vm);
+  const std::vector<VmId> vms = list_vms_moving_with(state, **vm);
+  for (const VmId id : vms) {
+    QFENCE_RETURN_IF_ERROR(check_movable(state, *state.find_vm(id), request));
+  }
+  return choose_destination(state, **vm, vms, request).map([&](HostId destination) {
+    return Move{vms, destination};
+  });
+}
+
+}  // namespace
+
+Status apply_command(Transaction& transaction, const cluster_pb::EnableVm& command) {
+  const Result<const Vm*> current = resolve_unremoved_vm(transaction.get_state(), command.vm());
+  QFENCE_RETURN_IF_ERROR(current);
+  if (!(*current)->is_active()) {
+    transaction.update_vm((*current)->id, [&](Vm& vm) {
+      enable_vm(vm, VmCause::kEnabled, transaction.get_time_ms());
+    });
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::DisableVm& command) {
+  const Result<const Vm*> current = resolve_unremoved_vm(transaction.get_state(), command.vm());
+  QFENCE_RETURN_IF_ERROR(current);
+  if ((*current)->is_enabled) {
+    transaction.update_vm((*current)->id, [](Vm& vm) { disable_vm(vm, VmCause::kDisabled); });
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& command,
+                     HostId suggested_host) {
+  const Result<Move> move =
+      prepare_move(transaction.get_state(), {command.vm(), command.to(), suggested_host, false});
+  QFENCE_RETURN_IF_ERROR(move);
+  for (const VmId id : move->vms) {
+    transaction.update_vm(id, [&](Vm& vm) {
+      set_cause(vm, VmCause::kRelocated);
+      vm.avoids_previous_host = true;
+      reassign_vm(vm, move->destination);
+    });
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::MigrateVm& command,
+                     HostId suggested_host) {
+  const ClusterState& state = transaction.get_state();
+  const Result<Move> move = prepare_move(state, {command.vm(), command.to(), suggested_host, true});
+  QFENCE_RETURN_IF_ERROR(move);
+  const std::uint32_t bandwidth_mib_s = command.has_bandwidth_mib_s()
+                                            ? command.bandwidth_mib_s()
+                                            : state.get_settings().migration_bandwidth_mib_s();
+  for (const VmId id : move->vms) {
+    transaction.update_vm(id, [&](Vm& vm) {
+      set_cause(vm, VmCause::kMigrated);
+      begin_migration(vm, move->destination, bandwidth_mib_s);
+    });
+  }
+  return {};
+}
+
+}  // namespace qfence
