@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace qfence {
+
+struct LeaseHostReport {
+  bool is_silent = false;  // Not heard here for LeaseTimers::silence_timeout.
+  // It holds a lease, and no renewal was overdue within the last quarter of a lease.
+  bool renews_promptly = false;
+  LogIndex applied_index;
+  // The least usable lease that the host had left within the last one to two minutes.
+  std::optional<Duration> smallest_slack;
+  // Set for an unfenced incarnation that is silent or revoked. In this host's clock.
+  std::optional<MonotonicTime> estimated_fence_time;
+};
+
+struct RevocableIncarnation {
+  HostId host;
+  Incarnation incarnation;
+  std::string reason;
+
+  bool operator==(const RevocableIncarnation&) const = default;
+};
+
+struct FenceableIncarnation {
+  HostId host;
+  Incarnation incarnation;
+
+  bool operator==(const FenceableIncarnation&) const = default;
+};
+
+// The lease engine's observations. Level-triggered: each report replaces the previous one.
+struct LeaseReport {
+  MonotonicTime time;
+  std::size_t reached_voter_count = 0;  // Voters that answer this host, itself included.
+  std::size_t needed_voter_count = 0;   // A majority; 0 while no voter is known.
+  Duration round_trip{};                // To a majority.
+  std::optional<Duration> slack;        // This host's usable lease at `time`, if it has any.
+  bool uses_aggregated_rounds = false;
+  std::vector<LeaseHostReport> hosts;  // Indexed by HostId; may lack a host that was just added.
+
+  // Set on the leader only. An entry stays until the view shows the incarnation revoked or fenced.
+  std::vector<RevocableIncarnation> revocable;  // A majority knows of no usable lease.
+  std::vector<FenceableIncarnation> fenceable;  // Its deadline and the fence margin have passed.
+};
+
+}  // namespace qfence

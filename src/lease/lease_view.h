@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/host_runtime.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace qfence {
+
+struct LeaseConfiguration {
+  // 1 for the founding configuration, plus 1 for each configuration entry. 0 on an empty disk.
+  std::uint64_t generation = 0;
+  Term term;                   // Of its log entry.
+  std::vector<HostId> voters;  // Strictly increasing.
+  Duration lease{};
+
+  bool operator==(const LeaseConfiguration&) const = default;
+};
+
+enum class IncarnationState {
+  kNone,     // Never joined, fenced or removed.
+  kActive,   // Joined and not revoked.
+  kRevoked,  // Revoked and not yet fenced.
+};
+
+struct LeaseHostView {
+  Incarnation incarnation;  // The newest one.
+  IncarnationState state = IncarnationState::kNone;
+  // The newest revoked incarnation. Any higher one is granted, also one not yet known here.
+  Incarnation refused_through;
+  // The newest incarnation whose revocation is applied and durable here, so that it is refused
+  // after a restart that skips recovery too.
+  Incarnation reportable_through;
+  std::uint32_t rack_index = 0;  // Equal for the hosts of one rack. Spreads the collectors.
+  // Its acknowledgement of the latest arm is not committed, so it may run without a lease.
+  bool may_be_disarmed = false;
+
+  bool operator==(const LeaseHostView&) const = default;
+};
+
+// What the lease engine needs of the replicated state and of the watchdog. The node builds it after
+// it has applied every entry that it knows to be committed.
+struct LeaseView {
+  bool may_grant = false;  // False until a restarted voter has caught up.
+  // `latest` is the latest appended configuration: `committed` or its direct successor.
+  LeaseConfiguration committed;
+  LeaseConfiguration latest;
+  // The maximum of committed.lease, latest.lease and each earlier length that was replaced less
+  // than twice that length ago.
+  Duration longest_lease{};
+  HostId leader;                     // The last known leader. Voters send their reports to it.
+  std::vector<LeaseHostView> hosts;  // Indexed by HostId; element 0 is unused.
+  WatchdogStatus watchdog;           // Default-constructed while the watchdog is not connected.
+  bool pauses_on_lease_loss = false;
+  bool is_disarmed = false;  // While true, only an abandoned incarnation is revocable.
+
+  bool operator==(const LeaseView&) const = default;
+};
+
+}  // namespace qfence

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace qfence {
+
+constexpr Duration kDefaultLease = 45s;
+constexpr Duration kMinimumLease = 2s;
+// A longer lease leaves no time to recover a VM within two minutes.
+constexpr Duration kMaximumLease = 100s;
+// Covers 0.1% drift of two clocks over kMaximumLease, and writes in flight.
+constexpr Duration kFenceMargin = 500ms;
+
+struct LeaseTimers {
+  Duration lease{};
+  Duration stop_budget{};       // The watchdog stops the VMs this long before the deadline.
+  Duration renewal_interval{};  // Between renewals while they are granted promptly.
+  Duration retry_interval{};    // Between renewals while one is overdue.
+  Duration silence_timeout{};   // A host that was not heard for this long is silent.
+  Duration contact_timeout{};   // A voter that did not answer for this long is not reached.
+};
+
+// Precondition: validate_lease_ms accepts `lease`.
+LeaseTimers derive_lease_timers(Duration lease);
+
+// Fails with kInvalidArgument outside [kMinimumLease, kMaximumLease].
+Status validate_lease_ms(std::int64_t lease_ms);
+
+// Fails with kInvalidArgument if a watchdog device's stop budget leaves less than a quarter of the
+// lease usable.
+Status validate_stop_budget(Duration lease, Duration stop_budget);
+
+}  // namespace qfence
