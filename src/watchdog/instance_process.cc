@@ -77,19 +77,20 @@ std::vector<InstanceReport> InstanceProcess::collect_reports() {
 }
 
 bool InstanceProcess::is_frozen() const {
-  return get_vm_process().is_open() && get_vm_process().are_all_threads_stopped();
+  return get_vm_process().is_open() ? get_vm_process().are_all_threads_stopped()
+                                    : !is_creating_guest_;
 }
 
 void InstanceProcess::send_line(const std::string& line) const {
   send_packet(child_.get_socket(), line + "\n");
 }
 
-// The child of a guest that is not yet attached stays alive: only it can learn whether libvirtd
-// has started a process.
+// A child that is creating a guest stays alive: only it can learn whether libvirtd has started a
+// process.
 void InstanceProcess::send_signal(int signal_number) {
   last_signal_ = signal_number;
   get_vm_process().send_signal(signal_number);
-  if (signal_number == SIGKILL && guest_.is_open()) {
+  if (signal_number == SIGKILL && is_guest_ && !is_creating_guest_) {
     child_.get_process().send_signal(SIGKILL);
   }
 }
@@ -110,7 +111,11 @@ std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line
     stop_cause_ = StopCause::kMigrated;
   } else if (keyword == "error") {
     error_ = argument;
+  } else if (keyword == "create" && last_signal_ != SIGKILL) {
+    is_creating_guest_ = true;
+    send_line("proceed");
   } else if (keyword == "attach" && is_guest_ && !guest_.is_open()) {
+    is_creating_guest_ = false;
     const Status status = attach_guest(std::atoi(argument.c_str()));
     if (status) {
       send_signal(last_signal_);

@@ -40,6 +40,7 @@ class InstanceProcess {
   ChildProcess child_;
   const RuntimeDirectory& directory_;
   EventPoller& poller_;
+  bool is_creating_guest_ = false;
   Process guest_;
   // The two ends of a pipe. When either closes, the kernel sends SIGKILL to guest_.
   std::array<FileDescriptor, 2> guest_kill_pipe_;
