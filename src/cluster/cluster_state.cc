@@ -25,9 +25,9 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
     case Command::kDisableVm:
       return apply_command(transaction, command.disable_vm());
     case Command::kRelocateVm:
-      return apply_command(transaction, command.relocate_vm(), HostId(command.suggested_host()));
+      return apply_command(transaction, command.relocate_vm(), command.move_hints());
     case Command::kMigrateVm:
-      return apply_command(transaction, command.migrate_vm(), HostId(command.suggested_host()));
+      return apply_command(transaction, command.migrate_vm(), command.move_hints());
     case Command::kSetRule:
       return apply_command(transaction, command.set_rule());
     case Command::kRemoveRule:

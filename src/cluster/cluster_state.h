@@ -81,6 +81,10 @@ class ClusterState {
   const std::vector<cluster_pb::ApiToken>& get_api_tokens() const {
     return data_.metadata->api_tokens;
   }
+  // HostSpec.credentials of each removed host, oldest first.
+  const std::vector<std::string>& get_removed_credentials() const {
+    return data_.metadata->removed_credentials;
+  }
   // May include expired tokens.
   const std::vector<cluster_pb::JoinToken>& get_join_tokens() const {
     return data_.metadata->join_tokens;

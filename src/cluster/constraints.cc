@@ -90,9 +90,10 @@ const Rule* RuleFilter::find_violated_rule(const Host& host) const {
   return nullptr;
 }
 
-int RuleFilter::count_preferences(const Host& host) const {
-  return static_cast<int>(std::ranges::count_if(
-      preferred_locations_, [&](const Rule* rule) { return matches_location(*rule, *host.spec); }));
+int RuleFilter::count_unmet_preferences(const Host& host) const {
+  return static_cast<int>(std::ranges::count_if(preferred_locations_, [&](const Rule* rule) {
+    return !matches_location(*rule, *host.spec);
+  }));
 }
 
 std::string_view describe_unavailability(const Host& host) {
@@ -156,12 +157,14 @@ std::int64_t get_earliest_start_ms(const ClusterState& state, const Vm& vm) {
   return std::max({vm.backoff_end_ms, vm.io_drain_end_ms, state.get_data().restore_wait_end_ms});
 }
 
-const Vm* find_unmet_dependency(const ClusterState& state, const Vm& vm) {
+const Vm* find_unmet_dependency(const ClusterState& state, const Vm& vm,
+                                const std::set<HostId>& silent_hosts) {
   for (const VmId id : state.get_rule_set().list_dependencies(vm.id)) {
     const Vm* dependency = state.find_vm(id);
     const bool is_running =
         dependency->state == VmState::kRunning || dependency->state == VmState::kMigrating;
-    if (!is_running || state.find_host(dependency->host)->state != HostState::kOnline) {
+    if (!is_running || silent_hosts.contains(dependency->host) ||
+        state.find_host(dependency->host)->state != HostState::kOnline) {
       return dependency;
     }
   }

@@ -4,6 +4,7 @@
 // them.
 
 #include <cstdint>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 #include <vector>
@@ -26,9 +27,8 @@ class RuleFilter {
 
   // A hard rule that forbids `host`, or nullptr.
   const cluster_pb::Rule* find_violated_rule(const Host& host) const;
-  // The number of PREFERRED_LOCATION rules that `host` satisfies.
-  int count_preferences(const Host& host) const;
-  bool has_preferences() const { return !preferred_locations_.empty(); }
+  // The number of PREFERRED_LOCATION rules that `host` does not satisfy.
+  int count_unmet_preferences(const Host& host) const;
 
  private:
   struct PeerLocation {
@@ -62,7 +62,9 @@ std::vector<VmId> list_vms_moving_with(const ClusterState& state, const Vm& vm);
 std::int64_t get_detection_time_ms(const ClusterState& state);
 // The cluster time at which the VM's back-off, its I/O drain and the wait after a restore are over.
 std::int64_t get_earliest_start_ms(const ClusterState& state, const Vm& vm);
-// A VM that `vm` starts after and that is not running on an online host, or nullptr.
-const Vm* find_unmet_dependency(const ClusterState& state, const Vm& vm);
+// A VM that `vm` starts after and that is not running on an online host outside `silent_hosts`, or
+// nullptr.
+const Vm* find_unmet_dependency(const ClusterState& state, const Vm& vm,
+                                const std::set<HostId>& silent_hosts = {});
 
 }  // namespace qfence

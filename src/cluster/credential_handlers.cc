@@ -81,7 +81,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::CreateJoinToken
   QFENCE_RETURN_IF_ERROR(validate_range("ttl_ms", command.ttl_ms(), 1, kMaxJoinTokenTtlMs));
   QFENCE_RETURN_IF_ERROR(validate_range("use_count", command.use_count(), 0, kMaxHostCount));
   QFENCE_RETURN_IF_ERROR(check_new_token(command.secret_hash(), tokens.size()));
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("payload length", command.payload().size(), 0, kMaxCredentialBytes));
   JoinToken& token = tokens.emplace_back();
+  token.set_payload(command.payload());
   token.set_secret_hash(command.secret_hash());
   token.set_expiry_cluster_time_ms(state.get_cluster_time_ms() + command.ttl_ms());
   token.set_expiry_wall_time_ms(state.get_wall_time_ms() + command.ttl_ms());

@@ -22,9 +22,11 @@ Status remove_vm_from_rules(Transaction& transaction, const std::string& vm_name
 Status apply_command(Transaction& transaction, const cluster_pb::EnableVm& command);
 Status apply_command(Transaction& transaction, const cluster_pb::DisableVm& command);
 Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& command,
-                     HostId suggested_host);
+                     const cluster_pb::MoveHints& hints);
 Status apply_command(Transaction& transaction, const cluster_pb::MigrateVm& command,
-                     HostId suggested_host);
+                     const cluster_pb::MoveHints& hints);
+// Queues an inactive VM. A VM whose adoption was never confirmed is adopted instead of launched.
+Status activate_vm(Transaction& transaction, VmId id, VmCause cause);
 
 // instance_handlers.cc and plan_action_handler.cc
 Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance& command);

@@ -2,7 +2,6 @@
 
 #include <unordered_set>
 
-#include "cluster/constraints.h"
 #include "cluster/handlers.h"
 #include "cluster/validation.h"
 #include "cluster/vm_lifecycle.h"
@@ -89,66 +88,36 @@ void replace_spec(Vm& vm, const std::shared_ptr<const VmSpec>& spec) {
   }
 }
 
-void change_vm(Transaction& transaction, const Vm& existing, const VmSpec& spec) {
+Status change_vm(Transaction& transaction, const Vm& existing, const VmSpec& spec) {
+  const VmId id = existing.id;
+  const bool is_toggled = spec.has_enabled() && spec.enabled() != existing.is_enabled;
   const std::shared_ptr<const VmSpec> stored = make_stored_spec(spec);
-  const bool is_enabled = spec.has_enabled() ? spec.enabled() : existing.is_enabled;
-  if (is_enabled == existing.is_enabled &&
-      stored->SerializeAsString() == existing.get_latest_spec().SerializeAsString()) {
-    return;
+  if (stored->SerializeAsString() != existing.get_latest_spec().SerializeAsString()) {
+    transaction.update_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
   }
-  transaction.update_vm(existing.id, [&](Vm& vm) {
-    replace_spec(vm, stored);
-    if (is_enabled && !vm.is_enabled) {
-      enable_vm(vm, VmCause::kEnabled, transaction.get_time_ms());
-    } else if (!is_enabled && vm.is_enabled) {
-      disable_vm(vm, VmCause::kDisabled);
-    }
-  });
+  if (is_toggled && spec.enabled()) {
+    return activate_vm(transaction, id, VmCause::kEnabled);
+  }
+  if (is_toggled) {
+    transaction.update_vm(id, [](Vm& vm) { disable_vm(vm, VmCause::kDisabled); });
+  }
+  return {};
 }
 
-void create_vm(Transaction& transaction, const VmSpec& spec) {
-  transaction.update_vm(transaction.insert_vm(make_stored_spec(spec)), [&](Vm& vm) {
-    if (!spec.has_enabled() || spec.enabled()) {
-      enable_vm(vm, VmCause::kAdded, transaction.get_time_ms());
-    }
-  });
-}
-
-Status adopt_vm(Transaction& transaction, const VmSpec& spec) {
-  const ClusterState& state = transaction.get_state();
-  const Result<const Host*> current = resolve_host(state, spec.adopt_host());
-  QFENCE_RETURN_IF_ERROR(current);
-  if (spec.has_enabled() && !spec.enabled()) {
-    return make_error(ErrorCode::kInvalidArgument, "VM {}: adopt_host needs enabled=true",
-                      spec.name());
-  }
+Status create_vm(Transaction& transaction, const VmSpec& spec) {
   const VmId id = transaction.insert_vm(make_stored_spec(spec));
-  const Resources size = state.find_vm(id)->get_size();
-  Host& host = transaction.get_mutable_host((*current)->id);
-  // A detected capacity excluded this domain while it was unmanaged.
-  host.capacity += host.select_detected_resources(size);
-  const RuleFilter filter(state, *state.find_vm(id));
-  if (const Status status = check_destination(state, {&id, 1}, host, filter); !status) {
-    return make_error(status.error().code, "cannot adopt VM {} on host {}: {}", spec.name(),
-                      spec.adopt_host(), status.error().message);
+  if (!spec.has_enabled() || spec.enabled()) {
+    return activate_vm(transaction, id, VmCause::kAdded);
   }
-  transaction.update_vm(id, [&](Vm& vm) {
-    enable_vm(vm, VmCause::kAdopted, transaction.get_time_ms());
-    start_instance(vm, host.id);
-    vm.origin = InstanceOrigin::kAdoption;
-  });
+  transaction.update_vm(id, [](Vm& vm) { disable_vm(vm, VmCause::kAdded); });
   return {};
 }
 
 Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
   for (const VmSpec& spec : command.vms()) {
-    if (const Vm* existing = transaction.get_state().find_vm(spec.name())) {
-      change_vm(transaction, *existing, spec);
-    } else if (spec.adopt_host().empty()) {
-      create_vm(transaction, spec);
-    } else {
-      QFENCE_RETURN_IF_ERROR(adopt_vm(transaction, spec));
-    }
+    const Vm* existing = transaction.get_state().find_vm(spec.name());
+    QFENCE_RETURN_IF_ERROR(existing != nullptr ? change_vm(transaction, *existing, spec)
+                                               : create_vm(transaction, spec));
   }
   return merge_rules(transaction, {command.rules().begin(), command.rules().end()},
                      command.create_only());

@@ -98,6 +98,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& com
   }
   const HostId host_id = (*host)->id;
   transaction.emit_host_event(ClusterEventKind::kHostRemoved, host_id);
+  transaction.get_data().metadata.get_mutable().removed_credentials.push_back(
+      (*host)->spec->credentials());
   transaction.get_data().host_ids.erase(command.host());
   transaction.get_data().hosts.erase(host_id.get_value());
   ApplyResult& result = transaction.get_result();

@@ -222,6 +222,8 @@ void encode_record(const ClusterMetadata& metadata, cluster_pb::StoredMetadata& 
   stored.set_credentials_version(metadata.credentials_version);
   *stored.mutable_settings() = metadata.settings;
   stored.mutable_api_tokens()->Assign(metadata.api_tokens.begin(), metadata.api_tokens.end());
+  stored.mutable_removed_credentials()->Assign(metadata.removed_credentials.begin(),
+                                               metadata.removed_credentials.end());
   stored.mutable_join_tokens()->Assign(metadata.join_tokens.begin(), metadata.join_tokens.end());
 }
 
@@ -239,6 +241,8 @@ Result<ClusterMetadata> decode_record(const cluster_pb::StoredMetadata& stored) 
   metadata.settings.MergeFrom(stored.settings());
   metadata.api_tokens.assign(stored.api_tokens().begin(), stored.api_tokens().end());
   metadata.join_tokens.assign(stored.join_tokens().begin(), stored.join_tokens().end());
+  metadata.removed_credentials.assign(stored.removed_credentials().begin(),
+                                      stored.removed_credentials().end());
   return metadata;
 }
 

@@ -17,7 +17,7 @@ std::string make_scoped_key(const cluster_pb::Entry& entry) {
 }
 
 std::uint64_t hash_command(cluster_pb::Command command) {
-  command.clear_suggested_host();
+  command.clear_move_hints();
   return compute_checksum(command);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
 
@@ -28,5 +29,13 @@ struct Resources {
   // Lexicographic, for sorting. Use fits_in() to compare with a capacity.
   auto operator<=>(const Resources&) const = default;
 };
+
+inline Resources get_componentwise_minimum(const Resources& left, const Resources& right) {
+  return {std::min(left.memory_mib, right.memory_mib), std::min(left.vcpus, right.vcpus)};
+}
+
+inline Resources get_componentwise_maximum(const Resources& left, const Resources& right) {
+  return {std::max(left.memory_mib, right.memory_mib), std::max(left.vcpus, right.vcpus)};
+}
 
 }  // namespace qfence

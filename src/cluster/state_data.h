@@ -29,6 +29,7 @@ struct ClusterMetadata {
   std::uint64_t credentials_version = 0;
   std::vector<cluster_pb::ApiToken> api_tokens;
   std::vector<cluster_pb::JoinToken> join_tokens;
+  std::vector<std::string> removed_credentials;
 };
 
 // The outcome of a request that had an idempotency key.

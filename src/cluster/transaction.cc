@@ -61,6 +61,7 @@ VmId Transaction::insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec) {
   Vm& vm = data_.vms.get_mutable(data_.last_vm_id.get_value());
   vm.id = data_.last_vm_id;
   vm.spec = std::move(spec);
+  vm.origin = vm.spec->adopt_host().empty() ? InstanceOrigin::kLaunch : InstanceOrigin::kAdoption;
   vm.highest_epoch = data_.epoch_floor;
   vm.io_drain_end_ms = data_.io_drain_floor_ms;
   index_vm(data_, vm);

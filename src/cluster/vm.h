@@ -58,6 +58,7 @@ enum class MigrationPhase : std::uint8_t {
 };
 
 // How the instance came to exist. It becomes kLaunch once the instance is running.
+// kAdoption persists without an instance, so that an unadopted domain is never launched again.
 enum class InstanceOrigin : std::uint8_t { kLaunch = 0, kMigration = 1, kAdoption = 2 };
 
 struct VmTransition {
@@ -123,6 +124,13 @@ struct Vm {
   }
   // The host of the instance, or else of the reservation.
   HostId get_assigned_host() const { return host.is_set() ? host : target_host; }
+  // Where the VM will run once the stop or move in progress has ended; unset if nowhere.
+  HostId get_final_host() const {
+    if (state == VmState::kStopping) {
+      return migration_phase == MigrationPhase::kNone ? target_host : HostId();
+    }
+    return target_host.is_set() ? target_host : host;
+  }
 };
 
 // "stopped", "queued", "waiting", "starting", "running", "stopping", "migrating" or "error".

@@ -164,6 +164,7 @@ void finish_stop(Vm& vm, std::int64_t now_ms) {
     activate_pending_spec(vm);
   }
   if (was_adopting) {
+    vm.origin = InstanceOrigin::kAdoption;
     vm.cause = VmCause::kAdoptionFailed;
     deactivate_vm(vm, VmState::kError);
   } else if (!vm.is_enabled) {

@@ -18,7 +18,7 @@ struct Move {
 struct MoveRequest {
   std::string_view vm;
   std::string_view to;
-  HostId suggested_host;
+  const cluster_pb::MoveHints& hints;
   bool is_live = false;
 
   std::string_view get_verb() const { return is_live ? "migrate" : "relocate"; }
@@ -56,10 +56,16 @@ Status check_movable(const ClusterState& state, const Vm& vm, const MoveRequest&
 Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
                                   const std::vector<VmId>& vms, const MoveRequest& request) {
   const RuleFilter filter(state, vm, {.departing_vms = {vms.begin(), vms.end()}});
+  const auto check_host = [&](const Host& host) -> Status {
+    if (std::ranges::count(request.hints.silent_hosts(), host.id.get_value()) != 0) {
+      return make_error(ErrorCode::kConflict, "the host is not online: it has stopped responding");
+    }
+    return check_destination(state, vms, host, filter);
+  };
   if (!request.to.empty()) {
     const Result<const Host*> host = resolve_host(state, request.to);
     QFENCE_RETURN_IF_ERROR(host);
-    if (const Status status = check_destination(state, vms, **host, filter); !status) {
+    if (const Status status = check_host(**host); !status) {
       return make_error(status.error().code, "cannot {} VM {} to host {}: {}; specify another host",
                         request.get_verb(), request.vm, request.to, status.error().message);
     }
@@ -67,9 +73,9 @@ Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
   }
   const auto is_suitable = [&](const Host& host) {
     return (vm.get_size().fits_in(host.get_free_resources()) || host.id == vm.target_host) &&
-           check_destination(state, vms, host, filter);
+           check_host(host);
   };
-  if (const Host* host = state.find_host(request.suggested_host);
+  if (const Host* host = state.find_host(HostId(request.hints.suggested_host()));
       host != nullptr && is_suitable(*host)) {
     return host->id;
   }
@@ -96,17 +102,43 @@ Result<Move> prepare_move(const ClusterState& state, const MoveRequest& request)
   });
 }
 
+Status adopt_domain(Transaction& transaction, VmId id) {
+  const ClusterState& state = transaction.get_state();
+  const Vm& current = *state.find_vm(id);
+  const Result<const Host*> source = resolve_host(state, current.spec->adopt_host());
+  QFENCE_RETURN_IF_ERROR(source);
+  // A detected capacity excluded this domain while it was unmanaged.
+  Host host = **source;
+  host.capacity += host.select_detected_resources(current.get_size());
+  if (const Status status = check_destination(state, {&id, 1}, host, RuleFilter(state, current));
+      !status) {
+    return make_error(status.error().code, "cannot adopt VM {} on host {}: {}", current.get_name(),
+                      host.get_name(), status.error().message);
+  }
+  transaction.get_mutable_host(host.id).capacity = host.capacity;
+  transaction.update_vm(id, [&](Vm& vm) {
+    enable_vm(vm, VmCause::kAdopted, transaction.get_time_ms());
+    start_instance(vm, host.id);
+  });
+  return {};
+}
+
 }  // namespace
+
+Status activate_vm(Transaction& transaction, VmId id, VmCause cause) {
+  const Vm& current = *transaction.get_state().find_vm(id);
+  if (current.origin == InstanceOrigin::kAdoption && !current.host.is_set()) {
+    return adopt_domain(transaction, id);
+  }
+  transaction.update_vm(id, [&](Vm& vm) { enable_vm(vm, cause, transaction.get_time_ms()); });
+  return {};
+}
 
 Status apply_command(Transaction& transaction, const cluster_pb::EnableVm& command) {
   const Result<const Vm*> current = resolve_unremoved_vm(transaction.get_state(), command.vm());
   QFENCE_RETURN_IF_ERROR(current);
-  if (!(*current)->is_active()) {
-    transaction.update_vm((*current)->id, [&](Vm& vm) {
-      enable_vm(vm, VmCause::kEnabled, transaction.get_time_ms());
-    });
-  }
-  return {};
+  return (*current)->is_active() ? Status()
+                                 : activate_vm(transaction, (*current)->id, VmCause::kEnabled);
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::DisableVm& command) {
@@ -119,9 +151,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::DisableVm& comm
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& command,
-                     HostId suggested_host) {
+                     const cluster_pb::MoveHints& hints) {
   const Result<Move> move =
-      prepare_move(transaction.get_state(), {command.vm(), command.to(), suggested_host, false});
+      prepare_move(transaction.get_state(), {command.vm(), command.to(), hints, false});
   QFENCE_RETURN_IF_ERROR(move);
   for (const VmId id : move->vms) {
     transaction.update_vm(id, [&](Vm& vm) {
@@ -134,9 +166,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& com
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::MigrateVm& command,
-                     HostId suggested_host) {
+                     const cluster_pb::MoveHints& hints) {
   const ClusterState& state = transaction.get_state();
-  const Result<Move> move = prepare_move(state, {command.vm(), command.to(), suggested_host, true});
+  const Result<Move> move = prepare_move(state, {command.vm(), command.to(), hints, true});
   QFENCE_RETURN_IF_ERROR(move);
   const std::uint32_t bandwidth_mib_s = command.has_bandwidth_mib_s()
                                             ? command.bandwidth_mib_s()

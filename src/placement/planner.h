@@ -29,8 +29,9 @@ struct Plan {
 // and the entry that carries the commands is stamped no earlier.
 Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms);
 
-// The leader calls this before it proposes an operator command. It refuses a RelocateVm or
-// MigrateVm to a silent host, and chooses the destination of a MigrateVm that has none.
+// The leader calls this before it proposes an operator command; any other command is refused. It
+// adds the MoveHints to a RelocateVm or MigrateVm. Only the state refuses such a request, because
+// only the state knows whether its idempotency key has already taken effect.
 Status prepare_request(const ClusterState& state, const HostHealth& health,
                        cluster_pb::Command& command);
 

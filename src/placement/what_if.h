@@ -44,11 +44,11 @@ struct HeadroomShortfall {
 struct Headroom {
   std::vector<HeadroomShortfall> host_shortfalls;
   std::vector<HeadroomShortfall> rack_shortfalls;
+  Resources margin;  // After each survivable loss, some host still has this much free.
 };
 
-// Costs O(hosts) per rack while capacity is ample and no hard rule exists, otherwise up to one
-// packing for each host and rack. Call it off the node's thread, and cache it for status and
-// metrics.
+// Packs the VMs of each host and each rack once. Call it off the node's thread, and cache it for
+// status and metrics.
 Headroom compute_headroom(const ClusterState& state);
 
 // For example "the loss of rack r1 would leave 12 VMs queued (memory_mib=..., vcpus=...)".
@@ -56,8 +56,9 @@ Headroom compute_headroom(const ClusterState& state);
 std::string describe_shortfall(std::string_view domain, const HeadroomShortfall& shortfall);
 
 // For the API, before it submits `command`; `current` is the (possibly cached) headroom of `state`.
-// If the command would end the host or rack headroom, returns a warning, or kNoCapacity when
-// admission control is on. Returns no warning for a command that the state would refuse.
+// If the command would make the loss of a further host or rack unsurvivable, returns a warning, or
+// kNoCapacity when admission control is on. Returns no warning for a command that the state would
+// refuse.
 Result<std::optional<std::string>> check_admission(const ClusterState& state,
                                                    const Headroom& current,
                                                    const cluster_pb::Command& command);

@@ -1,0 +1,22 @@
+#pragma once
+
+// Turns the state into a packing problem: which VMs need a host, and which hosts offer room.
+
+#include <vector>
+
+#include "placement/packing.h"
+#include "placement/plan_context.h"
+
+namespace qfence {
+
+std::vector<PackingHost> collect_usable_hosts(const PlanContext& context);
+
+// The VMs that should leave their host or their reservation. Some of them may fit nowhere.
+std::vector<PackingItem> collect_moving_vms(PlanContext& context);
+// The HA VMs of the hosts whose fence is expected.
+std::vector<PackingItem> collect_expected_vms(const PlanContext& context);
+
+// Repeats the plan when a quarantine ends or a host's storage has become stable.
+void schedule_host_changes(PlanContext& context);
+
+}  // namespace qfence

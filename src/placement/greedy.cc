@@ -1,0 +1,124 @@
+#include "placement/greedy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace qfence {
+namespace {
+
+// Spreading compares at most this many suitable hosts, so its cost is independent of cluster size.
+constexpr std::size_t kSpreadCandidateCount = 64;
+// One more concurrent start on a host counts like this much more utilization.
+constexpr double kUtilizationPerStart = 0.02;
+
+// Compared lexicographically; lower is better.
+using HostCost = std::pair<int, double>;
+constexpr HostCost kInfiniteCost{std::numeric_limits<int>::max(), 0};
+
+Resources get_largest_vm_size(const ClusterState& state) {
+  const auto& vm_counts = *state.get_data().vm_counts_by_size;
+  return vm_counts.empty() ? Resources{} : vm_counts.rbegin()->first;
+}
+
+double compute_utilization(const Resources& free, const Resources& capacity) {
+  return 1 -
+         std::min(static_cast<double>(free.memory_mib) / static_cast<double>(capacity.memory_mib),
+                  static_cast<double>(free.vcpus) / static_cast<double>(capacity.vcpus));
+}
+
+class Spreader {
+ public:
+  explicit Spreader(const Packing& packing)
+      : packing_(packing), largest_size_(get_largest_vm_size(packing.get_state())) {}
+
+  std::size_t choose_host(const PackingItem& item) {
+    const std::vector<PackingHost>& hosts = packing_.get_hosts();
+    const HostFilter filter(packing_, item);
+    std::size_t best_index = kNoHost;
+    HostCost best_cost = kInfiniteCost;
+    std::size_t candidate_count = 0;
+    for (std::size_t step = 0; step < hosts.size(); ++step) {
+      const std::size_t index =
+          std::exchange(cursor_, cursor_ + 1 < hosts.size() ? cursor_ + 1 : 0);
+      if (!item.size.fits_in(hosts[index].free)) {
+        continue;
+      }
+      const HostCost cost = compute_cost(item, hosts[index], filter);
+      if (cost < best_cost && filter.permits_host(hosts[index])) {
+        best_cost = cost;
+        best_index = index;
+      }
+      if (++candidate_count >= kSpreadCandidateCount && best_cost.first == 0) {
+        break;
+      }
+    }
+    return best_index;
+  }
+
+ private:
+  HostCost compute_cost(const PackingItem& item, const PackingHost& host,
+                        const HostFilter& filter) const {
+    const Resources remaining = host.free - item.size;
+    const bool is_fragmenting =
+        largest_size_.fits_in(host.free) && !largest_size_.fits_in(remaining);
+    const auto start_count = static_cast<double>(host.start_count + host.item_indexes.size());
+    return {2 * filter.compute_penalty(host) + (is_fragmenting ? 1 : 0),
+            compute_utilization(remaining, host.capacity) + kUtilizationPerStart * start_count};
+  }
+
+  const Packing& packing_;
+  Resources largest_size_;
+  std::size_t cursor_ = 0;
+};
+
+// Small if little is left, and if what is left has both resources in the proportion of the demand.
+double compute_waste(const Packing& packing, const Resources& remaining) {
+  return packing.compute_weight(remaining);
+}
+
+}  // namespace
+
+bool spread_items(Packing& packing) {
+  Spreader spreader(packing);
+  for (const std::size_t item_index : packing.list_unplaced_by_weight(packing.get_items().size())) {
+    const std::size_t host_index = spreader.choose_host(packing.get_items()[item_index]);
+    if (host_index == kNoHost) {
+      return false;
+    }
+    packing.assign_item(item_index, host_index);
+  }
+  return true;
+}
+
+void fit_items_tightly(Packing& packing, std::size_t item_count) {
+  for (const std::size_t item_index : packing.list_unplaced_by_weight(item_count)) {
+    const std::size_t host_index = find_best_fit(packing, packing.get_items()[item_index]);
+    if (host_index != kNoHost) {
+      packing.assign_item(item_index, host_index);
+    }
+  }
+}
+
+std::size_t find_best_fit(const Packing& packing, const PackingItem& item,
+                          std::span<const Resources> available) {
+  const std::vector<PackingHost>& hosts = packing.get_hosts();
+  const HostFilter filter(packing, item);
+  std::size_t best_index = kNoHost;
+  HostCost best_cost = kInfiniteCost;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    const Resources& free = available.empty() ? hosts[index].free : available[index];
+    if (!item.size.fits_in(free)) {
+      continue;
+    }
+    const HostCost cost{filter.compute_penalty(hosts[index]),
+                        compute_waste(packing, free - item.size)};
+    if (cost < best_cost && filter.permits_host(hosts[index])) {
+      best_cost = cost;
+      best_index = index;
+    }
+  }
+  return best_index;
+}
+
+}  // namespace qfence

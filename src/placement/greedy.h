@@ -1,0 +1,21 @@
+#pragma once
+
+// Single-pass heuristics. Each takes the unplaced items heaviest first.
+
+#include "placement/packing.h"
+
+namespace qfence {
+
+// Spreads the load and the starts, but keeps the room for the cluster's largest VM where it can.
+// Returns false as soon as an item does not fit.
+bool spread_items(Packing& packing);
+
+// Places as many of the first `item_count` items as fit, by best fit.
+void fit_items_tightly(Packing& packing, std::size_t item_count);
+
+// The permitted host that the item fills best, or kNoHost. If `available` is not empty, it replaces
+// the hosts' free resources.
+std::size_t find_best_fit(const Packing& packing, const PackingItem& item,
+                          std::span<const Resources> available = {});
+
+}  // namespace qfence

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "placement/packing.h"
+
+namespace qfence {
+
+// Pins each VM that has initial_hosts and never ran, round-robin over those hosts that have room.
+void pin_to_initial_hosts(Packing& packing);
+
+}  // namespace qfence

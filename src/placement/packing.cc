@@ -1,0 +1,120 @@
+#include "placement/packing.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace qfence {
+namespace {
+
+constexpr int kQuarantinePenalty = 1 << 21;
+constexpr int kAvoidedHostPenalty = 1 << 20;
+
+// One unit's share of the supply, times the ratio of demand to supply.
+double compute_unit_weight(std::int64_t demand, std::int64_t supply) {
+  const auto available = static_cast<double>(std::max<std::int64_t>(supply, 1));
+  return static_cast<double>(demand) / available / available;
+}
+
+}  // namespace
+
+PackingItem::PackingItem(const ClusterState& state, const Vm& first_vm, DemandKind demand_kind)
+    : vm(&first_vm),
+      kind(demand_kind),
+      size(first_vm.get_size()),
+      order(get_service_order(state, first_vm)),
+      has_rules(!state.get_rule_set().get_rule_indexes(first_vm.id).empty()),
+      excluded_host(first_vm.host),
+      avoided_host(first_vm.avoids_previous_host ? first_vm.previous_host : HostId()) {}
+
+Packing::Packing(const ClusterState& state, std::vector<PackingHost> hosts,
+                 std::vector<PackingItem> items, PlacementAssumptions assumptions)
+    : state_(&state),
+      hosts_(std::move(hosts)),
+      items_(std::move(items)),
+      assumptions_(std::move(assumptions)) {
+  Resources demand;
+  for (const PackingItem& item : items_) {
+    demand += item.size;
+  }
+  const Resources supply = sum_free_resources();
+  memory_weight_ = compute_unit_weight(demand.memory_mib, supply.memory_mib);
+  vcpu_weight_ = compute_unit_weight(demand.vcpus, supply.vcpus);
+}
+
+void Packing::assign_item(std::size_t item_index, std::size_t host_index) {
+  PackingItem& item = items_[item_index];
+  PackingHost& host = hosts_[host_index];
+  item.host_index = host_index;
+  host.free -= item.size;
+  host.item_indexes.push_back(item_index);
+  if (item.has_rules) {
+    item.visit_vms([&](const Vm& vm) { assumptions_.arriving_vms[vm.id] = host.record->id; });
+  }
+}
+
+void Packing::unassign_item(std::size_t item_index) {
+  PackingItem& item = items_[item_index];
+  PackingHost& host = hosts_[std::exchange(item.host_index, kNoHost)];
+  item.is_pinned = false;
+  host.free += item.size;
+  std::erase(host.item_indexes, item_index);
+  if (item.has_rules) {
+    item.visit_vms([&](const Vm& vm) { assumptions_.arriving_vms.erase(vm.id); });
+  }
+}
+
+void Packing::unassign_unpinned_items() {
+  for (std::size_t index = 0; index < items_.size(); ++index) {
+    if (items_[index].is_placed() && !items_[index].is_pinned) {
+      unassign_item(index);
+    }
+  }
+}
+
+void Packing::pin_item(std::size_t item_index, std::size_t host_index) {
+  assign_item(item_index, host_index);
+  items_[item_index].is_pinned = true;
+}
+
+std::vector<std::size_t> Packing::list_unplaced_by_weight(std::size_t item_count) const {
+  std::vector<std::pair<double, std::size_t>> entries;
+  for (std::size_t index = 0; index < item_count; ++index) {
+    if (!items_[index].is_placed()) {
+      entries.emplace_back(-compute_weight(items_[index].size), index);
+    }
+  }
+  std::ranges::sort(entries);
+  std::vector<std::size_t> indexes(entries.size());
+  std::ranges::transform(entries, indexes.begin(), [](const auto& entry) { return entry.second; });
+  return indexes;
+}
+
+Resources Packing::sum_free_resources() const {
+  Resources total;
+  for (const PackingHost& host : hosts_) {
+    total += host.free;
+  }
+  return total;
+}
+
+HostFilter::HostFilter(const Packing& packing, const PackingItem& item) : item_(&item) {
+  if (item.has_rules) {
+    rules_.emplace(packing.get_state(), *item.vm, packing.get_assumptions());
+  }
+}
+
+bool HostFilter::permits_host(const PackingHost& host) const {
+  return host.record->id != item_->excluded_host &&
+         (host.has_stable_storage || !item_->needs_stable_storage) &&
+         (!rules_ || rules_->find_violated_rule(*host.record) == nullptr);
+}
+
+int HostFilter::compute_penalty(const PackingHost& host) const {
+  int penalty = host.is_quarantined ? kQuarantinePenalty : 0;
+  if (item_->avoided_host.is_set() && host.record->id == item_->avoided_host) {
+    penalty += kAvoidedHostPenalty;
+  }
+  return rules_ ? penalty + rules_->count_unmet_preferences(*host.record) : penalty;
+}
+
+}  // namespace qfence

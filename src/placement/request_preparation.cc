@@ -1,0 +1,54 @@
+#include "cluster/commands.h"
+#include "placement/demand.h"
+#include "placement/packer.h"
+#include "placement/planner.h"
+
+namespace qfence {
+namespace {
+
+// The host that the planner would choose for the VM and its affinity group; unset if there is none.
+HostId choose_other_host(const PlanContext& context, const Vm& vm) {
+  const std::vector<VmId> ids = list_vms_moving_with(context.state, vm);
+  PackingProblem problem{.hosts = collect_usable_hosts(context),
+                         .assumptions = {.departing_vms = {ids.begin(), ids.end()}}};
+  for (const VmId id : ids) {
+    problem.items.emplace_back(context.state, *context.state.find_vm(id), DemandKind::kEvacuation);
+  }
+  const Packing packing = solve_packing(context.state, problem);
+  const PackingItem& item = packing.get_items().front();
+  return item.is_placed() ? packing.get_hosts()[item.host_index].record->id : HostId();
+}
+
+template <typename Move>
+void add_hints(const PlanContext& context, const Move& move, cluster_pb::MoveHints& hints) {
+  if (const Vm* vm = context.state.find_vm(move.vm());
+      move.to().empty() && vm != nullptr && vm->is_active()) {
+    hints.set_suggested_host(choose_other_host(context, *vm).get_value());
+  }
+  for (const HostId id : context.health.silent_hosts) {
+    const Host* host = context.state.find_host(id);
+    if (host != nullptr && host->accepts_vms() &&
+        (move.to().empty() || move.to() == host->get_name())) {
+      hints.add_silent_hosts(id.get_value());
+    }
+  }
+}
+
+}  // namespace
+
+Status prepare_request(const ClusterState& state, const HostHealth& health,
+                       cluster_pb::Command& command) {
+  const PlanContext context{state, health, state.get_cluster_time_ms()};
+  command.clear_move_hints();
+  if (command.has_relocate_vm()) {
+    add_hints(context, command.relocate_vm(), *command.mutable_move_hints());
+  } else if (command.has_migrate_vm()) {
+    add_hints(context, command.migrate_vm(), *command.mutable_move_hints());
+  } else if (!is_operator_command(command)) {
+    return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not an operator command",
+                      get_operation_name(command));
+  }
+  return {};
+}
+
+}  // namespace qfence
