@@ -1,0 +1,98 @@
+"""P2: a host writes only within its lease, and its VMs start elsewhere only after the deadline."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+
+from ..evidence import LeaseRow
+from ..writer_log import NEVER_NS, Instance
+from .history import History
+
+
+def check_self_fencing(history: History) -> Iterator[str]:
+    yield from _check_lease_lengths(history)
+    yield from _check_writes(history)
+    yield from _check_fence_times(history)
+    for instances in history.evidence.instances.values():
+        for old, new in pairwise(instances):
+            if old.host != new.host:
+                yield from _check_takeover(history, old, new)
+
+
+def _check_lease_lengths(history: History) -> Iterator[str]:
+    format_time = history.evidence.format_time
+    for rows in history.evidence.leases.values():
+        for row in rows:
+            if row.deadline_ns - row.time_ns > history.longest_lease_ns:
+                yield (f"{row.host} held the deadline {format_time(row.deadline_ns)} at "
+                       f"{format_time(row.time_ns)}, more than lease_ms ahead")
+
+
+def _list_lease_gaps(rows: list[LeaseRow]) -> list[tuple[int, int]]:
+    """Returns the open intervals, after the first grant, in which the host held no lease."""
+    return [(row.deadline_ns, following.time_ns) for row, following in pairwise(rows)
+            if following.time_ns > row.deadline_ns]
+
+
+def _check_writes(history: History) -> Iterator[str]:
+    evidence = history.evidence
+    gaps = {host: _list_lease_gaps(rows) for host, rows in evidence.leases.items()}
+    delayed_hosts = {host for row in evidence.get_faults("hold_writes") for host in row["hosts"]}
+    for instance in evidence.writer_log.iterate_instances():
+        lease = history.find_final_lease(instance.host, instance.open_ns)
+        if lease is None:
+            yield f"{instance} opened its disk before its host had a lease"
+            continue
+        # A rejected write also shows a running VM, unless the network had held the write back.
+        attempts: list[Sequence[int]] = [instance.write_times_ns]
+        if instance.host not in delayed_hosts:
+            attempts.append(instance.rejected_times_ns)
+        late_writes = (
+            (time_ns, deadline_ns)
+            for deadline_ns, renewal_ns in [*gaps[instance.host], (lease.deadline_ns, NEVER_NS)]
+            for times in attempts
+            for time_ns in times[bisect_right(times, deadline_ns):bisect_left(times, renewal_ns)]
+            if not history.is_disarmed(instance.host, time_ns))
+        if late_write := next(late_writes, None):
+            yield (f"{instance} wrote at {evidence.format_time(late_write[0])}, after its host's "
+                   f"deadline {evidence.format_time(late_write[1])}")
+
+
+def _check_fence_times(history: History) -> Iterator[str]:
+    format_time = history.evidence.format_time
+    for row in history.evidence.get_host_events("fenced"):
+        lease = (history.final_leases.get((row["host"], row["incarnation"])) if "incarnation" in row
+                 else history.find_final_lease(row["host"], row["time_ns"]))
+        if lease and row["time_ns"] <= lease.deadline_ns:
+            yield (f"{lease.host} was declared fenced at {format_time(row['time_ns'])}, before its "
+                   f"deadline {format_time(lease.deadline_ns)}")
+
+
+def _check_takeover(history: History, old: Instance, new: Instance) -> Iterator[str]:
+    lease = history.find_final_lease(old.host, old.open_ns)
+    # A migration target opens early, and takes over with its first write.
+    takeover_ns = new.find_write_after(0) if new.is_standby else new.open_ns
+    if lease is None or takeover_ns is None or takeover_ns > lease.deadline_ns:
+        return
+    if not _could_confirm_stop(history, old, takeover_ns):
+        format_time = history.evidence.format_time
+        yield (f"{new} started at {format_time(takeover_ns)}, before the deadline "
+               f"{format_time(lease.deadline_ns)} of {old.host}, which had not confirmed a stop")
+
+
+def _could_confirm_stop(history: History, old: Instance, takeover_ns: int) -> bool:
+    if old.last_activity_ns >= takeover_ns:
+        return False
+    if history.connectivity.find_isolation(old.host, old.last_activity_ns, takeover_ns):
+        return False
+    if history.was_stop_requested(old) or old.is_standby and not old.write_times_ns:
+        return True
+    # Otherwise the instance must have ended on a host that was still able to report it.
+    failure_times = history.get_event_times(old.host, "reset")
+    failure_times += [fault["begin_ns"] for fault in history.evidence.get_faults("crash")
+                      if fault.get("target") != "daemon" and old.host in fault["hosts"]]
+    if any(interval.overlaps(old.last_activity_ns, takeover_ns)
+           for interval in history.storage_faults):
+        return True  # The block service cannot tell when the instance ended.
+    return old.close_ns < history.evidence.end_ns and not any(
+        old.open_ns <= time_ns <= old.close_ns for time_ns in failure_times)

@@ -1,0 +1,75 @@
+"""Runs every check and computes the content of summary.json."""
+
+from collections import Counter
+
+from ..evidence import NS_PER_MS, Evidence
+from ..percentiles import compute_percentiles
+from ..schema import Table
+from .durability import check_durability
+from .history import History
+from .minority import check_minority
+from .outages import find_outages
+from .recovery import check_recovery
+from .self_fencing import check_self_fencing
+from .single_writer import check_single_writer
+
+MAX_LISTED_VIOLATIONS = 20
+PROMISES = {
+    "P1": ("one writer for each disk, with increasing epochs", check_single_writer),
+    "P2": ("writes stop before the deadline, restarts come after it", check_self_fencing),
+    "P3": ("recovery within 2 minutes, by priority, without overcommit", check_recovery),
+    "P4": ("acknowledged requests survive", check_durability),
+    "P5": ("a minority refuses all changes", check_minority),
+}
+
+
+def compute_summary(history: History) -> Table:
+    evidence = history.evidence
+    promises = {}
+    for name, (description, check) in PROMISES.items():
+        violations = list(check(history))
+        promises[name] = {"verdict": "violated" if violations else "held",
+                          "description": description, "violation_count": len(violations),
+                          "violations": violations[:MAX_LISTED_VIOLATIONS]}
+    instances = list(evidence.writer_log.iterate_instances())
+    return {
+        "version": 1,
+        "all_held": not any(promise["violation_count"] for promise in promises.values()),
+        "promises": promises,
+        **_summarize_outages(history),
+        "fence_count": len(evidence.get_host_events("fenced")),
+        "fenced_hosts": sorted({row["host"] for row in evidence.get_host_events("fenced")}),
+        "final_states": dict(Counter(vm["state"] for vm in evidence.final_vms.values())),
+        "writes": {"accepted": sum(len(instance.write_times_ns) for instance in instances),
+                   "rejected": sum(len(instance.rejected_times_ns) for instance in instances),
+                   "rejected_opens": evidence.writer_log.rejected_open_count},
+        "requests": _summarize_requests(evidence),
+        "unexpected_exits": [f"{row['host']}: {row['reason']}" for row in evidence.host_events
+                             if row["event"] == "unexpected_exit"],
+        "daemons": evidence.resources,
+    }
+
+
+def _summarize_outages(history: History) -> Table:
+    evidence = history.evidence
+    outages = find_outages(history)
+    downtimes_ms = [(outage.old.disk, outage.downtime_ns / NS_PER_MS)
+                    for outage in outages if outage.downtime_ns is not None]
+    return {
+        "recovered_vm_count": len(downtimes_ms),
+        "unrecovered_vm_count": len(outages) - len(downtimes_ms),
+        "downtime_ms": compute_percentiles(downtime_ms for _, downtime_ms in downtimes_ms),
+        "overhead_ms": compute_percentiles(
+            downtime_ms - evidence.inventory["lease_ms"]
+            - evidence.vms.get(name, {}).get("boot_ms", 0) for name, downtime_ms in downtimes_ms),
+    }
+
+
+def _summarize_requests(evidence: Evidence) -> Table:
+    counts = Counter(request["result"] for request in evidence.requests)
+    return {
+        **{result: counts[result] for result in ("ok", "refused", "unknown")},
+        "latency_ms": compute_percentiles(
+            (request["complete_ns"] - request["invoke_ns"]) / NS_PER_MS
+            for request in evidence.requests if request["result"] == "ok"),
+    }

@@ -1,0 +1,127 @@
+"""All processes of one lab, and the operations that actions build on."""
+
+import asyncio
+import random
+import signal
+import time
+from collections.abc import Iterable
+from functools import cached_property
+from pathlib import Path
+
+from .addresses import Subnet
+from .block_service import BlockService
+from .host import Host
+from .http_client import HttpClient
+from .hypervisor import create_hypervisor
+from .json_lines import append_row
+from .leader_tracker import LeaderTracker
+from .load_pool import LoadPool
+from .network import Network
+from .processes import Process
+from .scenario import Scenario
+from .service import Service
+from .tasks import TaskSet
+
+
+class Cluster:
+    def __init__(self, scenario: Scenario, output_directory: Path, features: set[str]) -> None:
+        """`features` names the optional machinery to set up; see actions.FEATURES."""
+        self.scenario = scenario
+        self.features = features
+        self.output_directory = output_directory
+        self.work_directory = output_directory / "work"
+        self.cluster_directory = self.work_directory / "cluster"  # Written by cluster init.
+        self.client_config_path = self.cluster_directory / "client.toml"
+        self.random = random.Random(scenario.seed)
+        self.hypervisor = create_hypervisor(scenario.hypervisor)
+        self._subnet = Subnet()
+        self.hosts = {
+            spec.name: Host(spec, self.cluster_directory / "hosts" / spec.name,
+                            [self._subnet.get_host_ip(index, link_index)
+                             for link_index in range(scenario.link_count)],
+                            self.hypervisor, self._handle_exit)
+            for index, spec in enumerate(scenario.voters)}
+        self.network = Network(self.work_directory / "network", scenario.seed)
+        self.block_service = BlockService(
+            self.work_directory / "storage", scenario.storage["mode"],
+            [self._subnet.get_shard_address(index) for index in range(scenario.shard_count)])
+        self.load_pool = LoadPool(self.cluster_directory, self.work_directory)
+        self.leader_tracker = LeaderTracker(self.hosts.values())
+        self.requests = TaskSet()  # The operator's requests in flight.
+        self._power_losses = TaskSet()
+
+    @cached_property
+    def client(self) -> HttpClient:
+        return HttpClient(self.cluster_directory)
+
+    def list_members(self) -> list[Host]:
+        """Returns every voter, except the spares that were never added."""
+        return [host for host in self.hosts.values()
+                if not host.spec.is_spare or host.config_path.exists()]
+
+    def list_services(self) -> list[Service]:
+        return [*self.load_pool.workers, *self.network.proxies, *self.block_service.shards.values()]
+
+    def resolve_selectors(self, selectors: Iterable[str]) -> list[str]:
+        """Returns each selected host once, in the order of `selectors`."""
+        names: list[str] = []
+        for selector in selectors:
+            if selector in ("leader", "leader-rack"):
+                leader = self.leader_tracker.find_leader()
+                selector = leader.name if selector == "leader" else leader.spec.rack
+            names += [selector] if selector in self.hosts else [
+                host.name for host in self.list_members() if selector in ("all", host.spec.rack)
+            ] or [name for name, host in self.hosts.items() if host.spec.rack == selector]
+        return list(dict.fromkeys(names))
+
+    def record_host_event(self, host: Host, event: str, reason: str) -> None:
+        append_row(self.work_directory / "lab-events.jsonl", {
+            "time_ns": time.monotonic_ns(), "host": host.name, "event": event, "reason": reason})
+
+    async def kill_processes(self, hosts: Iterable[Host], target: str) -> None:
+        for process in [process for host in hosts for process in host.kill(target)]:
+            await process.wait_for_exit()
+
+    async def power_off(self, hosts: list[Host]) -> None:
+        await self.network.send_command("power_off", hosts=[host.name for host in hosts])
+        await self.kill_processes(hosts, "host")
+
+    async def power_on(self, hosts: list[Host]) -> None:
+        await self.network.send_command("power_on", hosts=[host.name for host in hosts])
+        await asyncio.gather(*(host.start() for host in hosts))
+
+    async def wait_for_resets(self) -> None:
+        await self._power_losses.stop(timeout_s=None)
+
+    async def stop(self) -> None:
+        hosts = self.hosts.values()
+        # Daemons first, or they would record the end of the VMs as failures.
+        await self.kill_processes(hosts, "daemon")
+        await self.kill_processes(hosts, "host")
+        try:
+            await self.wait_for_resets()
+            await self.requests.stop()
+            await asyncio.sleep(0.1)  # The block service logs the last closes.
+        finally:
+            for service in self.list_services():
+                await service.stop()
+            if "client" in vars(self):
+                self.client.close()
+            self._subnet.release()
+
+    def _handle_exit(self, host: Host, process: Process) -> None:
+        status = process.exit_status.result()
+        is_watchdog = process is host.watchdog
+        if status not in (0, -signal.SIGKILL, -signal.SIGTERM, -signal.SIGUSR1):
+            self.record_host_event(host, "unexpected_exit", process.describe_exit())
+        if is_watchdog:
+            self.record_host_event(host, "reset", "the watchdog died or its timer fired")
+        if is_watchdog or process is host.leaving_daemon:
+            # Until the network is silent, the daemon must neither act nor close its connections.
+            host.pause("daemon")
+            self._power_losses.start_task(self._finish_power_loss(host, process))
+
+    async def _finish_power_loss(self, host: Host, process: Process) -> None:
+        await self.power_off([host])
+        await process.wait_for_exit()
+        self.record_host_event(host, "powered_off", f"{process.name} ended")

@@ -1,0 +1,42 @@
+"""Founds the lab's cluster with `qfence cluster init`, as an operator would."""
+
+from .addresses import PEER_PORT, PEER_PROXY_PORT
+from .cluster import Cluster
+from .errors import LabError
+from .host import Host
+from .network import get_storage_proxy_address
+from .processes import Process, get_program_path
+from .schema import Table
+from .toml_files import format_toml
+
+
+async def found_cluster(cluster: Cluster) -> None:
+    path = cluster.work_directory / "cluster.toml"
+    path.write_text(format_toml({
+        "name": "lab", "settings": cluster.scenario.settings,
+        "hosts": [describe_host(cluster, host) for host in cluster.list_members()]}))
+    process = Process([get_program_path("qfence"), "cluster", "init", path,
+                       "--output", cluster.cluster_directory], path.with_name("cluster-init.log"))
+    if await process.wait_for_exit():
+        raise LabError("qfence cluster init refused the scenario's [cluster], [daemon] or "
+                       f"[[hosts]]: {process.log_path.read_text().strip()}")
+
+
+def describe_host(cluster: Cluster, host: Host) -> Table:
+    """Returns the host's table of cluster.toml."""
+    spec = host.spec
+    options: Table = {
+        "listen": [f"{ip}:{PEER_PORT}" for ip in host.link_ips],
+        "event_log": host.event_log_path,
+        "watchdog_directory": host.runtime_directory,
+    }
+    role: Table = {"witness": True}
+    if not spec.is_witness:
+        role = {"rack": spec.rack, "memory_mib": spec.memory_mib, "vcpus": spec.vcpus}
+        options |= cluster.hypervisor.get_daemon_options(host)
+        options["storage"] = [
+            get_storage_proxy_address(host, index) if "storage_proxy" in cluster.features
+            else address for index, address in enumerate(cluster.block_service.addresses)]
+    return {"name": spec.name, **role, "api_address": host.api_address,
+            "addresses": [f"{ip}:{PEER_PROXY_PORT}" for ip in host.link_ips],
+            "daemon": options | cluster.scenario.daemon_options}

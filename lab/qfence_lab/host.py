@@ -1,0 +1,123 @@
+"""The processes and directories of one host."""
+
+import asyncio
+import shutil
+import signal
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from .addresses import API_PORT
+from .hypervisor import Hypervisor
+from .processes import Process, get_program_path, send_signal, wait_for_state
+from .scenario import HostSpec
+from .usage import UsageMeter
+
+
+class Host:
+    def __init__(self, spec: HostSpec, directory: Path, link_ips: list[str], hypervisor: Hypervisor,
+                 handle_exit: Callable[["Host", Process], None]) -> None:
+        """`handle_exit` is called when the daemon or the watchdog ends without Process.kill."""
+        self.spec = spec
+        self.name = spec.name
+        self.directory = directory
+        self.link_ips = link_ips
+        self.api_address = f"{link_ips[0]}:{API_PORT}"
+        self.config_path = directory / "qfenced.toml"
+        self.state_directory = directory / "state"
+        self.runtime_directory = directory / "run"
+        self.event_log_path = directory / "qfenced-events.jsonl"
+        self.lease_log_path = directory / "leases.csv"
+        self.environment: dict[str, str] = {}
+        self.daemon: Process | None = None
+        self.watchdog: Process | None = None
+        self.services: list[Process] = []
+        self.leaving_daemon: Process | None = None  # Its exit powers the host off.
+        self.daemon_meter = UsageMeter()
+        self.watchdog_meter = UsageMeter()
+        self._hypervisor = hypervisor
+        self._handle_exit = handle_exit
+
+    def get_processes(self, target: str = "host") -> list[Process]:
+        """Returns the running processes of `target`: host, daemon or watchdog."""
+        processes = {"daemon": [self.daemon], "watchdog": [self.watchdog],
+                     "host": [self.daemon, self.watchdog, *self.services]}[target]
+        return [process for process in processes if process and process.is_running]
+
+    @property
+    def is_up(self) -> bool:
+        return bool(self.get_processes("daemon") and self.get_processes("watchdog"))
+
+    async def start(self) -> None:
+        """Starts whatever is down."""
+        if not self.get_processes("watchdog"):
+            await self._hypervisor.start_host(self)
+            self.watchdog = self._start_program("qfence-watchdog", [
+                *self._hypervisor.get_watchdog_arguments(), "--host", self.name,
+                "--runtime-directory", self.runtime_directory,
+                "--state-directory", self.directory / "fence", "--lease-log", self.lease_log_path,
+                "--event-log", self.directory / "watchdog-events.jsonl"])
+        if not self.get_processes("daemon"):
+            self.daemon = self._start_program("qfenced", ["--config", self.config_path])
+
+    def kill(self, target: str = "host") -> list[Process]:
+        """Sends SIGKILL, and returns the processes to wait for."""
+        self.sample_usage()
+        processes = self.get_processes(target)
+        self._signal_detached(target, signal.SIGKILL)
+        for process in processes:
+            process.kill()
+        return processes
+
+    def pause(self, target: str) -> Callable[[], None]:
+        """Sends SIGSTOP, and returns the function that resumes the same processes."""
+        processes = self.get_processes(target)
+        for process in processes:
+            process.pause(includes_group=target == "host")
+        self._signal_detached(target, signal.SIGSTOP)
+
+        def resume() -> None:
+            for process in processes:
+                process.resume(includes_group=target == "host")
+            self._signal_detached(target, signal.SIGCONT)
+        return resume
+
+    def sample_usage(self) -> None:
+        self.daemon_meter.sample_process(self.daemon)
+        self.watchdog_meter.sample_process(self.watchdog)
+
+    async def save_state(self) -> None:
+        """Takes a crash-consistent copy of the state directory, for replace_state("stale")."""
+        for daemon in self.get_processes("daemon"):
+            daemon.pause()
+            await wait_for_state(daemon.pid, "TZX")
+            shutil.copytree(self.state_directory, self.directory / "stale-state")
+            daemon.resume()
+
+    async def replace_state(self, disk: str) -> None:
+        """`disk` is keep, empty, stale or corrupt. Precondition: the daemon is down."""
+        if disk != "keep":
+            await asyncio.to_thread(self._replace_state_files, disk)
+
+    def _replace_state_files(self, disk: str) -> None:
+        if disk == "corrupt":
+            for path in filter(Path.is_file, self.state_directory.rglob("*")):
+                content = bytearray(path.read_bytes())
+                content[200::97] = bytes(byte ^ 0x5A for byte in content[200::97])
+                path.write_bytes(content)
+            return
+        shutil.rmtree(self.state_directory)
+        if disk == "stale" and (self.directory / "stale-state").exists():
+            shutil.copytree(self.directory / "stale-state", self.state_directory)
+        else:
+            self.state_directory.mkdir(mode=0o700)
+
+    def _signal_detached(self, target: str, signal_number: int) -> None:
+        for pid in self._hypervisor.list_detached_pids(self) if target == "host" else []:
+            send_signal(pid, signal_number)
+
+    def _start_program(self, name: str, arguments: Sequence[object]) -> Process:
+        process = Process([get_program_path(name), *arguments], self.directory / f"{name}.log",
+                          self.environment)
+        process.exit_status.add_done_callback(
+            lambda _: None if process.is_exit_expected else self._handle_exit(self, process))
+        return process

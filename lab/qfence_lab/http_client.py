@@ -1,0 +1,146 @@
+"""An asynchronous HTTPS client that sends each request once and knows whether it was sent."""
+
+import asyncio
+import json
+import re
+import ssl
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import cast
+
+from .schema import Table
+
+DEFAULT_TIMEOUT_S = 20.0
+MAX_CONNECTIONS_PER_HOST = 128
+# Below the server's idle timeout, so that a request never races with the server's close.
+MAX_IDLE_S = 20.0
+_CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)")
+
+
+@dataclass(slots=True)
+class Exchange:
+    """One request and its outcome. `status` is 0 if no response arrived."""
+
+    method: str
+    path: str
+    request_body: Table | None = None
+    headers: dict[str, str] | None = None
+    is_sent: bool = False
+    status: int = 0
+    content: bytes = b""
+    failure: str = "the lab stopped"
+
+    @property
+    def is_ok(self) -> bool:
+        return 200 <= self.status < 300
+
+    def parse_body(self) -> Table:
+        return cast(Table, json.loads(self.content))
+
+    def get_outcome(self) -> Table:
+        """Returns `result`, `revision` and, after a failure, `error` and `message`."""
+        body = self.parse_body() if self.content.startswith(b"{") else {}
+        if self.is_ok:
+            return {"result": "ok", "revision": body.get("revision")}
+        error = body.get("error", {})
+        is_refused = not self.is_sent or error.get("outcome") == "refused"
+        return {"result": "refused" if is_refused else "unknown", "revision": None,
+                "error": error.get("code", "no_response" if self.is_sent else "not_sent"),
+                "message": error.get("message", self.failure)}
+
+
+class _Connection(asyncio.Protocol):
+    def __init__(self) -> None:
+        self.is_reusable = True
+        self.last_use_s = 0.0
+        self._buffer = bytearray()
+        self._response: asyncio.Future[tuple[int, bytes]] | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.is_reusable = False
+        if self._response and not self._response.done():
+            self._response.set_exception(ConnectionError("the connection was lost"))
+
+    def eof_received(self) -> None:
+        self.is_reusable = False
+
+    def send_request(self, request: bytes) -> asyncio.Future[tuple[int, bytes]]:
+        self._response = asyncio.get_running_loop().create_future()
+        self.transport.write(request)
+        return self._response
+
+    def data_received(self, data: bytes) -> None:
+        self._buffer += data
+        body_offset = self._buffer.find(b"\r\n\r\n") + 4
+        if body_offset < 4:
+            return
+        header = self._buffer[:body_offset].lower()
+        length = _CONTENT_LENGTH.search(header)
+        if length and len(self._buffer) < body_offset + int(length[1]):
+            return
+        self.is_reusable = length is not None and b"\r\nconnection: close" not in header
+        if self._response and not self._response.done():
+            self._response.set_result((int(header[9:12]), bytes(self._buffer[body_offset:])))
+        self._buffer.clear()
+
+
+class HttpClient:
+    """Keeps a pool of connections to each address, with one request in flight on each."""
+
+    def __init__(self, cluster_directory: Path) -> None:
+        self._context = ssl.create_default_context(cafile=cluster_directory / "ca.pem")
+        self._token = (cluster_directory / "admin.token").read_text().strip()
+        self._idle: dict[str, list[_Connection]] = defaultdict(list)
+        self._slots: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONNECTIONS_PER_HOST))
+
+    async def send_request(self, address: str, exchange: Exchange,
+                           timeout_s: float = DEFAULT_TIMEOUT_S) -> Exchange:
+        """Fills in and returns `exchange`, which is also accurate after a cancellation."""
+        try:
+            async with asyncio.timeout(timeout_s), self._slots[address]:
+                await self._exchange(address, await self._acquire_connection(address), exchange)
+        except OSError as error:
+            exchange.failure = str(error) or f"no response within {timeout_s} s"
+        return exchange
+
+    def close(self) -> None:
+        for connections in self._idle.values():
+            while connections:
+                connections.pop().transport.abort()
+
+    async def _acquire_connection(self, address: str) -> _Connection:
+        idle = self._idle[address]
+        while idle:
+            connection = idle.pop()
+            if connection.is_reusable and time.monotonic() - connection.last_use_s < MAX_IDLE_S:
+                return connection
+            connection.transport.abort()
+        ip, _, port = address.rpartition(":")
+        _, connection = await asyncio.get_running_loop().create_connection(
+            _Connection, ip, int(port), ssl=self._context)
+        if not connection.is_reusable:
+            raise ConnectionError("the server closed the connection")
+        return connection
+
+    async def _exchange(self, address: str, connection: _Connection, exchange: Exchange) -> None:
+        body = "" if exchange.request_body is None else json.dumps(exchange.request_body)
+        headers = {"Host": address, "Authorization": f"Bearer {self._token}",
+                   "Content-Type": "application/json", "Content-Length": len(body),
+                   **(exchange.headers or {})}
+        header_text = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        request = f"{exchange.method} {exchange.path} HTTP/1.1\r\n{header_text}\r\n{body}"
+        exchange.is_sent = True
+        try:
+            exchange.status, exchange.content = await connection.send_request(request.encode())
+        finally:
+            if exchange.status and connection.is_reusable:
+                connection.last_use_s = time.monotonic()
+                self._idle[address].append(connection)
+            else:
+                connection.transport.abort()

@@ -1,0 +1,118 @@
+"""Fixtures that run clusters of real processes.
+
+A document is a dictionary with the structure of a scenario file; qfence_lab.fleet builds them.
+Both fixtures fail the test if a promise is violated or a daemon crashes.
+
+    def test_scripted(run_lab):
+        evidence = run_lab(make_fleet(), duration_s=15,
+                           events=[make_event(1, "crash", hosts=["r1"])])
+        assert evidence.get_fenced_hosts() == set(evidence.faults[0]["hosts"])
+
+    def test_interactive(start_lab):
+        lab = start_lab(make_small_fleet())
+        assert lab.run_cli("vm", "disable", "vm-1").returncode == 0
+        wait_until(lambda: lab.get_vms()["vm-1"]["state"] == "stopped")
+
+See qfence_lab.evidence.Evidence and qfence_lab.live.LiveLab for the rest of the interface.
+"""
+
+import itertools
+import os
+import shutil
+import socket
+import time
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from qfence_lab.console import Console
+from qfence_lab.limits import count_cores
+from qfence_lab.live import LiveLab
+from qfence_lab.runner import run_scenario
+from qfence_lab.scenario_parser import load_scenario
+from qfence_lab.toml_files import format_toml
+
+os.environ.setdefault("QFENCE_BIN_DIRECTORY", str(Path(__file__).parents[2] / "build" / "bin"))
+os.environ.setdefault("PYTHONPATH", str(Path(__file__).parents[2] / "lab"))
+
+LARGE_LAB_HOST_COUNT = 40
+CORES_PER_LARGE_LAB = 8
+
+
+@contextmanager
+def reserve_machine(document):
+    """Limits the number of large labs among all test processes on this machine."""
+    with socket.socket(socket.AF_UNIX) as slot:
+        if sum(table.get("count", 1) for table in document["hosts"]) >= LARGE_LAB_HOST_COUNT:
+            for index in itertools.cycle(range(max(1, count_cores() // CORES_PER_LARGE_LAB))):
+                with suppress(OSError):
+                    slot.bind(f"\0qfence-large-lab-{index}")
+                    break
+                time.sleep(0.1)
+        yield
+
+
+def assert_verdicts(evidence, expected_violations=()):
+    violations = {name: promise["violations"]
+                  for name, promise in evidence.summary["promises"].items()
+                  if promise["violations"]}
+    assert set(violations) == set(expected_violations), f"{evidence.directory}: {violations}"
+    assert not evidence.summary["unexpected_exits"]
+
+
+@contextmanager
+def provide_directories(request, tmp_path_factory):
+    """Yields a function that creates an output directory, which is kept only after a failure."""
+    directories = []
+    failure_count = request.session.testsfailed
+
+    def create_directory():
+        directories.append(tmp_path_factory.mktemp("lab"))
+        print(f"evidence: {directories[-1]}")
+        return directories[-1]
+
+    yield create_directory
+    if request.session.testsfailed == failure_count:
+        for directory in directories:
+            shutil.rmtree(directory)
+
+
+@pytest.fixture
+def run_lab(request, tmp_path_factory):
+    """run_lab(document, expected_violations=(), **top_level_keys) returns the run's Evidence."""
+    def run(document, expected_violations=(), **top_level_keys):
+        document = document | top_level_keys
+        path = create_directory() / "scenario.toml"
+        path.write_text(format_toml(document))
+        with reserve_machine(document):
+            evidence = run_scenario(load_scenario(path), path.parent, Console())
+        Console().report_summary(evidence.summary)
+        assert_verdicts(evidence, expected_violations)
+        return evidence
+
+    with provide_directories(request, tmp_path_factory) as create_directory:
+        yield run
+
+
+def provide_live_labs(request, tmp_path_factory):
+    def start(document, expected_violations=()):
+        stack.enter_context(reserve_machine(document))
+        lab = LiveLab(document, create_directory())
+        stack.callback(lambda: assert_verdicts(lab.stop(), expected_violations))
+        return lab
+
+    with provide_directories(request, tmp_path_factory) as create_directory, ExitStack() as stack:
+        yield start
+
+
+@pytest.fixture
+def start_lab(request, tmp_path_factory):
+    """start_lab(document) returns a LiveLab, which is stopped and checked after the test."""
+    yield from provide_live_labs(request, tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def start_module_lab(request, tmp_path_factory):
+    """Like start_lab, for a module-scoped fixture whose lab several tests share."""
+    yield from provide_live_labs(request, tmp_path_factory)
