@@ -90,6 +90,18 @@ class Evidence:
         return self._read_json_lines("requests.jsonl")
 
     @cached_property
+    def operations(self) -> list[Table]:
+        return self._read_json_lines("operations.jsonl")
+
+    @cached_property
+    def stages(self) -> list[Table]:
+        return self._read_json_lines("stages.jsonl")
+
+    @cached_property
+    def network(self) -> Table:
+        return self._read_json("network.json")
+
+    @cached_property
     def polls(self) -> list[Table]:
         return self._read_json_lines("polls.jsonl")
 

@@ -26,6 +26,7 @@ from .scenario_parser import parse_event
 from .schema import Table
 from .startup import check_processes, start_cluster
 from .tasks import TaskSet, sleep_until
+from .toml_files import format_toml
 
 
 class Lab:
@@ -102,6 +103,7 @@ async def open_lab(scenario: Scenario, output_directory: Path, console: Console,
         feature for event in scenario.events
         for feature in load_actions()[event.action].list_features(event.arguments)}
     with claim_output_directory(output_directory), adopt_orphans():
+        (output_directory / "work" / "scenario.toml").write_text(format_toml(scenario.document))
         cluster = Cluster(scenario, output_directory, features)
         try:
             await start_cluster(cluster, console.report_progress)

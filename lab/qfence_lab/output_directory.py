@@ -31,5 +31,5 @@ def claim_output_directory(directory: Path) -> IO[str]:
             shutil.rmtree(path)
         else:
             path.unlink()
-    (directory / "work").mkdir()
+    (directory / "work").mkdir(mode=0o700)  # It holds keys and the control socket.
     return lock

@@ -4,7 +4,7 @@ import asyncio
 import json
 import signal
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from pathlib import Path
 from typing import Any
 
@@ -13,15 +13,20 @@ from .checker.summary import compute_summary
 from .console import Console
 from .errors import LabError
 from .evidence import Evidence
-from .lab import open_lab
+from .lab import Lab, open_lab
+from .report.page import render_report
 from .scenario import Scenario
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
-def run_scenario(scenario: Scenario, output_directory: Path, console: Console) -> Evidence:
+def run_scenario(scenario: Scenario, output_directory: Path, console: Console,
+                 observe: Callable[[Lab], Coroutine[Any, Any, None]] | None = None) -> Evidence:
+    """`observe` runs beside the events, and is cancelled at duration_s."""
     async def run_events() -> None:
         async with open_lab(scenario, output_directory, console) as lab:
+            if observe:
+                lab.background_tasks.start_task(observe(lab))
             await lab.run_events(scenario.duration_s)
     run_until_signal(run_events())
     return check_evidence(output_directory)
@@ -42,11 +47,12 @@ def run_until_signal(coroutine: Coroutine[Any, Any, None]) -> None:
 
 
 def check_evidence(directory: Path) -> Evidence:
-    """Writes summary.json."""
+    """Writes summary.json and report.html."""
     history = History(Evidence(directory))
     try:
         summary = compute_summary(history)
     except KeyError as error:
         raise LabError(f"{directory}: a row of the evidence lacks the key {error}") from error
     (directory / "summary.json").write_text(json.dumps(summary, indent=1) + "\n")
+    (directory / "report.html").write_text(render_report(history, summary), encoding="utf-8")
     return history.evidence

@@ -42,6 +42,7 @@ class Event:
 
 @dataclass
 class Scenario:
+    document: Table  # As it was parsed.
     seed: int
     duration_s: float
     settings: Table  # The keys of [cluster] that are cluster settings; omitted ones are absent.

@@ -85,7 +85,7 @@ def parse_scenario(document: Table) -> Scenario:
     cluster = values["cluster"]
     witnesses = [HostSpec(WITNESS_NAME)] if cluster["witness"] else []
     scenario = Scenario(
-        seed=values["seed"], duration_s=values["duration_s"],
+        document=document, seed=values["seed"], duration_s=values["duration_s"],
         settings={key: value for key, value in cluster.items() if key in SETTING_FIELDS},
         storage=values["storage"], link_count=cluster["link_count"],
         hypervisor=cluster["hypervisor"], daemon_options=values["daemon"],

@@ -1,0 +1,1 @@
+"""Renders report.html, a self-contained page without scripts."""
