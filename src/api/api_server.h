@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "api/api_backend.h"
+#include "api/http_server.h"
+#include "api/route.h"
+
+namespace qfence {
+
+class ApiService;
+
+// The HTTP API on its own thread. Thread-safe, except where noted.
+class ApiServer {
+ public:
+  // `backend` must stay valid until stop() returns.
+  explicit ApiServer(ApiBackend& backend, const ApiLimits& limits = {});
+  ~ApiServer();
+
+  // Adds a route of the daemon's own, before start(). Its handler runs on the API thread, and may
+  // call RouteCall::respond on any thread.
+  void add_route(Route route);
+  // Applies to new connections.
+  Status set_certificate(const ApiCertificate& certificate);
+  // Returns the bound port. Precondition: set_certificate succeeded.
+  Result<std::uint16_t> start(const std::string& ip_address, std::uint16_t port);
+  // Callbacks that the backend still holds must be destroyed before this object is.
+  void stop();
+
+  // Takes NodeOutput::events, on every host, after the state that they describe is published.
+  void publish_events(std::vector<ClusterEvent> events);
+
+ private:
+  std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<ApiService> service_;  // Destroyed first: its pending calls own connections.
+};
+
+}  // namespace qfence

@@ -1,0 +1,31 @@
+#pragma once
+
+// The limits that docs/api.md states. Each applies to one host.
+
+#include <cstddef>
+
+#include "base/time.h"
+
+namespace qfence {
+
+struct ApiLimits {
+  std::size_t max_connections = 2048;
+  std::size_t max_header_bytes = std::size_t{8} << 10;
+  std::size_t max_body_bytes = std::size_t{1} << 20;
+  std::size_t max_bulk_body_bytes = std::size_t{48} << 20;
+  std::size_t max_public_body_bytes = std::size_t{16} << 10;
+  std::size_t max_pending_requests = 1024;
+  std::size_t max_event_streams = 128;
+  // For each token; requests without a valid token share one allowance. The burst is one second's.
+  double requests_per_second = 10'000;
+  // The fraction of the API thread's time for building lists, so that changes and status stay fast.
+  double list_time_fraction = 0.5;
+  Duration list_time_burst = 2s;
+  Duration handshake_timeout = 15s;
+  Duration idle_timeout = 300s;
+  Duration transfer_timeout = 60s;
+};
+
+constexpr int kMaxJsonDepth = 8;
+
+}  // namespace qfence
