@@ -1,0 +1,109 @@
+#include "blockd/disk_handle.h"
+
+#include "blockd/ownership.h"
+#include "nbd/protocol.h"
+
+namespace qfence::blockd {
+
+DiskHandle::~DiskHandle() {
+  if (image_) {
+    log_.append_row("close", name_, true);
+  }
+}
+
+Result<std::uint64_t> DiskHandle::query_export(const nbd::ExportName& name) {
+  QFENCE_RETURN_IF_ERROR(admit_client(name));
+  return store_.get_image_size(name.disk);
+}
+
+void DiskHandle::open_export(const nbd::ExportName& name, OpenCompletion completion) {
+  name_ = name;
+  const Status status = attach_disk();
+  log_.append_row("open", name_, status.has_value());
+  if (!status) {
+    completion(tl::unexpected(status.error()));
+    return;
+  }
+  if (!name_.is_standby) {
+    raise_epoch_if_newer();
+  }
+  store_.await_durable_owner(*disk_, bind_to_lifetime([this, completion = std::move(completion)] {
+    completion(image_->get_size());
+  }));
+}
+
+std::uint32_t DiskHandle::read_range(std::uint64_t offset, std::span<char> buffer) {
+  return image_->read_range(offset, buffer);
+}
+
+// Invariant: data of an epoch is stored only after that epoch is durable. Otherwise a crash of this
+// service could readmit the previous owner to a disk that its successor has changed.
+void DiskHandle::write_range(std::uint64_t offset, std::string_view data, IoCompletion completion) {
+  raise_epoch_if_newer();
+  if (name_.epoch <= disk_->durable_epoch) {
+    completion(apply_write(offset, data));
+    return;
+  }
+  auto finish_write = [this, offset, data = std::string(data), completion = std::move(completion)] {
+    completion(apply_write(offset, data));
+  };
+  store_.await_durable_owner(*disk_, bind_to_lifetime(std::move(finish_write)));
+}
+
+void DiskHandle::flush_data(IoCompletion completion) {
+  store_.flush_disk(*disk_, bind_to_lifetime([this, completion = std::move(completion)] {
+    completion(disk_->has_flush_failed ? nbd::kErrorIo : nbd::kSuccess);
+  }));
+}
+
+Result<Disk*> DiskHandle::admit_client(const nbd::ExportName& name) {
+  Result<Disk*> disk = store_.get_disk(name.disk);
+  if (!disk || mode_ == Mode::kAudit) {
+    return disk;
+  }
+  const nbd::ExportName& owner = (*disk)->owner;
+  const Claim claim = classify_claim(owner, name);
+  if (claim == Claim::kOwner || claim == Claim::kNewerEpoch) {
+    return disk;
+  }
+  return make_error(ErrorCode::kConflict,
+                    "epoch={} is {}: disk {} is owned by epoch={} host={} instance={}", name.epoch,
+                    claim == Claim::kStaleEpoch ? "stale" : "already used", name.disk, owner.epoch,
+                    owner.host, get_instance(owner));
+}
+
+Status DiskHandle::attach_disk() {
+  const Result<Disk*> disk = admit_client(name_);
+  QFENCE_RETURN_IF_ERROR(disk);
+  const auto image = store_.open_image(**disk);
+  QFENCE_RETURN_IF_ERROR(image);
+  disk_ = *disk;
+  image_ = *image;
+  return {};
+}
+
+void DiskHandle::raise_epoch_if_newer() {
+  if (name_.epoch > disk_->owner.epoch) {
+    store_.set_owner(*disk_, name_);
+  }
+}
+
+// The check and the write run on the thread that changes owners, so no open can come between them.
+std::uint32_t DiskHandle::apply_write(std::uint64_t offset, std::string_view data) {
+  const bool is_permitted =
+      mode_ == Mode::kAudit || classify_claim(disk_->owner, name_) == Claim::kOwner;
+  const std::uint32_t error =
+      is_permitted ? image_->write_range(offset, data) : nbd::kErrorPermission;
+  log_.append_row("write", name_, error == nbd::kSuccess, offset, data);
+  return error;
+}
+
+Callback DiskHandle::bind_to_lifetime(Callback callback) const {
+  return [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)] {
+    if (!lifetime.expired()) {
+      callback();
+    }
+  };
+}
+
+}  // namespace qfence::blockd

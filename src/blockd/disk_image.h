@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "base/result.h"
+#include "system/file_descriptor.h"
+
+namespace qfence::blockd {
+
+// An open raw image. Its methods may run concurrently.
+class DiskImage {
+ public:
+  // Creates a sparse image of default_size bytes if the file is absent or empty.
+  static Result<std::shared_ptr<DiskImage>> open_image(const std::filesystem::path& path,
+                                                       std::uint64_t default_size);
+
+  std::uint64_t get_size() const { return size_; }
+  // Both return an NBD error value. Precondition: the range lies within the image.
+  std::uint32_t read_range(std::uint64_t offset, std::span<char> buffer) const;
+  std::uint32_t write_range(std::uint64_t offset, std::string_view data) const;
+  Status flush_data() const;
+
+ private:
+  FileDescriptor file_;
+  std::uint64_t size_ = 0;
+};
+
+}  // namespace qfence::blockd

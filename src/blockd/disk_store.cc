@@ -1,0 +1,165 @@
+#include "blockd/disk_store.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include "base/check.h"
+#include "system/files.h"
+
+namespace qfence::blockd {
+namespace {
+
+// Creates `path` and its missing ancestors so that they survive a power loss.
+Status create_durable_directory(const std::filesystem::path& path) {
+  if (::access(path.c_str(), F_OK) == 0) {
+    return {};
+  }
+  QFENCE_RETURN_IF_ERROR(create_durable_directory(path.parent_path()));
+  const FileDescriptor parent(::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+  if ((::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) || ::fsync(parent.get()) != 0) {
+    return make_errno_error("create " + path.string());
+  }
+  return {};
+}
+
+}  // namespace
+
+DiskStore::DiskStore(std::filesystem::path directory, std::uint64_t default_disk_size)
+    : directory_(std::move(directory)), default_disk_size_(default_disk_size) {}
+
+Status DiskStore::open_directory() {
+  const std::filesystem::path image_path = std::filesystem::absolute(directory_ / "disks");
+  QFENCE_RETURN_IF_ERROR(create_durable_directory(image_path));
+  image_directory_.reset(::open(image_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!image_directory_.is_open()) {
+    return make_errno_error("open " + image_path.string());
+  }
+  if (::flock(image_directory_.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kConflict, "{} is in use by another qfence-blockd",
+                      directory_.string());
+  }
+  const Result<OwnerSlots> owners = epoch_file_.open_file(directory_ / "epochs");
+  QFENCE_RETURN_IF_ERROR(owners);
+  for (const auto& [slot_index, owner] : *owners) {
+    disks_[owner.disk] = {.owner = owner, .durable_epoch = owner.epoch, .slot_index = slot_index};
+    last_slot_index_ = slot_index;
+  }
+  return {};
+}
+
+Result<Disk*> DiskStore::get_disk(const std::string& name) {
+  if (disks_.size() >= kMaxDiskCount && !disks_.contains(name)) {
+    return make_error(ErrorCode::kTooLarge, "the limit of {} disks is reached", kMaxDiskCount);
+  }
+  return &disks_.try_emplace(name, Disk{.owner = {.disk = name}}).first->second;
+}
+
+std::uint64_t DiskStore::get_image_size(const std::string& name) const {
+  std::error_code error;
+  const std::uint64_t size = std::filesystem::file_size(get_image_path(name), error);
+  return error || size == 0 ? default_disk_size_ : size;
+}
+
+Result<std::shared_ptr<DiskImage>> DiskStore::open_image(Disk& disk) {
+  if (std::shared_ptr<DiskImage> image = disk.image.lock()) {
+    return image;
+  }
+  auto image = DiskImage::open_image(get_image_path(disk.owner.disk), default_disk_size_);
+  disk.image = image.value_or(nullptr);
+  return image;
+}
+
+void DiskStore::set_owner(Disk& disk, const nbd::ExportName& owner) {
+  QFENCE_CHECK(owner.epoch > disk.owner.epoch, "disk {}: new epoch={} must exceed epoch={}",
+               owner.disk, owner.epoch, disk.owner.epoch);
+  if (disk.slot_index == 0) {
+    disk.slot_index = ++last_slot_index_;
+  }
+  disk.owner = owner;
+  uncommitted_owners_[disk.slot_index] = owner;
+  start_commit();
+}
+
+void DiskStore::await_durable_owner(const Disk& disk, Callback callback) {
+  if (disk.durable_epoch == disk.owner.epoch) {
+    callback();
+    return;
+  }
+  commit_callbacks_.emplace_back([this, &disk, callback = std::move(callback)]() mutable {
+    await_durable_owner(disk, std::move(callback));
+  });
+}
+
+void DiskStore::flush_disk(Disk& disk, Callback callback) {
+  disk.next_flush_callbacks.push_back(std::move(callback));
+  start_flush(disk, disk.image.lock());
+}
+
+std::vector<int> DiskStore::get_descriptors() const {
+  return {commit_worker_.get_descriptor(), flush_workers_.get_descriptor()};
+}
+
+Status DiskStore::run_completions() {
+  commit_worker_.run_completions();
+  flush_workers_.run_completions();
+  return commit_status_;
+}
+
+std::filesystem::path DiskStore::get_image_path(const std::string& name) const {
+  return directory_ / "disks" / (name + ".img");
+}
+
+void DiskStore::start_commit() {
+  if (is_committing_ || uncommitted_owners_.empty()) {
+    return;
+  }
+  is_committing_ = true;
+  const auto owners = std::make_shared<const OwnerSlots>(std::exchange(uncommitted_owners_, {}));
+  const auto finish_commit = [this, owners](const Status& status) {
+    if (!status) {
+      commit_status_ = make_error(ErrorCode::kSystem, "{}: {}", (directory_ / "epochs").string(),
+                                  status.error().message);
+      return;
+    }
+    for (const auto& [slot_index, owner] : *owners) {
+      disks_.at(owner.disk).durable_epoch = owner.epoch;
+    }
+    is_committing_ = false;
+    start_commit();
+    for (const Callback& callback : std::exchange(commit_callbacks_, {})) {
+      callback();
+    }
+  };
+  commit_worker_.submit_job([this, owners] { return epoch_file_.store_owners(*owners); },
+                            finish_commit);
+}
+
+// One flush runs per disk: of two concurrent fdatasync calls, only one would see an error.
+void DiskStore::start_flush(Disk& disk, const std::shared_ptr<DiskImage>& image) {
+  if (disk.is_flushing || disk.next_flush_callbacks.empty()) {
+    return;
+  }
+  disk.is_flushing = true;
+  const auto flush_image = [this, image, has_durable_name = disk.has_durable_name]() -> Status {
+    if (!has_durable_name && ::fsync(image_directory_.get()) != 0) {
+      return make_errno_error("synchronize the image directory");
+    }
+    return image->flush_data();
+  };
+  std::vector<Callback> callbacks = std::exchange(disk.next_flush_callbacks, {});
+  flush_workers_.submit_job(flush_image, [this, &disk, image, callbacks](const Status& status) {
+    if (!status) {
+      fmt::print(stderr, "disk {}: {}\n", disk.owner.disk, status.error().message);
+      disk.has_flush_failed = true;
+    }
+    disk.has_durable_name = true;
+    disk.is_flushing = false;
+    start_flush(disk, image);
+    for (const Callback& callback : callbacks) {
+      callback();
+    }
+  });
+}
+
+}  // namespace qfence::blockd

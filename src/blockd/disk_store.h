@@ -1,0 +1,80 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "blockd/disk_image.h"
+#include "blockd/epoch_file.h"
+#include "blockd/worker_pool.h"
+
+namespace qfence::blockd {
+
+using Callback = std::function<void()>;
+
+struct Disk {
+  nbd::ExportName owner;            // Invariant: owner.epoch never decreases.
+  std::uint64_t durable_epoch = 0;  // At most owner.epoch.
+  std::size_t slot_index = 0;       // In the epoch file; 0 until the disk has an owner.
+  std::weak_ptr<DiskImage> image;
+  bool has_durable_name = false;
+  bool is_flushing = false;
+  // Sticky: the kernel reports a failed write-back once, but the data stays lost.
+  bool has_flush_failed = false;
+  std::vector<Callback> next_flush_callbacks;
+};
+
+// The service's directory: images and their owners. Only the event loop's thread may call it.
+// Owners and data are synchronized by separate threads, so an open never queues behind a flush.
+class DiskStore {
+ public:
+  DiskStore(std::filesystem::path directory, std::uint64_t default_disk_size);
+
+  // Creates and locks the directory, and loads the owners.
+  Status open_directory();
+
+  // The result stays valid for the store's lifetime.
+  Result<Disk*> get_disk(const std::string& name);
+  // Returns the size that open_image would report, and creates nothing.
+  std::uint64_t get_image_size(const std::string& name) const;
+  Result<std::shared_ptr<DiskImage>> open_image(Disk& disk);
+
+  // Takes effect at once, and is durable later. Precondition: owner.epoch > disk.owner.epoch.
+  void set_owner(Disk& disk, const nbd::ExportName& owner);
+  // Runs `callback`, possibly at once, when the disk's current owner is durable.
+  void await_durable_owner(const Disk& disk, Callback callback);
+  // Runs `callback` when all earlier writes are durable or disk.has_flush_failed is set.
+  // Precondition: the image is open.
+  void flush_disk(Disk& disk, Callback callback);
+
+  // Call run_completions when one of these is readable.
+  std::vector<int> get_descriptors() const;
+  // Runs due callbacks. Fails if an owner could not be stored; the service must then exit.
+  Status run_completions();
+
+ private:
+  std::filesystem::path get_image_path(const std::string& name) const;
+  void start_commit();
+  void start_flush(Disk& disk, const std::shared_ptr<DiskImage>& image);
+
+  std::filesystem::path directory_;
+  std::uint64_t default_disk_size_;
+  FileDescriptor image_directory_;
+  EpochFile epoch_file_;
+  std::unordered_map<std::string, Disk> disks_;
+  std::size_t last_slot_index_ = 0;
+
+  // Group commit: owners set while one commit runs share the next one.
+  OwnerSlots uncommitted_owners_;
+  std::vector<Callback> commit_callbacks_;
+  bool is_committing_ = false;
+  Status commit_status_;
+
+  WorkerPool commit_worker_{1};
+  WorkerPool flush_workers_{4};
+};
+
+}  // namespace qfence::blockd

@@ -1,0 +1,116 @@
+#include <sys/signalfd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "blockd/server.h"
+#include "system/sockets.h"
+
+namespace qfence::blockd {
+namespace {
+
+constexpr int kExitFailure = 1;
+constexpr int kExitFailedStart = 2;
+
+struct Arguments {
+  std::string directory;
+  std::string listen_address = "127.0.0.1:10809";
+  std::string mode = "enforce";
+  std::string log_path;
+  std::uint64_t disk_size_mib = 1024;
+  std::vector<std::string> allowed_networks;
+  std::string tls_directory;
+};
+
+void define_options(CLI::App& parser, Arguments& arguments) {
+  parser.set_version_flag("--version", QFENCE_VERSION);
+  parser.add_option("--directory", arguments.directory, "Directory of the images and epochs")
+      ->required();
+  parser.add_option("--listen", arguments.listen_address, "IP:PORT; port 0 picks a free port")
+      ->capture_default_str();
+  parser.add_option("--mode", arguments.mode, "Whether stale epochs are rejected or only logged")
+      ->check(CLI::IsMember({"enforce", "audit"}))
+      ->capture_default_str();
+  parser.add_option("--log", arguments.log_path, "Writer log; default DIRECTORY/writes.csv");
+  parser.add_option("--disk-size-mib", arguments.disk_size_mib, "Size of a new disk")
+      ->check(CLI::Range(1, 1 << 30))
+      ->capture_default_str();
+  parser.add_option("--allow", arguments.allowed_networks, "Address or CIDR network of clients")
+      ->delimiter(',');
+  parser.add_option("--tls-directory", arguments.tls_directory,
+                    "Require TLS, with ca-cert.pem, server-cert.pem and server-key.pem from here");
+}
+
+Result<ServerOptions> make_server_options(const Arguments& arguments) {
+  const std::optional<SocketAddress> address = parse_socket_address(arguments.listen_address);
+  if (!address) {
+    return make_error(ErrorCode::kInvalidArgument, "--listen '{}': expected a numeric IP:PORT",
+                      arguments.listen_address);
+  }
+  ServerOptions options{.listen_address = *address,
+                        .directory = arguments.directory,
+                        .log_path = arguments.log_path,
+                        .mode = arguments.mode == "audit" ? Mode::kAudit : Mode::kEnforce,
+                        .default_disk_size = arguments.disk_size_mib << 20,
+                        .tls_directory = arguments.tls_directory};
+  if (options.log_path.empty()) {
+    options.log_path = options.directory / "writes.csv";
+  }
+  for (const std::string& text : arguments.allowed_networks) {
+    const Result<IpNetwork> network = IpNetwork::parse_network(text);
+    QFENCE_RETURN_IF_ERROR(network);
+    options.allowed_networks.push_back(*network);
+  }
+  return options;
+}
+
+// Must run before any thread starts, so that all of them inherit the signal mask.
+FileDescriptor open_stop_signal() {
+  sigset_t signals{};
+  ::sigaddset(&signals, SIGTERM);
+  ::sigaddset(&signals, SIGINT);
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+int report_error(const Error& error, int exit_status) {
+  fmt::print(stderr, "qfence-blockd: {}\n", error.message);
+  return exit_status;
+}
+
+int run_server(const Arguments& arguments) {
+  const Result<ServerOptions> options = make_server_options(arguments);
+  if (!options) {
+    return report_error(options.error(), kExitFailedStart);
+  }
+  raise_descriptor_limit();
+  const FileDescriptor stop_signal = open_stop_signal();
+  Server server(*options);
+  const Result<SocketAddress> address = server.start_listening();
+  if (!address) {
+    return report_error(address.error(), kExitFailedStart);
+  }
+  fmt::print("listening on {}\n", format_socket_address(*address));
+  std::fflush(stdout);
+  const Status status = server.serve_clients(stop_signal.get());
+  return status ? 0 : report_error(status.error(), kExitFailure);
+}
+
+}  // namespace
+}  // namespace qfence::blockd
+
+int main(int argument_count, char** argument_values) try {
+  using namespace qfence::blockd;
+  CLI::App parser("NBD server that enforces ownership epochs and logs every writer");
+  Arguments arguments;
+  define_options(parser, arguments);
+  try {
+    parser.parse(argument_count, argument_values);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? 0 : kExitFailedStart;
+  }
+  return run_server(arguments);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "qfence-blockd: %s\n", error.what());
+  return qfence::blockd::kExitFailure;
+}

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "nbd/export_name.h"
+#include "system/file_descriptor.h"
+
+namespace qfence::blockd {
+
+// The CSV record of every open, write and close; docs/block-service.md defines the columns.
+class WriterLog {
+ public:
+  // Appends to an existing log, after removing a last row that a crash left incomplete.
+  Status open_file(const std::filesystem::path& path);
+  // Buffers one row with the current time.
+  void append_row(std::string_view operation, const nbd::ExportName& client, bool is_accepted,
+                  std::uint64_t offset = 0, std::string_view data = {});
+  // Hands the buffered rows to the kernel. Must precede the replies to their requests.
+  Status flush_rows();
+
+ private:
+  FileDescriptor file_;
+  std::string buffer_;
+};
+
+}  // namespace qfence::blockd
