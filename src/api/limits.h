@@ -26,6 +26,4 @@ struct ApiLimits {
   Duration transfer_timeout = 60s;
 };
 
-constexpr int kMaxJsonDepth = 8;
-
 }  // namespace qfence

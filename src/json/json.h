@@ -1,0 +1,24 @@
+#pragma once
+
+// A source file that uses a Json value also includes <nlohmann/json.hpp>.
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace qfence {
+
+using Json = nlohmann::ordered_json;
+
+inline constexpr std::size_t kMaxJsonDepth = 16;
+inline constexpr std::size_t kMaxJsonObjectFields = 256;
+
+// Refuses a duplicate key, and a document beyond the limits above.
+Result<Json> parse_json(std::string_view text);
+
+// Replaces invalid UTF-8. A negative `indent` gives one line.
+std::string dump_json(const Json& value, int indent = -1);
+
+}  // namespace qfence
