@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include <future>
+#include <optional>
 
 #include "libvirt_driver/connection.h"
 #include "libvirt_driver/domain_start.h"
