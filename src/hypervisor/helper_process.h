@@ -15,6 +15,8 @@ class HelperProcess {
   explicit HelperProcess(std::vector<std::string> arguments);
   ~HelperProcess();
 
+  const Process& get_process() const { return process_; }
+
   // Returns nullopt if the program still runs after `timeout`. Otherwise returns its output, which
   // is the error message unless its exit status is 0.
   std::optional<Result<std::string>> wait_for_output(Duration timeout);

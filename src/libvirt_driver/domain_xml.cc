@@ -26,7 +26,7 @@ Status parse_domain(const std::string& xml, pugi::xml_document& document) {
 
 std::string format_document(const pugi::xml_document& document) {
   std::ostringstream output;
-  document.save(output, "  ", pugi::format_default | pugi::format_no_declaration);
+  document.save(output, "", pugi::format_raw | pugi::format_no_declaration);
   return output.str();
 }
 

@@ -1,0 +1,1 @@
+qfence_add_unit_test(libvirt_driver qfence_libvirt_driver)

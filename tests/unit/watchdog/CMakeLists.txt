@@ -1,0 +1,4 @@
+qfence_add_unit_test(watchdog qfence_hypervisor qfence_watchdog)
+add_dependencies(watchdog_test qfence-watchdog)
+target_compile_definitions(watchdog_test PRIVATE
+                           QFENCE_WATCHDOG_PROGRAM="$<TARGET_FILE:qfence-watchdog>")

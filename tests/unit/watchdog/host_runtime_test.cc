@@ -1,0 +1,99 @@
+#include "hypervisor/host_checks.h"
+#include "hypervisor/storage_monitor.h"
+#include "system/sockets.h"
+#include "unit/watchdog/watchdog_fixture.h"
+
+namespace qfence {
+namespace {
+
+using HostRuntimeTest = WatchdogFixture;
+
+TEST_F(HostRuntimeTest, MarkSurvivesDaemonAndFrozenWatchdogButNotWatchdogRestart) {
+  start_host(60s);
+  watchdog->get_process().send_signal(SIGSTOP);
+  const DurableMark mark{1, Term(2), HostId(3), Term(4), LogIndex(5), 6};
+  runtime->store_mark({});
+  runtime->store_mark(mark);
+  start_daemon();
+  EXPECT_EQ(runtime->get_remembered_mark(), mark);
+
+  stop_watchdog(SIGKILL);
+  start_daemon();
+  EXPECT_FALSE(runtime->get_remembered_mark());
+  start_watchdog();
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
+  start_daemon();
+  EXPECT_FALSE(runtime->get_remembered_mark());
+}
+
+TEST_F(HostRuntimeTest, FrozenWatchdogBlocksNoCallAndLosesNoCommand) {
+  constexpr std::uint64_t kVmCount = 3000;
+  start_host(60s);
+  watchdog->get_process().send_signal(SIGSTOP);
+  LeaseExtensionSender sender(directory);
+  for (std::uint64_t vm = 1; vm <= kVmCount; ++vm) {
+    send_command(InstanceGoal::kStop, vm);
+    sender.send_extension({kIncarnation, read_monotonic_time() + 60s, 1s});
+  }
+  watchdog->get_process().send_signal(SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return reports.size() == kVmCount; }));
+  start_daemon();
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kLeased));
+  EXPECT_EQ(reports.size(), kVmCount);
+}
+
+TEST_F(HostRuntimeTest, DetectsSilentBlockServiceAndItsReturn) {
+  const FileDescriptor listener = open_tcp_listener(*parse_ip_address("127.0.0.1")).value();
+  options.storage_addresses = {format_socket_address(get_local_address(listener.get()))};
+  start_daemon();
+  ASSERT_TRUE(wait_until([&] { return !is_storage_reachable; }));
+
+  std::vector<FileDescriptor> connections;
+  EXPECT_TRUE(wait_until([&] {
+    if (FileDescriptor socket(::accept(listener.get(), nullptr, nullptr)); socket.is_open()) {
+      ::send(socket.get(), "NBDMAGICIHAVEOPT\0\1", 18, MSG_NOSIGNAL);
+      connections.push_back(std::move(socket));
+    }
+    return is_storage_reachable;
+  }));
+}
+
+TEST_F(HostRuntimeTest, DetectsUnreadableProbePathAndItsReturn) {
+  options.storage_probe_paths = {directory / "probe"};
+  StorageMonitor monitor = StorageMonitor::create(options).value();
+  for (int round = 0; round <= StorageMonitor::kMaxMissedRounds; ++round) {
+    EXPECT_TRUE(monitor.get_health());
+    monitor.run_round();
+  }
+  EXPECT_FALSE(monitor.get_health());
+  std::filesystem::create_symlink(QFENCE_WATCHDOG_PROGRAM, directory / "probe");
+  start_daemon();
+  EXPECT_TRUE(wait_until([&] {
+    monitor.run_round();
+    return monitor.get_health().has_value();
+  }));
+}
+
+TEST_F(HostRuntimeTest, RefusesInvalidStorageAddress) {
+  options.storage_addresses = {"no-port"};
+  EXPECT_THAT(HostRuntime::create(options).error().message, testing::HasSubstr("'no-port'"));
+}
+
+TEST_F(HostRuntimeTest, HostChecksNameRemedies) {
+  const auto collect_remedies = [&] {
+    std::string remedies;
+    for (const HostCheck& check : run_host_checks(options, 45s, 5s, {"db-1"})) {
+      remedies += check.remedy;
+    }
+    return remedies;
+  };
+  EXPECT_THAT(collect_remedies(), testing::HasSubstr("start qfence-watchdog"));
+  start_host(60s);
+  EXPECT_THAT(collect_remedies(), testing::Not(testing::HasSubstr("qfence-watchdog")));
+  options.hypervisor = HypervisorKind::kLibvirt;
+  write_driver("echo db-1; echo unmanaged");
+  EXPECT_THAT(collect_remedies(), testing::ContainsRegex("--device.*virsh undefine .* db-1$"));
+}
+
+}  // namespace
+}  // namespace qfence

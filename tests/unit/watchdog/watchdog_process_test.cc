@@ -1,0 +1,199 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "unit/watchdog/watchdog_fixture.h"
+#include "watchdog_protocol/packet_socket.h"
+
+namespace qfence {
+namespace {
+
+using testing::HasSubstr;
+using WatchdogProcessTest = WatchdogFixture;
+
+TEST_F(WatchdogProcessTest, KillsVmsAndStaysUpWhenLeaseEnds) {
+  const MonotonicTime deadline = start_host(2s);
+  const Process vm = find_process();
+  EXPECT_TRUE(vm.wait_for_exit(deadline - read_monotonic_time()));
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
+  EXPECT_EQ(status.abandoned_lease, (AbandonedLease{kIncarnation, deadline}));
+  EXPECT_FALSE(watchdog->wait_for_output(1500ms));
+  EXPECT_TRUE(stop_watchdog(SIGTERM));
+  EXPECT_THAT(read_text("events"), HasSubstr(R"("event":"lease_lost")"));
+  EXPECT_THAT(read_text("leases"), testing::MatchesRegex("[0-9]+,[^,]+,1,[0-9]+\n"));
+}
+
+TEST_F(WatchdogProcessTest, KernelKillsVmsOfFrozenWatchdogBeforeDeadline) {
+  const MonotonicTime deadline = start_host(4s);
+  const Process vm = find_process();
+  ASSERT_TRUE(wait_until([&] { return !read_text("fence-reason").empty(); }));
+  watchdog->get_process().send_signal(SIGSTOP);
+  EXPECT_TRUE(vm.wait_for_exit(deadline - read_monotonic_time()));
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kStopping));
+
+  start_watchdog();
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
+  EXPECT_THAT(status.last_fence_reason, HasSubstr("its watchdog died or froze"));
+}
+
+TEST_F(WatchdogProcessTest, LaunchInFlightSurvivesDaemonAndIsNotRepeated) {
+  write_driver(
+      "echo >> launches; until [ -e open ]; do sleep 0.01; done; echo running; exec sleep 600");
+  start_host(60s);
+  const Process vm = find_process();
+  start_daemon();
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStarting));
+  send_command(InstanceGoal::kRun);
+  ASSERT_TRUE(write_file_atomically(directory / "open", ""));
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kRunning));
+  send_command(InstanceGoal::kStop);
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
+  EXPECT_TRUE(vm.has_exited());
+  EXPECT_EQ(read_text("launches"), "\n");
+}
+
+TEST_F(WatchdogProcessTest, KillsLaunchInFlightOfDeadDaemon) {
+  write_driver("exec sleep 600");
+  const MonotonicTime deadline = start_host(2s);
+  const Process vm = find_process();
+  runtime.reset();
+  EXPECT_TRUE(vm.wait_for_exit(deadline - read_monotonic_time()));
+}
+
+TEST_F(WatchdogProcessTest, RestartedWatchdogWaitsForEarlierVmAndRefusesItsIncarnation) {
+  // The background process stands for a VM that has not yet died of its SIGKILL.
+  write_driver("sleep 30 & echo $! > survivor.pid; exec sleep 600");
+  start_host(60s);
+  const Process survivor = find_process("survivor.pid");
+  stop_watchdog(SIGKILL);
+  start_watchdog();
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kStopping));
+  std::this_thread::sleep_for(500ms);
+  EXPECT_FALSE(connect_to_watchdog(directory));
+
+  survivor.send_signal(SIGKILL);
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
+  EXPECT_NE(status.join_token, policy.join_token);
+}
+
+TEST_F(WatchdogProcessTest, SecondWatchdogRefusesToStartAndKillsNothing) {
+  start_host(60s);
+  const Process vm = find_process();
+  HelperProcess second({QFENCE_WATCHDOG_PROGRAM, "--stand-in", "--runtime-directory", directory,
+                        "--state-directory", directory});
+  EXPECT_THAT(second.wait_for_output(kTimeout)->error().message,
+              HasSubstr("another qfence-watchdog"));
+  EXPECT_FALSE(vm.has_exited());
+}
+
+TEST_F(WatchdogProcessTest, BlockedLogDelaysNeitherRenewalNorKill) {
+  ASSERT_EQ(::mkfifo((directory / "leases").c_str(), 0600), 0);
+  const FileDescriptor log(::open((directory / "leases").c_str(), O_RDWR | O_NONBLOCK));
+  ASSERT_FALSE(write_all(log.get(), std::string(1 << 22, 'x')));
+  start_host(2s);
+  const Process vm = find_process();
+  const MonotonicTime deadline = extend_lease(4s);
+  EXPECT_FALSE(vm.wait_for_exit(2s));
+  EXPECT_TRUE(vm.wait_for_exit(deadline - read_monotonic_time()));
+  EXPECT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
+}
+
+TEST_F(WatchdogProcessTest, PauseModeFreezesPastDeadlineAndThawsOnRenewal) {
+  policy.pauses_on_lease_loss = true;
+  const MonotonicTime deadline = start_host(2s);
+  const Process vm = find_process();
+  EXPECT_FALSE(watchdog->wait_for_output(deadline + 100ms - read_monotonic_time()));
+  EXPECT_TRUE(vm.are_all_threads_stopped());
+  extend_lease(60s);
+  EXPECT_TRUE(wait_until([&] { return !vm.are_all_threads_stopped(); }));
+  EXPECT_FALSE(vm.has_exited());
+}
+
+TEST_F(WatchdogProcessTest, ReportsCrashAndFailedLaunch) {
+  start_host(60s);
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kRunning));
+  find_process().send_signal(SIGKILL);
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
+  EXPECT_EQ(reports[1].stop_cause, StopCause::kCrashed);
+
+  std::filesystem::remove(directory / "qfence-simvm");
+  send_command(InstanceGoal::kRun, 2);
+  ASSERT_TRUE(wait_until([&] { return reports[2].stop_cause == StopCause::kStartFailed; }));
+  EXPECT_THAT(reports[2].detail, HasSubstr("cannot execute"));
+}
+
+TEST_F(WatchdogProcessTest, InvalidPacketClosesOnlyItsConnection) {
+  start_host(60s);
+  const Process vm = find_process();
+  const FileDescriptor socket = connect_to_watchdog(directory).value();
+  ASSERT_TRUE(send_packet(socket.get(), std::string(100'000, '\1')));
+  EXPECT_TRUE(wait_until([&] { return receive_packet(socket.get()) == ""; }));
+  EXPECT_TRUE(wait_for_vm_phase(InstancePhase::kRunning));
+  EXPECT_FALSE(vm.has_exited());
+}
+
+// The guest is a process outside the watchdog's children, as QEMU is.
+class WatchdogGuestTest : public WatchdogFixture {
+ protected:
+  void write_guest_driver(const std::string& commands) {
+    options.hypervisor = HypervisorKind::kLibvirt;
+    write_driver("[ $1 = inspect ] && exec echo 0 0\n" + commands + "; exec sleep 600");
+  }
+
+  static constexpr const char* kAttachCommands =
+      "sleep 30 3>&- & echo attach $!; dd count=1 of=/dev/null; echo $! > guest.pid; echo running";
+};
+
+TEST_F(WatchdogGuestTest, KernelKillsGuestWhenWatchdogDies) {
+  write_guest_driver(kAttachCommands);
+  start_host(60s);
+  const Process guest = find_process("guest.pid");
+  stop_watchdog(SIGKILL);
+  EXPECT_TRUE(guest.wait_for_exit(10s));
+}
+
+TEST_F(WatchdogGuestTest, GuestIsKilledAfterItsDriverEnds) {
+  write_guest_driver(kAttachCommands);
+  start_host(60s);
+  const Process guest = find_process("guest.pid");
+  find_process().send_signal(SIGKILL);
+  EXPECT_TRUE(guest.wait_for_exit(10s));
+  EXPECT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
+}
+
+TEST_F(WatchdogGuestTest, HungCreationNeverCountsAsStoppedAndResetsHost) {
+  write_guest_driver("echo create");
+  const MonotonicTime deadline = start_host(3s);
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kStopping));
+  ASSERT_TRUE(watchdog->wait_for_output(deadline + 1s - read_monotonic_time()));
+  ASSERT_TRUE(wait_until([&] { return status.join_token == 0; }));
+  EXPECT_EQ(reports.at(1).phase, InstancePhase::kStarting);
+  EXPECT_THAT(read_text("events"), testing::Not(HasSubstr("vms_stopped")));
+}
+
+TEST_F(WatchdogGuestTest, NewWatchdogKillsRecordedGuestButNotReusedProcessId) {
+  HelperProcess guest({"sleep", "600"});
+  HelperProcess unrelated({"sleep", "600"});
+  std::filesystem::create_directory(directory / "guests");
+  const auto write_record = [&](const HelperProcess& helper, const std::string& identity) {
+    return write_file_atomically(
+        directory / "guests" / std::to_string(helper.get_process().get_pid()), identity);
+  };
+  ASSERT_TRUE(write_record(guest, guest.get_process().read_identity()));
+  ASSERT_TRUE(write_record(unrelated, unrelated.get_process().read_identity() + "0"));
+  start_watchdog();
+  start_daemon();
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
+  EXPECT_TRUE(guest.get_process().has_exited());
+  EXPECT_FALSE(unrelated.get_process().has_exited());
+}
+
+TEST_F(WatchdogGuestTest, HostWithoutDeviceDoesNotJoin) {
+  write_guest_driver("true");
+  start_watchdog("--host=h1");
+  start_daemon();
+  ASSERT_TRUE(wait_until([&] { return warnings.find("--device") != std::string::npos; }));
+  EXPECT_EQ(status.phase, WatchdogPhase::kStopping);
+}
+
+}  // namespace
+}  // namespace qfence
