@@ -37,19 +37,22 @@ def start_vms(port: int, disk_indexes: range, epoch: int, groups: list[int]) -> 
 
     Appends the id of each process group that it creates to `groups`.
     """
-    script = (f'read -r; for index; do "$0" --server 127.0.0.1:{port} --disk disk-$index '
-              f"--epoch {epoch} --host host --write-interval-ms 333 <&0 & done; wait")
     notify_reader, notify_writer = os.pipe()
     start_reader, start_writer = os.pipe()
+    # A VM exits at the end of its input, so the launchers inherit both ends of that pipe.
+    input_reader, input_writer = os.pipe()
+    script = (f'read -u {start_reader}; for index; do "$0" --server 127.0.0.1:{port} --host host '
+              f"--disk disk-$index --epoch {epoch} --write-interval-ms 333 <&{input_reader} & "
+              "done; wait")
+    inherited = (start_reader, input_reader, input_writer)
     for launcher_index in range(LAUNCHER_COUNT):
         indexes = map(str, disk_indexes[launcher_index::LAUNCHER_COUNT])
         command = ["bash", "-c", script, f"{BIN_DIRECTORY}/qfence-simvm", *indexes]
-        groups.append(subprocess.Popen(command, stdin=start_reader, stdout=notify_writer,
+        groups.append(subprocess.Popen(command, pass_fds=inherited, stdout=notify_writer,
                                        process_group=0).pid)
     time.sleep(0.3)
     begin_ns = time.monotonic_ns()
-    os.write(start_writer, b"\n" * LAUNCHER_COUNT)  # It stays open: a VM exits at the end of input.
-    for descriptor in (start_reader, notify_writer):
+    for descriptor in (start_writer, notify_writer, *inherited):
         os.close(descriptor)
     with open(notify_reader, "rb") as notifications:
         if any(notifications.readline() != b"running\n" for _ in disk_indexes):

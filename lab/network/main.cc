@@ -1,0 +1,85 @@
+#include <deque>
+#include <iostream>
+
+#include "network/control_protocol.h"
+#include "network/worker.h"
+#include "system/files.h"
+#include "system/sockets.h"
+
+namespace qfence::labnet {
+namespace {
+
+constexpr std::size_t kMaxTopologyBytes = 64 << 20;
+
+Status start_workers(const Topology& topology, const Conditions& conditions,
+                     std::deque<Worker>& workers) {
+  while (workers.size() < topology.thread_count) {
+    workers.emplace_back(topology, workers.size(), conditions);
+  }
+  for (const Route& route : topology.routes) {
+    QFENCE_RETURN_IF_ERROR(workers[route.link.host_index % workers.size()].bind_route(route));
+  }
+  for (Worker& worker : workers) {
+    worker.start_thread();
+  }
+  return {};
+}
+
+void publish_conditions(const Conditions& conditions, std::deque<Worker>& workers) {
+  std::vector<std::future<void>> acknowledgements;
+  acknowledgements.reserve(workers.size());
+  for (Worker& worker : workers) {
+    acknowledgements.push_back(worker.set_conditions(conditions));
+  }
+  for (std::future<void>& acknowledgement : acknowledgements) {
+    acknowledgement.get();
+  }
+}
+
+Statistics sum_statistics(std::deque<Worker>& workers) {
+  Statistics total;
+  for (Worker& worker : workers) {
+    total += worker.get_statistics();
+  }
+  return total;
+}
+
+void print_line(const std::string& line) { std::cout << line + "\n" << std::flush; }
+
+Status run_network(const char* topology_path) {
+  const Result<Topology> topology =
+      read_file(topology_path, kMaxTopologyBytes).and_then(parse_topology);
+  QFENCE_RETURN_IF_ERROR(topology);
+  raise_descriptor_limit();
+  Conditions conditions{.powered_off_hosts = HostSet(topology->host_indexes.size())};
+  std::deque<Worker> workers;
+  QFENCE_RETURN_IF_ERROR(start_workers(*topology, conditions, workers));
+  print_line(format_reply({}));
+  for (std::string line; std::getline(std::cin, line);) {
+    const Result<std::optional<Conditions>> result = apply_command(line, *topology, conditions);
+    if (!result) {
+      print_line(format_reply(tl::unexpected(result.error())));
+    } else if (!result->has_value()) {
+      print_line(format_statistics(sum_statistics(workers)));
+    } else {
+      conditions = **result;
+      publish_conditions(conditions, workers);
+      print_line(format_reply({}));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+}  // namespace qfence::labnet
+
+int main(int argument_count, char** arguments) {
+  using namespace qfence;
+  const Status status = argument_count == 2 ? labnet::run_network(arguments[1])
+                                            : make_error(ErrorCode::kInvalidArgument,
+                                                         "usage: qfence-labnet TOPOLOGY.json");
+  if (!status) {
+    labnet::print_line(labnet::format_reply(status));
+  }
+  return status ? 0 : 2;
+}

@@ -1,0 +1,178 @@
+#include "network/worker.h"
+
+#include <sys/eventfd.h>
+
+#include "base/check.h"
+#include "system/clock.h"
+#include "system/sockets.h"
+
+namespace qfence::labnet {
+
+Worker::Worker(const Topology& topology, std::size_t worker_index, Conditions conditions)
+    : topology_(topology),
+      conditions_(std::move(conditions)),
+      random_(topology.seed * topology.thread_count + worker_index),
+      task_event_(::eventfd(0, EFD_CLOEXEC)) {
+  poller_.add_descriptor(task_event_.get(), EPOLLIN);
+}
+
+Worker::~Worker() {
+  if (thread_.joinable()) {
+    post_task([this] { is_stopping_ = true; });
+    thread_.join();
+  }
+}
+
+Status Worker::bind_route(const Route& route) {
+  const auto add_listener = [&](Result<FileDescriptor> socket, bool is_datagram) -> Status {
+    QFENCE_RETURN_IF_ERROR(socket);
+    const int descriptor = socket->get();
+    poller_.add_descriptor(descriptor, EPOLLIN);
+    listeners_[descriptor] = {std::move(*socket), &route, is_datagram};
+    if (is_datagram) {
+      // Holds a burst from every host, so that the proxy adds no loss of its own.
+      set_socket_option(descriptor, SOL_SOCKET, SO_RCVBUF, 4 << 20);
+    }
+    return {};
+  };
+  QFENCE_RETURN_IF_ERROR(add_listener(open_tcp_listener(route.proxy), false));
+  return route.is_storage ? Status() : add_listener(open_udp_socket(route.proxy), true);
+}
+
+void Worker::start_thread() {
+  thread_ = std::thread([this] { run_event_loop(); });
+}
+
+std::future<void> Worker::set_conditions(const Conditions& conditions) {
+  return post_task([this, conditions] {
+    for (const auto& [descriptor, entry] : streams_) {
+      entry->stream.poll_blocked_client(get_environment());
+    }
+    serve_all_streams();
+    conditions_ = conditions;
+    serve_all_streams();
+  });
+}
+
+Statistics Worker::get_statistics() {
+  Statistics statistics;
+  post_task([&] { statistics = statistics_; }).get();
+  return statistics;
+}
+
+std::future<void> Worker::post_task(std::function<void()> task) {
+  const std::scoped_lock lock(task_mutex_);
+  task_ = std::packaged_task<void()>(std::move(task));
+  ::eventfd_write(task_event_.get(), 1);
+  return task_.get_future();
+}
+
+void Worker::run_posted_task() {
+  const std::scoped_lock lock(task_mutex_);
+  eventfd_t event_count = 0;
+  ::eventfd_read(task_event_.get(), &event_count);
+  task_();
+}
+
+void Worker::run_event_loop() {
+  while (!is_stopping_) {
+    const MonotonicTime wakeup_time =
+        std::min(datagram_forwarder_.get_next_wakeup(), get_stream_wakeup());
+    const std::span<const epoll_event> events =
+        poller_.wait_for_events(std::min<Duration>(wakeup_time - read_monotonic_time(), 1h));
+    // Recorded first: serving one event can close a descriptor and reuse it for another stream.
+    for (const epoll_event& event : events) {
+      const int descriptor = event.data.fd;
+      if (const auto entry = streams_.find(descriptor); entry != streams_.end()) {
+        entry->second->stream.record_events(descriptor, event.events);
+      }
+    }
+    for (const epoll_event& event : events) {
+      handle_event(event);
+    }
+    const Environment environment = get_environment();
+    datagram_forwarder_.deliver_due_datagrams(environment);
+    while (get_stream_wakeup() <= environment.now) {
+      serve_stream(stream_timers_.begin()->second);
+    }
+  }
+}
+
+void Worker::handle_event(const epoll_event& event) {
+  const int descriptor = event.data.fd;
+  if (const auto entry = listeners_.find(descriptor); entry != listeners_.end()) {
+    const Listener& listener = entry->second;
+    if (listener.is_datagram) {
+      datagram_forwarder_.forward_batch(descriptor, *listener.route, get_environment());
+    } else {
+      accept_stream(listener);
+    }
+  } else if (streams_.contains(descriptor)) {
+    serve_stream(descriptor);
+  } else if (descriptor == task_event_.get()) {
+    run_posted_task();
+  }
+}
+
+void Worker::accept_stream(const Listener& listener) {
+  SocketAddress address;
+  socklen_t length = sizeof(address);
+  FileDescriptor socket(
+      ::accept4(listener.socket.get(), &address.generic, &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  // Continuing would inject a fault that the scenario does not contain.
+  QFENCE_CHECK(socket.is_open() || (errno != EMFILE && errno != ENFILE),
+               "out of descriptors with {} stream sockets in this thread; raise RLIMIT_NOFILE",
+               streams_.size());
+  const Route& route = *listener.route;
+  const auto sender = topology_.links_by_source_ip.find(address.ipv4.sin_addr.s_addr);
+  if (!socket.is_open() || (!route.is_storage && sender == topology_.links_by_source_ip.end())) {
+    return;
+  }
+  ++statistics_.accepted_connections;
+  const int descriptor = socket.get();
+  const Link client_link = route.is_storage ? route.link : sender->second;
+  streams_[descriptor] = std::make_shared<ScheduledStream>(
+      ScheduledStream{Stream(std::move(socket), client_link, route, get_environment())});
+  poller_.add_descriptor(descriptor, Stream::kPolledEvents);
+}
+
+void Worker::serve_stream(int descriptor) {
+  const std::shared_ptr<ScheduledStream> entry = streams_.at(descriptor);
+  Stream& stream = entry->stream;
+  const Environment environment = get_environment();
+  statistics_.stream_bytes += stream.forward_data(environment);
+  const auto [client_descriptor, server_descriptor] = stream.get_descriptors();
+  stream_timers_.erase({entry->wakeup_time, client_descriptor});
+  if (stream.is_finished()) {
+    streams_.erase(client_descriptor);
+    streams_.erase(server_descriptor);
+    return;
+  }
+  if (server_descriptor >= 0 && streams_.try_emplace(server_descriptor, entry).second) {
+    poller_.add_descriptor(server_descriptor, Stream::kPolledEvents);
+  }
+  entry->wakeup_time = stream.get_next_wakeup(environment.now);
+  if (entry->wakeup_time != MonotonicTime::max()) {
+    stream_timers_.emplace(entry->wakeup_time, client_descriptor);
+  }
+}
+
+void Worker::serve_all_streams() {
+  std::vector<int> client_descriptors;
+  for (const auto& [descriptor, entry] : streams_) {
+    if (descriptor == entry->stream.get_descriptors()[0]) {
+      client_descriptors.push_back(descriptor);
+    }
+  }
+  for (const int descriptor : client_descriptors) {
+    serve_stream(descriptor);
+  }
+}
+
+Environment Worker::get_environment() { return {conditions_, random_, read_monotonic_time()}; }
+
+MonotonicTime Worker::get_stream_wakeup() const {
+  return stream_timers_.empty() ? MonotonicTime::max() : stream_timers_.begin()->first;
+}
+
+}  // namespace qfence::labnet
