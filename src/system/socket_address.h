@@ -63,15 +63,20 @@ inline std::optional<SocketAddress> parse_socket_address(std::string_view text) 
   return address;
 }
 
-inline std::string format_socket_address(const SocketAddress& address) {
+inline std::string format_ip_address(const SocketAddress& address) {
   std::array<char, INET6_ADDRSTRLEN> buffer{};
-  const std::string port = std::to_string(address.get_port());
   if (address.is_ipv4()) {
     ::inet_ntop(AF_INET, &address.ipv4.sin_addr, buffer.data(), buffer.size());
-    return std::string(buffer.data()) + ":" + port;
+  } else {
+    ::inet_ntop(AF_INET6, &address.ipv6.sin6_addr, buffer.data(), buffer.size());
   }
-  ::inet_ntop(AF_INET6, &address.ipv6.sin6_addr, buffer.data(), buffer.size());
-  return std::string("[") + buffer.data() + "]:" + port;
+  return buffer.data();
+}
+
+inline std::string format_socket_address(const SocketAddress& address) {
+  const std::string ip_text = format_ip_address(address);
+  return (address.is_ipv4() ? ip_text : "[" + ip_text + "]") + ":" +
+         std::to_string(address.get_port());
 }
 
 // Makes close(), and the death of the process, reset the connection and drop unsent data.
