@@ -17,6 +17,10 @@ HostRuntimeOptions read_runtime_options(TomlReader& reader) {
     reader.reject_key("migration_address", "must be an IP address without a port");
   }
   options.libvirt_uri = reader.get_string("libvirt_uri", options.libvirt_uri);
+  options.libvirt_migration_uri =
+      reader.get_string("libvirt_migration_uri", options.libvirt_migration_uri);
+  options.libvirt_pid_directory =
+      reader.get_path("libvirt_pid_directory", options.libvirt_pid_directory);
   options.reserved_memory_mib =
       reader.get_integer("reserved_memory_mib", options.reserved_memory_mib);
   options.reserved_cpus = reader.get_integer("reserved_cpus", options.reserved_cpus);

@@ -1,5 +1,6 @@
 #include "config/toml_reader.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "system/files.h"
