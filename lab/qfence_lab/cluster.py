@@ -18,7 +18,7 @@ from .leader_tracker import LeaderTracker
 from .load_pool import LoadPool
 from .network import Network
 from .processes import Process
-from .scenario import Scenario
+from .scenario import LEADER_SELECTORS, Scenario
 from .service import Service
 from .tasks import TaskSet
 
@@ -55,24 +55,15 @@ class Cluster:
         return HttpClient(self.cluster_directory)
 
     def list_members(self) -> list[Host]:
-        """Returns every voter, except the spares that were never added."""
-        return [host for host in self.hosts.values()
-                if not host.spec.is_spare or host.config_path.exists()]
+        return [host for host in self.hosts.values() if host.is_member]
 
     def list_services(self) -> list[Service]:
         return [*self.load_pool.workers, *self.network.proxies, *self.block_service.shards.values()]
 
     def resolve_selectors(self, selectors: Iterable[str]) -> list[str]:
         """Returns each selected host once, in the order of `selectors`."""
-        names: list[str] = []
-        for selector in selectors:
-            if selector in ("leader", "leader-rack"):
-                leader = self.leader_tracker.find_leader()
-                selector = leader.name if selector == "leader" else leader.spec.rack
-            names += [selector] if selector in self.hosts else [
-                host.name for host in self.list_members() if selector in ("all", host.spec.rack)
-            ] or [name for name, host in self.hosts.items() if host.spec.rack == selector]
-        return list(dict.fromkeys(names))
+        return list(dict.fromkeys(
+            host.name for selector in selectors for host in self._select_hosts(selector)))
 
     def record_host_event(self, host: Host, event: str, reason: str) -> None:
         append_row(self.work_directory / "lab-events.jsonl", {
@@ -108,6 +99,23 @@ class Cluster:
             if "client" in vars(self):
                 self.client.close()
             self._subnet.release()
+
+    def _select_hosts(self, selector: str) -> list[Host]:
+        if selector in self.hosts:
+            return [self.hosts[selector]]
+        if selector == "all":
+            return self.list_members()
+        if selector not in LEADER_SELECTORS:
+            rack = [host for host in self.hosts.values() if host.spec.rack == selector]
+            return [host for host in rack if host.is_member] or rack
+        leader = self.leader_tracker.find_leader()
+        if selector == "leader":
+            return [leader]
+        rack = self._select_hosts(leader.spec.rack)
+        if selector == "leader-rack":
+            return rack
+        hosts = dict.fromkeys([leader, *rack, *self.list_members()])
+        return list(hosts)[:max(1, len(self.scenario.hosts) // 4)]
 
     def _handle_exit(self, host: Host, process: Process) -> None:
         status = process.exit_status.result()

@@ -44,6 +44,11 @@ class Host:
         return [process for process in processes if process and process.is_running]
 
     @property
+    def is_member(self) -> bool:
+        """False for a spare that was never added."""
+        return not self.spec.is_spare or self.config_path.exists()
+
+    @property
     def is_up(self) -> bool:
         return bool(self.get_processes("daemon") and self.get_processes("watchdog"))
 

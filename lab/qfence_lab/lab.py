@@ -130,6 +130,7 @@ def describe_inventory(scenario: Scenario) -> Table:
         "witness": len(scenario.voters) > len(scenario.hosts), "settings": scenario.settings,
         "storage_mode": scenario.storage["mode"], "link_count": scenario.link_count,
         "hypervisor": scenario.hypervisor, "rules": scenario.rules,
+        "shard_count": scenario.shard_count,
         "hosts": [{"name": host.name, "rack": host.rack, "memory_mib": host.memory_mib,
                    "vcpus": host.vcpus, **({"spare": True} if host.is_spare else {})}
                   for host in scenario.hosts],

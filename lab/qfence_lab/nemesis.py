@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 
 from .fleet import make_event
-from .scenario import Scenario
+from .scenario import LEADER_SELECTORS, Scenario
 from .scenario_parser import parse_scenario
 from .schema import Table
 
@@ -140,5 +140,5 @@ class _FaultGenerator:
 
     def _add_restart(self, hosts: list[str], disk: str = "keep") -> None:
         # By then, a leader selector names other hosts.
-        hosts = ["all"] if hosts[0] in ("leader", "leader-rack") else hosts
+        hosts = ["all"] if hosts[0] in LEADER_SELECTORS else hosts
         self._events.append(make_event(self._at_s + self._for_s, "restart", hosts=hosts, disk=disk))

@@ -7,6 +7,7 @@ from functools import cached_property
 from .schema import Table
 
 WITNESS_NAME = "witness"
+LEADER_SELECTORS = ("leader", "leader-rack", "leader-quarter")
 DEFAULT_LEASE_MS = 45_000
 VMS_PER_SHARD = 1_000
 
@@ -73,7 +74,7 @@ class Scenario:
         racks = [host.rack for host in self.hosts]
         voters = [voter.name for voter in self.voters]
         return {
-            "selector": dict.fromkeys(["all", "leader", "leader-rack", *racks, *voters]),
+            "selector": dict.fromkeys(["all", *LEADER_SELECTORS, *racks, *voters]),
             "host": dict.fromkeys(voters),
             "vm": dict.fromkeys(vm.name for vm in self.vms),
             "vm_or_group": dict.fromkeys(name for vm in self.vms for name in (vm.group, vm.name)),

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .actions import load_actions
 from .errors import FieldError
-from .scenario import WITNESS_NAME, Event, HostSpec, Scenario, VmSpec
+from .scenario import LEADER_SELECTORS, WITNESS_NAME, Event, HostSpec, Scenario, VmSpec
 from .schema import (MAX_DURATION_S, Field, Table, expect_array, expect_choice, expect_integer,
                      expect_number, expect_table, parse_any_table, parse_boolean,
                      parse_duration_s, parse_name, parse_nested, parse_string, parse_table,
@@ -18,7 +18,7 @@ MAX_VM_COUNT = 400_000
 _parse_count = expect_integer(0, 2**31 - 1)
 
 SETTING_FIELDS = {
-    "lease_ms": Field(expect_integer(1, 2**31 - 1), None),
+    "lease_ms": Field(expect_integer(2_000, 100_000), None),
     "on_lease_loss": Field(expect_choice("kill", "pause"), None),
     "renewal_mode": Field(expect_choice("automatic", "all_to_all", "aggregated"), None),
     **dict.fromkeys(["admission_control", "preemption"], Field(parse_boolean, None)),
@@ -140,7 +140,7 @@ def _expand_hosts(tables: list[Table]) -> list[HostSpec]:
             rack_sizes[rack] += 1
             hosts.append(HostSpec(f"{rack}-h{rack_sizes[rack]}", rack, table["memory_mib"],
                                   table["vcpus"], table["spare"]))
-    selectors = {"all", "leader", "leader-rack", WITNESS_NAME, *(host.name for host in hosts)}
+    selectors = {"all", *LEADER_SELECTORS, WITNESS_NAME, *(host.name for host in hosts)}
     for index, table in enumerate(tables):
         if table["rack"] in selectors:
             raise FieldError(f"'{table['rack']}' is already a host selector; rename the rack",

@@ -55,7 +55,7 @@ async def _register_vms(cluster: Cluster) -> None:
     initial_hosts = assign_initial_hosts(scenario, cluster.resolve_selectors)
     specs = [cluster.hypervisor.prepare_vm(vm, cluster.block_service.get_image_path(vm.name))
              for vm in scenario.vms]
-    pinned = [{**spec, "initial_host": initial_hosts[spec["name"]]}
+    pinned = [{**spec, "initial_hosts": [initial_hosts[spec["name"]]]}
               for spec in specs if spec["name"] in initial_hosts]
     unpinned = [spec for spec in specs if spec["name"] not in initial_hosts]
     if scenario.rules:  # A rule names existing VMs, and must hold for their first placement.

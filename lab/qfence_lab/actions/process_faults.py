@@ -33,7 +33,7 @@ async def crash_hosts(cluster: Cluster, fault: Fault) -> None:
     list_features=lambda arguments: ["stale_state"] if arguments["disk"] == "stale" else [])
 async def restart_hosts(cluster: Cluster, fault: Fault) -> None:
     await cluster.wait_for_resets()
-    hosts = [host for host in fault.hosts if not host.is_up and host.config_path.exists()]
+    hosts = [host for host in fault.hosts if not host.is_up and host.is_member]
     await asyncio.gather(*(host.replace_state(fault.row["disk"]) for host in hosts))
     await cluster.power_on(hosts)
     fault.row["started"] = [host.name for host in hosts]

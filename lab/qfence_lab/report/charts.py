@@ -104,8 +104,9 @@ def draw_takeovers(evidence: Evidence, outages: list[Outage]) -> Markup:
 
 def draw_downtime_histograms(downtimes_s: dict[int, list[float]]) -> Markup:
     """`downtimes_s` has the samples of each priority."""
-    first_s = min(map(min, downtimes_s.values()))
-    bin_width_s = max(max(map(max, downtimes_s.values())) - first_s, 0.01) / 100
+    all_samples = [sample for samples in downtimes_s.values() for sample in samples]
+    first_s = min(all_samples)
+    bin_width_s = max(max(all_samples) - first_s, 0.01) / 100
     chart = Chart(first_s - bin_width_s, first_s + 102 * bin_width_s)
     for priority, samples in downtimes_s.items():
         chart.add_lane(f"priority {priority}", 40)

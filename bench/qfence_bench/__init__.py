@@ -1,0 +1,1 @@
+"""Measures the performance targets on real processes, with the checker on."""
