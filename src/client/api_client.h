@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "base/result.h"
+#include "client/https_transport.h"
+#include "json/json.h"
+
+namespace qfence {
+
+// A blocking client of the HTTP API. It tries other hosts when one is down, overloaded or in a
+// minority, and stays with the host that answered last.
+//
+// kUnknownOutcome is the only error after which a change may still take effect. If no host is
+// reachable, the error is kNoQuorum. An empty config.token sends no Authorization header.
+class ApiClient {
+ public:
+  explicit ApiClient(ClientConfig config, Duration timeout = 60s);
+
+  Result<std::string> fetch_bytes(const ApiRequest& request);
+  Result<Json> fetch_json(const ApiRequest& request);
+
+  // Makes the next request start at another host.
+  void rotate_endpoints();
+  std::size_t get_endpoint_count() const { return endpoints_.size(); }
+  // The body of the last request's error response, or empty.
+  const std::string& get_error_body() const { return error_body_; }
+
+ private:
+  ClientConfig config_;
+  Duration timeout_;
+  std::deque<std::string> endpoints_;
+  HttpsTransport transport_;
+  std::string error_body_;
+};
+
+std::string generate_idempotency_key();
+
+}  // namespace qfence

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+namespace qfence {
+
+struct ApiRequest {
+  std::string method = "GET";
+  std::string target;  // Path and query, already percent-encoded.
+  std::string body;    // JSON, or empty.
+  // A change with a key is sent again after an unknown outcome; one without is not.
+  std::string idempotency_key;
+  // Marks a request other than GET that stores nothing, so that its outcome is never unknown.
+  bool is_read_only = false;
+  // If set, it receives the body of a successful response as it arrives, with no overall timeout.
+  std::function<void(std::string_view)> on_body_chunk;
+
+  bool is_change() const { return method != "GET" && !is_read_only; }
+  bool is_repeatable() const { return !is_change() || !idempotency_key.empty(); }
+};
+
+}  // namespace qfence
