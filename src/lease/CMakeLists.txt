@@ -1,1 +1,2 @@
-qfence_add_library(lease qfence_base)
+qfence_add_proto_library(lease)
+qfence_add_library(lease qfence_base qfence_lease_proto)

@@ -16,6 +16,7 @@ struct LeaseConfiguration {
   std::vector<HostId> voters;  // Strictly increasing.
   Duration lease{};
 
+  std::size_t get_majority() const { return voters.size() / 2 + 1; }
   bool operator==(const LeaseConfiguration&) const = default;
 };
 
@@ -56,6 +57,9 @@ struct LeaseView {
   bool pauses_on_lease_loss = false;
   bool is_disarmed = false;  // While true, only an abandoned incarnation is revocable.
 
+  LeaseHostView get_host(HostId host) const {
+    return host.get_value() < hosts.size() ? hosts[host.get_value()] : LeaseHostView{};
+  }
   bool operator==(const LeaseView&) const = default;
 };
 

@@ -11,7 +11,8 @@ LeaseTimers derive_lease_timers(Duration lease) {
       .lease = lease,
       .stop_budget = std::min<Duration>(lease / 8, 5s),
       .renewal_interval = renewal_interval,
-      .retry_interval = renewal_interval / 3,
+      .retry_interval = renewal_interval / 4,
+      .round_interval = std::min<Duration>(lease / 32, 625ms),
       .silence_timeout = lease / 4,
       .contact_timeout = std::min<Duration>(lease / 5, 2s),
   };

@@ -13,14 +13,19 @@ constexpr Duration kMinimumLease = 2s;
 constexpr Duration kMaximumLease = 100s;
 // Covers 0.1% drift of two clocks over kMaximumLease, and writes in flight.
 constexpr Duration kFenceMargin = 500ms;
+// A host announces its smallest slack of the current and the previous window of this length.
+constexpr Duration kSlackWindow = 60s;
 
 struct LeaseTimers {
   Duration lease{};
   Duration stop_budget{};       // The watchdog stops the VMs this long before the deadline.
   Duration renewal_interval{};  // Between renewals while they are granted promptly.
-  Duration retry_interval{};    // Between renewals while one is overdue.
+  Duration retry_interval{};    // Between renewals when the lease is about to run out.
+  Duration round_interval{};    // Between aggregated renewals, and between a collector's rounds.
   Duration silence_timeout{};   // A host that was not heard for this long is silent.
   Duration contact_timeout{};   // A voter that did not answer for this long is not reached.
+
+  Duration get_usable_lease() const { return lease - stop_budget; }
 };
 
 // Precondition: validate_lease_ms accepts `lease`.

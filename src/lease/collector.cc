@@ -1,0 +1,143 @@
+#include "lease/collector.h"
+
+#include <google/protobuf/io/coded_stream.h>
+
+#include <span>
+
+#include "base/instrumentation.h"
+#include "lease/round_codec.h"
+
+namespace qfence {
+
+void RenewalCollector::handle_renewal(const RenewalRequest& request,
+                                      const lease_pb::Renewal& renewal, MonotonicTime now) {
+  CollectedRenewal& pending = pending_[request.host];
+  if (pending.sequence == 0 || renewal.run_id() != pending.run_id ||
+      renewal.sequence() > pending.sequence) {
+    pending = {request, renewal.run_id(), renewal.sequence()};
+  }
+  const LeaseTimers& timers = context_.timers;
+  round_time_ = std::min(
+      round_time_, now + (renewal.is_urgent() ? timers.retry_interval : timers.round_interval));
+}
+
+void RenewalCollector::handle_round_grant(HostId voter, const lease_pb::RoundGrant& grant,
+                                          MonotonicTime now) {
+  const auto entry = rounds_.find(grant.sequence());
+  if (grant.run_id() != context_.get_run_id() || entry == rounds_.end()) {
+    return;
+  }
+  OpenRound& round = entry->second;
+  const auto get_host = [](const CollectedRenewal& renewal) { return renewal.request.host; };
+  HostId refused_host = get_host(round.renewals.front());
+  for (const std::uint32_t offset : grant.refused_offsets()) {
+    refused_host = HostId(refused_host.get_value() + offset);
+    for (CollectedRenewal& renewal :
+         std::ranges::equal_range(round.renewals, refused_host, {}, get_host)) {
+      QFENCE_PROBE("lease_collector_refusal");
+      renewal.is_refused = !QFENCE_MUTANT("lease_collector_ignores_refusal");
+    }
+  }
+
+  const lease_pb::GrantTerms& terms = grant.terms();
+  VoterGroup& group = round.groups[{terms.lease_ms(), terms.generation(), terms.term()}];
+  const std::size_t word_index = voter.get_value() / kBitmapWordBits;
+  const std::uint64_t bit = std::uint64_t{1} << (voter.get_value() % kBitmapWordBits);
+  group.terms = terms;
+  group.bitmap.resize(std::max(group.bitmap.size(), word_index + 1));
+  if ((group.bitmap[word_index] & bit) != 0) {
+    return;
+  }
+  group.bitmap[word_index] |= bit;
+  ++group.voter_count;
+
+  // One voter more than a majority is also a majority of any adjacent configuration, so the tally
+  // waits briefly for it. Holders combine smaller tallies across rounds and collectors.
+  const std::size_t grant_count = terms.lease_ms() > 0 ? group.voter_count : 0;
+  const std::size_t majority = context_.view->committed.get_majority();
+  const Duration delay =
+      grant_count >= majority ? context_.timers.retry_interval / 8 : context_.timers.round_interval;
+  round.is_complete |= grant_count > majority;
+  round.tally_time = std::min(round.tally_time, now + delay);
+  tally_time_ = std::min(tally_time_, round.tally_time);
+}
+
+void RenewalCollector::run_timers(MonotonicTime now) {
+  if (now >= tally_time_) {
+    send_due_tallies(now);
+  }
+  if (now >= round_time_) {
+    start_rounds(now);
+  }
+  while (!rounds_.empty() && now - rounds_.begin()->second.start_time > context_.timers.lease) {
+    rounds_.erase(rounds_.begin());
+  }
+}
+
+// Starts as many independent rounds as the pending renewals need datagrams.
+void RenewalCollector::start_rounds(MonotonicTime now) {
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    OpenRound& round = rounds_[++sequence_];
+    round.start_time = now;
+    lease_pb::Datagram datagram;
+    lease_pb::Round& message = *datagram.mutable_round();
+    message.set_run_id(context_.get_run_id());
+    message.set_sequence(sequence_);
+    message.set_first_host(static_cast<std::uint32_t>(next->first.get_value()));
+    for (std::size_t size = 0; next != pending_.end(); ++next) {
+      const auto index = static_cast<int>(next->first.get_value() - message.first_host());
+      const std::uint64_t code = encode_renewal(next->second.request);
+      size += index - message.renewal_codes_size() +
+              google::protobuf::io::CodedOutputStream::VarintSize64(code);
+      if (size > kLeasePayloadBytes) {
+        break;
+      }
+      message.mutable_renewal_codes()->Resize(index, 0);
+      message.add_renewal_codes(code);
+      round.renewals.push_back(next->second);
+    }
+    context_.send_datagram(context_.all_voters, std::move(datagram));
+  }
+  pending_.clear();
+  round_time_ = kDistantFuture;
+}
+
+void RenewalCollector::send_due_tallies(MonotonicTime now) {
+  tally_time_ = kDistantFuture;
+  for (auto entry = rounds_.begin(); entry != rounds_.end();) {
+    OpenRound& round = entry->second;
+    const bool is_due = round.tally_time <= now;
+    if (is_due) {
+      round.tally_time = kDistantFuture;
+      for (const auto& [key, group] : round.groups) {
+        send_tallies(round, group);
+      }
+    }
+    tally_time_ = std::min(tally_time_, round.tally_time);
+    entry = is_due && round.is_complete ? rounds_.erase(entry) : std::next(entry);
+  }
+}
+
+void RenewalCollector::send_tallies(const OpenRound& round, const VoterGroup& group) {
+  constexpr std::size_t kMaxWordCount = kLeasePayloadBytes / sizeof(std::uint64_t);
+  for (std::size_t first_word = 0; first_word < group.bitmap.size(); first_word += kMaxWordCount) {
+    const auto words =
+        std::span(group.bitmap)
+            .subspan(first_word, std::min(kMaxWordCount, group.bitmap.size() - first_word));
+    for (const CollectedRenewal& renewal : round.renewals) {
+      lease_pb::Datagram datagram;
+      lease_pb::Tally& tally = *datagram.mutable_tally();
+      tally.mutable_grant()->set_run_id(renewal.run_id);
+      tally.mutable_grant()->set_sequence(renewal.sequence);
+      // One refusal proves the revocation, so no voter's grant is passed on.
+      if (!renewal.is_refused) {
+        *tally.mutable_grant()->mutable_terms() = group.terms;
+      }
+      tally.set_first_word(static_cast<std::uint32_t>(first_word));
+      tally.mutable_voter_bitmap()->Add(words.begin(), words.end());
+      context_.send_datagram({renewal.request.host}, std::move(datagram));
+    }
+  }
+}
+
+}  // namespace qfence

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "lease/context.h"
+#include "lease/grantor.h"
+
+namespace qfence {
+
+// Forwards the renewals that hosts send to it to every voter in one datagram, and returns the
+// voters' answers to each host as a bitmap. Every host collects on request.
+//
+// Invariant: a tally names a voter only if that voter answered a round that was sent after the
+// renewal arrived here. To the holder and the voter, a collector is therefore only a network delay.
+class RenewalCollector {
+ public:
+  explicit RenewalCollector(LeaseContext& context) : context_(context) {}
+
+  void handle_renewal(const RenewalRequest& request, const lease_pb::Renewal& renewal,
+                      MonotonicTime now);
+  void handle_round_grant(HostId voter, const lease_pb::RoundGrant& grant, MonotonicTime now);
+  void run_timers(MonotonicTime now);
+  MonotonicTime get_next_wakeup() const { return std::min(round_time_, tally_time_); }
+
+ private:
+  struct CollectedRenewal {
+    RenewalRequest request;
+    std::uint64_t run_id = 0;
+    std::uint64_t sequence = 0;
+    bool is_refused = false;
+  };
+  using TermsKey = std::tuple<std::uint32_t, std::uint64_t, std::uint64_t>;
+  struct VoterGroup {
+    lease_pb::GrantTerms terms;
+    std::vector<std::uint64_t> bitmap;
+    std::size_t voter_count = 0;
+  };
+  struct OpenRound {
+    MonotonicTime start_time;
+    std::vector<CollectedRenewal> renewals;  // Ordered by host; not empty.
+    std::map<TermsKey, VoterGroup> groups;
+    MonotonicTime tally_time = kDistantFuture;
+    bool is_complete = false;  // Further answers cannot help any holder.
+  };
+
+  void start_rounds(MonotonicTime now);
+  void send_due_tallies(MonotonicTime now);
+  void send_tallies(const OpenRound& round, const VoterGroup& group);
+
+  LeaseContext& context_;
+  std::map<HostId, CollectedRenewal> pending_;
+  std::map<std::uint64_t, OpenRound> rounds_;  // By sequence.
+  std::uint64_t sequence_ = 0;
+  MonotonicTime round_time_ = kDistantFuture;
+  MonotonicTime tally_time_ = kDistantFuture;  // The minimum over rounds_.
+};
+
+}  // namespace qfence

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "lease/lease.pb.h"
+#include "lease/lease_engine.h"
+
+namespace qfence {
+
+constexpr std::uint32_t kLeaseProtocolVersion = 1;
+// The space for a message's repeated field; the rest of a datagram holds its other fields.
+constexpr std::size_t kLeasePayloadBytes = kMaxLeaseDatagramBytes - 80;
+
+// Earlier and later than any reading of the clock, with room to add or subtract durations.
+constexpr MonotonicTime kDistantPast{Duration::min() / 4};
+constexpr MonotonicTime kDistantFuture{Duration::max() / 2};
+
+// The state that all components of one LeaseEngine read, and their outgoing datagrams.
+struct LeaseContext {
+  LeaseEngineOptions options;
+  MonotonicTime start_time;
+  std::shared_ptr<const LeaseView> view = std::make_shared<LeaseView>();
+  LeaseTimers timers = derive_lease_timers(kDefaultLease);
+  std::vector<HostId> all_voters;  // Of the committed and the latest configuration.
+  LogIndex applied_index;
+
+  std::vector<LeaseDatagram> outgoing;
+  std::vector<lease_pb::Datagram> loopback;  // Addressed to this host.
+
+  std::uint64_t get_run_id() const { return options.random_seed; }
+  bool is_leader() const { return view->leader == options.self; }
+  bool uses_aggregated_rounds() const;
+  void send_datagram(std::vector<HostId> recipients, lease_pb::Datagram datagram);
+};
+
+// Rounds up, so that the receiver never underestimates an expiry.
+std::int32_t encode_milliseconds(Duration duration);
+
+}  // namespace qfence

@@ -1,0 +1,216 @@
+#include "lease/lease_engine.h"
+
+#include "lease/collector.h"
+#include "lease/renewal_sender.h"
+#include "lease/report_publisher.h"
+#include "lease/round_codec.h"
+#include "lease/voter_reporter.h"
+
+namespace qfence {
+
+// Routes inputs to the components and runs their timers.
+class LeaseEngine::Implementation {
+ public:
+  Implementation(const LeaseEngineOptions& options, MonotonicTime now)
+      : context_{.options = options, .start_time = now} {}
+
+  void handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now) {
+    if (view->committed.voters.empty()) {
+      return;
+    }
+    context_.timers = derive_lease_timers(view->committed.lease);
+    context_.all_voters.clear();
+    std::ranges::set_union(view->committed.voters, view->latest.voters,
+                           std::back_inserter(context_.all_voters));
+    const auto previous = std::exchange(context_.view, std::move(view));
+    holder_.handle_view(now);
+    grantor_.handle_view(*previous, now);
+    peers_.handle_view(*previous, now);
+    sender_.handle_view(*previous, now);
+    publisher_.handle_view(now);
+  }
+
+  void set_applied_index(LogIndex applied_index) { context_.applied_index = applied_index; }
+
+  void handle_datagram(HostId from, std::string_view bytes, MonotonicTime now) {
+    lease_pb::Datagram datagram;
+    if (knows_voters() && from.is_set() && from.get_value() <= kMaxLeaseHostId &&
+        bytes.size() <= kMaxLeaseDatagramBytes &&
+        datagram.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+        datagram.version() == kLeaseProtocolVersion) {
+      dispatch_datagram(from, datagram, now);
+    }
+  }
+
+  LeaseOutput take_output(MonotonicTime now) {
+    LeaseOutput output;
+    if (!knows_voters()) {
+      return output;
+    }
+    bool has_sent_renewal = false;
+    do {
+      for (const lease_pb::Datagram& datagram : std::exchange(context_.loopback, {})) {
+        dispatch_datagram(context_.options.self, datagram, now);
+      }
+      contact_.update_majority(now);
+      if (const std::optional<LeaseExtension> extension = holder_.take_extension(now)) {
+        output.extension = extension;
+      }
+      has_sent_renewal |= send_due_renewal(now);
+      collector_.run_timers(now);
+      reporter_.run_timers(now);
+    } while (!context_.loopback.empty());
+    output.datagrams = std::exchange(context_.outgoing, {});
+    output.report = publisher_.take_report(has_sent_renewal, now);
+    return output;
+  }
+
+  MonotonicTime get_next_wakeup() const {
+    if (!knows_voters()) {
+      return MonotonicTime::max();
+    }
+    return std::min({sender_.get_next_wakeup(), collector_.get_next_wakeup(),
+                     reporter_.get_next_wakeup(), publisher_.get_next_wakeup()});
+  }
+
+ private:
+  bool knows_voters() const { return !context_.all_voters.empty(); }
+
+  bool send_due_renewal(MonotonicTime now) {
+    const std::vector<HostId> recipients = sender_.send_due_renewal(now);
+    if (!recipients.empty() && context_.is_leader()) {
+      peers_.send_query(recipients, now);
+    }
+    return !recipients.empty();
+  }
+
+  void dispatch_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now) {
+    switch (datagram.body_case()) {
+      case lease_pb::Datagram::kRenewal:
+        return handle_renewal(from, datagram.renewal(), now);
+      case lease_pb::Datagram::kGrant:
+        return handle_grant(from, datagram.grant(), now);
+      case lease_pb::Datagram::kRound:
+        return handle_round(from, datagram.round(), now);
+      case lease_pb::Datagram::kRoundGrant:
+        return collector_.handle_round_grant(from, datagram.round_grant(), now);
+      case lease_pb::Datagram::kTally:
+        return handle_tally(from, datagram.tally(), now);
+      case lease_pb::Datagram::kVoterReport:
+        return publisher_.handle_voter_report(from, datagram.voter_report(), now);
+      case lease_pb::Datagram::kHealthQuery:
+        return peers_.handle_query(from, datagram.health_query(), now);
+      case lease_pb::Datagram::kHealthReply:
+        return peers_.handle_reply(datagram.health_reply(), now);
+      case lease_pb::Datagram::BODY_NOT_SET:
+        return;
+    }
+  }
+
+  void handle_renewal(HostId from, const lease_pb::Renewal& renewal, MonotonicTime now) {
+    const Duration abandoned_remaining = from_milliseconds(renewal.abandoned_remaining_ms());
+    if (renewal.incarnation() > kMaxEncodedIncarnation || abandoned_remaining > kMaximumLease) {
+      return;
+    }
+    peers_.record_health(from, renewal.health(), now);
+    if (renewal.abandoned_incarnation() != 0) {
+      grantor_.handle_abandonment(from, Incarnation(renewal.abandoned_incarnation()),
+                                  now + abandoned_remaining);
+    }
+    const RenewalRequest request{from, Incarnation(renewal.incarnation()),
+                                 renewal.health().holds_lease()};
+    if (renewal.is_for_collector()) {
+      collector_.handle_renewal(request, renewal, now);
+      return;
+    }
+    lease_pb::Datagram answer;
+    lease_pb::Grant& grant = *answer.mutable_grant();
+    grant.set_run_id(renewal.run_id());
+    grant.set_sequence(renewal.sequence());
+    if (grantor_.handle_renewal(request, now)) {
+      *grant.mutable_terms() = grantor_.get_terms();
+    }
+    context_.send_datagram({from}, std::move(answer));
+  }
+
+  void handle_round(HostId collector, const lease_pb::Round& round, MonotonicTime now) {
+    const std::vector<RenewalRequest> requests = decode_renewals(round);
+    if (requests.empty()) {
+      return;
+    }
+    lease_pb::Datagram answer;
+    lease_pb::RoundGrant& grant = *answer.mutable_round_grant();
+    grant.set_run_id(round.run_id());
+    grant.set_sequence(round.sequence());
+    *grant.mutable_terms() = grantor_.get_terms();
+    std::uint32_t previous_host = round.first_host();
+    for (const RenewalRequest& request : requests) {
+      peers_.record_heartbeat(request.host, request.holds_lease, now);
+      if (!grantor_.handle_renewal(request, now)) {
+        const auto host = static_cast<std::uint32_t>(request.host.get_value());
+        grant.add_refused_offsets(host - std::exchange(previous_host, host));
+      }
+    }
+    context_.send_datagram({collector}, std::move(answer));
+  }
+
+  void handle_grant(HostId voter, const lease_pb::Grant& grant, MonotonicTime now) {
+    if (const auto renewal = holder_.find_renewal(grant.run_id(), grant.sequence())) {
+      sender_.record_direct_answer(voter, renewal->send_time, now);
+      record_answer(voter, *renewal, grant.terms(), now);
+    }
+  }
+
+  void handle_tally(HostId collector, const lease_pb::Tally& tally, MonotonicTime now) {
+    const lease_pb::Grant& grant = tally.grant();
+    if (const auto renewal = holder_.find_renewal(grant.run_id(), grant.sequence())) {
+      const std::vector<HostId> voters = decode_voters(tally);
+      sender_.record_tally(collector, voters.size(), now);
+      for (const HostId voter : voters) {
+        record_answer(voter, *renewal, grant.terms(), now);
+      }
+    }
+  }
+
+  void record_answer(HostId voter, const SentRenewal& renewal, const lease_pb::GrantTerms& terms,
+                     MonotonicTime now) {
+    contact_.record_answer(voter, renewal.send_time, now);
+    holder_.record_grant(voter, renewal, terms, now);
+  }
+
+  LeaseContext context_;
+  VoterContact contact_{context_};
+  PeerHealth peers_{context_};
+  LeaseHolder holder_{context_};
+  RenewalSender sender_{context_, holder_, contact_};
+  RenewalCollector collector_{context_};
+  LeaseGrantor grantor_{context_};
+  VoterReporter reporter_{context_, grantor_};
+  LeaseReportPublisher publisher_{context_, contact_, peers_, holder_, grantor_};
+};
+
+LeaseEngine::LeaseEngine(const LeaseEngineOptions& options, MonotonicTime now)
+    : implementation_(std::make_unique<Implementation>(options, now)) {}
+LeaseEngine::LeaseEngine(LeaseEngine&&) noexcept = default;
+LeaseEngine& LeaseEngine::operator=(LeaseEngine&&) noexcept = default;
+LeaseEngine::~LeaseEngine() = default;
+
+void LeaseEngine::handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now) {
+  implementation_->handle_view(std::move(view), now);
+}
+
+void LeaseEngine::set_applied_index(LogIndex applied_index) {
+  implementation_->set_applied_index(applied_index);
+}
+
+void LeaseEngine::handle_datagram(HostId from, std::string_view bytes, MonotonicTime now) {
+  implementation_->handle_datagram(from, bytes, now);
+}
+
+LeaseOutput LeaseEngine::take_output(MonotonicTime now) {
+  return implementation_->take_output(now);
+}
+
+MonotonicTime LeaseEngine::get_next_wakeup() const { return implementation_->get_next_wakeup(); }
+
+}  // namespace qfence

@@ -1,0 +1,139 @@
+#include "lease/peer_health.h"
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+namespace {
+
+// The divisors are the largest encoded sizes of one element.
+constexpr std::size_t kMaxQueryHosts = kLeasePayloadBytes / 3;
+constexpr std::size_t kMaxReplyEntries = kLeasePayloadBytes / 35;
+
+}  // namespace
+
+// A host that just joined, or that this run has had no time to hear, is not silent.
+void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
+  const LeaseView& view = *context_.view;
+  for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
+    if (view.get_host(host).state == IncarnationState::kActive &&
+        view.get_host(host).incarnation != previous.get_host(host).incarnation) {
+      record_heartbeat(host, claims_lease(host, now), now);
+    }
+  }
+}
+
+void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime time) {
+  Peer& peer = peers_[host];
+  if (time >= peer.heard_time) {
+    peer.heard_time = time;
+    peer.holds_lease = holds_lease;
+  }
+}
+
+void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health,
+                               MonotonicTime time) {
+  record_heartbeat(host, health.holds_lease(), time);
+  Peer& peer = peers_[host];
+  if (time >= peer.health_time) {
+    peer.health_time = time;
+    peer.renews_promptly = health.renews_promptly();
+    peer.applied_index = LogIndex(health.applied_index());
+    peer.smallest_slack_ms =
+        health.has_smallest_slack_ms() ? std::optional(health.smallest_slack_ms()) : std::nullopt;
+  }
+}
+
+bool PeerHealth::has_recent_health(HostId host, MonotonicTime now) const {
+  return now - peers_.get_value(host).health_time < 2 * context_.timers.renewal_interval;
+}
+
+void PeerHealth::truncate_hosts(std::vector<HostId>& hosts, std::size_t limit) {
+  if (hosts.size() > limit) {
+    std::ranges::rotate(hosts,
+                        hosts.begin() + static_cast<std::ptrdiff_t>(random_() % hosts.size()));
+    hosts.resize(limit);
+  }
+}
+
+void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime now) {
+  std::vector<HostId> hosts;
+  for (const HostId host : context_.view->committed.voters) {
+    if (context_.view->get_host(host).state == IncarnationState::kActive &&
+        !has_recent_health(host, now)) {
+      hosts.push_back(host);
+    }
+  }
+  if (hosts.empty()) {
+    return;
+  }
+  truncate_hosts(hosts, kMaxQueryHosts);
+  lease_pb::Datagram datagram;
+  for (const HostId host : hosts) {
+    datagram.mutable_health_query()->add_hosts(static_cast<std::uint32_t>(host.get_value()));
+  }
+  context_.send_datagram(recipients, std::move(datagram));
+}
+
+void PeerHealth::handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now) {
+  std::vector<HostId> hosts;
+  for (const std::uint32_t host : query.hosts()) {
+    if (has_recent_health(HostId(host), now)) {
+      hosts.emplace_back(host);
+    }
+  }
+  if (hosts.empty()) {
+    return;
+  }
+  truncate_hosts(hosts, kMaxReplyEntries);
+  lease_pb::Datagram datagram;
+  for (const HostId host : hosts) {
+    const Peer& peer = peers_.get_value(host);
+    lease_pb::HealthReply::Entry& entry = *datagram.mutable_health_reply()->add_entries();
+    entry.set_host(static_cast<std::uint32_t>(host.get_value()));
+    entry.set_age_ms(encode_milliseconds(now - peer.health_time));
+    lease_pb::HostHealth& health = *entry.mutable_health();
+    health.set_holds_lease(peer.holds_lease);
+    health.set_renews_promptly(peer.renews_promptly);
+    health.set_applied_index(peer.applied_index.get_value());
+    if (peer.smallest_slack_ms) {
+      health.set_smallest_slack_ms(*peer.smallest_slack_ms);
+    }
+  }
+  context_.send_datagram({from}, std::move(datagram));
+}
+
+void PeerHealth::handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now) {
+  QFENCE_PROBE("lease_health_relayed");
+  for (const lease_pb::HealthReply::Entry& entry : reply.entries()) {
+    if (entry.host() < context_.view->hosts.size()) {
+      record_health(HostId(entry.host()), entry.health(), now - from_milliseconds(entry.age_ms()));
+    }
+  }
+}
+
+bool PeerHealth::claims_lease(HostId host, MonotonicTime now) const {
+  const Peer& peer = peers_.get_value(host);
+  return peer.holds_lease && now - peer.heard_time < 2 * context_.timers.renewal_interval;
+}
+
+std::size_t PeerHealth::count_voters_heard_since(MonotonicTime time) const {
+  return std::ranges::count_if(context_.view->committed.voters, [&](HostId voter) {
+    return peers_.get_value(voter).heard_time >= time;
+  });
+}
+
+LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) const {
+  const Peer& peer = peers_.get_value(host);
+  const Duration timeout = context_.timers.silence_timeout;
+  LeaseHostReport report{
+      .is_silent = now - peer.heard_time >= timeout,
+      .renews_promptly = peer.renews_promptly && now - peer.health_time < timeout,
+      .applied_index = peer.applied_index,
+  };
+  if (peer.smallest_slack_ms && peer.heard_time - peer.health_time < kSlackWindow) {
+    report.smallest_slack = from_milliseconds(*peer.smallest_slack_ms);
+  }
+  return report;
+}
+
+}  // namespace qfence

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <random>
+
+#include "lease/context.h"
+#include "lease/host_table.h"
+
+namespace qfence {
+
+// The latest health that each host announced. The leader queries other voters for hosts that it
+// does not hear, so that a host behind a partial partition still receives placements.
+class PeerHealth {
+ public:
+  explicit PeerHealth(LeaseContext& context)
+      : context_(context), random_(context.options.random_seed) {}
+
+  void handle_view(const LeaseView& previous, MonotonicTime now);
+  // `time` is when the host was heard first-hand, here or by the voter that relayed it.
+  void record_health(HostId host, const lease_pb::HostHealth& health, MonotonicTime time);
+  // For a renewal in an aggregated round, which carries no other health.
+  void record_heartbeat(HostId host, bool holds_lease, MonotonicTime time);
+
+  // Sends nothing if the health of every active host is recent.
+  void send_query(const std::vector<HostId>& recipients, MonotonicTime now);
+  void handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now);
+  void handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now);
+
+  // True if the host announced a usable lease within the last two renewal intervals.
+  bool claims_lease(HostId host, MonotonicTime now) const;
+  std::size_t count_voters_heard_since(MonotonicTime time) const;
+  // Leaves estimated_fence_time empty.
+  LeaseHostReport build_host_report(HostId host, MonotonicTime now) const;
+
+ private:
+  struct Peer {
+    MonotonicTime heard_time = kDistantPast;
+    bool holds_lease = false;
+    bool renews_promptly = false;
+    std::optional<std::uint32_t> smallest_slack_ms;
+    LogIndex applied_index;
+    MonotonicTime health_time = kDistantPast;  // Of the three fields above.
+  };
+
+  bool has_recent_health(HostId host, MonotonicTime now) const;
+  // Keeps a random run of at most `limit` hosts, so that repeated messages cover all of them.
+  void truncate_hosts(std::vector<HostId>& hosts, std::size_t limit);
+
+  LeaseContext& context_;
+  std::minstd_rand random_;
+  HostTable<Peer> peers_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,51 @@
+#include "lease/reachability_probe.h"
+
+#include <algorithm>
+
+namespace qfence {
+namespace {
+
+constexpr int kProbesPerRenewal = 4;
+constexpr std::ptrdiff_t kMinimumSampleCount = 16;
+// 2^32 divided by the golden ratio: any run of steps samples the voter list evenly.
+constexpr std::uint32_t kPositionStep = 0x9e3779b9;
+
+}  // namespace
+
+std::vector<HostId> ReachabilityProbe::select_voters(MonotonicTime now) {
+  std::erase_if(samples_, [&](const Sample& sample) {
+    return now - sample.send_time > context_.timers.lease;
+  });
+  std::vector<HostId> voters;
+  for (int count = 0; count < kProbesPerRenewal; ++count) {
+    position_ += kPositionStep;
+    voters.push_back(context_.all_voters[(context_.all_voters.size() * position_) >> 32]);
+    samples_.push_back({voters.back(), now});
+  }
+  return voters;
+}
+
+void ReachabilityProbe::record_answer(HostId voter, MonotonicTime send_time, MonotonicTime now) {
+  for (Sample& sample : std::ranges::equal_range(samples_, send_time, {}, &Sample::send_time)) {
+    if (sample.voter == voter && voter != context_.options.self) {
+      sample.round_trip = now - send_time;
+    }
+  }
+}
+
+bool ReachabilityProbe::suggests_direct_renewal(MonotonicTime now) const {
+  // Probes before the first answered one fell into an outage; those after the last are in transit.
+  const auto is_answered = [](const Sample& sample) { return sample.round_trip.has_value(); };
+  const auto first = std::find_if(samples_.begin(), samples_.end(), is_answered);
+  const auto end = std::find_if(samples_.rbegin(), samples_.rend(), is_answered).base();
+  if (end - first < kMinimumSampleCount) {
+    return false;
+  }
+  const Duration tally_timeout =
+      *std::prev(end)->round_trip * 5 / 2 + 4 * context_.timers.round_interval;
+  // The threshold is 40%, so that sampling error does not exclude a bare majority.
+  return now - first->send_time > tally_timeout &&
+         std::count_if(first, end, is_answered) * 5 >= (end - first) * 2;
+}
+
+}  // namespace qfence

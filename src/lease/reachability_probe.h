@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "lease/context.h"
+
+namespace qfence {
+
+// Estimates, from a few direct renewals, whether a host that gets no tallies would reach a majority
+// directly. Without this evidence a blackout would make every host send to every voter at once.
+class ReachabilityProbe {
+ public:
+  explicit ReachabilityProbe(const LeaseContext& context)
+      : context_(context), position_(static_cast<std::uint32_t>(context.options.random_seed)) {}
+
+  // Returns the voters to which the renewal sent at `now` also goes directly.
+  std::vector<HostId> select_voters(MonotonicTime now);
+  void record_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
+  // True if about half of the probes are answered, and tallies have had time to arrive as well.
+  bool suggests_direct_renewal(MonotonicTime now) const;
+  void clear_samples() { samples_.clear(); }
+
+ private:
+  struct Sample {
+    HostId voter;
+    MonotonicTime send_time;
+    std::optional<Duration> round_trip;
+  };
+
+  const LeaseContext& context_;
+  std::uint32_t position_;       // In the voter list, as a fraction of 2^32.
+  std::vector<Sample> samples_;  // Of the last lease, oldest first.
+};
+
+}  // namespace qfence

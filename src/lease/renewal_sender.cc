@@ -1,0 +1,135 @@
+#include "lease/renewal_sender.h"
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+
+RenewalSender::RenewalSender(LeaseContext& context, LeaseHolder& holder,
+                             const VoterContact& contact)
+    : context_(context),
+      holder_(holder),
+      contact_(contact),
+      collectors_(context),
+      probe_(context) {}
+
+void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
+  const LeaseView& view = *context_.view;
+  collectors_.handle_view(previous);
+  if (view.watchdog.incarnation != previous.watchdog.incarnation ||
+      view.watchdog.abandoned_lease != previous.watchdog.abandoned_lease ||
+      view.committed.lease != previous.committed.lease || view.may_grant != previous.may_grant) {
+    due_time_ = now;
+  }
+}
+
+void RenewalSender::record_direct_answer(HostId voter, MonotonicTime send_time, MonotonicTime now) {
+  probe_.record_answer(voter, send_time, now);
+}
+
+void RenewalSender::record_tally(HostId collector, std::size_t voter_count, MonotonicTime now) {
+  if (voter_count >= context_.view->committed.get_majority()) {
+    collectors_.record_majority_tally(collector, now);
+  }
+}
+
+Duration RenewalSender::get_regular_interval() const {
+  return context_.uses_aggregated_rounds() ? context_.timers.round_interval
+                                           : context_.timers.renewal_interval;
+}
+
+// The rate rises only as the lease runs out, so a congested network gets little extra load, and a
+// blackout that ends just in time is followed by a renewal just in time.
+Duration RenewalSender::choose_interval(MonotonicTime now) const {
+  if (holder_.is_acquiring(now)) {
+    return 2 * context_.timers.retry_interval;
+  }
+  const std::optional<Duration> slack = holder_.get_slack(now);
+  return slack ? std::clamp(*slack / 8, context_.timers.retry_interval, get_regular_interval())
+               : get_regular_interval();
+}
+
+MonotonicTime RenewalSender::get_overdue_time() const {
+  // An aggregated renewal may also wait one interval for the collector's next round.
+  return contact_.get_progress_time() +
+         (context_.uses_aggregated_rounds() ? 2 : 1) * get_regular_interval() +
+         context_.timers.retry_interval;
+}
+
+MonotonicTime RenewalSender::get_next_wakeup() const {
+  // A few early retries keep one lost datagram from looking like the loss of the quorum.
+  const Duration timeout = context_.timers.contact_timeout;
+  const MonotonicTime retry_time = std::max(get_overdue_time(), send_time_ + timeout / 8);
+  return retry_time < contact_.get_progress_time() + timeout ? std::min(due_time_, retry_time)
+                                                             : due_time_;
+}
+
+void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now) {
+  if (now >= get_overdue_time() || contact_.get_round_trip() > context_.timers.renewal_interval) {
+    slow_renewal_time_ = now;
+  }
+  health.set_holds_lease(holder_.holds_lease(now));
+  health.set_renews_promptly(health.holds_lease() &&
+                             now - slow_renewal_time_ > context_.timers.silence_timeout);
+  health.set_applied_index(context_.applied_index.get_value());
+  if (const std::optional<Duration> slack = holder_.get_smallest_slack()) {
+    health.set_smallest_slack_ms(encode_milliseconds(*slack));
+  }
+}
+
+std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
+  // Voters retract a suspicion only when they hear that the host holds a lease again.
+  const bool has_new_lease = !has_announced_lease_ && holder_.holds_lease(now);
+  if (now < get_next_wakeup() && !has_new_lease) {
+    return {};
+  }
+  send_time_ = now;
+  due_time_ = now + choose_interval(now);
+  has_announced_lease_ = holder_.holds_lease(now);
+
+  lease_pb::Datagram datagram;
+  *datagram.mutable_renewal() = holder_.start_renewal(now);
+  fill_health(*datagram.mutable_renewal()->mutable_health(), now);
+  if (context_.uses_aggregated_rounds()) {
+    return send_aggregated_renewal(std::move(datagram), now);
+  }
+  context_.send_datagram(context_.all_voters, std::move(datagram));
+  return context_.all_voters;
+}
+
+std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram datagram,
+                                                           MonotonicTime now) {
+  const bool is_overdue = now >= get_overdue_time();
+  context_.send_datagram(select_direct_recipients(is_overdue, now), datagram);
+
+  std::vector<HostId> collectors = collectors_.select_collectors(is_overdue, now);
+  datagram.mutable_renewal()->set_is_for_collector(true);
+  datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) ||
+                                            choose_interval(now) < get_regular_interval());
+  context_.send_datagram(collectors, std::move(datagram));
+  return collectors;
+}
+
+std::vector<HostId> RenewalSender::select_direct_recipients(bool is_overdue, MonotonicTime now) {
+  // The bypass starts on the probes' evidence, and lasts while it works and no collector does.
+  bypasses_collectors_ = is_overdue
+                             ? probe_.suggests_direct_renewal(now)
+                             : bypasses_collectors_ && !collectors_.has_responsive_collector(now);
+  if (bypasses_collectors_ || !is_overdue) {
+    probe_.clear_samples();
+  }
+  if (bypasses_collectors_) {
+    QFENCE_PROBE("lease_collectors_bypassed");
+    return context_.all_voters;
+  }
+  std::vector<HostId> recipients = is_overdue ? probe_.select_voters(now) : std::vector<HostId>();
+  // Rounds carry no health. The leader needs it for placement, and this host for its own status.
+  recipients.push_back(context_.options.self);
+  if (context_.view->leader.is_set() &&
+      now - leader_send_time_ >= context_.timers.renewal_interval) {
+    leader_send_time_ = now;
+    recipients.push_back(context_.view->leader);
+  }
+  return recipients;
+}
+
+}  // namespace qfence

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "lease/collector_selector.h"
+#include "lease/context.h"
+#include "lease/holder.h"
+#include "lease/reachability_probe.h"
+#include "lease/voter_contact.h"
+
+namespace qfence {
+
+// Decides when this host sends a renewal, and to whom.
+class RenewalSender {
+ public:
+  RenewalSender(LeaseContext& context, LeaseHolder& holder, const VoterContact& contact);
+
+  void handle_view(const LeaseView& previous, MonotonicTime now);
+  void record_direct_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
+  void record_tally(HostId collector, std::size_t voter_count, MonotonicTime now);
+  // Sends a renewal if one is due, and returns its main recipients: the voters or the collectors.
+  std::vector<HostId> send_due_renewal(MonotonicTime now);
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  Duration get_regular_interval() const;
+  Duration choose_interval(MonotonicTime now) const;
+  MonotonicTime get_overdue_time() const;
+  void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
+  std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
+  std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, MonotonicTime now);
+
+  LeaseContext& context_;
+  LeaseHolder& holder_;
+  const VoterContact& contact_;
+  CollectorSelector collectors_;
+  ReachabilityProbe probe_;
+
+  MonotonicTime send_time_ = kDistantPast;
+  MonotonicTime due_time_ = kDistantPast;
+  MonotonicTime leader_send_time_ = kDistantPast;
+  MonotonicTime slow_renewal_time_ = kDistantPast;
+  bool has_announced_lease_ = false;
+  bool bypasses_collectors_ = false;
+};
+
+}  // namespace qfence

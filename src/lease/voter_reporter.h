@@ -1,0 +1,30 @@
+#pragma once
+
+#include "lease/context.h"
+#include "lease/grantor.h"
+
+namespace qfence {
+
+// Sends this voter's observations to the leader: soon after each change, and repeatedly while there
+// are any. A healthy cluster sends no reports.
+class VoterReporter {
+ public:
+  VoterReporter(LeaseContext& context, LeaseGrantor& grantor)
+      : context_(context), grantor_(grantor) {}
+
+  void run_timers(MonotonicTime now);
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  void send_report(std::vector<lease_pb::Observation> observations);
+
+  LeaseContext& context_;
+  LeaseGrantor& grantor_;
+  HostId leader_;
+  MonotonicTime due_time_ = kDistantFuture;
+  MonotonicTime send_time_ = kDistantPast;
+  std::uint64_t sequence_ = 0;
+  bool was_empty_ = true;
+};
+
+}  // namespace qfence
