@@ -105,7 +105,7 @@ def _launch_vms(commands: list[list[str]], barrier: threading.Barrier) -> None:
     actions = [(os.POSIX_SPAWN_DUP2, vm_channel.fileno(), descriptor) for descriptor in (0, 1)]
     barrier.wait()
     with channel:
-        pids = [os.posix_spawn(command[0], command, {}, file_actions=actions)
+        pids = [os.posix_spawn(command[0], command, {"LANG": "C"}, file_actions=actions)
                 for command in commands]
         for _ in pids:
             channel.recv(1024)
