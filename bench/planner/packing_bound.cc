@@ -1,0 +1,124 @@
+#include "packing_bound.h"
+
+#include <Cbc_C_Interface.h>
+
+#include <algorithm>
+#include <cmath>
+#include <memory>
+#include <vector>
+
+#include "base/check.h"
+
+namespace qfence {
+namespace {
+
+constexpr const char* kMaxNodeCount = "100";
+
+struct LinearSum {
+  std::vector<int> columns;
+  std::vector<double> coefficients;
+
+  void add_term(int column, std::int64_t coefficient) {
+    columns.push_back(column);
+    coefficients.push_back(static_cast<double>(coefficient));
+  }
+};
+
+class IntegerProgram {
+ public:
+  int add_variable(std::int64_t maximum, bool is_maximized) {
+    Cbc_addCol(model_.get(), fmt::format("x{}", column_count_).c_str(), 0,
+               static_cast<double>(maximum), is_maximized ? -1 : 0, 1, 0, nullptr, nullptr);
+    return column_count_++;
+  }
+
+  void limit_sum(const LinearSum& sum, std::int64_t maximum) {
+    Cbc_addRow(model_.get(), fmt::format("r{}", row_count_++).c_str(),
+               static_cast<int>(sum.columns.size()), sum.columns.data(), sum.coefficients.data(),
+               'L', static_cast<double>(maximum));
+  }
+
+  int compute_upper_bound() {
+    Cbc_setLogLevel(model_.get(), 0);
+    Cbc_setParameter(model_.get(), "maxNodes", kMaxNodeCount);
+    Cbc_setParameter(model_.get(), "heuristicsOnOff", "off");
+    Cbc_solve(model_.get());
+    const double minimum = Cbc_isProvenOptimal(model_.get()) != 0
+                               ? Cbc_getObjValue(model_.get())
+                               : Cbc_getBestPossibleObjValue(model_.get());
+    return static_cast<int>(std::floor(1e-4 - minimum));
+  }
+
+ private:
+  std::unique_ptr<Cbc_Model, decltype(&Cbc_deleteModel)> model_{Cbc_newModel(), Cbc_deleteModel};
+  int column_count_ = 0;
+  int row_count_ = 0;
+};
+
+// One variable for each size and host, and one for each size and priority.
+int compute_class_bound(const ClusterState& state, std::uint32_t priority,
+                        const ClassCounts& achieved) {
+  std::map<Resources, ClassCounts> demand;
+  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
+    if (const Vm& vm = *state.find_vm(id); vm.spec->priority() >= priority) {
+      ++demand[vm.get_size()][vm.spec->priority()];
+    }
+  }
+  IntegerProgram program;
+  std::map<Resources, LinearSum> unhosted_counts;
+  std::map<std::uint32_t, LinearSum> negated_class_counts;
+  for (const auto& [size, counts] : demand) {
+    for (const auto& [class_priority, count] : counts) {
+      const int column = program.add_variable(count, class_priority == priority);
+      unhosted_counts[size].add_term(column, 1);
+      negated_class_counts[class_priority].add_term(column, -1);
+    }
+  }
+  for (const Host& host : state.get_hosts()) {
+    const Resources free = host.accepts_vms() ? host.get_free_resources() : Resources{};
+    LinearSum memory;
+    LinearSum vcpus;
+    for (auto& [size, unhosted_count] : unhosted_counts) {
+      if (size.fits_in(free)) {
+        const int column = program.add_variable(
+            std::min(free.memory_mib / size.memory_mib, free.vcpus / size.vcpus), false);
+        unhosted_count.add_term(column, -1);
+        memory.add_term(column, size.memory_mib);
+        vcpus.add_term(column, size.vcpus);
+      }
+    }
+    program.limit_sum(memory, free.memory_mib);
+    program.limit_sum(vcpus, free.vcpus);
+  }
+  for (const auto& [size, unhosted_count] : unhosted_counts) {
+    program.limit_sum(unhosted_count, 0);
+  }
+  for (const auto& [class_priority, negated_count] : negated_class_counts) {
+    program.limit_sum(negated_count, -achieved.at(class_priority));
+  }
+  return program.compute_upper_bound();
+}
+
+}  // namespace
+
+ClassCounts count_queued_vms(const ClusterState& state) {
+  ClassCounts counts;
+  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
+    ++counts[state.find_vm(id)->spec->priority()];
+  }
+  return counts;
+}
+
+ClassCounts compute_packing_bound(const ClusterState& state, const ClassCounts& achieved) {
+  ClassCounts bounds = count_queued_vms(state);
+  for (auto& [priority, bound] : bounds) {
+    if (achieved.at(priority) < bound) {
+      bound = compute_class_bound(state, priority, achieved);
+      QFENCE_CHECK(bound >= achieved.at(priority), "bound={} is below a feasible packing of {}",
+                   bound, achieved.at(priority));
+    }
+  }
+  return bounds;
+}
+
+}  // namespace qfence

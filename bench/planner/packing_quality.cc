@@ -1,0 +1,68 @@
+// Compares the recovery of a lost rack with an upper bound from an integer program.
+
+#include <algorithm>
+
+#include "cluster_model/fleet.h"
+#include "experiments.h"
+#include "packing_bound.h"
+
+namespace qfence {
+namespace {
+
+constexpr double kRequiredRatio = 0.995;
+
+struct Comparison {
+  ClassCounts placed;
+  ClassCounts bounds;
+  int optimal_fleet_count = 0;
+  double worst_ratio = 1;  // Of one class in one fleet.
+};
+
+void compare_fleet(const FleetOptions& options, Comparison& comparison) {
+  ClusterModel cluster = start_fleet(generate_fleet(options));
+  cluster.fence_rack("r1");
+  const ClusterState before = cluster.get_state();
+  cluster.settle();
+  ClassCounts placed = count_queued_vms(before);
+  for (const auto& [priority, count] : count_queued_vms(cluster.get_state())) {
+    placed[priority] -= count;
+  }
+  const ClassCounts bounds = compute_packing_bound(before, placed);
+  comparison.optimal_fleet_count += placed == bounds ? 1 : 0;
+  for (const auto& [priority, bound] : bounds) {
+    comparison.placed[priority] += placed[priority];
+    comparison.bounds[priority] += bound;
+    if (bound > 0) {
+      comparison.worst_ratio = std::min(comparison.worst_ratio, 1.0 * placed[priority] / bound);
+    }
+  }
+}
+
+}  // namespace
+
+bool measure_packing_quality(const ExperimentOptions& options) {
+  fmt::print(
+      "sizes         full  placed/bound for each priority, highest first; fleets at the bound; "
+      "worst class\n");
+  bool is_sufficient = true;
+  for (const bool is_irregular : {false, true}) {
+    for (const double utilization : {0.90, 0.95, 0.97, 0.99}) {
+      Comparison comparison;
+      for (int index = 0; index < options.fleet_count; ++index) {
+        compare_fleet(
+            {options.first_seed + index, options.host_count / 4, utilization, is_irregular},
+            comparison);
+      }
+      fmt::print("{:13} {:3.0f}%", is_irregular ? "irregular" : "powers of two", 100 * utilization);
+      for (const auto& [priority, bound] : comparison.bounds) {
+        fmt::print("  {}/{}", comparison.placed[priority], bound);
+        is_sufficient &= comparison.placed[priority] >= kRequiredRatio * bound;
+      }
+      fmt::print("  {}/{}  {:.2f}%\n", comparison.optimal_fleet_count, options.fleet_count,
+                 100 * comparison.worst_ratio);
+    }
+  }
+  return is_sufficient;
+}
+
+}  // namespace qfence

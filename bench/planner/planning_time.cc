@@ -1,0 +1,111 @@
+// Times the planner and the state for the loss of a quarter of the hosts.
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+
+#include "base/check.h"
+#include "cluster_model/fleet.h"
+#include "experiments.h"
+#include "placement/what_if.h"
+
+namespace qfence {
+namespace {
+
+class TimingTable {
+ public:
+  void measure_step(std::string_view label, const std::function<void()>& run_step) {
+    const auto start = std::chrono::steady_clock::now();
+    run_step();
+    const std::chrono::duration<double, std::milli> elapsed =
+        std::chrono::steady_clock::now() - start;
+    auto row = std::ranges::find(rows_, label, &Row::label);
+    if (row == rows_.end()) {
+      row = rows_.insert(row, {std::string(label)});
+    }
+    row->samples_ms.push_back(elapsed.count());
+  }
+
+  void print_rows() {
+    for (auto& [label, samples_ms] : rows_) {
+      std::ranges::sort(samples_ms);
+      fmt::print("{:44} median {:9.3f} ms  max {:9.3f} ms\n", label,
+                 samples_ms[samples_ms.size() / 2], samples_ms.back());
+    }
+  }
+
+ private:
+  struct Row {
+    std::string label;
+    std::vector<double> samples_ms;
+  };
+  std::vector<Row> rows_;
+};
+
+ClusterModel start_cluster(std::uint64_t seed, int host_count, double utilization) {
+  return start_fleet(generate_fleet(
+      {.seed = seed, .hosts_per_rack = host_count / 4, .utilization_after_loss = utilization}));
+}
+
+void measure_plan(TimingTable& table, std::string_view label, ClusterModel& cluster) {
+  table.measure_step(
+      label, [&] { plan(cluster.get_state(), cluster.get_health(), cluster.get_time_ms()); });
+}
+
+void measure_queries(TimingTable& table, ClusterModel& cluster) {
+  const ClusterState& state = cluster.get_state();
+  std::string snapshot;
+  measure_plan(table, "plan with nothing to do", cluster);
+  table.measure_step("encode a snapshot", [&] { snapshot = state.encode_snapshot(); });
+  table.measure_step("decode a snapshot", [&] { ClusterState::decode_snapshot(snapshot).value(); });
+  table.measure_step("headroom of every host and quarter", [&] { compute_headroom(state); });
+  table.measure_step("what-if for a quarter", [&] { predict_failure(state, {}, {"r1"}).value(); });
+}
+
+void measure_first_fence(TimingTable& table, ClusterModel cluster) {
+  for (const Host& host : cluster.get_state().get_hosts()) {
+    if (host.spec->rack() == "r1") {
+      cluster.silence_host(host.get_name());
+    }
+  }
+  cluster.fence_host("r1-h1");
+  measure_plan(table, "plan one host while the quarter is silent", cluster);
+}
+
+void measure_recovery(TimingTable& table, ClusterModel& cluster) {
+  table.measure_step("apply the fences", [&] { cluster.fence_rack("r1"); });
+  ClusterModel fenced = cluster;
+  const Plan recovery = plan(cluster.get_state(), {}, cluster.get_time_ms());
+  cluster_pb::Entry entry;
+  entry.mutable_commands()->Assign(recovery.commands.begin(), recovery.commands.end());
+  table.measure_step("apply the starts", [&] {
+    QFENCE_CHECK(cluster.apply_entry(std::move(entry)).status, "the state refused a planned start");
+  });
+  QFENCE_CHECK(cluster.get_state().check_invariants(), "the recovery violated an invariant");
+  measure_plan(table, "plan the recovery", fenced);
+}
+
+}  // namespace
+
+void measure_planning_time(const ExperimentOptions& options) {
+  fmt::print("{} hosts, {} VMs, 90% full after the loss unless stated, {} fleets\n",
+             options.host_count, kVmsPerHost * options.host_count, options.fleet_count);
+  TimingTable table;
+  for (int index = 0; index < options.fleet_count; ++index) {
+    for (const int percent : {99, 115}) {
+      ClusterModel cluster =
+          start_cluster(options.first_seed + index, options.host_count, percent / 100.0);
+      cluster.fence_rack("r1");
+      measure_plan(table, fmt::format("plan at {}% full", percent), cluster);
+      cluster.settle();
+      measure_plan(table, fmt::format("plan with the lasting queue at {}% full", percent), cluster);
+    }
+    ClusterModel cluster = start_cluster(options.first_seed + index, options.host_count, 0.9);
+    measure_queries(table, cluster);
+    measure_first_fence(table, cluster);
+    measure_recovery(table, cluster);
+  }
+  table.print_rows();
+}
+
+}  // namespace qfence

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "cluster_model/cluster_model.h"
+
+namespace qfence {
+
+inline constexpr std::size_t kVmsPerHost = 40;
+inline constexpr std::array<std::uint32_t, 4> kFleetPriorities = {1000, 700, 400, 100};
+
+struct FleetOptions {
+  std::uint64_t seed = 1;
+  int hosts_per_rack = 20;  // There are four racks.
+  // The VMs' share of the scarcer resource of the hosts outside rack r1.
+  double utilization_after_loss = 0.9;
+  bool has_irregular_sizes = false;  // Any multiple of 512 MiB instead of a power of two.
+};
+
+// Hosts of five shapes, whose memory per vCPU differs by up to 4 times, and VMs of 2 to 128 GiB
+// with a Pareto distribution and 1 to 8 GiB per vCPU. Priorities are independent of sizes.
+struct Fleet {
+  std::vector<cluster_pb::HostSpec> hosts;
+  std::vector<cluster_pb::VmSpec> vms;
+};
+
+Fleet generate_fleet(const FleetOptions& options);
+
+using PlacementStep = std::function<void(ClusterModel&)>;
+// Adds the VMs in 20 batches and starts each batch, as in a cluster that has grown.
+ClusterModel start_fleet(const Fleet& fleet,
+                         const PlacementStep& start_queued_vms = &ClusterModel::run_planner);
+
+}  // namespace qfence
