@@ -60,7 +60,7 @@ ApiClient::ApiClient(ClientConfig config, Duration timeout)
       timeout_(timeout),
       endpoints_(interleave_endpoints(config_.endpoints)) {}
 
-Result<std::string> ApiClient::fetch_bytes(const ApiRequest& request) {
+Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
   const MonotonicTime deadline = read_monotonic_time() + timeout_;
   std::deque<std::string> candidates = endpoints_;
   std::optional<Error> error;
@@ -98,7 +98,7 @@ Result<std::string> ApiClient::fetch_bytes(const ApiRequest& request) {
   return tl::unexpected(*error);
 }
 
-Result<Json> ApiClient::fetch_json(const ApiRequest& request) {
+Result<Json> ApiClient::fetch_json(const ClientRequest& request) {
   return fetch_bytes(request).and_then(parse_json);
 }
 

@@ -18,8 +18,8 @@ class ApiClient {
  public:
   explicit ApiClient(ClientConfig config, Duration timeout = 60s);
 
-  Result<std::string> fetch_bytes(const ApiRequest& request);
-  Result<Json> fetch_json(const ApiRequest& request);
+  Result<std::string> fetch_bytes(const ClientRequest& request);
+  Result<Json> fetch_json(const ClientRequest& request);
 
   // Makes the next request start at another host.
   void rotate_endpoints();

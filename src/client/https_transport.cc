@@ -19,7 +19,7 @@ constexpr long kStallTimeoutSeconds = 30;
 // One libcurl transfer. Attempts that share `winner` race, and only the winner sends its request.
 class Attempt {
  public:
-  Attempt(CURLM* multi_handle, const ClientConfig& config, const ApiRequest& request,
+  Attempt(CURLM* multi_handle, const ClientConfig& config, const ClientRequest& request,
           const std::string& endpoint, const Attempt*& winner)
       : multi_handle_(multi_handle), request_(request), winner_(winner), outcome_{endpoint} {
     set_option(CURLOPT_URL, ("https://" + endpoint + request.target).c_str());
@@ -119,7 +119,7 @@ class Attempt {
   CURLM* multi_handle_;
   CURL* handle_ = ::curl_easy_init();
   curl_slist* headers_ = nullptr;
-  const ApiRequest& request_;
+  const ClientRequest& request_;
   const Attempt*& winner_;
   HttpsOutcome outcome_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
@@ -146,7 +146,7 @@ HttpsTransport::HttpsTransport() {
 }
 
 HttpsOutcome HttpsTransport::send_to_first_reachable(const ClientConfig& config,
-                                                     const ApiRequest& request,
+                                                     const ClientRequest& request,
                                                      std::deque<std::string>& endpoints,
                                                      MonotonicTime deadline) {
   const Attempt* winner = nullptr;

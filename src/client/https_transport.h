@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/time.h"
-#include "client/api_request.h"
+#include "client/client_request.h"
 #include "config/client_config.h"
 
 namespace qfence {
@@ -27,7 +27,7 @@ class HttpsTransport {
 
   // Tries `endpoints` from the front, starting the next while slow ones are still connecting.
   // Removes the one that it used and those that failed.
-  HttpsOutcome send_to_first_reachable(const ClientConfig& config, const ApiRequest& request,
+  HttpsOutcome send_to_first_reachable(const ClientConfig& config, const ClientRequest& request,
                                        std::deque<std::string>& endpoints, MonotonicTime deadline);
 
  private:

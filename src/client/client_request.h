@@ -6,7 +6,7 @@
 
 namespace qfence {
 
-struct ApiRequest {
+struct ClientRequest {
   std::string method = "GET";
   std::string target;  // Path and query, already percent-encoded.
   std::string body;    // JSON, or empty.

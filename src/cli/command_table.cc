@@ -1,0 +1,37 @@
+#include "cli/command_table.h"
+
+#include <algorithm>
+
+#include "config/client_config.h"
+
+namespace qfence::cli {
+
+std::vector<CommandGroup> get_command_groups() {
+  return {{"vm", "Define, inspect and move VMs"},
+          {"host", "Inspect, drain, add and remove hosts"},
+          {"rule", "Manage placement and start-order rules", {"rules"}},
+          {"cluster", "Found, configure, disarm and back up the cluster"},
+          {"token", "Manage API tokens"},
+          {"import", "Convert another manager's configuration to an inventory"}};
+}
+
+std::vector<Command> get_all_commands() {
+  std::vector<Command> commands;
+  for (const auto get_commands : {
+           get_lab_commands,
+       }) {
+    std::ranges::move(get_commands(), std::back_inserter(commands));
+  }
+  return commands;
+}
+
+std::vector<Parameter> get_global_parameters() {
+  return {
+      {"--config", Arity::kOptional,
+       fmt::format("Client configuration; default $QFENCE_CONFIG or {}", kDefaultClientConfigPath)},
+      {"--endpoint", Arity::kOptional, "Use only the API at this IP:PORT"},
+      {"--timeout-s", Arity::kOptional, "Timeout of one request, over all hosts; default 60"},
+      {"--json", Arity::kFlag, "Print the result or the error as JSON"}};
+}
+
+}  // namespace qfence::cli

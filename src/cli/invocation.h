@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/api_client.h"
+
+namespace qfence::cli {
+
+// The values of the parameters that were given, by Parameter::name.
+using Arguments = std::map<std::string, std::vector<std::string>>;
+
+enum class ExitStatus {
+  kSuccess = 0,
+  kRefused = 1,
+  kInvalidInput = 2,
+  kUnknownOutcome = 3,
+  kIncomplete = 4,
+};
+
+// One run of one command: its arguments, its connection to the cluster, and its result.
+class Invocation {
+ public:
+  explicit Invocation(Arguments arguments) : arguments_(std::move(arguments)) {}
+
+  bool has_argument(const std::string& name) const { return arguments_.contains(name); }
+  // Both return an empty value for an absent parameter.
+  std::string get_string(const std::string& name) const;
+  std::vector<std::string> get_list(const std::string& name) const;
+  Result<std::uint64_t> get_integer(const std::string& name, std::uint64_t fallback,
+                                    std::uint64_t maximum = UINT32_MAX) const;
+  bool prints_json() const { return has_argument("--json"); }
+
+  // Applies --config and --endpoint.
+  Result<ClientConfig> load_config() const;
+  Result<ApiClient*> get_client();
+  Result<Json> fetch_json(const ClientRequest& request);
+
+  // Prints `result` if --json was given, and otherwise `text`.
+  void print_result(const Json& result, std::string_view text) const;
+  // After this call, an error no longer means that nothing was stored.
+  void record_stored_change(std::uint64_t revision) { stored_revision_ = revision; }
+  // Prints the error, if any.
+  ExitStatus report_status(const Status& status) const;
+
+ private:
+  Arguments arguments_;
+  std::optional<ApiClient> client_;
+  std::optional<std::uint64_t> stored_revision_;
+};
+
+// Writes to standard output and flushes it.
+void print_text(std::string_view text);
+// Writes one line of progress or warning to standard error.
+void print_notice(std::string_view line);
+
+}  // namespace qfence::cli

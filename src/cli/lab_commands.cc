@@ -1,0 +1,42 @@
+#include <unistd.h>
+
+#include <cstdlib>
+#include <filesystem>
+
+#include "cli/command_table.h"
+#include "cli/invocation.h"
+#include "system/files.h"
+#include "system/process.h"
+
+namespace qfence::cli {
+namespace {
+
+// Paths derive from this executable's, so that an installation can be moved.
+Status execute_lab(const Invocation& invocation, std::vector<std::string> arguments) {
+  const std::filesystem::path bin_directory =
+      std::filesystem::read_symlink("/proc/self/exe").parent_path();
+  ::setenv("QFENCE_BIN_DIRECTORY", bin_directory.c_str(), 1);
+  ::setenv("PYTHONPATH", (bin_directory / QFENCE_RELATIVE_LAB_DIRECTORY).c_str(), 1);
+  // -P keeps the working directory out of the module search path.
+  arguments.insert(arguments.begin(), {"/usr/bin/python3", "-P", "-m", "qfence_lab"});
+  for (const std::string& argument : invocation.get_list("ARGUMENTS")) {
+    arguments.push_back(argument);
+  }
+  ::execv(arguments[0].c_str(), make_argv(arguments).data());
+  return make_errno_error("execute " + arguments[0]);
+}
+
+}  // namespace
+
+std::vector<Command> get_lab_commands() {
+  return {{.name = "demo",
+           .summary = "Cut off one rack of a cluster on this machine and check the recovery",
+           .execute = [](Invocation& invocation) { return execute_lab(invocation, {"demo"}); },
+           .forwards_arguments = true},
+          {.name = "lab",
+           .summary = "Run, disturb and check a cluster on this machine",
+           .execute = [](Invocation& invocation) { return execute_lab(invocation, {}); },
+           .forwards_arguments = true}};
+}
+
+}  // namespace qfence::cli
