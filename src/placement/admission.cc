@@ -24,8 +24,22 @@ bool is_within_margin(const ClusterState& state, const Headroom& headroom,
              headroom.margin);
 }
 
+std::optional<std::string> describe_new_shortfall(std::string_view domain,
+                                                  const std::vector<HeadroomShortfall>& before,
+                                                  const std::vector<HeadroomShortfall>& after) {
+  for (const HeadroomShortfall& shortfall : after) {
+    if (std::ranges::find(before, shortfall.name, &HeadroomShortfall::name) == before.end()) {
+      return "after this request, " + describe_shortfall(domain, shortfall);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
 // With admission control, every request that can reduce the headroom is evaluated.
-bool needs_evaluation(const ClusterState& state, const Headroom& headroom, const Command& command) {
+bool is_admission_check_needed(const ClusterState& state, const Headroom& headroom,
+                               const Command& command) {
   const auto is_critical = [&](const std::string& vm) {
     return state.get_settings().admission_control() || !is_within_margin(state, headroom, vm);
   };
@@ -46,23 +60,10 @@ bool needs_evaluation(const ClusterState& state, const Headroom& headroom, const
   }
 }
 
-std::optional<std::string> describe_new_shortfall(std::string_view domain,
-                                                  const std::vector<HeadroomShortfall>& before,
-                                                  const std::vector<HeadroomShortfall>& after) {
-  for (const HeadroomShortfall& shortfall : after) {
-    if (std::ranges::find(before, shortfall.name, &HeadroomShortfall::name) == before.end()) {
-      return "after this request, " + describe_shortfall(domain, shortfall);
-    }
-  }
-  return std::nullopt;
-}
-
-}  // namespace
-
 Result<std::optional<std::string>> check_admission(const ClusterState& state,
                                                    const Headroom& current,
                                                    const Command& command) {
-  if (!needs_evaluation(state, current, command)) {
+  if (!is_admission_check_needed(state, current, command)) {
     return std::nullopt;
   }
   Command prepared = command;
