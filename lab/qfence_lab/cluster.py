@@ -12,9 +12,10 @@ from .addresses import Subnet
 from .block_service import BlockService
 from .host import Host
 from .http_client import HttpClient
-from .hypervisor import create_hypervisor
+from .hypervisor import Hypervisor
 from .json_lines import append_row
 from .leader_tracker import LeaderTracker
+from .libvirt_hypervisor import LibvirtHypervisor
 from .load_pool import LoadPool
 from .network import Network
 from .processes import Process
@@ -33,7 +34,7 @@ class Cluster:
         self.cluster_directory = self.work_directory / "cluster"  # Written by cluster init.
         self.client_config_path = self.cluster_directory / "client.toml"
         self.random = random.Random(scenario.seed)
-        self.hypervisor = create_hypervisor(scenario.hypervisor)
+        self.hypervisor = LibvirtHypervisor() if scenario.hypervisor == "libvirt" else Hypervisor()
         self._subnet = Subnet()
         self.hosts = {
             spec.name: Host(spec, self.cluster_directory / "hosts" / spec.name,

@@ -36,7 +36,3 @@ class Hypervisor:
     def list_detached_pids(self, host: "Host") -> list[int]:
         """Returns the host's processes that have left the process groups that the lab created."""
         return []
-
-
-def create_hypervisor(name: str) -> Hypervisor:
-    return {"simvm": Hypervisor}[name]()

@@ -52,11 +52,12 @@ void WatchdogCore::handle_extension(const LeaseExtension& extension, MonotonicTi
       extension.deadline <= deadline_) {
     return;
   }
-  if (extension.deadline - stop_budget <= now) {
-    is_device_too_slow_ = !deadline_ && extension.deadline - extension.stop_budget > now;
+  const Duration usable_time = extension.deadline - stop_budget - now;
+  is_device_too_slow_ =
+      !deadline_ && config_.extra_stop_budget > 0s && usable_time < extension.stop_budget;
+  if (usable_time <= 0s || is_device_too_slow_) {
     return;
   }
-  is_device_too_slow_ = false;
   deadline_ = extension.deadline;
   status_.stop_budget = stop_budget;
   extensions_.push_back(extension);

@@ -76,7 +76,7 @@ class WatchdogCore {
   WatchdogPolicy policy_;  // Of the bound incarnation, or of the one that is being stopped.
   InstanceTable instances_;
   bool are_earlier_instances_gone_ = false;
-  bool is_device_too_slow_ = false;  // No lease was usable, only because of extra_stop_budget.
+  bool is_device_too_slow_ = false;  // extra_stop_budget leaves too little time for renewals.
   std::optional<MonotonicTime> deadline_;
   std::optional<MonotonicTime> reset_time_;
   // An arm waits until this time for a usable lease, since it can arrive before the first renewal.

@@ -54,13 +54,13 @@ std::uint64_t generate_seed() {
 class MainLoop {
  public:
   MainLoop(const WatchdogOptions& options, const RuntimeDirectory& directory, ResetTimer& timer,
-           WatchdogRecorder& recorder, const std::string& last_fence_reason,
+           WatchdogRecorder& recorder, const std::string& last_fence_reason, std::uint64_t seed,
            FileDescriptor listener, FileDescriptor signals)
       : info_(make_info(options, timer)),
         directory_(directory),
         timer_(timer),
         recorder_(recorder),
-        core_({.seed = generate_seed(),
+        core_({.seed = seed,
                .reset_latency = timer.get_latency(),
                .extra_stop_budget = info_.extra_stop_budget,
                .last_fence_reason = last_fence_reason}),
@@ -251,6 +251,8 @@ Status run_watchdog(const WatchdogOptions& options) {
   FileDescriptor signals = open_shutdown_signals();
   const auto recorder = WatchdogRecorder::create(options);
   QFENCE_RETURN_IF_ERROR(recorder);
+  // Both can block, the seed early in a boot, so they too precede the opening of the device.
+  const std::uint64_t seed = generate_seed();
   const std::string last_fence_reason = (*recorder)->read_fence_reason();
   Result<FileDescriptor> listener = open_watchdog_listener(options.runtime_directory);
   QFENCE_RETURN_IF_ERROR(listener);
@@ -259,7 +261,7 @@ Status run_watchdog(const WatchdogOptions& options) {
                          : open_device_timer(options.device, options.device_timeout_s);
   QFENCE_RETURN_IF_ERROR(timer);
 
-  MainLoop(options, *directory, **timer, **recorder, last_fence_reason, std::move(*listener),
+  MainLoop(options, *directory, **timer, **recorder, last_fence_reason, seed, std::move(*listener),
            std::move(signals))
       .run_until_shutdown();
   (*timer)->stop_timer();
