@@ -1,0 +1,29 @@
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "lease/lease_engine.h"
+
+// Feeds a sequence of datagrams to a leader with one revoked peer.
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace qfence;
+  const HostId self(1);
+  const Incarnation first(1);
+  auto view = std::make_shared<LeaseView>(
+      LeaseView{.may_grant = true, .longest_lease = 8s, .leader = self});
+  view->committed = view->latest = {1, Term(1), {self, HostId(2), HostId(3)}, 8s};
+  view->hosts.assign(4, {first, IncarnationState::kActive});
+  view->hosts[3] = {first, IncarnationState::kRevoked, first, first};
+  view->watchdog = {.phase = WatchdogPhase::kBound, .incarnation = first};
+
+  FuzzedDataProvider input(data, size);
+  const RenewalMode mode = input.ConsumeBool() ? RenewalMode::kAggregated : RenewalMode::kAllToAll;
+  MonotonicTime now;
+  LeaseEngine engine({.self = self, .renewal_mode = mode}, now);
+  engine.handle_view(view, now);
+  while (input.remaining_bytes() > 0) {
+    const HostId sender(input.ConsumeIntegralInRange(2, 5));
+    engine.handle_datagram(sender, input.ConsumeRandomLengthString(), now);
+    now += from_milliseconds(input.ConsumeIntegral<std::uint8_t>() * 20);
+    static_cast<void>(engine.take_output(now));
+  }
+  return 0;
+}

@@ -1,0 +1,311 @@
+// The safety rules, on one engine that the test feeds with datagrams.
+
+#include <gmock/gmock.h>
+
+#include "lease/context.h"
+
+namespace qfence {
+namespace {
+
+using lease_pb::Observation;
+using testing::IsEmpty;
+
+constexpr HostId kSelf(1);
+constexpr HostId kPeer(3);
+constexpr Incarnation kFirst(1);
+
+LeaseConfiguration make_configuration(std::uint64_t generation, const std::vector<int>& voters) {
+  LeaseConfiguration configuration{.generation = generation, .term = Term(1), .lease = 8s};
+  for (const int voter : voters) {
+    configuration.voters.emplace_back(voter);
+  }
+  return configuration;
+}
+
+class LeaseEngineTest : public testing::Test {
+ protected:
+  LeaseEngineTest() {
+    view.hosts.assign(8, {kFirst, IncarnationState::kActive});
+    view.watchdog = {.phase = WatchdogPhase::kBound, .incarnation = kFirst};
+    view.committed = view.latest = make_configuration(1, {1, 2, 3, 4, 5});
+  }
+
+  void publish_view() { engine.handle_view(std::make_shared<LeaseView>(view), now); }
+
+  void commit_configuration(const std::vector<int>& voters) {
+    view.committed = view.latest = make_configuration(view.committed.generation + 1, voters);
+    publish_view();
+  }
+
+  void revoke_peer() {
+    view.hosts[kPeer.get_value()] = {kFirst, IncarnationState::kRevoked, kFirst, kFirst};
+    publish_view();
+  }
+
+  void deliver_datagram(const std::vector<int>& senders, lease_pb::Datagram datagram) {
+    datagram.set_version(kLeaseProtocolVersion);
+    for (const int sender : senders) {
+      engine.handle_datagram(HostId(sender), datagram.SerializeAsString(), now);
+    }
+  }
+
+  lease_pb::Datagram take_datagram(lease_pb::Datagram::BodyCase type) {
+    for (const LeaseDatagram& sent : engine.take_output(now).datagrams) {
+      lease_pb::Datagram datagram;
+      if (datagram.ParseFromString(sent.bytes) && datagram.body_case() == type) {
+        return datagram;
+      }
+    }
+    return {};
+  }
+
+  // Publishes the view and returns a grant for the renewal that the engine then sends.
+  lease_pb::Grant prepare_grant() {
+    publish_view();
+    const lease_pb::Renewal renewal = take_datagram(lease_pb::Datagram::kRenewal).renewal();
+    lease_pb::Grant grant;
+    grant.set_run_id(renewal.run_id());
+    grant.set_sequence(renewal.sequence());
+    grant.mutable_terms()->set_lease_ms(8000);
+    grant.mutable_terms()->set_generation(view.latest.generation);
+    grant.mutable_terms()->set_term(1);
+    return grant;
+  }
+
+  // Returns the new deadline, if it advances.
+  std::optional<MonotonicTime> deliver_grant(const std::vector<int>& voters,
+                                             const lease_pb::Grant& grant) {
+    lease_pb::Datagram datagram;
+    *datagram.mutable_grant() = grant;
+    deliver_datagram(voters, datagram);
+    const std::optional<LeaseExtension> extension = engine.take_output(now).extension;
+    return extension ? std::optional(extension->deadline) : std::nullopt;
+  }
+
+  // Returns the granted length in milliseconds.
+  std::uint32_t request_peer_lease(std::uint64_t incarnation) {
+    lease_pb::Datagram datagram;
+    datagram.mutable_renewal()->set_incarnation(incarnation);
+    datagram.mutable_renewal()->mutable_health()->set_holds_lease(true);
+    deliver_datagram({3}, datagram);
+    return take_datagram(lease_pb::Datagram::kGrant).grant().terms().lease_ms();
+  }
+
+  void report_peer(const std::vector<int>& voters, std::optional<Observation::Kind> kind,
+                   int remaining_ms = 0) {
+    lease_pb::Datagram datagram;
+    datagram.mutable_voter_report()->set_last_host(100);
+    if (kind) {
+      Observation& observation = *datagram.mutable_voter_report()->add_observations();
+      observation.set_host(3);
+      observation.set_incarnation(1);
+      observation.set_kind(*kind);
+      observation.set_remaining_ms(remaining_ms);
+    }
+    deliver_datagram(voters, datagram);
+  }
+
+  // Runs the engine's timers and returns the time until the peer is fenceable, within one minute.
+  std::optional<Duration> wait_for_fence() {
+    for (const MonotonicTime start = now; now - start < 60s; now = engine.get_next_wakeup()) {
+      const auto report = engine.take_output(now).report;
+      if (report && !report->fenceable.empty()) {
+        return now - start;
+      }
+    }
+    return std::nullopt;
+  }
+
+  MonotonicTime now{1h};
+  LeaseView view{.may_grant = true, .longest_lease = 8s, .leader = kSelf};
+  LeaseEngine engine{{.self = kSelf, .random_seed = 77}, now};
+};
+
+TEST_F(LeaseEngineTest, DeadlineCountsFromSendTimeAndNeedsDistinctMajority) {
+  const MonotonicTime send_time = now;
+  const lease_pb::Grant grant = prepare_grant();
+  now += 100ms;
+  EXPECT_EQ(deliver_grant({2, 2, 6, 7}, grant), std::nullopt);
+  EXPECT_EQ(deliver_grant({3}, grant), send_time + 8s);
+}
+
+TEST_F(LeaseEngineTest, GrantOfLaterRenewalCountsForEarlierOne) {
+  const MonotonicTime first_send_time = now;
+  const lease_pb::Grant first = prepare_grant();
+  now += 1s;
+  const lease_pb::Grant second = prepare_grant();
+  EXPECT_EQ(deliver_grant({2}, second), std::nullopt);
+  EXPECT_EQ(deliver_grant({3}, first), first_send_time + 8s);
+}
+
+TEST_F(LeaseEngineTest, IgnoresGrantsForPreviousDaemonRun) {
+  const lease_pb::Grant old_grant = prepare_grant();
+  now += 5s;
+  engine = LeaseEngine({.self = kSelf, .random_seed = 78}, now);
+  ASSERT_EQ(prepare_grant().sequence(), old_grant.sequence());
+  EXPECT_EQ(deliver_grant({2, 3, 4, 5}, old_grant), std::nullopt);
+}
+
+TEST_F(LeaseEngineTest, IgnoresGrantsForPreviousIncarnation) {
+  const lease_pb::Grant grant = prepare_grant();
+  view.watchdog.incarnation = Incarnation(2);
+  publish_view();
+  EXPECT_EQ(deliver_grant({2, 3, 4, 5}, grant), std::nullopt);
+}
+
+TEST_F(LeaseEngineTest, RevokedHolderCountsNoGrants) {
+  const lease_pb::Grant grant = prepare_grant();
+  view.hosts[kSelf.get_value()].refused_through = kFirst;
+  publish_view();
+  EXPECT_EQ(deliver_grant({2, 3, 4, 5}, grant), std::nullopt);
+}
+
+TEST_F(LeaseEngineTest, IgnoresGrantsThatNameUnknownConfiguration) {
+  lease_pb::Grant grant = prepare_grant();
+  grant.mutable_terms()->set_generation(2);
+  EXPECT_EQ(deliver_grant({2, 3, 4, 5}, grant), std::nullopt);
+}
+
+TEST_F(LeaseEngineTest, NeedsBothMajoritiesDuringConfigurationChange) {
+  view.latest = make_configuration(2, {1, 2, 3, 4, 5, 6});
+  lease_pb::Grant grant = prepare_grant();
+  EXPECT_EQ(deliver_grant({2, 3}, grant), std::nullopt);
+  grant.mutable_terms()->set_generation(1);
+  EXPECT_EQ(deliver_grant({4}, grant), now + 8s);
+}
+
+TEST_F(LeaseEngineTest, UsesShorterOfGrantedAndOwnLeaseLength) {
+  view.committed.lease = view.latest.lease = 45s;
+  EXPECT_EQ(deliver_grant({2, 3}, prepare_grant()), now + 8s);
+  now += 7s;
+  view.latest.lease = 2s;
+  EXPECT_EQ(deliver_grant({2, 3}, prepare_grant()), now + 2s);
+}
+
+TEST_F(LeaseEngineTest, GrantsNothingBeforeCatchUp) {
+  view.may_grant = false;
+  publish_view();
+  EXPECT_EQ(request_peer_lease(1), 0U);
+  view.may_grant = true;
+  publish_view();
+  EXPECT_EQ(request_peer_lease(1), 8000U);
+}
+
+TEST_F(LeaseEngineTest, RefusesRevokedIncarnationAndGrantsUnknownNewerOne) {
+  revoke_peer();
+  EXPECT_EQ(request_peer_lease(1), 0U);
+  EXPECT_EQ(request_peer_lease(2), 8000U);
+}
+
+TEST_F(LeaseEngineTest, ReportsAssumedLongestLeaseOnceRevocationIsDurable) {
+  view.leader = HostId(2);
+  view.longest_lease = 45s;
+  view.hosts[kPeer.get_value()] = {kFirst, IncarnationState::kRevoked, kFirst};
+  publish_view();
+  EXPECT_FALSE(take_datagram(lease_pb::Datagram::kVoterReport).has_voter_report());
+  now += 1s;
+  revoke_peer();
+  const lease_pb::VoterReport report =
+      take_datagram(lease_pb::Datagram::kVoterReport).voter_report();
+  ASSERT_EQ(report.observations_size(), 1);
+  EXPECT_EQ(report.observations(0).kind(), Observation::GRANT_EXPIRY);
+  EXPECT_EQ(report.observations(0).remaining_ms(), 44000);
+}
+
+TEST_F(LeaseEngineTest, FencesAtMarginAfterEarliestExpiringMajority) {
+  now += 20s;
+  revoke_peer();
+  report_peer({2}, Observation::GRANT_EXPIRY, 1000);
+  report_peer({4}, Observation::GRANT_EXPIRY, 7000);
+  report_peer({5}, Observation::GRANT_EXPIRY, 2345);
+  EXPECT_EQ(wait_for_fence(), 2345ms + kFenceMargin);
+}
+
+TEST_F(LeaseEngineTest, NeverFencesOnMinorityOfReportsOrOnSuspicions) {
+  revoke_peer();
+  report_peer({2, 2, 6, 7}, Observation::GRANT_EXPIRY);
+  report_peer({4, 5}, Observation::NO_USABLE_LEASE);
+  EXPECT_EQ(wait_for_fence(), std::nullopt);
+}
+
+TEST_F(LeaseEngineTest, WaitsForLeasesOfConfigurationsThatReportsDoNotCover) {
+  view.committed = view.latest = make_configuration(1, {1, 2, 3});
+  publish_view();
+  now += 20s;
+  commit_configuration({1, 2, 3, 4});
+  now += 1s;
+  commit_configuration({1, 2, 3, 4, 5});
+  revoke_peer();
+  report_peer({4, 5}, Observation::GRANT_EXPIRY);
+  EXPECT_EQ(wait_for_fence(), 7s + kFenceMargin);
+}
+
+TEST_F(LeaseEngineTest, WaitsOneLeaseAfterSkippedConfiguration) {
+  now += 20s;
+  view.committed.generation = view.latest.generation = 3;
+  revoke_peer();
+  report_peer({2, 4, 5}, Observation::GRANT_EXPIRY);
+  EXPECT_EQ(wait_for_fence(), 8s + kFenceMargin);
+}
+
+TEST_F(LeaseEngineTest, RepeatedConfigurationChangesDoNotDelayTheFence) {
+  publish_view();
+  for (int count = 0; count < 20; ++count) {
+    now += 1s;
+    commit_configuration({1, 2, 3, 4, 5, 6});
+    commit_configuration({1, 2, 3, 4, 5});
+  }
+  revoke_peer();
+  report_peer({2, 4, 5}, Observation::GRANT_EXPIRY);
+  EXPECT_EQ(wait_for_fence(), kFenceMargin);
+}
+
+class SuspicionTest : public LeaseEngineTest {
+ protected:
+  void keep_quorum_for(Duration duration) {
+    for (const MonotonicTime end = now + duration; now < end; now += 500ms) {
+      deliver_grant({2, 4}, prepare_grant());
+    }
+  }
+
+  std::vector<RevocableIncarnation> take_revocable() {
+    now += 500ms;
+    return engine.take_output(now).report->revocable;
+  }
+};
+
+TEST_F(SuspicionTest, NeedsCurrentReportsOfMajority) {
+  keep_quorum_for(12s);
+  report_peer({2}, Observation::NO_USABLE_LEASE);
+  keep_quorum_for(3s);
+  report_peer({4, 5}, Observation::NO_USABLE_LEASE);
+  report_peer({5}, std::nullopt);
+  EXPECT_THAT(take_revocable(), IsEmpty()) << "one report is stale and one is retracted";
+  report_peer({2}, Observation::NO_USABLE_LEASE);
+  EXPECT_THAT(take_revocable(),
+              testing::ElementsAre(testing::Field(&RevocableIncarnation::host, kPeer)));
+}
+
+TEST_F(SuspicionTest, IgnoresReportsQueuedWhileLeaderWasPaused) {
+  keep_quorum_for(12s);
+  const lease_pb::Grant queued_grant = prepare_grant();
+  now += 5s;
+  report_peer({2, 4, 5}, Observation::NO_USABLE_LEASE);
+  deliver_grant({2, 4}, queued_grant);
+  EXPECT_THAT(take_revocable(), IsEmpty());
+}
+
+TEST_F(LeaseEngineTest, IgnoresGarbageAndOtherProtocolVersions) {
+  prepare_grant();
+  lease_pb::Datagram datagram;
+  datagram.set_version(kLeaseProtocolVersion + 1);
+  datagram.mutable_renewal()->set_incarnation(1);
+  for (const std::string& bytes :
+       {datagram.SerializeAsString(), std::string(20, '\xff'), std::string()}) {
+    engine.handle_datagram(kPeer, bytes, now);
+  }
+  EXPECT_THAT(engine.take_output(now).datagrams, IsEmpty());
+}
+
+}  // namespace
+}  // namespace qfence

@@ -1,0 +1,198 @@
+#include "unit/lease/lease_cluster.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace qfence {
+
+HostSet make_host_range(std::uint64_t first, std::uint64_t last) {
+  HostSet hosts;
+  for (std::uint64_t host = first; host <= last; ++host) {
+    hosts.emplace(host);
+  }
+  return hosts;
+}
+
+LeaseCluster::LeaseCluster(const LeaseClusterOptions& options)
+    : options_(options), random_(options.seed), hosts_(options.host_count + 1) {
+  const HostSet ids = get_all_hosts();
+  const LeaseConfiguration configuration{1, Term(1), {ids.begin(), ids.end()}, options.lease};
+  view_ = {.may_grant = true,
+           .committed = configuration,
+           .latest = configuration,
+           .longest_lease = options.lease,
+           .leader = HostId(1),
+           .pauses_on_lease_loss = options.pauses_on_lease_loss};
+  view_.hosts.assign(hosts_.size(), {Incarnation(1), IncarnationState::kActive});
+  std::vector<HostId> join_order = configuration.voters;
+  std::ranges::shuffle(join_order, random_);
+  for (const HostId id : ids) {
+    restart_daemon(id);
+  }
+  for (const HostId id : join_order) {
+    hosts_[id.get_value()].watchdog = {.phase = WatchdogPhase::kBound,
+                                       .incarnation = Incarnation(1)};
+    publish_view(id);
+    advance_time(Duration(random_() % (Duration(2s).count() / options.host_count)));
+  }
+  advance_time(options.lease / 2);
+}
+
+HostSet LeaseCluster::find_disturbed_hosts() const {
+  HostSet hosts = get_all_hosts();
+  std::erase_if(
+      hosts, [&](HostId id) { return !get_host(id).has_lost_lease && !get_host(id).revoke_time; });
+  return hosts;
+}
+
+void LeaseCluster::drop_datagrams(std::function<bool(HostId, HostId)> is_dropped) {
+  is_dropped_ = std::move(is_dropped);
+}
+
+void LeaseCluster::black_out_hosts(const HostSet& hosts) {
+  drop_datagrams(
+      [hosts](HostId from, HostId to) { return hosts.contains(from) || hosts.contains(to); });
+}
+
+void LeaseCluster::partition_hosts(const HostSet& hosts) {
+  drop_datagrams(
+      [hosts](HostId from, HostId to) { return hosts.contains(from) != hosts.contains(to); });
+}
+
+void LeaseCluster::degrade_network(Duration delay, double loss_fraction) {
+  delay_ = delay;
+  loss_fraction_ = loss_fraction;
+}
+
+void LeaseCluster::restart_daemon(HostId host) {
+  hosts_[host.get_value()].engine.emplace(
+      LeaseEngineOptions{host, random_(), options_.renewal_mode}, now_);
+  publish_view(host);
+}
+
+void LeaseCluster::change_view(const std::function<void(LeaseView&)>& change) {
+  change(view_);
+  for (const HostId id : get_all_hosts()) {
+    publish_view(id);
+  }
+}
+
+void LeaseCluster::publish_view(HostId id) {
+  Host& host = hosts_[id.get_value()];
+  if (host.engine) {
+    auto view = std::make_shared<LeaseView>(view_);
+    view->watchdog = host.watchdog;
+    host.engine->handle_view(std::move(view), now_);
+    host.engine->set_applied_index(LogIndex(100 + id.get_value()));
+    schedule_wakeup(id, now_);
+  }
+}
+
+void LeaseCluster::schedule_wakeup(HostId id, MonotonicTime time) {
+  if (time < get_host(id).wakeup_time) {
+    hosts_[id.get_value()].wakeup_time = time;
+    events_.push({time, id});
+  }
+}
+
+void LeaseCluster::advance_time(Duration duration) {
+  const MonotonicTime end_time = now_ + duration;
+  while (!events_.empty() && events_.top().time <= end_time) {
+    const Event event = events_.top();
+    events_.pop();
+    now_ = std::max(now_, event.time);
+    Host& host = hosts_[event.to.get_value()];
+    if (!event.from.is_set()) {
+      if (event.time != host.wakeup_time) {
+        continue;
+      }
+      host.wakeup_time = MonotonicTime::max();
+    }
+    if (!host.engine) {
+      continue;
+    }
+    enforce_lease(event.to);
+    if (event.from.is_set()) {
+      ++host.datagram_count;
+      host.engine->handle_datagram(event.from, *event.bytes, now_);
+    }
+    process_output(event.to);
+  }
+  now_ = end_time;
+}
+
+void LeaseCluster::enforce_lease(HostId id) {
+  Host& host = hosts_[id.get_value()];
+  if (host.watchdog.phase != WatchdogPhase::kLeased ||
+      now_ < host.lease->deadline - host.lease->stop_budget) {
+    return;
+  }
+  host.has_lost_lease = true;
+  if (options_.pauses_on_lease_loss) {
+    host.watchdog.phase = WatchdogPhase::kFrozen;
+  } else {
+    host.watchdog = {
+        .phase = WatchdogPhase::kUnbound,
+        .abandoned_lease = AbandonedLease{host.lease->incarnation, host.lease->deadline}};
+  }
+  publish_view(id);
+}
+
+void LeaseCluster::process_output(HostId id) {
+  Host& host = hosts_[id.get_value()];
+  LeaseOutput output = host.engine->take_output(now_);
+  QFENCE_CHECK(host.engine->get_next_wakeup() > now_, "host {} would wake up continuously", id);
+  schedule_wakeup(id, host.engine->get_next_wakeup());
+  if (output.extension && (!host.lease || output.extension->deadline > host.lease->deadline)) {
+    QFENCE_CHECK(!host.fence_time, "host {} extended its lease after the fence", id);
+    host.lease = output.extension;
+    if (std::exchange(host.watchdog.phase, WatchdogPhase::kLeased) != WatchdogPhase::kLeased) {
+      publish_view(id);
+    }
+  }
+  if (host.watchdog.phase == WatchdogPhase::kLeased) {
+    schedule_wakeup(id, host.lease->deadline - host.lease->stop_budget);
+  }
+  for (LeaseDatagram& datagram : output.datagrams) {
+    send_datagram(id, std::move(datagram));
+  }
+  if (output.report) {
+    host.report = output.report;
+    commit_decisions(*output.report);
+  }
+}
+
+void LeaseCluster::send_datagram(HostId from, LeaseDatagram datagram) {
+  const auto bytes = std::make_shared<const std::string>(std::move(datagram.bytes));
+  hosts_[from.get_value()].datagram_count += datagram.recipients.size();
+  for (const HostId to : datagram.recipients) {
+    if (!(is_dropped_ && is_dropped_(from, to)) &&
+        !std::bernoulli_distribution(loss_fraction_)(random_)) {
+      events_.push({now_ + delay_, to, from, bytes});
+    }
+  }
+}
+
+void LeaseCluster::commit_decisions(const LeaseReport& report) {
+  if (report.revocable.empty() && report.fenceable.empty()) {
+    return;
+  }
+  change_view([&](LeaseView& view) {
+    for (const auto& [id, incarnation, reason] : report.revocable) {
+      hosts_[id.get_value()].revoke_time = now_;
+      view.hosts[id.get_value()] = {incarnation, IncarnationState::kRevoked, incarnation,
+                                    incarnation};
+    }
+    for (const FenceableIncarnation& fenceable : report.fenceable) {
+      Host& host = hosts_[fenceable.host.get_value()];
+      QFENCE_CHECK(!host.lease || host.lease->deadline + kFenceMargin <= now_,
+                   "host {} is fenced before its deadline and the margin", fenceable.host);
+      host.fence_time = now_;
+      view.hosts[fenceable.host.get_value()].state = IncarnationState::kNone;
+    }
+  });
+}
+
+}  // namespace qfence

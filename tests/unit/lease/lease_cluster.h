@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <queue>
+#include <random>
+#include <set>
+
+#include "lease/lease_engine.h"
+
+namespace qfence {
+
+using HostSet = std::set<HostId>;
+HostSet make_host_range(std::uint64_t first, std::uint64_t last);
+
+struct LeaseClusterOptions {
+  std::uint64_t host_count = 5;
+  Duration lease = 8s;
+  RenewalMode renewal_mode = RenewalMode::kAllToAll;
+  bool pauses_on_lease_loss = false;
+  std::uint64_t seed = 1;
+};
+
+// Lease engines in virtual time, with an ideal watchdog and an ideal log: the leader's decisions
+// reach every host's view at once. Host 1 leads. Aborts if a fence precedes a deadline.
+class LeaseCluster {
+ public:
+  struct Host {
+    std::optional<LeaseEngine> engine;  // Empty while the host is down.
+    WatchdogStatus watchdog;
+    std::optional<LeaseExtension> lease;
+    std::shared_ptr<const LeaseReport> report;
+    std::optional<MonotonicTime> revoke_time;
+    std::optional<MonotonicTime> fence_time;
+    bool has_lost_lease = false;
+    MonotonicTime wakeup_time = MonotonicTime::max();
+    std::uint64_t datagram_count = 0;  // Sent and received.
+  };
+
+  // Returns once every host holds a lease. The hosts' renewal phases are random.
+  explicit LeaseCluster(const LeaseClusterOptions& options);
+
+  void advance_time(Duration duration);
+  MonotonicTime get_time() const { return now_; }
+  const Host& get_host(HostId host) const { return hosts_[host.get_value()]; }
+  HostSet get_all_hosts() const { return make_host_range(1, options_.host_count); }
+  const LeaseView& get_view() const { return view_; }
+  // The hosts that lost their lease or were revoked.
+  HostSet find_disturbed_hosts() const;
+
+  void drop_datagrams(std::function<bool(HostId from, HostId to)> is_dropped);
+  void black_out_hosts(const HostSet& hosts);
+  void partition_hosts(const HostSet& hosts);
+  void heal_network() { is_dropped_ = nullptr; }
+  void degrade_network(Duration delay, double loss_fraction);
+  void crash_host(HostId host) { hosts_[host.get_value()].engine.reset(); }
+  void restart_daemon(HostId host);
+  void change_view(const std::function<void(LeaseView&)>& change);
+
+ private:
+  struct Event {
+    MonotonicTime time;
+    HostId to;
+    HostId from;  // Unset for a wakeup.
+    std::shared_ptr<const std::string> bytes;
+
+    bool operator<(const Event& other) const { return time > other.time; }
+  };
+
+  void publish_view(HostId id);
+  void enforce_lease(HostId id);
+  void process_output(HostId id);
+  void send_datagram(HostId from, LeaseDatagram datagram);
+  void commit_decisions(const LeaseReport& report);
+  void schedule_wakeup(HostId id, MonotonicTime time);
+
+  LeaseClusterOptions options_;
+  std::mt19937_64 random_;
+  MonotonicTime now_;
+  LeaseView view_;
+  std::vector<Host> hosts_;
+  std::priority_queue<Event> events_;
+  std::function<bool(HostId, HostId)> is_dropped_;
+  Duration delay_ = 1ms;
+  double loss_fraction_ = 0;
+};
+
+}  // namespace qfence

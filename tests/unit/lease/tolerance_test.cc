@@ -1,0 +1,252 @@
+// Faults that must disturb no host, and faults that must fence exactly the affected hosts.
+
+#include <gmock/gmock.h>
+
+#include "lease/collector_selector.h"
+#include "unit/lease/lease_cluster.h"
+
+namespace qfence {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr HostId kLeader(1);
+constexpr HostId kVictim(12);
+
+class LeaseToleranceTest : public testing::TestWithParam<std::tuple<RenewalMode, int>> {
+ protected:
+  static Duration get_lease() { return std::chrono::seconds(std::get<1>(GetParam())); }
+  static Duration get_tolerated_blackout() { return get_lease() == 8s ? 6s : 38s; }
+  static LeaseClusterOptions get_options() {
+    return {.host_count = 12, .lease = get_lease(), .renewal_mode = std::get<0>(GetParam())};
+  }
+
+  void expect_fence_after_one_lease(const HostSet& hosts, Duration elapsed = 0s) {
+    const bool is_aggregated = get_options().renewal_mode == RenewalMode::kAggregated;
+    const Duration round = is_aggregated ? derive_lease_timers(get_lease()).round_interval : 0s;
+    cluster.advance_time(get_lease() + kFenceMargin + round + 10ms - elapsed);
+    for (const HostId host : hosts) {
+      EXPECT_TRUE(cluster.get_host(host).fence_time) << "host " << host.get_value();
+    }
+    cluster.advance_time(2 * get_lease());
+    EXPECT_EQ(cluster.find_disturbed_hosts(), hosts);
+  }
+
+  LeaseCluster cluster{get_options()};
+};
+
+INSTANTIATE_TEST_SUITE_P(ModesAndLeases, LeaseToleranceTest,
+                         testing::Combine(testing::Values(RenewalMode::kAllToAll,
+                                                          RenewalMode::kAggregated),
+                                          testing::Values(8, 45)));
+
+TEST_P(LeaseToleranceTest, ToleratesRepeatedBlackoutsAtEveryPhase) {
+  for (const HostSet& hosts :
+       {HostSet{kVictim}, HostSet{kLeader}, make_host_range(1, 3), cluster.get_all_hosts()}) {
+    for (int phase = 0; phase < 40; ++phase) {
+      cluster.black_out_hosts(hosts);
+      cluster.advance_time(get_tolerated_blackout());
+      cluster.heal_network();
+      cluster.advance_time(1s + phase * 25ms);
+      ASSERT_THAT(cluster.find_disturbed_hosts(), IsEmpty()) << "phase " << phase;
+    }
+  }
+}
+
+TEST_P(LeaseToleranceTest, ToleratesSuddenDelayAndLoss) {
+  LeaseClusterOptions options = get_options();
+  options.host_count = 20;
+  LeaseCluster delayed(options);
+  for (int repetition = 0; repetition < 5; ++repetition) {
+    delayed.degrade_network(get_lease() == 8s ? 1500ms : 5s, get_lease() == 8s ? 0 : 0.3);
+    delayed.advance_time(3 * get_lease());
+    delayed.degrade_network(1ms, 0);
+    delayed.advance_time(3130ms);
+  }
+  EXPECT_THAT(delayed.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST_P(LeaseToleranceTest, ToleratesRingInWhichEachHostReachesBareMajority) {
+  cluster.drop_datagrams([](HostId from, HostId to) {
+    const std::uint64_t distance = (from.get_value() + 12 - to.get_value()) % 12;
+    return distance > 3 && distance < 9;
+  });
+  cluster.advance_time(5 * get_lease());
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST_P(LeaseToleranceTest, LeaderLearnsHealthOfHostThatItDoesNotHear) {
+  cluster.drop_datagrams(
+      [](HostId from, HostId to) { return HostSet{from, to} == HostSet{kLeader, kVictim}; });
+  cluster.restart_daemon(kLeader);
+  cluster.advance_time(2 * get_lease());
+  const LeaseHostReport& report = cluster.get_host(kLeader).report->hosts[kVictim.get_value()];
+  EXPECT_FALSE(report.is_silent);
+  EXPECT_TRUE(report.renews_promptly);
+  EXPECT_EQ(report.applied_index, LogIndex(112));
+}
+
+TEST_P(LeaseToleranceTest, ToleratesRestartOfAllDaemons) {
+  for (const HostId host : cluster.get_all_hosts()) {
+    cluster.restart_daemon(host);
+  }
+  cluster.advance_time(3 * get_lease());
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST_P(LeaseToleranceTest, LosingTheLeaderAddsNothingToTheFence) {
+  cluster.partition_hosts(make_host_range(1, 3));
+  cluster.advance_time(get_lease());
+  cluster.change_view([](LeaseView& view) { view.leader = HostId(7); });
+  expect_fence_after_one_lease(make_host_range(1, 3), get_lease());
+}
+
+TEST_P(LeaseToleranceTest, FencesSendOnlyHostAfterOneLease) {
+  cluster.drop_datagrams([](HostId, HostId to) { return to == kVictim; });
+  expect_fence_after_one_lease({kVictim});
+}
+
+TEST_P(LeaseToleranceTest, FencesReceiveOnlyHostAfterOneLease) {
+  cluster.drop_datagrams([](HostId from, HostId) { return from == kVictim; });
+  expect_fence_after_one_lease({kVictim});
+}
+
+TEST_P(LeaseToleranceTest, MinorityThatKeepsGrantingDoesNotDelayTheFence) {
+  cluster.drop_datagrams(
+      [](HostId from, HostId to) { return from == kVictim && to != kLeader && to != HostId(3); });
+  cluster.advance_time(get_tolerated_blackout());
+  cluster.crash_host(kVictim);
+  expect_fence_after_one_lease({kVictim}, get_tolerated_blackout());
+}
+
+TEST_P(LeaseToleranceTest, MinorityDetectsLossOfQuorumAndMajorityDetectsSilence) {
+  const MonotonicTime fault_time = cluster.get_time();
+  cluster.partition_hosts(make_host_range(10, 12));
+  cluster.advance_time(get_options().renewal_mode == RenewalMode::kAllToAll ? 2100ms : 4s);
+  EXPECT_LE(cluster.get_host(kVictim).report->reached_voter_count, 3U);
+  EXPECT_EQ(cluster.get_host(kVictim).report->needed_voter_count, 7U);
+
+  cluster.advance_time(get_lease() / 4);
+  const LeaseReport& report = *cluster.get_host(kLeader).report;
+  EXPECT_EQ(report.reached_voter_count, 9U);
+  EXPECT_FALSE(report.hosts[9].is_silent);
+  EXPECT_TRUE(report.hosts[10].is_silent);
+  EXPECT_LT(std::chrono::abs(*report.hosts[10].estimated_fence_time - fault_time - get_lease()),
+            1200ms);
+}
+
+TEST_P(LeaseToleranceTest, ReportsNearMissForOneToTwoMinutes) {
+  const auto get_smallest_slack = [&] {
+    return cluster.get_host(kLeader).report->hosts[kVictim.get_value()].smallest_slack.value();
+  };
+  cluster.black_out_hosts({kVictim});
+  cluster.advance_time(get_tolerated_blackout());
+  cluster.heal_network();
+  cluster.advance_time(55s);
+  EXPECT_LT(get_smallest_slack(), 2s);
+  cluster.advance_time(70s);
+  EXPECT_GT(get_smallest_slack(), get_tolerated_blackout());
+}
+
+TEST_P(LeaseToleranceTest, FrozenHostsResumeAfterOutageAndOnlyTheDeadOneIsFenced) {
+  LeaseClusterOptions options = get_options();
+  options.pauses_on_lease_loss = true;
+  LeaseCluster paused(options);
+  paused.black_out_hosts(paused.get_all_hosts());
+  paused.crash_host(kVictim);
+  paused.advance_time(90s);
+  paused.black_out_hosts(make_host_range(9, 11));  // One switch boots later than the others.
+  paused.advance_time(get_lease() / 4);
+  paused.heal_network();
+  paused.advance_time(get_lease());
+
+  EXPECT_TRUE(paused.get_host(kVictim).fence_time);
+  for (const HostId host : make_host_range(1, 11)) {
+    EXPECT_TRUE(paused.get_host(host).has_lost_lease);
+    EXPECT_FALSE(paused.get_host(host).revoke_time);
+    EXPECT_EQ(paused.get_host(host).watchdog.phase, WatchdogPhase::kLeased);
+  }
+}
+
+TEST_P(LeaseToleranceTest, FencesFrozenSendOnlyHostAfterAboutTwoLeases) {
+  LeaseClusterOptions options = get_options();
+  options.pauses_on_lease_loss = true;
+  LeaseCluster paused(options);
+  paused.drop_datagrams([](HostId, HostId to) { return to == kVictim; });
+  paused.advance_time(2 * get_lease() + 3s);
+  EXPECT_TRUE(paused.get_host(kVictim).fence_time);
+  EXPECT_EQ(paused.find_disturbed_hosts(), HostSet{kVictim});
+}
+
+TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
+  cluster.change_view([](LeaseView& view) { view.is_disarmed = true; });
+  cluster.crash_host(kVictim);
+  cluster.advance_time(3 * get_lease());
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+  cluster.change_view([](LeaseView& view) { view.is_disarmed = false; });
+  cluster.advance_time(2s);
+  EXPECT_TRUE(cluster.get_host(kVictim).fence_time);
+}
+
+class AggregatedRoundsTest : public testing::Test {
+ protected:
+  // The mean number of datagrams that one host sends and receives in one second.
+  std::uint64_t measure_datagram_rate(std::chrono::seconds duration) {
+    const auto count_datagrams = [&] {
+      std::uint64_t count = 0;
+      for (const HostId host : cluster.get_all_hosts()) {
+        count += cluster.get_host(host).datagram_count;
+      }
+      return count;
+    };
+    const std::uint64_t initial_count = count_datagrams();
+    cluster.advance_time(duration);
+    return (count_datagrams() - initial_count) / 200 / duration.count();
+  }
+
+  LeaseCluster cluster{{.host_count = 200, .renewal_mode = RenewalMode::kAutomatic}};
+  std::vector<HostId> candidate_list = find_collector_candidates(cluster.get_view());
+  HostSet candidates{candidate_list.begin(), candidate_list.end()};
+};
+
+TEST_F(AggregatedRoundsTest, TrafficStaysLinearDuringAndAfterBlackout) {
+  EXPECT_LT(measure_datagram_rate(2s), 80U);
+  cluster.black_out_hosts(cluster.get_all_hosts());
+  EXPECT_LT(measure_datagram_rate(6s), 80U);
+  cluster.heal_network();
+  EXPECT_LT(measure_datagram_rate(4s), 160U);
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST_F(AggregatedRoundsTest, SurvivorsRenewDirectlyAfterLossOfEveryCandidate) {
+  cluster.black_out_hosts(candidates);
+  cluster.advance_time(12s);
+  EXPECT_EQ(cluster.find_disturbed_hosts(), candidates);
+}
+
+TEST_F(AggregatedRoundsTest, HostWithBareMajorityAndNoCollectorKeepsItsLease) {
+  HostSet unreachable = candidates;
+  for (std::uint64_t host = 200; unreachable.size() < 99; --host) {
+    unreachable.emplace(host);
+  }
+  cluster.drop_datagrams(
+      [&](HostId from, HostId to) { return from == kVictim && unreachable.contains(to); });
+  cluster.advance_time(30s);
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST(LargeLeaseClusterTest, SplitsRoundsAndReportsThatExceedOneDatagram) {
+  LeaseCluster cluster({.host_count = 1200, .renewal_mode = RenewalMode::kAutomatic});
+  const HostSet crashed_hosts = make_host_range(901, 1200);
+  for (const HostId host : crashed_hosts) {
+    cluster.crash_host(host);
+  }
+  cluster.advance_time(8800ms);
+  EXPECT_EQ(cluster.find_disturbed_hosts(), crashed_hosts);
+  for (const HostId host : crashed_hosts) {
+    EXPECT_TRUE(cluster.get_host(host).fence_time);
+  }
+}
+
+}  // namespace
+}  // namespace qfence
