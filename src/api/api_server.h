@@ -12,8 +12,6 @@
 
 namespace qfence {
 
-class ApiService;
-
 // The HTTP API on its own thread. Thread-safe, except where noted.
 class ApiServer {
  public:
@@ -28,15 +26,15 @@ class ApiServer {
   Status set_certificate(const ApiCertificate& certificate);
   // Returns the bound port. Precondition: set_certificate succeeded.
   Result<std::uint16_t> start(const std::string& ip_address, std::uint16_t port);
-  // Callbacks that the backend still holds must be destroyed before this object is.
+  // Joins the threads. The backend may still call its callbacks until this object is destroyed.
   void stop();
 
   // Takes NodeOutput::events, on every host, after the state that they describe is published.
   void publish_events(std::vector<ClusterEvent> events);
 
  private:
-  std::unique_ptr<HttpServer> http_server_;
-  std::unique_ptr<ApiService> service_;  // Destroyed first: its pending calls own connections.
+  class Threads;
+  std::unique_ptr<Threads> threads_;
 };
 
 }  // namespace qfence

@@ -309,7 +309,14 @@ class HttpServer::Listener {
     }
   }
 
-  void post_task(std::function<void()> task) { asio::post(io_context_, std::move(task)); }
+  void post_task(std::function<void()> task, Duration delay) {
+    if (delay == Duration::zero()) {
+      asio::post(io_context_, std::move(task));
+      return;
+    }
+    const auto timer = std::make_shared<asio::steady_timer>(io_context_, delay);
+    timer->async_wait([timer, task = std::move(task)](error_code) { task(); });
+  }
 
  private:
   void accept_connection() {
@@ -372,6 +379,8 @@ Result<std::uint16_t> HttpServer::start(const std::string& ip_address, std::uint
 
 void HttpServer::stop() { listener_->stop(); }
 
-void HttpServer::post_task(std::function<void()> task) { listener_->post_task(std::move(task)); }
+void HttpServer::post_task(std::function<void()> task, Duration delay) {
+  listener_->post_task(std::move(task), delay);
+}
 
 }  // namespace qfence

@@ -39,8 +39,8 @@ class HttpServer {
   Result<std::uint16_t> start(const std::string& ip_address, std::uint16_t port);
   // Joins the thread. Tasks that are posted afterwards never run.
   void stop();
-  // Runs `task` on the server's thread. Thread-safe.
-  void post_task(std::function<void()> task);
+  // Runs `task` on the server's thread after `delay`. Thread-safe.
+  void post_task(std::function<void()> task, Duration delay);
 
  private:
   class Listener;

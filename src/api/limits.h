@@ -15,6 +15,7 @@ struct ApiLimits {
   std::size_t max_bulk_body_bytes = std::size_t{48} << 20;
   std::size_t max_public_body_bytes = std::size_t{16} << 10;
   std::size_t max_pending_requests = 1024;
+  std::size_t max_pending_analyses = 64;  // What-if plans, dry runs and admission checks.
   std::size_t max_event_streams = 128;
   // For each token; requests without a valid token share one allowance. The burst is one second's.
   double requests_per_second = 10'000;

@@ -1,30 +1,24 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "api/http_message.h"
+#include "api/request_target.h"
 
 namespace qfence {
 
 // Ordered by privilege. Public routes need no token, and share one rate limit.
 enum class Access { kPublic, kReadOnly, kAdmin };
 
-enum class RouteCost {
-  kSmall,
-  kList,  // Takes time in proportion to the cluster's size, so it is refused first under load.
-  kBulk,  // Accepts a body of up to ApiLimits::max_bulk_body_bytes.
-};
-
 // An authenticated request that matched a route.
 struct RouteCall {
   HttpRequest request;
   std::string name;   // The decoded path segment that matched {name}.
   std::string actor;  // The token's name; empty on a public route.
-  std::map<std::string, std::string, std::less<>> query;
+  Query query;
   // Call it once. An Error becomes the error document.
   std::function<void(Result<HttpResponse>)> respond;
 };
@@ -36,7 +30,7 @@ struct Route {
   Access access = Access::kAdmin;
   std::function<void(const RouteCallPointer&)> handle;
   std::vector<std::string> query_parameters;  // Any other one is refused.
-  RouteCost cost = RouteCost::kSmall;
+  bool accepts_bulk_body = false;             // Up to ApiLimits::max_bulk_body_bytes.
 };
 
 }  // namespace qfence

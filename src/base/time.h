@@ -20,6 +20,10 @@ constexpr std::int64_t to_milliseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
 }
 
+constexpr double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
 template <typename Integer>
 constexpr Duration from_milliseconds(Integer milliseconds) {
   return std::chrono::milliseconds(static_cast<std::int64_t>(milliseconds));

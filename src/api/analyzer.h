@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "api/limits.h"
+#include "api/scheduler.h"
+#include "api/token_bucket.h"
+#include "placement/what_if.h"
+
+namespace qfence {
+
+using StatePointer = std::shared_ptr<const ClusterState>;
+
+struct CachedHeadroom {
+  Headroom headroom;
+  LogIndex revision;
+  MonotonicTime time;  // When its state was current.
+};
+using HeadroomPointer = std::shared_ptr<const CachedHeadroom>;
+
+// Runs planner calls on the background thread, and caches the failover headroom. Nothing is
+// computed unless a request asks for it. Use on the API thread only.
+class Analyzer {
+ public:
+  Analyzer(Scheduler& scheduler, const ApiLimits& limits);
+
+  std::size_t get_pending_count() const { return pending_count_; }
+  // Fails with kOverloaded if too many analyses are pending, counting extra_count further ones.
+  Status check_capacity(std::size_t extra_count = 0) const;
+  // Whether analyses that a request can do without are within their share of CPU time.
+  bool has_spare_time();
+  // Runs `analyze` on the background thread, then the task that it returns on the API thread.
+  void run_analysis(std::function<Task()> analyze);
+
+  // Null until the first refresh has ended.
+  const HeadroomPointer& get_headroom() const { return headroom_; }
+  // Recomputes the headroom if it is of an older revision and there is spare time. Calls `done`
+  // once no refresh is in progress.
+  void refresh_headroom(const StatePointer& state, Task done);
+
+ private:
+  Scheduler& scheduler_;
+  std::size_t max_pending_count_;
+  std::size_t pending_count_ = 0;
+  TokenBucket cpu_seconds_;
+  HeadroomPointer headroom_;
+  std::vector<Task> refresh_waiters_;  // Non-empty exactly while a refresh is in progress.
+};
+
+}  // namespace qfence

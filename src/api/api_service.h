@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "api/api_context.h"
+#include "api/change_submitter.h"
+#include "api/http_server.h"
+
+namespace qfence {
+
+// Routing, authentication and load shedding. Performs no I/O. Use on the API thread only.
+class ApiService : public HttpHandler {
+ public:
+  ApiService(ApiBackend& backend, Scheduler& scheduler, const ApiLimits& limits);
+
+  void add_route(Route route);
+  const std::vector<Route>& get_routes() const { return routes_; }
+  void publish_events(std::vector<ClusterEvent> events);
+
+  Result<std::size_t> admit_request(const HttpRequest& request) override;
+  void handle_request(HttpRequest request, Responder respond) override;
+
+ private:
+  // Authenticates call.request and fills in the call's name, actor and query.
+  Result<const Route*> resolve_route(RouteCall& call) const;
+  Result<const Route*> match_route(RouteCall& call) const;
+  Status check_load(const std::string& actor);
+  void complete_request(std::uint64_t request_number, Result<HttpResponse> result);
+
+  ApiContext context_;
+  ChangeSubmitter changes_{context_};
+  std::vector<Route> routes_;
+  std::vector<std::vector<std::string>> route_segments_;  // Parallel to routes_.
+  std::map<std::string, TokenBucket> rate_limits_;        // By actor.
+  // Kept here so that a connection is released on the API thread, whichever thread responds.
+  std::unordered_map<std::uint64_t, Responder> pending_responders_;
+  std::uint64_t request_count_ = 0;
+};
+
+}  // namespace qfence

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "cluster/event.h"
+
+namespace qfence {
+
+struct EventBatch {
+  std::vector<ClusterEvent> events;
+  LogIndex revision;  // Pass it as `after` to continue.
+  // Set if events after the requested revision were evicted: the position of the last of them.
+  std::optional<ClusterEvent> gap;
+};
+
+// The latest events that this host has applied.
+class EventBuffer {
+ public:
+  static constexpr std::size_t kCapacity = 8192;
+
+  // Precondition: `events` holds all events of each of its revisions.
+  void append_events(std::vector<ClusterEvent> events);
+  EventBatch read_events(LogIndex after) const;
+  // The latest revision that added a VM or changed a host, a rule or a setting.
+  LogIndex get_inventory_revision() const { return inventory_revision_; }
+
+ private:
+  std::deque<ClusterEvent> events_;
+  ClusterEvent last_evicted_;  // Only its revision and time.
+  LogIndex inventory_revision_;
+};
+
+}  // namespace qfence
