@@ -1,0 +1,88 @@
+// The parts of the page that show GET /v1/status and GET /v1/events.
+
+import { createBadge, createBanner, createElement, createTable, createText, getElement, updateChildren } from './dom.js';
+import { formatCount, formatDuration, formatQuantity, formatResources, formatTime } from './format.js';
+
+function createStatistic(label, value, severity, detail) {
+  return createElement('div', { className: `card statistic ${severity}` },
+    createText('muted', label), createElement('strong', {}, value), createText('muted', detail));
+}
+
+function describeCounts(counts, names, fallback) {
+  return names.filter((name) => counts[name] > 0)
+    .map((name) => `${formatCount(counts[name])} ${name}`).join(', ') || fallback;
+}
+
+function createHeadroomStatistic(domain, headroom) {
+  const label = `Loss of one more ${domain}`;
+  if (!headroom) {
+    return createStatistic(label, 'Computing', 'inactive', '');
+  }
+  const [worst] = [...headroom[domain].shortfalls].sort((left, right) => right.vm_count - left.vm_count);
+  if (!worst) {
+    return createStatistic(label, 'Survivable', 'good', 'every HA VM would fit');
+  }
+  return createStatistic(label, 'At risk', 'warning',
+    `${worst.name}: ${worst.loses_quorum ? 'no majority left' : `lacks ${formatResources(worst)}`}`);
+}
+
+function createStatistics({ quorum, host_counts: hosts, vm_counts: vms, fences, recovery, headroom }) {
+  const formatRatio = (part, total) => `${formatCount(part)} / ${formatCount(total)}`;
+  const silentCount = fences.filter((fence) => fence.state === 'silent').length;
+  const onlineCount = hosts.online - silentCount;
+  const runningCount = Math.max(0, vms.running + vms.migrating - recovery.waiting);
+  return [
+    createStatistic('Voters reached', formatRatio(quorum.reached, quorum.voter_count),
+      quorum.has_quorum ? 'good' : 'bad', `needs ${quorum.needed}, ${quorum.leader ? `leader ${quorum.leader}` : 'no leader'}`),
+    createStatistic('Hosts online', formatRatio(onlineCount, hosts.total), onlineCount === hosts.total ? 'good' : 'warning',
+      describeCounts({ ...hosts, silent: silentCount }, ['silent', 'revoked', 'fenced', 'new', 'draining'], 'all renew their leases')),
+    createStatistic('VMs running', formatRatio(runningCount, vms.total), recovery.waiting + vms.queued + vms.error > 0 ? 'warning' : 'good',
+      describeCounts({ ...vms, 'on failed hosts': recovery.waiting },
+        ['on failed hosts', 'starting', 'waiting', 'queued', 'error', 'stopping', 'stopped'], 'none is down')),
+    createHeadroomStatistic('host', headroom),
+    createHeadroomStatistic('rack', headroom),
+  ];
+}
+
+function createBanners({ quorum, stale, arming, warnings }) {
+  const staleText = quorum.has_quorum
+    ? 'No leader confirmed this view: it is possibly stale.'
+    : `No quorum: this host reaches ${quorum.reached} of ${quorum.voter_count} voters and needs ${quorum.needed}. `
+      + 'It refuses changes, and this view is possibly stale.';
+  return [
+    stale && createBanner('bad', staleText),
+    quorum.cold_start && createBanner('bad', quorum.cold_start),
+    ...warnings.map((text, index) => createBanner(arming.disarmed && index === 0 ? 'bad' : 'warning', text)),
+  ].filter(Boolean);
+}
+
+function createQueue({ queue, vm_counts: { queued } }) {
+  if (queued === 0) {
+    return [createText('muted', 'No VM is queued.')];
+  }
+  return [
+    createText('muted', `${formatQuantity(queued, 'VM')} queued`),
+    createTable(['#', 'VM', 'Priority', 'Waiting'], queue.map((vm) =>
+      [vm.queue_position, [vm.name, createText('detail', vm.reason)], vm.priority, formatDuration(vm.waiting_ms)])),
+  ];
+}
+
+export function renderStatus(status) {
+  document.title = `${status.cluster_name} - qfence`;
+  getElement('cluster-name').textContent = status.cluster_name;
+  getElement('source').textContent =
+    `served by ${status.host} · lease ${formatDuration(status.lease_ms)} · revision ${status.revision}`;
+  updateChildren(getElement('banners'), createBanners(status));
+  updateChildren(getElement('overview'), createStatistics(status));
+  updateChildren(getElement('queue'), createQueue(status));
+}
+
+export function createEventTable(events) {
+  const describeSubject = ({ vm, host, epoch }) => (vm && host ? `${vm} on ${host}, epoch ${epoch}` : vm ?? host);
+  return createTable(['Time', 'Event', 'Subject'], events.map((event) =>
+    [formatTime(event.time_ms), createBadge(event.event), [describeSubject(event), createText('detail', event.reason)]]));
+}
+
+export function renderEvents({ events }) {
+  updateChildren(getElement('events'), [createEventTable(events.reverse())]);
+}

@@ -1,0 +1,101 @@
+// The grid of hosts, and a host's dialog. The tiles are updated in place, so that a refresh of
+// 1,000 hosts creates no element.
+
+import { showDialog, submitChange } from './dialogs.js';
+import { createElement, createPropertyList, createText, getElement } from './dom.js';
+import { formatDuration, formatMemory, formatQuantity, getPercent } from './format.js';
+import { runPlan } from './plan.js';
+import { filterVmsByHost } from './vms.js';
+
+const DENSE_HOST_COUNT = 200;
+
+const tilesByHost = new Map();
+const summariesByRack = new Map();
+let layoutKey = '';
+
+// Returns [severity, text].
+function classifyHost(host) {
+  const countdown = host.fence_in_ms !== null && `fence in ${formatDuration(host.fence_in_ms)}`;
+  const conditions = [
+    [host.state === 'revoked', 'bad', countdown || 'revoked'],
+    [host.state !== 'online', 'inactive', host.state],
+    [host.silent, 'warning', countdown || 'silent'],
+    [!host.storage_ok, 'warning', 'no storage'],
+    [host.quarantined, 'warning', 'quarantined'],
+    [host.disarmed, 'warning', 'disarmed'],
+    [host.links.length > 1 && host.links.some((link) => !link.up), 'warning', 'link down'],
+    [host.draining || host.leaving, 'notice', host.vm_count > 0 ? 'draining' : 'drained'],
+  ];
+  return conditions.find(([applies]) => applies)?.slice(1) ?? ['good', 'online'];
+}
+
+function showHostDialog(host) {
+  const operation = host.draining ? 'undrain' : 'drain';
+  showDialog(host.name, [createPropertyList({
+    State: `${classifyHost(host)[1]}, incarnation ${host.incarnation}${host.leader ? ', leader' : ''}`,
+    Rack: host.rack,
+    VMs: String(host.vm_count),
+    Memory: `${formatMemory(host.used_memory_mib)} of ${formatMemory(host.memory_mib)}`,
+    vCPUs: `${host.used_vcpus} of ${host.vcpus}`,
+    'Smallest recent lease slack': host.lease_slack_ms !== null && formatDuration(host.lease_slack_ms),
+    Links: host.links.map((link) => `${link.address} ${link.up ? 'up' : 'down'}`).join(', '),
+    'Last fence': host.last_fence_reason,
+  })], host.witness ? {} : {
+    'Show VMs': () => filterVmsByHost(host.name),
+    'Plan its loss': () => runPlan(host.name),
+    [host.draining ? 'Undrain' : 'Drain']: () => submitChange('hosts', host.name, operation),
+  });
+}
+
+function buildLayout(hosts) {
+  const gridsByRack = new Map();
+  const container = getElement('racks');
+  container.replaceChildren();
+  container.classList.toggle('dense', hosts.length > DENSE_HOST_COUNT);
+  const getSortKey = (host) => `${Number(host.witness)} ${host.rack} ${host.name}`;
+  const { compare } = new Intl.Collator('en', { numeric: true });
+  for (const { name, rack } of [...hosts].sort((left, right) => compare(getSortKey(left), getSortKey(right)))) {
+    if (!gridsByRack.has(rack)) {
+      gridsByRack.set(rack, createElement('div', { className: 'hosts' }));
+      summariesByRack.set(rack, createText('muted', ''));
+      container.append(createElement('div', { className: 'rack' },
+        createElement('div', { className: 'heading' }, createElement('h3', {}, rack ?? 'No rack'), summariesByRack.get(rack)),
+        gridsByRack.get(rack)));
+    }
+    tilesByHost.set(name, gridsByRack.get(rack).appendChild(
+      createElement('button', { name }, createElement('b', {}, name), createElement('span'))));
+  }
+}
+
+function updateTile(tile, host) {
+  const [severity, state] = classifyHost(host);
+  const loadPercent = Math.max(getPercent(host.used_memory_mib, host.memory_mib), getPercent(host.used_vcpus, host.vcpus));
+  const slack = host.lease_slack_ms === null ? 'unknown' : formatDuration(host.lease_slack_ms);
+  const className = `host ${severity}${host.leader ? ' leader' : ''}`;
+  const title = `${host.name}: ${state}, ${formatQuantity(host.vm_count, 'VM')}, load ${loadPercent}%, lease slack ${slack}`;
+  tile.onclick = () => showHostDialog(host);
+  if (tile.title !== title || tile.className !== className) {
+    Object.assign(tile, { className, title });
+    tile.style.setProperty('--load', `${loadPercent}%`);
+    tile.lastChild.textContent = severity === 'good' ? `${loadPercent}% · ${slack}` : state;
+  }
+}
+
+function describeRack(rack) {
+  return [
+    `${rack.online_count}/${rack.host_count} online`,
+    formatQuantity(rack.vm_count, 'VM'),
+    rack.online_count > 0 && `memory ${getPercent(rack.used_memory_mib, rack.memory_mib)}%`,
+    rack.min_lease_slack_ms !== null && `slack ${formatDuration(rack.min_lease_slack_ms)}`,
+  ].filter(Boolean).join(' · ');
+}
+
+export function renderRacks(racks, hosts) {
+  const key = hosts.map((host) => `${host.rack}/${host.name}`).join();
+  if (key !== layoutKey) {
+    layoutKey = key;
+    buildLayout(hosts);
+  }
+  hosts.forEach((host) => updateTile(tilesByHost.get(host.name), host));
+  racks.forEach((rack) => summariesByRack.get(rack.name)?.replaceChildren(describeRack(rack)));
+}

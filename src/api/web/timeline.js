@@ -1,0 +1,98 @@
+// The latest recovery: its progress, its milestones, and the VMs recovered over time.
+
+import { createBadge, createElement, createTable, createText, getElement, updateChildren } from './dom.js';
+import { formatCount, formatDuration, formatQuantity, formatTime } from './format.js';
+
+const STAGES = [
+  ['recovered', 'good', 'running again'], ['starting', 'active', 'starting'],
+  ['queued', 'warning', 'queued'], ['waiting', 'bad', 'awaiting a fence'],
+];
+const PLOT = { left: 46, right: 396, top: 10, bottom: 112, width: 400, height: 130 };
+
+function createProgressBar(counts) {
+  const stages = STAGES.filter(([name]) => counts[name] > 0);
+  const createSegment = ([name, severity]) => {
+    const segment = createText(severity, '');
+    segment.style.flexGrow = counts[name];
+    return segment;
+  };
+  return [
+    createElement('div', { className: 'bar' }, ...stages.map(createSegment)),
+    createElement('ul', { className: 'legend' }, ...stages.map(([name, className, label]) =>
+      createElement('li', { className }, `${formatCount(counts[name])} ${label}`))),
+  ];
+}
+
+function listMilestones({ racks, progress, counts }) {
+  const milestones = racks.flatMap((rack) => {
+    const subject = `${formatQuantity(rack.host_count, 'host')} of ${rack.name}`;
+    return [
+      { timeMs: rack.revoked_time_ms, state: 'revoked', severity: 'bad', subject },
+      { timeMs: rack.fenced_time_ms, state: 'fenced', severity: 'inactive', subject },
+    ];
+  });
+  milestones.push({ timeMs: progress[0]?.time_ms, state: 'running', subject: 'first VM' });
+  if (progress.length > 1) {
+    milestones.push({ timeMs: progress.at(-1).time_ms, state: 'running', subject: formatQuantity(counts.recovered, 'VM') });
+  }
+  return milestones.filter(({ timeMs }) => timeMs).sort((left, right) => left.timeMs - right.timeMs);
+}
+
+function createShape(tag, attributes, ...children) {
+  const shape = document.createElementNS('http://www.w3.org/2000/svg', tag);
+  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
+  shape.append(...children);
+  return shape;
+}
+
+function createChart({ progress, counts, time_ms: nowMs }, milestones, vmCount) {
+  const { left, right, top, bottom, width, height } = PLOT;
+  const startMs = milestones[0].timeMs;
+  const endMs = Math.max(milestones.at(-1).timeMs, counts.waiting + counts.starting > 0 ? nowMs : 0);
+  const spanMs = 1.08 * Math.max(endMs - startMs, 1000);
+  const getX = (timeMs) => left + ((right - left) * (timeMs - startMs)) / spanMs;
+  const getY = (count) => bottom - ((bottom - top) * count) / Math.max(vmCount, 1);
+  const createLabel = (x, y, anchor, text) => createShape('text', { x, y, 'text-anchor': anchor }, text);
+  const points = [
+    [left, bottom],
+    ...progress.flatMap((point, index) =>
+      [progress[index - 1]?.recovered ?? 0, point.recovered].map((count) => [getX(point.time_ms), getY(count)])),
+    [right, getY(counts.recovered)],
+  ].join(' ');
+  return createShape('svg', { class: 'chart', viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'VMs running again over time' },
+    ...[top, bottom].map((y) => createShape('line', { x1: left, x2: right, y1: y, y2: y })),
+    createShape('polygon', { points: `${points} ${right},${bottom}` }),
+    createShape('polyline', { points }),
+    ...milestones.filter(({ severity }) => severity).map(({ timeMs, severity }) =>
+      createShape('line', { class: `marker ${severity}`, x1: getX(timeMs), x2: getX(timeMs), y1: top, y2: bottom })),
+    createLabel(left - 6, top + 4, 'end', formatCount(vmCount)),
+    createLabel(left - 6, (top + bottom) / 2 + 4, 'end', 'VMs'),
+    createLabel(left - 6, bottom + 4, 'end', '0'),
+    createLabel(left, height - 2, 'start', formatTime(startMs)),
+    createLabel(right, height - 2, 'end', `+${formatDuration(spanMs)}`));
+}
+
+function describePendingFences(fences) {
+  const countdowns = fences.map((fence) => fence.fence_in_ms).filter((value) => value !== null);
+  const subject = `${formatQuantity(fences.length, 'host')} silent or revoked`;
+  return countdowns.length > 0 ? `${subject}: fenced in ${formatDuration(Math.max(...countdowns))}` : subject;
+}
+
+export function renderRecovery(recovery, fences) {
+  const milestones = listMilestones(recovery);
+  const vmCount = STAGES.reduce((sum, [name]) => sum + recovery.counts[name], 0);
+  const content = [];
+  if (fences.length > 0) {
+    content.push(createElement('p', { className: 'bad' }, describePendingFences(fences)));
+  }
+  if (vmCount > 0) {
+    content.push(...createProgressBar(recovery.counts));
+  }
+  if (milestones.length > 0) {
+    const rows = milestones.map(({ timeMs, state, subject }) =>
+      [`+${((timeMs - milestones[0].timeMs) / 1000).toFixed(2)} s`, createBadge(state), subject]);
+    content.push(createChart(recovery, milestones, vmCount), createTable(['Time', 'Event', 'Subject'], rows));
+  }
+  updateChildren(getElement('recovery'),
+    content.length > 0 ? content : [createText('muted', 'No host has failed in the last 10 minutes.')]);
+}
