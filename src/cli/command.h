@@ -20,6 +20,8 @@ struct Parameter {
   std::string help;
 
   bool is_positional() const { return !name.starts_with("--"); }
+  bool is_required() const { return arity == Arity::kRequired || arity == Arity::kOneOrMore; }
+  bool is_list() const { return arity == Arity::kZeroOrMore || arity == Arity::kOneOrMore; }
 };
 
 struct Command {

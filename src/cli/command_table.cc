@@ -18,7 +18,16 @@ std::vector<CommandGroup> get_command_groups() {
 std::vector<Command> get_all_commands() {
   std::vector<Command> commands;
   for (const auto get_commands : {
+           get_status_commands,
+           get_vm_commands,
+           get_inventory_commands,
+           get_host_commands,
+           get_rule_commands,
+           get_cluster_commands,
+           get_token_commands,
+           get_event_commands,
            get_lab_commands,
+           get_documentation_commands,
        }) {
     std::ranges::move(get_commands(), std::back_inserter(commands));
   }

@@ -11,6 +11,15 @@ std::vector<Command> get_all_commands();
 std::vector<Parameter> get_global_parameters();
 
 // Each is defined in the source file of its topic.
+std::vector<Command> get_status_commands();
+std::vector<Command> get_vm_commands();
+std::vector<Command> get_inventory_commands();
+std::vector<Command> get_host_commands();
+std::vector<Command> get_rule_commands();
+std::vector<Command> get_cluster_commands();
+std::vector<Command> get_token_commands();
+std::vector<Command> get_event_commands();
+std::vector<Command> get_documentation_commands();
 std::vector<Command> get_lab_commands();
 
 }  // namespace qfence::cli

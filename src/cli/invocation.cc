@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "system/files.h"
 #include "system/socket_address.h"
 
 namespace qfence::cli {
@@ -112,5 +113,15 @@ void print_text(std::string_view text) {
 }
 
 void print_notice(std::string_view line) { fmt::print(stderr, "{}\n", line); }
+
+Status write_output_file(const std::filesystem::path& path, std::string_view content) {
+  std::error_code error;
+  if (const auto status = std::filesystem::symlink_status(path, error);
+      exists(status) && !is_regular_file(status)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} exists and is not a regular file",
+                      path.string());
+  }
+  return write_file_atomically(path, content);
+}
 
 }  // namespace qfence::cli

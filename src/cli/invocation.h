@@ -56,5 +56,7 @@ class Invocation {
 void print_text(std::string_view text);
 // Writes one line of progress or warning to standard error.
 void print_notice(std::string_view line);
+// Replaces a regular file atomically. The new file is readable only by its owner.
+Status write_output_file(const std::filesystem::path& path, std::string_view content);
 
 }  // namespace qfence::cli

@@ -7,15 +7,14 @@ namespace qfence::cli {
 namespace {
 
 void add_parameter(CLI::App& parser, const Parameter& parameter, const std::string& help_group) {
-  const Arity arity = parameter.arity;
-  if (arity == Arity::kFlag) {
+  if (parameter.arity == Arity::kFlag) {
     parser.add_flag(parameter.name, parameter.help)->disable_flag_override()->group(help_group);
     return;
   }
   CLI::Option* const option = parser.add_option(parameter.name, parameter.help)->group(help_group);
   option->type_name(parameter.is_positional() ? "" : "VALUE");
-  option->required(arity == Arity::kRequired || arity == Arity::kOneOrMore);
-  if (arity == Arity::kZeroOrMore || arity == Arity::kOneOrMore) {
+  option->required(parameter.is_required());
+  if (parameter.is_list()) {
     option->expected(1, -1)->allow_extra_args()->delimiter(',');
   }
 }

@@ -48,11 +48,6 @@ Error decode_error(const HttpsOutcome& outcome) {
           body["error"]["message"]};
 }
 
-bool is_specific_to_host(ErrorCode code) {
-  return code == ErrorCode::kNoQuorum || code == ErrorCode::kOverloaded ||
-         code == ErrorCode::kUnknownOutcome;
-}
-
 }  // namespace
 
 ApiClient::ApiClient(ClientConfig config, Duration timeout)
@@ -84,7 +79,7 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
     error_body_ = std::move(outcome.body);
     // A later refusal does not settle an earlier attempt, which may still be on its way to the log.
     may_be_stored |= request.is_change() && error->code == ErrorCode::kUnknownOutcome;
-    if (!is_specific_to_host(error->code) || (may_be_stored && !request.is_repeatable())) {
+    if (!is_transient_error(*error) || (may_be_stored && !request.is_repeatable())) {
       break;
     }
   }
@@ -103,6 +98,11 @@ Result<Json> ApiClient::fetch_json(const ClientRequest& request) {
 }
 
 void ApiClient::rotate_endpoints() { std::ranges::rotate(endpoints_, endpoints_.begin() + 1); }
+
+bool is_transient_error(const Error& error) {
+  return error.code == ErrorCode::kNoQuorum || error.code == ErrorCode::kOverloaded ||
+         error.code == ErrorCode::kUnknownOutcome;
+}
 
 std::string generate_idempotency_key() {
   std::random_device device;

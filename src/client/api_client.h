@@ -35,6 +35,9 @@ class ApiClient {
   std::string error_body_;
 };
 
+// True if the same request may succeed later or on another host.
+bool is_transient_error(const Error& error);
+
 std::string generate_idempotency_key();
 
 }  // namespace qfence

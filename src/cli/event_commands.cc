@@ -1,0 +1,97 @@
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/command_table.h"
+#include "cli/event_cursor.h"
+#include "cli/requests.h"
+#include "cli/text_format.h"
+
+namespace qfence::cli {
+namespace {
+
+constexpr Duration kReconnectInterval = 500ms;
+
+std::string format_events(const Json& response) {
+  std::string text;
+  for (const Json& event : response.at("events")) {
+    text += format_event(event);
+  }
+  return text;
+}
+
+// Returns only after an error that no other host would avoid.
+Status follow_events(Invocation& invocation, const Json& recent) {
+  const auto print_event = [&](const Json& event) {
+    print_text(invocation.prints_json() ? dump_json(event) + "\n" : format_event(event));
+  };
+  std::ranges::for_each(recent.at("events"), print_event);
+  EventCursor cursor(recent.at("revision"), print_event);
+  ApiClient& client = **invocation.get_client();
+  const std::string target =
+      append_query("/v1/events" + make_query(invocation, {"vm", "host"}), "follow", "true");
+  std::string last_failure;
+  while (true) {
+    const Result<std::string> result = client.fetch_bytes(
+        {.target = append_query(target, "after", std::to_string(cursor.begin_stream())),
+         .on_body_chunk = [&](std::string_view chunk) { cursor.handle_chunk(chunk); }});
+    if (!result && !is_transient_error(result.error())) {
+      return tl::unexpected(result.error());
+    }
+    if (!result && std::exchange(last_failure, result.error().message) != result.error().message) {
+      print_notice("reconnecting: " + last_failure);
+    }
+    client.rotate_endpoints();
+    std::this_thread::sleep_for(kReconnectInterval);
+  }
+}
+
+Status show_events(Invocation& invocation) {
+  // Events come from one host's memory, so prefer a host in the majority.
+  const Result<Json> status = fetch_freshest_status(invocation);
+  QFENCE_RETURN_IF_ERROR(status);
+  if (status->at("stale")) {
+    print_notice("POSSIBLY STALE: the answering host has no quorum");
+  }
+  const Result<Json> recent = read_resource(
+      invocation, "/v1/events" + make_query(invocation, {"vm", "host", "after", "limit"}));
+  QFENCE_RETURN_IF_ERROR(recent);
+  if (recent->at("has_gap")) {
+    print_notice("warning: the oldest of the requested events are no longer in this host's memory");
+  }
+  if (invocation.has_argument("--follow")) {
+    return follow_events(invocation, *recent);
+  }
+  invocation.print_result(*recent, format_events(*recent));
+  return {};
+}
+
+Status show_audit_trail(Invocation& invocation) {
+  return print_resource(
+      invocation, "/v1/audit" + make_query(invocation, {"limit"}), [](const Json& response) {
+        return format_table(response.at("records"), {{"TIME", "time_ms", format_time},
+                                                     {"REVISION", "revision"},
+                                                     {"ACTOR", "actor"},
+                                                     {"ACTION", "action"},
+                                                     {"ERROR", "error"}});
+      });
+}
+
+}  // namespace
+
+std::vector<Command> get_event_commands() {
+  return {
+      {"",
+       "events",
+       "Show recent changes of VMs, hosts and the cluster",
+       {{"--follow", Arity::kFlag, "Keep printing new events, from another host if this one fails"},
+        {"--vm", Arity::kOptional, "Only events of this VM"},
+        {"--host", Arity::kOptional, "Only events of this host and its VMs"},
+        {"--after", Arity::kOptional, "Only events after this revision"},
+        {"--limit", Arity::kOptional, "The number of past events; default 100"}},
+       show_events},
+      {"", "audit", "Show who changed what, newest first",
+       make_read_parameters({{"--limit", Arity::kOptional, "At most this many records"}}),
+       show_audit_trail}};
+}
+
+}  // namespace qfence::cli

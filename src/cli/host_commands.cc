@@ -1,0 +1,168 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command_table.h"
+#include "cli/requests.h"
+#include "cli/text_format.h"
+#include "cli/vm_progress.h"
+
+namespace qfence::cli {
+namespace {
+
+std::string get_host_target(const Invocation& invocation) {
+  return "/v1/hosts/" + encode_url_component(invocation.get_string("NAME"));
+}
+
+Result<Json> fetch_host(Invocation& invocation) {
+  return read_resource(invocation, get_host_target(invocation)).map([](const Json& response) {
+    return response.at("host");
+  });
+}
+
+std::string format_host_notes(const Json& host) {
+  std::vector<std::string> notes;
+  for (const char* flag : {"leader", "witness", "silent", "draining", "leaving", "retired",
+                           "quarantined", "disarmed"}) {
+    if (host.at(flag)) {
+      notes.emplace_back(flag);
+    }
+  }
+  if (!host.at("storage_ok")) {
+    notes.emplace_back("no storage");
+  }
+  if (!host.at("fence_in_ms").is_null()) {
+    notes.push_back("fence in " + format_duration(host.at("fence_in_ms")));
+  }
+  return fmt::format("{}", fmt::join(notes, ", "));
+}
+
+std::string format_links(const Json& host) {
+  std::vector<std::string> states;
+  for (const Json& link : host.at("links")) {
+    states.emplace_back(link.at("up") ? "up" : "down");
+  }
+  return fmt::format("{}", fmt::join(states, ","));
+}
+
+Column make_usage_column(std::string title, const std::string& key,
+                         std::string (*format_amount)(const Json&)) {
+  return {std::move(title), [=](const Json& host) {
+            return format_amount(host.at("used_" + key)) + " / " + format_amount(host.at(key));
+          }};
+}
+
+Status list_hosts(Invocation& invocation) {
+  const std::string query = make_query(invocation, {"state", "rack", "search", "limit"});
+  return print_resource(invocation, "/v1/hosts" + query, [](const Json& response) {
+    return format_table(response.at("hosts"),
+                        {{"NAME", "name"},
+                         {"RACK", "rack"},
+                         {"STATE", "state"},
+                         {"VMS", "vm_count"},
+                         make_usage_column("MEMORY", "memory_mib", format_memory),
+                         make_usage_column("VCPUS", "vcpus", format_value),
+                         {"SLACK", "lease_slack_ms", format_duration},
+                         {"LINKS", format_links},
+                         {"NOTES", format_host_notes}});
+  });
+}
+
+Status show_host(Invocation& invocation) {
+  return print_resource(invocation, get_host_target(invocation),
+                        [](const Json& response) { return format_fields(response.at("host")); });
+}
+
+Change make_host_change(const Invocation& invocation, const std::string& verb,
+                        ProgressProbe probe = {}) {
+  return {.target = get_host_target(invocation) + "/" + verb,
+          .description = verb + " host " + invocation.get_string("NAME"),
+          .probe = std::move(probe)};
+}
+
+// A drain is complete when the host is empty and the VMs that were on it run elsewhere.
+Status drain_host(Invocation& invocation) {
+  std::unordered_set<std::string> vm_names;
+  if (invocation.has_argument("--wait")) {
+    const Result<Json> response =
+        read_resource(invocation, append_query("/v1/vms", "host", invocation.get_string("NAME")));
+    QFENCE_RETURN_IF_ERROR(response);
+    for (const Json& vm : response->at("vms")) {
+      vm_names.insert(vm.at("name"));
+    }
+  }
+  const ProgressProbe probe_vms = make_inventory_probe(std::move(vm_names));
+  const auto probe = [&](Invocation&) -> Result<Progress> {
+    const Result<Json> host = fetch_host(invocation);
+    QFENCE_RETURN_IF_ERROR(host);
+    if (host->at("vm_count") == 0) {
+      return probe_vms(invocation);
+    }
+    if (!host->at("draining")) {
+      return make_error(ErrorCode::kConflict, "the drain was cancelled by another request");
+    }
+    return Progress{false, fmt::format("{} left; see `qfence vm list --host {}`",
+                                       format_count(host->at("vm_count"), "VM"),
+                                       format_value(host->at("name")))};
+  };
+  return execute_change(invocation, make_host_change(invocation, "drain", probe));
+}
+
+Result<Progress> probe_fence(Invocation& invocation) {
+  return fetch_host(invocation).map([](const Json& host) {
+    const std::string state = format_value(host.at("state"));
+    return Progress{state == "fenced" || state == "new",
+                    fmt::format("host {} is {}", format_value(host.at("name")), state)};
+  });
+}
+
+Status undrain_host(Invocation& invocation) {
+  return execute_change(invocation, make_host_change(invocation, "undrain"));
+}
+
+Status confirm_host_off(Invocation& invocation) {
+  return execute_change(invocation, make_host_change(invocation, "confirm-off", probe_fence));
+}
+
+Status remove_host(Invocation& invocation) {
+  const Result<Progress> fence = probe_fence(invocation);
+  if (fence && !fence->is_complete) {
+    Change retirement = make_host_change(invocation, "retire");
+    retirement.key_suffix = ".retire";
+    if (invocation.has_argument("--dry-run")) {
+      return execute_change(invocation, retirement);
+    }
+    QFENCE_RETURN_IF_ERROR(send_change(invocation, retirement));
+    QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, probe_fence));
+  }
+  // After a failed read too: a repetition with the same key finds no host, yet succeeds.
+  return execute_change(invocation,
+                        {.method = "DELETE",
+                         .target = get_host_target(invocation),
+                         .description = "remove host " + invocation.get_string("NAME")});
+}
+
+}  // namespace
+
+std::vector<Command> get_host_commands() {
+  const Parameter name{"NAME", Arity::kRequired, "The host"};
+  const std::vector<Parameter> change_parameters = make_change_parameters({name});
+  return {{"host", "list", "List hosts",
+           make_read_parameters(
+               {{"--state", Arity::kOptional, "Only new, online, revoked or fenced hosts"},
+                {"--rack", Arity::kOptional, "Only hosts in this rack"},
+                {"--search", Arity::kOptional, "Only names that contain this text"},
+                {"--limit", Arity::kOptional, "At most this many hosts"}}),
+           list_hosts},
+          {"host", "show", "Show a host, its links and the reason for its last fence",
+           make_read_parameters({name}), show_host},
+          {"host", "drain", "Move all VMs off a host and keep it empty, also across a reboot",
+           change_parameters, drain_host},
+          {"host", "undrain", "Let a drained, quarantined or retired host run VMs again",
+           change_parameters, undrain_host},
+          {"host", "remove", "Fence a host that has no VM, and remove it from the voters",
+           change_parameters, remove_host},
+          {"host", "confirm-off",
+           "Confirm that a disarmed host is powered off, so that its VMs restart elsewhere",
+           change_parameters, confirm_host_off}};
+}
+
+}  // namespace qfence::cli

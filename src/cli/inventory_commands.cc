@@ -1,0 +1,189 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command_table.h"
+#include "cli/text_format.h"
+#include "cli/vm_progress.h"
+#include "cluster/validation.h"
+#include "inventory/csv_inventory.h"
+#include "inventory/inventory_file.h"
+#include "inventory/proxmox_import.h"
+#include "inventory/toml_inventory.h"
+#include "json/proto_json.h"
+
+namespace qfence::cli {
+namespace {
+
+void print_warnings(const Inventory& inventory) {
+  for (const std::string& warning : inventory.warnings) {
+    print_notice("warning: " + warning);
+  }
+}
+
+// An empty `path` is standard output.
+Result<InventoryFormat> select_format(const Invocation& invocation,
+                                      const std::filesystem::path& path) {
+  const bool is_explicit = invocation.has_argument("--format");
+  const std::string extension = path.empty() ? "toml" : path.extension();
+  if (const auto format =
+          find_inventory_format(is_explicit ? invocation.get_string("--format") : extension)) {
+    return *format;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{}; specify --format toml or --format csv",
+                    is_explicit ? "unknown format '" + invocation.get_string("--format") + "'"
+                                : path.string() + " ends in neither .toml nor .csv");
+}
+
+Result<Inventory> load_inventory(const Invocation& invocation) {
+  const std::string argument = invocation.get_string("FILE");
+  const std::filesystem::path path = argument == "-" ? "/dev/stdin" : argument;
+  Result<Inventory> inventory =
+      select_format(invocation, path).and_then(std::bind_front(read_inventory, path));
+  if (inventory) {
+    print_warnings(*inventory);
+  }
+  return inventory;
+}
+
+Status write_inventory(const Invocation& invocation, Inventory inventory) {
+  const std::filesystem::path path = invocation.get_string("--output");
+  const Result<InventoryFormat> format = select_format(invocation, path);
+  QFENCE_RETURN_IF_ERROR(format);
+  if (*format == InventoryFormat::kCsv && !inventory.rules.empty()) {
+    inventory.warnings.push_back("CSV omits " + format_count(inventory.rules.size(), "rule") +
+                                 "; TOML includes them");
+  }
+  const Result<std::string> text = *format == InventoryFormat::kCsv
+                                       ? format_csv_inventory(inventory.vms)
+                                       : format_toml_inventory(inventory);
+  QFENCE_RETURN_IF_ERROR(text);
+  if (!path.empty()) {
+    QFENCE_RETURN_IF_ERROR(write_output_file(path, *text));
+  }
+  Json result = invocation.prints_json() ? convert_inventory_to_json(inventory) : Json();
+  result["warnings"] = inventory.warnings;
+  invocation.print_result(
+      result, path.empty() ? *text
+                           : fmt::format("wrote {} to {}\n",
+                                         format_count(inventory.vms.size(), "VM"), path.string()));
+  print_warnings(inventory);
+  return {};
+}
+
+std::string format_differences(bool lists_all_names, const Json& response) {
+  std::string text;
+  for (const char* key : {"added", "updated"}) {
+    const std::vector<std::string> names = response.at(key);
+    text += fmt::format("  {} {}{}{}\n", names.size(), key, names.empty() ? "" : ": ",
+                        lists_all_names ? format_names(names, names.size()) : format_names(names));
+  }
+  return text + fmt::format("  {} unchanged\n", format_value(response.at("unchanged_count")));
+}
+
+Status apply_inventory(Invocation& invocation) {
+  const Result<Inventory> inventory = load_inventory(invocation);
+  QFENCE_RETURN_IF_ERROR(inventory);
+  std::unordered_set<std::string> names;
+  for (const cluster_pb::VmSpec& vm : inventory->vms) {
+    names.insert(vm.name());
+  }
+  return execute_change(
+      invocation,
+      {.target = "/v1/vms/apply",
+       .body = dump_json(convert_inventory_to_json(*inventory)),
+       .description = fmt::format("apply {} and {}", format_count(inventory->vms.size(), "VM"),
+                                  format_count(inventory->rules.size(), "rule")),
+       .probe = make_inventory_probe(std::move(names)),
+       .format_details =
+           std::bind_front(format_differences, invocation.has_argument("--dry-run"))});
+}
+
+Status validate_inventory(Invocation& invocation) {
+  Result<Inventory> inventory = load_inventory(invocation);
+  QFENCE_RETURN_IF_ERROR(inventory);
+  for (cluster_pb::VmSpec& vm : inventory->vms) {
+    vm.set_priority(fill_vm_defaults(vm).priority());
+  }
+  const auto format_other_fields = [](Json vm) {
+    for (const char* key : {"name", "memory_mib", "vcpus", "priority"}) {
+      vm.erase(key);
+    }
+    if (vm.contains("libvirt_xml")) {
+      vm["libvirt_xml"] = true;
+    }
+    return format_value(vm);
+  };
+  const Json result = convert_inventory_to_json(*inventory);
+  const std::string vm_table = format_table(result.at("vms"), {{"NAME", "name"},
+                                                               {"MEMORY_MIB", "memory_mib"},
+                                                               {"VCPUS", "vcpus"},
+                                                               {"PRIORITY", "priority"},
+                                                               {"OTHER", format_other_fields}});
+  invocation.print_result(
+      result, vm_table + (inventory->rules.empty() ? "" : "\n" + format_rules(result.at("rules"))));
+  return {};
+}
+
+template <typename Message>
+Status read_messages(Invocation& invocation, const std::string& target, const char* key,
+                     std::vector<Message>& messages) {
+  const Result<Json> response = read_resource(invocation, target);
+  QFENCE_RETURN_IF_ERROR(response);
+  for (const Json& element : response->at(key)) {
+    QFENCE_RETURN_IF_ERROR(convert_from_json(element, messages.emplace_back()));
+  }
+  return {};
+}
+
+Status export_inventory(Invocation& invocation) {
+  Inventory inventory;
+  QFENCE_RETURN_IF_ERROR(read_messages(invocation, "/v1/vms?view=spec", "vms", inventory.vms));
+  QFENCE_RETURN_IF_ERROR(read_messages(invocation, "/v1/rules", "rules", inventory.rules));
+  return write_inventory(invocation, std::move(inventory));
+}
+
+Status import_proxmox(Invocation& invocation) {
+  Result<Inventory> inventory =
+      proxmox::import_directory(invocation.get_string("DIR"), invocation.has_argument("--use-names")
+                                                                  ? proxmox::VmNaming::kByName
+                                                                  : proxmox::VmNaming::kById);
+  QFENCE_RETURN_IF_ERROR(inventory);
+  inventory->warnings.emplace_back(
+      "disks and devices are not converted: add libvirt_xml_file to each VM, and remove the VM "
+      "from "
+      "Proxmox's HA manager and stop it there before you apply the inventory");
+  return write_inventory(invocation, std::move(*inventory));
+}
+
+}  // namespace
+
+std::vector<Command> get_inventory_commands() {
+  const Parameter file{"FILE", Arity::kRequired, "A TOML or CSV inventory; - is standard input"};
+  const Parameter format{"--format", Arity::kOptional,
+                         "toml or csv; default: the file's extension"};
+  const Parameter output{"--output", Arity::kOptional,
+                         "The file to write; default: TOML on standard output"};
+  return {
+      {"vm", "apply", "Add or replace the VMs and rules of an inventory, all or none",
+       make_change_parameters({file, format}), apply_inventory},
+      {"vm",
+       "validate",
+       "Check an inventory without a cluster and print its VMs",
+       {file, format},
+       validate_inventory},
+      {"vm",
+       "export",
+       "Write all VMs and rules as an inventory",
+       make_read_parameters({output, format}),
+       export_inventory,
+       {"config"}},
+      {"import",
+       "proxmox",
+       "Convert Proxmox VE's HA resources, groups and rules",
+       {{"DIR", Arity::kRequired, "A copy of /etc/pve"},
+        output,
+        format,
+        {"--use-names", Arity::kFlag, "Name each VM as its configuration does, instead of vm-ID"}},
+       import_proxmox}};
+}
+
+}  // namespace qfence::cli

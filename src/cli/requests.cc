@@ -1,0 +1,199 @@
+#include "cli/requests.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "cli/text_format.h"
+#include "inventory/field_text.h"
+#include "json/proto_json.h"
+#include "system/clock.h"
+
+namespace qfence::cli {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr std::uint64_t kDefaultWaitTimeoutSeconds = 600;
+constexpr std::size_t kMaxKeyLength = 100;
+constexpr std::size_t kMaxStatusHostCount = 5;
+
+Result<std::string> get_idempotency_key(const Invocation& invocation) {
+  if (!invocation.has_argument("--idempotency-key")) {
+    return generate_idempotency_key();
+  }
+  std::string key = invocation.get_string("--idempotency-key");
+  if (key.empty() || key.size() > kMaxKeyLength ||
+      !std::ranges::all_of(key,
+                           [](unsigned char character) { return std::isgraph(character) != 0; })) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--idempotency-key must have 1 to {} visible ASCII characters",
+                      kMaxKeyLength);
+  }
+  return key;
+}
+
+}  // namespace
+
+std::vector<Parameter> make_read_parameters(std::vector<Parameter> parameters) {
+  parameters.push_back(
+      {"--stale", Arity::kFlag, "Read one host's own copy, which needs no quorum"});
+  return parameters;
+}
+
+std::string make_query(const Invocation& invocation, const std::vector<std::string>& keys) {
+  std::string query;
+  for (const std::string& key : keys) {
+    if (invocation.has_argument("--" + key)) {
+      query = append_query(query, key, invocation.get_string("--" + key));
+    }
+  }
+  return query;
+}
+
+std::string append_query(const std::string& target, const std::string& key,
+                         const std::string& value) {
+  const char separator = target.find('?') == std::string::npos ? '?' : '&';
+  return fmt::format("{}{}{}={}", target, separator, key, encode_url_component(value));
+}
+
+Result<Json> read_resource(Invocation& invocation, const std::string& target) {
+  const bool is_stale = invocation.has_argument("--stale");
+  Result<Json> response =
+      invocation.fetch_json({.target = is_stale ? append_query(target, "stale", "true") : target});
+  if (response && is_stale) {
+    print_notice("POSSIBLY STALE: one host's copy at revision " +
+                 format_value(response->at("revision")));
+  }
+  return response;
+}
+
+Status print_resource(Invocation& invocation, const std::string& target, const Formatter& format) {
+  const Result<Json> response = read_resource(invocation, target);
+  QFENCE_RETURN_IF_ERROR(response);
+  invocation.print_result(*response, invocation.prints_json() ? "" : format(*response));
+  if (!response->value("next_cursor", Json()).is_null()) {
+    print_notice(
+        fmt::format("--limit omits some of {} matches", format_value(response->at("total_count"))));
+  }
+  return {};
+}
+
+Result<Json> fetch_freshest_status(Invocation& invocation) {
+  const Result<ApiClient*> client = invocation.get_client();
+  QFENCE_RETURN_IF_ERROR(client);
+  const ClientRequest request{.target = "/v1/status"};
+  Result<Json> best = (*client)->fetch_json(request);
+  const std::size_t host_count = std::min((*client)->get_endpoint_count(), kMaxStatusHostCount);
+  for (std::size_t count = 1; count < host_count && best && best->at("stale"); ++count) {
+    (*client)->rotate_endpoints();
+    Result<Json> other = (*client)->fetch_json(request);
+    if (other && (!other->at("stale") || other->at("revision") > best->at("revision"))) {
+      best = std::move(other);
+    }
+  }
+  return best;
+}
+
+std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters) {
+  parameters.insert(
+      parameters.end(),
+      {{"--wait", Arity::kFlag, "Show progress until the change has taken effect"},
+       {"--wait-timeout-s", Arity::kOptional,
+        fmt::format("Timeout of --wait; default {}", kDefaultWaitTimeoutSeconds)},
+       {"--dry-run", Arity::kFlag, "Validate against the cluster's state and store nothing"},
+       {"--idempotency-key", Arity::kOptional,
+        "A repetition with the same key takes effect once"}});
+  return parameters;
+}
+
+Result<Json> send_change(Invocation& invocation, const Change& change) {
+  // A bad option must be refused before anything is stored.
+  QFENCE_RETURN_IF_ERROR(invocation.get_integer("--wait-timeout-s", 0));
+  if (invocation.has_argument("--dry-run")) {
+    return invocation.fetch_json({.method = change.method,
+                                  .target = append_query(change.target, "dry_run", "true"),
+                                  .body = change.body,
+                                  .is_read_only = true});
+  }
+  const Result<std::string> key = get_idempotency_key(invocation);
+  QFENCE_RETURN_IF_ERROR(key);
+  Result<Json> response =
+      invocation.fetch_json({change.method, change.target, change.body,
+                             change.is_repeatable ? *key + change.key_suffix : ""});
+  if (response) {
+    invocation.record_stored_change(response->at("revision"));
+  } else if (response.error().code == ErrorCode::kUnknownOutcome && change.is_repeatable) {
+    response.error().message += "; to settle it, repeat the command with --idempotency-key " + *key;
+  }
+  return response;
+}
+
+Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe) {
+  const auto timeout_s = invocation.get_integer("--wait-timeout-s", kDefaultWaitTimeoutSeconds);
+  QFENCE_RETURN_IF_ERROR(timeout_s);
+  const MonotonicTime start_time = read_monotonic_time();
+  std::string last_description;
+  while (true) {
+    const MonotonicTime probe_time = read_monotonic_time();
+    const Result<Progress> progress = probe(invocation);
+    if (!progress && !is_transient_error(progress.error())) {
+      return tl::unexpected(progress.error());
+    }
+    const MonotonicTime now = read_monotonic_time();
+    const std::string& description = progress ? progress->description : progress.error().message;
+    if (std::exchange(last_description, description) != description) {
+      print_notice(fmt::format("{:>7}  {}", format_duration(to_milliseconds(now - start_time)),
+                               description));
+    }
+    if (progress && progress->is_complete) {
+      return {};
+    }
+    if (now - start_time >= std::chrono::seconds(*timeout_s)) {
+      return make_error(ErrorCode::kConflict, "--wait-timeout-s {} has passed: {}", *timeout_s,
+                        description);
+    }
+    // A probe that lists every VM is repeated less often.
+    std::this_thread::sleep_for(std::clamp<Duration>(4 * (now - probe_time), kPollInterval, 2s));
+  }
+}
+
+Status execute_change(Invocation& invocation, const Change& change) {
+  const Result<Json> response = send_change(invocation, change);
+  QFENCE_RETURN_IF_ERROR(response);
+  const bool is_dry_run = invocation.has_argument("--dry-run");
+  if (!invocation.prints_json()) {
+    print_text(fmt::format("{}: {}\n{}", change.description,
+                           is_dry_run
+                               ? "valid; nothing was stored (dry run)"
+                               : "stored as revision " + format_value(response->at("revision")),
+                           change.format_details ? change.format_details(*response) : ""));
+  }
+  for (const Json& warning : response->at("warnings")) {
+    print_notice("warning: " + format_value(warning));
+  }
+  if (change.probe && invocation.has_argument("--wait") && !is_dry_run) {
+    QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, change.probe));
+  }
+  // Standard output gets one JSON document: this one, or the error of the wait.
+  invocation.print_result(*response, "");
+  return {};
+}
+
+Status set_fields_from_options(const Invocation& invocation, google::protobuf::Message& message) {
+  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
+    const std::string& name = message.GetDescriptor()->field(index)->name();
+    std::string option = "--" + name;
+    std::ranges::replace(option, '_', '-');
+    if (invocation.has_argument(option)) {
+      const std::string text = fmt::format("{}", fmt::join(invocation.get_list(option), ","));
+      QFENCE_RETURN_IF_ERROR(set_field_from_text(message, name, text));
+    }
+  }
+  return {};
+}
+
+std::string format_body(const google::protobuf::Message& message) {
+  return dump_json(convert_to_json(message));
+}
+
+}  // namespace qfence::cli

@@ -1,0 +1,63 @@
+#pragma once
+
+// The steps that all reading commands share, and those that all changing commands share.
+
+#include <google/protobuf/message.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "cli/invocation.h"
+
+namespace qfence::cli {
+
+using Formatter = std::function<std::string(const Json& response)>;
+
+// Appends --stale.
+std::vector<Parameter> make_read_parameters(std::vector<Parameter> parameters = {});
+// Returns "?key=value&..." for each of `keys` whose option, --key, was given; or else "".
+std::string make_query(const Invocation& invocation, const std::vector<std::string>& keys);
+std::string append_query(const std::string& target, const std::string& key,
+                         const std::string& value);
+// Sends a GET. Applies --stale, and marks a stale response on standard error.
+Result<Json> read_resource(Invocation& invocation, const std::string& target);
+Status print_resource(Invocation& invocation, const std::string& target, const Formatter& format);
+
+// Returns a confirmed status if one of a few hosts has it, and else the newest stale one.
+Result<Json> fetch_freshest_status(Invocation& invocation);
+
+struct Progress {
+  bool is_complete = false;
+  std::string description;
+};
+// Fails with kConflict if the awaited state will not be reached.
+using ProgressProbe = std::function<Result<Progress>(Invocation&)>;
+
+struct Change {
+  std::string method = "POST";
+  std::string target;
+  std::string body;
+  std::string description;  // For example "disable VM db-1".
+  ProgressProbe probe;      // For --wait. Unset if the change is complete once it is stored.
+  Formatter format_details;
+  bool is_repeatable = true;
+  // Distinguishes the changes of one command that share its --idempotency-key.
+  std::string key_suffix;
+};
+
+// Appends --wait, --wait-timeout-s, --dry-run and --idempotency-key.
+std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters = {});
+// Sends the change and prints nothing.
+Result<Json> send_change(Invocation& invocation, const Change& change);
+// Polls `probe` and prints its progress on standard error. It outlasts a loss of quorum.
+Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe);
+// Sends the change, prints the response and applies --wait.
+Status execute_change(Invocation& invocation, const Change& change);
+
+// Sets each field of `message` whose option was given: --memory-mib sets memory_mib.
+Status set_fields_from_options(const Invocation& invocation, google::protobuf::Message& message);
+std::string format_body(const google::protobuf::Message& message);
+
+}  // namespace qfence::cli

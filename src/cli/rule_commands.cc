@@ -1,0 +1,81 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command_table.h"
+#include "cli/requests.h"
+#include "cli/text_format.h"
+#include "cluster/cluster.pb.h"
+#include "cluster/validation.h"
+#include "inventory/field_text.h"
+#include "json/proto_json.h"
+
+namespace qfence::cli {
+namespace {
+
+std::string get_rule_target(const Invocation& invocation) {
+  return "/v1/rules/" + encode_url_component(invocation.get_string("NAME"));
+}
+
+Status list_rules(Invocation& invocation) {
+  return print_resource(invocation, "/v1/rules",
+                        [](const Json& response) { return format_rules(response.at("rules")); });
+}
+
+Status apply_rule_arguments(const Invocation& invocation, cluster_pb::Rule& rule) {
+  rule.set_name(invocation.get_string("NAME"));
+  QFENCE_RETURN_IF_ERROR(set_field_from_text(rule, "kind", invocation.get_string("KIND")));
+  QFENCE_RETURN_IF_ERROR(set_fields_from_options(invocation, rule));
+  return validate_rule(rule);
+}
+
+Status add_rule(Invocation& invocation) {
+  cluster_pb::ApplyVms request;
+  request.set_create_only(true);
+  QFENCE_RETURN_IF_ERROR(apply_rule_arguments(invocation, *request.add_rules()));
+  return execute_change(invocation, {.target = "/v1/vms/apply",
+                                     .body = format_body(request),
+                                     .description = "add rule " + request.rules(0).name()});
+}
+
+Status set_rule(Invocation& invocation) {
+  const Result<Json> response = read_resource(invocation, "/v1/rules");
+  QFENCE_RETURN_IF_ERROR(response);
+  cluster_pb::Rule rule;
+  for (const Json& existing : response->at("rules")) {
+    if (existing.at("name") == invocation.get_string("NAME")) {
+      QFENCE_RETURN_IF_ERROR(convert_from_json(existing, rule));
+    }
+  }
+  QFENCE_RETURN_IF_ERROR(apply_rule_arguments(invocation, rule));
+  return execute_change(invocation, {.method = "PUT",
+                                     .target = get_rule_target(invocation),
+                                     .body = format_body(rule),
+                                     .description = "set rule " + rule.name()});
+}
+
+Status remove_rule(Invocation& invocation) {
+  return execute_change(invocation,
+                        {.method = "DELETE",
+                         .target = get_rule_target(invocation),
+                         .description = "remove rule " + invocation.get_string("NAME")});
+}
+
+}  // namespace
+
+std::vector<Command> get_rule_commands() {
+  const Parameter name{"NAME", Arity::kRequired, "The rule"};
+  const std::vector<Parameter> definition = make_change_parameters(
+      {{"KIND", Arity::kRequired,
+        "required-location, preferred-location, host-anti-affinity, rack-anti-affinity, affinity "
+        "or start-after"},
+       name,
+       {"--vms", Arity::kZeroOrMore, "The VMs that the rule applies to"},
+       {"--hosts", Arity::kZeroOrMore, "The hosts of a location rule"},
+       {"--racks", Arity::kZeroOrMore, "The racks of a location rule"},
+       {"--after", Arity::kZeroOrMore, "The VMs that a start-after rule waits for"}});
+  return {{"rule", "list", "List rules", make_read_parameters(), list_rules, {"config"}},
+          {"rule", "add", "Define a rule", definition, add_rule},
+          {"rule", "set", "Change the given lists of a rule, or define it", definition, set_rule},
+          {"rule", "remove", "Delete a rule", make_change_parameters({name}), remove_rule}};
+}
+
+}  // namespace qfence::cli

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "json/json.h"
+
+namespace qfence::cli {
+
+// Renders GET /v1/status. Lists are summarized, so that the length does not grow with the cluster.
+std::string format_status(const Json& status);
+
+}  // namespace qfence::cli
