@@ -2,65 +2,9 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "raft/raft.pb.h"
-#include "raft/stored_state.h"
+#include "raft/raft_io.h"
 
 namespace qfence {
-
-struct RaftOptions {
-  HostId self;
-  std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: boot ids derive from it.
-  // Limits a snapshot chunk and a batch of entries. A larger entry is sent alone.
-  std::size_t max_message_bytes = std::size_t{512} * 1024;
-  // Entries kept in memory before the snapshot, for followers that lag slightly.
-  std::size_t retained_entry_count = 5000;
-};
-
-struct RaftMessage {
-  HostId to;
-  raft_pb::Message message;
-};
-
-// The read is linearizable once the entry at `index` is applied.
-struct ReadResult {
-  RequestId id;
-  LogIndex index;
-};
-
-struct [[nodiscard]] RaftOutput {
-  // At most one batch is outstanding. Retry it until it is durable, then call handle_persisted.
-  std::optional<WriteBatch> write;
-  std::vector<RaftMessage> messages;  // May be sent at once, before `write` is durable.
-  // If set, replaces the application's state, before committed_entries apply. The first output
-  // carries the stored snapshot and the stored entries that are known to be committed.
-  SnapshotPointer snapshot;
-  std::vector<LogEntryPointer> committed_entries;  // Consecutive; possibly not yet durable here.
-  std::vector<ReadResult> reads;
-};
-
-enum class RaftRole { kFollower, kCandidate, kLeader };
-
-// What the most recent election attempt that this host knows of lacked.
-struct ColdStartStatus {
-  std::size_t required_count = 0;     // Three quarters of the voters; a majority if overridden.
-  std::size_t counted_count = 0;      // Voters that answered and have a usable disk.
-  std::vector<HostId> missing_hosts;  // No answer, or an empty, corrupt or stale disk.
-};
-
-struct RaftStatus {
-  RaftRole role = RaftRole::kFollower;
-  Term term;
-  HostId leader;
-  DiskTrust trust = DiskTrust::kIncomplete;
-  bool is_recovering = true;
-  bool accepts_bare_majority = false;
-  LogIndex last_index;
-  LogIndex commit_index;
-  LogIndex durable_index;
-  LogIndex snapshot_index;
-  // Set while there is no leader and restarted voters prevent an ordinary majority.
-  std::optional<ColdStartStatus> cold_start;
-};
 
 // One voter of the replicated log. Performs no I/O and reads no clock. Not thread-safe.
 // After any number of inputs call take_output, and again at get_next_wakeup(). `now` never
@@ -84,8 +28,9 @@ class RaftNode {
   // Appends an entry in get_term(). It took effect if the entry committed at the returned index has
   // that term. Fails with kNoQuorum, and stores nothing, unless can_propose().
   Result<LogIndex> propose(std::string payload, MonotonicTime now);
-  // As propose. Fails with kConflict unless can_change_configuration(), and with kInvalidArgument
-  // if more than one voter differs or the leader itself is removed (transfer leadership first).
+  // As propose. Fails with kConflict unless can_change_configuration() and the responsive,
+  // recovered voters would still form a majority. Fails with kInvalidArgument if more than one
+  // voter differs or the leader itself is removed (transfer leadership first).
   Result<LogIndex> propose_configuration(Configuration configuration, std::string payload,
                                          MonotonicTime now);
   // Works on any host. Retried across leader changes until it yields a ReadResult or is cancelled.

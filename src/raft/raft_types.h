@@ -11,6 +11,8 @@
 
 namespace qfence {
 
+constexpr LogIndex get_previous_index(LogIndex index) { return LogIndex(index.get_value() - 1); }
+
 // Ordered as Raft compares logs: by term, then by index.
 struct LogPosition {
   Term term;
@@ -22,6 +24,7 @@ struct LogPosition {
 struct Configuration {
   std::vector<HostId> voters;  // Strictly increasing.
   std::uint64_t lease_ms = 0;
+  std::uint64_t generation = 1;  // Assigned by Raft: one more than the previous configuration's.
 
   bool has_voter(HostId host) const { return std::ranges::binary_search(voters, host); }
   bool operator==(const Configuration&) const = default;

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "raft/raft.pb.h"
+#include "raft/stored_state.h"
+
+namespace qfence {
+
+void encode_position(const LogPosition& position, raft_pb::Position& encoded);
+void encode_entry(const LogEntry& entry, raft_pb::Entry& encoded);
+void encode_snapshot_metadata(const Snapshot& snapshot, raft_pb::SnapshotMetadata& encoded);
+void encode_hard_state(const HardState& hard_state, raft_pb::HardState& encoded);
+
+LogPosition decode_position(const raft_pb::Position& encoded);
+LogEntryPointer decode_entry(LogIndex index, const raft_pb::Entry& encoded);
+SnapshotPointer decode_snapshot(const raft_pb::SnapshotMetadata& encoded, std::string payload);
+HardState decode_hard_state(const raft_pb::HardState& encoded);
+
+// Whether `message` satisfies the invariants on which its handlers rely.
+bool is_well_formed(const raft_pb::Message& message);
+
+}  // namespace qfence
