@@ -30,7 +30,7 @@ function showRefreshError(error) {
 
 async function refreshPage() {
   const [status, { hosts }, recovery, events] = await Promise.all([
-    sendRequest('GET', 'status'), readLocal('hosts'), readLocal('recovery'), readLocal('events', { limit: 30 }), refreshVms(),
+    sendRequest('GET', 'status'), readLocal('hosts'), readLocal('recovery'), sendRequest('GET', 'events?limit=30'), refreshVms(),
   ]);
   knownHosts = hosts;
   renderStatus(status);

@@ -14,7 +14,7 @@ function describeCounts(counts, names, fallback) {
 }
 
 function createHeadroomStatistic(domain, headroom) {
-  const label = `Loss of one more ${domain}`;
+  const label = `Loss of any one ${domain}`;
   if (!headroom) {
     return createStatistic(label, 'Computing', 'inactive', '');
   }

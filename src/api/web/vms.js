@@ -98,6 +98,7 @@ export function filterVmsByHost(name) {
 }
 
 getElement('vm-state').append(...VM_STATES.map((state) => new Option(state)));
-for (const id of ['vm-search', 'vm-state', 'vm-host']) {
-  getElement(id).oninput = () => showPage([]);
-}
+const showFirstPage = () => showPage([]);
+getElement('vm-search').oninput = showFirstPage;
+getElement('vm-state').onchange = showFirstPage;
+getElement('vm-host').onchange = showFirstPage;

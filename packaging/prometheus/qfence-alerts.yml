@@ -1,0 +1,91 @@
+# Each host exports its own view of the cluster, so cluster-wide rules aggregate by job. Use one
+# scrape job for each cluster. Rules about the replicated state use only the leader's view, because
+# a host in a minority keeps exporting an old one.
+groups:
+  - name: qfence
+    rules:
+      - alert: QfenceNoQuorum
+        expr: max by (job) (qfence_voters_reached - qfence_voters_needed) < 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No host reaches a majority of voters. VMs stop when their leases end.
+
+      - alert: QfenceNoLeader
+        expr: max by (job) (qfence_has_leader) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has no leader, so it recovers no VM. Run qfence status.
+
+      # At least half of the tolerated losses have happened.
+      - alert: QfenceQuorumAtRisk
+        expr: |
+          max by (job) (qfence_voters_reached - qfence_voters_needed) >= 0
+            <= max by (job) (qfence_voters - qfence_voters_needed) / 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster can lose only {{ $value }} more voters.
+
+      - alert: QfenceLowLeaseSlack
+        expr: qfence_lease_slack_min_seconds < 0.4 * qfence_lease_seconds
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} came within {{ $value | printf "%.1f" }} s of stopping its VMs.
+            Check its cluster links.
+
+      - alert: QfenceVmsQueued
+        expr: max by (job) (qfence_vms{state="queued"} and on (job, instance) qfence_is_leader == 1) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs are queued. Run qfence vm list --state queued."
+
+      - alert: QfenceVmsInError
+        expr: max by (job) (qfence_vms{state="error"} and on (job, instance) qfence_is_leader == 1) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs are no longer restarted. Run qfence vm list --state error."
+
+      - alert: QfenceNoHeadroom
+        expr: min by (job, domain) (qfence_loss_survivable and on (job, instance) qfence_is_leader == 1) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of one {{ $labels.domain }} is not survivable. Run qfence status.
+
+      - alert: QfenceDisarmed
+        expr: |
+          max by (job) (
+            qfence_disarmed + qfence_arming_unconfirmed_hosts and on (job, instance) qfence_is_leader == 1
+          ) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Hosts are disarmed, so their VMs would not be recovered. Run qfence status.
+
+      - alert: QfenceHostsFenced
+        expr: max by (job) (qfence_hosts{state="fenced"} and on (job, instance) qfence_is_leader == 1) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts are fenced. Run qfence host list --state fenced."
+
+      - alert: QfenceHostsDegraded
+        expr: |
+          max by (job, condition) (
+            qfence_host_conditions{condition=~"link_down|quarantined|storage_failed"}
+              and on (job, instance) qfence_is_leader == 1
+          ) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts are in the condition {{ $labels.condition }}."
+
+      - alert: QfenceWatchdogDisconnected
+        expr: qfence_watchdog_connected == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no watchdog, so it can run no VM."

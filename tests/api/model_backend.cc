@@ -1,0 +1,98 @@
+#include "api/model_backend.h"
+
+#include "security/tokens.h"
+
+namespace qfence {
+namespace {
+
+constexpr Resources kVmSize = {1024, 1};
+constexpr Resources kHostCapacity = {64 * kVmSize.memory_mib, 64 * kVmSize.vcpus};
+
+cluster_pb::Command make_token_command(const char* name, const char* secret,
+                                       cluster_pb::ApiToken::Role role) {
+  cluster_pb::Command command;
+  cluster_pb::ApiToken& token = *command.mutable_create_api_token()->mutable_token();
+  token.set_name(name);
+  token.set_secret_hash(hash_token(secret));
+  token.set_role(role);
+  return command;
+}
+
+}  // namespace
+
+ModelBackend::ModelBackend(int rack_count, int hosts_per_rack, int vm_count)
+    : model(make_uniform_hosts(rack_count, hosts_per_rack, kHostCapacity)) {
+  model.execute(make_token_command("root", kAdminToken, cluster_pb::ApiToken::ADMIN));
+  model.execute(make_token_command("viewer", kReadOnlyToken, cluster_pb::ApiToken::READ_ONLY));
+  std::vector<cluster_pb::VmSpec> specs;
+  for (int number = 1; number <= vm_count; ++number) {
+    specs.push_back(make_vm_spec(fmt::format("vm-{}", number), kVmSize));
+  }
+  model.execute(make_apply_command(specs));
+  model.settle();
+}
+
+void ModelBackend::submit_change(ChangeRequest request, RevisionCallback done) {
+  done(check_quorum().and_then([&] {
+    cluster_pb::Entry entry;
+    entry.set_actor(request.actor);
+    entry.set_idempotency_key(request.idempotency_key);
+    cluster_pb::Command& command = *entry.add_commands() = std::move(request.command);
+    return prepare_request(model.get_state(), model.get_health(), command).and_then([&] {
+      ApplyResult result = model.apply_entry(std::move(entry));
+      publish_events(std::move(result.events));
+      return result.status.map([&] { return result.revision; });
+    });
+  }));
+}
+
+void ModelBackend::submit_read(StatusCallback done) { done(check_quorum()); }
+
+void ModelBackend::accept_bare_majority(StatusCallback done) { done(check_quorum()); }
+
+std::shared_ptr<const ClusterState> ModelBackend::get_local_state() {
+  return std::make_shared<const ClusterState>(model.get_state());
+}
+
+LocalView ModelBackend::get_local_view() {
+  const HostId self(model.get_state().get_next_host_id().get_value() - 1);
+  return {.state = get_local_state(),
+          .self = self,
+          .node = {.raft = {.role = RaftRole::kLeader,
+                            .term = Term(1),
+                            .leader = self,
+                            .is_recovering = false},
+                   .is_synchronized = true},
+          .cluster_time_ms = model.get_time_ms(),
+          .lease = make_lease_report(),
+          .watchdog = WatchdogStatus{}};
+}
+
+void ModelBackend::silence_rack(std::string_view rack) {
+  for (const Host& host : model.get_state().get_hosts()) {
+    if (host.spec->rack() == rack) {
+      model.silence_host(host.get_name());
+    }
+  }
+}
+
+std::shared_ptr<const LeaseReport> ModelBackend::make_lease_report() {
+  const std::size_t voter_count = model.get_state().get_hosts().size();
+  const std::set<HostId>& silent_hosts = model.get_health().silent_hosts;
+  LeaseReport report{.reached_voter_count = voter_count - silent_hosts.size(),
+                     .needed_voter_count = voter_count / 2 + 1};
+  report.hosts.resize(model.get_state().get_next_host_id().get_value(), {.smallest_slack = 38s});
+  for (const HostId id : silent_hosts) {
+    report.hosts[id.get_value()] = {.is_silent = true, .estimated_fence_time = MonotonicTime(30s)};
+  }
+  return std::make_shared<const LeaseReport>(std::move(report));
+}
+
+Status ModelBackend::check_quorum() {
+  if (2 * model.get_health().silent_hosts.size() >= model.get_state().get_hosts().size()) {
+    return make_error(ErrorCode::kNoQuorum, "this host is in a minority");
+  }
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "api/api_backend.h"
+#include "cluster_model/cluster_model.h"
+
+namespace qfence {
+
+// A backend whose cluster commits at once. It answers as the model's last host, which leads.
+class ModelBackend : public ApiBackend {
+ public:
+  static constexpr const char* kAdminToken = "admin-secret";
+  static constexpr const char* kReadOnlyToken = "viewer-secret";
+
+  // Each host has room for 64 of the VMs vm-1, vm-2, ..., which are running.
+  ModelBackend(int rack_count, int hosts_per_rack, int vm_count);
+
+  void submit_change(ChangeRequest request, RevisionCallback done) override;
+  void submit_read(StatusCallback done) override;
+  void accept_bare_majority(StatusCallback done) override;
+  std::shared_ptr<const ClusterState> get_local_state() override;
+  LocalView get_local_view() override;
+
+  void silence_rack(std::string_view rack);
+
+  ClusterModel model;
+  std::function<void(std::vector<ClusterEvent>)> publish_events;
+
+ private:
+  std::shared_ptr<const LeaseReport> make_lease_report();
+  Status check_quorum();
+};
+
+}  // namespace qfence

@@ -1,0 +1,116 @@
+"""Evaluates the packaged alert rules with promtool on the series of a 9-voter cluster."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+import yaml
+
+RULES_PATH = Path(__file__).parents[2] / "packaging" / "prometheus" / "qfence-alerts.yml"
+RULES = {rule["alert"]: rule for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]}
+
+HEALTHY_SERIES = {
+    "voters": 9, "voters_reached": 9, "voters_needed": 5, "has_leader": 1, "is_leader": 0,
+    "lease_seconds": 45, "lease_slack_min_seconds": 38, "watchdog_connected": 1,
+    "disarmed": 0, "arming_unconfirmed_hosts": 0,
+    'vms state="queued"': 0, 'vms state="error"': 0, 'hosts state="fenced"': 0,
+    'loss_survivable domain="host"': 1, 'loss_survivable domain="rack"': 1,
+    'host_conditions condition="link_down"': 0, 'host_conditions condition="draining"': 1,
+}
+
+# alert: (changed series of both hosts, expected labels, expected summary)
+CLUSTER_CASES = {
+    "QfenceNoQuorum": (
+        {"voters_reached": 4}, {},
+        "No host reaches a majority of voters. VMs stop when their leases end."),
+    "QfenceNoLeader": (
+        {"has_leader": 0}, {},
+        "The cluster has no leader, so it recovers no VM. Run qfence status."),
+    "QfenceQuorumAtRisk": (
+        {"voters_reached": 7}, {}, "The cluster can lose only 2 more voters."),
+    "QfenceVmsQueued": (
+        {'vms state="queued"': 3}, {}, "3 VMs are queued. Run qfence vm list --state queued."),
+    "QfenceVmsInError": (
+        {'vms state="error"': 2}, {},
+        "2 VMs are no longer restarted. Run qfence vm list --state error."),
+    "QfenceNoHeadroom": (
+        {'loss_survivable domain="rack"': 0}, {"domain": "rack"},
+        "The loss of one rack is not survivable. Run qfence status."),
+    "QfenceDisarmed": (
+        {"disarmed": 1}, {},
+        "Hosts are disarmed, so their VMs would not be recovered. Run qfence status."),
+    "QfenceHostsFenced": (
+        {'hosts state="fenced"': 2}, {},
+        "2 hosts are fenced. Run qfence host list --state fenced."),
+    "QfenceHostsDegraded": (
+        {'host_conditions condition="link_down"': 4}, {"condition": "link_down"},
+        "4 hosts are in the condition link_down."),
+}
+# alert: (changed series of the follower, expected summary)
+HOST_CASES = {
+    "QfenceLowLeaseSlack": (
+        {"lease_slack_min_seconds": 17.5},
+        "follower came within 17.5 s of stopping its VMs. Check its cluster links."),
+    "QfenceWatchdogDisconnected": (
+        {"watchdog_connected": 0}, "follower has no watchdog, so it can run no VM."),
+}
+
+
+def make_input_series(instance, changes):
+    for key, value in (HEALTHY_SERIES | changes).items():
+        name, _, labels = key.partition(" ")
+        yield {"series": f'qfence_{name}{{job="qfence",instance="{instance}",{labels}}}',
+               "values": f"{value}+0x40"}
+
+
+def assert_alerts(directory, leader_changes, follower_changes, expected_alerts, time="10m"):
+    """Asserts that exactly expected_alerts, {alert: (labels, summary)}, fire at `time`."""
+    def list_expected(alert):
+        if alert not in expected_alerts:
+            return []
+        labels, summary = expected_alerts[alert]
+        return [{"exp_labels": {"job": "qfence", **RULES[alert]["labels"], **labels},
+                 "exp_annotations": {"summary": summary}}]
+
+    test_path = directory / "test.yml"
+    test_path.write_text(yaml.safe_dump({
+        "rule_files": [str(RULES_PATH)], "evaluation_interval": "15s",
+        "tests": [{
+            "interval": "15s",
+            "input_series": [*make_input_series("leader", {"is_leader": 1, **leader_changes}),
+                             *make_input_series("follower", follower_changes)],
+            "alert_rule_test": [
+                {"alertname": alert, "eval_time": time, "exp_alerts": list_expected(alert)}
+                for alert in RULES]}]}))
+    result = subprocess.run(["promtool", "test", "rules", test_path], capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_every_rule_has_a_case():
+    assert RULES.keys() == CLUSTER_CASES.keys() | HOST_CASES.keys()
+
+
+def test_healthy_cluster_raises_no_alert(tmp_path):
+    assert_alerts(tmp_path, {}, {}, {})
+
+
+def test_stale_view_of_a_cut_off_host_raises_no_cluster_alert(tmp_path):
+    stale_series = {key: value for changes, _, _ in CLUSTER_CASES.values()
+                    for key, value in changes.items()}
+    assert_alerts(tmp_path, {"voters_reached": 8}, stale_series, {})
+
+
+def test_queue_during_a_recovery_raises_no_alert(tmp_path):
+    assert_alerts(tmp_path, {'vms state="queued"': 800}, {}, {}, time="90s")
+
+
+@pytest.mark.parametrize("alert", CLUSTER_CASES)
+def test_cluster_alert_fires_once_and_alone(tmp_path, alert):
+    changes, labels, summary = CLUSTER_CASES[alert]
+    assert_alerts(tmp_path, changes, changes, {alert: (labels, summary)})
+
+
+@pytest.mark.parametrize("alert", HOST_CASES)
+def test_host_alert_names_the_host(tmp_path, alert):
+    changes, summary = HOST_CASES[alert]
+    assert_alerts(tmp_path, {}, changes, {alert: ({"instance": "follower"}, summary)})

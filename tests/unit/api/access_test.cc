@@ -1,0 +1,150 @@
+#include <regex>
+#include <set>
+
+#include "unit/api/api_assertions.h"
+
+namespace qfence {
+namespace {
+
+std::string make_request_line(const Route& route) {
+  return route.method + ' ' + std::regex_replace(route.path, std::regex("\\{name\\}"), "x");
+}
+
+std::string describe_route(const Route& route) {
+  const std::set parameters(route.query_parameters.begin(), route.query_parameters.end());
+  return fmt::format("{} {} access={} query={}", route.method, route.path,
+                     static_cast<int>(route.access), fmt::join(parameters, ","));
+}
+
+Route parse_operation(const Json& document, std::string method, const std::string& path,
+                      const Json& operation) {
+  std::ranges::transform(method, method.begin(), ::toupper);
+  Route route{method, path, Access::kReadOnly};
+  if (operation.contains("security")) {
+    route.access = operation["security"].empty() ? Access::kPublic : Access::kAdmin;
+  }
+  for (const Json& reference : operation.value("parameters", Json::array())) {
+    const Json& parameter =
+        document.at(Json::json_pointer(reference["$ref"].get<std::string>().substr(1)));
+    if (parameter["in"] == "query") {
+      route.query_parameters.push_back(parameter["name"]);
+    }
+  }
+  return route;
+}
+
+TEST(ApiAccessTest, OpenApiDocumentHasEachRouteWithItsAccessAndParameters) {
+  ApiHarness api;
+  const Json document = request_json(api, "GET /openapi.json");
+  std::set<std::string> documented;
+  for (const auto& [path, operations] : document["paths"].items()) {
+    for (const auto& [method, operation] : operations.items()) {
+      if (!operation.contains("tags")) {  // The daemon adds the routes that are tagged "setup".
+        documented.insert(describe_route(parse_operation(document, method, path, operation)));
+      }
+    }
+  }
+  std::set<std::string> served;
+  for (const Route& route : api.service.get_routes()) {
+    if (!std::regex_match(route.path, std::regex("/|.*\\.(css|js|svg)"))) {
+      served.insert(describe_route(route));
+    }
+  }
+  EXPECT_THAT(documented, testing::ContainerEq(served));
+}
+
+TEST(ApiAccessTest, EveryClusterRouteNeedsAValidToken) {
+  ApiHarness api;
+  for (const char* token : {"", "wrong"}) {
+    api.token = token;
+    for (const Route& route : api.service.get_routes()) {
+      const bool is_protected = route.path.starts_with("/v1/") || route.path == "/metrics";
+      EXPECT_EQ(api.send_request(make_request_line(route)).status, is_protected ? 401 : 200)
+          << route.path;
+    }
+  }
+}
+
+TEST(ApiAccessTest, ReadOnlyTokenChangesNothing) {
+  ApiHarness api;
+  api.token = ModelBackend::kReadOnlyToken;
+  const LogIndex revision = api.backend.model.get_state().get_revision();
+  for (const Route& route : api.service.get_routes()) {
+    const bool is_permitted =
+        route.path == "/v1/plan" ||
+        (route.method == "GET" && route.path != "/v1/backup" && route.path != "/v1/tokens");
+    EXPECT_EQ(api.send_request(make_request_line(route)).status != 403, is_permitted) << route.path;
+  }
+  EXPECT_EQ(api.backend.model.get_state().get_revision(), revision);
+}
+
+TEST(ApiAccessTest, RemovalOfATokenEndsItsAccessAndItsStream) {
+  ApiHarness api;
+  const std::string secret = request_json(api, "POST /v1/tokens", R"({"name": "ci"})")["token"];
+  for (const char* request_line : {"GET /v1/tokens", "GET /v1/audit"}) {
+    EXPECT_EQ(api.send_request(request_line).body.find(secret), std::string::npos);
+  }
+  api.token = secret;
+  EXPECT_THAT(api.send_request("POST /v1/cluster/disarm"),
+              is_refusal(403, "token ci is read-only"));
+  const HttpResponse stream = api.send_request("GET /v1/events?follow=true");
+  EXPECT_EQ(stream.read_next_chunk(), "");
+
+  api.token = ModelBackend::kAdminToken;
+  request_json(api, "DELETE /v1/tokens/ci");
+  api.token = secret;
+  EXPECT_THAT(api.send_request("GET /v1/status"), is_refusal(401, "was removed"));
+  EXPECT_EQ(stream.read_next_chunk(), std::nullopt);
+}
+
+TEST(ApiLoadTest, RateLimitAppliesToEachTokenSeparately) {
+  ApiHarness api(8, {.requests_per_second = 10});
+  api.token = "wrong";
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(api.send_request("GET /v1/settings").status, index < 10 ? 401 : 429);
+  }
+  api.token = ModelBackend::kAdminToken;
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_EQ(api.send_request("GET /v1/settings").status, index < 10 ? 200 : 429);
+  }
+  api.advance_time(1s);
+  request_json(api, "GET /v1/settings");
+}
+
+TEST(ApiLoadTest, ListsAreShedBeforeStatusAndChanges) {
+  ApiHarness api;
+  api.cpu_time_step = 3s;
+  request_json(api, "GET /v1/vms");
+  EXPECT_THAT(api.send_request("GET /v1/vms"), is_refusal(429, "lists take more than 50%"));
+  request_json(api, "GET /v1/status");
+  request_json(api, "POST /v1/vms/vm-1/disable");
+  api.advance_time(3s);
+  request_json(api, "GET /v1/vms");
+}
+
+TEST(ApiLoadTest, PendingRequestsAndAnalysesAreBounded) {
+  for (const ApiLimits& limits :
+       {ApiLimits{.max_pending_requests = 1}, ApiLimits{.max_pending_analyses = 1}}) {
+    ApiHarness api(8, limits);
+    api.is_background_paused = true;
+    const auto first = api.start_request("POST /v1/plan", R"({"fail": ["r1"]})");
+    EXPECT_THAT(api.send_request("POST /v1/plan", R"({"fail": ["r2"]})"),
+                is_refusal(429, "pending"));
+    api.is_background_paused = false;
+    api.advance_time({});
+    EXPECT_EQ(first->value().status, 200);
+    request_json(api, "POST /v1/plan", R"({"fail": ["r2"]})");
+  }
+}
+
+TEST(ApiLoadTest, ClosedStreamFreesItsSlot) {
+  ApiHarness api(8, {.max_event_streams = 1});
+  HttpResponse stream = api.send_request("GET /v1/events?follow=true");
+  EXPECT_EQ(stream.status, 200);
+  EXPECT_THAT(api.send_request("GET /v1/events?follow=true"), is_refusal(429, "event streams"));
+  stream = {};
+  EXPECT_EQ(api.send_request("GET /v1/events?follow=true").status, 200);
+}
+
+}  // namespace
+}  // namespace qfence
