@@ -3,6 +3,7 @@
 import asyncio
 import random
 import signal
+import tempfile
 import time
 from collections.abc import Iterable
 from functools import cached_property
@@ -18,7 +19,7 @@ from .leader_tracker import LeaderTracker
 from .libvirt_hypervisor import LibvirtHypervisor
 from .load_pool import LoadPool
 from .network import Network
-from .processes import Process
+from .processes import Process, get_program_path
 from .scenario import LEADER_SELECTORS, Scenario
 from .service import Service
 from .tasks import TaskSet
@@ -33,6 +34,7 @@ class Cluster:
         self.work_directory = output_directory / "work"
         self.cluster_directory = self.work_directory / "cluster"  # Written by cluster init.
         self.client_config_path = self.cluster_directory / "client.toml"
+        self.operation_log_path = self.work_directory / "lab-operations.jsonl"
         self.random = random.Random(scenario.seed)
         self.hypervisor = LibvirtHypervisor() if scenario.hypervisor == "libvirt" else Hypervisor()
         self._subnet = Subnet()
@@ -69,6 +71,16 @@ class Cluster:
     def record_host_event(self, host: Host, event: str, reason: str) -> None:
         append_row(self.work_directory / "lab-events.jsonl", {
             "time_ns": time.monotonic_ns(), "host": host.name, "event": event, "reason": reason})
+
+    async def run_cli(self, *arguments: object) -> tuple[int, str]:
+        """Returns the exit status and the output of `qfence`."""
+        with tempfile.NamedTemporaryFile("r", dir=self.work_directory) as output:
+            process = Process([get_program_path("qfence"), *arguments], Path(output.name),
+                              {"QFENCE_CONFIG": str(self.client_config_path)})
+            try:
+                return await process.wait_for_exit(), output.read().strip()
+            finally:
+                process.kill()
 
     async def kill_processes(self, hosts: Iterable[Host], target: str) -> None:
         for process in [process for host in hosts for process in host.kill(target)]:

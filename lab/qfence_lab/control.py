@@ -128,9 +128,12 @@ def _describe_usage(lab: Lab, output_directory: Path | None) -> str:
     cluster = lab.cluster
     option = f" --output {shlex.quote(str(cluster.output_directory))}" if output_directory else ""
     program_directory = get_program_path("qfence").parent
+    token_path = cluster.cluster_directory / "admin.token"
+    # The token must not end up in a log file.
+    fragment = f"#token={token_path.read_text().strip()}" if sys.stdout.isatty() else ""
     return f"""
-Web page  https://{cluster.list_members()[-1].api_address}/
-          token: {cluster.cluster_directory / "admin.token"}
+Web page  https://{cluster.list_members()[-1].api_address}/{fragment}
+          token: {token_path}
           CA:    {cluster.cluster_directory / "ca.pem"}
 CLI       export QFENCE_CONFIG={shlex.quote(str(cluster.client_config_path))}
           export PATH={shlex.quote(str(program_directory))}:$PATH

@@ -66,7 +66,7 @@ def _describe_status(status: Table) -> str:
                          if count and state not in ("total", "link_down"))
     return (f"leader {status['quorum']['leader'] or 'none'}; "
             f"hosts: {describe_counts(status['host_counts'])}; "
-            f"VMs: {describe_counts(status['vm_counts'])}")
+            f"lost VMs: {describe_counts(status['recovery']) or 'none'}")
 
 
 def _report_timeline(evidence: Evidence, console: Console) -> None:

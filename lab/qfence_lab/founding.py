@@ -5,7 +5,6 @@ from .cluster import Cluster
 from .errors import LabError
 from .host import Host
 from .network import get_storage_proxy_address
-from .processes import Process, get_program_path
 from .schema import Table
 from .toml_files import format_toml
 
@@ -15,11 +14,10 @@ async def found_cluster(cluster: Cluster) -> None:
     path.write_text(format_toml({
         "name": "lab", "settings": cluster.scenario.settings,
         "hosts": [describe_host(cluster, host) for host in cluster.list_members()]}))
-    process = Process([get_program_path("qfence"), "cluster", "init", path,
-                       "--output", cluster.cluster_directory], path.with_name("cluster-init.log"))
-    if await process.wait_for_exit():
-        raise LabError("qfence cluster init refused the scenario's [cluster], [daemon] or "
-                       f"[[hosts]]: {process.log_path.read_text().strip()}")
+    status, output = await cluster.run_cli("cluster", "init", path,
+                                           "--output", cluster.cluster_directory)
+    if status:
+        raise LabError(f"the scenario's [cluster], [daemon] or [[hosts]] was refused: {output}")
 
 
 def describe_host(cluster: Cluster, host: Host) -> Table:

@@ -25,50 +25,47 @@ API_FIELDS = CLUSTER_FIELDS | {
 @register_action("confirm_off", HOST_FIELDS)
 async def change_hosts(cluster: Cluster, fault: Fault) -> None:
     verb = fault.row["action"].replace("_", "-")
-    send_operations(cluster, fault, [Exchange("POST", f"/v1/hosts/{host.name}/{verb}")
-                                     for host in fault.hosts])
-
-
-@register_action("remove_host", HOST_FIELDS)
-async def remove_hosts(cluster: Cluster, fault: Fault) -> None:
-    send_operations(cluster, fault, [Exchange("DELETE", f"/v1/hosts/{host.name}")
-                                     for host in fault.hosts])
+    _start_operations(cluster, fault, [Exchange("POST", f"/v1/hosts/{host.name}/{verb}")
+                                       for host in fault.hosts])
 
 
 @register_action("disarm", CLUSTER_FIELDS)
 @register_action("arm", CLUSTER_FIELDS)
 async def change_arming(cluster: Cluster, fault: Fault) -> None:
-    send_operations(cluster, fault, [Exchange("POST", f"/v1/cluster/{fault.row['action']}")])
+    _start_operations(cluster, fault, [Exchange("POST", f"/v1/cluster/{fault.row['action']}")])
 
 
 @register_action("set", CLUSTER_FIELDS | SETTING_FIELDS)
 async def change_settings(cluster: Cluster, fault: Fault) -> None:
     settings = fault.select_keys(*SETTING_FIELDS)
-    send_operations(cluster, fault, [Exchange("PATCH", "/v1/settings", settings)])
+    _start_operations(cluster, fault, [Exchange("PATCH", "/v1/settings", settings)])
 
 
 @register_action("rule", RULE_FIELDS)
 async def change_rule(cluster: Cluster, fault: Fault) -> None:
     rule = fault.row.get("rule")
-    send_operations(cluster, fault, [
+    _start_operations(cluster, fault, [
         Exchange("DELETE" if rule is None else "PUT", f"/v1/rules/{fault.row['name']}", rule)])
 
 
 @register_action("api", API_FIELDS)
 async def call_api(cluster: Cluster, fault: Fault) -> None:
     row = fault.row
-    send_operations(cluster, fault, [Exchange(row["method"], row["path"], row.get("body"))])
+    _start_operations(cluster, fault, [Exchange(row["method"], row["path"], row.get("body"))])
 
 
-def send_operations(cluster: Cluster, fault: Fault, exchanges: list[Exchange]) -> None:
-    """Sends `exchanges` concurrently. The fault's completion is the first failure, if any."""
+async def send_operation(cluster: Cluster, fault: Fault, exchange: Exchange) -> Table:
     via = choose_via(cluster, fault.row["via"])
+    return await send_recorded(
+        cluster.client, via.api_address, exchange, cluster.operation_log_path,
+        {**fault.select_keys("event_index", "action"), "via": via.name, "method": exchange.method,
+         "path": exchange.path})
 
+
+def _start_operations(cluster: Cluster, fault: Fault, exchanges: list[Exchange]) -> None:
+    """Sends `exchanges` concurrently. The fault's completion is the first failure, if any."""
     async def send_all() -> Table:
-        rows: list[Table] = await asyncio.gather(*(send_recorded(
-            cluster.client, via.api_address, exchange,
-            cluster.work_directory / "lab-operations.jsonl",
-            {**fault.select_keys("event_index", "action"), "via": via.name,
-             "method": exchange.method, "path": exchange.path}) for exchange in exchanges))
+        rows: list[Table] = await asyncio.gather(
+            *(send_operation(cluster, fault, exchange) for exchange in exchanges))
         return next((row for row in rows if row["result"] != "ok"), rows[-1])
     fault.completion = cluster.requests.start_task(send_all())

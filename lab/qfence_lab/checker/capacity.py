@@ -8,12 +8,14 @@ from ..evidence import NS_PER_S, Evidence, PlacementRow
 from ..schema import Table
 from .history import History
 
+UNPLACED_STATES = ("queued", "stopped", "error", "removed")
 RESOURCES = ("memory_mib", "vcpus")
 # How long a VM may stay queued while a healthy host has room for it, in addition to one lease.
 QUEUE_GRACE_NS = 10 * NS_PER_S
 # After one of these, a VM may be queued for a reason that the evidence does not show.
 _CONSTRAINING_ACTIONS = ("api", "rule", "drain", "shutdown", "remove_host", "set", "disarm",
                          "disk_fault", "degrade", "saturate", "sabotage")
+_PLACED_STATES = ("waiting", "starting")
 _CONSTRAINING_SETTINGS = {"max_starts_per_host", "max_starts_per_cluster"}
 
 
@@ -89,7 +91,7 @@ class _PlacementReplay:
             self._next_queue_check_ns = time_ns + NS_PER_S
             yield from self.check_idle_queue(min(time_ns, self._evidence.end_ns))
         dequeued = [row for row in rows if self._apply_row(row)]
-        for host in {row.host for row in rows if row.state == "starting"}:
+        for host in {row.host for row in rows if row.state in _PLACED_STATES}:
             if not self._usage.has_room(host):
                 yield (f"revision {rows[0].revision} overcommitted {host}: "
                        f"{self._usage.describe_host(host)}")
@@ -130,7 +132,7 @@ class _PlacementReplay:
             return False
         if row.state == "queued":
             self._queued_since_ns[row.vm] = row.time_ns
-        return row.state == "starting" and old_host != new_host and not was_moving
+        return row.state in _PLACED_STATES and old_host != new_host and not was_moving
 
     def _list_queued_classes(self, queued_by_ns: int) -> list[str]:
         """Returns one queued VM for each combination of size and priority."""
@@ -168,4 +170,4 @@ class _PlacementReplay:
 
 
 def _get_reserved_host(row: PlacementRow | None) -> str:
-    return row.host if row and row.state not in ("queued", "stopped", "error", "removed") else ""
+    return row.host if row and row.state not in UNPLACED_STATES else ""

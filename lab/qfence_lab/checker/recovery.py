@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from ..evidence import NS_PER_MS, NS_PER_S
 from ..schema import Table
-from .capacity import check_placements, check_running_capacity
+from .capacity import UNPLACED_STATES, check_placements, check_running_capacity
 from .connectivity import get_fault_interval
 from .history import History
 from .outages import find_outages
@@ -63,8 +63,10 @@ def _list_exemptions(history: History, vm_name: str) -> Iterator[tuple[int, int]
         yield fault["begin_ns"], min((row["begin_ns"] for row in evidence.get_faults("arm")
                                       if row["begin_ns"] > fault["begin_ns"]),
                                      default=evidence.end_ns)
+    has_dependency = any(rule.get("kind") == "start_after" and vm_name in rule["vms"]
+                         for rule in evidence.inventory.get("rules", []))
     rows = history.placements_by_vm[vm_name]
     for row, end_ns in zip(rows, [*(row.time_ns for row in rows[1:]), evidence.end_ns]):
         # check_placements verifies that a queued VM fits nowhere.
-        if row.state in ("queued", "stopped", "error", "removed"):
+        if row.state in UNPLACED_STATES or row.state == "waiting" and has_dependency:
             yield row.time_ns, end_ns
