@@ -75,6 +75,10 @@ Status check_spelling(const CsvHeader& header, std::string_view title) {
 
 }  // namespace
 
+bool is_required_column(std::string_view key) {
+  return key == "name" || key == "memory_mib" || key == "vcpus";
+}
+
 std::optional<CsvHeader> find_csv_header(std::string_view text) {
   std::optional<CsvHeader> best_header;
   std::size_t best_key_count = 0;
@@ -94,11 +98,15 @@ std::optional<CsvHeader> find_csv_header(std::string_view text) {
 
 bool check_csv_header(const CsvHeader& header, InventoryBuilder& builder) {
   const std::size_t line = header.row.line;
+  if (header.keys.size() > kMaxCsvColumnCount) {
+    return builder.check_status(
+        line, make_error(ErrorCode::kTooLarge, "the header exceeds the limit of {} columns",
+                         kMaxCsvColumnCount));
+  }
   bool is_valid = true;
   for (const auto& [title, key] : get_keys_by_title()) {
     const auto count = std::ranges::count(header.keys, key);
-    const bool is_required = key == "name" || key == "memory_mib" || key == "vcpus";
-    if (count > 1 || (is_required && count == 0)) {
+    if (count > 1 || (is_required_column(key) && count == 0)) {
       is_valid =
           builder.check_status(line, make_error(ErrorCode::kInvalidArgument, "the column {} is {}",
                                                 key, count == 0 ? "missing" : "repeated"));

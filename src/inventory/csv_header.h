@@ -17,6 +17,8 @@ struct CsvHeader {
   std::vector<std::string> keys;
 };
 
+bool is_required_column(std::string_view key);
+
 // Returns the delimiter and the row, among the first ones, that yield the most known column names.
 std::optional<CsvHeader> find_csv_header(std::string_view text);
 

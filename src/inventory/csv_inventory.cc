@@ -1,6 +1,7 @@
 #include "inventory/csv_inventory.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 
 #include "cluster/validation.h"
@@ -57,17 +58,25 @@ void add_row(const CsvHeader& header, const CsvRow& row, InventoryBuilder& build
   VmSpec vm;
   std::string xml_path;
   bool is_valid = true;
-  for (std::size_t index = 0; index < std::min(header.keys.size(), row.cells.size()); ++index) {
+  for (std::size_t index = 0; index < header.keys.size(); ++index) {
     const std::string& key = header.keys[index];
-    const std::string_view cell = row.cells[index];
+    const std::string_view cell = index < row.cells.size() ? row.cells[index] : std::string_view();
     const std::string_view value = trim_text(cell);
     if (key == kXmlFileKey) {
       xml_path = value;
+    } else if (value.empty() && is_required_column(key)) {
+      is_valid = builder.check_status(row.line,
+                                      make_error(ErrorCode::kInvalidArgument, "{} is empty", key));
     } else if (!key.empty() && !value.empty()) {
       is_valid &= builder.check_status(
           row.line,
           set_field_from_text(vm, key, key == "libvirt_xml" ? cell : value, has_comma_groups));
     }
+  }
+  if (boost::iequals(vm.name(), "total") || boost::iequals(vm.name(), "subtotal")) {
+    is_valid = builder.check_status(
+        row.line, make_error(ErrorCode::kInvalidArgument,
+                             "'{}' appears to be a row of sums, not a VM; delete it", vm.name()));
   }
   if (is_valid && builder.check_status(row.line, builder.load_libvirt_xml(xml_path, vm))) {
     builder.add_vm(row.line, std::move(vm));

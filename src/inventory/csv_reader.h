@@ -9,7 +9,7 @@
 namespace qfence {
 
 // A longer row is truncated to one cell more than this.
-inline constexpr std::size_t kMaxCsvColumnCount = 16'384;
+inline constexpr std::size_t kMaxCsvColumnCount = 1024;
 
 struct CsvRow {
   std::size_t line = 0;  // The 1-based line on which the row starts.

@@ -25,15 +25,20 @@ std::string_view take_prefix(std::string_view& text, std::size_t length) {
   return prefix;
 }
 
+bool is_integer(const FieldDescriptor& field) {
+  return field.type() == FieldDescriptor::TYPE_UINT32 ||
+         field.type() == FieldDescriptor::TYPE_UINT64;
+}
+
 // Text that does not match the field's type stays a string, which convert_from_json then reports.
 Json convert_text(const FieldDescriptor& field, std::string_view text, bool has_comma_groups) {
   const auto convert_parsed = [&](const auto& value) { return value ? Json(*value) : Json(text); };
+  if (is_integer(field)) {
+    return convert_parsed(parse_whole_number(text, has_comma_groups));
+  }
   switch (field.type()) {
     case FieldDescriptor::TYPE_BOOL:
       return convert_parsed(parse_boolean(text));
-    case FieldDescriptor::TYPE_UINT32:
-    case FieldDescriptor::TYPE_UINT64:
-      return convert_parsed(parse_whole_number(text, has_comma_groups));
     case FieldDescriptor::TYPE_ENUM: {
       std::string name = boost::to_lower_copy(std::string(text));
       std::ranges::replace(name, '-', '_');
@@ -113,6 +118,12 @@ Status set_field_from_text(google::protobuf::Message& message, const std::string
   if (const FieldDescriptor* field = message.GetDescriptor()->FindFieldByName(name)) {
     message.GetReflection()->ClearField(&message, field);
     value = convert_text(*field, text, has_comma_groups);
+    if (value.is_string() && is_integer(*field)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} '{:.64}': expected an integer in plain digits, "
+                        "without a sign, separator, exponent or unit",
+                        name, text);
+    }
   }
   return convert_from_json(object, message);
 }

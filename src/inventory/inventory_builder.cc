@@ -68,6 +68,9 @@ Status InventoryBuilder::load_libvirt_xml(const std::string& path, cluster_pb::V
 }
 
 Result<Inventory> InventoryBuilder::finish_inventory() {
+  if (inventory_.vms.empty() && inventory_.rules.empty()) {
+    add_warning(1, "the file defines no VM and no rule");
+  }
   if (error_count_ == 0) {
     return std::move(inventory_);
   }

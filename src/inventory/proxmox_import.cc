@@ -78,6 +78,9 @@ class Importer {
       return make_error(ErrorCode::kInvalidArgument, "cannot import {}\n{}", directory_.string(),
                         fmt::join(report_.errors, "\n"));
     }
+    if (inventory_.vms.empty()) {
+      report_.warnings.push_back(paths_.at("resources.cfg").string() + " defines no VM");
+    }
     inventory_.warnings = std::move(report_.warnings);
     return std::move(inventory_);
   }

@@ -93,10 +93,13 @@ Section parse_vm_configuration(std::string_view text, const std::string& source_
     if (line.starts_with('[')) {
       break;
     }
-    if (!line.starts_with('#')) {
+    if (!line.starts_with('#') && line.find(':') != std::string_view::npos) {
       auto [key, value] = split_pair(line, ":");
       section.values[key] = std::move(value);
     }
+  }
+  if (section.values.empty()) {
+    section.add_error("the file has no KEY: VALUE line");
   }
   return section;
 }

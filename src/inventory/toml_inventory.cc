@@ -3,7 +3,9 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
+#include "cluster/validation.h"
 #include "config/toml_reader.h"
+#include "inventory/field_text.h"
 #include "inventory/inventory_builder.h"
 #include "json/proto_json.h"
 
@@ -11,6 +13,14 @@ namespace qfence {
 namespace {
 
 std::size_t get_line(const toml::node& node) { return node.source().begin.line; }
+
+std::size_t count_vm_headers(std::string_view text) {
+  std::size_t count = 0;
+  while (!text.empty()) {
+    count += take_line(text).starts_with("[[vms]]") ? 1 : 0;
+  }
+  return count;
+}
 
 // No field accepts a table, a date or a nested array; each becomes an object, which is reported.
 Json convert_scalar(const toml::node& node) {
@@ -84,6 +94,11 @@ void append_table(std::string_view name, const google::protobuf::Message& messag
 
 Result<Inventory> parse_toml_inventory(std::string_view text, const std::string& source_name,
                                        const FileLoader& load_file) {
+  // Refuses an oversized file before toml++ spends seconds on it.
+  if (count_vm_headers(text) > kMaxVmCount) {
+    return make_error(ErrorCode::kTooLarge, "{} exceeds the limit of {} VMs", source_name,
+                      kMaxVmCount);
+  }
   Result<toml::table> document = parse_toml(text, source_name);
   QFENCE_RETURN_IF_ERROR(document);
   InventoryBuilder builder(source_name, load_file);

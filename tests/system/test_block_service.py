@@ -11,6 +11,7 @@ import pytest
 
 import block_service as nbd
 from block_service import BlockService, receive_exactly
+from certificates import create_certificates
 from qfence_lab.live import wait_until
 from qfence_lab.processes import get_program_path
 
@@ -202,18 +203,6 @@ def test_client_list_admits_only_its_networks(start_service):
     assert service.connect_client(source_ip="127.0.5.9").negotiate_option(3) == nbd.REPLY_ACK
     with pytest.raises(ConnectionError):
         service.connect_client(source_ip="127.0.6.9")
-
-
-def create_certificates(directory):
-    directory.mkdir()
-    for name in ("ca", "server", "client"):
-        options = ["-addext", "keyUsage=keyCertSign"] if name == "ca" else [
-            "-CA", "ca-cert.pem", "-CAkey", "ca-key.pem", "-addext", "basicConstraints=CA:false",
-            "-addext", "subjectAltName=IP:127.0.0.2"]
-        run_command("openssl", "req", "-x509", "-newkey", "ed25519", "-noenc", "-subj",
-                    f"/CN={directory.name}-{name}", "-keyout", f"{name}-key.pem",
-                    "-out", f"{name}-cert.pem", *options, cwd=directory, check=True)
-    return directory
 
 
 def test_tls_admits_only_clients_of_its_certificate_authority(start_service, tmp_path):

@@ -1,0 +1,58 @@
+#include "base/check.h"
+#include "blockd/nbd_session.h"
+
+namespace qfence::blockd {
+namespace {
+
+constexpr std::uint64_t kExportBytes = 1 << 16;
+
+// Checks the preconditions that the session owes its backend.
+class CheckingBackend final : public ExportBackend {
+ public:
+  Result<std::uint64_t> query_export(const nbd::ExportName& name) override {
+    QFENCE_CHECK(nbd::parse_export_name(nbd::format_export_name(name)) == name,
+                 "the export name does not round-trip");
+    return kExportBytes;
+  }
+  void open_export(const nbd::ExportName& name, OpenCompletion completion) override {
+    is_open_ = true;
+    completion(query_export(name));
+  }
+  std::uint32_t read_range(std::uint64_t offset, std::span<char> buffer) override {
+    return check_range(offset, buffer.size());
+  }
+  void write_range(std::uint64_t offset, std::string_view data, IoCompletion completion) override {
+    completion(check_range(offset, data.size()));
+  }
+  void flush_data(IoCompletion completion) override { completion(check_range(0, 0)); }
+  bool is_open() const { return is_open_; }
+
+ private:
+  std::uint32_t check_range(std::uint64_t offset, std::size_t length) const {
+    QFENCE_CHECK(is_open_ && offset <= kExportBytes && offset + length <= kExportBytes,
+                 "is_open={} offset={} length={}", is_open_, offset, length);
+    return nbd::kSuccess;
+  }
+
+  bool is_open_ = false;
+};
+
+}  // namespace
+}  // namespace qfence::blockd
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const std::string_view input(reinterpret_cast<const char*>(data), size);
+  for (const bool requires_tls : {false, true}) {
+    qfence::blockd::CheckingBackend backend;
+    qfence::blockd::NbdSession session(backend, requires_tls, [] {});
+    for (const std::string_view part : {input.substr(0, size / 2), input.substr(size / 2)}) {
+      session.append_input(part);
+      while (!session.process_input()) {
+        session.take_output();
+      }
+    }
+    QFENCE_CHECK(!backend.is_open() || session.is_tls_started() == requires_tls,
+                 "an export was opened without TLS");
+  }
+  return 0;
+}

@@ -1,0 +1,100 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cluster/validation.h"
+#include "inventory/csv_inventory.h"
+#include "inventory/field_text.h"
+#include "inventory/inventory_file.h"
+#include "inventory/toml_inventory.h"
+
+namespace qfence {
+namespace {
+
+using testing::HasSubstr;
+
+Result<std::string> load_file(const std::string& path) { return "<" + path + "/>"; }
+
+std::string describe_result(const Result<Inventory>& inventory) {
+  return inventory ? dump_json(convert_inventory_to_json(*inventory)) : inventory.error().message;
+}
+
+std::string parse_csv(std::string_view text) {
+  return describe_result(parse_csv_inventory(text, "f", load_file));
+}
+
+TEST(CsvInventoryTest, ReadsSpreadsheetDialectsAlike) {
+  const std::string expected =
+      R"({"vms":[{"name":"007","memory_mib":32768,"vcpus":8,"ha":false}],"rules":[]})";
+  for (const char* text :
+       {"name,memory_mib,vcpus,ha\n007,32768,8,false",
+        "sep=;\r\nName;Memory (MiB);vCPUs;HA\r\n007;32 768,00;8;No\r\n;;;\r\n",
+        "Fleet,,\r\rha,vcpus,owner,name,memory_mib\rFALSE, 8.0 ,\"a,\nb\",007,\"32,768\"\r",
+        "ticket\tname\tmemory_mib\tvcpus\tha\t\n# comment\n#12\t007\t32768\t8\t0\t\n"}) {
+    EXPECT_EQ(parse_csv(text), expected) << text;
+  }
+}
+
+TEST(CsvInventoryTest, NamesEveryBadRowByItsLine) {
+  const std::string message = parse_csv(
+      "name,memory_mib,vcpus,notes\na,1,1,\"two\nlines\"\n\nb,x,\na,1,1\nc,1,1,d,e\nTotal,3,3\n\"d,"
+      "1,1\n");
+  for (const char* expected : {"f has 6 errors", "f:5: memory_mib 'x'", "f:5: vcpus is empty",
+                               "f:6: VM a is already defined on line 2", "f:7: the row has 5 cells",
+                               "f:8: 'Total'", "f:9: unbalanced"}) {
+    EXPECT_THAT(message, HasSubstr(expected));
+  }
+}
+
+TEST(CsvInventoryTest, RefusesHeadersThatWouldLoseData) {
+  EXPECT_THAT(parse_csv("name,memory_gib,vcpus\n"), HasSubstr("memory_mib is missing"));
+  EXPECT_THAT(parse_csv("name,memory_mib,vcpus,vCPUs\n"), HasSubstr("vcpus is repeated"));
+  EXPECT_THAT(parse_csv("name,memory_mib,vcpus,priorty\n"), HasSubstr("resembles priority"));
+  EXPECT_THAT(parse_csv("a,1,1\nname,memory_mib,vcpus\n"),
+              HasSubstr("f:1: this row is above the header"));
+}
+
+TEST(CsvInventoryTest, ExportsNoFormula) {
+  cluster_pb::VmSpec vm;
+  vm.set_name("a");
+  vm.set_libvirt_xml("=1+1");
+  EXPECT_FALSE(format_csv_inventory({vm}));
+}
+
+TEST(FieldTextTest, RefusesAmbiguousNumbers) {
+  for (const char* text : {"", "2.048", "2,048", "1.000", "1.5", "-1", "1e3", "4G", "1 2",
+                           "1024 512", ".0", "18446744073709551616"}) {
+    EXPECT_FALSE(parse_whole_number(text)) << text;
+  }
+}
+
+TEST(TomlInventoryTest, NamesEveryBadKeyByItsLine) {
+  const std::string message = describe_result(parse_toml_inventory(
+      "[[vms]]\nname = 'a'\nmemory = 1\nvcpus = -1\n[[vm]]\n[[rules]]\nname = 'r'\n", "f",
+      load_file));
+  for (const char* expected :
+       {"f:3: unknown field 'memory'", "f:4: vcpus", "f:5: unexpected 'vm'", "f:6: rule r: kind"}) {
+    EXPECT_THAT(message, HasSubstr(expected));
+  }
+}
+
+TEST(InventoryTest, BothFormatsRoundTripEveryField) {
+  Inventory inventory =
+      parse_csv_inventory(
+          "name,memory_mib,vcpus,enabled,initial_hosts,boot_ms,adopt_host,libvirt_xml_file\n"
+          "a,1,1,no,r1;r2,5,h1,domain\nb,2,2\n",
+          "f", load_file)
+          .value();
+  ASSERT_EQ(inventory.vms[0].libvirt_xml(), "<domain/>");
+  inventory.vms[0] = fill_vm_defaults(inventory.vms[0]);
+  inventory.vms[0].mutable_libvirt_xml()->append("\"'\\,;\t\x7f\u00e9\U0001f600\r\n\n# \n");
+
+  const std::string expected = describe_result(inventory);
+  EXPECT_EQ(describe_result(parse_toml_inventory(format_toml_inventory(inventory), "f", load_file)),
+            expected);
+  EXPECT_EQ(parse_csv(format_csv_inventory(inventory.vms).value()), expected);
+}
+
+}  // namespace
+}  // namespace qfence
