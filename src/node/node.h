@@ -9,7 +9,12 @@
 
 #include "cluster/cluster_state.h"
 #include "lease/lease_engine.h"
+#include "node/controller.h"
+#include "node/host_agent.h"
+#include "node/lease_view_builder.h"
 #include "node/node_types.h"
+#include "node/request_tracker.h"
+#include "node/router.h"
 #include "raft/raft_node.h"
 
 namespace qfence {
@@ -59,45 +64,82 @@ class Node {
   // `mark` is what this host's running watchdog remembers, if anything.
   Node(const NodeOptions& options, const StoredState& stored,
        const std::optional<DurableMark>& mark, MonotonicTime now);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
   ~Node();
 
   // `from` is authenticated. Ignores malformed bytes.
   void handle_message(HostId from, std::string_view bytes, MonotonicTime now);
-  void handle_persisted(std::uint64_t sequence, MonotonicTime now);
+  void handle_persisted(std::uint64_t sequence, MonotonicTime now) {
+    raft_.handle_persisted(sequence, now);
+  }
   void handle_lease_report(std::shared_ptr<const LeaseReport> report);
 
   // The watchdog connection was made anew or lost. The node forgets the status and the instances.
-  void handle_watchdog_reconnect();
-  void handle_watchdog_status(const WatchdogStatus& status);
-  void handle_instance_report(const InstanceReport& report);
-  void handle_storage_health(bool is_reachable);  // Initially true.
+  void handle_watchdog_reconnect() { agent_.handle_watchdog_reconnect(); }
+  void handle_watchdog_status(const WatchdogStatus& status) {
+    agent_.handle_watchdog_status(status);
+  }
+  void handle_instance_report(const InstanceReport& report) {
+    agent_.handle_instance_report(report);
+  }
+  void handle_storage_health(bool is_reachable) { agent_.handle_storage_health(is_reachable); }
   // Call before the first watchdog status, if the hypervisor detects a capacity.
-  void set_detected_capacity(Resources capacity);
+  void set_detected_capacity(Resources capacity) { agent_.set_detected_capacity(capacity); }
 
   // Each request gets exactly one RequestOutcome, within at most 60 s.
-  void submit_change(RequestId id, const ChangeRequest& request, MonotonicTime now);
+  void submit_change(RequestId id, const ChangeRequest& request, MonotonicTime now) {
+    requests_.submit_change(id, request, now);
+  }
   // After a successful outcome, get_state() is linearizable for this read.
-  void submit_read(RequestId id, MonotonicTime now);
-  Status accept_bare_majority(MonotonicTime now);
+  void submit_read(RequestId id, MonotonicTime now) { requests_.submit_read(id, now); }
+  Status accept_bare_majority(MonotonicTime now) { return raft_.accept_bare_majority(now); }
 
   // Clean shutdown of the host: moves its VMs and the leadership to other hosts.
-  void begin_host_shutdown();
+  void begin_host_shutdown() { agent_.begin_shutdown(); }
   bool is_host_shutdown_complete() const;
 
   // wall_time_ms is Unix time, stamped on entries for display only.
   NodeOutput take_output(MonotonicTime now, std::int64_t wall_time_ms);
-  // Valid after take_output.
+  // Valid after take_output. May be in the past.
   MonotonicTime get_next_wakeup() const;
 
   // The applied state. The stored state is loaded by the first take_output.
-  const ClusterState& get_state() const;
+  const ClusterState& get_state() const { return state_; }
   // A lower bound of the leader's cluster time.
-  std::int64_t get_cluster_time_ms(MonotonicTime now) const;
+  std::int64_t get_cluster_time_ms(MonotonicTime now) const { return clock_.get_time_ms(now); }
   NodeStatus get_status() const;  // O(voters) without a leader.
+  const RaftNode& get_raft() const { return raft_; }
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  void process_raft_output(MonotonicTime now, NodeOutput& output);
+  void install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output);
+  void apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput& output);
+  void update_leadership(MonotonicTime now, NodeOutput& output);
+  void run_agent(MonotonicTime now, NodeOutput& output);
+  void send_proposal(node_pb::Proposal proposal, MonotonicTime now);
+  void run_controller(const LeaderTimes& times);
+  void transfer_leadership_if_unfit(MonotonicTime now);
+  bool compact_log_if_due();
+  bool is_synchronized() const;
+
+  NodeOptions options_;
+  RaftNode raft_;
+  ClusterState state_;
+  LogPosition applied_;
+  std::size_t uncompacted_bytes_ = 0;
+  std::optional<LogIndex> synchronization_index_;
+  ClusterClock clock_;
+  Router router_;
+  RequestTracker requests_;
+  HostAgent agent_;
+  LeaseViewBuilder view_builder_;
+  std::shared_ptr<const LeaseReport> report_ = std::make_shared<LeaseReport>();
+  std::pair<Term, HostId> leadership_;
+  std::optional<Controller> controller_;  // From this host's election to the end of that term.
+  MonotonicTime majority_time_;           // When this leader last reached a majority directly.
+  MonotonicTime handover_time_;
+  Duration handover_interval_{};
 };
 
 }  // namespace qfence

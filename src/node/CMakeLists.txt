@@ -1,0 +1,2 @@
+qfence_add_proto_library(node qfence_cluster_proto qfence_raft_proto)
+qfence_add_library(node qfence_node_proto qfence_lease qfence_placement qfence_raft)

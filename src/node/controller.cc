@@ -1,0 +1,149 @@
+#include "node/controller.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "cluster/commands.h"
+
+namespace qfence {
+namespace {
+
+// A report this old predates a stall of the leader, and its suspects may have renewed since.
+constexpr Duration kMaxReportAge = 1s;
+// Bounds the leader's share of time in the planner under a stream of requests.
+constexpr Duration kPlanIntervalPerItem = 25us;
+
+}  // namespace
+
+Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied)
+    : raft_(raft), term_(raft.get_term()), log_(raft, applied), requests_(self, raft) {}
+
+void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
+                                 std::int64_t cluster_time_ms) {
+  if (Term(proposal.term()) != term_ || cluster_time_ms > proposal.expiry_cluster_time_ms()) {
+    return;
+  }
+  auto& commands = *proposal.mutable_entry()->mutable_commands();
+  if (commands.size() == 1 && is_operator_command(commands[0])) {
+    requests_.add_request(origin, std::move(proposal), cluster_time_ms);
+    return;
+  }
+  for (cluster_pb::Command& command : commands) {
+    if (command.has_join()) {
+      joins_[origin] = {std::move(command), proposal.expiry_cluster_time_ms()};
+    } else if (raft_.can_propose() &&
+               (command.has_report_instance() || command.has_report_storage() ||
+                command.has_leave() || command.has_acknowledge_arming())) {
+      commands_.push_back(std::move(command));
+    }
+  }
+}
+
+void Controller::append_entries(const ClusterState& applied,
+                                const std::shared_ptr<const LeaseReport>& report,
+                                const LeaderTimes& times) {
+  if (!raft_.can_propose()) {
+    return;
+  }
+  const LogIndex initial_index = raft_.get_last_index();
+  if (std::exchange(handled_report_, report) != report) {
+    const HostHealth previous_health = monitor_.get_health();
+    monitor_.handle_report(applied, *report);
+    if (monitor_.get_health() != previous_health) {
+      plan_time_ = std::min(plan_time_, earliest_plan_time_);
+    }
+    if (times.now - report->time <= kMaxReportAge) {
+      add_revocations(report->revocable);
+      add_revocations(monitor_.get_unresponsive_hosts());
+    }
+    if (add_fences(*report)) {
+      plan_time_ = times.now;
+    }
+  }
+  if (!commands_.empty()) {
+    log_.append_commands(std::exchange(commands_, {}), times);
+  }
+  append_joins(times);
+  requests_.append_requests(log_, monitor_.get_health(), times);
+
+  if (raft_.get_last_index() != initial_index) {
+    plan_time_ = std::min(plan_time_, earliest_plan_time_);
+  }
+  if (times.now >= plan_time_) {
+    append_plan(times);
+  }
+}
+
+const Host* Controller::find_incarnation(HostId id, Incarnation incarnation) const {
+  const Host* host = log_.get_state().find_host(id);
+  return host != nullptr && host->incarnation == incarnation ? host : nullptr;
+}
+
+void Controller::add_revocations(const std::vector<RevocableIncarnation>& revocable) {
+  for (const auto& [id, incarnation, reason] : revocable) {
+    const Host* host = find_incarnation(id, incarnation);
+    if (host != nullptr && host->state == HostState::kOnline && !log_.get_state().is_disarmed()) {
+      cluster_pb::Revoke& revoke = *commands_.emplace_back().mutable_revoke();
+      revoke.set_host(id.get_value());
+      revoke.set_incarnation(incarnation.get_value());
+      revoke.set_reason(reason);
+    }
+  }
+}
+
+bool Controller::add_fences(const LeaseReport& report) {
+  const std::size_t initial_count = commands_.size();
+  for (const auto& [id, incarnation] : report.fenceable) {
+    const Host* host = find_incarnation(id, incarnation);
+    if (host != nullptr && host->state == HostState::kRevoked &&
+        (!host->may_be_disarmed || QFENCE_MUTANT("fence_while_disarmed"))) {
+      cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
+      fenced.set_host(id.get_value());
+      fenced.set_incarnation(incarnation.get_value());
+    }
+  }
+  return commands_.size() > initial_count;
+}
+
+// A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a
+// power loss of every host, the plan therefore sees all hosts that are back.
+void Controller::append_joins(const LeaderTimes& times) {
+  std::vector<cluster_pb::Command> commands;
+  std::erase_if(joins_, [&](const auto& item) {
+    const auto& [id, pending] = item;
+    const Host* host =
+        find_incarnation(id, Incarnation(pending.command.join().previous_incarnation()));
+    if (host == nullptr || times.cluster_time_ms > pending.expiry_cluster_time_ms) {
+      return true;
+    }
+    if (host->state == HostState::kNew || host->state == HostState::kFenced) {
+      commands.push_back(pending.command);
+      return true;
+    }
+    return false;
+  });
+  if (!commands.empty()) {
+    log_.append_commands(std::move(commands), times);
+  }
+}
+
+void Controller::append_plan(const LeaderTimes& times) {
+  const ClusterState& state = log_.get_state();
+  Plan result = plan(state, monitor_.get_health(), times.cluster_time_ms);
+  const bool has_changed_vms =
+      !result.commands.empty() &&
+      !log_.append_commands(std::move(result.commands), times).changed_vms.empty();
+  const auto item_count =
+      static_cast<std::int64_t>(state.get_hosts().size() + state.count_vms(VmState::kQueued));
+  earliest_plan_time_ = times.now + item_count * kPlanIntervalPerItem;
+  plan_time_ = MonotonicTime::max();
+  if (has_changed_vms) {
+    plan_time_ = earliest_plan_time_;
+  } else if (result.replan_time_ms) {
+    plan_time_ =
+        std::max(earliest_plan_time_,
+                 times.now + from_milliseconds(*result.replan_time_ms - times.cluster_time_ms));
+  }
+}
+
+}  // namespace qfence

@@ -1,0 +1,70 @@
+#include "node/leader_log.h"
+
+#include <algorithm>
+
+#include "cluster/commands.h"
+#include "node/entry_codec.h"
+
+namespace qfence {
+namespace {
+
+void set_times(cluster_pb::Entry& entry, const LeaderTimes& times) {
+  entry.set_cluster_time_ms(times.cluster_time_ms);
+  entry.set_wall_time_ms(times.wall_time_ms);
+}
+
+}  // namespace
+
+Configuration make_configuration(const ClusterState& state) {
+  Configuration configuration{.lease_ms = state.get_settings().lease_ms()};
+  for (const Host& host : state.get_hosts()) {
+    configuration.voters.push_back(host.id);
+  }
+  return configuration;
+}
+
+LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied)
+    : raft_(raft), state_(std::move(applied)) {
+  for (LogIndex index = raft.get_commit_index().get_next(); index <= raft.get_last_index();
+       index = index.get_next()) {
+    state_.apply(index, decode_entry(raft.get_entry(index)));
+  }
+}
+
+Configuration LeaderLog::predict_configuration(cluster_pb::Entry entry,
+                                               const LeaderTimes& times) const {
+  ClusterState changed_state = state_;
+  set_times(entry, times);
+  changed_state.apply(raft_.get_last_index().get_next(), entry);
+  return make_configuration(changed_state);
+}
+
+Status LeaderLog::append_request(cluster_pb::Entry& entry, const LeaderTimes& times) {
+  set_times(entry, times);
+  // A refused or repeated configuration command changes nothing, and is an ordinary entry.
+  std::optional<Configuration> configuration;
+  if (is_configuration_command(entry.commands(0))) {
+    configuration = predict_configuration(entry, times);
+  }
+  const Result<LogIndex> index =
+      configuration && *configuration != make_configuration(state_)
+          ? raft_.propose_configuration(*configuration, entry.SerializeAsString(), times.now)
+          : raft_.propose(entry.SerializeAsString(), times.now);
+  QFENCE_RETURN_IF_ERROR(index);
+  state_.apply(*index, entry);
+  return {};
+}
+
+ApplyResult LeaderLog::append_commands(std::vector<cluster_pb::Command> commands,
+                                       const LeaderTimes& times) {
+  cluster_pb::Entry entry;
+  set_times(entry, times);
+  for (cluster_pb::Command& command : commands) {
+    *entry.add_commands() = std::move(command);
+  }
+  const Result<LogIndex> index = raft_.propose(entry.SerializeAsString(), times.now);
+  QFENCE_CHECK(index.has_value(), "cannot append an entry: {}", index.error().message);
+  return state_.apply(*index, entry);
+}
+
+}  // namespace qfence

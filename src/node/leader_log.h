@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cluster/cluster_state.h"
+#include "raft/raft_node.h"
+
+namespace qfence {
+
+// The three clock readings of one step of the leader.
+struct LeaderTimes {
+  MonotonicTime now;
+  std::int64_t cluster_time_ms = 0;
+  std::int64_t wall_time_ms = 0;
+};
+
+// The voters and the lease length that `state` calls for.
+Configuration make_configuration(const ClusterState& state);
+
+// Appends entries in one term, and keeps the state as of the last appended entry. An entry commits
+// only if all earlier ones do, so a decision based on this state needs no wait for a commit.
+class LeaderLog {
+ public:
+  // `applied` is the state at raft.get_commit_index().
+  LeaderLog(RaftNode& raft, ClusterState applied);
+
+  const ClusterState& get_state() const { return state_; }
+  // Precondition: raft.can_propose(), and can_change_configuration() for a configuration command.
+  // Fails, and appends nothing, if Raft refuses the resulting voters.
+  Status append_request(cluster_pb::Entry& entry, const LeaderTimes& times);
+  ApplyResult append_commands(std::vector<cluster_pb::Command> commands, const LeaderTimes& times);
+  // The configuration that append_request would result in.
+  Configuration predict_configuration(cluster_pb::Entry entry, const LeaderTimes& times) const;
+
+ private:
+  RaftNode& raft_;
+  ClusterState state_;
+};
+
+}  // namespace qfence

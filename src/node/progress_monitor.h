@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "lease/lease_report.h"
+#include "placement/planner.h"
+
+namespace qfence {
+
+// A lease is not progress. On the leader, finds the hosts that renew but do not apply the log, and
+// those that leave a committed start or stop unconfirmed for too long.
+class ProgressMonitor {
+ public:
+  // `state` is the committed state.
+  void handle_report(const ClusterState& state, const LeaseReport& report);
+
+  const HostHealth& get_health() const { return health_; }
+  const std::vector<RevocableIncarnation>& get_unresponsive_hosts() const { return unresponsive_; }
+
+ private:
+  using OperationKey = std::tuple<HostId, VmId, Epoch, InstanceGoal>;
+
+  // Returns false if most hosts lag or lack storage, so that no single host is to blame.
+  bool update_health(const ClusterState& state, const LeaseReport& report);
+  void update_operations(const ClusterState& state, const LeaseReport& report);
+  void find_unresponsive_hosts(const ClusterState& state);
+
+  HostHealth health_;
+  std::deque<std::pair<MonotonicTime, LogIndex>> revisions_;  // Recent samples, oldest first.
+  std::map<OperationKey, Duration> waiting_times_;
+  MonotonicTime last_report_time_ = MonotonicTime::max();
+  std::vector<RevocableIncarnation> unresponsive_;
+};
+
+}  // namespace qfence

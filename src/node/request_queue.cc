@@ -1,0 +1,80 @@
+#include "node/request_queue.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "cluster/commands.h"
+
+namespace qfence {
+namespace {
+
+// Bounds the requests that a Revoke or Fenced can wait behind.
+constexpr std::uint64_t kMaxUncommittedEntryCount = 8192;
+
+}  // namespace
+
+void RequestQueue::add_request(HostId origin, node_pb::Proposal proposal,
+                               std::int64_t cluster_time_ms) {
+  for (; !expiries_.empty() && expiries_.front().first < cluster_time_ms; expiries_.pop_front()) {
+    seen_requests_.erase(expiries_.front().second);
+  }
+  const RequestKey key{proposal.entry().origin_boot(), proposal.entry().request_id()};
+  const auto [seen, is_new] = seen_requests_.try_emplace(key);
+  if (is_new || QFENCE_MUTANT("node_duplicate_request_appended")) {
+    expiries_.emplace_back(proposal.expiry_cluster_time_ms(), key);
+    queue_.push_back({origin, std::move(proposal)});
+  } else if (seen->second) {
+    refusals_.emplace_back(origin, *seen->second);
+  }
+}
+
+void RequestQueue::append_requests(LeaderLog& log, const HostHealth& health,
+                                   const LeaderTimes& times) {
+  needs_other_leader_ = false;
+  for (Request& request : std::exchange(queue_, {})) {
+    if (times.cluster_time_ms <= request.proposal.expiry_cluster_time_ms() &&
+        !process_request(request, log, health, times)) {
+      queue_.push_back(std::move(request));
+    }
+  }
+}
+
+bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostHealth& health,
+                                   const LeaderTimes& times) {
+  cluster_pb::Entry& entry = *request.proposal.mutable_entry();
+  const std::uint64_t uncommitted_count =
+      raft_.get_last_index().get_value() - raft_.get_commit_index().get_value();
+  Status status;
+  if (uncommitted_count >= kMaxUncommittedEntryCount) {
+    status = make_error(ErrorCode::kOverloaded,
+                        "the leader has {} uncommitted entries; retry later", uncommitted_count);
+  } else if (is_configuration_command(entry.commands(0))) {
+    const Configuration configuration = log.predict_configuration(entry, times);
+    needs_other_leader_ |= !configuration.has_voter(self_);
+    if (!raft_.can_change_configuration() || !configuration.has_voter(self_)) {
+      return false;
+    }
+  } else {
+    status = prepare_request(log.get_state(), health, *entry.mutable_commands(0));
+  }
+  if (status) {
+    status = log.append_request(entry, times);
+  }
+  if (!status) {
+    refuse_request(request, status.error());
+  }
+  return true;
+}
+
+void RequestQueue::refuse_request(const Request& request, const Error& error) {
+  node_pb::Refusal refusal;
+  refusal.set_term(request.proposal.term());
+  refusal.set_origin_boot(request.proposal.entry().origin_boot());
+  refusal.set_request_id(request.proposal.entry().request_id());
+  refusal.set_error_code(static_cast<std::uint32_t>(error.code));
+  refusal.set_message(error.message);
+  seen_requests_.at({refusal.origin_boot(), refusal.request_id()}) = refusal;
+  refusals_.emplace_back(request.origin, std::move(refusal));
+}
+
+}  // namespace qfence

@@ -1,0 +1,159 @@
+#include "node/router.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kProbeInterval = 750ms;
+// Each round probes three times as many hosts as the previous one, within these limits.
+constexpr std::size_t kMinProbeCount = 3;
+constexpr std::size_t kMaxProbeCount = 27;
+
+bool expects_response(const node_pb::Envelope& envelope) {
+  return envelope.raft().append_request().needs_response() ||
+         envelope.raft().has_snapshot_request();
+}
+
+}  // namespace
+
+Router::Router(HostId self, const RaftNode& raft, std::uint64_t random_seed)
+    : self_(self), raft_(raft), random_(random_seed) {}
+
+void Router::send_envelope(HostId to, node_pb::Envelope envelope, MonotonicTime now) {
+  if (expects_response(envelope)) {
+    const MonotonicTime since = unanswered_since_.try_emplace(to, now).first->second;
+    envelope.set_is_recipient_unheard(now - since > raft_.get_election_timeout());
+  }
+  // Elections use direct paths only, so that a leader starts with a majority of its own.
+  const bool is_vote = envelope.raft().has_vote_request() || envelope.raft().has_vote_response();
+  transmit(to, is_vote ? HostId() : get_relay(to), envelope);
+}
+
+std::optional<ReceivedEnvelope> Router::receive_message(HostId from, std::string_view bytes,
+                                                        MonotonicTime now) {
+  node_pb::Envelope envelope;
+  if (!envelope.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return std::nullopt;
+  }
+  if (const HostId destination(envelope.destination()); destination.is_set()) {
+    QFENCE_PROBE("node_message_relayed");
+    envelope.clear_destination();
+    envelope.set_origin(from.get_value());
+    transmit(destination, HostId(), envelope);
+    return std::nullopt;
+  }
+  const HostId origin = envelope.origin() != 0 ? HostId(envelope.origin()) : from;
+  const HostId relay = origin != from ? from : HostId();
+  if (envelope.has_route()) {
+    handle_route_message(origin, relay, envelope, now);
+    return std::nullopt;
+  }
+  if (envelope.raft().has_append_response()) {
+    unanswered_since_.erase(origin);
+    set_relay(origin, relay);
+  }
+  if (expects_response(envelope)) {
+    unheard_until_ = envelope.is_recipient_unheard()
+                         ? now + 2 * (raft_.get_election_timeout() + kProbeInterval)
+                         : now;
+  }
+  return ReceivedEnvelope{origin, std::move(envelope)};
+}
+
+void Router::handle_route_message(HostId origin, HostId relay, node_pb::Envelope& envelope,
+                                  MonotonicTime now) {
+  if (envelope.route() == node_pb::ROUTE_SELECTION && raft_.is_leader()) {
+    unanswered_since_.erase(origin);
+    set_relay(origin, relay);
+  } else if (envelope.route() == node_pb::ROUTE_PROBE && raft_.is_leader()) {
+    send_route_message(origin, relay, node_pb::ROUTE_OFFER);
+  } else if (envelope.route() == node_pb::ROUTE_PROBE) {
+    const HostId leader = raft_.get_leader();
+    if (!relay.is_set() && leader.is_set() && !get_relay(leader).is_set()) {
+      envelope.set_origin(origin.get_value());
+      transmit(leader, HostId(), envelope);
+    }
+  } else if (envelope.route() == node_pb::ROUTE_OFFER && (needs_path(now) || !relay.is_set())) {
+    selected_leader_ = origin;
+    unheard_until_ = now;
+    set_relay(origin, relay);
+    send_route_message(origin, relay, node_pb::ROUTE_SELECTION);
+  }
+}
+
+void Router::update_routes(bool reaches_majority, MonotonicTime now) {
+  if (std::exchange(term_, raft_.get_term()) != raft_.get_term()) {
+    // A follower learns the term through the relay that it has just selected; that path stays.
+    std::erase_if(relays_, [&](const auto& route) {
+      return route.first != selected_leader_ || route.first != raft_.get_last_known_leader();
+    });
+    unanswered_since_.clear();
+  }
+  if (!needs_path(now)) {
+    probe_count_ = 0;
+  }
+  const bool is_relayed = get_relay(raft_.get_leader()).is_set();
+  if (!reaches_majority || !(needs_path(now) || is_relayed)) {
+    probe_time_ = MonotonicTime::max();
+    return;
+  }
+  if (now >= probe_time_) {
+    send_probes(now);
+    probe_time_ = MonotonicTime::max();
+  }
+  // The first round is delayed too, since an election usually ends the search.
+  probe_time_ = std::min(probe_time_, now + kProbeInterval + raft_.get_round_trip());
+}
+
+void Router::send_probes(MonotonicTime now) {
+  std::vector<HostId> targets;
+  if (needs_path(now)) {
+    probe_count_ = std::clamp(3 * probe_count_, kMinProbeCount, kMaxProbeCount);
+    const std::vector<HostId>& voters = raft_.get_latest_configuration().configuration.voters;
+    std::sample(voters.begin(), voters.end(), std::back_inserter(targets), probe_count_, random_);
+  }
+  if (raft_.get_last_known_leader().is_set()) {
+    targets.push_back(raft_.get_last_known_leader());
+  }
+  for (const HostId target : targets) {
+    send_route_message(target, HostId(), node_pb::ROUTE_PROBE);
+  }
+}
+
+bool Router::needs_path(MonotonicTime now) const {
+  return !raft_.get_leader().is_set() || now < unheard_until_;
+}
+
+HostId Router::get_relay(HostId peer) const {
+  const auto route = relays_.find(peer);
+  return route == relays_.end() ? HostId() : route->second;
+}
+
+void Router::set_relay(HostId peer, HostId relay) {
+  if (relay.is_set()) {
+    relays_[peer] = relay;
+  } else {
+    relays_.erase(peer);
+  }
+}
+
+void Router::send_route_message(HostId to, HostId relay, node_pb::RouteMessage kind) {
+  node_pb::Envelope envelope;
+  envelope.set_route(kind);
+  transmit(to, relay, envelope);
+}
+
+void Router::transmit(HostId to, HostId relay, node_pb::Envelope& envelope) {
+  if (to == self_) {
+    return;
+  }
+  if (relay.is_set()) {
+    envelope.set_destination(to.get_value());
+  }
+  messages_.push_back({relay.is_set() ? relay : to, envelope.SerializeAsString()});
+}
+
+}  // namespace qfence

@@ -1,0 +1,136 @@
+#include "node/vm_agent.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "cluster/commands.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kMaxConcurrentLaunches = 8;
+constexpr Duration kResendInterval = 2s;
+
+InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
+                             const DesiredInstance& desired) {
+  const Host* peer = state.find_host(desired.migration_peer);
+  return {.vm = vm.id,
+          .epoch = desired.epoch,
+          .incarnation = host.incarnation,
+          .goal = desired.goal,
+          .spec = vm.spec,
+          .is_adoption = desired.is_adoption,
+          .migration_address = desired.migration_address,
+          .target_host_name = peer != nullptr ? peer->get_name() : "",
+          .target_epoch = desired.migration_epoch,
+          .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s};
+}
+
+}  // namespace
+
+VmAgent::Instance* VmAgent::find_or_add_instance(VmId vm, Epoch epoch) {
+  Instance& instance = instances_[vm];
+  if (instance.epoch < epoch) {
+    instance = {.epoch = epoch};
+  }
+  return instance.epoch == epoch ? &instance : nullptr;
+}
+
+void VmAgent::handle_report(const InstanceReport& report) {
+  if (Instance* instance = find_or_add_instance(report.vm, report.epoch)) {
+    instance->report = report;
+    if (instance->has_launch_timed_out && report.phase == InstancePhase::kStopped) {
+      instance->report->stop_cause = StopCause::kStartFailed;
+      instance->report->detail =
+          fmt::format("the disk was not opened within {} ms", to_milliseconds(kLaunchTimeout));
+    }
+  }
+}
+
+AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& host,
+                                         MonotonicTime now) {
+  AgentOutput output;
+  remove_undesired_instances(state, host, output);
+  std::vector<const Vm*> waiting_vms;
+  std::size_t launch_count = 0;
+  for (const VmId id : state.get_vm_ids(host.id)) {
+    const std::optional<DesiredInstance> desired = state.get_desired_instance(host.id, id);
+    Instance* instance = desired ? find_or_add_instance(id, desired->epoch) : nullptr;
+    if (instance == nullptr) {
+      continue;
+    }
+    if (instance->report && state.is_report_needed(host.id, *instance->report)) {
+      output.reports.push_back(make_report_command(host.id, host.incarnation, *instance->report));
+      continue;
+    }
+    const bool is_launch = desired->goal == InstanceGoal::kRun && !instance->has_left_starting();
+    if (is_launch && !instance->commanded && !instance->report) {
+      waiting_vms.push_back(state.find_vm(id));
+      continue;
+    }
+    launch_count += is_launch ? 1 : 0;
+    drive_instance(state, host, *state.find_vm(id), *desired, *instance, now, output);
+  }
+
+  std::ranges::stable_sort(waiting_vms, std::greater(),
+                           [](const Vm* vm) { return vm->spec->priority(); });
+  for (const Vm* vm : waiting_vms) {
+    if (launch_count++ >= kMaxConcurrentLaunches) {
+      break;
+    }
+    drive_instance(state, host, *vm, *state.get_desired_instance(host.id, vm->id),
+                   instances_.at(vm->id), now, output);
+  }
+  return output;
+}
+
+void VmAgent::drive_instance(const ClusterState& state, const Host& host, const Vm& vm,
+                             const DesiredInstance& desired, Instance& instance, MonotonicTime now,
+                             AgentOutput& output) {
+  const bool is_new_goal = instance.commanded != desired;
+  // A launch cannot finish without storage, and that is not a failure of the VM.
+  if (is_new_goal || !host.has_storage) {
+    instance.commanded = desired;
+    instance.first_command_time = now;
+  }
+  if (is_new_goal || (desired.is_confirmation_pending && now >= instance.resend_time)) {
+    InstanceCommand command = make_command(state, host, vm, desired);
+    if (desired.goal != InstanceGoal::kStop && !instance.has_left_starting() &&
+        now - instance.first_command_time >= kLaunchTimeout) {
+      QFENCE_PROBE("node_launch_timed_out");
+      instance.has_launch_timed_out = true;
+      command.goal = InstanceGoal::kStop;
+      command.is_forced = true;
+    }
+    if (command.goal == InstanceGoal::kStop && !is_new_goal &&
+        QFENCE_MUTANT("node_hung_stop_counts_as_stopped")) {
+      instance.report = {vm.id, desired.epoch, InstancePhase::kStopped, StopCause::kRequested};
+    }
+    output.instance_commands.push_back(std::move(command));
+    instance.resend_time = now + kResendInterval;
+  }
+  if (desired.is_confirmation_pending) {
+    output.next_wakeup = std::min(output.next_wakeup, instance.resend_time);
+  }
+}
+
+void VmAgent::remove_undesired_instances(const ClusterState& state, const Host& host,
+                                         AgentOutput& output) {
+  std::erase_if(instances_, [&](const auto& item) {
+    const auto& [id, instance] = item;
+    if (state.get_desired_instance(host.id, id)) {
+      return false;
+    }
+    // Possible only if the log lost entries, after an operator accepted a bare majority.
+    if (instance.report && instance.report->phase != InstancePhase::kStopped) {
+      output.instance_commands.push_back({.vm = id,
+                                          .epoch = instance.epoch,
+                                          .incarnation = host.incarnation,
+                                          .goal = InstanceGoal::kStop,
+                                          .is_forced = true});
+    }
+    return true;
+  });
+}
+
+}  // namespace qfence

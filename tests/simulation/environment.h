@@ -1,0 +1,42 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "simulation/network.h"
+#include "simulation/request_checker.h"
+#include "simulation/write_checker.h"
+
+namespace qfence {
+
+class SimulatedDaemon;
+
+// What all simulated hosts of one run share.
+struct Environment {
+  explicit Environment(std::uint64_t seed) : random(seed) {}
+
+  TrueTime get_time() const { return scheduler.get_time(); }
+
+  template <typename... Arguments>
+  void trace_event(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    if (is_tracing) {
+      fmt::print("{:9.4f} {}\n", std::chrono::duration<double>(get_time()).count(),
+                 fmt::format(format, std::forward<Arguments>(arguments)...));
+    }
+  }
+
+  Random random;
+  Scheduler scheduler;
+  SimulatedNetwork network{scheduler, random};
+  WriteChecker writes{scheduler};
+  RequestChecker requests{scheduler};
+  std::vector<SimulatedDaemon*> daemons{HostSet().size()};  // By HostId; null if never created.
+  std::size_t hung_operation_percent = 0;                   // Of VM starts, stops and freezes.
+  Duration min_hang_time = 1s;
+  bool is_tracing = false;
+};
+
+}  // namespace qfence

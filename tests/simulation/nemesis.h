@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "simulation/simulated_cluster.h"
+
+namespace qfence {
+
+// Injects random faults. Each seed enables a random subset of the kinds, so that some seeds combine
+// a few kinds intensely. It stays within the documented tolerance for old and empty disks.
+class Nemesis {
+ public:
+  explicit Nemesis(SimulatedCluster& cluster);
+
+  void inject_fault();
+  // Ends the faults that do not end by themselves.
+  void stop_faults();
+  // By this time every pause and stall has ended.
+  TrueTime get_end_time() const { return end_time_; }
+
+ private:
+  using Fault = void (Nemesis::*)(const std::vector<HostId>&, Duration);
+  struct FaultKind {
+    const char* name;
+    Fault inject;
+  };
+
+  void partition_hosts(const std::vector<HostId>& hosts, Duration duration);
+  void cut_some_paths(const std::vector<HostId>& hosts, Duration duration);
+  void black_out_hosts(const std::vector<HostId>& hosts, Duration duration);
+  void degrade_links(const std::vector<HostId>& hosts, Duration duration);
+  void cut_power(const std::vector<HostId>& hosts, Duration duration);
+  void kill_daemons(const std::vector<HostId>& hosts, Duration duration);
+  void kill_watchdogs(const std::vector<HostId>& hosts, Duration duration);
+  void replace_disks(const std::vector<HostId>& hosts, Duration duration);
+  void pause_processes(const std::vector<HostId>& hosts, Duration duration);
+  void stall_disks(const std::vector<HostId>& hosts, Duration duration);
+  void cut_storage(const std::vector<HostId>& hosts, Duration duration);
+  void crash_vms(const std::vector<HostId>& hosts, Duration duration);
+  void hang_vm_operations(const std::vector<HostId>& hosts, Duration duration);
+  void shut_down_host(const std::vector<HostId>& hosts, Duration duration);
+  void add_hosts(const std::vector<HostId>& hosts, Duration duration);
+  void remove_host(const std::vector<HostId>& hosts, Duration duration);
+  void change_lease(const std::vector<HostId>& hosts, Duration duration);
+  void disarm_cluster(const std::vector<HostId>& hosts, Duration duration);
+
+  std::vector<HostId> draw_hosts();
+  void submit_command(const cluster_pb::Command& command);
+  // The task is skipped after stop_faults.
+  void schedule_task(Duration delay, const Task& task);
+  void schedule_restart(HostId host, Duration delay);
+  bool can_damage_disk();
+
+  SimulatedCluster& cluster_;
+  Environment& environment_;
+  Random& random_;
+  std::vector<FaultKind> kinds_;
+  std::map<HostId, StoredState> old_disks_;
+  std::set<HostId> damaged_hosts_;  // Their disk is old or empty, and they have not recovered.
+  std::size_t added_host_count_ = 0;
+  std::size_t removed_host_count_ = 0;
+  TrueTime end_time_{};
+  bool is_stopped_ = false;
+};
+
+}  // namespace qfence

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "node/node_types.h"
+#include "raft/raft_node.h"
+#include "simulation/network.h"
+
+namespace qfence {
+
+// Checks P4, P5, the agreement of all logs, linearizable reads and idempotency keys.
+class RequestChecker {
+ public:
+  explicit RequestChecker(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // The returned id is unique in the run, so it identifies the request in the log. Until
+  // isolation_end_time the receiving host is certain to be in a minority.
+  RequestId record_invocation(bool is_read, const std::string& idempotency_key,
+                              TrueTime isolation_end_time);
+  void record_outcome(const RequestOutcome& outcome);
+  void record_heal();
+  void record_durable_entries(HostId host, const WriteBatch& batch);
+  // Examines the committed entries after checked_index.
+  void record_commits(const RaftNode& raft, LogIndex checked_index);
+
+  const std::optional<RequestOutcome>& get_outcome(RequestId id) const {
+    return requests_.at(id).outcome;
+  }
+  LogIndex get_acknowledged_revision() const { return acknowledged_revision_; }
+
+ private:
+  struct Request {
+    bool is_read = false;
+    std::string idempotency_key;
+    TrueTime isolation_end_time{};
+    LogIndex preceding_revision;  // The highest one that any client knew at the invocation.
+    LogIndex committed_index;
+    std::optional<RequestOutcome> outcome;
+  };
+
+  void record_first_commit(const LogEntry& entry, std::size_t voter_count);
+  void check_outcome(const Request& request) const;
+
+  const Scheduler& scheduler_;
+  std::map<RequestId, Request> requests_;
+  std::map<LogPosition, HostSet> durable_hosts_;
+  std::map<LogIndex, LogEntry> committed_entries_;
+  std::map<std::string, LogIndex> revisions_by_key_;
+  LogIndex acknowledged_revision_;
+  std::size_t previous_voter_count_ = SIZE_MAX;
+};
+
+}  // namespace qfence

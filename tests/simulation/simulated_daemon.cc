@@ -1,0 +1,189 @@
+#include "simulation/simulated_daemon.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kThreadDelay = 50us;
+
+}  // namespace
+
+SimulatedDaemon::SimulatedDaemon(Environment& environment, HostId host,
+                                 const DaemonOptions& options, const DriftingClock& clock,
+                                 SimulatedWatchdog& watchdog)
+    : environment_(environment),
+      host_(host),
+      options_(options),
+      clock_(clock),
+      watchdog_(watchdog),
+      node_thread_(environment.scheduler, [this] { run_node_step(); }),
+      lease_thread_(environment.scheduler, [this] { run_lease_step(); }),
+      disk_thread_(environment.scheduler, [] {}) {
+  environment.daemons.at(host.get_value()) = this;
+}
+
+void SimulatedDaemon::start_process() {
+  Random& random = environment_.random;
+  node_.emplace(NodeOptions{host_, random.draw_bits(), options_.snapshot_entry_count}, disk_,
+                watchdog_.get_mark(), get_now());
+  lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits(), options_.renewal_mode},
+                        get_now());
+  checked_index_ = {};
+  for (SimulatedThread* thread : {&node_thread_, &lease_thread_, &disk_thread_}) {
+    thread->set_alive(true);
+  }
+  set_storage_health(has_storage_);
+  watchdog_.send_connect();
+}
+
+void SimulatedDaemon::kill_process() {
+  for (SimulatedThread* thread : {&node_thread_, &lease_thread_, &disk_thread_}) {
+    thread->set_alive(false);
+  }
+  node_.reset();
+  lease_engine_.reset();
+  published_view_.reset();
+}
+
+void SimulatedDaemon::pause_process(Duration duration) {
+  for (SimulatedThread* thread : {&node_thread_, &lease_thread_, &disk_thread_}) {
+    thread->pause_for(duration);
+  }
+}
+
+void SimulatedDaemon::set_storage_health(bool is_reachable) {
+  has_storage_ = is_reachable;
+  node_thread_.run_task([this] { node_->handle_storage_health(has_storage_); });
+}
+
+void SimulatedDaemon::handle_watchdog_output(const std::optional<WatchdogStatus>& status,
+                                             const std::vector<InstanceReport>& reports) {
+  node_thread_.post_task(kThreadDelay, [this, status, reports] {
+    if (status) {
+      node_->handle_watchdog_status(*status);
+    }
+    for (const InstanceReport& report : reports) {
+      node_->handle_instance_report(report);
+    }
+  });
+}
+
+void SimulatedDaemon::handle_watchdog_reconnect() {
+  node_thread_.post_task(kThreadDelay, [this] { node_->handle_watchdog_reconnect(); });
+}
+
+void SimulatedDaemon::run_on_node(const std::function<void(Node&, MonotonicTime)>& task) {
+  node_thread_.run_task([this, task] { task(*node_, get_now()); });
+}
+
+void SimulatedDaemon::run_node_step() {
+  // No decision may depend on the wall clock, so it steps at random.
+  const auto wall_time_ms =
+      static_cast<std::int64_t>(environment_.random.draw_index(std::size_t{1} << 41));
+  NodeOutput output = node_->take_output(get_now(), wall_time_ms);
+  if (output.write) {
+    start_write(*output.write);
+  }
+  if (output.has_state_changed) {
+    lease_engine_->set_applied_index(node_->get_state().get_revision());
+    environment_.requests.record_commits(node_->get_raft(), checked_index_);
+    checked_index_ = node_->get_raft().get_commit_index();
+  }
+  record_events(output);
+  if (output.lease_view) {
+    published_view_ = output.lease_view;
+    lease_thread_.post_task(kThreadDelay, [] {});
+  }
+  for (PeerMessage& message : output.messages) {
+    if (SimulatedDaemon* peer = environment_.daemons.at(message.to.get_value())) {
+      environment_.network.send_packet(
+          host_, message.to, [peer, from = host_, bytes = std::move(message.bytes)]() mutable {
+            peer->node_thread_.run_task([peer, from, bytes = std::move(bytes)] {
+              peer->node_->handle_message(from, bytes, peer->get_now());
+            });
+          });
+    }
+  }
+  if (output.watchdog_policy) {
+    watchdog_.send_policy(*output.watchdog_policy);
+  }
+  for (const InstanceCommand& command : output.instance_commands) {
+    watchdog_.send_command(command);
+  }
+  node_thread_.request_wakeup(clock_.to_true_time(node_->get_next_wakeup()));
+}
+
+void SimulatedDaemon::record_events(const NodeOutput& output) {
+  if (output.elected_term) {
+    environment_.trace_event("host {} is elected in term {}", host_, *output.elected_term);
+  }
+  for (const ClusterEvent& event : output.events) {
+    if (output.are_events_from_leader) {
+      environment_.trace_event("revision {}: {} host={} incarnation={} vm={} state={} epoch={} {}",
+                               event.revision, get_event_name(event.kind), event.host,
+                               event.incarnation, event.vm, get_state_name(event.state),
+                               event.epoch, describe_reason(event));
+    }
+    const Host* host = event.kind == ClusterEventKind::kHostFenced
+                           ? node_->get_state().find_host(event.host)
+                           : nullptr;
+    if (host != nullptr) {
+      environment_.writes.record_fence(host->id, event.incarnation);
+    }
+  }
+  for (const RequestOutcome& outcome : output.outcomes) {
+    environment_.trace_event("request {}: {}", outcome.id,
+                             outcome.status ? "ok" : outcome.status.error().message);
+    environment_.requests.record_outcome(outcome);
+  }
+}
+
+// A crash can fall before the fsync, before the watchdog has the mark, or before the node knows.
+void SimulatedDaemon::start_write(const WriteBatch& batch) {
+  const Duration stall_time = std::max(Duration(), disk_stall_end_time_ - environment_.get_time());
+  const Duration fsync_time =
+      stall_time + environment_.random.draw_duration(200us, options_.max_fsync_time);
+  disk_thread_.post_task(fsync_time, [this, batch] {
+    apply_write_batch(disk_, batch);
+    environment_.requests.record_durable_entries(host_, batch);
+    disk_thread_.post_task(
+        options_.max_fsync_time / 4, [this, mark = batch.mark, sequence = batch.sequence] {
+          watchdog_.send_mark(mark);
+          node_thread_.post_task(
+              kThreadDelay, [this, sequence] { node_->handle_persisted(sequence, get_now()); });
+        });
+  });
+}
+
+void SimulatedDaemon::deliver_view() {
+  if (published_view_) {
+    lease_engine_->handle_view(std::exchange(published_view_, nullptr), get_now());
+  }
+}
+
+void SimulatedDaemon::run_lease_step() {
+  deliver_view();
+  LeaseOutput output = lease_engine_->take_output(get_now());
+  if (output.extension) {
+    watchdog_.send_extension(*output.extension);
+  }
+  for (LeaseDatagram& datagram : output.datagrams) {
+    const auto bytes = std::make_shared<const std::string>(std::move(datagram.bytes));
+    for (const HostId recipient : datagram.recipients) {
+      if (SimulatedDaemon* peer = environment_.daemons.at(recipient.get_value())) {
+        environment_.network.send_packet(host_, recipient, [peer, from = host_, bytes] {
+          peer->lease_thread_.run_task([peer, from, bytes] {
+            peer->deliver_view();
+            peer->lease_engine_->handle_datagram(from, *bytes, peer->get_now());
+          });
+        });
+      }
+    }
+  }
+  if (output.report) {
+    node_thread_.post_task(kThreadDelay,
+                           [this, report = output.report] { node_->handle_lease_report(report); });
+  }
+  lease_thread_.request_wakeup(clock_.to_true_time(lease_engine_->get_next_wakeup()));
+}
+
+}  // namespace qfence

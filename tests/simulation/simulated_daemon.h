@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "node/node.h"
+#include "simulation/simulated_watchdog.h"
+
+namespace qfence {
+
+struct DaemonOptions {
+  std::size_t snapshot_entry_count = 5000;
+  RenewalMode renewal_mode = RenewalMode::kAutomatic;
+  Duration max_fsync_time = 5ms;
+};
+
+// The production Node and LeaseEngine on two threads, and a state disk that loses unsynced writes.
+class SimulatedDaemon {
+ public:
+  SimulatedDaemon(Environment& environment, HostId host, const DaemonOptions& options,
+                  const DriftingClock& clock, SimulatedWatchdog& watchdog);
+
+  void start_process();
+  void kill_process();
+  void pause_process(Duration duration);
+  void pause_node_thread(Duration duration) { node_thread_.pause_for(duration); }
+  void stall_disk(Duration duration) { disk_stall_end_time_ = environment_.get_time() + duration; }
+  void set_storage_health(bool is_reachable);
+  void handle_watchdog_output(const std::optional<WatchdogStatus>& status,
+                              const std::vector<InstanceReport>& reports);
+  void handle_watchdog_reconnect();
+  // Calls `task` on the node thread, unless the daemon is down.
+  void run_on_node(const std::function<void(Node&, MonotonicTime)>& task);
+
+  // Null while the daemon is down.
+  const Node* find_node() const { return node_ ? &*node_ : nullptr; }
+  StoredState& get_disk() { return disk_; }
+
+ private:
+  MonotonicTime get_now() const { return clock_.to_local_time(environment_.get_time()); }
+  void run_node_step();
+  void run_lease_step();
+  void deliver_view();
+  void start_write(const WriteBatch& batch);
+  void record_events(const NodeOutput& output);
+
+  Environment& environment_;
+  HostId host_;
+  DaemonOptions options_;
+  const DriftingClock& clock_;
+  SimulatedWatchdog& watchdog_;
+  SimulatedThread node_thread_;
+  SimulatedThread lease_thread_;
+  SimulatedThread disk_thread_;
+  std::optional<Node> node_;
+  std::optional<LeaseEngine> lease_engine_;
+  std::shared_ptr<const LeaseView> published_view_;
+  StoredState disk_;
+  TrueTime disk_stall_end_time_{};
+  LogIndex checked_index_;
+  bool has_storage_ = true;
+};
+
+}  // namespace qfence

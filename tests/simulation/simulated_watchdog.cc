@@ -1,0 +1,284 @@
+#include "simulation/simulated_watchdog.h"
+
+#include "base/instrumentation.h"
+#include "simulation/violation.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kSocketDelay = 50us;
+constexpr Duration kMaxResetLatency = 45ms;
+// How long after a power loss a write can still land: the fence margin less the drift of two
+// clocks, and for a libvirt VM on storage without epochs also the I/O drain time.
+constexpr Duration kMaxLandingDelay = 300ms;
+constexpr Duration kMaxUndrainedLandingDelay = 10s;
+
+}  // namespace
+
+SimulatedWatchdog::SimulatedWatchdog(Environment& environment, HostId host, Resources capacity,
+                                     const DriftingClock& clock, Callbacks callbacks)
+    : environment_(environment),
+      host_(host),
+      capacity_(capacity),
+      clock_(clock),
+      callbacks_(std::move(callbacks)),
+      thread_(environment.scheduler, [this] { run_step(); }) {}
+
+void SimulatedWatchdog::start_process() {
+  core_.emplace(WatchdogCoreConfig{.seed = environment_.random.draw_bits()});
+  thread_.set_alive(true);
+  has_earlier_instances_ = true;
+  for (const auto& [key, process] : processes_) {
+    perform_action({InstanceOperation::kKill, {.vm = key.first, .epoch = key.second}});
+  }
+  thread_.post_task(kSocketDelay, [] {});
+}
+
+void SimulatedWatchdog::kill_process() {
+  thread_.set_alive(false);
+  mark_.reset();
+}
+
+void SimulatedWatchdog::cut_power() {
+  kill_process();
+  for (auto& [key, process] : processes_) {
+    const bool needs_drain =
+        !process.spec->libvirt_xml().empty() && !process.spec->storage_enforces_epochs();
+    process.is_executing = false;
+    update_writing(key, process, needs_drain ? kMaxUndrainedLandingDelay : kMaxLandingDelay);
+  }
+  processes_.clear();
+  disarmed_generation_.reset();
+  reset_time_ = TrueTime::max();
+}
+
+void SimulatedWatchdog::crash_vm() {
+  if (!processes_.empty()) {
+    const auto index =
+        static_cast<std::ptrdiff_t>(environment_.random.draw_index(processes_.size()));
+    end_process(std::next(processes_.begin(), index)->first, StopCause::kCrashed);
+  }
+}
+
+void SimulatedWatchdog::send_connect() {
+  thread_.run_task([this] { callbacks_.notify_daemon(core_->get_status(), core_->get_reports()); });
+}
+
+void SimulatedWatchdog::send_policy(const WatchdogPolicy& policy) {
+  thread_.post_task(kSocketDelay, [this, policy] { core_->handle_policy(policy, get_now()); });
+}
+
+void SimulatedWatchdog::send_extension(const LeaseExtension& extension) {
+  thread_.post_task(kSocketDelay,
+                    [this, extension] { core_->handle_extension(extension, get_now()); });
+}
+
+void SimulatedWatchdog::send_command(const InstanceCommand& command) {
+  thread_.post_task(kSocketDelay, [this, command] {
+    InstanceRequest request{.incarnation = command.incarnation,
+                            .vm = command.vm,
+                            .epoch = command.epoch,
+                            .goal = command.goal};
+    request.is_forced = command.is_forced;
+    request.target_epoch = command.target_epoch;
+    if (command.spec) {
+      specs_[command.vm] = command.spec;
+      request.launch.can_freeze = command.spec->storage_enforces_epochs();
+    }
+    core_->handle_request(request);
+  });
+}
+
+void SimulatedWatchdog::send_mark(const DurableMark& mark) {
+  if (thread_.is_alive()) {
+    mark_ = mark;
+  }
+}
+
+void SimulatedWatchdog::run_step() {
+  if (has_earlier_instances_ && processes_.empty()) {
+    has_earlier_instances_ = false;
+    core_->handle_earlier_instances_gone();
+  }
+  const WatchdogOutput output = core_->take_output(get_now());
+  for (const LeaseExtension& extension : output.extensions) {
+    const TrueTime deadline = clock_.to_true_time(extension.deadline);
+    environment_.writes.record_deadline(host_, extension.incarnation, deadline);
+    environment_.scheduler.schedule_task(deadline - environment_.get_time(),
+                                         [this] { check_deadline(); });
+  }
+  if (!has_earlier_instances_) {
+    set_reset_timer(output.reset_time);
+  }
+  if (output.status) {
+    const WatchdogStatus& status = *output.status;
+    environment_.trace_event("host {} watchdog phase={} incarnation={} disarmed={} reason='{}'",
+                             host_, static_cast<int>(status.phase), status.incarnation,
+                             status.is_disarmed, status.last_fence_reason);
+    if (status.is_disarmed) {
+      disarmed_generation_ = status.arm_generation;
+    } else if (status.phase == WatchdogPhase::kUnbound ||
+               status.arm_generation > disarmed_generation_) {
+      disarmed_generation_.reset();
+      check_deadline();
+    }
+  }
+  for (const InstanceAction& action : output.actions) {
+    perform_action(action);
+  }
+  if (output.status || !output.reports.empty()) {
+    callbacks_.notify_daemon(output.status, output.reports);
+  }
+  if (const std::optional<MonotonicTime> wakeup = core_->get_next_wakeup()) {
+    thread_.request_wakeup(clock_.to_true_time(*wakeup));
+  }
+}
+
+void SimulatedWatchdog::set_reset_timer(std::optional<MonotonicTime> reset_time) {
+  const TrueTime time =
+      reset_time ? clock_.to_true_time(*reset_time) + kMaxResetLatency : TrueTime::max();
+  if (std::exchange(reset_time_, time) == time || !reset_time) {
+    return;
+  }
+  environment_.scheduler.schedule_task(
+      std::max(Duration(), time - environment_.get_time()), [this, time] {
+        if (reset_time_ == time) {
+          QFENCE_PROBE("host_reset_by_timer");
+          environment_.trace_event("host {} is reset by its timer", host_);
+          callbacks_.reset_host();
+        }
+      });
+}
+
+void SimulatedWatchdog::check_deadline() const {
+  for (const auto& [key, process] : processes_) {
+    QFENCE_REQUIRE(
+        !process.is_writing || disarmed_generation_ ||
+            environment_.get_time() < environment_.writes.get_deadline(host_, process.incarnation),
+        "P2: {} writes on host {} without a lease", process.spec->name(), host_);
+  }
+}
+
+void SimulatedWatchdog::perform_action(const InstanceAction& action) {
+  const ProcessKey key{action.request.vm, action.request.epoch};
+  const auto start_executing = [this, key](Process& process) {
+    process.is_executing = true;
+    update_writing(key, process);
+    report_phase(key, InstancePhase::kRunning);
+  };
+  const auto stop = [this, key](Process&) { end_process(key, StopCause::kRequested); };
+  if (action.operation == InstanceOperation::kLaunch ||
+      action.operation == InstanceOperation::kLaunchStandby) {
+    launch_process(action.request);
+  }
+  if (!processes_.contains(key)) {
+    return;
+  }
+  Process& process = processes_.at(key);
+  switch (action.operation) {
+    case InstanceOperation::kLaunch:
+      return schedule_effect(key, draw_operation_time(300ms), start_executing);
+    case InstanceOperation::kLaunchStandby:
+      return schedule_effect(key, draw_operation_time(300ms),
+                             [this, key](Process&) { report_phase(key, InstancePhase::kStandby); });
+    case InstanceOperation::kSend:
+      return start_transfer(key);
+    case InstanceOperation::kResume:
+      ++process.operation_count;
+      return start_executing(process);
+    case InstanceOperation::kShutDown:
+      return schedule_effect(key, draw_operation_time(500ms), stop);
+    case InstanceOperation::kKill:
+      return schedule_effect(key, draw_operation_time(100ms), stop);
+    case InstanceOperation::kFreeze:
+      return schedule_effect(
+          key, draw_operation_time(50ms),
+          [this, key, count = ++process.freeze_count](Process& current) {
+            if (current.freeze_count == count) {
+              current.is_frozen = true;
+              update_writing(key, current);
+              thread_.run_task([this, key] { core_->handle_frozen(key.first, key.second); });
+            }
+          });
+    case InstanceOperation::kThaw:
+      ++process.freeze_count;
+      process.is_frozen = false;
+      return update_writing(key, process);
+  }
+}
+
+void SimulatedWatchdog::launch_process(const InstanceRequest& request) {
+  const auto& spec = specs_.at(request.vm);
+  environment_.writes.record_launch(spec->name(), request.epoch);
+  processes_[{request.vm, request.epoch}] = {spec, request.incarnation};
+  Resources used;
+  for (const auto& [key, process] : processes_) {
+    used += {static_cast<std::int64_t>(process.spec->memory_mib()), process.spec->vcpus()};
+  }
+  QFENCE_REQUIRE(used.fits_in(capacity_),
+                 "P3: host {} is overcommitted with memory_mib={} and vcpus={}", host_,
+                 used.memory_mib, used.vcpus);
+}
+
+void SimulatedWatchdog::start_transfer(ProcessKey key) {
+  const std::uint64_t count = ++processes_.at(key).operation_count;
+  schedule_effect(key, draw_operation_time(3s), [this, key, count](Process& process) {
+    if (process.operation_count != count) {
+      return;
+    }
+    if (environment_.random.draw_percent(70)) {
+      return end_process(key, StopCause::kMigrated);
+    }
+    process.is_executing = environment_.random.draw_percent(50);
+    update_writing(key, process);
+    report_phase(key, InstancePhase::kSendFailed);
+  });
+}
+
+void SimulatedWatchdog::schedule_effect(ProcessKey key, Duration delay,
+                                        const std::function<void(Process&)>& effect) {
+  environment_.scheduler.schedule_task(delay, [this, key, effect] {
+    if (const auto process = processes_.find(key); process != processes_.end()) {
+      effect(process->second);
+    }
+  });
+}
+
+Duration SimulatedWatchdog::draw_operation_time(Duration usual_maximum) {
+  const bool hangs = environment_.random.draw_percent(environment_.hung_operation_percent);
+  return hangs ? environment_.random.draw_duration(environment_.min_hang_time,
+                                                   environment_.min_hang_time + 60s)
+               : environment_.random.draw_duration(1ms, usual_maximum);
+}
+
+void SimulatedWatchdog::update_writing(ProcessKey key, Process& process, Duration landing_delay) {
+  const bool is_writing = process.is_executing && !process.is_frozen;
+  if (std::exchange(process.is_writing, is_writing) == is_writing) {
+    return;
+  }
+  environment_.trace_event("host {} {} epoch={} writing={}", host_, process.spec->name(),
+                           key.second, is_writing);
+  if (is_writing) {
+    environment_.writes.record_first_write(process.spec->name(), host_, process.incarnation,
+                                           key.second);
+    check_deadline();
+  } else {
+    environment_.writes.record_last_write(process.spec->name(), landing_delay);
+  }
+}
+
+void SimulatedWatchdog::end_process(ProcessKey key, StopCause cause) {
+  Process& process = processes_.at(key);
+  process.is_executing = false;
+  update_writing(key, process);
+  processes_.erase(key);
+  report_phase(key, InstancePhase::kStopped, cause);
+}
+
+void SimulatedWatchdog::report_phase(ProcessKey key, InstancePhase phase, StopCause cause) {
+  const InstanceReport report{key.first, key.second, phase, cause,
+                              phase == InstancePhase::kStandby ? "address" : ""};
+  thread_.post_task(kSocketDelay, [this, report] { core_->handle_report(report); });
+}
+
+}  // namespace qfence

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "cluster/resources.h"
+#include "fencing/watchdog_core.h"
+#include "node/instance_command.h"
+#include "simulation/environment.h"
+
+namespace qfence {
+
+// The production WatchdogCore with a reset timer and VM processes. Like QEMU under a hardware
+// watchdog, the VMs outlive the watchdog process, and so does the timer.
+class SimulatedWatchdog {
+ public:
+  struct Callbacks {
+    Task reset_host;
+    std::function<void(const std::optional<WatchdogStatus>&, const std::vector<InstanceReport>&)>
+        notify_daemon;
+  };
+
+  SimulatedWatchdog(Environment& environment, HostId host, Resources capacity,
+                    const DriftingClock& clock, Callbacks callbacks);
+
+  void start_process();
+  void kill_process();
+  void cut_power();
+  void crash_vm();
+  SimulatedThread& get_thread() { return thread_; }
+
+  // Messages from the daemon. They arrive also if the daemon dies meanwhile.
+  void send_connect();
+  void send_policy(const WatchdogPolicy& policy);
+  void send_extension(const LeaseExtension& extension);
+  void send_command(const InstanceCommand& command);
+  void send_mark(const DurableMark& mark);
+  std::optional<DurableMark> get_mark() const { return thread_.is_paused() ? std::nullopt : mark_; }
+
+ private:
+  using ProcessKey = std::pair<VmId, Epoch>;
+  struct Process {
+    std::shared_ptr<const cluster_pb::VmSpec> spec;
+    Incarnation incarnation;
+    bool is_executing = false;  // It has opened its disk, and no migration has paused it.
+    bool is_frozen = false;
+    bool is_writing = false;
+    std::uint64_t operation_count = 0;  // A newer operation cancels a transfer.
+    std::uint64_t freeze_count = 0;     // A thaw cancels a freeze.
+  };
+
+  MonotonicTime get_now() const { return clock_.to_local_time(environment_.get_time()); }
+  void run_step();
+  void set_reset_timer(std::optional<MonotonicTime> reset_time);
+  void check_deadline() const;
+  void perform_action(const InstanceAction& action);
+  void launch_process(const InstanceRequest& request);
+  void start_transfer(ProcessKey key);
+  // Runs `effect` after `delay` if the process still exists.
+  void schedule_effect(ProcessKey key, Duration delay, const std::function<void(Process&)>& effect);
+  Duration draw_operation_time(Duration usual_maximum);
+  void update_writing(ProcessKey key, Process& process, Duration landing_delay = {});
+  void end_process(ProcessKey key, StopCause cause);
+  void report_phase(ProcessKey key, InstancePhase phase, StopCause cause = StopCause::kNone);
+
+  Environment& environment_;
+  HostId host_;
+  Resources capacity_;
+  const DriftingClock& clock_;
+  Callbacks callbacks_;
+  SimulatedThread thread_;
+  std::optional<WatchdogCore> core_;
+  std::optional<DurableMark> mark_;
+  std::map<VmId, std::shared_ptr<const cluster_pb::VmSpec>> specs_;
+  std::map<ProcessKey, Process> processes_;
+  bool has_earlier_instances_ = false;
+  // The host may write past its deadline from a disarm until it acknowledges a later generation.
+  std::optional<std::uint64_t> disarmed_generation_;
+  TrueTime reset_time_ = TrueTime::max();
+};
+
+}  // namespace qfence

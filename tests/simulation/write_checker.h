@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/ids.h"
+#include "simulation/scheduler.h"
+
+namespace qfence {
+
+// One period in which an instance could write its disk at any instant.
+struct WriterRecord {
+  HostId host;
+  Incarnation incarnation;
+  Epoch epoch;
+  TrueTime first_write_time{};
+  TrueTime last_write_time = TrueTime::max();  // Includes writes that land after its death.
+};
+
+// Checks P1 and P2 in true time, for storage that accepts every write.
+class WriteChecker {
+ public:
+  explicit WriteChecker(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void record_launch(const std::string& disk, Epoch epoch);
+  void record_first_write(const std::string& disk, HostId host, Incarnation incarnation,
+                          Epoch epoch);
+  void record_last_write(const std::string& disk, Duration landing_delay);
+  void record_deadline(HostId host, Incarnation incarnation, TrueTime deadline);
+  void record_fence(HostId host, Incarnation incarnation);
+
+  std::vector<WriterRecord> get_writers(const std::string& disk) const;
+  // Null unless an instance can write now.
+  const WriterRecord* find_active_writer(const std::string& disk) const;
+  TrueTime get_deadline(HostId host, Incarnation incarnation) const;
+  const std::set<std::pair<HostId, Incarnation>>& get_fences() const { return fences_; }
+
+ private:
+  const Scheduler& scheduler_;
+  std::set<std::pair<std::string, Epoch>> launches_;
+  std::map<std::string, std::vector<WriterRecord>> writers_;
+  std::map<std::pair<HostId, Incarnation>, TrueTime> deadlines_;
+  std::set<std::pair<HostId, Incarnation>> fences_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,130 @@
+#include <gmock/gmock.h>
+
+#include "unit/node/running_cluster.h"
+
+namespace qfence {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST(FailoverTest, RestartsVmOfPartitionedLeaderJustAfterItsDeadline) {
+  RunningCluster cluster;
+  const HostId leader = cluster.find_leader();
+  cluster.partition_hosts({leader});
+  cluster.advance_time(20s);
+
+  const std::vector<WriterRecord> writers = cluster.get_writers(leader);
+  const TrueTime deadline = cluster.get_environment().writes.get_deadline(leader, Incarnation(1));
+  ASSERT_EQ(writers.size(), 2U);
+  EXPECT_LT(writers[0].last_write_time, deadline);
+  EXPECT_GT(writers[1].first_write_time, deadline + 450ms);
+  EXPECT_LT(writers[1].first_write_time, deadline + 1s);
+  EXPECT_GT(writers[1].epoch, writers[0].epoch);
+  EXPECT_THAT(cluster.list_interrupted_hosts(), ElementsAre(leader));
+}
+
+TEST(FailoverTest, RecoversWithinTwoMinutesIfTheDestinationsMainLoopHangs) {
+  RunningCluster cluster({.lease = 45s});
+  const HostId source = cluster.find_follower(0);
+  const HostId hung_host = cluster.find_follower(1);
+  cluster.get_host(hung_host).get_daemon().pause_node_thread(1h);
+  cluster.commit_change(source,
+                        make_relocate_command(RunningCluster::get_vm_name(source), hung_host));
+  cluster.advance_time(120s - 45s);
+
+  EXPECT_EQ(cluster.get_host_record(hung_host).state, HostState::kFenced);
+  EXPECT_EQ(find_unsettled_vm(cluster), "");
+}
+
+TEST(FailoverTest, HungStopNeverCountsAsStopped) {
+  RunningCluster cluster;
+  const HostId source = cluster.find_follower();
+  cluster.get_environment().hung_operation_percent = 100;
+  cluster.get_environment().min_hang_time = 1h;
+  cluster.commit_change(
+      source, make_relocate_command(RunningCluster::get_vm_name(source), cluster.find_leader()));
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.get_host(source).is_recovered(); }, 40s))
+      << "expected a revocation, and then a reset by the timer";
+  EXPECT_EQ(cluster.get_writers(source).size(), 1U);
+
+  cluster.get_environment().hung_operation_percent = 0;
+  cluster.advance_time(5s);
+  EXPECT_EQ(cluster.get_writers(source).size(), 2U);
+  EXPECT_THAT(cluster.list_interrupted_hosts(), ElementsAre(source));
+}
+
+TEST(FailoverTest, HostBecomesUsableAfterAllItsVmsWereRemovedMidFence) {
+  RunningCluster cluster;
+  const HostId host = cluster.find_follower();
+  const HostId leader = cluster.find_leader();
+  cluster.partition_hosts({host});
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_host_record(host).state == HostState::kRevoked; }, 10s));
+  cluster_pb::Command removal;
+  removal.mutable_remove_vm()->set_vm(RunningCluster::get_vm_name(host));
+  cluster.commit_change(leader, removal);
+  cluster.heal_network();
+  cluster.advance_time(10s);
+
+  cluster.commit_change(host, make_relocate_command(RunningCluster::get_vm_name(leader), host));
+  cluster.advance_time(2s);
+  EXPECT_EQ(cluster.get_state().find_vm(RunningCluster::get_vm_name(host)), nullptr);
+  EXPECT_EQ(cluster.get_writers(leader).back().host, host);
+}
+
+TEST(FailoverTest, CleanShutdownHandsOverVmsAndLeadershipWithoutWaitingForALease) {
+  RunningCluster cluster({.lease = 45s});
+  const HostId leader = cluster.find_leader();
+  SimulatedDaemon& daemon = cluster.get_host(leader).get_daemon();
+  daemon.run_on_node([](Node& node, MonotonicTime) { node.begin_host_shutdown(); });
+  ASSERT_TRUE(
+      cluster.run_until([&] { return daemon.find_node()->is_host_shutdown_complete(); }, 3s));
+  cluster.get_host(leader).cut_power();
+  cluster.advance_time(500ms);
+
+  EXPECT_TRUE(cluster.find_leader().is_set());
+  EXPECT_EQ(cluster.get_writers(leader).size(), 2U);
+}
+
+TEST(FailoverTest, PauseModeResumesTheSameInstancesAfterA90SecondOutage) {
+  RunningCluster cluster({.host_count = 9, .lease = 45s, .pauses_on_lease_loss = true});
+  cluster.get_environment().network.add_fault(
+      {.hosts = ~HostSet(), .end_time = cluster.get_time() + 90s});
+  cluster.advance_time(95s);
+
+  for (const HostId host : cluster.get_voters()) {
+    const std::vector<WriterRecord> writers = cluster.get_writers(host);
+    ASSERT_EQ(writers.size(), 2U);
+    EXPECT_EQ(writers[1].epoch, writers[0].epoch);
+  }
+}
+
+TEST(FailoverTest, WitnessHandsOverTheLeadership) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    RunningCluster cluster({.seed = seed, .host_count = 3, .has_witness = true});
+    cluster.get_host(cluster.find_leader()).cut_power();
+    cluster.advance_time(6s);
+    EXPECT_THAT(cluster.find_leader(), testing::AnyOf(HostId(1), HostId(2))) << "seed=" << seed;
+  }
+}
+
+TEST(FailoverTest, RecoversARackThatDiesDuringHeavyDelayAndLoss) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    RunningCluster cluster({.seed = seed, .host_count = 20, .lease = 45s});
+    cluster.get_environment().network.add_fault(
+        {.hosts = ~HostSet(), .loss_percent = 30, .delay = 5s});
+    cluster.advance_time(60s);
+    ASSERT_THAT(cluster.list_interrupted_hosts(), IsEmpty());
+    for (const HostId host : make_host_range(1, 5)) {
+      cluster.get_host(host).cut_power();
+    }
+    cluster.advance_time(120s);
+
+    EXPECT_EQ(cluster.list_interrupted_hosts(), make_host_range(1, 5));
+    for (const HostId host : make_host_range(1, 5)) {
+      EXPECT_EQ(cluster.get_writers(host).size(), 2U) << "seed=" << seed;
+    }
+  }
+}
+
+}  // namespace qfence

@@ -1,0 +1,119 @@
+#include <gmock/gmock.h>
+
+#include "unit/node/running_cluster.h"
+
+namespace qfence {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST(RestartTest, HostRebootsAroundItsDeadlineAndReceivesMessagesForItsPreviousBoot) {
+  for (Duration offset = 0s; offset <= 10s; offset += 125ms) {
+    SCOPED_TRACE(to_milliseconds(offset));
+    RunningCluster cluster({.seed = static_cast<std::uint64_t>(offset.count())});
+    const HostId host(2);
+    cluster.get_environment().network.add_fault(
+        {.hosts = make_host_set({host}), .loss_percent = 0, .duplicate_percent = 100});
+    cluster.advance_time(10s);
+    cluster.get_host(host).cut_power();
+    cluster.advance_time(offset);
+    cluster.get_host(host).start_processes();
+    cluster.advance_time(25s);
+
+    EXPECT_EQ(cluster.get_writers(host).size(), 2U);
+    EXPECT_EQ(cluster.get_host_record(host).state, HostState::kOnline);
+    EXPECT_EQ(cluster.get_host_record(host).incarnation, Incarnation(2));
+    EXPECT_THAT(cluster.list_interrupted_hosts(), ElementsAre(host));
+  }
+}
+
+TEST(RestartTest, HostThatBootsIntoAMinorityStaysUpRunsNothingAndRefusesChanges) {
+  RunningCluster cluster;
+  const HostId host(1);
+  cluster.partition_hosts({host, HostId(2)});
+  cluster.get_host(host).cut_power();
+  cluster.get_host(host).start_processes();
+  cluster.advance_time(300s);
+
+  const TrueTime submit_time = cluster.get_time();
+  const Status status =
+      cluster.wait_for_outcome(cluster.submit_change(host, make_relocate_command("vm3", host)));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kNoQuorum);
+  EXPECT_THAT(status.error().message, testing::HasSubstr("reaches 2 of 5 voters and needs 3"));
+  EXPECT_EQ(cluster.get_time(), submit_time);
+  EXPECT_GT(cluster.get_writers(host).back().host, HostId(2));
+}
+
+TEST(RestartTest, DaemonRestartInABareMajorityStopsNoVm) {
+  RunningCluster cluster;
+  cluster.partition_hosts(make_host_range(4, 5));
+  cluster.advance_time(15s);
+  for (const HostId host : make_host_range(1, 3)) {
+    cluster.get_host(host).get_daemon().kill_process();
+    cluster.advance_time(5s);
+    cluster.get_host(host).start_processes();
+    cluster.advance_time(10s);
+  }
+  EXPECT_EQ(cluster.list_interrupted_hosts(), make_host_range(4, 5));
+  EXPECT_TRUE(cluster.wait_for_outcome(cluster.submit_read(HostId(1))));
+}
+
+TEST(RestartTest, RestartOfAllDaemonsStopsNoVm) {
+  RunningCluster cluster;
+  for (const HostId host : make_host_range(1, 5)) {
+    cluster.get_host(host).get_daemon().kill_process();
+  }
+  cluster.advance_time(5s);
+  for (const HostId host : make_host_range(1, 5)) {
+    cluster.get_host(host).start_processes();
+  }
+  cluster.advance_time(30s);
+  EXPECT_THAT(cluster.list_interrupted_hosts(), IsEmpty());
+}
+
+TEST(RestartTest, LaunchInFlightWhenTheDaemonDiesIsAdoptedAndNotRepeated) {
+  for (Duration offset = 0s; offset <= 900ms; offset += 20ms) {
+    RunningCluster cluster;
+    const HostId source = cluster.find_leader();
+    SimulatedHost& destination = cluster.get_host(cluster.find_follower());
+    cluster.submit_change(source, make_relocate_command(RunningCluster::get_vm_name(source),
+                                                        cluster.find_follower()));
+    cluster.advance_time(offset);
+    destination.get_daemon().kill_process();
+    destination.start_processes();
+    cluster.advance_time(5s);
+    EXPECT_EQ(cluster.get_writers(source).size(), 2U) << "offset_ms=" << to_milliseconds(offset);
+    EXPECT_EQ(find_unsettled_vm(cluster), "");
+  }
+}
+
+TEST(RestartTest, RestartedWatchdogKeepsTheResetPendingWhileAnEarlierVmSurvives) {
+  RunningCluster cluster;
+  const HostId host(2);
+  cluster.get_host(host).kill_watchdog();
+  cluster.get_environment().hung_operation_percent = 100;
+  cluster.get_environment().min_hang_time = 1h;
+  cluster.get_host(host).start_processes();
+  cluster.get_environment().hung_operation_percent = 0;
+  cluster.advance_time(12s);
+
+  EXPECT_FALSE(cluster.get_host(host).is_recovered()) << "expected a reset";
+  EXPECT_EQ(cluster.get_writers(host).size(), 2U);
+}
+
+TEST(RestartTest, ClusterReturnsUnaidedAfterAPowerLossWithOneRackMissing) {
+  RunningCluster cluster({.host_count = 81, .has_witness = true});
+  for (const HostId host : make_host_range(1, 81)) {
+    cluster.get_host(host).cut_power();
+  }
+  for (const HostId host : make_host_range(21, 81)) {
+    cluster.advance_time(100ms);
+    cluster.get_host(host).start_processes();
+  }
+  cluster.advance_time(15s);
+  EXPECT_EQ(find_unsettled_vm(cluster), "");
+  EXPECT_EQ(cluster.get_state().count_vms(VmState::kRunning), 80U);
+}
+
+}  // namespace qfence

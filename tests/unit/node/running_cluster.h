@@ -1,0 +1,84 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <string>
+#include <vector>
+
+#include "simulation/random_run.h"
+#include "simulation/violation.h"
+
+namespace qfence {
+
+inline std::vector<HostId> make_host_range(std::uint64_t first, std::uint64_t last) {
+  std::vector<HostId> hosts;
+  for (std::uint64_t id = first; id <= last; ++id) {
+    hosts.emplace_back(id);
+  }
+  return hosts;
+}
+
+inline cluster_pb::Command make_relocate_command(const std::string& vm, HostId destination) {
+  cluster_pb::Command command;
+  command.mutable_relocate_vm()->set_vm(vm);
+  command.mutable_relocate_vm()->set_to(make_host_spec(destination).name());
+  return command;
+}
+
+// A simulated cluster in which each host N runs the VM "vmN".
+class RunningCluster : public SimulatedCluster {
+ public:
+  explicit RunningCluster(const SimulationOptions& options = {}) : SimulatedCluster(options) {
+    advance_time(5s);
+    cluster_pb::Command command;
+    for (const HostId host :
+         make_host_range(1, options.host_count - (options.has_witness ? 1 : 0))) {
+      cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
+          make_vm_spec(get_vm_name(host), 2048);
+      spec.add_initial_hosts(make_host_spec(host).name());
+      spec.set_storage_enforces_epochs(true);
+    }
+    commit_change(HostId(1), command);
+    advance_time(3s);
+    QFENCE_REQUIRE(find_unsettled_vm(*this).empty(), "{}", find_unsettled_vm(*this));
+  }
+
+  static std::string get_vm_name(HostId initial_host) { return fmt::format("vm{}", initial_host); }
+
+  void commit_change(HostId via, const cluster_pb::Command& command) {
+    const Status status = wait_for_outcome(submit_change(via, command));
+    QFENCE_REQUIRE(status.has_value(), "change via host {}: {}", via, status.error().message);
+  }
+
+  void add_host(HostId via, HostId id) {
+    cluster_pb::Command command;
+    *command.mutable_add_host()->mutable_host() = make_host_spec(id);
+    commit_change(via, command);
+    get_host(id).start_processes();
+  }
+
+  HostId find_follower(std::size_t index = 0) {
+    std::vector<HostId> hosts = get_voters();
+    std::erase(hosts, find_leader());
+    return hosts.at(index);
+  }
+
+  std::vector<WriterRecord> get_writers(HostId initial_host) {
+    return get_environment().writes.get_writers(get_vm_name(initial_host));
+  }
+
+  // The hosts whose initial VM has stopped writing at some time.
+  std::vector<HostId> list_interrupted_hosts() {
+    std::vector<HostId> hosts = make_host_range(1, get_options().host_count);
+    std::erase_if(hosts, [&](HostId host) {
+      const std::vector<WriterRecord> writers = get_writers(host);
+      return writers.empty() || writers.front().last_write_time == TrueTime::max();
+    });
+    return hosts;
+  }
+
+  const Host& get_host_record(HostId id) { return *get_state().find_host(id); }
+  TrueTime get_time() { return get_environment().get_time(); }
+};
+
+}  // namespace qfence
