@@ -3,8 +3,16 @@
 #include "base/instrumentation.h"
 
 namespace qfence {
+namespace {
 
-void LeaseHolder::handle_view(MonotonicTime now) {
+// With this minimum, no lease of a longer length starts after a shorter one is committed.
+Duration get_own_lease(const LeaseView& view) {
+  return std::min(view.committed.lease, view.latest.lease);
+}
+
+}  // namespace
+
+void LeaseHolder::handle_view(const LeaseView& previous, MonotonicTime now) {
   const LeaseView& view = *context_.view;
   // A revoked holder must not count old grants toward a configuration committed after its
   // revocation, because the fence proof does not cover that configuration's majorities.
@@ -16,6 +24,11 @@ void LeaseHolder::handle_view(MonotonicTime now) {
     incarnation_start_ = now;
     deadlines_ = {};
     stop_time_.reset();
+  } else if (get_own_lease(view) < get_own_lease(previous)) {
+    // A lagging voter may have granted the old length long after the change. After a restart it
+    // assumes only the new length, so that grant must not complete a later majority.
+    QFENCE_PROBE("lease_length_decreased");
+    deadlines_ = {};
   }
 }
 
@@ -59,9 +72,8 @@ void LeaseHolder::record_grant(HostId voter, const SentRenewal& renewal,
   if (!incarnation_.is_set() || renewal.incarnation != incarnation_ || terms.lease_ms() == 0) {
     return;
   }
-  // With this minimum, no lease of a longer length starts after a shorter one is committed.
-  const Duration lease = std::min({from_milliseconds(terms.lease_ms()),
-                                   context_.view->committed.lease, context_.view->latest.lease});
+  const Duration lease =
+      std::min(from_milliseconds(terms.lease_ms()), get_own_lease(*context_.view));
   const MonotonicTime start =
       QFENCE_MUTANT("lease_deadline_from_acknowledgement") ? now : renewal.send_time;
   if (deadlines_.raise_voter_time(voter, start + lease)) {

@@ -22,7 +22,7 @@ class LeaseHolder {
  public:
   explicit LeaseHolder(const LeaseContext& context) : context_(context) {}
 
-  void handle_view(MonotonicTime now);
+  void handle_view(const LeaseView& previous, MonotonicTime now);
   // Returns the next renewal, without health or routing fields.
   lease_pb::Renewal start_renewal(MonotonicTime now);
   // Empty if the renewal belongs to another run of the daemon, or is older than any lease.

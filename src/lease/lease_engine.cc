@@ -23,7 +23,7 @@ class LeaseEngine::Implementation {
     std::ranges::set_union(view->committed.voters, view->latest.voters,
                            std::back_inserter(context_.all_voters));
     const auto previous = std::exchange(context_.view, std::move(view));
-    holder_.handle_view(now);
+    holder_.handle_view(*previous, now);
     grantor_.handle_view(*previous, now);
     peers_.handle_view(*previous, now);
     sender_.handle_view(*previous, now);

@@ -15,17 +15,10 @@ namespace qfence {
 
 constexpr std::size_t kMaxLeaseDatagramBytes = 1200;
 
-// How this host renews its own lease. Every host serves both kinds, so hosts may differ.
-enum class RenewalMode {
-  kAutomatic,   // Chosen by the number of voters.
-  kAllToAll,    // One datagram to each voter.
-  kAggregated,  // Through a few collectors.
-};
-
 struct LeaseEngineOptions {
   HostId self;
   std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: it identifies the run.
-  RenewalMode renewal_mode = RenewalMode::kAutomatic;
+  RenewalMode renewal_mode = RenewalMode::kAutomatic;  // Any other value overrides the view's.
 };
 
 // Plaintext, to be sent to each recipient on all of its links. This host is never a recipient.

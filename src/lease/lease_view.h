@@ -20,6 +20,13 @@ struct LeaseConfiguration {
   bool operator==(const LeaseConfiguration&) const = default;
 };
 
+// How this host renews its own lease. Every host serves both kinds, so hosts may differ.
+enum class RenewalMode {
+  kAutomatic,   // Chosen by the number of voters.
+  kAllToAll,    // One datagram to each voter.
+  kAggregated,  // Through a few collectors.
+};
+
 enum class IncarnationState {
   kNone,     // Never joined, fenced or removed.
   kActive,   // Joined and not revoked.
@@ -54,6 +61,7 @@ struct LeaseView {
   HostId leader;                     // The last known leader. Voters send their reports to it.
   std::vector<LeaseHostView> hosts;  // Indexed by HostId; element 0 is unused.
   WatchdogStatus watchdog;           // Default-constructed while the watchdog is not connected.
+  RenewalMode renewal_mode = RenewalMode::kAutomatic;
   bool pauses_on_lease_loss = false;
   bool is_disarmed = false;  // While true, only an abandoned incarnation is revocable.
 

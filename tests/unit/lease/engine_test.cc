@@ -182,6 +182,13 @@ TEST_F(LeaseEngineTest, UsesShorterOfGrantedAndOwnLeaseLength) {
   EXPECT_EQ(deliver_grant({2, 3}, prepare_grant()), now + 2s);
 }
 
+TEST_F(LeaseEngineTest, DiscardsGrantsOfOldLengthWhenLeaseIsShortened) {
+  EXPECT_EQ(deliver_grant({2}, prepare_grant()), std::nullopt);
+  now += 5s;
+  view.committed.lease = view.latest.lease = 2s;
+  EXPECT_EQ(deliver_grant({3}, prepare_grant()), std::nullopt);
+}
+
 TEST_F(LeaseEngineTest, GrantsNothingBeforeCatchUp) {
   view.may_grant = false;
   publish_view();

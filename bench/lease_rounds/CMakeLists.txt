@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+add_executable(qfence-lease-bench main.cc ${PROJECT_SOURCE_DIR}/tests/unit/lease/lease_cluster.cc)
+target_include_directories(qfence-lease-bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(qfence-lease-bench PRIVATE qfence_lease CLI11::CLI11)
+add_dependencies(benchmarks qfence-lease-bench)

@@ -1,0 +1,81 @@
+// Compares the renewal modes in virtual time: datagram rates and hosts lost under each fault.
+
+#include <CLI/CLI.hpp>
+
+#include "lease/collector_selector.h"
+#include "unit/lease/lease_cluster.h"
+
+namespace qfence {
+namespace {
+
+// Runs the cluster under its current faults, prints one row, and ends the faults.
+void measure_phase(LeaseCluster& cluster, std::string_view name, std::chrono::seconds duration) {
+  const HostSet hosts = cluster.get_all_hosts();
+  const std::size_t initial_lost_count = cluster.find_disturbed_hosts().size();
+  HostTable<std::uint64_t> initial_counts;
+  for (const HostId host : hosts) {
+    initial_counts[host] = cluster.get_host(host).datagram_count;
+  }
+  cluster.advance_time(duration);
+  std::uint64_t total_count = 0;
+  std::uint64_t highest_count = 0;
+  for (const HostId host : hosts) {
+    const std::uint64_t count = cluster.get_host(host).datagram_count - initial_counts[host];
+    total_count += count;
+    highest_count = std::max(highest_count, count);
+  }
+  cluster.heal_network();
+  cluster.degrade_network(1ms, 0);
+  cluster.advance_time(3s);
+  fmt::print("{:44}{:10}{:10}{:12}\n", name, total_count / hosts.size() / duration.count(),
+             highest_count / duration.count(),
+             cluster.find_disturbed_hosts().size() - initial_lost_count);
+  std::fflush(stdout);
+}
+
+void measure_all_phases(const LeaseClusterOptions& options) {
+  LeaseCluster cluster(options);
+  fmt::print("{:44}{:>10}{:>10}{:>12}\n", "datagrams/s sent and received by one host", "mean",
+             "busiest", "hosts lost");
+  measure_phase(cluster, "idle", 2s);
+  cluster.black_out_hosts(cluster.get_all_hosts());
+  measure_phase(cluster, "blackout of 6 s", 6s);
+  cluster.degrade_network(1500ms, 0);
+  measure_phase(cluster, "one-way delay of 1.5 s", 9s);
+
+  cluster.drop_datagrams([&](HostId from, HostId to) {
+    const auto get_quarter = [&](HostId host) {
+      return (host.get_value() - 1) * 4 / options.host_count;
+    };
+    return (get_quarter(from) ^ get_quarter(to)) == 1;
+  });
+  measure_phase(cluster, "each quarter cut from one other", 9s);
+
+  const std::vector<HostId> candidates = find_collector_candidates(cluster.get_view());
+  cluster.crash_host(candidates[0]);
+  cluster.crash_host(candidates[1]);
+  measure_phase(cluster, "crash of both active collectors", 9s);
+  for (const HostId candidate : candidates) {
+    cluster.crash_host(candidate);
+  }
+  measure_phase(cluster, "crash of the four other candidates", 9s);
+  measure_phase(cluster, "idle after those crashes", 2s);
+  cluster.degrade_network(3s, 0);
+  measure_phase(cluster, "one-way delay of 3 s", 9s);
+}
+
+}  // namespace
+}  // namespace qfence
+
+int main(int argc, char** argv) try {
+  qfence::LeaseClusterOptions options{.host_count = 80};
+  CLI::App application("Measures one renewal mode at an 8 s lease, in virtual time.");
+  application.add_option("--hosts", options.host_count)->check(CLI::Range(16, 2000));
+  application.add_flag_callback("--aggregated",
+                                [&] { options.renewal_mode = qfence::RenewalMode::kAggregated; });
+  CLI11_PARSE(application, argc, argv);
+  qfence::measure_all_phases(options);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 2;
+}

@@ -1,0 +1,54 @@
+/* Aggregated rounds: a collector forwards the holder's renewal and returns a tally. */
+
+#define MODEL_BUGS refusal_ignored, renewal_joins_open_round, answer_of_earlier_round
+#include "lease_core.inc"
+
+#define BIT(voter) (1 << voter)
+
+byte renewal;        /* On its way to the collector. */
+byte round_renewal;  /* The one that the open round carries. */
+byte round_grants;   /* Bitmap of the voters that granted the open round. */
+byte tally_renewal;  /* The tally on its way to the holder. */
+byte tally_grants;
+
+inline answer_round(voter) {
+  round_renewal > 0 ->
+  if
+  :: MAY_GRANT(voter) -> expiry[voter] = LEASE + MARGIN; round_grants = round_grants | BIT(voter)
+  :: REFUSES(voter) && BUG == refusal_ignored -> round_grants = round_grants | BIT(voter)
+  :: else
+  fi
+}
+
+inline count_tally(voter) {
+  granted[voter] = MAX(granted[voter], (tally_grants & BIT(voter) -> tally_renewal : 0))
+}
+
+active proctype Collector() {
+  do
+  :: d_step {
+       round_renewal = renewal;
+       round_grants = (BUG == answer_of_earlier_round -> round_grants : 0)
+     }
+  :: d_step { round_renewal > 0 && BUG == renewal_joins_open_round -> round_renewal = renewal }
+  :: d_step { answer_round(0) }
+  :: d_step { answer_round(1) }
+  :: d_step { answer_round(2) }
+  :: d_step { tally_renewal = round_renewal; tally_grants = round_grants }
+  od
+}
+
+active proctype Holder() {
+  do
+  :: d_step {
+       advance_core_timers();
+       COUNT_DOWN(renewal);
+       COUNT_DOWN(round_renewal);
+       COUNT_DOWN(tally_renewal);
+       tally_grants = (tally_renewal > 0 -> tally_grants : 0)
+     }
+  :: renewal = LEASE
+  :: d_step { count_tally(0); count_tally(1); count_tally(2); extend_deadline() }
+  :: d_step { deadline > 0 -> write_in_flight = 2 }
+  od
+}
