@@ -112,7 +112,9 @@ void InstanceTable::start_next_operation(Instance& instance) {
   } else if (request.goal == InstanceGoal::kSend &&
              request.target_epoch > instance.last_target_epoch &&
              instance.report.phase != InstancePhase::kStandby) {
-    instance.needs_resume = true;
+    if (std::exchange(instance.needs_resume, true)) {
+      actions_.push_back({InstanceOperation::kResume, request});  // Ends the previous transfer.
+    }
     instance.last_target_epoch = request.target_epoch;
     actions_.push_back({InstanceOperation::kSend, request});
   }

@@ -63,13 +63,12 @@ class Supervisor {
   void handle_line(const std::string& line) {
     if (line.starts_with("send ")) {
       send_arguments_ = line.substr(line.find(' '));
-      // A transfer to an earlier target is cancelled first.
-      should_resume_ |= migration_.valid();
     } else if (line == "resume") {
       send_arguments_.clear();
       request_resume();
     } else if (line == "shutdown") {
-      const std::future<Status> shutdown = start_call(virDomainShutdown, "shut down the domain");
+      [[maybe_unused]] const std::future<Status> shutdown =
+          start_call(virDomainShutdown, "shut down the domain");
       qemu_.wait_for_exit(from_milliseconds(options_.shutdown_timeout_ms));
       std::_Exit(EXIT_SUCCESS);
     }

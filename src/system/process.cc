@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "system/files.h"
+#include "system/socket_address.h"
 
 namespace qfence {
 namespace {
@@ -51,6 +52,20 @@ bool Process::are_all_threads_stopped() const {
     }
   }
   return !error;
+}
+
+void Process::enable_reset_on_exit() const {
+  std::error_code error;
+  std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", pid_), error);
+  for (; link != std::filesystem::directory_iterator(); link.increment(error)) {
+    // Only sockets are copied: closing a file on lost storage could block.
+    if (std::filesystem::read_symlink(link->path(), error).native().starts_with("socket:")) {
+      const int number = std::atoi(link->path().filename().c_str());
+      const FileDescriptor socket(
+          static_cast<int>(::syscall(SYS_pidfd_getfd, pidfd_.get(), number, 0)));
+      enable_reset_on_close(socket.get());
+    }
+  }
 }
 
 std::string Process::read_identity() const {

@@ -28,6 +28,9 @@ class Process {
   bool wait_for_exit(Duration timeout) const;
   bool has_exited() const { return wait_for_exit(0s); }
   bool are_all_threads_stopped() const;
+  // Makes the exit of the process drop the unsent data of its current sockets. Skips sockets to
+  // which the caller has no access.
+  void enable_reset_on_exit() const;
   // The boot id and the start time. Together with the process id they are unique.
   std::string read_identity() const;
 

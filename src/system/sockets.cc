@@ -1,7 +1,10 @@
 #include "system/sockets.h"
 
+#include <fcntl.h>
 #include <netinet/tcp.h>
 #include <sys/resource.h>
+
+#include <algorithm>
 
 #include "system/files.h"
 
@@ -44,6 +47,11 @@ void raise_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void reserve_descriptor_table(int descriptor_count) {
+  const FileDescriptor last(
+      ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(descriptor_count, ::getdtablesize()) - 1));
 }
 
 }  // namespace qfence

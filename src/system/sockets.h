@@ -17,4 +17,8 @@ SocketAddress get_local_address(int socket);
 // Raises the soft RLIMIT_NOFILE to the hard limit.
 void raise_descriptor_limit();
 
+// Grows the descriptor table. Call it before starting a thread: afterwards, each doubling of the
+// table blocks for an RCU grace period; see journal/watchdog.md.
+void reserve_descriptor_table(int descriptor_count);
+
 }  // namespace qfence

@@ -89,6 +89,10 @@ void InstanceProcess::send_line(const std::string& line) const {
 // process.
 void InstanceProcess::send_signal(int signal_number) {
   last_signal_ = signal_number;
+  if (guest_.is_open()) {
+    // Otherwise the kernel would deliver QEMU's buffered writes whenever a storage path heals.
+    guest_.enable_reset_on_exit();
+  }
   get_vm_process().send_signal(signal_number);
   if (signal_number == SIGKILL && is_guest_ && !is_creating_guest_) {
     child_.get_process().send_signal(SIGKILL);

@@ -21,6 +21,7 @@
 namespace qfence {
 namespace {
 
+constexpr int kReservedDescriptorCount = 2048;
 constexpr Duration kStopPollInterval = 5ms;
 constexpr Duration kResetWarningTime = 100ms;
 constexpr Duration kSuspendThreshold = 10ms;
@@ -242,6 +243,7 @@ FileDescriptor open_shutdown_signals() {
 
 Status run_watchdog(const WatchdogOptions& options) {
   raise_descriptor_limit();
+  reserve_descriptor_table(kReservedDescriptorCount);
   // This precedes the opening of the device, which would cancel a pending reset.
   const Result<RuntimeDirectory> directory = RuntimeDirectory::acquire(options.runtime_directory);
   QFENCE_RETURN_IF_ERROR(directory);

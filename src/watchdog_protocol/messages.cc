@@ -3,7 +3,6 @@
 #include "watchdog_protocol/messages.h"
 
 #include <algorithm>
-#include <cstring>
 #include <tuple>
 #include <type_traits>
 
@@ -106,8 +105,7 @@ bool decode_value(std::string_view& input, Value& value) {
     if (input.size() < sizeof(value)) {
       return false;
     }
-    std::memcpy(&value, input.data(), sizeof(value));
-    input.remove_prefix(sizeof(value));
+    input.remove_prefix(input.copy(reinterpret_cast<char*>(&value), sizeof(value)));
     return true;
   }
 }

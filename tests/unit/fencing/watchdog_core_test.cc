@@ -248,6 +248,7 @@ TEST_F(WatchdogCoreTest, SourceSendsOnceForEachTargetAndResumesOnce) {
   EXPECT_THAT(send_request(InstanceGoal::kSend, 5, 6), ElementsAre(kSend));
   report_phase(InstancePhase::kSendFailed, 5);
   EXPECT_THAT(send_request(InstanceGoal::kSend, 5, 6), IsEmpty());
+  EXPECT_THAT(send_request(InstanceGoal::kSend, 5, 7), ElementsAre(kResume, kSend));
   EXPECT_THAT(send_request(InstanceGoal::kRun, 5), ElementsAre(kResume));
   EXPECT_THAT(send_request(InstanceGoal::kRun, 5), IsEmpty());
 }

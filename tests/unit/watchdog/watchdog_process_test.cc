@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "system/sockets.h"
 #include "unit/watchdog/watchdog_fixture.h"
 #include "watchdog_protocol/packet_socket.h"
 
@@ -158,6 +159,18 @@ TEST_F(WatchdogGuestTest, GuestIsKilledAfterItsDriverEnds) {
   find_process().send_signal(SIGKILL);
   EXPECT_TRUE(guest.wait_for_exit(10s));
   EXPECT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
+}
+
+TEST_F(WatchdogGuestTest, KillResetsStorageConnectionOfGuest) {
+  const FileDescriptor listener = open_tcp_listener(*parse_ip_address("127.0.0.1")).value();
+  write_guest_driver(fmt::format("exec 5<>/dev/tcp/127.0.0.1/{}; {}",
+                                 get_local_address(listener.get()).get_port(), kAttachCommands));
+  start_host(3s);
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
+  const FileDescriptor connection(::accept(listener.get(), nullptr, nullptr));
+  char byte = 0;
+  EXPECT_EQ(::recv(connection.get(), &byte, 1, 0), -1);
+  EXPECT_EQ(errno, ECONNRESET);
 }
 
 TEST_F(WatchdogGuestTest, HungCreationNeverCountsAsStoppedAndResetsHost) {
