@@ -1,2 +1,2 @@
 find_package(tomlplusplus REQUIRED)
-qfence_add_library(config qfence_cluster qfence_system tomlplusplus::tomlplusplus)
+qfence_add_library(config qfence_security tomlplusplus::tomlplusplus)

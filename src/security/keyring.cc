@@ -42,10 +42,7 @@ const security_pb::Member* Keyring::find_member(HostId host) const {
 
 bool Keyring::is_authorized(HostId host, const KeyId& key_id) const {
   if (const security_pb::Member* member = find_member(host)) {
-    return host != self_ && member->credentials().identity() == key_id.identity &&
-           std::ranges::any_of(member->credentials().keys(), [&](const auto& key) {
-             return key.generation() <= key_id.generation;
-           });
+    return host != self_ && is_key_current(member->credentials(), key_id);
   }
   // The bound keeps tables that are indexed by HostId small.
   constexpr std::uint64_t kMaxUnknownHostCount = 1 << 14;
@@ -84,6 +81,11 @@ bool Keyring::select_active_key(const security_pb::HostCredentials& credentials)
     }
   }
   return false;
+}
+
+bool is_key_current(const security_pb::HostCredentials& credentials, const KeyId& key_id) {
+  return credentials.identity() == key_id.identity &&
+         std::ranges::any_of(credentials.keys(), [&](const auto& key) { return key.generation() <= key_id.generation; });
 }
 
 const security_pb::PublicKey* find_public_key(const security_pb::Member* member,

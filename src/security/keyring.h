@@ -46,6 +46,9 @@ class Keyring {
 };
 using KeyringPointer = std::shared_ptr<const Keyring>;
 
+// Whether key_id is listed in `credentials`, or is a later generation of the same identity.
+bool is_key_current(const security_pb::HostCredentials& credentials, const KeyId& key_id);
+// `member` may be null.
 const security_pb::PublicKey* find_public_key(const security_pb::Member* member,
                                               std::uint32_t generation);
 

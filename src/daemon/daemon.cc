@@ -1,0 +1,257 @@
+#include "daemon/daemon.h"
+
+#include "config/configured_keyring.h"
+#include "security/tokens.h"
+#include "system/clock.h"
+
+namespace qfence {
+namespace {
+
+// While the node thread is this far behind, its datagrams are dropped.
+constexpr std::size_t kMaxPendingTaskCount = 8192;
+
+std::vector<SocketAddress> parse_listen_addresses(const DaemonConfig& config) {
+  std::vector<SocketAddress> addresses(config.listen_addresses.size());
+  std::ranges::transform(config.listen_addresses, addresses.begin(),
+                         [](const std::string& text) { return *parse_socket_address(text); });
+  return addresses;
+}
+
+Result<std::unique_ptr<HostRuntime>> create_runtime(std::optional<HostRuntimeOptions> options,
+                                                    const std::string& host_name) {
+  if (!options) {
+    return nullptr;
+  }
+  options->host_name = host_name;
+  return HostRuntime::create(*options);
+}
+
+std::optional<LeaseExtensionSender> make_extension_sender(const DaemonConfig& config) {
+  if (!config.runtime) {
+    return std::nullopt;
+  }
+  return LeaseExtensionSender(config.runtime->watchdog_directory);
+}
+
+ApiCertificate get_api_certificate(const Keyring& keyring) {
+  return {keyring.get_active_key().pem, keyring.get_active_key().pem};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Daemon>> Daemon::start_daemon(const DaemonConfig& config) {
+  const Result<KeyringPointer> keyring = load_configured_keyring(config);
+  QFENCE_RETURN_IF_ERROR(keyring);
+  const std::string& host_name = (*keyring)->get_own_member().name();
+  // The lock of the state directory proves that the previous daemon has exited.
+  Result<OpenedStateStore> store = StateStore::open_directory(
+      config.state_directory, {(*keyring)->get_member_list().cluster_id(), (*keyring)->get_self()});
+  QFENCE_RETURN_IF_ERROR(store);
+  if (!store->corruption.empty()) {
+    write_log(LogLevel::kError, "the state was corrupt; recovering from peers",
+              {{"error", store->corruption}});
+  }
+  Result<DatagramSockets> sockets =
+      DatagramSockets::open_sockets(parse_listen_addresses(config), config.dscp);
+  QFENCE_RETURN_IF_ERROR(sockets);
+  Result<std::unique_ptr<HostRuntime>> runtime = create_runtime(config.runtime, host_name);
+  QFENCE_RETURN_IF_ERROR(runtime);
+
+  std::unique_ptr<Daemon> daemon(
+      new Daemon(config, *keyring, std::move(*store), std::move(*runtime), std::move(*sockets)));
+  QFENCE_RETURN_IF_ERROR(daemon->open_endpoints(config));
+  write_log(LogLevel::kInfo, "started",
+            {{"host", host_name}, {"version", QFENCE_VERSION}, {"api", config.api_listen_address}});
+  return daemon;
+}
+
+Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, OpenedStateStore store,
+               std::unique_ptr<HostRuntime> runtime, DatagramSockets sockets)
+    : boot_id_(generate_random_id()),
+      event_log_(keyring->get_own_member().name()),
+      store_(std::move(store.store)),
+      runtime_(std::move(runtime)),
+      node_({.self = keyring->get_self(), .random_seed = generate_random_id()}, store.state,
+            runtime_ ? runtime_->get_remembered_mark() : std::nullopt, read_monotonic_time()),
+      backend_(keyring->get_self(), node_, tasks_),
+      api_(backend_),
+      transport_(keyring, {boot_id_, config.uses_datagram_fallback}),
+      disk_(std::in_place, tasks_),
+      lease_(keyring, boot_id_, std::move(sockets), make_extension_sender(config),
+             make_lease_callbacks()),
+      keys_(keyring, config.keys_directory, *disk_,
+            std::bind_front(&Daemon::distribute_keyring, this)) {}
+
+// Callbacks of API calls must be destroyed before api_.
+Daemon::~Daemon() {
+  api_.stop();
+  disk_.reset();
+  tasks_.discard_tasks();
+  backend_.discard_requests();
+}
+
+bool Daemon::run_until_signal(int signal_descriptor) {
+  const std::vector<int> descriptors{tasks_.get_descriptor(), transport_.get_poll_descriptor(),
+                                     runtime_ ? runtime_->get_poll_descriptor() : -1,
+                                     signal_descriptor};
+  while (true) {
+    for (const ReceivedMessage& message : transport_.take_messages()) {
+      node_.handle_message(message.from, message.bytes, read_monotonic_time());
+    }
+    apply_node_output();
+    if (node_.is_host_shutdown_complete()) {
+      return false;
+    }
+    const MonotonicTime deadline = std::min(node_.get_next_wakeup(), transport_.get_next_wakeup());
+    for (const int descriptor : wait_until_readable(descriptors, deadline)) {
+      if (descriptor == tasks_.get_descriptor()) {
+        tasks_.run_tasks();
+      } else if (descriptor == transport_.get_poll_descriptor()) {
+        transport_.handle_events(read_monotonic_time());
+      } else if (descriptor == signal_descriptor) {
+        return true;
+      } else {
+        receive_runtime_output();
+      }
+    }
+  }
+}
+
+bool Daemon::finish_write(Duration timeout) {
+  api_.stop();
+  const MonotonicTime deadline = read_monotonic_time() + timeout;
+  while (is_writing_ && read_monotonic_time() < deadline) {
+    wait_until_readable({tasks_.get_descriptor()}, deadline);
+    tasks_.run_tasks();
+  }
+  return !is_writing_;
+}
+
+Status Daemon::open_endpoints(const DaemonConfig& config) {
+  if (!config.event_log.empty()) {
+    QFENCE_RETURN_IF_ERROR(event_log_.open_file(config.event_log));
+  }
+  QFENCE_RETURN_IF_ERROR(transport_.listen_on_links(parse_listen_addresses(config)));
+  // Loads the stored state, without which the API would refuse every token.
+  apply_node_output();
+  QFENCE_RETURN_IF_ERROR(api_.set_certificate(get_api_certificate(*keys_.get_keyring())));
+  const SocketAddress api_address = *parse_socket_address(config.api_listen_address);
+  QFENCE_RETURN_IF_ERROR(api_.start(format_ip_address(api_address), api_address.get_port()));
+  return {};
+}
+
+LeaseThreadCallbacks Daemon::make_lease_callbacks() {
+  const auto handle_report = [this](std::shared_ptr<const LeaseReport> report,
+                                    std::vector<std::uint8_t> link_masks) {
+    tasks_.post_task([this, report = std::move(report), link_masks = std::move(link_masks)] {
+      event_log_.record_lease_report(*backend_.get_published_view().lease, *report,
+                                     node_.get_state());
+      backend_.publish_lease_report(report, link_masks);
+      node_.handle_lease_report(report);
+    });
+  };
+  const auto handle_peer_datagrams = [this](std::vector<ReceivedDatagram> datagrams) {
+    if (tasks_.count_tasks() >= kMaxPendingTaskCount) {
+      return;
+    }
+    tasks_.post_task([this, datagrams = std::move(datagrams)] {
+      for (const ReceivedDatagram& datagram : datagrams) {
+        transport_.handle_datagram(datagram, read_monotonic_time());
+      }
+    });
+  };
+  return {handle_report, handle_peer_datagrams};
+}
+
+void Daemon::distribute_keyring(const KeyringPointer& keyring) {
+  lease_.set_keyring(keyring);
+  transport_.set_keyring(keyring, read_monotonic_time());
+  if (const Status status = api_.set_certificate(get_api_certificate(*keyring)); !status) {
+    write_log(LogLevel::kError, "the API keeps its previous certificate",
+              {{"error", status.error().message}});
+  }
+}
+
+void Daemon::receive_runtime_output() {
+  const HostRuntimeOutput output = runtime_->take_output();
+  if (output.capacity) {
+    node_.set_detected_capacity({static_cast<std::int64_t>(output.capacity->memory_mib),
+                                 output.capacity->vcpus});
+  }
+  if (output.is_storage_reachable) {
+    node_.handle_storage_health(*output.is_storage_reachable);
+  }
+  if (output.status) {
+    node_.handle_watchdog_status(*output.status);
+    backend_.publish_watchdog_status(*output.status);
+  }
+  for (const InstanceReport& report : output.reports) {
+    event_log_.record_instance_report(report, node_.get_state());
+    node_.handle_instance_report(report);
+  }
+  for (const std::string& warning : output.warnings) {
+    write_log(LogLevel::kWarning, warning);
+  }
+}
+
+// NodeOutput and LeaseEngine state the constraints on this order.
+void Daemon::apply_node_output() {
+  const MonotonicTime now = read_monotonic_time();
+  NodeOutput output = node_.take_output(now, to_milliseconds(read_clock(CLOCK_REALTIME)));
+  if (output.write) {
+    submit_write(std::move(*output.write));
+  }
+  if (output.have_credentials_changed) {
+    keys_.update_members(node_.get_state());
+  }
+  if (output.lease_view) {
+    lease_.publish_view(output.lease_view);
+  }
+  lease_.set_applied_index(node_.get_state().get_revision());
+  event_log_.record_output(output);
+  event_log_.flush_rows();
+
+  for (const PeerMessage& message : output.messages) {
+    transport_.send_message(message.to, message.bytes, now);
+  }
+  flush_transport();
+  if (runtime_) {
+    if (output.watchdog_policy) {
+      runtime_->send_policy(*output.watchdog_policy);
+    }
+    for (const InstanceCommand& command : output.instance_commands) {
+      runtime_->send_command(command);
+    }
+  }
+
+  backend_.publish_output(output, now);
+  if (!output.events.empty()) {
+    api_.publish_events(std::move(output.events));
+  }
+  status_log_.log_changes(backend_.get_published_view());
+}
+
+void Daemon::submit_write(WriteBatch batch) {
+  is_writing_ = true;
+  const auto handle_completion = [this, mark = batch.mark, sequence = batch.sequence] {
+    if (runtime_) {
+      runtime_->store_mark(mark);
+    }
+    node_.handle_persisted(sequence, read_monotonic_time());
+    is_writing_ = false;
+  };
+  disk_->submit_write([this, batch = std::move(batch)] { return store_->write_batch(batch); },
+                      handle_completion);
+}
+
+void Daemon::flush_transport() {
+  PeerTransportOutput output = transport_.take_output(read_monotonic_time());
+  if (!output.datagrams.empty()) {
+    lease_.send_peer_datagrams(std::move(output.datagrams));
+  }
+  for (const std::string& diagnostic : output.diagnostics) {
+    write_log(LogLevel::kDebug, diagnostic);
+  }
+}
+
+}  // namespace qfence

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+
+#include "api/api_server.h"
+#include "config/daemon_config.h"
+#include "daemon/event_log.h"
+#include "daemon/key_manager.h"
+#include "daemon/lease_thread.h"
+#include "daemon/node_backend.h"
+#include "daemon/status_log.h"
+#include "hypervisor/host_runtime.h"
+#include "storage/state_store.h"
+#include "transport/peer_transport.h"
+
+namespace qfence {
+
+// Drives a Node on the calling thread, and connects it to the lease, disk and API threads, its peers
+// and its watchdog.
+class Daemon {
+ public:
+  static Result<std::unique_ptr<Daemon>> start_daemon(const DaemonConfig& config);
+  ~Daemon();
+
+  // Handles inputs until signal_descriptor is readable (true) or a host shutdown is complete.
+  bool run_until_signal(int signal_descriptor);
+  void begin_host_shutdown() { node_.begin_host_shutdown(); }
+  // Waits for the outstanding write, so that the watchdog's mark matches the disk and the next
+  // daemon needs no recovery. After a timeout (false), the destructor would block on the disk.
+  bool finish_write(Duration timeout);
+
+ private:
+  Daemon(const DaemonConfig& config, const KeyringPointer& keyring, OpenedStateStore store,
+         std::unique_ptr<HostRuntime> runtime, DatagramSockets sockets);
+
+  Status open_endpoints(const DaemonConfig& config);
+  LeaseThreadCallbacks make_lease_callbacks();
+  void distribute_keyring(const KeyringPointer& keyring);
+  void receive_runtime_output();
+  void apply_node_output();
+  void submit_write(WriteBatch batch);
+  void flush_transport();
+
+  const std::uint64_t boot_id_;
+  TaskQueue tasks_;
+  EventLog event_log_;
+  StatusLog status_log_;
+  std::unique_ptr<StateStore> store_;     // For the disk thread only.
+  std::unique_ptr<HostRuntime> runtime_;  // Null on a host without a hypervisor.
+  Node node_;
+  NodeBackend backend_;
+  ApiServer api_;
+  PeerTransport transport_;
+  std::optional<DiskThread> disk_;  // Empty only during destruction.
+  LeaseThread lease_;
+  KeyManager keys_;
+  bool is_writing_ = false;
+};
+
+}  // namespace qfence

@@ -1,0 +1,105 @@
+#include "daemon/event_log.h"
+
+#include <fcntl.h>
+
+#include "system/clock.h"
+#include "system/files.h"
+
+namespace qfence {
+
+Status EventLog::open_file(const std::filesystem::path& path) {
+  file_.reset(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
+  if (!file_.is_open()) {
+    return make_errno_error("open event_log " + path.string());
+  }
+  // Ends a row that a crash left incomplete.
+  char last_byte = 0;
+  if (::pread(file_.get(), &last_byte, 1, ::lseek(file_.get(), -1, SEEK_END)) == 1 &&
+      last_byte != '\n') {
+    rows_ = "\n";
+  }
+  return {};
+}
+
+void EventLog::record_output(const NodeOutput& output) {
+  if (output.elected_term) {
+    write_log(LogLevel::kInfo, "elected", {{"term", output.elected_term->get_value()}});
+    add_row("host", {{"host", host_name_},
+                     {"event", "elected"},
+                     {"reason", fmt::format("term {}", *output.elected_term)}});
+  }
+  if (output.are_events_from_leader) {
+    for (const ClusterEvent& event : output.events) {
+      record_event(event);
+    }
+  }
+  for (const InstanceCommand& command : output.instance_commands) {
+    if (command.goal == InstanceGoal::kRun) {
+      add_row("stage", {{"stage", "launch_requested"},
+                        {"vm", command.spec->name()},
+                        {"epoch", command.epoch.get_value()}});
+    }
+  }
+}
+
+void EventLog::record_instance_report(const InstanceReport& report, const ClusterState& state) {
+  if (const Vm* vm = state.find_vm(report.vm);
+      vm != nullptr && report.phase == InstancePhase::kRunning) {
+    add_row("stage",
+            {{"stage", "disk_opened"}, {"vm", vm->get_name()}, {"epoch", report.epoch.get_value()}});
+  }
+}
+
+void EventLog::record_lease_report(const LeaseReport& previous, const LeaseReport& report,
+                                   const ClusterState& state) {
+  const auto record_additions = [&](std::string_view stage, auto list) {
+    for (const auto& entry : report.*list) {
+      const Host* host = state.find_host(entry.host);
+      if (host != nullptr && std::ranges::none_of(previous.*list, [&](const auto& other) {
+            return other.host == entry.host && other.incarnation == entry.incarnation;
+          })) {
+        add_row("stage", {{"stage", stage}, {"host", host->get_name()}});
+      }
+    }
+  };
+  record_additions("revoke_proposed", &LeaseReport::revocable);
+  record_additions("fence_proposed", &LeaseReport::fenceable);
+}
+
+void EventLog::flush_rows() {
+  if (const Status status = write_all(file_.get(), std::exchange(rows_, {})); !status) {
+    write_log(LogLevel::kWarning, "event_log rows were lost", {{"error", status.error().message}});
+  }
+}
+
+void EventLog::record_event(const ClusterEvent& event) {
+  const std::string reason = describe_reason(event);
+  const LogField revision{"revision", event.revision.get_value()};
+  if (!event.vm.empty()) {
+    const bool is_removed = event.kind == ClusterEventKind::kVmRemoved;
+    add_row("vm", {revision,
+                   {"vm", event.vm},
+                   {"host", event.host},
+                   {"state", is_removed ? "removed" : get_state_name(event.state)},
+                   {"epoch", event.epoch.get_value()},
+                   {"reason", reason}});
+    return;
+  }
+  LogFields fields{revision, {"event", get_event_name(event.kind)}, {"reason", reason}};
+  if (!event.host.empty()) {
+    fields.push_back({"host", event.host});
+    fields.push_back({"incarnation", event.incarnation.get_value()});
+  }
+  write_log(LogLevel::kInfo, "committed", fields);
+  add_row(event.host.empty() ? "cluster" : "host", std::move(fields));
+}
+
+void EventLog::add_row(std::string_view type, LogFields fields) {
+  if (file_.is_open()) {
+    const auto time_ns = static_cast<std::uint64_t>(read_clock(CLOCK_MONOTONIC).count());
+    fields.insert(fields.begin(), {{"time_ns", time_ns}, {"source", host_name_}, {"type", type}});
+    rows_.append(format_json_object(fields)).push_back('\n');
+  }
+}
+
+}  // namespace qfence

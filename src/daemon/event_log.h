@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "daemon/log.h"
+#include "node/node.h"
+#include "system/file_descriptor.h"
+
+namespace qfence {
+
+// Writes the event log of docs/configuration.md. Rows are buffered until flush_rows(). Host and
+// cluster events also go to the daemon's log, even if no file is open.
+class EventLog {
+ public:
+  explicit EventLog(std::string host_name) : host_name_(std::move(host_name)) {}
+
+  Status open_file(const std::filesystem::path& path);
+
+  void record_output(const NodeOutput& output);
+  void record_instance_report(const InstanceReport& report, const ClusterState& state);
+  // Records the incarnations that have become revocable or fenceable since `previous`.
+  void record_lease_report(const LeaseReport& previous, const LeaseReport& report,
+                           const ClusterState& state);
+  // Drops the rows if the write fails.
+  void flush_rows();
+
+ private:
+  void record_event(const ClusterEvent& event);
+  void add_row(std::string_view type, LogFields fields);
+
+  std::string host_name_;
+  FileDescriptor file_;
+  std::string rows_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "cluster/cluster_state.h"
+#include "daemon/disk_thread.h"
+#include "security/keyring.h"
+
+namespace qfence {
+
+// Keeps the keyring, and its copy in keys_directory, in step with the replicated state. For the
+// node thread only.
+class KeyManager {
+ public:
+  using ChangeHandler = std::function<void(const KeyringPointer&)>;
+
+  KeyManager(KeyringPointer keyring, std::filesystem::path keys_directory, DiskThread& disk,
+             ChangeHandler handle_change);
+
+  const KeyringPointer& get_keyring() const { return keyring_; }
+  // Ignores a state that is older than the member list, so a stale disk undoes no revocation.
+  void update_members(const ClusterState& state);
+  // Calls `done` once `key` is durable.
+  void add_own_key(HostKey key, TaskQueue::Task done);
+
+ private:
+  void replace_keyring(KeyringPointer keyring, TaskQueue::Task done);
+
+  KeyringPointer keyring_;
+  std::filesystem::path keys_directory_;
+  DiskThread& disk_;
+  ChangeHandler handle_change_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "daemon/task_queue.h"
+#include "hypervisor/lease_extension_sender.h"
+#include "lease/lease_engine.h"
+#include "transport/datagram_protocol.h"
+#include "transport/datagram_sockets.h"
+
+namespace qfence {
+
+// Called on the lease thread. They must not block.
+struct LeaseThreadCallbacks {
+  std::function<void(std::shared_ptr<const LeaseReport>, std::vector<std::uint8_t> link_masks)>
+      handle_report;
+  std::function<void(std::vector<ReceivedDatagram>)> handle_peer_datagrams;
+};
+
+// Runs the lease engine and owns the UDP sockets. It waits for no other thread, disk or stream.
+// The methods are thread-safe.
+class LeaseThread {
+ public:
+  LeaseThread(const KeyringPointer& keyring, std::uint64_t boot_id, DatagramSockets sockets,
+              std::optional<LeaseExtensionSender> watchdog, LeaseThreadCallbacks callbacks);
+  ~LeaseThread();
+
+  // The engine handles `view` before any datagram that arrives after this call.
+  void publish_view(std::shared_ptr<const LeaseView> view);
+  void set_applied_index(LogIndex index) { applied_index_ = index; }
+  void set_keyring(KeyringPointer keyring);
+  void send_peer_datagrams(std::vector<OutgoingDatagram> datagrams);
+
+ private:
+  void run_loop();
+  void receive_inputs();
+  void send_outputs();
+
+  DatagramSockets sockets_;
+  DatagramProtocol protocol_;
+  LeaseEngine engine_;
+  std::optional<LeaseExtensionSender> watchdog_;
+  LeaseThreadCallbacks callbacks_;
+  TaskQueue tasks_;
+  std::atomic<LogIndex> applied_index_;
+  bool is_stopping_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace qfence

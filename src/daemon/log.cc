@@ -1,0 +1,36 @@
+#include "daemon/log.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+namespace qfence {
+
+void configure_log(const std::string& level) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("qfenced"));
+  spdlog::set_level(spdlog::level::from_str(level));
+  // The message supplies the remaining members and the closing brace.
+  spdlog::set_pattern(R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l",%v)",
+                      spdlog::pattern_time_type::utc);
+}
+
+void write_log(LogLevel level, std::string_view message, LogFields fields) {
+  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                                  spdlog::level::err};
+  const spdlog::level::level_enum spdlog_level = kLevels[static_cast<std::size_t>(level)];
+  if (spdlog::should_log(spdlog_level)) {
+    fields.insert(fields.begin(), {"message", message});
+    spdlog::log(spdlog_level, format_json_object(fields).substr(1));
+  }
+}
+
+std::string format_json_object(const LogFields& fields) {
+  nlohmann::ordered_json object;
+  for (const LogField& field : fields) {
+    std::visit([&](auto value) { object[std::string(field.key)] = value; }, field.value);
+  }
+  return object.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+}
+
+}  // namespace qfence

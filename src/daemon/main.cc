@@ -1,0 +1,71 @@
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "config/configured_keyring.h"
+#include "daemon/command_line.h"
+#include "daemon/daemon.h"
+#include "system/sockets.h"
+
+namespace qfence {
+namespace {
+
+// Must precede the start of any thread, which inherits the signal mask.
+FileDescriptor open_signal_descriptor() {
+  std::signal(SIGPIPE, SIG_IGN);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGUSR1}) {
+    sigaddset(&signals, signal_number);
+  }
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
+}
+
+Status run_daemon(const DaemonCommandLine& command_line) {
+  constexpr Duration kFinalWriteTimeout = 2s;
+  const Result<DaemonConfig> config =
+      load_daemon_config(command_line.config_path, command_line.overrides);
+  QFENCE_RETURN_IF_ERROR(config);
+  if (command_line.is_check_only) {
+    return load_configured_keyring(*config).map([](const KeyringPointer& keyring) {
+      fmt::print("The configuration of host {} is valid.\n", keyring->get_own_member().name());
+    });
+  }
+  configure_log(config->log_level);
+  raise_descriptor_limit();
+  const FileDescriptor signals = open_signal_descriptor();
+  const Result<std::unique_ptr<Daemon>> started = Daemon::start_daemon(*config);
+  QFENCE_RETURN_IF_ERROR(started);
+  Daemon& daemon = **started;
+
+  signalfd_siginfo signal{};
+  while (daemon.run_until_signal(signals.get()) &&
+         ::read(signals.get(), &signal, sizeof(signal)) > 0 && signal.ssi_signo == SIGUSR1) {
+    write_log(LogLevel::kInfo, "host shutdown: handing over VMs and leadership");
+    daemon.begin_host_shutdown();
+  }
+  write_log(LogLevel::kInfo, "exiting");
+  if (!daemon.finish_write(kFinalWriteTimeout)) {
+    std::_Exit(EXIT_SUCCESS);
+  }
+  return {};
+}
+
+}  // namespace
+}  // namespace qfence
+
+int main(int argument_count, char** arguments) try {
+  const auto command_line = qfence::parse_command_line(argument_count, arguments);
+  if (!command_line) {
+    return command_line.error();
+  }
+  if (const qfence::Status status = qfence::run_daemon(*command_line); !status) {
+    fmt::print(stderr, "qfenced: {}\n", status.error().message);
+    return qfence::kFailedStartExitStatus;
+  }
+  return EXIT_SUCCESS;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "qfenced: %s\n", error.what());
+  return EXIT_FAILURE;
+}

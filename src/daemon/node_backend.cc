@@ -1,0 +1,74 @@
+#include "daemon/node_backend.h"
+
+#include "system/clock.h"
+
+namespace qfence {
+
+NodeBackend::NodeBackend(HostId self, Node& node, TaskQueue& node_tasks)
+    : node_(node), node_tasks_(node_tasks), view_{.self = self} {}
+
+void NodeBackend::submit_change(ChangeRequest request, RevisionCallback done) {
+  node_tasks_.post_task([this, request = std::move(request), done = std::move(done)]() mutable {
+    node_.submit_change(register_callback(std::move(done)), request, read_monotonic_time());
+  });
+}
+
+void NodeBackend::submit_read(StatusCallback done) {
+  RevisionCallback callback = [done = std::move(done)](const Result<LogIndex>& revision) {
+    done(revision.map([](LogIndex) {}));
+  };
+  node_tasks_.post_task([this, callback = std::move(callback)]() mutable {
+    node_.submit_read(register_callback(std::move(callback)), read_monotonic_time());
+  });
+}
+
+void NodeBackend::accept_bare_majority(StatusCallback done) {
+  node_tasks_.post_task(
+      [this, done = std::move(done)] { done(node_.accept_bare_majority(read_monotonic_time())); });
+}
+
+std::shared_ptr<const ClusterState> NodeBackend::get_local_state() {
+  const std::lock_guard lock(view_mutex_);
+  return view_.state;
+}
+
+LocalView NodeBackend::get_local_view() {
+  const std::lock_guard lock(view_mutex_);
+  return view_;
+}
+
+void NodeBackend::publish_output(const NodeOutput& output, MonotonicTime now) {
+  std::shared_ptr<const ClusterState> state =
+      output.has_state_changed ? std::make_shared<const ClusterState>(node_.get_state())
+                               : view_.state;
+  NodeStatus status = node_.get_status();
+  {
+    const std::lock_guard lock(view_mutex_);
+    view_.state.swap(state);
+    view_.node = std::move(status);
+    view_.cluster_time_ms = node_.get_cluster_time_ms(now);
+  }
+  for (const RequestOutcome& outcome : output.outcomes) {
+    callbacks_.extract(outcome.id).mapped()(outcome.status.map([&] { return outcome.revision; }));
+  }
+}
+
+void NodeBackend::publish_lease_report(std::shared_ptr<const LeaseReport> report,
+                                       std::vector<std::uint8_t> link_masks) {
+  for (std::size_t index = 0; index < std::min(link_masks.size(), report->hosts.size()); ++index) {
+    if (report->hosts[index].is_silent) {
+      link_masks[index] = 0;
+    }
+  }
+  const std::lock_guard lock(view_mutex_);
+  view_.lease = std::move(report);
+  view_.link_masks = std::move(link_masks);
+}
+
+void NodeBackend::publish_watchdog_status(const WatchdogStatus& status) {
+  const std::lock_guard lock(view_mutex_);
+  // HostRuntime reports the default status while no watchdog is connected.
+  view_.watchdog = status == WatchdogStatus() ? std::nullopt : std::optional(status);
+}
+
+}  // namespace qfence

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+
+#include "api/api_backend.h"
+
+namespace qfence {
+
+// Logs each change of the leader, the quorum, the recovery and the watchdog's phase.
+class StatusLog {
+ public:
+  void log_changes(const LocalView& view);
+
+ private:
+  HostId leader_;
+  bool has_quorum_ = false;
+  bool is_synchronized_ = false;
+  std::optional<WatchdogPhase> watchdog_phase_;
+};
+
+}  // namespace qfence
