@@ -26,6 +26,7 @@ std::vector<Command> get_all_commands() {
            get_cluster_commands,
            get_token_commands,
            get_event_commands,
+           get_setup_commands,
            get_lab_commands,
            get_documentation_commands,
        }) {

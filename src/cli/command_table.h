@@ -21,5 +21,6 @@ std::vector<Command> get_token_commands();
 std::vector<Command> get_event_commands();
 std::vector<Command> get_documentation_commands();
 std::vector<Command> get_lab_commands();
+std::vector<Command> get_setup_commands();
 
 }  // namespace qfence::cli
