@@ -1,5 +1,4 @@
-find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 qfence_add_library(daemon qfence_api qfence_config qfence_hypervisor qfence_node qfence_storage
-                   qfence_transport nlohmann_json::nlohmann_json spdlog::spdlog Threads::Threads)
+                   qfence_transport qfence_json spdlog::spdlog Threads::Threads)
 qfence_add_program(qfenced qfence_daemon)

@@ -1,6 +1,7 @@
 #include "daemon/daemon.h"
 
 #include "config/configured_keyring.h"
+#include "daemon/credential_routes.h"
 #include "security/tokens.h"
 #include "system/clock.h"
 
@@ -135,6 +136,7 @@ Status Daemon::open_endpoints(const DaemonConfig& config) {
   // Loads the stored state, without which the API would refuse every token.
   apply_node_output();
   QFENCE_RETURN_IF_ERROR(api_.set_certificate(get_api_certificate(*keys_.get_keyring())));
+  add_credential_routes(api_, backend_, keys_);
   const SocketAddress api_address = *parse_socket_address(config.api_listen_address);
   QFENCE_RETURN_IF_ERROR(api_.start(format_ip_address(api_address), api_address.get_port()));
   return {};

@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "json/json.h"
+
 namespace qfence {
 
 void configure_log(const std::string& level) {
@@ -26,11 +28,11 @@ void write_log(LogLevel level, std::string_view message, LogFields fields) {
 }
 
 std::string format_json_object(const LogFields& fields) {
-  nlohmann::ordered_json object;
+  Json object;
   for (const LogField& field : fields) {
     std::visit([&](auto value) { object[std::string(field.key)] = value; }, field.value);
   }
-  return object.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+  return dump_json(object);
 }
 
 }  // namespace qfence
