@@ -90,7 +90,7 @@ void Invocation::print_result(const Json& result, std::string_view text) const {
 
 ExitStatus Invocation::report_status(const Status& status) const {
   if (status && std::ferror(stdout) == 0) {
-    return ExitStatus::kSuccess;
+    return has_negative_result_ ? ExitStatus::kRefused : ExitStatus::kSuccess;
   }
   const Error error =
       status ? Error{ErrorCode::kSystem, "cannot write to standard output"} : status.error();

@@ -43,6 +43,8 @@ class Invocation {
   void print_result(const Json& result, std::string_view text) const;
   // After this call, an error no longer means that nothing was stored.
   void record_stored_change(std::uint64_t revision) { stored_revision_ = revision; }
+  // The printed result reports a problem, so the exit status is kRefused even without an error.
+  void record_negative_result() { has_negative_result_ = true; }
   // Prints the error, if any.
   ExitStatus report_status(const Status& status) const;
 
@@ -50,6 +52,7 @@ class Invocation {
   Arguments arguments_;
   std::optional<ApiClient> client_;
   std::optional<std::uint64_t> stored_revision_;
+  bool has_negative_result_ = false;
 };
 
 // Writes to standard output and flushes it.

@@ -1,17 +1,24 @@
-// Commands that create or change keys and membership.
+// Commands that set up and check a cluster, its members and their keys.
 
+#include <iostream>
 #include <nlohmann/json.hpp>
 
 #include "cli/command_table.h"
 #include "cli/invocation.h"
 #include "cluster/founding.h"
+#include "config/daemon_config.h"
+#include "setup/doctor.h"
 #include "setup/founding.h"
+#include "setup/host_directory.h"
+#include "setup/join.h"
+#include "setup/key_rotation.h"
 #include "system/files.h"
 
 namespace qfence::cli {
 namespace {
 
-Status write_cluster(const Invocation& invocation, const std::optional<cluster_pb::Backup>& backup) {
+Status write_cluster(const Invocation& invocation,
+                     const std::optional<cluster_pb::Backup>& backup) {
   Result<ClusterDescription> description = load_cluster_description(invocation.get_string("FILE"));
   QFENCE_RETURN_IF_ERROR(description);
   const std::string directory = invocation.get_string("--output");
@@ -29,7 +36,9 @@ Status write_cluster(const Invocation& invocation, const std::optional<cluster_p
   return {};
 }
 
-Status initialize_cluster(Invocation& invocation) { return write_cluster(invocation, std::nullopt); }
+Status initialize_cluster(Invocation& invocation) {
+  return write_cluster(invocation, std::nullopt);
+}
 
 Status restore_cluster(Invocation& invocation) {
   constexpr std::size_t kMaxBackupBytes = std::size_t{1} << 30;
@@ -44,18 +53,161 @@ Status restore_cluster(Invocation& invocation) {
   return write_cluster(invocation, *backup);
 }
 
+Status add_host(Invocation& invocation) {
+  constexpr std::uint64_t kDefaultTimeToLiveS = 900;
+  constexpr std::uint64_t kMaxTimeToLiveS = 86400;
+  const Result<std::uint64_t> memory_mib = invocation.get_integer("--memory-mib", 0);
+  QFENCE_RETURN_IF_ERROR(memory_mib);
+  const Result<std::uint64_t> vcpus = invocation.get_integer("--vcpus", 0);
+  QFENCE_RETURN_IF_ERROR(vcpus);
+  const Result<std::uint64_t> ttl_s =
+      invocation.get_integer("--ttl-s", kDefaultTimeToLiveS, kMaxTimeToLiveS);
+  QFENCE_RETURN_IF_ERROR(ttl_s);
+  const Result<ClientConfig> config = invocation.load_config();
+  QFENCE_RETURN_IF_ERROR(config);
+
+  cluster_pb::HostSpec host;
+  host.set_name(invocation.get_string("NAME"));
+  host.set_rack(invocation.get_string("--rack"));
+  host.set_is_witness(invocation.has_argument("--witness"));
+  for (const std::string& address : invocation.get_list("--address")) {
+    host.add_addresses(address);
+  }
+  host.set_api_address(invocation.get_string("--api-address"));
+  host.set_memory_mib(*memory_mib);
+  host.set_vcpus(*vcpus);
+  const Result<std::string> token = invite_host(*config, host, std::chrono::seconds(*ttl_s));
+  QFENCE_RETURN_IF_ERROR(token);
+  invocation.print_result({{"token", *token}, {"ttl_s", *ttl_s}},
+                          fmt::format("Run this on {} within {} s:\n\nqfence host join {}\n",
+                                      host.name(), *ttl_s, *token));
+  return {};
+}
+
+Status join_host(Invocation& invocation) {
+  std::string token = invocation.get_string("TOKEN");
+  if (token == "-") {
+    std::cin >> token;
+  }
+  const std::filesystem::path directory =
+      invocation.has_argument("--directory")
+          ? std::filesystem::path(invocation.get_string("--directory"))
+          : std::filesystem::path(kDefaultDaemonConfigPath).parent_path();
+  std::vector<std::string> settings = invocation.get_list("--set");
+  for (const std::string key : {"listen", "storage"}) {
+    if (invocation.has_argument("--" + key)) {
+      settings.push_back(format_assignment(key, invocation.get_list("--" + key)));
+    }
+  }
+  const Result<std::string> name = join_cluster(token, directory, settings);
+  QFENCE_RETURN_IF_ERROR(name);
+  const std::string config_path = directory / kDaemonConfigName;
+  invocation.print_result(
+      {{"host", *name}, {"config", config_path}},
+      fmt::format("Host {} is a voter. Review {}, and start qfenced.\n", *name, config_path));
+  return {};
+}
+
+Status rotate_keys(Invocation& invocation) {
+  if (invocation.has_argument("--ca") && invocation.has_argument("HOST")) {
+    return make_error(ErrorCode::kInvalidArgument, "--ca rotates every host's key; omit HOST");
+  }
+  const Result<ClientConfig> config = invocation.load_config();
+  QFENCE_RETURN_IF_ERROR(config);
+  const Result<RotationResult> result =
+      invocation.has_argument("--ca") ? replace_authority(*config)
+                                      : rotate_host_keys(*config, invocation.get_list("HOST"));
+  QFENCE_RETURN_IF_ERROR(result);
+  if (!result->failures.empty()) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "rotated the keys of {} hosts; the old keys of these may still work, so run "
+                      "the command again:\n{}",
+                      result->rotated_hosts.size(), fmt::join(result->failures, "\n"));
+  }
+  invocation.print_result(
+      {{"rotated_hosts", result->rotated_hosts}},
+      fmt::format("Rotated the keys of {} hosts.\n", result->rotated_hosts.size()));
+  return {};
+}
+
+Status run_doctor(Invocation& invocation) {
+  std::optional<std::filesystem::path> daemon_config;
+  if (invocation.has_argument("--daemon-config")) {
+    daemon_config = invocation.get_string("--daemon-config");
+  } else if (std::error_code error;
+             std::filesystem::exists(kDefaultDaemonConfigPath, error) || error) {
+    daemon_config = kDefaultDaemonConfigPath;
+  }
+  Json checks = Json::array();
+  std::string text;
+  for (const HostCheck& check : run_doctor_checks(invocation.get_client(), daemon_config)) {
+    checks.push_back({{"subject", check.subject},
+                      {"passed", check.has_passed},
+                      {"finding", check.finding},
+                      {"remedy", check.remedy}});
+    text +=
+        fmt::format("{:6}{}: {}\n", check.has_passed ? "ok" : "FAIL", check.subject, check.finding);
+    if (!check.has_passed) {
+      text += fmt::format("      fix: {}\n", check.remedy);
+      invocation.record_negative_result();
+    }
+  }
+  invocation.print_result({{"checks", checks}}, text);
+  return {};
+}
+
 }  // namespace
 
 std::vector<Command> get_setup_commands() {
   const Parameter description{"FILE", Arity::kRequired, "The cluster description, in TOML"};
   const Parameter output{"--output", Arity::kRequired, "A new or empty directory"};
   return {
-      {"cluster", "init", "Write the keys, configuration and state of a new cluster",
-       {description, output}, initialize_cluster},
-      {"cluster", "restore", "Like init, with the VMs, rules and settings of a backup",
-       {description, output, {"--backup", Arity::kRequired, "The output of `cluster backup`"},
+      {"cluster",
+       "init",
+       "Write the keys, configuration and state of a new cluster",
+       {description, output},
+       initialize_cluster},
+      {"cluster",
+       "restore",
+       "Like init, with the VMs, rules and settings of a backup",
+       {description,
+        output,
+        {"--backup", Arity::kRequired, "The output of `cluster backup`"},
         {"--old-hosts-are-stopped", Arity::kFlag, "Confirm that no host of the old cluster runs"}},
        restore_cluster},
+      {"cluster",
+       "rotate-keys",
+       "Replace hosts' keys while the cluster runs",
+       {{"HOST", Arity::kZeroOrMore, "Default: every host"},
+        {"--ca", Arity::kFlag, "Also replace the CA"}},
+       rotate_keys},
+      {"host",
+       "add",
+       "Invite a host, and print the command with which it joins",
+       {{"NAME", Arity::kRequired, "The new host's name"},
+        {"--address", Arity::kOneOrMore, "The IP:PORT of each link"},
+        {"--api-address", Arity::kRequired, "The IP:PORT of its HTTP API"},
+        {"--rack", Arity::kOptional, "Required, except for a witness"},
+        {"--witness", Arity::kFlag, "The host votes, and runs no VM"},
+        {"--memory-mib", Arity::kOptional, "Memory for VMs; default: detected"},
+        {"--vcpus", Arity::kOptional, "vCPUs for VMs; default: detected"},
+        {"--ttl-s", Arity::kOptional, "Lifetime of the token; default 900"}},
+       add_host},
+      {"host",
+       "join",
+       "Make this machine a voter, and write its keys and configuration",
+       {{"TOKEN", Arity::kRequired, "The token of `host add`, or - to read standard input"},
+        {"--directory", Arity::kOptional, "Default: /etc/qfence"},
+        {"--listen", Arity::kZeroOrMore,
+         "The local IP:PORT of each link, if it is not the advertised one"},
+        {"--storage", Arity::kZeroOrMore, "The IP:PORT of each block service shard"},
+        {"--set", Arity::kZeroOrMore, "Another key of qfenced.toml, as KEY=TOML_VALUE"}},
+       join_host},
+      {"",
+       "doctor",
+       "Check this host and the cluster, and say how to fix each finding",
+       {{"--daemon-config", Arity::kOptional, "Default: /etc/qfence/qfenced.toml, if it exists"}},
+       run_doctor},
   };
 }
 

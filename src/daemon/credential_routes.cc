@@ -10,25 +10,26 @@ void CredentialCall::respond_with_message(const google::protobuf::Message& messa
 }
 
 void CredentialCall::commit_command(cluster_pb::Command command) const {
-  backend.submit_change({std::move(command), route_call->actor, route_call->request.idempotency_key},
-                        [call = route_call](const Result<LogIndex>& result) {
-                          call->respond(result.map([](LogIndex revision) {
-                            return HttpResponse{
-                                .body = format_json_object({{"revision", revision.get_value()}})};
-                          }));
-                        });
+  backend.submit_change(
+      {std::move(command), route_call->actor, route_call->request.idempotency_key},
+      [call = route_call](const Result<LogIndex>& result) {
+        call->respond(result.map([](LogIndex revision) {
+          return HttpResponse{.body = format_json_object({{"revision", revision.get_value()}})};
+        }));
+      });
 }
 
 void add_credential_routes(ApiServer& server, NodeBackend& backend, KeyManager& keys) {
   for (const auto make_routes : {make_rotation_routes, make_join_routes}) {
     for (const CredentialRoute& route : make_routes()) {
       const auto handle = [&backend, &keys, route](const RouteCallPointer& route_call) {
-        backend.submit_read([route, call = CredentialCall{route_call, backend, keys}](Status status) {
-          status = status ? route.handle(call) : status;
-          if (!status) {
-            call.route_call->respond(tl::unexpected(status.error()));
-          }
-        });
+        backend.submit_read(
+            [route, call = CredentialCall{route_call, backend, keys}](Status status) {
+              status = status ? route.handle(call) : status;
+              if (!status) {
+                call.route_call->respond(tl::unexpected(status.error()));
+              }
+            });
       };
       server.add_route({route.method, route.path, route.access, handle});
     }

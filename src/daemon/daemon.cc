@@ -177,8 +177,8 @@ void Daemon::distribute_keyring(const KeyringPointer& keyring) {
 void Daemon::receive_runtime_output() {
   const HostRuntimeOutput output = runtime_->take_output();
   if (output.capacity) {
-    node_.set_detected_capacity({static_cast<std::int64_t>(output.capacity->memory_mib),
-                                 output.capacity->vcpus});
+    node_.set_detected_capacity(
+        {static_cast<std::int64_t>(output.capacity->memory_mib), output.capacity->vcpus});
   }
   if (output.is_storage_reachable) {
     node_.handle_storage_health(*output.is_storage_reachable);

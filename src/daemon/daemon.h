@@ -15,8 +15,8 @@
 
 namespace qfence {
 
-// Drives a Node on the calling thread, and connects it to the lease, disk and API threads, its peers
-// and its watchdog.
+// Drives a Node on the calling thread, and connects it to the lease, disk and API threads, its
+// peers and its watchdog.
 class Daemon {
  public:
   static Result<std::unique_ptr<Daemon>> start_daemon(const DaemonConfig& config);

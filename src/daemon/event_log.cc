@@ -45,8 +45,9 @@ void EventLog::record_output(const NodeOutput& output) {
 void EventLog::record_instance_report(const InstanceReport& report, const ClusterState& state) {
   if (const Vm* vm = state.find_vm(report.vm);
       vm != nullptr && report.phase == InstancePhase::kRunning) {
-    add_row("stage",
-            {{"stage", "disk_opened"}, {"vm", vm->get_name()}, {"epoch", report.epoch.get_value()}});
+    add_row(
+        "stage",
+        {{"stage", "disk_opened"}, {"vm", vm->get_name()}, {"epoch", report.epoch.get_value()}});
   }
 }
 

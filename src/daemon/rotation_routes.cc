@@ -21,7 +21,8 @@ std::uint32_t get_next_generation(const Keyring& keyring) {
 void commit_credentials(const CredentialCall& call,
                         const security_pb::HostCredentials& credentials) {
   cluster_pb::Command command;
-  command.mutable_set_host_credentials()->set_host(call.keys.get_keyring()->get_own_member().name());
+  command.mutable_set_host_credentials()->set_host(
+      call.keys.get_keyring()->get_own_member().name());
   command.mutable_set_host_credentials()->set_credentials(credentials.SerializeAsString());
   call.commit_command(std::move(command));
 }
@@ -82,7 +83,8 @@ Status install_key(const std::shared_ptr<std::string>& private_key, const Creden
 }
 
 Status activate_newest_key(const CredentialCall& call) {
-  security_pb::HostCredentials credentials = call.keys.get_keyring()->get_own_member().credentials();
+  security_pb::HostCredentials credentials =
+      call.keys.get_keyring()->get_own_member().credentials();
   if (credentials.keys_size() == 2 &&
       credentials.keys(0).generation() < credentials.keys(1).generation()) {
     credentials.mutable_keys()->SwapElements(0, 1);

@@ -85,7 +85,9 @@ bool Keyring::select_active_key(const security_pb::HostCredentials& credentials)
 
 bool is_key_current(const security_pb::HostCredentials& credentials, const KeyId& key_id) {
   return credentials.identity() == key_id.identity &&
-         std::ranges::any_of(credentials.keys(), [&](const auto& key) { return key.generation() <= key_id.generation; });
+         std::ranges::any_of(credentials.keys(), [&](const auto& key) {
+           return key.generation() <= key_id.generation;
+         });
 }
 
 const security_pb::PublicKey* find_public_key(const security_pb::Member* member,

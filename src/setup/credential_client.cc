@@ -11,7 +11,8 @@ Result<security_pb::KeyInventory> fetch_key_inventory(ApiClient& client) {
 
 Result<std::string> post_message(ApiClient& client, const std::string& target,
                                  const google::protobuf::Message& body) {
-  return client.fetch_bytes({"POST", target, encode_message_json(body), generate_idempotency_key()});
+  return client.fetch_bytes(
+      {"POST", target, encode_message_json(body), generate_idempotency_key()});
 }
 
 Result<CertificateAuthority> load_authority(const std::filesystem::path& key_file) {

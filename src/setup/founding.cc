@@ -24,7 +24,8 @@ struct Secrets {
 // Adds the public counterpart of each secret to `founding`.
 Result<Secrets> generate_secrets(cluster_pb::Founding& founding) {
   Secrets secrets;
-  founding.set_cluster_id(fmt::format("{:016x}{:016x}", generate_random_id(), generate_random_id()));
+  founding.set_cluster_id(
+      fmt::format("{:016x}{:016x}", generate_random_id(), generate_random_id()));
   founding.set_cluster_credentials(secrets.authority.get_certificate_pem());
   cluster_pb::ApiToken& token = *founding.add_api_tokens();
   token.set_name("admin");
@@ -99,8 +100,8 @@ Status write_host_files(const std::filesystem::path& directory,
 }  // namespace
 
 Result<ClusterState> create_cluster(ClusterDescription description,
-                                   const std::optional<cluster_pb::Backup>& backup,
-                                   const std::filesystem::path& output_directory) {
+                                    const std::optional<cluster_pb::Backup>& backup,
+                                    const std::filesystem::path& output_directory) {
   std::error_code error;
   if (std::filesystem::exists(output_directory, error) &&
       !std::filesystem::is_empty(output_directory, error)) {
@@ -110,9 +111,9 @@ Result<ClusterState> create_cluster(ClusterDescription description,
   const Result<Secrets> secrets = generate_secrets(description.founding);
   QFENCE_RETURN_IF_ERROR(secrets);
   const std::int64_t wall_time_ms = to_milliseconds(read_clock(CLOCK_REALTIME));
-  Result<ClusterState> state = backup
-                                   ? make_restored_state(description.founding, *backup, wall_time_ms)
-                                   : make_founding_state(description.founding, wall_time_ms);
+  Result<ClusterState> state =
+      backup ? make_restored_state(description.founding, *backup, wall_time_ms)
+             : make_founding_state(description.founding, wall_time_ms);
   QFENCE_RETURN_IF_ERROR(state);
   QFENCE_RETURN_IF_ERROR(create_private_directory(output_directory));
   const Status status =

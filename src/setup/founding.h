@@ -12,7 +12,7 @@ namespace qfence {
 // output_directory, which must be absent or empty and stays empty after a failure. With `backup`,
 // the cluster starts with its VMs, rules and settings. Returns the founding state.
 Result<ClusterState> create_cluster(ClusterDescription description,
-                                   const std::optional<cluster_pb::Backup>& backup,
-                                   const std::filesystem::path& output_directory);
+                                    const std::optional<cluster_pb::Backup>& backup,
+                                    const std::filesystem::path& output_directory);
 
 }  // namespace qfence

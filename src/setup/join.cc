@@ -50,7 +50,11 @@ Result<Candidate> fetch_invitation(ApiClient& client, const std::string& secret)
   security_pb::JoinRequest request;
   request.set_proof(hash_token(secret));
   const Result<security_pb::JoinResponse> response =
-      client.fetch_bytes({.method = "POST", .target = "/v1/join", .body = encode_message_json(request), .is_read_only = true})
+      client
+          .fetch_bytes({.method = "POST",
+                        .target = "/v1/join",
+                        .body = encode_message_json(request),
+                        .is_read_only = true})
           .and_then(decode_message_json<security_pb::JoinResponse>);
   QFENCE_RETURN_IF_ERROR(response);
   const Result<HostKey> key =
@@ -100,7 +104,8 @@ Status commit_membership(ApiClient& client, const std::string& secret, const Can
   request.set_proof(hash_token(secret));
   request.set_commit(true);
   const Result<security_pb::JoinResponse> response =
-      post_message(client, "/v1/join", request).and_then(decode_message_json<security_pb::JoinResponse>);
+      post_message(client, "/v1/join", request)
+          .and_then(decode_message_json<security_pb::JoinResponse>);
   if (response) {
     return write_host_directory(directory, daemon_config, response->members(), candidate.key);
   }

@@ -14,7 +14,8 @@ constexpr Duration kHostTimeout = 15s;
 Status install_new_key(const CertificateAuthority& authority, ApiClient& client,
                        const HostEntry& host) {
   const Result<security_pb::PreparedKey> key =
-      client.fetch_bytes({"POST", "/v1/keys/prepare"}).and_then(decode_message_json<security_pb::PreparedKey>);
+      client.fetch_bytes({"POST", "/v1/keys/prepare"})
+          .and_then(decode_message_json<security_pb::PreparedKey>);
   QFENCE_RETURN_IF_ERROR(key);
   const Result<std::string> chain =
       authority.issue_certificate({.key_id = {host.credentials().identity(), key->generation()},

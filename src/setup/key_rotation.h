@@ -17,8 +17,8 @@ struct RotationResult {
 Result<RotationResult> rotate_host_keys(const ClientConfig& config,
                                         const std::vector<std::string>& host_names);
 
-// Rotates every host's key under a new CA. If no host fails, the cluster then stops trusting the old
-// CA, and config.ca_file and config.ca_key_file are replaced.
+// Rotates every host's key under a new CA. If no host fails, the cluster then stops trusting the
+// old CA, and config.ca_file and config.ca_key_file are replaced.
 Result<RotationResult> replace_authority(const ClientConfig& config);
 
 }  // namespace qfence
