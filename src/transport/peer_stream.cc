@@ -174,4 +174,12 @@ Status PeerStream::accept_greeting(const Keyring& keyring) {
   return {};
 }
 
+void PeerStream::queue_frame(std::uint64_t sequence, std::string_view bytes) {
+  const FrameHeader header{static_cast<std::uint32_t>(bytes.size()), sequence,
+                           received_byte_count_};
+  output_.append(encode_header(header)).append(bytes);
+  queued_byte_count_ += sizeof(header) + bytes.size();
+  unacknowledged_since_.reset();
+}
+
 }  // namespace qfence
