@@ -108,6 +108,7 @@ TEST_F(DatagramProtocolTest, DeliversAtMostOnceUnderRandomReplaysAndRestarts) {
 
   delivered_count = packets.size();
   transmit_payload(kFirstHost, "may be lost");
+  transmit_payload(kSecondHost, "may be lost");
   EXPECT_THAT(transmit_payload(kFirstHost, "a"), ElementsAre("a"));
 }
 
