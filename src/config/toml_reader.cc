@@ -9,10 +9,28 @@ namespace qfence {
 namespace {
 
 constexpr std::size_t kMaxFileBytes = 4 << 20;
+// toml++ recurses once for each part of a dotted key. A list of 2,048 addresses has 6,144 dots.
+constexpr std::size_t kMaxDotsPerLine = 8192;
+
+Status check_key_depth(std::string_view text, const std::string& source_name) {
+  std::size_t line_number = 1;
+  std::size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxDotsPerLine) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: the line has more than {} dots",
+                        source_name, line_number, kMaxDotsPerLine);
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
 Result<toml::table> parse_toml(std::string_view text, const std::string& source_name) {
+  QFENCE_RETURN_IF_ERROR(check_key_depth(text, source_name));
   try {
     return toml::parse(text, std::string_view(source_name));
   } catch (const toml::parse_error& error) {

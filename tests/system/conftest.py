@@ -26,6 +26,7 @@ from pathlib import Path
 
 import pytest
 
+from direct_cluster import open_direct_cluster
 from qfence_lab.console import Console
 from qfence_lab.limits import count_cores
 from qfence_lab.live import LiveLab
@@ -116,3 +117,10 @@ def start_lab(request, tmp_path_factory):
 def start_module_lab(request, tmp_path_factory):
     """Like start_lab, for a module-scoped fixture whose lab several tests share."""
     yield from provide_live_labs(request, tmp_path_factory)
+
+
+@pytest.fixture
+def direct_cluster(tmp_path):
+    """A DirectCluster that is not yet initialized."""
+    with open_direct_cluster(tmp_path / "cluster") as cluster:
+        yield cluster

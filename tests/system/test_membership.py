@@ -1,0 +1,124 @@
+"""Joining and removing hosts, and rotating their keys."""
+
+import shutil
+import time
+
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.live import wait_until
+
+ADD_VM = ("vm", "add", "db", "--memory-mib", 1024, "--vcpus", 1)
+
+
+def test_join_token_works_once_and_expires(direct_cluster):
+    direct_cluster.start_new_cluster(3)
+    token = direct_cluster.invite_host(4)
+    expiring_token = direct_cluster.invite_host(5, "--ttl-s", 1)
+    assert direct_cluster.list_names("host") == ["h1", "h2", "h3"]
+    assert direct_cluster.join_host(4, token[:40]).returncode == 2
+    assert direct_cluster.join_host(4, token).returncode == 0
+    direct_cluster.start_hosts(4)
+    direct_cluster.wait_for_hosts(1, 2, 3, 4)
+
+    time.sleep(1)
+    for refused_token in (token, expiring_token):
+        result = direct_cluster.join_host(5, refused_token)
+        assert result.returncode == 1
+        assert "expired or used" in result.stderr
+    assert not (direct_cluster.get_host_directory(5) / "keys").exists()
+    assert direct_cluster.list_names("host", via=4) == ["h1", "h2", "h3", "h4"]
+
+
+def test_cluster_grows_from_one_host_and_outlives_it(direct_cluster):
+    direct_cluster.start_new_cluster(1)
+    direct_cluster.get_json(*ADD_VM)
+    direct_cluster.add_host(2)
+    direct_cluster.add_host(3)
+    direct_cluster.stop_hosts(1)
+    direct_cluster.wait_for_hosts(2, 3)
+    assert direct_cluster.list_names("vm", via=3) == ["db"]
+
+
+def test_removed_host_is_ignored_even_after_its_name_is_reused(direct_cluster, tmp_path):
+    direct_cluster.start_new_cluster(4)
+    directory = direct_cluster.get_host_directory(4)
+    direct_cluster.stop_hosts(4)
+    direct_cluster.wait_for_hosts(1, 2, 3)
+    direct_cluster.get_json("host", "remove", "h4")
+    directory.rename(tmp_path / "removed")
+    direct_cluster.add_host(4)
+    direct_cluster.stop_hosts(4)
+    term = direct_cluster.get_json("status")["quorum"]["term"]
+
+    shutil.rmtree(directory)
+    (tmp_path / "removed").rename(directory)
+    direct_cluster.start_hosts(4)
+    direct_cluster.assert_isolation(4)
+    assert direct_cluster.get_json("status", via=1)["quorum"]["term"] == term
+
+
+def test_wiped_host_catches_up_although_it_knows_no_current_member(direct_cluster):
+    direct_cluster.start_new_cluster(3)
+    direct_cluster.stop_hosts(1)
+    direct_cluster.wait_for_hosts(2, 3)
+    for number in (4, 5, 6):
+        direct_cluster.add_host(number)
+    for number in (2, 3):
+        direct_cluster.stop_hosts(number)
+        direct_cluster.wait_for_hosts(*direct_cluster.daemons)
+        direct_cluster.get_json("host", "remove", f"h{number}", via=4)
+
+    shutil.rmtree(direct_cluster.get_host_directory(1) / "state")
+    direct_cluster.start_hosts(1)
+    direct_cluster.wait_for_hosts(1, 4, 5, 6)
+    assert direct_cluster.list_names("host", via=1) == ["h1", "h4", "h5", "h6"]
+
+
+def test_rotation_revokes_the_old_key(direct_cluster, tmp_path):
+    direct_cluster.start_new_cluster(3)
+    keys_directory = direct_cluster.get_host_directory(3) / "keys"
+    shutil.copytree(keys_directory, tmp_path / "old-keys")
+    assert direct_cluster.get_json("cluster", "rotate-keys", "h3")["rotated_hosts"] == ["h3"]
+    direct_cluster.stop_hosts(3)
+    assert [path.name for path in keys_directory.glob("*.pem")] == ["host-2.pem"]
+
+    direct_cluster.start_hosts(3, arguments=["--set", f'keys_directory="{tmp_path}/old-keys"'])
+    direct_cluster.assert_isolation(3)
+    direct_cluster.stop_hosts(3)
+    direct_cluster.start_hosts(3)
+    direct_cluster.wait_for_hosts(1, 2, 3)
+
+
+def test_ca_replacement_resumes_after_a_host_was_down(direct_cluster):
+    direct_cluster.start_new_cluster(3)
+    key_path = direct_cluster.directory / "ca.key"
+    old_key = key_path.read_text()
+    direct_cluster.stop_hosts(3)
+    direct_cluster.wait_for_hosts(1, 2)
+    result = direct_cluster.run_cli("cluster", "rotate-keys", "--ca")
+    assert result.returncode == 3
+    assert "keys of 2 hosts" in result.stderr and "h3: " in result.stderr
+    assert "previous CA" in direct_cluster.run_cli("doctor").stdout
+
+    direct_cluster.start_hosts(3)
+    direct_cluster.wait_for_hosts(1, 2, 3)
+    direct_cluster.get_json("cluster", "rotate-keys", "--ca")
+    direct_cluster.stop_hosts(1, 2, 3)
+    direct_cluster.start_hosts(1, 2, 3)
+    direct_cluster.wait_for_hosts(1, 2, 3)
+    direct_cluster.add_host(4)
+    key_path.write_text(old_key)
+    assert "was replaced" in direct_cluster.run_cli("cluster", "rotate-keys").stderr
+
+
+def test_rotation_stops_no_vm_and_recovery_works_afterwards(start_lab):
+    lab = start_lab(make_small_fleet(rack_count=4, witness=True))
+    for arguments in ([], ["--ca"]):
+        result = lab.run_cli("cluster", "rotate-keys", *arguments)
+        assert result.stdout == "Rotated the keys of 5 hosts.\n", result.stderr
+    lost_vms = {name for name, vm in lab.get_vms().items() if vm["host"] == "r1-h1"}
+    lab.inject("crash", hosts=["r1"])
+    wait_until(lambda: all(vm["state"] == "running" and vm["host"] != "r1-h1"
+                           for vm in lab.get_vms(via="r2").values()))
+    evidence = lab.stop()
+    assert evidence.get_fenced_hosts() == {"r1-h1"}
+    assert evidence.get_interrupted_vms() == lost_vms
