@@ -71,4 +71,10 @@ void NodeBackend::publish_watchdog_status(const WatchdogStatus& status) {
   view_.watchdog = status == WatchdogStatus() ? std::nullopt : std::optional(status);
 }
 
+RequestId NodeBackend::register_callback(RevisionCallback done) {
+  last_request_id_ = last_request_id_.get_next();
+  callbacks_.emplace(last_request_id_, std::move(done));
+  return last_request_id_;
+}
+
 }  // namespace qfence
