@@ -6,12 +6,12 @@
 namespace qfence {
 
 // Chooses the collectors for this host's aggregated renewals. All hosts derive the same candidates
-// from the configuration, so their renewals meet in the same rounds.
+// from the replicated state, so their renewals meet in the same rounds.
 class CollectorSelector {
  public:
   explicit CollectorSelector(const LeaseContext& context) : context_(context) {}
 
-  void handle_view(const LeaseView& previous);
+  void handle_view();
   void record_majority_tally(HostId collector, MonotonicTime now);
   // The candidates up to the second responsive one, or all of them if `is_overdue`.
   std::vector<HostId> select_collectors(bool is_overdue, MonotonicTime now) const;

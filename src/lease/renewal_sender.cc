@@ -14,7 +14,7 @@ RenewalSender::RenewalSender(LeaseContext& context, LeaseHolder& holder,
 
 void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
   const LeaseView& view = *context_.view;
-  collectors_.handle_view(previous);
+  collectors_.handle_view();
   if (view.watchdog.incarnation != previous.watchdog.incarnation ||
       view.watchdog.abandoned_lease != previous.watchdog.abandoned_lease ||
       view.committed.lease != previous.committed.lease || view.may_grant != previous.may_grant) {

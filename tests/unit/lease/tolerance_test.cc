@@ -222,6 +222,7 @@ TEST_F(AggregatedRoundsTest, SurvivorsRenewDirectlyAfterLossOfEveryCandidate) {
   cluster.black_out_hosts(candidates);
   cluster.advance_time(12s);
   EXPECT_EQ(cluster.find_disturbed_hosts(), candidates);
+  EXPECT_LT(measure_datagram_rate(2s), 80U) << "other hosts replace the fenced candidates";
 }
 
 TEST_F(AggregatedRoundsTest, HostWithBareMajorityAndNoCollectorKeepsItsLease) {
