@@ -44,6 +44,7 @@ class SimulatedNetwork {
       return fault.end_time <= scheduler_.get_time();
     });
     Duration delay = random_.draw_duration(100us, 400us);
+    bool is_duplicated = false;
     for (const NetworkFault& fault : faults_) {
       const auto matches = [&](HostId first, HostId second) {
         return fault.hosts[first.get_value()] && fault.peers[second.get_value()];
@@ -55,11 +56,12 @@ class SimulatedNetwork {
         return;
       }
       delay += fault.delay + random_.draw_duration(0s, fault.jitter);
-      // A duplicate can arrive so late that it reaches the recipient's next boot.
-      if (random_.draw_percent(fault.duplicate_percent)) {
-        scheduler_.schedule_task(
-            delay + random_.draw_duration(0s, random_.draw_percent(50) ? 10ms : 15s), deliver);
-      }
+      is_duplicated |= random_.draw_percent(fault.duplicate_percent);
+    }
+    // A duplicate can arrive so late that it reaches the recipient's next boot.
+    if (is_duplicated) {
+      scheduler_.schedule_task(
+          delay + random_.draw_duration(0s, random_.draw_percent(50) ? 10ms : 15s), deliver);
     }
     scheduler_.schedule_task(delay, std::move(deliver));
   }

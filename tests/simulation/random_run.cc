@@ -164,7 +164,21 @@ class RandomRun {
     if (lost_hosts.none() && needs_override()) {
       throw NeedsOperator();
     }
+    trace_hosts();
     QFENCE_REQUIRE(false, "P3: two minutes after {}, {}", cause, problem);
+  }
+
+  void trace_hosts() {
+    for (const HostId host : cluster_.get_voters()) {
+      if (const Node* node = cluster_.get_host(host).get_daemon().find_node()) {
+        const auto [raft, is_synchronized, relay, request_count] = node->get_status();
+        environment_.trace_event(
+            "host {}: term={} leader={} trust={} snapshot={} commit={} durable={} last={} "
+            "synchronized={} relay={}",
+            host, raft.term, raft.leader, static_cast<int>(raft.trust), raft.snapshot_index,
+            raft.commit_index, raft.durable_index, raft.last_index, is_synchronized, relay);
+      }
+    }
   }
 
   // True if neither a majority has recovered nor three quarters have a usable disk, in a

@@ -57,7 +57,7 @@ TEST(MembershipTest, RefusesAVoterThatWouldLeaveNoRunningMajority) {
   const Status status =
       cluster.wait_for_outcome(cluster.submit_change(cluster.find_follower(1), command));
   ASSERT_FALSE(status);
-  EXPECT_THAT(status.error().message, testing::HasSubstr("2 of the resulting 4 are running"));
+  EXPECT_THAT(status.error().message, testing::HasSubstr("start the missing hosts first"));
 }
 
 }  // namespace qfence
