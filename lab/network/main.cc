@@ -51,6 +51,7 @@ Status run_network(const char* topology_path) {
       read_file(topology_path, kMaxTopologyBytes).and_then(parse_topology);
   QFENCE_RETURN_IF_ERROR(topology);
   raise_descriptor_limit();
+  reserve_descriptor_table(1 << 16);
   Conditions conditions{.powered_off_hosts = HostSet(topology->host_indexes.size())};
   std::deque<Worker> workers;
   QFENCE_RETURN_IF_ERROR(start_workers(*topology, conditions, workers));

@@ -84,6 +84,7 @@ int run_server(const Arguments& arguments) {
     return report_error(options.error(), kExitFailedStart);
   }
   raise_descriptor_limit();
+  reserve_descriptor_table(1 << 16);
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails like any other.
   const FileDescriptor stop_signal = open_stop_signal();
   Server server(*options);

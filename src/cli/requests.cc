@@ -43,8 +43,8 @@ std::vector<Parameter> make_read_parameters(std::vector<Parameter> parameters) {
 std::string make_query(const Invocation& invocation, const std::vector<std::string>& keys) {
   std::string query;
   for (const std::string& key : keys) {
-    if (invocation.has_argument("--" + key)) {
-      query = append_query(query, key, invocation.get_string("--" + key));
+    if (const std::string option = "--" + key; invocation.has_argument(option)) {
+      query = append_query(query, key, invocation.get_string(option));
     }
   }
   return query;
