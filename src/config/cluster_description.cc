@@ -94,6 +94,7 @@ Status validate_daemon_table(toml::table* table, const std::filesystem::path& pa
 
 std::string merge_daemon_config(toml::table config, const toml::table& defaults,
                                 const cluster_pb::HostSpec& host) {
+  config.is_inline(false);
   config.insert(defaults.begin(), defaults.end());
   toml::array listen;
   listen.insert(listen.end(), host.addresses().begin(), host.addresses().end());

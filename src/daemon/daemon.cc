@@ -183,6 +183,9 @@ void Daemon::receive_runtime_output() {
   if (output.is_storage_reachable) {
     node_.handle_storage_health(*output.is_storage_reachable);
   }
+  if (output.status == WatchdogStatus()) {
+    node_.handle_watchdog_reconnect();
+  }
   if (output.status) {
     node_.handle_watchdog_status(*output.status);
     backend_.publish_watchdog_status(*output.status);

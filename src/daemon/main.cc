@@ -34,6 +34,7 @@ Status run_daemon(const DaemonCommandLine& command_line) {
   }
   configure_log(config->log_level);
   raise_descriptor_limit();
+  reserve_descriptor_table(4096);
   const FileDescriptor signals = open_signal_descriptor();
   const Result<std::unique_ptr<Daemon>> started = Daemon::start_daemon(*config);
   QFENCE_RETURN_IF_ERROR(started);
