@@ -11,6 +11,10 @@
 
 #include "system/files.h"
 
+// glibc's alias of clone(). ThreadSanitizer intercepts the usual name, and assumes a fork.
+extern "C" int clone_process(int (*function)(void*), void* stack, int flags, void* argument,
+                             ...) __asm__("__clone");
+
 namespace qfence {
 namespace {
 
@@ -72,8 +76,8 @@ Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& argume
   memory.lock_descriptor = lock_descriptor;
 
   int pidfd = -1;
-  const pid_t pid = ::clone(execute_program, memory.stack.end(), CLONE_VM | CLONE_PIDFD | SIGCHLD,
-                            &memory, &pidfd);
+  const pid_t pid = ::clone_process(execute_program, memory.stack.end(),
+                                    CLONE_VM | CLONE_PIDFD | SIGCHLD, &memory, &pidfd);
   if (pid < 0) {
     return make_errno_error("create a process for " + arguments[0]);
   }
