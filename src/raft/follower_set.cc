@@ -32,12 +32,6 @@ std::vector<HostId> list_changed_voters(const Configuration& before, const Confi
   return changed_voters;
 }
 
-HostId find_joining_voter(const Configuration& before, const Configuration& after) {
-  return after.voters.size() > before.voters.size() && after.voters.size() % 2 == 0
-             ? list_changed_voters(before, after).front()
-             : HostId();
-}
-
 }  // namespace
 
 FollowerSet::FollowerSet(RaftContext& context, bool is_cold_start)
@@ -61,10 +55,9 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
                       "cannot remove voter {}: it is the leader; transfer leadership first",
                       context_.options.self);
   }
-  const HostId joining_voter = find_joining_voter(current, configuration);
   QuorumTally tally(configuration.voters.size(), false);
   for (const HostId voter : configuration.voters) {
-    if (voter == joining_voter || find_responsive_trust(voter) == DiskTrust::kVerified) {
+    if (current.voters.size() == 1 || find_responsive_trust(voter) == DiskTrust::kVerified) {
       tally.add_voter(DiskTrust::kVerified);
     }
   }
@@ -79,7 +72,7 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
 }
 
 void FollowerSet::change_configuration(const Configuration& configuration) {
-  joining_voter_ = find_joining_voter(context_.get_configuration(), configuration);
+  was_sole_voter_ = context_.get_voters().size() == 1;
   std::erase_if(replicators_,
                 [&](const auto& element) { return !configuration.has_voter(element.first); });
   for (const HostId voter : configuration.voters) {
@@ -89,14 +82,14 @@ void FollowerSet::change_configuration(const Configuration& configuration) {
   }
 }
 
-DiskTrust FollowerSet::get_counted_trust(HostId follower, const Replicator& replicator) const {
-  return follower == joining_voter_ ? DiskTrust::kVerified : replicator.get_trust();
+DiskTrust FollowerSet::get_counted_trust(const Replicator& replicator) const {
+  return was_sole_voter_ ? DiskTrust::kVerified : replicator.get_trust();
 }
 
 // The delay lets a voter that knows a higher term depose this leader before it commits on disks
 // that may have forgotten that term.
-DiskTrust FollowerSet::get_commit_trust(HostId follower, const Replicator& replicator) const {
-  const DiskTrust trust = get_counted_trust(follower, replicator);
+DiskTrust FollowerSet::get_commit_trust(const Replicator& replicator) const {
+  const DiskTrust trust = get_counted_trust(replicator);
   const MonotonicTime contact_time = replicator.get_boot_contact_time();
   const bool is_delayed = trust == DiskTrust::kUnverified && contact_time >= cold_start_end_time_ &&
                           context_.now < contact_time + context_.get_cold_start_delay();
@@ -113,8 +106,7 @@ LogIndex FollowerSet::find_quorum_index() const {
   }
   for (const auto& [follower, replicator] : replicators_) {
     if (replicator.get_durable_index() > commit_index) {
-      voters.push_back(
-          {replicator.get_durable_index().get_value(), get_commit_trust(follower, replicator)});
+      voters.push_back({replicator.get_durable_index().get_value(), get_commit_trust(replicator)});
     }
   }
   return std::max(commit_index,
@@ -126,7 +118,7 @@ std::uint64_t FollowerSet::find_confirmed_round() const {
   std::vector<VoterProgress> voters{
       {std::numeric_limits<std::uint64_t>::max(), context_.get_trust()}};
   for (const auto& [follower, replicator] : replicators_) {
-    voters.push_back({replicator.get_answered_round(), get_counted_trust(follower, replicator)});
+    voters.push_back({replicator.get_answered_round(), get_counted_trust(replicator)});
   }
   return find_quorum_value(std::move(voters), context_.make_tally(),
                            std::mem_fn(&QuorumTally::has_majority));
@@ -144,7 +136,7 @@ QuorumTally FollowerSet::count_responsive_voters(QuorumTally tally) const {
   tally.add_voter(context_.get_trust());
   for (const auto& [follower, replicator] : replicators_) {
     if (replicator.has_responded() && replicator.is_responsive()) {
-      tally.add_voter(get_counted_trust(follower, replicator));
+      tally.add_voter(get_counted_trust(replicator));
     }
   }
   return tally;

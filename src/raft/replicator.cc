@@ -38,7 +38,9 @@ void Replicator::handle_response(const raft_pb::Message& message) {
   }
   contact_time_ = context_.now;
   durable_index_ = std::max(durable_index_, LogIndex(response.durable_index()));
-  received_index_ = std::max(received_index_, LogIndex(response.received_index()));
+  // A restarted daemon keeps its boot id, but loses the entries that were not durable.
+  received_index_ =
+      std::max(durable_index_, is_newest ? LogIndex(response.received_index()) : received_index_);
   window_index_ = std::max(window_index_, received_index_.get_next());
   next_index_ = std::max(next_index_, window_index_);
   if (transfer_.snapshot && received_index_ >= transfer_.snapshot->position.index) {

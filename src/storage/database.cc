@@ -79,8 +79,9 @@ Status Database::check_result(int result_code) const {
     return {};
   }
   // The statements are fixed, so SQLITE_ERROR means that the schema or the header is damaged.
-  const bool is_corrupt =
-      result_code == SQLITE_CORRUPT || result_code == SQLITE_NOTADB || result_code == SQLITE_ERROR;
+  // So does SQLITE_READONLY, since the file is writable.
+  const bool is_corrupt = result_code == SQLITE_CORRUPT || result_code == SQLITE_NOTADB ||
+                          result_code == SQLITE_ERROR || result_code == SQLITE_READONLY;
   return make_error(is_corrupt ? ErrorCode::kCorruptData : ErrorCode::kSystem,
                     "cannot access {}: {}", path_.string(), sqlite3_errmsg(connection_.get()));
 }

@@ -33,7 +33,7 @@ class Database {
   using Parameter = std::variant<std::uint64_t, std::string_view>;
   using RowHandler = std::function<Status(const DatabaseRow&)>;
 
-  // The file must exist.
+  // The file must exist and be writable.
   static Result<std::unique_ptr<Database>> open_file(const std::filesystem::path& path);
 
   // Runs one statement, which is prepared on first use.

@@ -7,11 +7,11 @@
 namespace qfence {
 namespace {
 
-constexpr std::int64_t kApplicationId = 0x71666e63;  // "qfnc"
-constexpr std::int64_t kFormatVersion = 1;
+constexpr std::string_view kFormatVersion = "1";
 
 // The keys of the table `records`.
 enum class RecordKey : std::uint64_t {
+  kVersion = 0,
   kOwner = 1,
   kHardState = 2,
   kLastIndex = 3,
@@ -63,13 +63,12 @@ Result<Message> parse_message(std::string_view data) {
 }
 
 Status create_tables(Database& database, std::string_view owner) {
-  for (const std::string& sql : std::initializer_list<std::string>{
-           "BEGIN", fmt::format("PRAGMA application_id = {}", kApplicationId),
-           fmt::format("PRAGMA user_version = {}", kFormatVersion),
-           "CREATE TABLE records (key INTEGER PRIMARY KEY, checksum INTEGER, data BLOB)",
-           "CREATE TABLE entries (log_index INTEGER PRIMARY KEY, checksum INTEGER, data BLOB)"}) {
+  for (const char* sql :
+       {"BEGIN", "CREATE TABLE records (key INTEGER PRIMARY KEY, checksum INTEGER, data BLOB)",
+        "CREATE TABLE entries (log_index INTEGER PRIMARY KEY, checksum INTEGER, data BLOB)"}) {
     QFENCE_RETURN_IF_ERROR(database.execute_statement(sql));
   }
+  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion, kFormatVersion));
   QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kOwner, owner));
   QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kLastIndex, "0"));
   for (const RecordKey key :
@@ -80,15 +79,9 @@ Status create_tables(Database& database, std::string_view owner) {
 }
 
 Status check_format(Database& database, std::string_view owner) {
-  const Result<std::int64_t> application_id = database.query_integer("PRAGMA application_id");
-  const Result<std::int64_t> version = database.query_integer("PRAGMA user_version");
-  QFENCE_RETURN_IF_ERROR(application_id);
+  const Result<std::string> version = read_record(database, RecordKey::kVersion);
   QFENCE_RETURN_IF_ERROR(version);
-  if (*application_id != kApplicationId || *version < kFormatVersion) {
-    return make_error(ErrorCode::kCorruptData, "unknown application_id={} or user_version={}",
-                      *application_id, *version);
-  }
-  if (*version > kFormatVersion) {
+  if (*version != kFormatVersion) {
     return make_error(ErrorCode::kConflict,
                       "it has format version {}, but this program reads version {}; upgrade qfence",
                       *version, kFormatVersion);
@@ -174,7 +167,9 @@ Status prepare_state_tables(Database& database, std::string_view owner) {
 }
 
 Result<StoredState> read_state_tables(Database& database) {
-  // Finds damage outside the rows, such as in the free list, that would fail every later write.
+  // A write that changes nothing finds damage in the header, and quick_check finds damage in the
+  // free list. Either would fail every later write.
+  QFENCE_RETURN_IF_ERROR(database.execute_statement("DELETE FROM entries WHERE log_index = 0"));
   const auto problem_count =
       database.query_integer("SELECT count(*) FROM pragma_quick_check WHERE quick_check != 'ok'");
   QFENCE_RETURN_IF_ERROR(problem_count);
