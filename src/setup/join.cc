@@ -111,7 +111,7 @@ Status commit_membership(ApiClient& client, const std::string& secret, const Can
   }
   if (response.error().code == ErrorCode::kUnknownOutcome) {
     return make_error(ErrorCode::kUnknownOutcome,
-                      "{}. The change may need this host's vote: start qfenced, then check "
+                      "{}. The keys are written: start qfenced, then check "
                       "`qfence host list`",
                       response.error().message);
   }

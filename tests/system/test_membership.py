@@ -58,8 +58,8 @@ def test_removed_host_is_ignored_even_after_its_name_is_reused(direct_cluster, t
 
 def test_wiped_host_catches_up_although_it_knows_no_current_member(direct_cluster):
     direct_cluster.start_new_cluster(3)
-    direct_cluster.stop_hosts(1)
-    direct_cluster.wait_for_hosts(2, 3)
+    member_list_path = direct_cluster.get_host_directory(1) / "keys" / "members.pb"
+    founding_member_list = member_list_path.read_bytes()
     for number in (4, 5, 6):
         direct_cluster.add_host(number)
     for number in (2, 3):
@@ -67,6 +67,8 @@ def test_wiped_host_catches_up_although_it_knows_no_current_member(direct_cluste
         direct_cluster.wait_for_hosts(*direct_cluster.daemons)
         direct_cluster.get_json("host", "remove", f"h{number}", via=4)
 
+    direct_cluster.stop_hosts(1)
+    member_list_path.write_bytes(founding_member_list)
     shutil.rmtree(direct_cluster.get_host_directory(1) / "state")
     direct_cluster.start_hosts(1)
     direct_cluster.wait_for_hosts(1, 4, 5, 6)
