@@ -1,5 +1,3 @@
-#include <fuzzer/FuzzedDataProvider.h>
-
 #include "lease/lease_engine.h"
 
 // Feeds a sequence of datagrams to a leader with one revoked peer.
@@ -14,15 +12,16 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   view->hosts[3] = {first, IncarnationState::kRevoked, first, first};
   view->watchdog = {.phase = WatchdogPhase::kBound, .incarnation = first};
 
-  FuzzedDataProvider input(data, size);
-  const RenewalMode mode = input.ConsumeBool() ? RenewalMode::kAggregated : RenewalMode::kAllToAll;
+  const RenewalMode mode = size % 2 == 0 ? RenewalMode::kAggregated : RenewalMode::kAllToAll;
   MonotonicTime now;
   LeaseEngine engine({.self = self, .renewal_mode = mode}, now);
   engine.handle_view(view, now);
-  while (input.remaining_bytes() > 0) {
-    const HostId sender(input.ConsumeIntegralInRange(2, 5));
-    engine.handle_datagram(sender, input.ConsumeRandomLengthString(), now);
-    now += from_milliseconds(input.ConsumeIntegral<std::uint8_t>() * 20);
+  // Each datagram follows three bytes: its sender, the delay after it, and its length.
+  const std::string input(data, data + size);
+  for (std::size_t offset = 0; offset + 3 <= size; offset += 3 + data[offset + 2]) {
+    const HostId sender(2 + data[offset] % 4);
+    engine.handle_datagram(sender, input.substr(offset + 3, data[offset + 2]), now);
+    now += from_milliseconds(data[offset + 1] * 20);
     static_cast<void>(engine.take_output(now));
   }
   return 0;

@@ -1,0 +1,160 @@
+"""Old, empty, corrupt, slow and failing state directories; cold starts; daemon restarts."""
+
+import time
+
+import pytest
+
+from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
+from qfence_lab.live import wait_until
+
+
+def make_loaded_fleet():
+    """Five hosts. The load changes the VMs named churn-N, and no others."""
+    document = make_small_fleet()
+    document["vms"].append({"name": "churn", "count": 5, "memory_mib": 512, "vcpus": 1})
+    return document
+
+
+def make_load(for_s):
+    return make_event(0, "load", rate_per_s=40, zipf=1.1, vms=["churn"], for_s=for_s,
+                      mix={"enable": 2, "disable": 1, "relocate": 1})
+
+
+def count_acknowledgements(evidence, first_s, last_s):
+    """Counts the requests that were both sent and acknowledged within the interval."""
+    return sum(request["result"] == "ok"
+               and evidence.get_offset_s(request["invoke_ns"]) >= first_s
+               and evidence.get_offset_s(request["complete_ns"]) <= last_s
+               for request in evidence.requests)
+
+
+def assert_enabled_vms_run(evidence):
+    assert {vm["state"] for vm in evidence.final_vms.values() if vm["enabled"]} == {"running"}
+
+
+def list_followers(lab):
+    return sorted(set(lab.hosts) - {lab.get_leader()})
+
+
+def disable_vm(lab, name, via):
+    return lab.inject("request", op="disable", vm=name, via=via)["result"]
+
+
+@pytest.mark.parametrize("disk", ["stale", "empty", "corrupt"])
+def test_hosts_with_lost_state_recover_and_count_again(run_lab, disk):
+    evidence = run_lab(make_loaded_fleet(), duration_s=20, events=[
+        make_load(17),
+        make_event(2, "crash", hosts=["r1"]),
+        make_event(2, "crash", hosts=["r2"], target="daemon"),
+        make_event(2.5, "restart", hosts=["r1", "r2"], disk=disk),
+        make_event(7, "crash", hosts=["r3", "r4"])])
+    assert evidence.get_fenced_hosts() == {"r1-h1", "r3-h1", "r4-h1"}
+    assert count_acknowledgements(evidence, 10, 20) > 0
+    assert_enabled_vms_run(evidence)
+
+
+@pytest.mark.parametrize("disk", ["stale", "empty"])
+def test_lost_state_and_lagging_host_form_no_quorum(start_lab, disk):
+    lab = start_lab(make_small_fleet(rack_count=3))
+    leader = lab.get_leader()
+    restored_host, lagging_host = list_followers(lab)
+    lab.inject("crash", hosts=[lagging_host], target="daemon")
+    assert disable_vm(lab, "vm-1", leader) == "ok"
+    lab.inject("crash", hosts=[leader], target="daemon")
+    lab.inject("crash", hosts=[restored_host])
+    lab.inject("restart", hosts=[restored_host], disk=disk)
+    lab.inject("restart", hosts=[lagging_host])
+
+    time.sleep(3)
+    for host in (restored_host, lagging_host):
+        assert not lab.send_request("GET", "/v1/vms", via=host).is_ok
+        assert disable_vm(lab, "vm-2", host) == "refused"
+    lab.inject("restart", hosts=[leader])
+    assert not lab.get_vms(via=restored_host)["vm-1"]["enabled"]
+
+
+@pytest.mark.parametrize("restarted_hosts", [["all"], ["r2", "r3", "r4", "witness"]],
+                         ids=["all_racks", "one_rack_missing"])
+def test_cluster_returns_unaided_after_power_loss(run_lab, restarted_hosts):
+    evidence = run_lab(make_fleet(), duration_s=25, events=[
+        make_event(0.5, "crash", hosts=["all"]), make_event(2, "restart", hosts=restarted_hosts)])
+    assert_enabled_vms_run(evidence)
+    priorities_by_host = {}
+    for old, new in sorted(evidence.instances.values(), key=lambda pair: pair[-1].open_ns):
+        assert new.epoch > old.epoch
+        priorities_by_host.setdefault(new.host, []).append(evidence.vms[new.disk]["priority"])
+    # A host launches eight VMs at a time, so a VM can overtake at most seven.
+    for priorities in priorities_by_host.values():
+        for index, priority in enumerate(priorities):
+            assert sum(later > priority for later in priorities[index:]) <= 7
+
+
+def test_cold_start_keeps_requests_although_most_disks_are_stale(run_lab):
+    evidence = run_lab(make_loaded_fleet(), duration_s=18, events=[
+        make_load(1),
+        make_event(2, "crash", hosts=["all"]),
+        make_event(3, "restart", hosts=["r1", "r2"]),
+        make_event(3, "restart", hosts=["all"], disk="stale")])
+    assert count_acknowledgements(evidence, 0, 2) > 0
+    assert_enabled_vms_run(evidence)
+
+
+def test_cold_start_below_three_quarters_waits_for_operator(start_lab):
+    lab = start_lab(make_small_fleet())
+    epochs = {name: vm["epoch"] for name, vm in lab.get_vms().items()}
+    lab.inject("crash", hosts=["all"])
+    lab.inject("restart", hosts=["r1", "r2", "r3"])
+
+    wait_until(lambda: "r4-h1, r5-h1" in lab.run_cli("status").stdout, timeout_s=15)
+    assert disable_vm(lab, "vm-1", "r1") == "refused"
+    result = lab.run_cli("cluster", "accept-bare-majority")
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: all(vm["state"] == "running" and vm["epoch"] > epochs[name]
+                           for name, vm in lab.get_vms(via="r1").items()))
+
+
+def test_daemon_restarts_stop_no_vm(run_lab):
+    groups = ["leader", "r1-h1", "r2-h1", "leader-rack", "all"]
+    events = [event for index, group in enumerate(groups) for event in (
+        make_event(2 * index, "crash", hosts=[group], target="daemon"),
+        make_event(2 * index + 0.5, "restart", hosts=["all"]))]
+    evidence = run_lab(make_fleet(), duration_s=20, events=events)
+    assert not evidence.get_fenced_hosts()
+    assert not evidence.get_interrupted_vms()
+    assert_enabled_vms_run(evidence)
+
+
+def test_daemon_restarts_in_bare_majority_fence_nobody(run_lab):
+    survivors = ["r1", "r2", "r3"]
+    groups = [["r1"], ["r2"], ["r3"], survivors]
+    events = [event for index, group in enumerate(groups) for event in (
+        make_event(1 + 3 * index, "crash", hosts=group, target="daemon"),
+        make_event(1.5 + 3 * index, "restart", hosts=group))]
+    evidence = run_lab(make_loaded_fleet(), duration_s=24, events=[
+        make_load(20), make_event(0.5, "crash", hosts=["r4", "r5"]), *events])
+    assert evidence.get_fenced_hosts() == {"r4-h1", "r5-h1"}
+    assert count_acknowledgements(evidence, 11, 20) > 0
+    assert_enabled_vms_run(evidence)
+
+
+@pytest.mark.parametrize("mode", ["stall", "full", "failing"])
+def test_faulty_disks_of_leader_and_follower_fence_no_other_host(run_lab, mode):
+    evidence = run_lab(make_loaded_fleet() | {"hosts": make_small_fleet(7)["hosts"]}, events=[
+        make_load(17), make_event(1, "disk_fault", hosts=["leader", "r1", "r2"], mode=mode)])
+    assert evidence.get_fenced_hosts() <= set(evidence.get_faults("disk_fault")[0]["hosts"])
+    for first_s in range(1, 16, 2):
+        assert count_acknowledgements(evidence, first_s, first_s + 2) > 0
+    assert_enabled_vms_run(evidence)
+
+
+@pytest.mark.parametrize("mode", ["stall", "full", "failing"])
+def test_faulty_disks_of_majority_acknowledge_nothing_until_repaired(run_lab, mode):
+    evidence = run_lab(make_loaded_fleet(), duration_s=18, events=[
+        make_load(15),
+        make_event(1, "disk_fault", hosts=["r1", "r2", "r3"], mode=mode, delay_ms=10_000,
+                   for_s=10)])
+    applied_s = evidence.get_offset_s(evidence.get_faults("disk_fault")[0]["applied_ns"])
+    assert count_acknowledgements(evidence, applied_s, 11) == 0
+    assert count_acknowledgements(evidence, 11, 18) > 0
+    assert not evidence.get_fenced_hosts()
+    assert_enabled_vms_run(evidence)
