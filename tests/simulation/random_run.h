@@ -3,8 +3,6 @@
 #include <cstdint>
 #include <string>
 
-#include "simulation/simulated_cluster.h"
-
 namespace qfence {
 
 struct RunResult {
@@ -12,9 +10,6 @@ struct RunResult {
   std::string violation;          // Empty if every check passed.
   std::uint64_t fingerprint = 0;  // Equal for two runs of one seed.
 };
-
-// Describes a VM that should run but does not, or whose writer contradicts the state; else empty.
-std::string find_unsettled_vm(SimulatedCluster& cluster);
 
 // Runs one seed: random faults under load, a heal after which the cluster must settle, and the
 // permanent loss of a minority, from which it must recover with no other host fenced.

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "simulation/random_run.h"
+#include "simulation/progress_checker.h"
 #include "simulation/violation.h"
 
 namespace qfence {

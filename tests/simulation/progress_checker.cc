@@ -1,0 +1,142 @@
+#include "simulation/progress_checker.h"
+
+#include "simulation/violation.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kRecoveryLimit = 120s;
+
+bool fits_on_some_host(const ClusterState& state, const Vm& vm) {
+  return std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+    return host.accepts_vms() && vm.get_size().fits_in(host.get_free_resources());
+  });
+}
+
+bool is_named_by_rule(const ClusterState& state, const Vm& vm) {
+  return std::ranges::any_of(state.get_rule_set().rules, [&](const auto& rule) {
+    return std::ranges::count(rule.vms, vm.id) > 0;
+  });
+}
+
+bool is_operational(SimulatedCluster& cluster, const ClusterState& state, const Host& host) {
+  SimulatedHost& machine = cluster.get_host(host.id);
+  return machine.is_recovered() && !host.may_be_disarmed && !host.is_leaving && host.has_storage &&
+         machine.get_daemon().find_node()->get_state().get_revision() == state.get_revision() &&
+         cluster.get_environment().writes.get_deadline(host.id, host.incarnation) >
+             cluster.get_environment().get_time() +
+                 from_milliseconds(state.get_settings().lease_ms()) / 2;
+}
+
+void trace_hosts(SimulatedCluster& cluster) {
+  for (const HostId host : cluster.get_voters()) {
+    if (const Node* node = cluster.get_host(host).get_daemon().find_node()) {
+      const auto [raft, is_synchronized, relay, request_count] = node->get_status();
+      cluster.get_environment().trace_event(
+          "host {}: term={} leader={} trust={} snapshot={} commit={} durable={} last={} "
+          "synchronized={} relay={}",
+          host, raft.term, raft.leader, static_cast<int>(raft.trust), raft.snapshot_index,
+          raft.commit_index, raft.durable_index, raft.last_index, is_synchronized, relay);
+    }
+  }
+}
+
+// True if neither a majority has recovered nor three quarters have a usable disk, in a
+// configuration that some host holds.
+bool needs_override(SimulatedCluster& cluster) {
+  return std::ranges::any_of(cluster.get_voters(), [&](HostId holder) {
+    const Node* holder_node = cluster.get_host(holder).get_daemon().find_node();
+    if (holder_node == nullptr || cluster.find_leader().is_set()) {
+      return false;
+    }
+    const std::vector<HostId>& voters =
+        holder_node->get_raft().get_latest_configuration().configuration.voters;
+    std::size_t usable_count = 0;
+    std::size_t recovered_count = 0;
+    for (const HostId voter : voters) {
+      const Node* node = cluster.get_host(voter).get_daemon().find_node();
+      usable_count +=
+          node != nullptr && node->get_status().raft.trust != DiskTrust::kIncomplete ? 1 : 0;
+      recovered_count += cluster.get_host(voter).is_recovered() ? 1 : 0;
+    }
+    return 4 * usable_count < 3 * voters.size() && 2 * recovered_count <= voters.size();
+  });
+}
+
+// Does what an operator would: powers hosts on, arms the cluster and cancels removals.
+// Returns a description of a host that is not in its expected state yet; else empty.
+std::string repair_hosts(SimulatedCluster& cluster, const HostSet& lost_hosts) {
+  const ClusterState state = cluster.get_state();
+  const HostId leader = cluster.find_leader();
+  std::string problem;
+  cluster_pb::Command command;
+  for (const Host& host : state.get_hosts()) {
+    const bool is_lost = lost_hosts[host.id.get_value()];
+    if (!is_lost) {
+      cluster.get_host(host.id).start_processes();
+    }
+    if (host.is_retired) {
+      command.mutable_undrain_host()->set_host(host.get_name());
+    }
+    if (host.state != (is_lost ? HostState::kFenced : HostState::kOnline)) {
+      problem = fmt::format("host {} is {}", host.id, get_state_name(host.state));
+    } else if (!is_lost && !is_operational(cluster, state, host)) {
+      problem = fmt::format("host {} is online but not operational", host.id);
+    }
+  }
+  if (state.is_disarmed()) {
+    command.mutable_arm();
+    problem = "the cluster is disarmed";
+  }
+  if (!leader.is_set()) {
+    return "there is no leader";
+  }
+  if (command.kind_case() != cluster_pb::Command::KIND_NOT_SET) {
+    cluster.submit_change(leader, command);
+  }
+  return problem;
+}
+
+}  // namespace
+
+std::string find_unsettled_vm(SimulatedCluster& cluster) {
+  const ClusterState& state = cluster.get_state();
+  for (const Vm& vm : state.get_vms()) {
+    const WriterRecord* writer = cluster.get_environment().writes.find_active_writer(vm.get_name());
+    const bool is_unplaced = vm.state == VmState::kQueued || vm.state == VmState::kWaiting;
+    const bool may_be_down = (vm.state == VmState::kStopped && !vm.is_enabled) ||
+                             vm.state == VmState::kError ||
+                             (vm.state == VmState::kQueued && !fits_on_some_host(state, vm)) ||
+                             (is_unplaced && is_named_by_rule(state, vm));
+    const bool is_settled = writer == nullptr
+                                ? may_be_down
+                                : vm.state == VmState::kRunning && vm.is_enabled &&
+                                      writer->host == vm.host && writer->epoch == vm.epoch;
+    if (!is_settled) {
+      return fmt::format("{} is {} and has {} writer", vm.get_name(), get_state_name(vm.state),
+                         writer == nullptr ? "no" : "a");
+    }
+  }
+  return "";
+}
+
+void settle_cluster(SimulatedCluster& cluster, const HostSet& lost_hosts, std::string_view cause) {
+  std::string problem;
+  for (Duration elapsed{}; elapsed <= kRecoveryLimit; elapsed += 1s) {
+    problem = repair_hosts(cluster, lost_hosts);
+    if (problem.empty()) {
+      problem = find_unsettled_vm(cluster);
+    }
+    if (problem.empty()) {
+      return;
+    }
+    cluster.advance_time(1s);
+  }
+  if (lost_hosts.none() && needs_override(cluster)) {
+    throw OverrideRequired(fmt::format("P3: no leader can be elected after {}", cause));
+  }
+  trace_hosts(cluster);
+  QFENCE_REQUIRE(false, "P3: two minutes after {}, {}", cause, problem);
+}
+
+}  // namespace qfence

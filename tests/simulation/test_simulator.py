@@ -1,0 +1,69 @@
+"""The fixed seeds of the deterministic simulator, and the deliberate bugs that it must catch."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+BIN_DIRECTORY = Path(os.environ["QFENCE_BIN_DIRECTORY"])
+SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
+MUTANTS = sorted({
+    name
+    for path in SOURCE_DIRECTORY.rglob("*.cc")
+    for name in re.findall(r'QFENCE_MUTANT\(\s*"(\w+)"', path.read_text())
+})
+# Random seeds reach these too rarely for a quick run, or a second safeguard hides them.
+# docs/simulation.md says what catches each.
+RARELY_CAUGHT_MUTANTS = {
+    "lease_configuration_ignored",
+    "lease_deadline_from_acknowledgement",
+    "lease_grant_before_catch_up",
+    "node_retry_after_snapshot",
+    "raft_acknowledge_before_fsync",
+    "raft_commit_old_term_by_count",
+    "raft_ignore_boot_id",
+    "raft_recover_without_barrier",
+    "raft_trust_disk_behind_mark",
+    "raft_vote_before_fsync",
+    "watchdog_acknowledges_arm_early",
+    "watchdog_admits_other_incarnation",
+    "watchdog_relaunches_epoch",
+}
+
+
+def run_simulator(*arguments):
+    command = ["nice", BIN_DIRECTORY / "qfence-simulate", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=1800)
+
+
+@pytest.mark.parametrize("size_arguments", [("--count", 2000), ("--count", 2, "--hosts", 80)])
+def test_fixed_seeds_keep_every_promise(size_arguments):
+    result = run_simulator("--seed", 1, "--jobs", 4, *size_arguments)
+    assert result.returncode == 0, result.stdout
+    assert f"{size_arguments[1]} passed, 0 failed" in result.stdout
+
+
+def test_seeds_replay_exactly_on_any_number_of_threads():
+    traces = [run_simulator("--seed", 7, "--trace").stdout for _ in range(2)]
+    assert "FAULT" in traces[0]
+    assert traces[0] == traces[1]
+    totals = [run_simulator("--count", 50, "--jobs", job_count).stdout for job_count in (1, 3)]
+    assert totals[0] == totals[1]
+
+
+@pytest.mark.parametrize("mutant", sorted(set(MUTANTS) - RARELY_CAUGHT_MUTANTS))
+def test_deliberate_bug_violates_a_safety_promise(mutant):
+    result = run_simulator(
+        "--mutant", mutant, "--hosts", 3, "--count", 20000, "--jobs", 4, "--max-failures", 3
+    )
+    assert result.returncode == 1
+    assert re.search(r"hosts: (P[1245]:|P3: host \d+ is overcommitted)", result.stdout)
+
+
+def test_no_deliberate_bug_is_in_a_production_program():
+    assert len(MUTANTS) >= 15
+    for program in ("qfenced", "qfence-watchdog"):
+        content = (BIN_DIRECTORY / program).read_bytes()
+        assert [name for name in [*MUTANTS, "is_mutant_enabled"] if name.encode() in content] == []
