@@ -1,4 +1,4 @@
 find_package(Boost REQUIRED)
 
 qfence_add_proto_library(cluster)
-qfence_add_library(cluster qfence_base qfence_cluster_proto Boost::headers)
+qfence_add_library(cluster qfence_base qfence_cluster_proto qfence_lease Boost::headers)

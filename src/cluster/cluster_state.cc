@@ -111,6 +111,7 @@ Status apply_internal_commands(Transaction& transaction, const cluster_pb::Entry
       first_error = std::move(status);
     }
   }
+
   return first_error;
 }
 
@@ -138,6 +139,7 @@ ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry) 
   const bool is_request = entry.commands_size() == 1 && is_operator_command(entry.commands(0));
   result.status =
       is_request ? apply_request(transaction, entry) : apply_internal_commands(transaction, entry);
+  reconcile_after_moves(transaction);
   sort_and_deduplicate(result.changed_vms);
   sort_and_deduplicate(result.changed_hosts);
   return result;

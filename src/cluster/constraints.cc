@@ -19,13 +19,28 @@ HostId get_affinity_host(const Vm& peer, const Vm& vm) {
   return is_departing ? HostId() : peer.host;
 }
 
+// The VMs whose hosts matter to `member` under an affinity or anti-affinity rule.
+std::vector<VmId> list_peers(const RuleSet& rule_set, const ResolvedRule& rule, VmId member) {
+  if (rule.definition.kind() == Rule::AFFINITY) {
+    // The filter visits the rule once for each of its members; the first visit suffices.
+    return member == rule.vms.front() ? rule.vms : std::vector<VmId>();
+  }
+  // Anti-affinity separates whole affinity groups, which keeps the relation symmetric.
+  std::vector<VmId> peers;
+  for (const VmId other : rule.vms) {
+    if (other != member) {
+      std::ranges::copy(rule_set.list_colocated_vms(other), std::back_inserter(peers));
+    }
+  }
+  return peers;
+}
+
 }  // namespace
 
 RuleFilter::RuleFilter(const ClusterState& state, const Vm& vm,
                        const PlacementAssumptions& assumptions) {
   const RuleSet& rule_set = state.get_rule_set();
-  const std::span<const VmId> group = rule_set.get_affinity_group(vm.id);
-  for (const VmId member : group.empty() ? std::span(&vm.id, 1) : group) {
+  for (const VmId member : rule_set.list_colocated_vms(vm.id)) {
     for (const std::uint32_t rule_index : rule_set.get_rule_indexes(member)) {
       add_rule(state, rule_set.rules[rule_index], member, vm, assumptions);
     }
@@ -35,15 +50,13 @@ RuleFilter::RuleFilter(const ClusterState& state, const Vm& vm,
 void RuleFilter::add_rule(const ClusterState& state, const ResolvedRule& rule, VmId member,
                           const Vm& vm, const PlacementAssumptions& assumptions) {
   const Rule::Kind kind = rule.definition.kind();
-  // Each member of an AFFINITY rule leads here; its first member stands for all of them.
-  const bool is_repeated = kind == Rule::AFFINITY && member != rule.vms.front();
   if (kind == Rule::REQUIRED_LOCATION) {
     required_locations_.push_back(&rule.definition);
   } else if (kind == Rule::PREFERRED_LOCATION) {
     preferred_locations_.push_back(&rule.definition);
-  } else if (kind != Rule::START_AFTER && !is_repeated) {
-    for (const VmId peer : rule.vms) {
-      if (peer != vm.id && (peer != member || kind == Rule::AFFINITY)) {
+  } else if (kind != Rule::START_AFTER) {
+    for (const VmId peer : list_peers(state.get_rule_set(), rule, member)) {
+      if (peer != vm.id) {
         add_peer(state, rule.definition, *state.find_vm(peer), vm, assumptions);
       }
     }

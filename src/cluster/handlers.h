@@ -16,6 +16,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveRule& com
 // Creates or replaces `rules`, and refreshes what the rule set derives from the VMs.
 Status merge_rules(Transaction& transaction, const std::vector<cluster_pb::Rule>& rules,
                    bool is_create_only);
+// Brings Vm::is_misplaced up to date with the placements that the transaction has changed.
+void reconcile_after_moves(Transaction& transaction);
 Status remove_vm_from_rules(Transaction& transaction, const std::string& vm_name);
 
 // vm_request_handlers.cc

@@ -45,6 +45,10 @@ Status check_action(const ClusterState& state, const PlanAction& action) {
   const HostId host_id(action.host());
   QFENCE_RETURN_IF_ERROR(
       check_incarnation(state, host_id, Incarnation(action.incarnation()), HostState::kOnline));
+  // The rules were checked for a reservation when it was made, and at each change since.
+  if (host_id == vm->target_host && state.find_host(host_id)->accepts_vms()) {
+    return {};
+  }
   return check_destination(state, {&vm->id, 1}, *state.find_host(host_id), RuleFilter(state, *vm));
 }
 

@@ -86,8 +86,7 @@ class ConflictChecker {
   // The rules of one kind that list `vm` or a member of its affinity group.
   RuleIndexes collect_rules(VmId vm, Rule::Kind kind) const {
     RuleIndexes indexes;
-    const std::span<const VmId> group = rule_set_.get_affinity_group(vm);
-    for (const VmId member : group.empty() ? std::span<const VmId>(&vm, 1) : group) {
+    for (const VmId member : rule_set_.list_colocated_vms(vm)) {
       for (const std::uint32_t index : rule_set_.get_rule_indexes(member)) {
         if (rule_set_.rules[index].definition.kind() == kind) {
           indexes.insert(index);

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/instrumentation.h"
 #include "cluster/constraints.h"
 #include "cluster/handlers.h"
 #include "cluster/rule_conflicts.h"
@@ -21,25 +22,13 @@ RulesByName copy_rules(const ClusterState& state) {
   return rules;
 }
 
-// The VMs that have a rule or were misplaced, highest priority first.
-std::vector<VmId> list_constrained_vms(const ClusterState& state) {
-  std::vector<VmId> ids = state.get_data().misplaced_vm_ids.list_ids();
-  for (const auto& [id, rule_indexes] : state.get_rule_set().rule_indexes) {
-    if (!state.find_vm(id)->is_misplaced) {
-      ids.push_back(id);
-    }
-  }
+// Marks those of `ids` that must move, and releases the reservations that the rules forbid. Of two
+// VMs in conflict, the one of higher priority stays.
+void reconcile_placements(Transaction& transaction, std::vector<VmId> ids) {
+  const ClusterState& state = transaction.get_state();
   std::ranges::sort(ids, {}, [&](VmId id) {
     return std::pair(kMaxPriority - state.find_vm(id)->spec->priority(), id);
   });
-  return ids;
-}
-
-// Marks the instances that must move, and releases the reservations that the rules forbid. Of two
-// VMs in conflict, the one of higher priority stays.
-void reconcile_placements(Transaction& transaction) {
-  const ClusterState& state = transaction.get_state();
-  const std::vector<VmId> ids = list_constrained_vms(state);
   PlacementAssumptions assumptions{.departing_vms = {ids.begin(), ids.end()}};
   for (const VmId id : ids) {
     const Vm& current = *state.find_vm(id);
@@ -61,6 +50,29 @@ void reconcile_placements(Transaction& transaction) {
       });
     }
   }
+}
+
+void reconcile_all_placements(Transaction& transaction) {
+  VmIdSet ids = transaction.get_data().misplaced_vm_ids;
+  for (const auto& [id, rule_indexes] : transaction.get_state().get_rule_set().rule_indexes) {
+    ids.set_membership(id, true);
+  }
+  reconcile_placements(transaction, ids.list_ids());
+}
+
+// Whether the moves of the VM's affinity group have ended, some by failing, on different hosts.
+bool is_group_split(const ClusterState& state, VmId id) {
+  std::set<HostId> hosts;
+  for (const VmId member_id : state.get_rule_set().get_affinity_group(id)) {
+    const Vm& member = *state.find_vm(member_id);
+    if (member.host.is_set() && member.target_host.is_set()) {
+      return false;
+    }
+    if (member.get_final_host().is_set() && !member.is_misplaced) {
+      hosts.insert(member.get_final_host());
+    }
+  }
+  return hosts.size() > 1;
 }
 
 Status install_rules(Transaction& transaction, const RulesByName& rules,
@@ -89,6 +101,23 @@ bool erase_name(google::protobuf::RepeatedPtrField<std::string>& names, const st
 
 }  // namespace
 
+void reconcile_after_moves(Transaction& transaction) {
+  const ClusterState& state = transaction.get_state();
+  const std::vector<VmId>& changed_vms = transaction.get_result().changed_vms;
+  const auto has_rules = [&](VmId id) {
+    return !state.get_rule_set().get_rule_indexes(id).empty();
+  };
+  if (std::ranges::none_of(changed_vms, has_rules)) {
+    return;
+  }
+  if (std::ranges::any_of(changed_vms, [&](VmId id) { return is_group_split(state, id); })) {
+    QFENCE_PROBE("affinity_group_split_by_partial_move");
+    reconcile_all_placements(transaction);
+  } else {
+    reconcile_placements(transaction, state.get_data().misplaced_vm_ids.list_ids());
+  }
+}
+
 Status merge_rules(Transaction& transaction, const std::vector<Rule>& rules, bool is_create_only) {
   RulesByName merged = copy_rules(transaction.get_state());
   std::set<std::string> names;
@@ -116,7 +145,7 @@ Status merge_rules(Transaction& transaction, const std::vector<Rule>& rules, boo
     transaction.emit_event(ClusterEventKind::kRulesChanged, "set rule " + name);
   }
   if (!changed_names.empty()) {
-    reconcile_placements(transaction);
+    reconcile_all_placements(transaction);
   }
   return {};
 }
@@ -134,7 +163,7 @@ Status remove_vm_from_rules(Transaction& transaction, const std::string& vm_name
   if (was_listed) {
     QFENCE_RETURN_IF_ERROR(install_rules(transaction, remaining, {}));
     transaction.emit_event(ClusterEventKind::kRulesChanged, "removed VM " + vm_name);
-    reconcile_placements(transaction);
+    reconcile_all_placements(transaction);
   }
   return {};
 }
@@ -151,7 +180,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveRule& com
   }
   QFENCE_RETURN_IF_ERROR(install_rules(transaction, rules, {}));
   transaction.emit_event(ClusterEventKind::kRulesChanged, "removed rule " + command.name());
-  reconcile_placements(transaction);
+  reconcile_all_placements(transaction);
   return {};
 }
 

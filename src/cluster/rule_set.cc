@@ -140,6 +140,11 @@ std::span<const VmId> RuleSet::get_affinity_group(VmId vm) const {
                                                : std::span<const VmId>();
 }
 
+std::vector<VmId> RuleSet::list_colocated_vms(VmId vm) const {
+  const std::span<const VmId> group = get_affinity_group(vm);
+  return group.empty() ? std::vector{vm} : std::vector(group.begin(), group.end());
+}
+
 std::vector<VmId> RuleSet::list_dependencies(VmId vm) const {
   std::vector<VmId> dependencies;
   for (const std::uint32_t index : get_rule_indexes(vm)) {

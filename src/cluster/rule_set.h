@@ -32,6 +32,8 @@ struct RuleSet {
   std::span<const std::uint32_t> get_rule_indexes(VmId vm) const;
   // Includes `vm` itself; empty if it has no AFFINITY rule.
   std::span<const VmId> get_affinity_group(VmId vm) const;
+  // The affinity group of `vm`, or `vm` alone.
+  std::vector<VmId> list_colocated_vms(VmId vm) const;
   // The VMs that `vm` directly starts after.
   std::vector<VmId> list_dependencies(VmId vm) const;
   std::uint32_t get_effective_priority(const Vm& vm) const;

@@ -4,6 +4,8 @@
 #include <initializer_list>
 #include <unordered_set>
 
+#include "lease/timers.h"
+
 namespace qfence {
 namespace {
 
@@ -154,7 +156,7 @@ Status validate_settings(const Settings& settings) {
   merged.MergeFrom(settings);
   return combine_checks(
       "cluster", "settings",
-      {validate_range("lease_ms", merged.lease_ms(), 1000, 600'000),
+      {validate_lease_ms(merged.lease_ms()),
        validate_range("on_lease_loss", merged.on_lease_loss(), 0, Settings::LeaseLossAction_MAX),
        validate_range("renewal_mode", merged.renewal_mode(), 0, Settings::RenewalMode_MAX),
        validate_range("max_starts_per_host", merged.max_starts_per_host(), 0, kMaxVmCount),

@@ -10,7 +10,9 @@ namespace {
 // Spreading compares at most this many suitable hosts, so its cost is independent of cluster size.
 constexpr std::size_t kSpreadCandidateCount = 64;
 // One more concurrent start on a host counts like this much more utilization.
-constexpr double kUtilizationPerStart = 0.02;
+constexpr double kUtilizationPerStart = 0.005;
+
+constexpr double kFullnessBias = 1e-3;
 
 // Compared lexicographically; lower is better.
 using HostCost = std::pair<int, double>;
@@ -21,20 +23,36 @@ Resources get_largest_vm_size(const ClusterState& state) {
   return vm_counts.empty() ? Resources{} : vm_counts.rbegin()->first;
 }
 
-double compute_utilization(const Resources& free, const Resources& capacity) {
-  return 1 -
-         std::min(static_cast<double>(free.memory_mib) / static_cast<double>(capacity.memory_mib),
-                  static_cast<double>(free.vcpus) / static_cast<double>(capacity.vcpus));
+double divide(std::int64_t numerator, std::int64_t denominator) {
+  return static_cast<double>(numerator) / static_cast<double>(denominator);
+}
+
+double square(double value) { return value * value; }
+
+// The 4-norm of the host's two utilizations, each weighted by the item's share of that resource. So
+// a VM that needs mostly memory goes where memory is spare, and a host's resources run out
+// together.
+double compute_load(const Resources& free, const Resources& capacity, double memory_share) {
+  const double memory_term = square(square(1 - divide(free.memory_mib, capacity.memory_mib)));
+  const double vcpu_term = square(square(1 - divide(free.vcpus, capacity.vcpus)));
+  return std::sqrt(std::sqrt(memory_share * memory_term + (1 - memory_share) * vcpu_term));
 }
 
 class Spreader {
  public:
   explicit Spreader(const Packing& packing)
-      : packing_(packing), largest_size_(get_largest_vm_size(packing.get_state())) {}
+      : packing_(packing), largest_size_(get_largest_vm_size(packing.get_state())) {
+    for (const PackingHost& host : packing.get_hosts()) {
+      total_capacity_ += host.capacity;
+    }
+  }
 
   std::size_t choose_host(const PackingItem& item) {
     const std::vector<PackingHost>& hosts = packing_.get_hosts();
     const HostFilter filter(packing_, item);
+    const double memory_fraction = divide(item.size.memory_mib, total_capacity_.memory_mib);
+    const double memory_share =
+        memory_fraction / (memory_fraction + divide(item.size.vcpus, total_capacity_.vcpus));
     std::size_t best_index = kNoHost;
     HostCost best_cost = kInfiniteCost;
     std::size_t candidate_count = 0;
@@ -44,7 +62,7 @@ class Spreader {
       if (!item.size.fits_in(hosts[index].free)) {
         continue;
       }
-      const HostCost cost = compute_cost(item, hosts[index], filter);
+      const HostCost cost = compute_cost(item, hosts[index], filter, memory_share);
       if (cost < best_cost && filter.permits_host(hosts[index])) {
         best_cost = cost;
         best_index = index;
@@ -57,24 +75,32 @@ class Spreader {
   }
 
  private:
-  HostCost compute_cost(const PackingItem& item, const PackingHost& host,
-                        const HostFilter& filter) const {
+  HostCost compute_cost(const PackingItem& item, const PackingHost& host, const HostFilter& filter,
+                        double memory_share) const {
     const Resources remaining = host.free - item.size;
     const bool is_fragmenting =
         largest_size_.fits_in(host.free) && !largest_size_.fits_in(remaining);
     const auto start_count = static_cast<double>(host.start_count + host.item_indexes.size());
-    return {2 * filter.compute_penalty(host) + (is_fragmenting ? 1 : 0),
-            compute_utilization(remaining, host.capacity) + kUtilizationPerStart * start_count};
+    return {
+        2 * filter.compute_penalty(host) + (is_fragmenting ? 1 : 0),
+        compute_load(remaining, host.capacity, memory_share) + kUtilizationPerStart * start_count};
   }
 
   const Packing& packing_;
   Resources largest_size_;
+  Resources total_capacity_;
   std::size_t cursor_ = 0;
 };
 
-// Small if little is left, and if what is left has both resources in the proportion of the demand.
-double compute_waste(const Packing& packing, const Resources& remaining) {
-  return packing.compute_weight(remaining);
+// Lowest for the host whose free resources have the proportions of `size` (the negated cosine of
+// the angle between them, up to a constant factor). Among like hosts, the fullest wins.
+double compute_mismatch(const Packing& packing, const Resources& free, const Resources& size) {
+  const double memory = packing.compute_weight({free.memory_mib, 0});
+  const double vcpus = packing.compute_weight({0, free.vcpus});
+  const double dot_product = memory * packing.compute_weight({size.memory_mib, 0}) +
+                             vcpus * packing.compute_weight({0, size.vcpus});
+  return -square(dot_product) /
+         ((square(memory) + square(vcpus)) * (1 + kFullnessBias * (memory + vcpus)));
 }
 
 }  // namespace
@@ -112,7 +138,7 @@ std::size_t find_best_fit(const Packing& packing, const PackingItem& item,
       continue;
     }
     const HostCost cost{filter.compute_penalty(hosts[index]),
-                        compute_waste(packing, free - item.size)};
+                        compute_mismatch(packing, free, item.size)};
     if (cost < best_cost && filter.permits_host(hosts[index])) {
       best_cost = cost;
       best_index = index;

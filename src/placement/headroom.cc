@@ -108,9 +108,10 @@ std::string describe_shortfall(std::string_view domain, const HeadroomShortfall&
     return fmt::format("the loss of {} {} would leave no majority of voters", domain,
                        shortfall.name);
   }
-  return fmt::format("the loss of {} {} would leave {} VMs queued (memory_mib={}, vcpus={})",
+  return fmt::format("the loss of {} {} would leave {} VM{} queued (memory_mib={}, vcpus={})",
                      domain, shortfall.name, shortfall.queued_vm_count,
-                     shortfall.missing.memory_mib, shortfall.missing.vcpus);
+                     shortfall.queued_vm_count == 1 ? "" : "s", shortfall.missing.memory_mib,
+                     shortfall.missing.vcpus);
 }
 
 }  // namespace qfence

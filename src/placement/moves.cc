@@ -15,6 +15,16 @@ bool should_migrate_live(const Vm& vm, const Host& source) {
          !(source.is_leaving && vm.cause == VmCause::kMigrationAborted);
 }
 
+// Whether a member of the item's affinity group would stay behind on the item's host.
+bool would_split_group(const ClusterState& state, const PackingItem& item) {
+  const auto member_count =
+      std::ranges::count_if(state.get_rule_set().get_affinity_group(item.vm->id), [&](VmId id) {
+        const Vm& member = *state.find_vm(id);
+        return member.get_final_host() == item.vm->get_assigned_host();
+      });
+  return member_count > std::ssize(item.companions) + 1;
+}
+
 }  // namespace
 
 void move_placed_vms(PlanContext& context, const Packing& packing) {
@@ -29,7 +39,7 @@ void move_placed_vms(PlanContext& context, const Packing& packing) {
     }
     const Host& source = *state.find_host(item.vm->host);
     std::size_t& migration_count = migration_counts[source.id];
-    bool must_wait = false;
+    bool must_wait = would_split_group(state, item);
     item.visit_vms([&](const Vm& vm) {
       must_wait |= should_migrate_live(vm, source) &&
                    (migration_count >= state.get_settings().max_migrations_per_host() ||

@@ -1,22 +1,27 @@
 #include "placement/packer.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 #include <tuple>
 
 #include "base/instrumentation.h"
-#include "placement/ejection_search.h"
+#include "placement/completion.h"
 #include "placement/greedy.h"
 #include "placement/initial_hosts.h"
 
 namespace qfence {
 namespace {
 
-// The ejection search's budget, in item visits. It bounds the time for which a plan occupies the
+// The local search's budget, in evaluated moves. It bounds the time for which a plan occupies the
 // node's thread. Only an item that can result in a command earns budget.
 constexpr std::int64_t kWorkPerItem = 50'000;
 constexpr std::int64_t kMaxWork = 5'000'000;
+
+// Which resource limits a packing is not known beforehand, because fragmentation strands some of
+// each. So an incomplete packing is repeated with other relative weights.
+constexpr std::array kAlternativeVcpuFactors = {1.0 / 32, 32.0, 1.0 / 3, 3.0};
 
 // Merges the members of each affinity group into their most urgent one, except for `split_vms`.
 std::vector<PackingItem> group_items(const ClusterState& state, std::vector<PackingItem> items,
@@ -65,14 +70,14 @@ std::size_t count_affordable_items(const Packing& packing) {
   return item_count;
 }
 
-// Unpins the items that hold room at the expense of a higher priority. Returns whether there was
+// Unpins the items that hold room at the expense of an earlier rank. Returns whether there was
 // one.
 bool unpin_outranked_items(Packing& packing) {
   const std::vector<PackingItem>& items = packing.get_items();
   const auto first_unplaced = std::ranges::find_if_not(items, &PackingItem::is_placed);
   bool has_unpinned = false;
   for (auto item = first_unplaced; item != items.end(); ++item) {
-    if (item->is_pinned && item->order.negated_priority > first_unplaced->order.negated_priority) {
+    if (item->is_pinned && item->get_rank() > first_unplaced->get_rank()) {
       const std::size_t host_index = item->host_index;
       packing.unassign_item(item - items.begin());
       packing.assign_item(item - items.begin(), host_index);
@@ -82,23 +87,57 @@ bool unpin_outranked_items(Packing& packing) {
   return has_unpinned;
 }
 
-void pack_items(Packing& packing) {
+bool spread_all_items(Packing& packing) {
   pin_to_initial_hosts(packing);
-  const std::size_t affordable_count = count_affordable_items(packing);
-  if (affordable_count == packing.get_items().size() && spread_items(packing)) {
-    return;
-  }
-  QFENCE_PROBE("tight_packing");
-  packing.unassign_unpinned_items();
-  fit_items_tightly(packing, affordable_count);
-  const auto actionable_count = std::ranges::count_if(
-      packing.get_items(),
-      [](const PackingItem& item) { return item.kind != DemandKind::kExpected; });
-  const std::int64_t work_budget = std::min(kWorkPerItem * actionable_count, kMaxWork);
+  return count_affordable_items(packing) == packing.get_items().size() && spread_items(packing);
+}
+
+Packing pack_tightly(Packing packing, double vcpu_factor, std::int64_t work_budget) {
+  packing.reweigh_items(vcpu_factor);
+  pin_to_initial_hosts(packing);
+  fit_items_tightly(packing, count_affordable_items(packing));
   complete_in_service_order(packing, work_budget);
   if (unpin_outranked_items(packing)) {
     complete_in_service_order(packing, 0);
   }
+  return packing;
+}
+
+// The number of unplaced items of each rank, in service order. Lexicographically less is better.
+std::vector<std::size_t> count_unplaced_by_rank(const Packing& packing) {
+  const std::vector<PackingItem>& items = packing.get_items();
+  std::vector<std::size_t> counts;
+  for (std::size_t index = 0; index < items.size(); ++index) {
+    if (index == 0 || items[index].get_rank() != items[index - 1].get_rank()) {
+      counts.push_back(0);
+    }
+    counts.back() += items[index].is_placed() ? 0 : 1;
+  }
+  return counts;
+}
+
+Packing pack_items(const Packing& empty) {
+  Packing best = empty;
+  if (spread_all_items(best)) {
+    return best;
+  }
+  QFENCE_PROBE("tight_packing");
+  const auto actionable_count = std::ranges::count_if(
+      empty.get_items(),
+      [](const PackingItem& item) { return item.kind != DemandKind::kExpected; });
+  const std::int64_t work_budget = std::min(kWorkPerItem * actionable_count, kMaxWork);
+  const bool is_large = std::ssize(empty.get_items()) * std::ssize(empty.get_hosts()) > work_budget;
+  best = pack_tightly(empty, 1, work_budget);
+  for (const double vcpu_factor : kAlternativeVcpuFactors) {
+    if (is_large || std::ranges::all_of(best.get_items(), &PackingItem::is_placed)) {
+      break;
+    }
+    Packing alternative = pack_tightly(empty, vcpu_factor, work_budget);
+    if (count_unplaced_by_rank(alternative) < count_unplaced_by_rank(best)) {
+      best = std::move(alternative);
+    }
+  }
+  return best;
 }
 
 bool has_urgent_unplaced_item(const Packing& packing) {
@@ -110,14 +149,12 @@ bool has_urgent_unplaced_item(const Packing& packing) {
 
 Packing pack_groups(const ClusterState& state, const PackingProblem& problem,
                     const std::set<VmId>& split_vms) {
-  Packing packing(state, exclude_quarantined_hosts(problem.hosts),
-                  group_items(state, problem.items, split_vms), problem.assumptions);
-  pack_items(packing);
+  const std::vector<PackingItem> items = group_items(state, problem.items, split_vms);
+  Packing packing =
+      pack_items({state, exclude_quarantined_hosts(problem.hosts), items, problem.assumptions});
   if (packing.get_hosts().size() < problem.hosts.size() && has_urgent_unplaced_item(packing)) {
     QFENCE_PROBE("quarantined_hosts_considered");
-    packing = Packing(state, problem.hosts, group_items(state, problem.items, split_vms),
-                      problem.assumptions);
-    pack_items(packing);
+    return pack_items({state, problem.hosts, items, problem.assumptions});
   }
   return packing;
 }
@@ -141,8 +178,7 @@ std::optional<Packing> solve_by_spreading(const ClusterState& state,
                                           const PackingProblem& problem) {
   Packing packing(state, exclude_quarantined_hosts(problem.hosts),
                   group_items(state, problem.items, {}), problem.assumptions);
-  pin_to_initial_hosts(packing);
-  return spread_items(packing) ? std::optional(std::move(packing)) : std::nullopt;
+  return spread_all_items(packing) ? std::optional(std::move(packing)) : std::nullopt;
 }
 
 Packing solve_packing(const ClusterState& state, const PackingProblem& problem) {

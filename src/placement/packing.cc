@@ -71,6 +71,13 @@ void Packing::unassign_unpinned_items() {
   }
 }
 
+void Packing::reweigh_items(double factor) {
+  vcpu_weight_ *= factor;
+  std::ranges::stable_sort(items_, {}, [&](const PackingItem& item) {
+    return std::pair(item.get_rank(), compute_weight(item.size));
+  });
+}
+
 void Packing::pin_item(std::size_t item_index, std::size_t host_index) {
   assign_item(item_index, host_index);
   items_[item_index].is_pinned = true;

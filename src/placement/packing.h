@@ -5,6 +5,7 @@
 #include <limits>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "cluster/constraints.h"
@@ -50,6 +51,11 @@ struct PackingItem {
   bool is_pinned = false;  // Placed by initial_hosts; no later step moves it.
 
   bool is_placed() const { return host_index != kNoHost; }
+  // Items of one rank have an equal claim to capacity.
+  auto get_rank() const {
+    return std::tuple(kind == DemandKind::kVoluntary, order.negated_priority,
+                      order.queued_since_ms);
+  }
   template <typename Visitor>
   void visit_vms(Visitor&& visit) const {
     visit(*vm);
@@ -66,10 +72,13 @@ class Packing {
   Packing(const ClusterState& state, std::vector<PackingHost> hosts, std::vector<PackingItem> items,
           PlacementAssumptions assumptions = {});
 
-  // Precondition: the item is unplaced and fits.
+  // Precondition: the item is unplaced. The caller must remove any overload before it is done.
   void assign_item(std::size_t item_index, std::size_t host_index);
   void unassign_item(std::size_t item_index);
   void unassign_unpinned_items();
+  // Multiplies the weight of vCPUs by `factor`, and orders the items of equal priority and age by
+  // weight, lightest first. Precondition: no item is placed.
+  void reweigh_items(double factor);
   void pin_item(std::size_t item_index, std::size_t host_index);
 
   const ClusterState& get_state() const { return *state_; }

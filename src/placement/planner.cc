@@ -120,13 +120,19 @@ void add_waiting_candidates(PlanContext& context, const VmIdSet& placed_vms,
                             std::vector<StartCandidate>& candidates) {
   const ClusterState& state = context.state;
   DependencyResolver resolver(state, placed_vms);
+  const auto is_blocked = [&](VmId id) {
+    return has_dependencies(state) && resolver.is_blocked(id);
+  };
+  // A preemption may have taken the room that was planned for a dependency.
+  std::erase_if(candidates,
+                [&](const StartCandidate& candidate) { return is_blocked(candidate.vm->id); });
   for (const VmId id : state.list_vm_ids(VmState::kWaiting)) {
     const Vm& vm = *state.find_vm(id);
     const Host& host = *state.find_host(vm.target_host);
     if (context.handled_vms.contains(id) || placed_vms.contains(id)) {
       continue;
     }
-    if (has_dependencies(state) && resolver.is_blocked(id)) {
+    if (is_blocked(id)) {
       context.add_action(PlanAction::REQUEUE, vm);
     } else if (context.is_usable(host)) {
       candidates.push_back({get_service_order(state, vm), &vm, &host});

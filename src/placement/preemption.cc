@@ -138,8 +138,12 @@ void preempt_lower_priorities(PlanContext& context, Packing& packing) {
     return;
   }
   Preemptor preemptor(context, packing);
-  for (std::size_t index = 0; index < packing.get_items().size(); ++index) {
-    preemptor.serve_item(index);
+  for (const bool is_pinned : {true, false}) {
+    for (std::size_t index = 0; index < packing.get_items().size(); ++index) {
+      if (packing.get_items()[index].is_pinned == is_pinned) {
+        preemptor.serve_item(index);
+      }
+    }
   }
 }
 

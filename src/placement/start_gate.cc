@@ -19,7 +19,10 @@ std::int64_t get_throttle_end_ms(const ClusterState& state, const Vm& vm) {
 }  // namespace
 
 bool StartGate::admit_start(const Vm& vm, const Host& host) {
+  // This plan may itself stop a dependency.
+  const auto is_handled = [&](VmId id) { return context_.handled_vms.contains(id); };
   if (!context_.has_reached(get_earliest_start_ms(context_.state, vm)) ||
+      std::ranges::any_of(context_.state.get_rule_set().list_dependencies(vm.id), is_handled) ||
       find_unmet_dependency(context_.state, vm, context_.health.silent_hosts) != nullptr) {
     return false;
   }

@@ -1,5 +1,7 @@
 #include "cluster_model/cluster_model.h"
 
+#include <stdexcept>
+
 #include "base/check.h"
 #include "cluster/commands.h"
 #include "cluster/founding.h"
@@ -8,9 +10,13 @@ namespace qfence {
 namespace {
 
 constexpr std::int64_t kFoundingWallTimeMs = 1'800'000'000'000;
-constexpr int kMaxSettleRoundCount = 10'000;
+constexpr int kMaxSettleRoundCount = 1000;
 
-void require_success(const Status& status) { QFENCE_CHECK(status, "{}", status.error().message); }
+void require_success(const Status& status) {
+  if (!status) {
+    throw std::runtime_error(status.error().message);
+  }
+}
 
 ClusterState found_cluster(const std::vector<cluster_pb::HostSpec>& hosts) {
   cluster_pb::Founding founding;
@@ -158,7 +164,9 @@ std::size_t ClusterModel::run_agents() {
 
 void ClusterModel::settle() {
   for (int round = 0; !run_planner().commands.empty() || run_agents() > 0; ++round) {
-    QFENCE_CHECK(round < kMaxSettleRoundCount, "the planner did not converge in {} rounds", round);
+    if (round == kMaxSettleRoundCount) {
+      throw std::runtime_error(fmt::format("the planner did not converge in {} rounds", round));
+    }
   }
 }
 

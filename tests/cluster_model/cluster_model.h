@@ -10,7 +10,7 @@
 namespace qfence {
 
 // A ClusterState with a manual clock, a leader that plans on demand, and agents that obey at once.
-// A function without a result aborts if the state refuses its command.
+// A function that returns no ApplyResult throws if the state refuses its command.
 class ClusterModel {
  public:
   // Founds the cluster and joins every host.

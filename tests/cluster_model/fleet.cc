@@ -38,7 +38,7 @@ Fleet generate_fleet(const FleetOptions& options) {
   std::mt19937_64 random(options.seed);
   Fleet fleet{.hosts = make_uniform_hosts(4, options.hosts_per_rack, {})};
   Resources demand;
-  while (fleet.vms.size() < kVmsPerHost * fleet.hosts.size()) {
+  while (fleet.vms.size() < options.vm_count) {
     const Resources size = draw_vm_size(random, options.has_irregular_sizes);
     fleet.vms.push_back(make_vm_spec(fmt::format("vm-{}", fleet.vms.size() + 1), size,
                                      draw_element(random, kFleetPriorities)));

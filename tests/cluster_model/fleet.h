@@ -9,7 +9,6 @@
 
 namespace qfence {
 
-inline constexpr std::size_t kVmsPerHost = 40;
 inline constexpr std::array<std::uint32_t, 4> kFleetPriorities = {1000, 700, 400, 100};
 
 struct FleetOptions {
@@ -18,6 +17,7 @@ struct FleetOptions {
   // The VMs' share of the scarcer resource of the hosts outside rack r1.
   double utilization_after_loss = 0.9;
   bool has_irregular_sizes = false;  // Any multiple of 512 MiB instead of a power of two.
+  std::size_t vm_count = 40UL * hosts_per_rack * 4;
 };
 
 // Hosts of five shapes, whose memory per vCPU differs by up to 4 times, and VMs of 2 to 128 GiB

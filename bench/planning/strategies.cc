@@ -47,9 +47,7 @@ void measure_strategy(const ExperimentOptions& options, double utilization, std:
     mean += static_cast<double>(count) / options.fleet_count;
   };
   for (int index = 0; index < options.fleet_count; ++index) {
-    ClusterModel cluster = start_fleet(
-        generate_fleet({options.first_seed + index, options.host_count / 4, utilization}),
-        start_queued_vms);
+    ClusterModel cluster = start_fleet(options.make_fleet(index, utilization), start_queued_vms);
     const ClusterState& state = cluster.get_state();
     add_sample(most_vms, count_vms_on_busiest_host(state, VmState::kRunning));
     cluster.fence_rack("r1");

@@ -12,6 +12,8 @@
 namespace qfence {
 namespace {
 
+constexpr std::string_view kRecoveryLabel = "plan the recovery";
+
 class TimingTable {
  public:
   void measure_step(std::string_view label, const std::function<void()>& run_step) {
@@ -24,6 +26,10 @@ class TimingTable {
       row = rows_.insert(row, {std::string(label)});
     }
     row->samples_ms.push_back(elapsed.count());
+  }
+
+  double get_maximum_ms(std::string_view label) const {
+    return std::ranges::max(std::ranges::find(rows_, label, &Row::label)->samples_ms);
   }
 
   void print_rows() {
@@ -41,11 +47,6 @@ class TimingTable {
   };
   std::vector<Row> rows_;
 };
-
-ClusterModel start_cluster(std::uint64_t seed, int host_count, double utilization) {
-  return start_fleet(generate_fleet(
-      {.seed = seed, .hosts_per_rack = host_count / 4, .utilization_after_loss = utilization}));
-}
 
 void measure_plan(TimingTable& table, std::string_view label, ClusterModel& cluster) {
   table.measure_step(
@@ -82,30 +83,30 @@ void measure_recovery(TimingTable& table, ClusterModel& cluster) {
     QFENCE_CHECK(cluster.apply_entry(std::move(entry)).status, "the state refused a planned start");
   });
   QFENCE_CHECK(cluster.get_state().check_invariants(), "the recovery violated an invariant");
-  measure_plan(table, "plan the recovery", fenced);
+  measure_plan(table, kRecoveryLabel, fenced);
 }
 
 }  // namespace
 
 void measure_planning_time(const ExperimentOptions& options) {
   fmt::print("{} hosts, {} VMs, 90% full after the loss unless stated, {} fleets\n",
-             options.host_count, kVmsPerHost * options.host_count, options.fleet_count);
+             options.host_count, options.vm_count, options.fleet_count);
   TimingTable table;
   for (int index = 0; index < options.fleet_count; ++index) {
     for (const int percent : {99, 115}) {
-      ClusterModel cluster =
-          start_cluster(options.first_seed + index, options.host_count, percent / 100.0);
+      ClusterModel cluster = start_fleet(options.make_fleet(index, percent / 100.0));
       cluster.fence_rack("r1");
       measure_plan(table, fmt::format("plan at {}% full", percent), cluster);
       cluster.settle();
       measure_plan(table, fmt::format("plan with the lasting queue at {}% full", percent), cluster);
     }
-    ClusterModel cluster = start_cluster(options.first_seed + index, options.host_count, 0.9);
+    ClusterModel cluster = start_fleet(options.make_fleet(index, 0.9));
     measure_queries(table, cluster);
     measure_first_fence(table, cluster);
     measure_recovery(table, cluster);
   }
   table.print_rows();
+  fmt::print("{{\"planning_ms\": {:.3f}}}\n", table.get_maximum_ms(kRecoveryLabel));
 }
 
 }  // namespace qfence

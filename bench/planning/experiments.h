@@ -2,12 +2,20 @@
 
 #include <cstdint>
 
+#include "cluster_model/fleet.h"
+
 namespace qfence {
 
 struct ExperimentOptions {
   std::uint64_t first_seed = 1;
   int fleet_count = 5;
   int host_count = 80;
+  std::size_t vm_count = 3200;
+
+  Fleet make_fleet(int index, double utilization, bool has_irregular_sizes = false) const {
+    return generate_fleet(
+        {first_seed + index, host_count / 4, utilization, has_irregular_sizes, vm_count});
+  }
 };
 
 // Each prints a table.

@@ -5,7 +5,7 @@
 int main(int argument_count, char** arguments) try {
   qfence::ExperimentOptions options;
   CLI::App app("Measures the planner on generated fleets that lose one of four racks.");
-  app.fallthrough()->require_subcommand(1);
+  app.fallthrough()->require_subcommand(0, 1);
   app.add_option("--seed", options.first_seed, "Seed of the first fleet")->capture_default_str();
   app.add_option("--fleets", options.fleet_count, "Fleets for each row")
       ->check(CLI::Range(1, 10'000))
@@ -13,19 +13,22 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--hosts", options.host_count, "Hosts, rounded down to a multiple of 4")
       ->check(CLI::Range(4, 2048))
       ->capture_default_str();
-  const CLI::App* time = app.add_subcommand("time", "Planning time, with 40 VMs for each host");
+  app.add_option("--vms", options.vm_count, "VMs")
+      ->check(CLI::Range(100, 100'000))
+      ->capture_default_str();
+  app.add_subcommand("time", "Planning time (the default)");
   const CLI::App* packing = app.add_subcommand("packing", "VMs placed, against an upper bound");
-  app.add_subcommand("strategies", "Spreading against best fit");
+  const CLI::App* strategies = app.add_subcommand("strategies", "Spreading against best fit");
   CLI11_PARSE(app, argument_count, arguments);
   options.host_count -= options.host_count % 4;
 
   if (packing->parsed()) {
     return qfence::measure_packing_quality(options) ? 0 : 1;
   }
-  if (time->parsed()) {
-    qfence::measure_planning_time(options);
-  } else {
+  if (strategies->parsed()) {
     qfence::compare_strategies(options);
+  } else {
+    qfence::measure_planning_time(options);
   }
   return 0;
 } catch (const std::exception& error) {

@@ -18,8 +18,8 @@ struct Comparison {
   double worst_ratio = 1;  // Of one class in one fleet.
 };
 
-void compare_fleet(const FleetOptions& options, Comparison& comparison) {
-  ClusterModel cluster = start_fleet(generate_fleet(options));
+void compare_fleet(const Fleet& fleet, Comparison& comparison) {
+  ClusterModel cluster = start_fleet(fleet);
   cluster.fence_rack("r1");
   const ClusterState before = cluster.get_state();
   cluster.settle();
@@ -49,9 +49,7 @@ bool measure_packing_quality(const ExperimentOptions& options) {
     for (const double utilization : {0.90, 0.95, 0.97, 0.99}) {
       Comparison comparison;
       for (int index = 0; index < options.fleet_count; ++index) {
-        compare_fleet(
-            {options.first_seed + index, options.host_count / 4, utilization, is_irregular},
-            comparison);
+        compare_fleet(options.make_fleet(index, utilization, is_irregular), comparison);
       }
       fmt::print("{:13} {:3.0f}%", is_irregular ? "irregular" : "powers of two", 100 * utilization);
       for (const auto& [priority, bound] : comparison.bounds) {

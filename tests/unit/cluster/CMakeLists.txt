@@ -1,0 +1,1 @@
+qfence_add_unit_test(cluster qfence_cluster_model)

@@ -1,0 +1,1 @@
+qfence_add_unit_test(placement qfence_cluster_model)

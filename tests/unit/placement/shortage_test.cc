@@ -1,0 +1,178 @@
+#include "unit/cluster/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+using ShortageTest = ClusterFixture;
+
+TEST_F(ShortageTest, InitialHostsAreFilledRoundRobinAndOverflow) {
+  for (const char* name : {"a", "b", "c", "d", "e"}) {
+    add_vm(name, {4096, 1}, 500, "r2");
+  }
+  settle();
+  EXPECT_THAT(
+      (std::vector{locate_vm("a"), locate_vm("b"), locate_vm("c"), locate_vm("d"), locate_vm("e")}),
+      testing::ElementsAre("r2-h1", "r2-h2", "r2-h1", "r2-h2", StartsWith("r1")));
+}
+
+TEST_F(ShortageTest, InitialHostsDoNotOutrankPriority) {
+  fence_rack("r2");
+  fence_host("r1-h2");
+  add_vm("dev", {8192, 1}, 100, "r1-h1");
+  add_vm("db", {8192, 1}, 900);
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
+}
+
+TEST_F(ShortageTest, KeepsRoomForHigherPriorityOnAHostThatIsFencedLater) {
+  start_vm("dev", "r1-h1", 8192, "priority: 100");
+  start_vm("db", "r1-h2", 8192, "priority: 900");
+  start_vm("resident", "r2-h1", 8192);
+  silence_host("r1-h2");
+  fence_host("r1-h1");
+  settle();
+  advance_time(7000);
+  settle();
+  EXPECT_THAT(explain_vm("dev"), HasSubstr("kept for"));
+  fence_host("r1-h2");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r2-h2");
+  EXPECT_THAT(explain_vm("dev"), HasSubstr("memory_mib=8192"));
+}
+
+TEST_F(ShortageTest, ReleasesKeptRoomWhenTheSilentHostReturns) {
+  start_vm("dev", "r1-h1", 8192, "priority: 100");
+  start_vm("db", "r1-h2", 8192, "priority: 900");
+  start_vm("resident", "r2-h1", 8192);
+  silence_host("r1-h2");
+  fence_host("r1-h1");
+  settle();
+  get_health() = {};
+  settle();
+  EXPECT_EQ(locate_vm("dev"), "r2-h2");
+  EXPECT_EQ(locate_vm("db"), "r1-h2");
+}
+
+TEST_F(ShortageTest, HigherPriorityWaitsForFurtherFencesAtMostAQuarterLease) {
+  start_vm("db", "r1-h1", 8192, "priority: 900");
+  start_vm("dev", "r1-h2", 8192, "priority: 100");
+  start_vm("resident", "r2-h1", 8192);
+  silence_host("r1-h2");
+  fence_host("r1-h1");
+  EXPECT_EQ(run_planner().replan_time_ms, get_time_ms() + 2000);
+  advance_time(2000);
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r2-h2");
+}
+
+TEST_F(ShortageTest, NeverChoosesASilentOrLaggingHost) {
+  silence_host("r1-h1");
+  silence_host("r1-h2");
+  get_health().lagging_hosts = {get_host("r2-h1").id};
+  add_vm("a", {8192, 1});
+  add_vm("b", {8192, 1});
+  settle();
+  EXPECT_EQ(locate_vm("a"), "r2-h2");
+  EXPECT_EQ(locate_vm("b"), "queued");
+}
+
+TEST_F(ShortageTest, SpreadingKeepsRoomForTheLargestVm) {
+  start_vm("large", "r1-h1", 8192);
+  for (const char* name : {"a", "b", "c", "d"}) {
+    add_vm(name, {1024, 1});
+  }
+  settle();
+  fence_host("r1-h1");
+  settle();
+  EXPECT_EQ(get_vm("large").state, VmState::kRunning);
+}
+
+TEST_F(ShortageTest, FindsAnExactFitThatGreedyPackingMisses) {
+  fence_rack("r1");
+  for (const int memory_mib : {4000, 3900, 2300, 2200, 1992, 1992 - 1, 1}) {
+    add_vm(fmt::format("vm-{}", memory_mib), {memory_mib, 1});
+  }
+  settle();
+  EXPECT_EQ(get_state().count_vms(VmState::kRunning), 7U);
+}
+
+class SingleHostTest : public ClusterFixture {
+ protected:
+  SingleHostTest() : ClusterFixture(1, 1) {}
+};
+
+TEST_F(SingleHostTest, FreedCapacityGoesToTheHighestPriorityThatFitsOldestFirst) {
+  start_vm("resident", "r1-h1", 4096);
+  start_vm("leaving", "r1-h1", 4096);
+  add_vm("low", {1024, 1}, 100);
+  add_vm("older", {4096, 1}, 500);
+  advance_time(1);
+  add_vm("newer", {1024, 1}, 500);
+  add_vm("oversized", {8192, 1}, 900);
+  EXPECT_THAT(list_queue(get_state()),
+              testing::ElementsAre(get_vm("oversized").id, get_vm("older").id, get_vm("newer").id,
+                                   get_vm("low").id));
+  execute("disable_vm { vm: 'leaving' }");
+  settle();
+  EXPECT_EQ(locate_vm("older"), "r1-h1");
+  EXPECT_EQ(locate_vm("resident"), "r1-h1");
+  EXPECT_EQ(get_state().count_vms(VmState::kQueued), 3U);
+}
+
+TEST_F(SingleHostTest, QueueReasonNamesTheMissingResource) {
+  add_vm("wide", {1024, 9});
+  settle();
+  EXPECT_THAT(explain_vm("wide"), HasSubstr("vcpus=9, and no usable host has more than 8 free"));
+}
+
+TEST_F(SingleHostTest, PreemptionStopsOnlyAsManyLowestPriorityVmsAsNeeded) {
+  update_settings("preemption: true");
+  start_vm("lowest", "r1-h1", 2048, "priority: 100");
+  start_vm("low", "r1-h1", 2048, "priority: 200");
+  start_vm("medium", "r1-h1", 4096, "priority: 500");
+  add_vm("db", {4096, 1}, 900);
+  run_planner();
+  report_instance("r1-h1", "low", InstancePhase::kStopped, StopCause::kRequested);
+  EXPECT_TRUE(run_planner().commands.empty()) << "a victim must not take back the freed room";
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
+  EXPECT_EQ(get_vm("medium").epoch, Epoch(1));
+  EXPECT_EQ(get_state().count_vms(VmState::kQueued), 2U);
+}
+
+TEST_F(SingleHostTest, PreemptionStopsNothingIfThatWouldNotSuffice) {
+  update_settings("preemption: true");
+  start_vm("low", "r1-h1", 4096, "priority: 100");
+  start_vm("equal", "r1-h1", 4096, "priority: 900");
+  add_vm("db", {8192, 1}, 900);
+  EXPECT_TRUE(run_planner().commands.empty());
+}
+
+TEST_F(SingleHostTest, HostThrottleStartsInPriorityOrder) {
+  update_settings("max_starts_per_host: 1 boot_window_ms: 5000");
+  add_vm("dev", {1024, 1}, 100);
+  add_vm("db", {1024, 1}, 900);
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
+  EXPECT_THAT(explain_vm("dev"), HasSubstr("throttle"));
+  EXPECT_EQ(run_planner().replan_time_ms, get_time_ms() + 5000);
+  advance_time(5000);
+  settle();
+  EXPECT_EQ(locate_vm("dev"), "r1-h1");
+}
+
+TEST_F(ShortageTest, ClusterThrottleLiftsBeforeTheRecoveryDeadline) {
+  update_settings("max_starts_per_cluster: 2 boot_window_ms: 600000");
+  for (const char* name : {"a", "b", "c", "d"}) {
+    add_vm(name, {1024, 1});
+  }
+  settle();
+  EXPECT_EQ(get_state().count_vms(VmState::kRunning), 2U);
+  advance_time(*run_planner().replan_time_ms - get_time_ms());
+  settle();
+  EXPECT_EQ(get_state().count_vms(VmState::kRunning), 4U);
+  EXPECT_LT(get_time_ms() + 8500, 120'000);
+}
+
+}  // namespace
+}  // namespace qfence

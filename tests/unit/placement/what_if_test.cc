@@ -1,0 +1,82 @@
+#include "placement/what_if.h"
+
+#include "cluster_model/fleet.h"
+#include "unit/cluster/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+// Three racks of two hosts, of which four hosts are full.
+class WhatIfTest : public ClusterFixture {
+ protected:
+  WhatIfTest() : ClusterFixture(3, 2) {}
+
+  void SetUp() override {
+    for (const std::string host : {"r1-h1", "r1-h2", "r2-h1", "r3-h1"}) {
+      start_vm("on-" + host, host, 8192);
+    }
+  }
+
+  Result<std::optional<std::string>> check_request(const std::string& command) {
+    return check_admission(get_state(), compute_headroom(get_state()), parse_command(command));
+  }
+};
+
+TEST_F(WhatIfTest, HeadroomSaysWhatIsMissing) {
+  EXPECT_TRUE(compute_headroom(get_state()).rack_shortfalls.empty());
+  start_vm("batch", "r2-h2", 1024, "ha: false");
+  const Headroom headroom = compute_headroom(get_state());
+  EXPECT_TRUE(headroom.host_shortfalls.empty());
+  ASSERT_EQ(headroom.rack_shortfalls.size(), 2U);
+  EXPECT_EQ(describe_shortfall("rack", headroom.rack_shortfalls[0]),
+            "the loss of rack r1 would leave 1 VM queued (memory_mib=8192, vcpus=1)");
+}
+
+TEST_F(WhatIfTest, HeadroomRespectsHardRules) {
+  set_rule("name: 'pin' kind: REQUIRED_LOCATION vms: 'on-r2-h1' hosts: 'r2-h1'");
+  const Headroom headroom = compute_headroom(get_state());
+  ASSERT_EQ(headroom.host_shortfalls.size(), 1U);
+  EXPECT_EQ(headroom.host_shortfalls[0].name, "r2-h1");
+}
+
+TEST_F(WhatIfTest, PredictionReportsLostQuorumAndUnknownNames) {
+  EXPECT_TRUE(predict_failure(get_state(), {}, {"r1"})->has_quorum);
+  EXPECT_FALSE(predict_failure(get_state(), {}, {"r1", "r2-h2"})->has_quorum);
+  EXPECT_EQ(predict_failure(get_state(), {}, {"r9"}).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(WhatIfTest, PredictionIncludesPreemptedVms) {
+  update_settings("preemption: true");
+  start_vm("dev", "r2-h2", 1024, "priority: 100");
+  const FailurePrediction prediction = predict_failure(get_state(), {}, {"r1"}).value();
+  ASSERT_EQ(prediction.placements.size(), 3U);
+  EXPECT_EQ(prediction.placements[2].vm, get_vm("dev").id);
+  EXPECT_EQ(prediction.missing, (Resources{1024, 1}));
+}
+
+TEST_F(WhatIfTest, RequestThatEndsTheHeadroomIsWarnedOfOrRefused) {
+  const std::string add = "apply_vms { vms { name: 'extra' memory_mib: 1024 vcpus: 1 } }";
+  EXPECT_THAT(check_request(add)->value(), HasSubstr("the loss of rack r1"));
+  EXPECT_EQ(check_request("relocate_vm { vm: 'on-r1-h1' }").value(), std::nullopt);
+  update_settings("admission_control: true");
+  EXPECT_EQ(check_request(add).error().code, ErrorCode::kNoCapacity);
+  EXPECT_FALSE(check_request("drain_host { host: 'r2-h2' }"));
+  EXPECT_TRUE(check_request("disable_vm { vm: 'on-r1-h1' }"));
+}
+
+TEST(PredictionTest, MatchesTheActualRecoveryInAShortage) {
+  ClusterModel cluster =
+      start_fleet(generate_fleet({.hosts_per_rack = 5, .utilization_after_loss = 1.1}));
+  const FailurePrediction prediction = predict_failure(cluster.get_state(), {}, {"r1"}).value();
+  cluster.fence_rack("r1");
+  EXPECT_EQ(cluster.get_state().count_vms(VmState::kQueued), prediction.placements.size());
+  cluster.settle();
+  EXPECT_GT(prediction.queued_vm_count, 0U);
+  EXPECT_EQ(cluster.get_state().count_vms(VmState::kQueued), prediction.queued_vm_count);
+  for (const PredictedPlacement& placement : prediction.placements) {
+    EXPECT_EQ(cluster.get_state().find_vm(placement.vm)->host, placement.destination);
+  }
+}
+
+}  // namespace
+}  // namespace qfence
