@@ -40,7 +40,4 @@ inline HttpResponse make_read_response(const ClusterView& view, Json fields) {
   return make_json_response(Json(std::move(document)));
 }
 
-// queue_position is used only for a queued VM.
-Json encode_vm(const ClusterView& view, const Vm& vm, std::size_t queue_position);
-
 }  // namespace qfence

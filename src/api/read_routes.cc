@@ -1,6 +1,6 @@
 // The routes that read the replicated state.
 
-#include <algorithm>
+#include <cstring>
 #include <ranges>
 
 #include "api/api_context.h"
@@ -60,19 +60,30 @@ Status validate_location_filters(const ClusterState& state, const Query& query) 
                     find_text(query, "rack").value_or(""));
 }
 
-// Ignores letter case.
-bool matches_search(const Query& query, std::string_view name) {
-  const std::string_view text = find_text(query, "search").value_or("");
-  const auto fold_case = [](unsigned char letter) { return std::tolower(letter); };
-  return text.empty() || !std::ranges::search(name, text, {}, fold_case, fold_case).empty();
-}
+// The query parameters that the lists of VMs and hosts share.
+class ListFilter {
+ public:
+  explicit ListFilter(const Query& query)
+      : state_(find_text(query, "state")),
+        host_(find_text(query, "host")),
+        rack_(find_text(query, "rack")),
+        search_(find_text(query, "search").value_or("")) {}
 
-bool matches_location(const Query& query, const Host* host) {
-  const cluster_pb::HostSpec& spec =
-      host != nullptr ? *host->spec : cluster_pb::HostSpec::default_instance();
-  return matches_parameter(query, "host", spec.name()) &&
-         matches_parameter(query, "rack", spec.rack());
-}
+  // `Item` is Vm or Host. `host` is null for a VM that is on no host.
+  template <typename Item>
+  bool matches_item(const Item& item, const Host* host) const {
+    return (!state_ || state_ == get_state_name(item.state)) &&
+           (!host_ || (host != nullptr && host_ == host->get_name())) &&
+           (!rack_ || (host != nullptr && rack_ == host->spec->rack())) &&
+           (search_.empty() || strcasestr(item.get_name().c_str(), search_.c_str()) != nullptr);
+  }
+
+ private:
+  std::optional<std::string_view> state_;
+  std::optional<std::string_view> host_;
+  std::optional<std::string_view> rack_;
+  std::string search_;
+};
 
 Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   const ClusterState& state = view.get_state();
@@ -84,12 +95,11 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   }
   const bool lists_specs = query.contains("view");
   const std::optional<bool> enabled = find_flag(query, "enabled");
+  const ListFilter filter(query);
   Page<Vm> page(query);
   for (const Vm& vm : state.get_vms()) {
-    if (matches_parameter(query, "state", get_state_name(vm.state)) &&
-        enabled.value_or(vm.is_enabled) == vm.is_enabled && matches_search(query, vm.get_name()) &&
-        matches_location(query, state.find_host(vm.get_assigned_host())) &&
-        !(lists_specs && vm.is_removed)) {
+    if (filter.matches_item(vm, state.find_host(vm.get_assigned_host())) &&
+        enabled.value_or(vm.is_enabled) == vm.is_enabled && !(lists_specs && vm.is_removed)) {
       page.add_match(vm.id.get_value(), vm);
     }
   }
@@ -100,10 +110,10 @@ Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) 
   const Query& query = call.query;
   QFENCE_RETURN_IF_ERROR(validate_state_filter(query, HostState::kFenced));
   QFENCE_RETURN_IF_ERROR(validate_location_filters(view.get_state(), query));
+  const ListFilter filter(query);
   Page<Host> page(query);
   for (const Host& host : view.get_state().get_hosts()) {
-    if (matches_parameter(query, "state", get_state_name(host.state)) &&
-        matches_search(query, host.get_name()) && matches_location(query, &host)) {
+    if (filter.matches_item(host, &host)) {
       page.add_match(host.id.get_value(), host);
     }
   }

@@ -1,43 +1,20 @@
 #include "api/resource_documents.h"
 
-#include <unordered_map>
-
 #include "api/json_values.h"
 #include "api/recovery_history.h"
+#include "api/vm_formatter.h"
 #include "json/proto_json.h"
 #include "placement/queue.h"
 
 namespace qfence {
 namespace {
 
-// Several times faster than Json's own initializer list, which builds an array for each field.
+// Json's own initializer list would build a temporary array for each field.
 using Fields = Json::object_t;
 
-// Encodes VMs, and sorts the queue only if one of them is queued.
-class VmEncoder {
- public:
-  explicit VmEncoder(const ClusterView& view) : view_(view) {}
-
-  Json operator()(const Vm* vm) {
-    if (vm->state != VmState::kQueued) {
-      return encode_vm(view_, *vm, 0);
-    }
-    if (queue_positions_.empty()) {
-      for (const VmId id : list_queue(view_.get_state())) {
-        queue_positions_.emplace(id, queue_positions_.size() + 1);
-      }
-    }
-    return encode_vm(view_, *vm, queue_positions_.at(vm->id));
-  }
-
- private:
-  const ClusterView& view_;
-  std::unordered_map<VmId, std::size_t> queue_positions_;
-};
-
-Json encode_vm_spec(const Vm* vm) {
-  cluster_pb::VmSpec spec = vm->get_latest_spec();
-  spec.set_enabled(vm->is_enabled);
+Json encode_vm_spec(const Vm& vm) {
+  cluster_pb::VmSpec spec = vm.get_latest_spec();
+  spec.set_enabled(vm.is_enabled);
   return convert_to_json(spec);
 }
 
@@ -92,20 +69,20 @@ Json encode_event(const ClusterEvent& event) {
                 {"reason", encode_text(describe_reason(event))}};
 }
 
-Json encode_audit_record(const cluster_pb::AuditRecord* record) {
-  return Fields{
-      {"revision", record->revision()},
-      {"time_ms", record->wall_time_ms()},
-      {"actor", record->actor()},
-      {"action", record->operation() + (record->subject().empty() ? "" : " ") + record->subject()},
-      {"error", encode_text(record->error())}};
+std::string format_audit_record(const cluster_pb::AuditRecord& record) {
+  return dump_json(Fields{
+      {"revision", record.revision()},
+      {"time_ms", record.wall_time_ms()},
+      {"actor", record.actor()},
+      {"action", record.operation() + (record.subject().empty() ? "" : " ") + record.subject()},
+      {"error", encode_text(record.error())}});
 }
 
 // Serializes one element at a time: a tree of 40,000 VMs would take several times the memory of its
 // text.
-template <typename Item, typename Encoder>
+template <typename Item, typename Formatter>
 HttpResponse render_page(const ClusterView& view, const char* name, const Page<Item>& page,
-                         Encoder encode) {
+                         Formatter format_item) {
   HttpResponse response =
       make_read_response(view, Fields{{"total_count", page.get_total_count()},
                                       {"next_cursor", encode_text(page.get_next_cursor())},
@@ -114,7 +91,7 @@ HttpResponse render_page(const ClusterView& view, const char* name, const Page<I
   const std::string suffix = body.substr(body.rfind(']'));
   body.resize(body.size() - suffix.size());
   for (const char* separator = ""; const Item* item : page.get_items()) {
-    body.append(std::exchange(separator, ",")).append(dump_json(encode(item)));
+    body.append(std::exchange(separator, ",")).append(format_item(*item));
   }
   body += suffix;
   return response;
@@ -122,41 +99,9 @@ HttpResponse render_page(const ClusterView& view, const char* name, const Page<I
 
 }  // namespace
 
-Json encode_vm(const ClusterView& view, const Vm& vm, std::size_t queue_position) {
-  const Host* host = view.get_state().find_host(vm.get_assigned_host());
-  const bool has_host_failed = host != nullptr && view.is_failing(*host);
-  const bool is_settled = vm.state == VmState::kRunning && host != nullptr && !has_host_failed &&
-                          !vm.is_misplaced && host->accepts_vms();
-  Json json = Fields{
-      {"name", vm.get_name()},
-      {"enabled", vm.is_enabled},
-      {"state", get_state_name(vm.state)},
-      {"host", host != nullptr ? Json(host->get_name()) : Json()},
-      {"rack", host != nullptr ? Json(host->spec->rack()) : Json()},
-      {"epoch", vm.epoch.get_value()},
-      {"host_failed", has_host_failed},
-      {"reason",
-       is_settled ? Json() : Json(explain_vm_state(view.get_state(), view.get_health(), vm))},
-      {"memory_mib", vm.spec->memory_mib()},
-      {"vcpus", vm.spec->vcpus()},
-      {"priority", vm.spec->priority()},
-      {"ha", vm.spec->ha()}};
-  if (vm.state == VmState::kQueued) {
-    json["queue_position"] = queue_position;
-    json["waiting_ms"] = view.get_cluster_time_ms() - vm.queued_since_ms;
-  }
-  if (vm.host.is_set() && vm.target_host.is_set()) {
-    json["target_host"] = encode_text(view.find_host_name(vm.target_host));
-  }
-  if (vm.pending_spec) {
-    json["restart_pending"] = true;
-  }
-  return json;
-}
-
 HttpResponse render_vm(const ClusterView& view, const Vm& vm) {
-  return make_read_response(view,
-                            Fields{{"vm", VmEncoder(view)(&vm)}, {"spec", encode_vm_spec(&vm)}});
+  return make_read_response(view, Fields{{"vm", Json::parse(VmFormatter(view).format_vm(vm))},
+                                         {"spec", encode_vm_spec(vm)}});
 }
 
 HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm) {
@@ -164,7 +109,7 @@ HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm) {
   const auto get_rule_name = [&](std::uint32_t index) {
     return rule_set.rules[index].definition.name();
   };
-  Json json = VmEncoder(view)(&vm);
+  Json json = Json::parse(VmFormatter(view).format_vm(vm));
   json["reason"] = explain_vm_state(view.get_state(), view.get_health(), vm);
   return make_read_response(
       view, Fields{{"vm", json},
@@ -173,11 +118,13 @@ HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm) {
 }
 
 HttpResponse render_vm_list(const ClusterView& view, const Page<Vm>& page) {
-  return render_page(view, "vms", page, VmEncoder(view));
+  return render_page(view, "vms", page, [formatter = VmFormatter(view)](const Vm& vm) mutable {
+    return formatter.format_vm(vm);
+  });
 }
 
 HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page) {
-  return render_page(view, "vms", page, encode_vm_spec);
+  return render_page(view, "vms", page, [](const Vm& vm) { return dump_json(encode_vm_spec(vm)); });
 }
 
 HttpResponse render_host(const ClusterView& view, const Host& host) {
@@ -186,12 +133,12 @@ HttpResponse render_host(const ClusterView& view, const Host& host) {
 
 HttpResponse render_host_list(const ClusterView& view, const Page<Host>& page) {
   return render_page(view, "hosts", page,
-                     [&](const Host* host) { return encode_host(view, *host); });
+                     [&](const Host& host) { return dump_json(encode_host(view, host)); });
 }
 
 HttpResponse render_audit_trail(const ClusterView& view,
                                 const Page<cluster_pb::AuditRecord>& page) {
-  return render_page(view, "records", page, encode_audit_record);
+  return render_page(view, "records", page, format_audit_record);
 }
 
 HttpResponse render_settings(const ClusterView& view) {

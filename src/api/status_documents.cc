@@ -5,7 +5,7 @@
 #include "api/cluster_summary.h"
 #include "api/json_values.h"
 #include "api/recovery_history.h"
-#include "placement/queue.h"
+#include "api/vm_formatter.h"
 
 namespace qfence {
 namespace {
@@ -84,10 +84,9 @@ Json encode_recovery_counts(const ClusterSummary& summary, const Recovery& recov
 }
 
 Json encode_queue_preview(const ClusterView& view) {
-  const std::vector<VmId> queue = list_queue(view.get_state());
-  std::size_t position = 0;
-  return encode_array(queue | std::views::take(kQueuePreviewCount), [&](VmId id) {
-    return encode_vm(view, *view.get_state().find_vm(id), ++position);
+  VmFormatter formatter(view);
+  return encode_array(formatter.get_queue() | std::views::take(kQueuePreviewCount), [&](VmId id) {
+    return Json::parse(formatter.format_vm(*view.get_state().find_vm(id)));
   });
 }
 

@@ -12,13 +12,15 @@ class StructureValidator : public nlohmann::json_sax<Json> {
  public:
   const Status& get_status() const { return status_; }
 
-  bool null() override { return true; }
-  bool boolean(bool /*value*/) override { return true; }
-  bool number_integer(number_integer_t /*value*/) override { return true; }
-  bool number_unsigned(number_unsigned_t /*value*/) override { return true; }
-  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override { return true; }
-  bool string(string_t& /*value*/) override { return true; }
-  bool binary(binary_t& /*value*/) override { return true; }
+  bool null() override { return count_value(); }
+  bool boolean(bool /*value*/) override { return count_value(); }
+  bool number_integer(number_integer_t /*value*/) override { return count_value(); }
+  bool number_unsigned(number_unsigned_t /*value*/) override { return count_value(); }
+  bool number_float(number_float_t /*value*/, const string_t& /*text*/) override {
+    return count_value();
+  }
+  bool string(string_t& /*value*/) override { return count_value(); }
+  bool binary(binary_t& /*value*/) override { return count_value(); }
   bool start_object(std::size_t /*size*/) override { return enter_container(); }
   bool start_array(std::size_t /*size*/) override { return enter_container(); }
   bool end_object() override { return leave_container(); }
@@ -45,12 +47,20 @@ class StructureValidator : public nlohmann::json_sax<Json> {
   }
 
  private:
+  bool count_value() {
+    if (++value_count_ > kMaxJsonValues) {
+      status_ = make_error(ErrorCode::kTooLarge, "the JSON document has more than {} values",
+                           kMaxJsonValues);
+    }
+    return status_.has_value();
+  }
+
   bool enter_container() {
     if (keys_by_depth_.size() == kMaxJsonDepth) {
       status_ = make_error(ErrorCode::kTooLarge, "JSON nesting exceeds {} levels", kMaxJsonDepth);
     }
     keys_by_depth_.emplace_back();
-    return status_.has_value();
+    return count_value();
   }
 
   bool leave_container() {
@@ -59,6 +69,7 @@ class StructureValidator : public nlohmann::json_sax<Json> {
   }
 
   Status status_;
+  std::size_t value_count_ = 0;
   std::vector<std::vector<std::string>> keys_by_depth_;
 };
 
@@ -74,5 +85,7 @@ Result<Json> parse_json(std::string_view text) {
 std::string dump_json(const Json& value, int indent) {
   return value.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
+
+std::string quote_json_string(std::string_view text) { return dump_json(text); }
 
 }  // namespace qfence

@@ -14,11 +14,13 @@ using Json = nlohmann::ordered_json;
 
 inline constexpr std::size_t kMaxJsonDepth = 16;
 inline constexpr std::size_t kMaxJsonObjectFields = 256;
+inline constexpr std::size_t kMaxJsonValues = 2'000'000;
 
 // Refuses a duplicate key, and a document beyond the limits above.
 Result<Json> parse_json(std::string_view text);
 
 // Replaces invalid UTF-8. A negative `indent` gives one line.
 std::string dump_json(const Json& value, int indent = -1);
+std::string quote_json_string(std::string_view text);
 
 }  // namespace qfence
