@@ -13,8 +13,7 @@ constexpr std::size_t kMaxAllToAllVoterCount = 100;
 }  // namespace
 
 bool LeaseContext::uses_aggregated_rounds() const {
-  const RenewalMode mode =
-      options.renewal_mode == RenewalMode::kAutomatic ? view->renewal_mode : options.renewal_mode;
+  const RenewalMode mode = view->renewal_mode;
   return mode == RenewalMode::kAggregated ||
          (mode == RenewalMode::kAutomatic &&
           view->committed.voters.size() > kMaxAllToAllVoterCount);

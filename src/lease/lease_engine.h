@@ -18,7 +18,6 @@ constexpr std::size_t kMaxLeaseDatagramBytes = 1200;
 struct LeaseEngineOptions {
   HostId self;
   std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: it identifies the run.
-  RenewalMode renewal_mode = RenewalMode::kAutomatic;  // Any other value overrides the view's.
 };
 
 // Plaintext, to be sent to each recipient on all of its links. This host is never a recipient.

@@ -24,6 +24,17 @@ IncarnationState get_incarnation_state(const Host& host) {
   return host.state == HostState::kRevoked ? IncarnationState::kRevoked : IncarnationState::kNone;
 }
 
+RenewalMode get_renewal_mode(const cluster_pb::Settings& settings) {
+  switch (settings.renewal_mode()) {
+    case cluster_pb::Settings::ALL_TO_ALL:
+      return RenewalMode::kAllToAll;
+    case cluster_pb::Settings::AGGREGATED:
+      return RenewalMode::kAggregated;
+    default:
+      return RenewalMode::kAutomatic;
+  }
+}
+
 Incarnation get_previous_incarnation(Incarnation incarnation) {
   return Incarnation(std::max<std::uint64_t>(incarnation.get_value(), 1) - 1);
 }
@@ -59,6 +70,7 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
       .latest = make_lease_configuration(raft_.get_latest_configuration()),
       .leader = raft_.get_last_known_leader(),
       .watchdog = watchdog,
+      .renewal_mode = get_renewal_mode(state.get_settings()),
       .pauses_on_lease_loss = state.get_settings().on_lease_loss() == cluster_pb::Settings::PAUSE,
       .is_disarmed = state.is_disarmed()};
   view.longest_lease = std::max({view.committed.lease, view.latest.lease,

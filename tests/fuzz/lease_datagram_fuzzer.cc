@@ -12,9 +12,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   view->hosts[3] = {first, IncarnationState::kRevoked, first, first};
   view->watchdog = {.phase = WatchdogPhase::kBound, .incarnation = first};
 
-  const RenewalMode mode = size % 2 == 0 ? RenewalMode::kAggregated : RenewalMode::kAllToAll;
+  view->renewal_mode = size % 2 == 0 ? RenewalMode::kAggregated : RenewalMode::kAllToAll;
   MonotonicTime now;
-  LeaseEngine engine({.self = self, .renewal_mode = mode}, now);
+  LeaseEngine engine({.self = self}, now);
   engine.handle_view(view, now);
   // Each datagram follows three bytes: its sender, the delay after it, and its length.
   const std::string input(data, data + size);

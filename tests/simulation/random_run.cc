@@ -33,9 +33,8 @@ SimulationOptions draw_options(std::uint64_t seed) {
           .has_witness = random.draw_percent(20),
           .lease = random.draw_element<Duration>({3s, 8s, 8s, 8s, 45s}),
           .pauses_on_lease_loss = random.draw_percent(25),
+          .uses_aggregated_rounds = random.draw_percent(30),
           .daemon = {.snapshot_entry_count = random.draw_element<std::size_t>({4, 30, 5000}),
-                     .renewal_mode = random.draw_percent(30) ? RenewalMode::kAggregated
-                                                             : RenewalMode::kAllToAll,
                      .max_fsync_time = random.draw_element<Duration>({2ms, 20ms, 200ms})}};
 }
 
@@ -148,8 +147,7 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, bool is_tracing) 
   if (is_tracing) {
     fmt::print("seed={} hosts={} witness={} lease_ms={} pause={} aggregated={} max_fsync_ms={}\n",
                seed, options.host_count, options.has_witness, to_milliseconds(options.lease),
-               options.pauses_on_lease_loss,
-               options.daemon.renewal_mode == RenewalMode::kAggregated,
+               options.pauses_on_lease_loss, options.uses_aggregated_rounds,
                to_milliseconds(options.daemon.max_fsync_time));
   }
   try {

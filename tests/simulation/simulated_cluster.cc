@@ -32,6 +32,9 @@ SimulatedCluster::SimulatedCluster(const SimulationOptions& options)
   founding.set_cluster_id("simulation");
   founding.set_cluster_name("simulation");
   founding.mutable_settings()->set_lease_ms(to_milliseconds(options.lease));
+  if (options.uses_aggregated_rounds) {
+    founding.mutable_settings()->set_renewal_mode(cluster_pb::Settings::AGGREGATED);
+  }
   if (options.pauses_on_lease_loss) {
     founding.mutable_settings()->set_on_lease_loss(cluster_pb::Settings::PAUSE);
   }

@@ -15,6 +15,7 @@ struct SimulationOptions {
   bool has_witness = false;
   Duration lease = 8s;
   bool pauses_on_lease_loss = false;
+  bool uses_aggregated_rounds = false;
   DaemonOptions daemon;
   bool is_tracing = false;
 };

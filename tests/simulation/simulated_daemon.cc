@@ -25,8 +25,7 @@ void SimulatedDaemon::start_process() {
   Random& random = environment_.random;
   node_.emplace(NodeOptions{host_, random.draw_bits(), options_.snapshot_entry_count}, disk_,
                 watchdog_.get_mark(), get_now());
-  lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits(), options_.renewal_mode},
-                        get_now());
+  lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits()}, get_now());
   checked_index_ = {};
   for (SimulatedThread* thread : {&node_thread_, &lease_thread_, &disk_thread_}) {
     thread->set_alive(true);

@@ -11,7 +11,6 @@ namespace qfence {
 
 struct DaemonOptions {
   std::size_t snapshot_entry_count = 5000;
-  RenewalMode renewal_mode = RenewalMode::kAutomatic;
   Duration max_fsync_time = 5ms;
 };
 

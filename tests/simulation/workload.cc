@@ -68,6 +68,8 @@ cluster_pb::Command Workload::make_vm_command() {
     command.mutable_undrain_host()->set_host(host);
   } else if (percentile < 98) {
     cluster_pb::Settings& settings = *command.mutable_update_settings()->mutable_settings();
+    settings.set_renewal_mode(random_.draw_percent(30) ? cluster_pb::Settings::AGGREGATED
+                                                       : cluster_pb::Settings::ALL_TO_ALL);
     settings.set_preemption(random_.draw_percent(50));
     settings.set_max_starts_per_host(random_.draw_index(3));
   } else {

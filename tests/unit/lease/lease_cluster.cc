@@ -24,6 +24,7 @@ LeaseCluster::LeaseCluster(const LeaseClusterOptions& options)
            .latest = configuration,
            .longest_lease = options.lease,
            .leader = HostId(1),
+           .renewal_mode = options.renewal_mode,
            .pauses_on_lease_loss = options.pauses_on_lease_loss};
   view_.hosts.assign(hosts_.size(), {Incarnation(1), IncarnationState::kActive});
   std::vector<HostId> join_order = configuration.voters;
@@ -67,8 +68,7 @@ void LeaseCluster::degrade_network(Duration delay, double loss_fraction) {
 }
 
 void LeaseCluster::restart_daemon(HostId host) {
-  hosts_[host.get_value()].engine.emplace(
-      LeaseEngineOptions{host, random_(), options_.renewal_mode}, now_);
+  hosts_[host.get_value()].engine.emplace(LeaseEngineOptions{host, random_()}, now_);
   publish_view(host);
 }
 
