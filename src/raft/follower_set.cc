@@ -72,7 +72,10 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
 }
 
 void FollowerSet::change_configuration(const Configuration& configuration) {
-  was_sole_voter_ = context_.get_voters().size() == 1;
+  const std::size_t voter_count = configuration.voters.size();
+  joining_voter_ = voter_count > context_.get_voters().size() && voter_count % 2 == 0
+                       ? list_changed_voters(context_.get_configuration(), configuration).front()
+                       : HostId();
   std::erase_if(replicators_,
                 [&](const auto& element) { return !configuration.has_voter(element.first); });
   for (const HostId voter : configuration.voters) {
@@ -82,14 +85,14 @@ void FollowerSet::change_configuration(const Configuration& configuration) {
   }
 }
 
-DiskTrust FollowerSet::get_counted_trust(const Replicator& replicator) const {
-  return was_sole_voter_ ? DiskTrust::kVerified : replicator.get_trust();
+DiskTrust FollowerSet::get_counted_trust(HostId follower, const Replicator& replicator) const {
+  return follower == joining_voter_ ? DiskTrust::kVerified : replicator.get_trust();
 }
 
 // The delay lets a voter that knows a higher term depose this leader before it commits on disks
 // that may have forgotten that term.
-DiskTrust FollowerSet::get_commit_trust(const Replicator& replicator) const {
-  const DiskTrust trust = get_counted_trust(replicator);
+DiskTrust FollowerSet::get_commit_trust(HostId follower, const Replicator& replicator) const {
+  const DiskTrust trust = get_counted_trust(follower, replicator);
   const MonotonicTime contact_time = replicator.get_boot_contact_time();
   const bool is_delayed = trust == DiskTrust::kUnverified && contact_time >= cold_start_end_time_ &&
                           context_.now < contact_time + context_.get_cold_start_delay();
@@ -105,8 +108,12 @@ LogIndex FollowerSet::find_quorum_index() const {
     voters.push_back(voters.front());
   }
   for (const auto& [follower, replicator] : replicators_) {
-    if (replicator.get_durable_index() > commit_index) {
-      voters.push_back({replicator.get_durable_index().get_value(), get_commit_trust(replicator)});
+    const LogIndex index =
+        std::max(replicator.get_durable_index(),
+                 follower == joining_voter_ ? context_.log.get_latest_configuration().position.index
+                                            : LogIndex());
+    if (index > commit_index) {
+      voters.push_back({index.get_value(), get_commit_trust(follower, replicator)});
     }
   }
   return std::max(commit_index,
@@ -118,7 +125,7 @@ std::uint64_t FollowerSet::find_confirmed_round() const {
   std::vector<VoterProgress> voters{
       {std::numeric_limits<std::uint64_t>::max(), context_.get_trust()}};
   for (const auto& [follower, replicator] : replicators_) {
-    voters.push_back({replicator.get_answered_round(), get_counted_trust(replicator)});
+    voters.push_back({replicator.get_answered_round(), get_counted_trust(follower, replicator)});
   }
   return find_quorum_value(std::move(voters), context_.make_tally(),
                            std::mem_fn(&QuorumTally::has_majority));
@@ -126,7 +133,8 @@ std::uint64_t FollowerSet::find_confirmed_round() const {
 
 std::size_t FollowerSet::count_missing_responses(
     const std::function<bool(const Replicator&)>& predicate) const {
-  const std::size_t required_count = context_.make_tally().get_majority_size() - 1;
+  const std::size_t required_count =
+      context_.make_tally().get_majority_size() - (joining_voter_.is_set() ? 2 : 1);
   const std::size_t present_count = std::ranges::count_if(
       replicators_, [&](const auto& element) { return predicate(element.second); });
   return required_count > present_count ? required_count - present_count : 1;
@@ -136,7 +144,7 @@ QuorumTally FollowerSet::count_responsive_voters(QuorumTally tally) const {
   tally.add_voter(context_.get_trust());
   for (const auto& [follower, replicator] : replicators_) {
     if (replicator.has_responded() && replicator.is_responsive()) {
-      tally.add_voter(get_counted_trust(replicator));
+      tally.add_voter(get_counted_trust(follower, replicator));
     }
   }
   return tally;

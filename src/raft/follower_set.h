@@ -36,17 +36,19 @@ class FollowerSet {
   HostId select_successor(const std::vector<HostId>& targets) const;
 
  private:
-  DiskTrust get_counted_trust(const Replicator& replicator) const;
-  DiskTrust get_commit_trust(const Replicator& replicator) const;
+  DiskTrust get_counted_trust(HostId follower, const Replicator& replicator) const;
+  DiskTrust get_commit_trust(HostId follower, const Replicator& replicator) const;
 
   RaftContext& context_;
   std::map<HostId, Replicator> replicators_;
   // Unverified boots that first respond before this time count without a delay.
   MonotonicTime cold_start_end_time_;
-  // The previous configuration had only this leader. The second voter then counts before it has
-  // recovered, or it never could. This is safe because no other leader can be elected, in either
-  // configuration, without this one's vote.
-  bool was_sole_voter_ = false;
+  // The voter whose addition by this leader made the latest configuration even-sized. It starts
+  // only after that entry commits, so the entry does not wait for it; and it counts before it has
+  // recovered, or one voter could never add a second. This is safe because the other members of
+  // such a quorum are a majority of the previous configuration, and so intersect every majority, of
+  // either configuration, that can elect the next leader.
+  HostId joining_voter_;
 };
 
 }  // namespace qfence

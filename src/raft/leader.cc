@@ -132,14 +132,7 @@ void Leader::check_quorum() {
 
 void Leader::advance_commit_index() {
   RaftLog& log = context_.log;
-  LogIndex index = followers_.find_quorum_index();
-  // A sole voter commits the addition of the second one alone, as that host starts only afterwards.
-  // The sole voter is in every majority of both configurations.
-  if (has_committed_in_term() &&
-      log.get_configuration_at(log.get_commit_index()).configuration.voters.size() == 1) {
-    index = std::max(
-        index, std::min(log.get_durable_index(), log.get_latest_configuration().position.index));
-  }
+  const LogIndex index = followers_.find_quorum_index();
   // An entry of an earlier term can be on a majority and still be replaced (Raft paper, Figure 8).
   if (index > log.get_commit_index() &&
       (index >= first_index_ || QFENCE_MUTANT("raft_commit_old_term_by_count"))) {

@@ -18,6 +18,9 @@ VARIANTS = {
                      uncommitted_majority_alone revoked_holder_renews""",
     "lease_length": """granted_length_ignored own_length_ignored old_length_grants_kept
                        assumed_lease_has_current_length""",
+    "recovery": """no_recovery no_barrier barrier_of_previous_boot barrier_not_committed
+                   barrier_not_stored cold_start_with_majority recovery_is_reachable
+                   cold_start_is_reachable""",
     "pause": """resume_on_contact final_deadline_while_frozen no_freeze grant_after_revoke
                 resume_is_reachable""",
     "aggregation": "refusal_ignored renewal_joins_open_round answer_of_earlier_round",

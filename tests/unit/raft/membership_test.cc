@@ -18,6 +18,19 @@ TEST(MembershipTest, GrowsFromOneVoterWhenEachJoinerStartsAfterItsAddition) {
             (Configuration{.voters = voters, .lease_ms = 8000, .generation = 5}));
 }
 
+TEST(MembershipTest, FourthVoterJoinsAlthoughOneOfThreeHasJustCrashed) {
+  ElectedCluster cluster({.spare_count = 1});
+  cluster.crash_hosts({cluster.followers[0]});
+  const LogIndex index =
+      cluster.propose_voters(cluster.leader, {HostId(1), HostId(2), HostId(3), HostId(4)}).value();
+  cluster.advance_time(10ms);
+  EXPECT_EQ(cluster.get_host(cluster.leader).applied_index, index);
+  cluster.advance_time(5s);
+  const HostList running_hosts{cluster.leader, cluster.followers[1], HostId(4)};
+  cluster.start_hosts(running_hosts);
+  EXPECT_EQ(cluster.wait_for_convergence(running_hosts), cluster.leader);
+}
+
 TEST(MembershipTest, RefusesUnsafeChanges) {
   ElectedCluster cluster({.spare_count = 2});
   const auto get_error_code = [&](const HostList& voters) {

@@ -259,11 +259,15 @@ void RaftCluster::check_durability(HostId host, const LogEntry& entry) {
     return std::any_of(positions.lower_bound({entry.term, entry.index}), positions.end(),
                        [&](const LogPosition& position) { return position.index >= entry.index; });
   });
-  const std::size_t voter_count =
-      get_node(host).get_latest_configuration().configuration.voters.size();
-  const bool adds_second_voter = options_.voter_count == 1 && entry.configuration;
-  check_property(copy_count > voter_count / 2 || adds_second_voter,
-                 "entry committed without a durable majority");
+  const ConfigurationRecord& latest = get_node(host).get_latest_configuration();
+  std::size_t voter_count = latest.configuration.voters.size();
+  if (entry.index <= latest.position.index) {
+    voter_count = std::min(voter_count, committed_voter_count_);
+  }
+  if (entry.configuration) {
+    committed_voter_count_ = entry.configuration->voters.size();
+  }
+  check_property(copy_count > voter_count / 2, "entry committed without a durable majority");
 }
 
 void RaftCluster::check_property(bool holds, std::string_view description) {

@@ -118,6 +118,7 @@ class RaftCluster {
   std::map<Term, std::pair<HostId, std::uint64_t>> leaders_;  // The host and its run_count.
   std::vector<std::uint64_t> committed_hashes_{0, 0};         // The state after each index.
   std::map<RequestId, LogIndex> pending_reads_;  // The highest committed index at the start.
+  std::size_t committed_voter_count_ = options_.voter_count;
   bool is_history_truncated_ = false;
   std::string violation_;
 };
