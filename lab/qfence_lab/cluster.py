@@ -133,7 +133,9 @@ class Cluster:
     def _handle_exit(self, host: Host, process: Process) -> None:
         status = process.exit_status.result()
         is_watchdog = process is host.watchdog
-        if status not in (0, -signal.SIGKILL, -signal.SIGTERM, -signal.SIGUSR1):
+        if status == 2 and host.has_had_disk_fault and not is_watchdog:
+            self.record_host_event(host, "start_failed", process.describe_exit())
+        elif status not in (0, -signal.SIGKILL, -signal.SIGTERM, -signal.SIGUSR1):
             self.record_host_event(host, "unexpected_exit", process.describe_exit())
         if is_watchdog:
             self.record_host_event(host, "reset", "the watchdog died or its timer fired")

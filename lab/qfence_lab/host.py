@@ -32,6 +32,7 @@ class Host:
         self.watchdog: Process | None = None
         self.services: list[Process] = []
         self.leaving_daemon: Process | None = None  # Its exit powers the host off.
+        self.has_had_disk_fault = False  # Its daemon may rightly refuse to start.
         self.daemon_meter = UsageMeter()
         self.watchdog_meter = UsageMeter()
         self._hypervisor = hypervisor

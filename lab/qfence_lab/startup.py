@@ -13,7 +13,7 @@ from .initial_placement import assign_initial_hosts
 from .preload import install_preload
 from .schema import Table
 
-STAGE_TIMEOUT_S = 180
+STAGE_TIMEOUT_S = 120
 POLL_INTERVAL_S = 0.05
 # A new VM is queued until the planner has run, so a queue counts only once it is this stable.
 QUEUE_STABILITY_S = 1.0

@@ -22,6 +22,8 @@ def _require_preload(arguments: Table) -> list[str]:
 
 @register_action("disk_fault", DISK_FIELDS, list_features=_require_preload)
 async def break_state_disk(cluster: Cluster, fault: Fault) -> None:
+    for host in fault.hosts:
+        host.has_had_disk_fault = True
     _set_controls(fault, {
         "stall": {"sync_delay_ms": fault.row["delay_ms"]},
         "full": {"write_error": errno.ENOSPC},

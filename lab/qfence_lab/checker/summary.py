@@ -31,6 +31,7 @@ def compute_summary(history: History) -> Table:
         promises[name] = {"verdict": "violated" if violations else "held",
                           "description": description, "violation_count": len(violations),
                           "violations": violations[:MAX_LISTED_VIOLATIONS]}
+    fenced_hosts = {row["host"] for row in evidence.get_host_events("fenced")}
     instances = list(evidence.writer_log.iterate_instances())
     return {
         "version": 1,
@@ -38,7 +39,7 @@ def compute_summary(history: History) -> Table:
         "promises": promises,
         **_summarize_outages(history),
         "fence_count": len(evidence.get_host_events("fenced")),
-        "fenced_hosts": sorted({row["host"] for row in evidence.get_host_events("fenced")}),
+        "fenced_hosts": [name for name in evidence.hosts if name in fenced_hosts],
         "final_states": dict(Counter(vm["state"] for vm in evidence.final_vms.values())),
         "writes": {"accepted": sum(len(instance.write_times_ns) for instance in instances),
                    "rejected": sum(len(instance.rejected_times_ns) for instance in instances),
