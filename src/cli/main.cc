@@ -56,7 +56,7 @@ std::map<const CLI::App*, const Command*> define_commands(CLI::App& root,
   root.require_subcommand(0, 1);
   add_global_parameters(root);
   for (const CommandGroup& group : get_command_groups()) {
-    add_subcommand(root, group);
+    add_global_parameters(add_subcommand(root, group));
   }
   std::map<const CLI::App*, const Command*> commands_by_parser;
   for (const Command& command : commands) {
@@ -76,6 +76,15 @@ ExitStatus execute_command(const Command& command, Arguments arguments) {
   return invocation.report_status(command.execute(invocation));
 }
 
+ExitStatus report_usage_error(const std::vector<std::string>& words, std::string_view message) {
+  Arguments arguments;
+  if (std::ranges::count(words, "--json") > 0) {
+    arguments.try_emplace("--json");
+  }
+  return Invocation(arguments).report_status(
+      make_error(ErrorCode::kInvalidArgument, "{}; add --help for the usage", message));
+}
+
 ExitStatus run_command_line(const std::vector<std::string>& words) {
   const std::vector<Command> commands = get_all_commands();
   for (const Command& command : commands) {
@@ -88,7 +97,11 @@ ExitStatus run_command_line(const std::vector<std::string>& words) {
   try {
     root.parse(std::vector<std::string>(words.rbegin(), words.rend()));
   } catch (const CLI::ParseError& error) {
-    return root.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kInvalidInput;
+    if (error.get_exit_code() != 0) {
+      return report_usage_error(words, error.what());
+    }
+    root.exit(error);  // Prints the help or the version.
+    return ExitStatus::kSuccess;
   }
   for (const auto& [parser, command] : commands_by_parser) {
     if (parser->parsed()) {

@@ -49,11 +49,12 @@ std::string format_plan(const Json& plan) {
                                            : outcome + ": " + format_value(entry.at("reason"))});
     }
   }
+  const char* const quorum_verdict =
+      plan.at("quorum_survives") ? "a quorum remains.\n"
+                                 : "NO QUORUM remains, so every VM stops. Given a quorum:\n";
   return fmt::format(
-      "{}\nAfter the loss of {}, {}: {} would restart, {} would be queued, {} would stay "
-      "stopped.\n",
-      format_rows(rows), format_count(plan.at("failed_hosts").size(), "host"),
-      plan.at("quorum_survives") ? "a quorum remains" : "NO QUORUM remains",
+      "{}\nAfter the loss of {}, {}{} would restart, {} would be queued, {} would stay stopped.\n",
+      format_rows(rows), format_count(plan.at("failed_hosts").size(), "host"), quorum_verdict,
       format_count(plan.at("placements").size(), "VM"), plan.at("queued").size(),
       plan.at("stopped").size());
 }

@@ -204,10 +204,13 @@ std::string format_status(const Json& status) {
   add_section("Hosts", {format_counts(status.at("host_counts"))});
   add_section("VMs", {format_counts(status.at("vm_counts"))});
   add_section("Fencing", describe_fences(status.at("fences")));
-  add_section("Recovery", describe_recovery(status.at("recovery")));
+  // A minority cannot know whether the hosts that are silent to it have failed.
+  if (status.at("quorum").at("has_quorum")) {
+    add_section("Recovery", describe_recovery(status.at("recovery")));
+    add_section("Headroom", {describe_headroom(status.at("headroom"), "host"),
+                             describe_headroom(status.at("headroom"), "rack")});
+  }
   add_section("Queue", describe_queue(status));
-  add_section("Headroom", {describe_headroom(status.at("headroom"), "host"),
-                           describe_headroom(status.at("headroom"), "rack")});
   Lines warnings;
   std::ranges::transform(status.at("warnings"), std::back_inserter(warnings), format_value);
   truncate_lines(warnings, warnings.size(), "status --json");
