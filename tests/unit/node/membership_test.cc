@@ -29,15 +29,7 @@ TEST(MembershipTest, HostWithAnOldMemberListDiesMidJoinRepeatedly) {
 
 TEST(MembershipTest, HostsThatMissedChangesCannotRenewEachOther) {
   RunningCluster cluster({.host_count = 3});
-  const HostId leader = cluster.find_leader();
-  const std::vector<HostId> stale_hosts = {cluster.find_follower(0), cluster.find_follower(1)};
-  // The first keeps the configuration of three voters, in which the two are a majority.
-  cluster.get_host(stale_hosts[0]).get_daemon().pause_node_thread(1h);
-  for (const HostId host : make_host_range(4, 5)) {
-    cluster.add_host(leader, host);
-    cluster.advance_time(3s);
-  }
-  cluster.partition_hosts(stale_hosts);
+  const std::vector<HostId> stale_hosts = cluster.isolate_hosts_that_missed_changes();
   cluster.advance_time(30s);
 
   for (const HostId host : stale_hosts) {

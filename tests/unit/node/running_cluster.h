@@ -53,8 +53,22 @@ class RunningCluster : public SimulatedCluster {
   void add_host(HostId via, HostId id) {
     cluster_pb::Command command;
     *command.mutable_add_host()->mutable_host() = make_host_spec(id);
-    commit_change(via, command);
     get_host(id).start_processes();
+    commit_change(via, command);
+  }
+
+  // Grows three voters to five, then cuts off and returns two of the founders.
+  std::vector<HostId> isolate_hosts_that_missed_changes() {
+    const HostId leader = find_leader();
+    const std::vector<HostId> stale_hosts = {find_follower(0), find_follower(1)};
+    // The first keeps the configuration of three voters, in which the two are a majority.
+    get_host(stale_hosts[0]).get_daemon().pause_node_thread(1h);
+    for (const HostId host : make_host_range(4, 5)) {
+      add_host(leader, host);
+      advance_time(3s);
+    }
+    partition_hosts(stale_hosts);
+    return stale_hosts;
   }
 
   HostId find_follower(std::size_t index = 0) {
