@@ -1,6 +1,17 @@
 #include "unit/raft/raft_cluster.h"
 
 namespace qfence {
+namespace {
+
+// Adds its lifetime to `total`.
+struct ScopedStopwatch {
+  ~ScopedStopwatch() { total += std::chrono::steady_clock::now() - start_time; }
+
+  Duration& total;
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
+};
+
+}  // namespace
 
 RaftCluster::RaftCluster(const Options& options)
     : options_(options), random_(options.seed), hosts_(options.voter_count + options.spare_count) {
@@ -167,7 +178,10 @@ void RaftCluster::schedule_wakeup(HostId host, MonotonicTime time) {
 
 void RaftCluster::process_output(HostId host) {
   RaftNode& node = get_node(host);
-  RaftOutput output = node.take_output(now_);
+  RaftOutput output = [&] {
+    const ScopedStopwatch stopwatch{get_host(host).busy_time};
+    return node.take_output(now_);
+  }();
   if (node.is_leader()) {
     const std::pair run(host, get_host(host).run_count);
     check_property(leaders_.emplace(node.get_term(), run).first->second == run,
@@ -226,6 +240,7 @@ void RaftCluster::send_message(HostId from, const RaftMessage& message) {
     events_.emplace(now_ + *filter_delay + network_.delay + draw_duration(network_.jitter),
                     [this, from, message] {
                       if (get_host(message.to).node) {
+                        const ScopedStopwatch stopwatch{get_host(message.to).busy_time};
                         get_node(message.to).handle_message(from, message.message, now_);
                         schedule_output(message.to);
                       }

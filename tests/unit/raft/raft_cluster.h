@@ -32,6 +32,7 @@ class RaftCluster {
     LogIndex applied_index;
     std::uint64_t state_hash = 0;
     std::uint64_t run_count = 0;
+    Duration busy_time{};  // Real time in handle_message and take_output, for benchmarks.
     MonotonicTime wakeup_time = MonotonicTime::max();
     std::set<LogPosition> synchronized_positions;  // The log's end in each completed write.
   };

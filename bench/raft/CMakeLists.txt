@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+add_executable(qfence-raft-bench main.cc ${PROJECT_SOURCE_DIR}/tests/unit/raft/raft_cluster.cc)
+target_include_directories(qfence-raft-bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(qfence-raft-bench PRIVATE qfence_raft CLI11::CLI11)
+add_dependencies(benchmarks qfence-raft-bench)
