@@ -58,8 +58,10 @@ void add_host(Topology& topology, const Json& host) {
   for (const Json& route : get_list(host, "links")) {
     require_input(link.link_index < kMaxLinkCount, "host {} has more than {} links", name,
                   kMaxLinkCount);
-    add_route(route, false);
-    const in_addr_t source_ip = topology.routes.back().target.ipv4.sin_addr.s_addr;
+    if (route.contains("proxy")) {
+      add_route(route, false);
+    }
+    const in_addr_t source_ip = get_loopback_address(route, "target").ipv4.sin_addr.s_addr;
     require_input(topology.links_by_source_ip.emplace(source_ip, link).second,
                   "host {}: another link has the same target IP address", name);
     ++link.link_index;
