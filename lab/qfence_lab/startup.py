@@ -87,13 +87,12 @@ def _describe_missing_hosts(cluster: Cluster, status: Table) -> str | None:
     leader = cluster.hosts.get(status["quorum"]["leader"])
     if not leader or leader.spec.is_witness:
         return "no host is the leader"
-    hosts = [host for host in cluster.list_members() if not host.spec.is_witness]
-    missing = [host.name for host in hosts
-               if not (host.lease_log_path.exists() and host.lease_log_path.stat().st_size)]
+    missing = [host.name for host in cluster.list_members() if not host.spec.is_witness
+               and not (host.lease_log_path.exists() and host.lease_log_path.stat().st_size)]
     if missing:
         return f"{len(missing)} hosts have no lease, among them {missing[0]}"
     counts = status["host_counts"]
-    is_complete = counts["online"] >= len(hosts) and not counts["silent"]
+    is_complete = counts["online"] == counts["total"] and not counts["silent"]
     return None if is_complete else f"not every host is online: {counts}"
 
 

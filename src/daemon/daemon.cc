@@ -2,6 +2,7 @@
 
 #include "config/configured_keyring.h"
 #include "daemon/credential_routes.h"
+#include "daemon/witness_status.h"
 #include "security/tokens.h"
 #include "system/clock.h"
 
@@ -183,12 +184,8 @@ void Daemon::receive_runtime_output() {
   if (output.is_storage_reachable) {
     node_.handle_storage_health(*output.is_storage_reachable);
   }
-  if (output.status == WatchdogStatus()) {
-    node_.handle_watchdog_reconnect();
-  }
   if (output.status) {
-    node_.handle_watchdog_status(*output.status);
-    backend_.publish_watchdog_status(*output.status);
+    handle_watchdog_status(*output.status);
   }
   for (const InstanceReport& report : output.reports) {
     event_log_.record_instance_report(report, node_.get_state());
@@ -196,6 +193,25 @@ void Daemon::receive_runtime_output() {
   }
   for (const std::string& warning : output.warnings) {
     write_log(LogLevel::kWarning, warning);
+  }
+}
+
+void Daemon::handle_watchdog_status(const WatchdogStatus& status) {
+  if (status == WatchdogStatus()) {
+    node_.handle_watchdog_reconnect();
+  }
+  node_.handle_watchdog_status(status);
+  backend_.publish_watchdog_status(status);
+}
+
+void Daemon::update_witness_status() {
+  const Host* self = node_.get_state().find_host(keys_.get_keyring()->get_self());
+  if (runtime_ || self == nullptr || !self->spec->is_witness()) {
+    return;
+  }
+  const WatchdogStatus status = derive_witness_status(node_.get_state(), *self);
+  if (status != backend_.get_published_view().watchdog) {
+    tasks_.post_task([this, status] { handle_watchdog_status(status); });
   }
 }
 
@@ -233,6 +249,7 @@ void Daemon::apply_node_output() {
   if (!output.events.empty()) {
     api_.publish_events(std::move(output.events));
   }
+  update_witness_status();
   status_log_.log_changes(backend_.get_published_view());
 }
 

@@ -37,6 +37,8 @@ class Daemon {
   LeaseThreadCallbacks make_lease_callbacks();
   void distribute_keyring(const KeyringPointer& keyring);
   void receive_runtime_output();
+  void handle_watchdog_status(const WatchdogStatus& status);
+  void update_witness_status();
   void apply_node_output();
   void submit_write(WriteBatch batch);
   void flush_transport();
