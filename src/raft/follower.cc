@@ -26,6 +26,10 @@ void Follower::handle_request(const raft_pb::Message& message) {
 }
 
 void Follower::append_entries(const raft_pb::AppendRequest& request) {
+  const auto entries = decode_entries(request, context_.hard_state.term);
+  if (!entries) {
+    return;
+  }
   needs_response_ |= request.needs_response();
   LogPosition position = decode_position(request.previous());
   if (!contains_position(position)) {
@@ -33,8 +37,8 @@ void Follower::append_entries(const raft_pb::AppendRequest& request) {
     request_retry(position.index);
     return;
   }
-  for (const raft_pb::Entry& entry : request.entries()) {
-    position = {Term(entry.term()), position.index.get_next()};
+  for (const LogEntryPointer& entry : *entries) {
+    position = {entry->term, entry->index};
     if (contains_position(position)) {
       continue;
     }
@@ -45,7 +49,7 @@ void Follower::append_entries(const raft_pb::AppendRequest& request) {
     if (position.index <= context_.log.get_last_index()) {
       QFENCE_PROBE("raft_log_truncated");
     }
-    context_.log.append_entry(decode_entry(position.index, entry));
+    context_.log.append_entry(entry);
     received_index_ = position.index;
   }
   received_index_ = std::max(received_index_, position.index);

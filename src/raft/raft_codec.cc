@@ -27,15 +27,7 @@ bool is_valid_configuration(const raft_pb::Configuration& configuration) {
 }
 
 bool is_valid_append(const raft_pb::AppendRequest& request, std::uint64_t leader_term) {
-  std::uint64_t previous_term = request.previous().term();
-  for (const raft_pb::Entry& entry : request.entries()) {
-    if (entry.term() < previous_term ||
-        (entry.has_configuration() && !is_valid_configuration(entry.configuration()))) {
-      return false;
-    }
-    previous_term = entry.term();
-  }
-  return previous_term <= leader_term && request.previous().index() != 0 &&
+  return request.previous().term() <= leader_term && request.previous().index() != 0 &&
          request.previous().index() < kMaxCounter;
 }
 
@@ -89,6 +81,26 @@ LogEntryPointer decode_entry(LogIndex index, const raft_pb::Entry& encoded) {
     entry.configuration = decode_configuration(encoded.configuration());
   }
   return std::make_shared<const LogEntry>(std::move(entry));
+}
+
+std::optional<std::vector<LogEntryPointer>> decode_entries(const raft_pb::AppendRequest& request,
+                                                           Term leader_term) {
+  raft_pb::EntryList list;
+  if (!list.ParseFromString(request.entry_list())) {
+    return std::nullopt;
+  }
+  std::vector<LogEntryPointer> entries;
+  LogPosition position = decode_position(request.previous());
+  for (const raft_pb::Entry& entry : list.entries()) {
+    const Term term(entry.term());
+    if (term < position.term || term > leader_term ||
+        (entry.has_configuration() && !is_valid_configuration(entry.configuration()))) {
+      return std::nullopt;
+    }
+    position = {term, position.index.get_next()};
+    entries.push_back(decode_entry(position.index, entry));
+  }
+  return entries;
 }
 
 SnapshotPointer decode_snapshot(const raft_pb::SnapshotMetadata& encoded, std::string payload) {

@@ -12,6 +12,9 @@ void encode_hard_state(const HardState& hard_state, raft_pb::HardState& encoded)
 
 LogPosition decode_position(const raft_pb::Position& encoded);
 LogEntryPointer decode_entry(LogIndex index, const raft_pb::Entry& encoded);
+// Nothing if the entries are malformed, or if their terms decrease or exceed leader_term.
+std::optional<std::vector<LogEntryPointer>> decode_entries(const raft_pb::AppendRequest& request,
+                                                           Term leader_term);
 SnapshotPointer decode_snapshot(const raft_pb::SnapshotMetadata& encoded, std::string payload);
 HardState decode_hard_state(const raft_pb::HardState& encoded);
 

@@ -14,6 +14,18 @@ constexpr std::size_t kMaxRoundBytes = std::size_t{8} * 1024 * 1024;
 // A follower that lacks at most this much is exempt from kMaxRoundBytes: commits wait for it.
 constexpr std::size_t kMaxExemptBytes = std::size_t{64} * 1024;
 
+ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex first_index,
+                                                std::size_t max_bytes) {
+  raft_pb::EntryList list;
+  LogIndex index = first_index;
+  do {
+    encode_entry(*log.get_entry(index), *list.add_entries());
+    index = index.get_next();
+  } while (index <= log.get_last_index() &&
+           log.count_bytes(first_index, index.get_next()) <= max_bytes);
+  return {index, list.SerializeAsString()};
+}
+
 }  // namespace
 
 Replicator::Replicator(RaftContext& context, HostId follower)
@@ -136,17 +148,15 @@ void Replicator::send_heartbeat(ReplicationRound& round) {
 }
 
 void Replicator::send_entries(ReplicationRound& round, LogIndex first_index) {
-  const RaftLog& log = context_.log;
+  ReplicationRound::EncodedEntries& encoded = round.encoded_entries[first_index];
+  if (encoded.entry_list.empty()) {
+    encoded = encode_entries(context_.log, first_index, context_.options.max_message_bytes);
+  }
   raft_pb::AppendRequest& request = send_append(round, first_index);
-  LogIndex index = first_index;
-  do {
-    encode_entry(*log.get_entry(index), *request.add_entries());
-    index = index.get_next();
-  } while (index <= log.get_last_index() &&
-           log.count_bytes(first_index, index.get_next()) <= context_.options.max_message_bytes);
-  round.sent_bytes += log.count_bytes(first_index, index);
-  next_index_ = std::max(next_index_, index);
-  if (index <= log.get_last_index()) {
+  request.set_entry_list(encoded.entry_list);
+  round.sent_bytes += encoded.entry_list.size();
+  next_index_ = std::max(next_index_, encoded.end_index);
+  if (encoded.end_index <= context_.log.get_last_index()) {
     request.set_needs_response(true);  // Opens the window without waiting for the follower's disk.
   }
 }

@@ -1,17 +1,25 @@
 #pragma once
 
+#include <map>
+
 #include "raft/raft_context.h"
 
 namespace qfence {
 
 // One pass of a leader over its followers, which sends each of them at most one request.
 struct ReplicationRound {
+  struct EncodedEntries {
+    LogIndex end_index;
+    std::string entry_list;
+  };
+
   std::uint64_t number = 0;
   bool is_heartbeat = false;
   bool confirms_reads = false;
   bool has_quorum = false;
   HostId transfer_target;
-  std::size_t sent_bytes = 0;  // Entries and snapshot chunks so far.
+  std::size_t sent_bytes = 0;                          // Entries and snapshot chunks so far.
+  std::map<LogIndex, EncodedEntries> encoded_entries;  // By first index; most followers share one.
 };
 
 // A leader's view of one follower, and the flow control of the requests to it.

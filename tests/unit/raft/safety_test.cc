@@ -1,5 +1,6 @@
 // Each scenario is safe, and violates a safety property with the deliberate bugs that it names.
 
+#include "raft/raft_codec.h"
 #include "unit/raft/raft_fixture.h"
 #include "unit/raft/scoped_mutant.h"
 
@@ -190,8 +191,7 @@ void replace_replicated_entry(RaftCluster& cluster, HostId leader, const HostLis
 
   elect_with_voter(leader);
   deliver_only(cluster, [=](HostId, const RaftMessage& sent) {
-    return std::ranges::all_of(sent.message.append_request().entries(),
-                               [&](const auto& entry) { return Term(entry.term()) == first_term; });
+    return decode_entries(sent.message.append_request(), first_term).has_value();
   });
   cluster.advance_time(3s);
   cluster.stop_daemons({leader});
