@@ -36,10 +36,7 @@ void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health,
   Peer& peer = peers_[host];
   if (time >= peer.health_time) {
     peer.health_time = time;
-    peer.renews_promptly = health.renews_promptly();
-    peer.applied_index = LogIndex(health.applied_index());
-    peer.smallest_slack_ms =
-        health.has_smallest_slack_ms() ? std::optional(health.smallest_slack_ms()) : std::nullopt;
+    peer.health = health;
   }
 }
 
@@ -58,8 +55,7 @@ void PeerHealth::truncate_hosts(std::vector<HostId>& hosts, std::size_t limit) {
 void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime now) {
   std::vector<HostId> hosts;
   for (const HostId host : context_.view->committed.voters) {
-    if (context_.view->get_host(host).state == IncarnationState::kActive &&
-        !has_recent_health(host, now)) {
+    if (!has_recent_health(host, now)) {
       hosts.push_back(host);
     }
   }
@@ -91,13 +87,7 @@ void PeerHealth::handle_query(HostId from, const lease_pb::HealthQuery& query, M
     lease_pb::HealthReply::Entry& entry = *datagram.mutable_health_reply()->add_entries();
     entry.set_host(static_cast<std::uint32_t>(host.get_value()));
     entry.set_age_ms(encode_milliseconds(now - peer.health_time));
-    lease_pb::HostHealth& health = *entry.mutable_health();
-    health.set_holds_lease(peer.holds_lease);
-    health.set_renews_promptly(peer.renews_promptly);
-    health.set_applied_index(peer.applied_index.get_value());
-    if (peer.smallest_slack_ms) {
-      health.set_smallest_slack_ms(*peer.smallest_slack_ms);
-    }
+    *entry.mutable_health() = peer.health;
   }
   context_.send_datagram({from}, std::move(datagram));
 }
@@ -127,11 +117,12 @@ LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) co
   const Duration timeout = context_.timers.silence_timeout;
   LeaseHostReport report{
       .is_silent = now - peer.heard_time >= timeout,
-      .renews_promptly = peer.renews_promptly && now - peer.health_time < timeout,
-      .applied_index = peer.applied_index,
+      .lacks_quorum = peer.health.lacks_quorum() && peer.heard_time - peer.health_time < timeout,
+      .renews_promptly = peer.health.renews_promptly() && now - peer.health_time < timeout,
+      .applied_index = LogIndex(peer.health.applied_index()),
   };
-  if (peer.smallest_slack_ms && peer.heard_time - peer.health_time < kSlackWindow) {
-    report.smallest_slack = from_milliseconds(*peer.smallest_slack_ms);
+  if (peer.health.has_smallest_slack_ms() && peer.heard_time - peer.health_time < kSlackWindow) {
+    report.smallest_slack = from_milliseconds(peer.health.smallest_slack_ms());
   }
   return report;
 }

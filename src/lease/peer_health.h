@@ -20,7 +20,7 @@ class PeerHealth {
   // For a renewal in an aggregated round, which carries no other health.
   void record_heartbeat(HostId host, bool holds_lease, MonotonicTime time);
 
-  // Sends nothing if the health of every active host is recent.
+  // Sends nothing if the health of every voter is recent.
   void send_query(const std::vector<HostId>& recipients, MonotonicTime now);
   void handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now);
   void handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now);
@@ -35,10 +35,8 @@ class PeerHealth {
   struct Peer {
     MonotonicTime heard_time = kDistantPast;
     bool holds_lease = false;
-    bool renews_promptly = false;
-    std::optional<std::uint32_t> smallest_slack_ms;
-    LogIndex applied_index;
-    MonotonicTime health_time = kDistantPast;  // Of the three fields above.
+    lease_pb::HostHealth health;
+    MonotonicTime health_time = kDistantPast;
   };
 
   bool has_recent_health(HostId host, MonotonicTime now) const;

@@ -63,6 +63,11 @@ MonotonicTime RenewalSender::get_next_wakeup() const {
                                                              : due_time_;
 }
 
+bool RenewalSender::lacks_quorum(MonotonicTime now) const {
+  return now - context_.start_time > context_.timers.silence_timeout &&
+         !contact_.get_contact_start(now);
+}
+
 void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now) {
   if (now >= get_overdue_time() || contact_.get_round_trip() > context_.timers.renewal_interval) {
     slow_renewal_time_ = now;
@@ -70,6 +75,7 @@ void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now)
   health.set_holds_lease(holder_.holds_lease(now));
   health.set_renews_promptly(health.holds_lease() &&
                              now - slow_renewal_time_ > context_.timers.silence_timeout);
+  health.set_lacks_quorum(lacks_quorum(now));
   health.set_applied_index(context_.applied_index.get_value());
   if (const std::optional<Duration> slack = holder_.get_smallest_slack()) {
     health.set_smallest_slack_ms(encode_milliseconds(*slack));
@@ -77,13 +83,15 @@ void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now)
 }
 
 std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
-  // Voters retract a suspicion only when they hear that the host holds a lease again.
-  const bool has_new_lease = !has_announced_lease_ && holder_.holds_lease(now);
-  if (now < get_next_wakeup() && !has_new_lease) {
+  // A recovery is announced at once: until then, voters suspect the host and it gets no VMs.
+  const bool has_recovered = (!has_announced_lease_ && holder_.holds_lease(now)) ||
+                             (!has_announced_quorum_ && !lacks_quorum(now));
+  if (now < get_next_wakeup() && !has_recovered) {
     return {};
   }
   send_time_ = now;
   due_time_ = now + choose_interval(now);
+  has_announced_quorum_ = !lacks_quorum(now);
   has_announced_lease_ = holder_.holds_lease(now);
 
   lease_pb::Datagram datagram;

@@ -24,6 +24,7 @@ class RenewalSender {
   Duration get_regular_interval() const;
   Duration choose_interval(MonotonicTime now) const;
   MonotonicTime get_overdue_time() const;
+  bool lacks_quorum(MonotonicTime now) const;
   void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
   std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
   std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, MonotonicTime now);
@@ -39,6 +40,7 @@ class RenewalSender {
   MonotonicTime leader_send_time_ = kDistantPast;
   MonotonicTime slow_renewal_time_ = kDistantPast;
   bool has_announced_lease_ = false;
+  bool has_announced_quorum_ = false;
   bool bypasses_collectors_ = false;
 };
 

@@ -28,6 +28,12 @@ void ProgressMonitor::handle_report(const ClusterState& state, const LeaseReport
   } else {
     waiting_times_.clear();
   }
+  // A host that reaches only a minority can rejoin before the next report, but can run nothing.
+  for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
+    if (report.hosts[host.get_value()].lacks_quorum) {
+      health_.lagging_hosts.insert(host);
+    }
+  }
   last_report_time_ = report.time;
 }
 
@@ -52,7 +58,7 @@ bool ProgressMonitor::update_health(const ClusterState& state, const LeaseReport
       continue;
     }
     const LeaseHostReport& host_report = report.hosts[host.id.get_value()];
-    if (host_report.is_silent) {
+    if (host_report.is_silent || host_report.lacks_quorum) {
       health_.silent_hosts.insert(host.id);
       continue;
     }

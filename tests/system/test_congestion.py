@@ -87,6 +87,7 @@ def test_recovers_rack_that_dies_during_congestion(run_lab):
 
 
 def test_fences_send_only_and_receive_only_hosts_after_one_lease(run_lab):
+    # r2-h1 still hears its own rack, so it can rejoin through a relay, but it can get no lease.
     evidence = run_lab(make_fleet(), duration_s=15, events=[
         make_event(1, "partition", hosts=["r1-h1"], one_way=True),
         make_event(1, "partition", hosts=["r1", "r3", "r4", "witness"], peers=["r2-h1"],

@@ -1,0 +1,67 @@
+// The lease rules in the whole system, where random faults rarely exercise them.
+
+#include "simulation/instrumentation.h"
+#include "unit/node/running_cluster.h"
+
+namespace qfence {
+namespace {
+
+// `run_scenario` must hold every promise, and violate one with the deliberate bug.
+void expect_mutant_caught(const std::string& mutant, const std::function<void()>& run_scenario) {
+  run_scenario();
+  set_enabled_mutant(mutant);
+  EXPECT_ANY_THROW(run_scenario());
+  set_enabled_mutant("");
+}
+
+TEST(LeaseSystemTest, DelayedGrantsDoNotExtendLeasePastTheFence) {
+  expect_mutant_caught("lease_deadline_from_acknowledgement", [] {
+    RunningCluster cluster;
+    const HostId host = cluster.find_follower();
+    cluster.get_environment().network.add_fault({.hosts = ~HostSet(),
+                                                 .peers = make_host_set({host}),
+                                                 .is_one_way = true,
+                                                 .loss_percent = 0,
+                                                 .delay = 3s});
+    cluster.advance_time(10s);
+    cluster.partition_hosts({host});
+    cluster.advance_time(20s);
+    EXPECT_EQ(cluster.get_writers(host).size(), 2U);
+  });
+}
+
+TEST(LeaseSystemTest, VoterWithStaleDiskDoesNotResumeFencedHost) {
+  expect_mutant_caught("lease_grant_before_catch_up", [] {
+    RunningCluster cluster({.host_count = 3, .pauses_on_lease_loss = true});
+    const HostId leader = cluster.find_leader();
+    const HostId frozen_host = cluster.find_follower(0);
+    SimulatedHost& voter = cluster.get_host(cluster.find_follower(1));
+    const StoredState stale_disk = voter.get_daemon().get_disk();
+    cluster.partition_hosts({frozen_host});
+    cluster.advance_time(20s);
+    ASSERT_EQ(cluster.get_host_record(frozen_host).state, HostState::kFenced);
+
+    voter.cut_power();
+    voter.get_daemon().get_disk() = stale_disk;
+    cluster.heal_network();
+    cluster.partition_hosts({leader});
+    voter.start_processes();
+    cluster.advance_time(20s);
+  });
+}
+
+TEST(LeaseSystemTest, HostThatReachesOnlyTheLeaderGetsNoVmWhenItRejoins) {
+  for (const bool uses_aggregated_rounds : {false, true}) {
+    RunningCluster cluster({.host_count = 9, .uses_aggregated_rounds = uses_aggregated_rounds});
+    const HostId host = cluster.find_follower();
+    cluster.get_environment().network.add_fault(
+        {.hosts = make_host_set({host}), .peers = ~make_host_set({cluster.find_leader()})});
+    for (const Duration duration : {10s, 5s, 60s}) {
+      cluster.advance_time(duration);
+      EXPECT_EQ(find_unsettled_vm(cluster), "");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace qfence
