@@ -139,10 +139,12 @@ void Transaction::update_reservations(const Assignment& previous, const Vm& vm) 
 
 void Transaction::record_transition(Vm& vm) {
   vm.state_since_ms = data_.cluster_time_ms;
+  // The history is almost always shared with a copy, so it is rebuilt in one allocation.
+  const auto previous = std::exchange(vm.history, {});
+  const auto kept = std::span(*previous).last(std::min(previous->size(), kMaxHistoryLength - 1));
   std::vector<VmTransition>& history = vm.history.get_mutable();
-  if (history.size() >= kMaxHistoryLength) {
-    history.erase(history.begin());
-  }
+  history.reserve(kept.size() + 1);
+  history.assign(kept.begin(), kept.end());
   history.push_back(
       {data_.revision, data_.wall_time_ms, vm.get_assigned_host(), vm.epoch, vm.state, vm.cause});
   emit_vm_event(ClusterEventKind::kVmChanged, vm);

@@ -8,7 +8,7 @@ namespace qfence {
 namespace {
 
 // Spreading compares at most this many suitable hosts, so its cost is independent of cluster size.
-constexpr std::size_t kSpreadCandidateCount = 64;
+constexpr std::size_t kCandidateCount = 64;
 // One more concurrent start on a host counts like this much more utilization.
 constexpr double kUtilizationPerStart = 0.005;
 
@@ -17,11 +17,6 @@ constexpr double kFullnessBias = 1e-3;
 // Compared lexicographically; lower is better.
 using HostCost = std::pair<int, double>;
 constexpr HostCost kInfiniteCost{std::numeric_limits<int>::max(), 0};
-
-Resources get_largest_vm_size(const ClusterState& state) {
-  const auto& vm_counts = *state.get_data().vm_counts_by_size;
-  return vm_counts.empty() ? Resources{} : vm_counts.rbegin()->first;
-}
 
 double divide(std::int64_t numerator, std::int64_t denominator) {
   return static_cast<double>(numerator) / static_cast<double>(denominator);
@@ -38,10 +33,46 @@ double compute_load(const Resources& free, const Resources& capacity, double mem
   return std::sqrt(std::sqrt(memory_share * memory_term + (1 - memory_share) * vcpu_term));
 }
 
+// How many hosts should keep room for the largest VM: enough for half of the large VMs, but at most
+// half of the hosts, and no more than the capacity that the items leave can provide.
+std::int64_t count_rooms_to_keep(const Packing& packing, const Resources& largest) {
+  const auto& vm_counts = *packing.get_state().get_data().vm_counts_by_size;
+  std::int64_t large_vm_count = 0;
+  for (auto entry = vm_counts.lower_bound({largest.memory_mib / 2 + 1, 0});
+       entry != vm_counts.end(); ++entry) {
+    large_vm_count += static_cast<std::int64_t>(entry->second);
+  }
+  const Resources spare = packing.sum_free_resources() - packing.sum_unplaced_sizes();
+  return std::min({(large_vm_count + 1) / 2, (std::ssize(packing.get_hosts()) + 1) / 2,
+                   spare.memory_mib / largest.memory_mib, spare.vcpus / largest.vcpus});
+}
+
+// For each host, the resources to keep free: the largest VM's size on some, nothing on the others.
+std::vector<Resources> choose_kept_rooms(const Packing& packing) {
+  const std::vector<PackingHost>& hosts = packing.get_hosts();
+  const Resources largest = packing.get_state().get_data().vm_counts_by_size->rbegin()->first;
+  std::vector<std::pair<double, std::size_t>> candidates;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    if (largest.fits_in(hosts[index].free)) {
+      candidates.emplace_back(-std::min(divide(hosts[index].free.memory_mib, largest.memory_mib),
+                                        divide(hosts[index].free.vcpus, largest.vcpus)),
+                              index);
+    }
+  }
+  const auto end =
+      candidates.begin() +
+      std::clamp<std::int64_t>(count_rooms_to_keep(packing, largest), 0, std::ssize(candidates));
+  std::ranges::nth_element(candidates, end);
+  std::vector<Resources> kept_rooms(hosts.size());
+  std::for_each(candidates.begin(), end,
+                [&](const auto& candidate) { kept_rooms[candidate.second] = largest; });
+  return kept_rooms;
+}
+
 class Spreader {
  public:
   explicit Spreader(const Packing& packing)
-      : packing_(packing), largest_size_(get_largest_vm_size(packing.get_state())) {
+      : packing_(packing), kept_rooms_(choose_kept_rooms(packing)) {
     for (const PackingHost& host : packing.get_hosts()) {
       total_capacity_ += host.capacity;
     }
@@ -50,45 +81,44 @@ class Spreader {
   std::size_t choose_host(const PackingItem& item) {
     const std::vector<PackingHost>& hosts = packing_.get_hosts();
     const HostFilter filter(packing_, item);
-    const double memory_fraction = divide(item.size.memory_mib, total_capacity_.memory_mib);
-    const double memory_share =
-        memory_fraction / (memory_fraction + divide(item.size.vcpus, total_capacity_.vcpus));
+    const double memory_share = compute_memory_share(item.size);
     std::size_t best_index = kNoHost;
     HostCost best_cost = kInfiniteCost;
     std::size_t candidate_count = 0;
-    for (std::size_t step = 0; step < hosts.size(); ++step) {
+    for (std::size_t step = 0; step < hosts.size() && candidate_count < kCandidateCount; ++step) {
       const std::size_t index =
           std::exchange(cursor_, cursor_ + 1 < hosts.size() ? cursor_ + 1 : 0);
-      if (!item.size.fits_in(hosts[index].free)) {
+      const PackingHost& host = hosts[index];
+      if (!item.size.fits_in(host.free)) {
         continue;
       }
-      const HostCost cost = compute_cost(item, hosts[index], filter, memory_share);
-      if (cost < best_cost && filter.permits_host(hosts[index])) {
+      const Resources remaining = host.free - item.size;
+      const int penalty =
+          2 * filter.compute_penalty(host) + (kept_rooms_[index].fits_in(remaining) ? 0 : 1);
+      if (penalty > best_cost.first) {
+        continue;
+      }
+      const auto start_count = static_cast<double>(host.start_count + host.item_indexes.size());
+      const HostCost cost{penalty, compute_load(remaining, host.capacity, memory_share) +
+                                       kUtilizationPerStart * start_count};
+      if (cost < best_cost && filter.permits_host(host)) {
         best_cost = cost;
         best_index = index;
       }
-      if (++candidate_count >= kSpreadCandidateCount && best_cost.first == 0) {
-        break;
-      }
+      candidate_count += best_cost.first == 0 ? 1 : 0;
     }
     return best_index;
   }
 
  private:
-  HostCost compute_cost(const PackingItem& item, const PackingHost& host, const HostFilter& filter,
-                        double memory_share) const {
-    const Resources remaining = host.free - item.size;
-    const bool is_fragmenting =
-        largest_size_.fits_in(host.free) && !largest_size_.fits_in(remaining);
-    const auto start_count = static_cast<double>(host.start_count + host.item_indexes.size());
-    return {
-        2 * filter.compute_penalty(host) + (is_fragmenting ? 1 : 0),
-        compute_load(remaining, host.capacity, memory_share) + kUtilizationPerStart * start_count};
+  double compute_memory_share(const Resources& size) const {
+    const double memory_fraction = divide(size.memory_mib, total_capacity_.memory_mib);
+    return memory_fraction / (memory_fraction + divide(size.vcpus, total_capacity_.vcpus));
   }
 
   const Packing& packing_;
-  Resources largest_size_;
-  Resources total_capacity_;
+  std::vector<Resources> kept_rooms_;
+  Resources total_capacity_{1, 1};
   std::size_t cursor_ = 0;
 };
 
@@ -106,6 +136,9 @@ double compute_mismatch(const Packing& packing, const Resources& free, const Res
 }  // namespace
 
 bool spread_items(Packing& packing) {
+  if (packing.get_items().empty()) {
+    return true;
+  }
   Spreader spreader(packing);
   for (const std::size_t item_index : packing.list_unplaced_by_weight(packing.get_items().size())) {
     const std::size_t host_index = spreader.choose_host(packing.get_items()[item_index]);

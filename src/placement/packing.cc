@@ -32,10 +32,7 @@ Packing::Packing(const ClusterState& state, std::vector<PackingHost> hosts,
       hosts_(std::move(hosts)),
       items_(std::move(items)),
       assumptions_(std::move(assumptions)) {
-  Resources demand;
-  for (const PackingItem& item : items_) {
-    demand += item.size;
-  }
+  const Resources demand = sum_unplaced_sizes();
   const Resources supply = sum_free_resources();
   memory_weight_ = compute_unit_weight(demand.memory_mib, supply.memory_mib);
   vcpu_weight_ = compute_unit_weight(demand.vcpus, supply.vcpus);
@@ -100,6 +97,14 @@ Resources Packing::sum_free_resources() const {
   Resources total;
   for (const PackingHost& host : hosts_) {
     total += host.free;
+  }
+  return total;
+}
+
+Resources Packing::sum_unplaced_sizes() const {
+  Resources total;
+  for (const PackingItem& item : items_) {
+    total += item.is_placed() ? Resources{} : item.size;
   }
   return total;
 }

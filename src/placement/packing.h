@@ -94,6 +94,7 @@ class Packing {
   // The unplaced ones among the first `item_count` items, heaviest first.
   std::vector<std::size_t> list_unplaced_by_weight(std::size_t item_count) const;
   Resources sum_free_resources() const;
+  Resources sum_unplaced_sizes() const;
 
  private:
   const ClusterState* state_;

@@ -11,7 +11,8 @@ foreach(source ${fuzzer_sources})
     add_library(${name} OBJECT ${source})
     target_compile_options(${name} PRIVATE -O0)
   endif()
-  target_link_libraries(${name} PRIVATE qfence_blockd qfence_cli qfence_daemon qfence_libvirt_driver
+  target_link_libraries(${name} PRIVATE qfence_blockd qfence_cli qfence_cluster_model
+                        qfence_daemon qfence_libvirt_driver
                         qfence_model_backend qfence_simvm)
   add_dependencies(fuzzers ${name})
 endforeach()
