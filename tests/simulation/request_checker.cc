@@ -65,11 +65,8 @@ void RequestChecker::record_durable_entries(HostId host, const WriteBatch& batch
 }
 
 void RequestChecker::record_commits(const RaftNode& raft, LogIndex checked_index) {
-  const std::size_t committed_count =
-      raft.get_committed_configuration().configuration.voters.size();
-  const std::size_t voter_count =
-      std::min({previous_voter_count_, committed_count,
-                raft.get_latest_configuration().configuration.voters.size()});
+  const ConfigurationRecord& committed = raft.get_committed_configuration();
+  voter_counts_[committed.position.index] = committed.configuration.voters.size();
   for (LogIndex index = std::max(checked_index, raft.get_snapshot_index()).get_next();
        index <= raft.get_commit_index(); index = index.get_next()) {
     const LogEntry& entry = raft.get_entry(index);
@@ -78,8 +75,15 @@ void RequestChecker::record_commits(const RaftNode& raft, LogIndex checked_index
                    "P4: index {} is committed with entries of terms {} and {}", index,
                    known->second.term, entry.term);
     if (is_new) {
-      record_first_commit(entry, voter_count);
-      previous_voter_count_ = committed_count;
+      if (entry.configuration) {
+        voter_counts_[index] = entry.configuration->voters.size();
+      }
+      // An entry commits under the configuration at its index, or under the next one appended.
+      const auto next = voter_counts_.upper_bound(index);
+      const std::size_t next_count =
+          next != voter_counts_.end() ? next->second
+                                      : raft.get_latest_configuration().configuration.voters.size();
+      record_first_commit(entry, std::min(std::prev(next)->second, next_count));
     }
   }
 }

@@ -50,7 +50,7 @@ class RequestChecker {
   std::map<LogIndex, LogEntry> committed_entries_;
   std::map<std::string, LogIndex> revisions_by_key_;
   LogIndex acknowledged_revision_;
-  std::size_t previous_voter_count_ = SIZE_MAX;
+  std::map<LogIndex, std::size_t> voter_counts_;  // Of each committed configuration.
 };
 
 }  // namespace qfence
