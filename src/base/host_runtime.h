@@ -52,6 +52,9 @@ struct WatchdogStatus {
   bool is_disarmed = false;
   Duration stop_budget{};         // The effective value, which a hardware device can enlarge.
   std::string last_fence_reason;  // Survives a reset.
+  // Set by the daemon while the watchdog does not answer. The host then renews nothing, because
+  // grants that the watchdog never learns of would only delay the recovery after its reset.
+  bool is_unresponsive = false;
 
   bool operator==(const WatchdogStatus&) const = default;
 };

@@ -20,11 +20,14 @@ std::vector<SocketAddress> parse_listen_addresses(const DaemonConfig& config) {
 }
 
 Result<std::unique_ptr<HostRuntime>> create_runtime(std::optional<HostRuntimeOptions> options,
-                                                    const std::string& host_name) {
+                                                    const std::string& host_name,
+                                                    const Keyring& keyring) {
   if (!options) {
     return nullptr;
   }
   options->host_name = host_name;
+  options->member_identity =
+      fmt::format("{}/{}", keyring.get_member_list().cluster_id(), keyring.get_self());
   return HostRuntime::create(*options);
 }
 
@@ -56,7 +59,8 @@ Result<std::unique_ptr<Daemon>> Daemon::start_daemon(const DaemonConfig& config)
   Result<DatagramSockets> sockets =
       DatagramSockets::open_sockets(parse_listen_addresses(config), config.dscp);
   QFENCE_RETURN_IF_ERROR(sockets);
-  Result<std::unique_ptr<HostRuntime>> runtime = create_runtime(config.runtime, host_name);
+  Result<std::unique_ptr<HostRuntime>> runtime =
+      create_runtime(config.runtime, host_name, **keyring);
   QFENCE_RETURN_IF_ERROR(runtime);
 
   std::unique_ptr<Daemon> daemon(

@@ -21,6 +21,14 @@ WatchdogCore::WatchdogCore(const WatchdogCoreConfig& config) : config_(config) {
 
 void WatchdogCore::handle_earlier_instances_gone() { are_earlier_instances_gone_ = true; }
 
+void WatchdogCore::handle_member(const std::string& member_identity, MonotonicTime now) {
+  if (std::exchange(member_identity_, member_identity) != member_identity) {
+    abandon_incarnation("the host has a new identity or belongs to another cluster", now);
+    policy_ = {};
+    status_.abandoned_lease.reset();
+  }
+}
+
 void WatchdogCore::handle_policy(const WatchdogPolicy& policy, MonotonicTime now) {
   if (policy.join_token != status_.join_token && !QFENCE_MUTANT("watchdog_ignores_join_token")) {
     return;

@@ -40,6 +40,9 @@ class WatchdogCore {
 
   // The VMs of earlier runs of the watchdog are verified to be gone.
   void handle_earlier_instances_gone();
+  // A daemon of this cluster member has connected. Incarnations are unique only within one member,
+  // so the previous member's VMs are killed and its incarnations are never reported again.
+  void handle_member(const std::string& member_identity, MonotonicTime now);
   void handle_policy(const WatchdogPolicy& policy, MonotonicTime now);
   void handle_extension(const LeaseExtension& extension, MonotonicTime now);
   // The clock stood still for a time, so every deadline is void.
@@ -71,6 +74,7 @@ class WatchdogCore {
   void verify_stop(MonotonicTime now);
 
   WatchdogCoreConfig config_;
+  std::string member_identity_;
   WatchdogStatus status_;
   std::optional<WatchdogStatus> published_status_;
   WatchdogPolicy policy_;  // Of the bound incarnation, or of the one that is being stopped.

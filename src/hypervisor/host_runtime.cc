@@ -31,7 +31,7 @@ class WatchdogHostRuntime : public HostRuntime {
       : options_(std::move(options)), storage_(std::move(storage)) {
     poller_.add_descriptor(timer_.get(), EPOLLIN);
     schedule_tick(1ns);
-    if (watchdog_.open_connection()) {
+    if (watchdog_.open_connection(options_.member_identity)) {
       remembered_mark_ = mark_file_.read_mark();
     }
   }
@@ -65,11 +65,15 @@ class WatchdogHostRuntime : public HostRuntime {
 
   void run_tick(MonotonicTime now) {
     if (!watchdog_.is_connected()) {
-      warn_on_error(watchdog_.open_connection().map([this] { mark_file_.reopen_file(); }), now);
+      warn_on_error(watchdog_.open_connection(options_.member_identity).map([this] {
+        mark_file_.reopen_file();
+      }),
+                    now);
     }
-    if (now >= next_storage_round_time_) {
-      next_storage_round_time_ = now + StorageMonitor::kRoundInterval - kRetryInterval / 2;
+    if (now >= next_probe_time_) {
+      next_probe_time_ = now + StorageMonitor::kRoundInterval - kRetryInterval / 2;
       storage_.run_round();
+      watchdog_.send_ping();
     }
     warn_on_error(storage_.get_health(), now);
     warn_on_error(capacity_.update_capacity(now), now);
@@ -113,7 +117,7 @@ class WatchdogHostRuntime : public HostRuntime {
   MarkFile mark_file_{options_.watchdog_directory};
   CapacityDetector capacity_{options_};
   std::optional<DurableMark> remembered_mark_;
-  MonotonicTime next_storage_round_time_;
+  MonotonicTime next_probe_time_;
   std::optional<DetectedCapacity> published_capacity_;
   std::optional<bool> published_storage_health_ = true;
   std::optional<WatchdogStatus> published_status_ = WatchdogStatus();

@@ -11,6 +11,7 @@ enum class HypervisorKind { kStandIn, kLibvirt };
 
 struct HostRuntimeOptions {
   std::string host_name;
+  std::string member_identity;  // Unique to the cluster and this host's id in it.
   HypervisorKind hypervisor = HypervisorKind::kLibvirt;
   // qfence-watchdog's --runtime-directory.
   std::filesystem::path watchdog_directory = "/run/qfence-watchdog";

@@ -4,17 +4,26 @@
 
 namespace qfence {
 
-Status WatchdogClient::open_connection() {
+Status WatchdogClient::open_connection(const std::string& member_identity) {
   Result<FileDescriptor> socket = connect_to_watchdog(directory_);
   QFENCE_RETURN_IF_ERROR(socket);
   channel_.emplace(std::move(*socket), poller_);
-  send_message(Subscription{});
+  is_ping_pending_ = false;
+  send_message(Subscription{member_identity});
   return {};
 }
 
 void WatchdogClient::send_message(const WatchdogMessage& message) {
   if (channel_) {
     channel_->send_message(message);
+  }
+}
+
+void WatchdogClient::send_ping() {
+  if (!std::exchange(is_ping_pending_, true)) {
+    send_message(Ping{});
+  } else if (status_) {
+    status_->is_unresponsive = true;
   }
 }
 
@@ -29,6 +38,8 @@ std::vector<InstanceReport> WatchdogClient::exchange_messages() {
       status_ = *status;
     } else if (const auto* report = std::get_if<InstanceReport>(&message)) {
       reports_.push_back(*report);
+    } else if (std::holds_alternative<Ping>(message) && status_) {
+      is_ping_pending_ = status_->is_unresponsive = false;
     }
   }
   if (channel_->has_ended()) {

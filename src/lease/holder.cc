@@ -42,7 +42,9 @@ lease_pb::Renewal LeaseHolder::start_renewal(MonotonicTime now) {
   lease_pb::Renewal renewal;
   renewal.set_run_id(context_.get_run_id());
   renewal.set_sequence(first_sequence_ + renewals_.size());
-  renewal.set_incarnation(incarnation_.get_value());
+  const Incarnation incarnation =
+      context_.view->watchdog.is_unresponsive ? Incarnation() : incarnation_;
+  renewal.set_incarnation(incarnation.get_value());
   if (const auto& abandoned = context_.view->watchdog.abandoned_lease) {
     renewal.set_abandoned_incarnation(abandoned->incarnation.get_value());
     // Never negative: a disarmed host may have stopped its VMs long after the final deadline.
@@ -51,7 +53,7 @@ lease_pb::Renewal LeaseHolder::start_renewal(MonotonicTime now) {
             ? 0
             : encode_milliseconds(std::max(abandoned->final_deadline, now) - now));
   }
-  renewals_.push_back({now, incarnation_});
+  renewals_.push_back({now, incarnation});
   return renewal;
 }
 
@@ -150,6 +152,9 @@ bool LeaseHolder::is_acquiring(MonotonicTime now) const {
 }
 
 bool LeaseHolder::holds_lease(MonotonicTime now) const {
+  if (context_.view->watchdog.is_unresponsive) {
+    return false;
+  }
   return stop_time_ > now ||
          (is_acquiring(now) && context_.view->watchdog.phase == WatchdogPhase::kLeased);
 }

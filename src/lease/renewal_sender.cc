@@ -16,6 +16,7 @@ void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
   const LeaseView& view = *context_.view;
   collectors_.handle_view();
   if (view.watchdog.incarnation != previous.watchdog.incarnation ||
+      view.watchdog.is_unresponsive != previous.watchdog.is_unresponsive ||
       view.watchdog.abandoned_lease != previous.watchdog.abandoned_lease ||
       view.committed.lease != previous.committed.lease || view.may_grant != previous.may_grant) {
     due_time_ = now;

@@ -26,6 +26,7 @@ class InstanceProcess {
   // Call it when a descriptor is readable. A kStopped report is verified, and is the last one.
   std::vector<InstanceReport> collect_reports();
   bool is_frozen() const;
+  void repeat_signal() { send_signal(last_signal_); }
 
  private:
   const Process& get_vm_process() const { return is_guest_ ? guest_ : child_.get_process(); }

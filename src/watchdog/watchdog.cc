@@ -82,7 +82,7 @@ class MainLoop {
            poller_.wait_for_events(is_verifying ? kStopPollInterval : get_timeout())) {
         handle_descriptor(event.data.fd);
       }
-      if (is_verifying && core_.get_status().phase == WatchdogPhase::kFrozen) {
+      if (core_.get_status().phase == WatchdogPhase::kFrozen) {
         verify_frozen_instances();
       }
       if (is_shutting_down_) {
@@ -128,7 +128,12 @@ class MainLoop {
       core_.handle_extension(*extension, read_monotonic_time());
     } else if (const auto* request = std::get_if<InstanceRequest>(&message)) {
       core_.handle_request(*request);
-    } else if (std::holds_alternative<Subscription>(message)) {
+    } else if (std::holds_alternative<Ping>(message)) {
+      clients_.publish_message(message);
+    } else if (const auto* subscription = std::get_if<Subscription>(&message)) {
+      if (!subscription->member_identity.empty()) {
+        core_.handle_member(subscription->member_identity, read_monotonic_time());
+      }
       std::vector<WatchdogMessage> snapshot{info_};
       std::ranges::copy(core_.get_reports(), std::back_inserter(snapshot));
       snapshot.emplace_back(core_.get_status());
@@ -137,9 +142,11 @@ class MainLoop {
   }
 
   void verify_frozen_instances() {
-    for (const auto& [key, instance] : instances_) {
+    for (auto& [key, instance] : instances_) {
       if (instance.is_frozen()) {
         core_.handle_frozen(key.first, key.second);
+      } else {
+        instance.repeat_signal();  // Another process may have sent SIGCONT.
       }
     }
   }

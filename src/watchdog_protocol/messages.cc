@@ -14,7 +14,8 @@ constexpr std::uint8_t kProtocolVersion = 1;
 template <typename Value, typename Type>
 concept Is = std::same_as<std::remove_const_t<Value>, Type>;
 
-auto tie_fields(Is<Subscription> auto& /*value*/) { return std::tie(); }
+auto tie_fields(Is<Subscription> auto& value) { return std::tie(value.member_identity); }
+auto tie_fields(Is<Ping> auto& /*value*/) { return std::tie(); }
 auto tie_fields(Is<WatchdogPolicy> auto& value) {
   return std::tie(value.join_token, value.incarnation, value.is_revoked, value.revocation_reason,
                   value.arm_generation, value.is_disarmed, value.pauses_on_lease_loss);

@@ -15,7 +15,12 @@
 namespace qfence {
 
 // Answered by WatchdogInfo, every known InstanceReport and WatchdogStatus, then by each change.
-struct Subscription {};
+struct Subscription {
+  std::string member_identity;  // See WatchdogCore::handle_member(). Empty for an observer.
+};
+
+// The watchdog sends it back to a subscriber.
+struct Ping {};
 
 struct WatchdogInfo {
   bool accepts_guests = false;
@@ -23,8 +28,9 @@ struct WatchdogInfo {
   Duration extra_stop_budget{};
 };
 
-using WatchdogMessage = std::variant<Subscription, WatchdogPolicy, LeaseExtension, InstanceRequest,
-                                     WatchdogInfo, WatchdogStatus, InstanceReport, DurableMark>;
+using WatchdogMessage =
+    std::variant<Subscription, WatchdogPolicy, LeaseExtension, InstanceRequest, WatchdogInfo,
+                 WatchdogStatus, InstanceReport, DurableMark, Ping>;
 
 // The file in the runtime directory in which the daemon stores its encoded DurableMark. A watchdog
 // removes it before it accepts connections.

@@ -161,6 +161,15 @@ TEST_F(WatchdogCoreTest, LeaseLossKillsGuestThatIsShuttingDown) {
   EXPECT_THAT(advance_time(7s), ElementsAre(kKill));
 }
 
+TEST_F(WatchdogCoreTest, AbandonedLeaseIsReportedOnlyToItsMember) {
+  core.abandon_incarnation("test", now);
+  advance_time(0s);
+  core.handle_member("", now);
+  EXPECT_TRUE(core.get_status().abandoned_lease);
+  core.handle_member("restored-cluster/1", now);
+  EXPECT_FALSE(core.get_status().abandoned_lease);
+}
+
 TEST_F(WatchdogCoreTest, SuspendLosesLease) {
   start_vm();
   core.handle_suspend(now);

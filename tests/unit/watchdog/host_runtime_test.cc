@@ -42,6 +42,28 @@ TEST_F(HostRuntimeTest, FrozenWatchdogBlocksNoCallAndLosesNoCommand) {
   EXPECT_EQ(reports.size(), kVmCount);
 }
 
+TEST_F(HostRuntimeTest, ReportsFrozenWatchdogUntilItAnswers) {
+  start_host(60s);
+  ASSERT_TRUE(wait_for_phase(WatchdogPhase::kLeased));
+  watchdog->get_process().send_signal(SIGSTOP);
+  ASSERT_TRUE(wait_until([&] { return status.is_unresponsive; }));
+  watchdog->get_process().send_signal(SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return !status.is_unresponsive; }));
+  EXPECT_EQ(status.incarnation, kIncarnation);
+}
+
+TEST_F(HostRuntimeTest, NewMemberNeverSeesIncarnationOfPreviousOne) {
+  start_host(60s);
+  const Process vm = find_process();
+  options.member_identity = "cluster/2";
+  start_daemon();
+  EXPECT_TRUE(wait_until([&] {
+    EXPECT_FALSE(status.incarnation.is_set() || status.abandoned_lease);
+    return status.phase == WatchdogPhase::kUnbound;
+  }));
+  EXPECT_TRUE(vm.has_exited());
+}
+
 TEST_F(HostRuntimeTest, DetectsSilentBlockServiceAndItsReturn) {
   const FileDescriptor listener = open_tcp_listener(*parse_ip_address("127.0.0.1")).value();
   options.storage_addresses = {format_socket_address(get_local_address(listener.get()))};

@@ -27,6 +27,7 @@ class WatchdogFixture : public testing::Test {
     std::string pattern = testing::TempDir() + std::string(110, 'w') + "XXXXXX";
     directory = ::mkdtemp(pattern.data());
     options = {.host_name = "h1",
+               .member_identity = "cluster/1",
                .hypervisor = HypervisorKind::kStandIn,
                .watchdog_directory = directory,
                .program_directory = directory};

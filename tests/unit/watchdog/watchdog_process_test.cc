@@ -104,6 +104,8 @@ TEST_F(WatchdogProcessTest, PauseModeFreezesPastDeadlineAndThawsOnRenewal) {
   const Process vm = find_process();
   EXPECT_FALSE(watchdog->wait_for_output(deadline + 100ms - read_monotonic_time()));
   EXPECT_TRUE(vm.are_all_threads_stopped());
+  vm.send_signal(SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return vm.are_all_threads_stopped(); }));
   extend_lease(60s);
   EXPECT_TRUE(wait_until([&] { return !vm.are_all_threads_stopped(); }));
   EXPECT_FALSE(vm.has_exited());

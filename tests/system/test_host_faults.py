@@ -1,0 +1,46 @@
+"""Faults that only the host's own watchdog or storage probe can notice."""
+
+from qfence_lab.evidence import NS_PER_S
+from qfence_lab.fleet import make_event, make_small_fleet
+
+
+def test_frozen_watchdog_is_tolerated_within_lease_and_stops_renewals(run_lab):
+    evidence = run_lab(make_small_fleet(), duration_s=16, events=[
+        make_event(1, "pause", hosts=["r1"], target="watchdog", for_s=5),
+        make_event(1, "pause", hosts=["r2"], target="watchdog", for_s=10)])
+    assert evidence.get_fenced_hosts() == {"r2-h1"}
+    (fence,) = evidence.get_host_events("fenced")
+    half_lease_ns = 4 * NS_PER_S
+    assert 0 < fence["time_ns"] - evidence.leases["r2-h1"][-1].deadline_ns < half_lease_ns
+
+
+def test_vms_leave_host_that_loses_only_storage(run_lab):
+    evidence = run_lab(make_small_fleet(), duration_s=18, events=[
+        make_event(1, "partition", hosts=["r2"], peers=[], storage=True),
+        make_event(15, "request", op="relocate", vm="vm-1", to="r2-h1")])
+    assert not evidence.get_fenced_hosts()
+    assert evidence.get_interrupted_vms() == {
+        vm for vm, instances in evidence.instances.items() if instances[0].host == "r2-h1"} != set()
+    assert evidence.requests[0]["result"] == "refused"
+    assert all(vm["state"] == "running" and vm["host"] != "r2-h1"
+               for vm in evidence.final_vms.values())
+
+
+def test_nothing_moves_when_every_host_loses_storage(run_lab):
+    evidence = run_lab(make_small_fleet(), duration_s=25, events=[
+        make_event(1, "partition", hosts=["all"], peers=[], storage=True, for_s=14)])
+    assert not evidence.get_fenced_hosts() and not evidence.get_interrupted_vms()
+    heal_ns = evidence.get_faults("end")[0]["applied_ns"]
+    assert all(instance.find_write_after(heal_ns) for (instance,) in evidence.instances.values())
+
+
+def test_disarmed_hosts_survive_blackout_and_fence_again_once_armed(run_lab):
+    evidence = run_lab(make_small_fleet(), duration_s=32, events=[
+        make_event(0.5, "disarm"),
+        make_event(2, "blackout", hosts=["all"], for_s=12),
+        make_event(18, "arm"),
+        make_event(20, "partition", hosts=["r2"])])
+    assert evidence.get_fenced_hosts() == {"r2-h1"}
+    (lease_loss,) = evidence.get_host_events("lease_lost")
+    assert evidence.get_offset_s(lease_loss["time_ns"]) > 20
+    assert evidence.summary["final_states"] == {"running": 10}

@@ -1,0 +1,169 @@
+"""Live migration with both drivers: one writer throughout, and the VM ends up running."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
+from qfence_lab.limits import count_cores
+from qfence_lab.live import wait_until
+from qfence_lab.processes import send_signal
+from vm_processes import list_vm_processes, wait_for_writer
+
+STEPS = ["requested", "target_ready", "transferring", "source_stopped", "stop_committed"]
+COMMIT_WAIT_S = 0.7
+
+
+def make_document(hypervisor, host_count):
+    document = make_small_fleet(host_count, vm_count=0, hypervisor=hypervisor)
+    document["vms"] = [{"name": "vm", "count": 1, "memory_mib": 16, "vcpus": 1,
+                        "write_interval_ms": 20, "live_migration": True, "initial_hosts": ["r1"]}]
+    return document
+
+
+@pytest.mark.parametrize("hypervisor", ["simvm", "libvirt"])
+def test_migrate_and_drain_hand_over_epoch_and_memory(start_lab, hypervisor):
+    lab = start_lab(make_document(hypervisor, 3) | {"storage": {"mode": "enforce"}})
+    wait_for_writer(lab, "vm-1", "r1-h1")
+    result = lab.run_cli("vm", "migrate", "vm-1", "r2-h1", "--wait")
+    assert result.returncode == 0, result.stderr
+    epoch = wait_for_writer(lab, "vm-1", "r2-h1").epoch
+    lab.inject("drain", hosts=["r2-h1"])
+    wait_for_writer(lab, "vm-1", min_epoch=epoch + 1)
+
+    instances = lab.stop().instances["vm-1"]
+    assert [instance.is_standby for instance in instances] == [False, True, True]
+    for source, target in zip(instances, instances[1:]):
+        print(f"downtime: {(target.write_times_ns[0] - source.write_times_ns[-1]) / 1e6:.0f} ms")
+        assert target.first_marker == source.last_marker + 1
+        assert not source.rejected_times_ns
+
+
+@pytest.mark.parametrize("victim", ["r1-h1", "r2-h1"])
+def test_guest_keeps_running_if_libvirtd_dies_during_capped_transfer(start_lab, victim):
+    lab = start_lab(make_document("libvirt", 3) | {"vms": []})
+    write_guest_image(lab.cluster.block_service.get_image_path("vm-1"))
+    # Even the empty pages of this guest take several seconds at 1 MiB/s.
+    assert lab.send_request("POST", "/v1/vms", {
+        "name": "vm-1", "memory_mib": 2048, "vcpus": 1, "initial_hosts": ["r1"],
+        "libvirt_xml": make_domain_xml("vm-1").replace(">16<", ">2048<")}).is_ok
+    epoch = wait_for_writer(lab, "vm-1").epoch
+    assert lab.send_request("POST", "/v1/vms/vm-1/migrate",
+                            {"to": "r2-h1", "bandwidth_mib_s": 1}).is_ok
+    wait_until(lambda: len(list_vm_processes(lab)) == 2)
+    time.sleep(2)
+    assert lab.get_vms()["vm-1"]["state"] == "migrating"
+    send_signal(lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts[victim]), signal.SIGKILL)
+    assert wait_for_writer(lab, "vm-1", "r1-h1").epoch == epoch
+    wait_until(lambda: len(list_vm_processes(lab)) == 1)
+
+    assert lab.send_request("POST", "/v1/vms/vm-1/migrate", {"to": "r2-h1"}).is_ok
+    assert wait_for_writer(lab, "vm-1", "r2-h1").is_standby
+
+
+class HeldMigration:
+    """Brings one migration to a step, and holds it there by freezing the process that acts next."""
+
+    def __init__(self, lab, vm, source, target):
+        self.lab, self.vm, self.source, self.target = lab, vm, source, target
+        self.frozen_pids = []
+        self.held_host = None
+
+    def advance_to(self, step):
+        self._freeze_daemon(self.target if step == "requested" else self.source)
+        assert self.lab.inject("request", op="migrate", vm=self.vm, to=self.target,
+                               via="leader")["result"] == "ok"
+        time.sleep(COMMIT_WAIT_S)
+        if step in ("requested", "target_ready"):
+            return
+        # The source's driver finds its "send" line when it is released.
+        source_daemon = self.frozen_pids.pop()
+        self._freeze(*self.lab.hosts[self.source].watchdog.list_children())
+        send_signal(source_daemon, signal.SIGCONT)
+        time.sleep(COMMIT_WAIT_S)
+        source_driver = self.frozen_pids.pop()
+        if step == "transferring":
+            self.held_host = self.target
+            target = self.lab.hosts[self.target]
+            self._freeze(*self.lab.cluster.hypervisor.list_detached_pids(target),
+                         *target.watchdog.list_children())
+        else:
+            self._freeze_daemon(self.source if step == "source_stopped" else self.target)
+        send_signal(source_driver, signal.SIGCONT)
+        if step != "transferring":
+            wait_until(lambda: not self.lab.hosts[self.source].watchdog.list_children())
+        time.sleep(COMMIT_WAIT_S)
+
+    def release_processes(self):
+        for pid in self.frozen_pids:
+            send_signal(pid, signal.SIGCONT)
+
+    def _freeze_daemon(self, host):
+        self.held_host = host
+        self._freeze(self.lab.hosts[host].daemon.pid)
+
+    def _freeze(self, *pids):
+        self.frozen_pids += pids
+        for pid in pids:
+            send_signal(pid, signal.SIGSTOP)
+
+
+def assert_not_restarted(evidence, migration):
+    """The last writer is the source's original instance, or the one that it migrated to."""
+    writers = [instance for instance in evidence.instances[migration.vm] if instance.write_times_ns]
+    source_index = [instance.host for instance in writers].index(migration.source)
+    assert all(instance.is_standby for instance in writers[source_index + 1:]), migration.vm
+
+
+def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
+    """Each step has its own source and target, and the fault hits all of them at once."""
+    document = make_document(hypervisor, 2 * len(steps) + 3)
+    document["vms"][0]["count"] = len(steps)
+    lab = start_lab(document)
+    followers = [host for host in lab.hosts if host not in (lab.get_leader(), "r1-h1")]
+    migrations = [HeldMigration(lab, f"vm-{index + 1}", *followers[2 * index:2 * index + 2])
+                  for index in range(len(steps))]
+    for migration in migrations:
+        lab.inject("request", op="relocate", vm=migration.vm, to=migration.source)
+    for migration in migrations:
+        wait_for_writer(lab, migration.vm, migration.source)
+    with ThreadPoolExecutor(len(steps)) as pool:
+        list(pool.map(HeldMigration.advance_to, migrations, steps))
+
+    victims = ([lab.get_leader()] if victim == "leader"
+               else [getattr(migration, victim) for migration in migrations])
+    lab.inject(action, hosts=victims, **({"for_s": 12} if action == "pause" else {}))
+    for migration in migrations:
+        if action != "pause" or migration.held_host not in victims:
+            migration.release_processes()
+    time.sleep(13)  # Longer than the lease and the pause.
+
+    for migration in migrations:
+        wait_for_writer(lab, migration.vm)
+    wait_until(lambda: len(list_vm_processes(lab)) == len(migrations),
+               description="the end of every abandoned source and target")
+    evidence = lab.stop()
+    assert evidence.get_fenced_hosts() == set(victims)
+    # Only the source's report proves that the target has the final state. A partition does not
+    # stop migration traffic, so a transfer to a ready target completes before that is fenced.
+    steps_without_restart = {"leader": STEPS, "source": ["stop_committed"],
+                             "target": STEPS[:1] if action == "partition" else STEPS[:3]}[victim]
+    for migration, step in zip(migrations, steps):
+        if step in steps_without_restart:
+            assert_not_restarted(evidence, migration)
+
+
+@pytest.mark.parametrize("action", ["crash", "pause", "partition"])
+@pytest.mark.parametrize("victim", ["source", "target", "leader"])
+def test_fault_at_each_step_of_stand_in_migration(start_lab, victim, action):
+    run_migrations_with_fault(start_lab, "simvm", STEPS, victim, action)
+
+
+@pytest.mark.parametrize("victim, action",
+                         [("source", "crash"), ("target", "partition"), ("leader", "pause")])
+def test_fault_at_each_step_of_libvirt_migration(start_lab, victim, action):
+    steps = STEPS if count_cores() >= 16 else ["transferring"]
+    run_migrations_with_fault(start_lab, "libvirt", steps, victim, action)
