@@ -24,6 +24,11 @@ def count_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
+def count_link_proxies(voter_count: int) -> int:
+    """Processes, not threads: each gets its own descriptor limit and scheduling group."""
+    return max(1, min(count_cores(), voter_count // 20), voter_count // 100)
+
+
 def raise_soft_limits() -> None:
     for limit in (resource.RLIMIT_NOFILE, resource.RLIMIT_NPROC):
         hard_limit = resource.getrlimit(limit)[1]
@@ -48,9 +53,10 @@ def _list_demands(scenario: Scenario, directory: Path) -> Iterator[tuple[str, st
     yield "RLIMIT_NPROC (ulimit -Hu)", tasks, _get_hard_limit(resource.RLIMIT_NPROC), task_count
     yield "the cgroup's pids.max", tasks, _get_cgroup_limit("pids.max", "pids.current"), task_count
 
-    # The busiest process is the cluster's proxy or a shard of the block service.
-    descriptor_count = 64 + max(8 * host_count * scenario.link_count,
-                                2.2 * vm_count / scenario.shard_count)
+    # The busiest process is the lab, a proxy or a shard of the block service.
+    descriptor_count = 64 + max(
+        3 * host_count, 16 * host_count * scenario.link_count / count_link_proxies(host_count),
+        2.2 * vm_count / scenario.shard_count)
     yield ("RLIMIT_NOFILE (ulimit -Hn)", "open files", _get_hard_limit(resource.RLIMIT_NOFILE),
            descriptor_count)
 

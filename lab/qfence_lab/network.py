@@ -1,13 +1,14 @@
-"""Controls the qfence-labnet proxies: one for the cluster links, and one for each storage shard."""
+"""Controls the qfence-labnet proxies of the cluster links and of the storage shards."""
 
 import asyncio
 import json
+import random
 from collections.abc import Iterable
 from pathlib import Path
 
 from .addresses import FIRST_STORAGE_PROXY_PORT, PEER_PORT, PEER_PROXY_PORT
 from .host import Host
-from .limits import count_cores
+from .limits import count_link_proxies
 from .processes import get_program_path
 from .schema import Table
 from .service import Service
@@ -18,38 +19,45 @@ _STORAGE_COMMANDS = ("partition", "hold_writes", "end", "heal")
 
 class Network:
     def __init__(self, directory: Path, seed: int) -> None:
-        self.proxies: list[Service] = []
+        self.link_proxies: list[Service] = []
+        self.storage_proxies: list[Service] = []
         self._directory = directory
-        self._seed = seed % 2**63
+        self._random = random.Random(seed)
 
     async def start(self, hosts: list[Host], proxied_shard_addresses: list[str]) -> None:
         self._directory.mkdir()
-        thread_count = max(1, min(count_cores() // 4, len(hosts) // 20, 8))
-        self._start_proxy("cluster", thread_count, (
-            {"name": host.name, "links": [
-                {"proxy": f"{ip}:{PEER_PROXY_PORT}", "target": f"{ip}:{PEER_PORT}"}
-                for ip in host.link_ips]} for host in hosts))
+        proxy_count = count_link_proxies(len(hosts))
+        for index in range(proxy_count):
+            self.link_proxies.append(self._start_proxy(f"links-{index}", (
+                {"name": host.name, "links": _list_links(host, host_index % proxy_count == index)}
+                for host_index, host in enumerate(hosts))))
         for index, address in enumerate(proxied_shard_addresses):
-            self._start_proxy(f"storage-{index}", 1, (
+            self.storage_proxies.append(self._start_proxy(f"storage-{index}", (
                 {"name": host.name, "storage": [
                     {"proxy": get_storage_proxy_address(host, index), "target": address}]}
-                for host in hosts))
-        for proxy in self.proxies:
+                for host in hosts)))
+        for proxy in self.link_proxies + self.storage_proxies:
             await proxy.read_reply()
 
     async def send_command(self, command: str, **arguments: object) -> Table:
-        """Returns the cluster proxy's reply once the command is in force everywhere."""
-        proxies = self.proxies if command in _STORAGE_COMMANDS else self.proxies[:1]
+        """Returns once the command is in force everywhere, with the sums of the replies' counts."""
+        proxies = self.link_proxies + (self.storage_proxies if command in _STORAGE_COMMANDS else [])
         replies: list[Table] = await asyncio.gather(
             *(proxy.send_command({"command": command, **arguments}) for proxy in proxies))
-        return replies[0]
+        return {key: sum(reply[key] for reply in replies) for key in replies[0]}
 
-    def _start_proxy(self, name: str, thread_count: int, hosts: Iterable[Table]) -> None:
+    def _start_proxy(self, name: str, hosts: Iterable[Table]) -> Service:
         path = self._directory / f"{name}.json"
-        path.write_text(json.dumps({"version": 1, "seed": self._seed, "thread_count": thread_count,
-                                    "hosts": list(hosts)}))
-        command = [get_program_path("qfence-labnet"), path]
-        self.proxies.append(Service(command, path.with_suffix(".log")))
+        path.write_text(json.dumps({"version": 1, "seed": self._random.getrandbits(63),
+                                    "thread_count": 1, "hosts": list(hosts)}))
+        return Service([get_program_path("qfence-labnet"), path], path.with_suffix(".log"))
+
+
+def _list_links(host: Host, is_receiver: bool) -> list[Table]:
+    """Each proxy identifies every sender, and forwards to its own share of the receivers."""
+    return [{"target": f"{ip}:{PEER_PORT}",
+             **({"proxy": f"{ip}:{PEER_PROXY_PORT}"} if is_receiver else {})}
+            for ip in host.link_ips]
 
 
 def get_storage_proxy_address(host: Host, shard_index: int) -> str:
