@@ -78,8 +78,9 @@ void RequestChecker::record_commits(const RaftNode& raft, LogIndex checked_index
       if (entry.configuration) {
         voter_counts_[index] = entry.configuration->voters.size();
       }
-      // An entry commits under the configuration at its index, or under the next one appended.
-      const auto next = voter_counts_.upper_bound(index);
+      // An entry commits under the configuration that precedes it, or under the next one. The two
+      // differ by one voter, so their majorities intersect.
+      const auto next = voter_counts_.lower_bound(index);
       const std::size_t next_count =
           next != voter_counts_.end() ? next->second
                                       : raft.get_latest_configuration().configuration.voters.size();

@@ -64,4 +64,12 @@ TEST(LeaseSystemTest, HostThatReachesOnlyTheLeaderGetsNoVmWhenItRejoins) {
 }
 
 }  // namespace
+TEST(LeaseSystemTest, GrantsThatIgnoreTheConfigurationLetStaleHostsRenewEachOther) {
+  expect_mutant_caught("lease_configuration_ignored", [] {
+    RunningCluster cluster({.host_count = 3});
+    cluster.isolate_hosts_that_missed_changes();
+    cluster.advance_time(30s);
+  });
+}
+
 }  // namespace qfence
