@@ -1,0 +1,32 @@
+# Elections with 1,000 voters and 10 s round trips
+
+**Problem.** Textbook Raft draws a random timeout. The window must be wide against the round trip and the number of
+voters, or votes split; we need the same code to work from 0.5 ms to 10 s and from 3 to 1,000 voters.
+
+All figures are from `qfence-raft-bench election` (virtual time): the leader and a quarter crash, and the clock stops when
+every survivor has applied the new term. "Slow" is 5 s one way with 30% loss, beginning at the crash. Each variant was a
+one-line change of the final code.
+
+| Variant | 81 voters, LAN (20 runs) | 1,000, LAN (20) | 81, slow (20) | 5, slow (200) |
+|---|---|---|---|---|
+| Uniform delay of 0 to 1 s, no deferral | median 1.06 s, max 1.09 s | 1.51 s, 1.51 s | a run had no leader after 300 s | not run |
+| Rank stagger without deferral | not run | not run | 37.9 s, 56.9 s | 37.6 s, p99 126 s; 11 extra terms |
+| Rank stagger and one deferral (chosen) | 1.05 s, 1.26 s | 1.51 s, 1.81 s | 38.2 s, 56.7 s | 37.8 s, p99 54 s, max 89 s; 1 extra term |
+
+A wrong guess: we expected the random delay to fail at 1,000 voters on a LAN. It did not, and its worst run was better
+than ours. This benchmark sends 1,000 requests in zero time, which favors it. The stagger pays when the round trip is
+long.
+
+Choices made by reasoning, not measurement:
+
+- **Rank is a hash of term and id**, not the id. Ids follow racks, so a dead first rack would cost 250 slots.
+- **The stagger is logarithmic** because a slot contains a round trip. Rank 80 waits 6 slots, not 80.
+- **High ranks are also throttled linearly.** Otherwise the 250 hosts of a cut-off quarter each ask 1,000 voters twice a
+  second, and open a TLS connection to each. A test bounds that minority to 5,000 messages per second and 9 candidates.
+- **A voter defers only once per attempt.** A send-only host is the best candidate forever and never wins.
+- **A leader without a quorum is suspended, not deposed.** When a 5 s delay begins, it hears nothing for 10 s. Deposing it
+  would buy a 38 s election for a cluster that had a working leader.
+- **Ballots outlive their timeouts.** The first requests under a new delay time out before any response can teach the
+  round trip. The same rule elects a leader when every fsync takes 5 s.
+- **The round-trip estimate has no smoothing**, and leaderless voters ping five peers while it exceeds 500 ms. Otherwise a
+  leader that dies as a congestion ends leaves everyone waiting out a 21 s timeout.

@@ -1,0 +1,48 @@
+# One leader, 1,000 followers
+
+**Problem.** Sending each entry at once costs three messages and an fsync per voter and request. The targets are 5,000
+requests per second at 81 voters and 500 at 1,000.
+
+Figures are from `qfence-raft-bench` with 150-byte entries. Latency is virtual time until a follower applies the entry. The
+leader's busy time is wall time on a shared machine with a load average near 80 on 32 cores, so only its ratios mean much.
+
+## Pacing
+
+| 81 voters | Messages/s | Fsyncs/s | Leader busy, ms/s | p99 |
+|---|---|---|---|---|
+| 500/s, send at once | 118,000 | 38,000 | 203 | 2.7 ms |
+| 500/s, paced | 40,000 | 20,000 | 120 (before shared encoding) | 8.3 ms |
+| 5,000/s, send at once | 774,000 | 81,000 | 1,750 | 2.7 ms |
+| 5,000/s, paced | 40,000 | 21,000 | 203 | 8.6 ms |
+
+At 1,000 voters the unpaced benchmark did not finish one virtual second in 100 s. We pace with a token bucket, not a fixed
+interval, so that an idle leader sends a `Fenced` entry and its commit index without waiting. The price is up to two rounds
+of latency under load: 100 ms at 1,000 voters.
+
+## Encoding once
+
+After pacing, copying each entry into each follower's protobuf message dominated: 500,000 copies per second. A round now
+encodes its entries once. Three alternating runs at 1,000 voters and 500/s: 705, 524 and 427 ms before; 131, 108 and 146 ms
+after.
+
+## Repeating entries in heartbeats
+
+With a 10 s round trip, learning of a lost message from a rejection costs 10 s. Heartbeats therefore repeat up to 32 KiB
+of unacknowledged entries. Leader loss under 5 s delay and 30% loss, until all survivors apply the new term:
+
+| | 81 voters, median and max of 20 | 5 voters, median and p99 of 200 |
+|---|---|---|
+| Resend on rejection | 59 s, 90 s | 47 s, 114 s |
+| Repeat in heartbeats | 38 s, 57 s | 38 s, 54 s |
+
+## Not built: relaying through racks
+
+The leader sends 78 MiB/s at 1,000 voters and 500/s, and 1 GiB when 250 hosts need a 4 MiB snapshot (0.65 s, 271 ms busy).
+A 10 Gbit/s link carries both. At 1 Gbit/s, or at 10,000 voters, the leader's link is the first limit, and a relay in each
+rack is the remedy.
+
+## A bug in the flow control
+
+The leader took a follower's received index to be monotonic within a boot. A restarted daemon keeps its boot id but loses
+what it had not synchronized, and then got heartbeats and no entries until the next election. No directed test saw it; the
+random test and the whole-system simulator both did.
