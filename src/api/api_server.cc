@@ -63,4 +63,9 @@ void ApiServer::publish_events(std::vector<ClusterEvent> events) {
   }
 }
 
+void ApiServer::publish_snapshot(LogIndex revision) {
+  threads_->post_task(
+      [threads = threads_.get(), revision] { threads->service->publish_snapshot(revision); }, {});
+}
+
 }  // namespace qfence

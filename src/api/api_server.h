@@ -31,6 +31,8 @@ class ApiServer {
 
   // Takes NodeOutput::events, on every host, after the state that they describe is published.
   void publish_events(std::vector<ClusterEvent> events);
+  // Reports that a snapshot replaced the events up to `revision`. Call it before publish_events.
+  void publish_snapshot(LogIndex revision);
 
  private:
   class Threads;

@@ -53,6 +53,10 @@ void ApiService::publish_events(std::vector<ClusterEvent> events) {
   context_.events.append_events(std::move(events));
 }
 
+void ApiService::publish_snapshot(LogIndex revision) {
+  context_.events.record_snapshot(revision, context_.backend.get_local_state()->get_wall_time_ms());
+}
+
 Result<std::size_t> ApiService::admit_request(const HttpRequest& request) {
   RouteCall call{.request = request};
   const Result<const Route*> route = resolve_route(call);

@@ -19,6 +19,7 @@ class ApiService : public HttpHandler {
   void add_route(Route route);
   const std::vector<Route>& get_routes() const { return routes_; }
   void publish_events(std::vector<ClusterEvent> events);
+  void publish_snapshot(LogIndex revision);
 
   Result<std::size_t> admit_request(const HttpRequest& request) override;
   void handle_request(HttpRequest request, Responder respond) override;

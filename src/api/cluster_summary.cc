@@ -66,8 +66,12 @@ void add_fencing_warnings(const ClusterView& view, const ClusterSummary& summary
         is_disarmed ? "disarm, and may still fence themselves" : "arm, and cannot be fenced yet",
         abbreviate_names(summary.unconfirmed_arming_hosts)));
   }
-  if (!view.get_local().watchdog) {
+  if (!view.get_local().watchdog && !view.is_witness()) {
     warnings.emplace_back("this host's daemon is not connected to qfence-watchdog");
+  } else if (const Host* self = view.get_state().find_host(view.get_local().self);
+             self != nullptr && !self->vm_ids->empty() &&
+             view.get_local().watchdog->phase != WatchdogPhase::kLeased) {
+    warnings.emplace_back("this host has no lease: the VMs that are listed on it do not run here");
   }
 }
 
@@ -88,10 +92,12 @@ ClusterSummary summarize_cluster(const ClusterView& view) {
     summary.host_counts_by_state[get_state_name(state)] = 0;
   }
   for (const Host& host : view.get_state().get_hosts()) {
-    ++summary.host_counts_by_state[get_state_name(host.state)];
+    ++summary.host_counts_by_state[get_state_name(get_displayed_state(host))];
     count_conditions(view, host, summary);
     if (!host.spec->is_witness()) {
       add_to_rack(view, host, summary.racks);
+    } else if (view.get_lease_report(host).is_silent) {
+      ++summary.silent_witness_count;
     }
     if (view.is_failing(host)) {
       summary.failing_hosts.push_back(&host);
@@ -126,6 +132,7 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
   const auto& conditions = summary.host_counts_by_condition;
   const std::pair<std::string_view, std::size_t> counts[] = {
       {"VMs in the error state", view.get_state().count_vms(VmState::kError)},
+      {"witnesses that are silent", summary.silent_witness_count},
       {"hosts that cannot reach storage", conditions.at("storage_failed")},
       {"hosts with a link down", conditions.at("link_down")},
       {"hosts in quarantine after repeated fences", conditions.at("quarantined")}};

@@ -28,6 +28,7 @@ struct ClusterSummary {
   std::map<std::string_view, std::size_t> host_counts_by_state;
   std::map<std::string_view, std::size_t> host_counts_by_condition;  // A host can be in several.
   std::vector<RackSummary> racks;  // In the order in which they were added.
+  std::size_t silent_witness_count = 0;
   std::vector<const Host*> failing_hosts;
   std::size_t failing_vm_count = 0;                   // The VMs on failing_hosts.
   std::vector<std::string> unconfirmed_arming_hosts;  // Names.

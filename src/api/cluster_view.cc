@@ -26,6 +26,11 @@ bool ClusterView::reaches_majority() const {
   return lease.needed_voter_count > 0 && lease.reached_voter_count >= lease.needed_voter_count;
 }
 
+bool ClusterView::is_witness() const {
+  const Host* self = get_state().find_host(local_.self);
+  return self != nullptr && self->spec->is_witness();
+}
+
 Duration ClusterView::get_own_slack() const {
   const LeaseReport& lease = *local_.lease;
   return lease.slack ? std::max(lease.time + *lease.slack - now_, Duration::zero())
@@ -68,6 +73,12 @@ std::optional<Duration> ClusterView::get_time_until_fence(const Host& host) cons
     return std::nullopt;
   }
   return std::max(*fence_time - now_, Duration::zero());
+}
+
+HostState get_displayed_state(const Host& host) {
+  return host.spec->is_witness() && host.state == HostState::kNew && !host.is_retired
+             ? HostState::kOnline
+             : host.state;
 }
 
 std::string describe_fence(const FenceRecord& fence) {

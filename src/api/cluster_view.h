@@ -24,6 +24,7 @@ class ClusterView {
   std::int64_t get_wall_time_ms() const;
   std::size_t get_majority_size() const { return get_state().get_hosts().size() / 2 + 1; }
   bool reaches_majority() const;
+  bool is_witness() const;
   // This host's remaining usable lease.
   Duration get_own_slack() const;
 
@@ -44,6 +45,9 @@ class ClusterView {
   bool is_stale_;
   HostHealth health_;
 };
+
+// A witness votes without ever joining, so it is shown as online until it is retired.
+HostState get_displayed_state(const Host& host);
 
 // The reasons that the cluster and the host's watchdog gave for the fence.
 std::string describe_fence(const FenceRecord& fence);

@@ -12,7 +12,7 @@ namespace qfence {
 struct EventBatch {
   std::vector<ClusterEvent> events;
   LogIndex revision;  // Pass it as `after` to continue.
-  // Set if events after the requested revision were evicted: the position of the last of them.
+  // Set if events after the requested revision are missing: the position of the last of them.
   std::optional<ClusterEvent> gap;
 };
 
@@ -23,13 +23,15 @@ class EventBuffer {
 
   // Precondition: `events` holds all events of each of its revisions.
   void append_events(std::vector<ClusterEvent> events);
+  // The state jumped to `revision` without the events in between.
+  void record_snapshot(LogIndex revision, std::int64_t wall_time_ms);
   EventBatch read_events(LogIndex after) const;
   // The latest revision that added a VM or changed a host, a rule or a setting.
   LogIndex get_inventory_revision() const { return inventory_revision_; }
 
  private:
   std::deque<ClusterEvent> events_;
-  ClusterEvent last_evicted_;  // Only its revision and time.
+  ClusterEvent gap_{.detail = "this host lacks events up to this revision"};
   LogIndex inventory_revision_;
 };
 

@@ -65,6 +65,9 @@ void add_own_host_metrics(const ClusterView& view, const Host& host, MetricSet& 
                       {"host", host.get_name()},
                       {"rack", host.spec->rack()},
                       {"version", QFENCE_VERSION}});
+  if (host.spec->is_witness()) {
+    return;
+  }
   metrics.add_sample("watchdog_connected", "1 if the daemon is connected to its watchdog.",
                      view.get_local().watchdog.has_value());
   metrics.add_sample("host_incarnation", "Increases each time this host joins.",

@@ -69,13 +69,12 @@ class ListFilter {
         rack_(find_text(query, "rack")),
         search_(find_text(query, "search").value_or("")) {}
 
-  // `Item` is Vm or Host. `host` is null for a VM that is on no host.
-  template <typename Item>
-  bool matches_item(const Item& item, const Host* host) const {
-    return (!state_ || state_ == get_state_name(item.state)) &&
+  // `host` is null for a VM that is on no host.
+  bool matches_item(const std::string& name, std::string_view state, const Host* host) const {
+    return (!state_ || state_ == state) &&
            (!host_ || (host != nullptr && host_ == host->get_name())) &&
            (!rack_ || (host != nullptr && rack_ == host->spec->rack())) &&
-           (search_.empty() || strcasestr(item.get_name().c_str(), search_.c_str()) != nullptr);
+           (search_.empty() || strcasestr(name.c_str(), search_.c_str()) != nullptr);
   }
 
  private:
@@ -98,7 +97,8 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   const ListFilter filter(query);
   Page<Vm> page(query);
   for (const Vm& vm : state.get_vms()) {
-    if (filter.matches_item(vm, state.find_host(vm.get_assigned_host())) &&
+    if (filter.matches_item(vm.get_name(), get_state_name(vm.state),
+                            state.find_host(vm.get_assigned_host())) &&
         enabled.value_or(vm.is_enabled) == vm.is_enabled && !(lists_specs && vm.is_removed)) {
       page.add_match(vm.id.get_value(), vm);
     }
@@ -113,7 +113,7 @@ Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) 
   const ListFilter filter(query);
   Page<Host> page(query);
   for (const Host& host : view.get_state().get_hosts()) {
-    if (filter.matches_item(host, &host)) {
+    if (filter.matches_item(host.get_name(), get_state_name(get_displayed_state(host)), &host)) {
       page.add_match(host.id.get_value(), host);
     }
   }

@@ -4,7 +4,7 @@
 // every host gives the same answer, also after a restart. Times are the leader's wall clock.
 
 #include <cstdint>
-#include <optional>
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -17,6 +17,7 @@ struct RackFences {
   std::size_t host_count = 0;
   std::size_t fenced_count = 0;
   std::int64_t first_revoked_time_ms = 0;
+  std::int64_t first_fenced_time_ms = std::numeric_limits<std::int64_t>::max();
   std::int64_t last_fenced_time_ms = 0;
 };
 
@@ -33,7 +34,12 @@ struct Recovery {
 // Visits the running VMs only if a host was fenced within the last 10 minutes.
 Recovery find_latest_recovery(const ClusterView& view);
 
-// The VM's transitions, oldest first, with the revocation and the fence of each host that it lost.
-std::vector<ClusterEvent> list_vm_history(const ClusterView& view, const Vm& vm);
+struct HistoryEntry {
+  std::string_view name;  // Replaces event.kind, because some entries are not committed changes.
+  ClusterEvent event;
+};
+
+// The VM's transitions, oldest first, with the steps of the fence of each host that it lost.
+std::vector<HistoryEntry> list_vm_history(const ClusterView& view, const Vm& vm);
 
 }  // namespace qfence

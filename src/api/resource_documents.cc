@@ -30,7 +30,7 @@ Json encode_host(const ClusterView& view, const Host& host) {
   return Fields{{"name", host.get_name()},
                 {"rack", encode_text(host.spec->rack())},
                 {"witness", host.spec->is_witness()},
-                {"state", get_state_name(host.state)},
+                {"state", get_state_name(get_displayed_state(host))},
                 {"incarnation", host.incarnation.get_value()},
                 {"leader", host.id == view.get_local().node.raft.leader},
                 {"silent", report.is_silent},
@@ -55,18 +55,27 @@ Json encode_host(const ClusterView& view, const Host& host) {
                 {"links", encode_links(view, host)}};
 }
 
-Json encode_event(const ClusterEvent& event) {
+Json encode_named_event(std::string_view name, const ClusterEvent& event) {
   const bool is_vm_event = !event.vm.empty();
   const char* other_type = event.host.empty() ? "cluster" : "host";
   return Fields{{"revision", event.revision.get_value()},
                 {"time_ms", event.wall_time_ms},
                 {"type", is_vm_event ? "vm" : other_type},
-                {"event", event.kind == ClusterEventKind::kVmChanged ? get_state_name(event.state)
-                                                                     : get_event_name(event.kind)},
+                {"event", name},
                 {"vm", encode_text(event.vm)},
                 {"host", encode_text(event.host)},
                 {"epoch", is_vm_event ? Json(event.epoch.get_value()) : Json()},
                 {"reason", encode_text(describe_reason(event))}};
+}
+
+Json encode_event(const ClusterEvent& event) {
+  return encode_named_event(event.kind == ClusterEventKind::kVmChanged ? get_state_name(event.state)
+                                                                       : get_event_name(event.kind),
+                            event);
+}
+
+Json encode_history_entry(const HistoryEntry& entry) {
+  return encode_named_event(entry.name, entry.event);
 }
 
 std::string format_audit_record(const cluster_pb::AuditRecord& record) {
@@ -114,7 +123,7 @@ HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm) {
   return make_read_response(
       view, Fields{{"vm", json},
                    {"rules", encode_array(rule_set.get_rule_indexes(vm.id), get_rule_name)},
-                   {"history", encode_array(list_vm_history(view, vm), encode_event)}});
+                   {"history", encode_array(list_vm_history(view, vm), encode_history_entry)}});
 }
 
 HttpResponse render_vm_list(const ClusterView& view, const Page<Vm>& page) {
@@ -177,10 +186,7 @@ HttpResponse render_events(const EventBatch& batch) {
 std::string render_event_lines(const EventBatch& batch) {
   std::string lines;
   if (batch.gap) {
-    Json gap = encode_event(*batch.gap);
-    gap["reason"] = "events up to this revision are no longer in this host's buffer";
-    gap["event"] = "gap";
-    lines = dump_json(gap) + '\n';
+    lines = dump_json(encode_named_event("gap", *batch.gap)) + '\n';
   }
   for (const ClusterEvent& event : batch.events) {
     lines += dump_json(encode_event(event)) + '\n';

@@ -109,12 +109,14 @@ Json encode_headroom(const CachedHeadroom& cached) {
 }
 
 Json encode_rack_fences(const RackFences& fences) {
-  return {{"name", fences.rack},
-          {"host_count", fences.host_count},
-          {"fenced_count", fences.fenced_count},
-          {"revoked_time_ms", fences.first_revoked_time_ms},
-          {"fenced_time_ms",
-           fences.fenced_count == fences.host_count ? Json(fences.last_fenced_time_ms) : Json()}};
+  return {
+      {"name", fences.rack},
+      {"host_count", fences.host_count},
+      {"fenced_count", fences.fenced_count},
+      {"first_revoked_time_ms", fences.first_revoked_time_ms},
+      {"first_fenced_time_ms",
+       fences.fenced_count > 0 ? Json(fences.first_fenced_time_ms) : Json()},
+      {"last_fenced_time_ms", fences.fenced_count > 0 ? Json(fences.last_fenced_time_ms) : Json()}};
 }
 
 // Evenly spaced samples that include the first and the last VM.

@@ -96,13 +96,16 @@ def exercise_host_routes(send, lab):
     assert wait_until(lambda: send("GET", "/v1/status")["fences"])[0]["host"] == "r3-h1"
     wait_until(lambda: send("GET", "/v1/recovery?stale=true")["progress"])
     assert send("GET", "/v1/hosts/{name}", "r3-h1")["host"]["last_fence_reason"]
+    send("POST", "/v1/hosts/{name}/confirm-off", "r3-h1")
     send("POST", "/v1/hosts/{name}/retire", "r3-h1")
     send("DELETE", "/v1/hosts/{name}", "r3-h1")
 
 
 def test_responses_match_the_openapi_document(start_lab):
     lab = start_lab(make_small_fleet(witness=True))
-    client = ValidatingClient(lab, via="r5-h1")
+    client = ValidatingClient(lab, via="witness")
+    status = client.send_request("GET", "/v1/status")
+    assert (status["host_counts"]["online"], status["warnings"]) == (6, [])
     exercise_vm_routes(client.send_request)
     exercise_cluster_routes(client.send_request)
     exercise_host_routes(client.send_request, lab)

@@ -1,5 +1,6 @@
 """The Debian package and `cmake --install`, used outside the checkout."""
 
+import fcntl
 import os
 import subprocess
 from pathlib import Path
@@ -20,9 +21,14 @@ def run_command(*arguments, **options):
 
 
 @pytest.fixture(scope="module")
-def package_path(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("package")
-    run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+def package_path(tmp_path_factory, worker_id):
+    """Builds the package once for all parallel test processes."""
+    base_directory = tmp_path_factory.getbasetemp()
+    directory = base_directory if worker_id == "master" else base_directory.parent
+    with open(directory / "package.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not any(directory.glob("*.deb")):
+            run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
     (path,) = directory.glob("qfence_*.deb")
     return path
 

@@ -34,8 +34,8 @@ async function refreshPage() {
   ]);
   knownHosts = hosts;
   renderStatus(status);
-  renderRacks(status.racks, hosts);
-  renderRecovery(recovery, status.fences);
+  renderRacks(status, hosts);
+  renderRecovery(recovery, status);
   renderEvents(events);
   setVmHosts(hosts);
 }

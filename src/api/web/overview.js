@@ -13,10 +13,10 @@ function describeCounts(counts, names, fallback) {
     .map((name) => `${formatCount(counts[name])} ${name}`).join(', ') || fallback;
 }
 
-function createHeadroomStatistic(domain, headroom) {
+function createHeadroomStatistic(domain, { headroom, fences }) {
   const label = `Loss of any one ${domain}`;
-  if (!headroom) {
-    return createStatistic(label, 'Computing', 'inactive', '');
+  if (!headroom || fences.length > 0) {
+    return createStatistic(label, 'Unknown', 'inactive', headroom ? 'while hosts are silent' : 'being computed');
   }
   const [worst] = [...headroom[domain].shortfalls].sort((left, right) => right.vm_count - left.vm_count);
   if (!worst) {
@@ -26,21 +26,25 @@ function createHeadroomStatistic(domain, headroom) {
     `${worst.name}: ${worst.loses_quorum ? 'no majority left' : `lacks ${formatResources(worst)}`}`);
 }
 
-function createStatistics({ quorum, host_counts: hosts, vm_counts: vms, fences, recovery, headroom }) {
+function createStatistics(status) {
+  const { quorum, host_counts: hosts, vm_counts: vms, racks, fences, recovery } = status;
   const formatRatio = (part, total) => `${formatCount(part)} / ${formatCount(total)}`;
   const silentCount = fences.filter((fence) => fence.state === 'silent').length;
-  const onlineCount = hosts.online - silentCount;
+  const [onlineCount, hostCount] = ['online_count', 'host_count'].map((name) => racks.reduce((sum, rack) => sum + rack[name], 0));
   const runningCount = Math.max(0, vms.running + vms.migrating - recovery.waiting);
+  const vmSeverity = recovery.waiting + vms.queued + vms.error > 0 ? 'warning' : 'good';
+  const vmDetail = describeCounts({ ...vms, 'on failed hosts': recovery.waiting },
+    ['on failed hosts', 'starting', 'waiting', 'queued', 'error', 'stopping', 'stopped'], 'none is down');
   return [
     createStatistic('Voters reached', formatRatio(quorum.reached, quorum.voter_count),
       quorum.has_quorum ? 'good' : 'bad', `needs ${quorum.needed}, ${quorum.leader ? `leader ${quorum.leader}` : 'no leader'}`),
-    createStatistic('Hosts online', formatRatio(onlineCount, hosts.total), onlineCount === hosts.total ? 'good' : 'warning',
+    createStatistic('Hosts online', formatRatio(onlineCount, hostCount), onlineCount === hostCount ? 'good' : 'warning',
       describeCounts({ ...hosts, silent: silentCount }, ['silent', 'revoked', 'fenced', 'new', 'draining'], 'all renew their leases')),
-    createStatistic('VMs running', formatRatio(runningCount, vms.total), recovery.waiting + vms.queued + vms.error > 0 ? 'warning' : 'good',
-      describeCounts({ ...vms, 'on failed hosts': recovery.waiting },
-        ['on failed hosts', 'starting', 'waiting', 'queued', 'error', 'stopping', 'stopped'], 'none is down')),
-    createHeadroomStatistic('host', headroom),
-    createHeadroomStatistic('rack', headroom),
+    quorum.has_quorum
+      ? createStatistic('VMs running', formatRatio(runningCount, vms.total), vmSeverity, vmDetail)
+      : createStatistic('VMs running', 'Unknown', 'inactive', 'ask a host of the majority'),
+    createHeadroomStatistic('host', status),
+    createHeadroomStatistic('rack', status),
   ];
 }
 

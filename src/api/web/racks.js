@@ -8,10 +8,12 @@ import { runPlan } from './plan.js';
 import { filterVmsByHost } from './vms.js';
 
 const DENSE_HOST_COUNT = 200;
+const LOW_SLACK_FRACTION = 0.4; // As in the alert QfenceLowLeaseSlack.
 
 const tilesByHost = new Map();
 const summariesByRack = new Map();
 let layoutKey = '';
+let lowSlackMs = 0;
 
 // Returns [severity, text].
 function classifyHost(host) {
@@ -24,6 +26,7 @@ function classifyHost(host) {
     [host.quarantined, 'warning', 'quarantined'],
     [host.disarmed, 'warning', 'disarmed'],
     [host.links.length > 1 && host.links.some((link) => !link.up), 'warning', 'link down'],
+    [(host.lease_slack_ms ?? Infinity) < lowSlackMs, 'warning', `slack ${formatDuration(host.lease_slack_ms)}`],
     [host.draining || host.leaving, 'notice', host.vm_count > 0 ? 'draining' : 'drained'],
   ];
   return conditions.find(([applies]) => applies)?.slice(1) ?? ['good', 'online'];
@@ -59,7 +62,7 @@ function buildLayout(hosts) {
       gridsByRack.set(rack, createElement('div', { className: 'hosts' }));
       summariesByRack.set(rack, createText('muted', ''));
       container.append(createElement('div', { className: 'rack' },
-        createElement('div', { className: 'heading' }, createElement('h3', {}, rack ?? 'No rack'), summariesByRack.get(rack)),
+        createElement('div', { className: 'heading' }, createElement('h3', {}, rack ?? 'Witness'), summariesByRack.get(rack)),
         gridsByRack.get(rack)));
     }
     tilesByHost.set(name, gridsByRack.get(rack).appendChild(
@@ -77,7 +80,7 @@ function updateTile(tile, host) {
   if (tile.title !== title || tile.className !== className) {
     Object.assign(tile, { className, title });
     tile.style.setProperty('--load', `${loadPercent}%`);
-    tile.lastChild.textContent = severity === 'good' ? `${loadPercent}% · ${slack}` : state;
+    tile.lastChild.textContent = severity === 'good' && !host.witness ? `${loadPercent}% · ${slack}` : state;
   }
 }
 
@@ -90,7 +93,8 @@ function describeRack(rack) {
   ].filter(Boolean).join(' · ');
 }
 
-export function renderRacks(racks, hosts) {
+export function renderRacks({ racks, lease_ms: leaseMs }, hosts) {
+  lowSlackMs = LOW_SLACK_FRACTION * leaseMs;
   const key = hosts.map((host) => `${host.rack}/${host.name}`).join();
   if (key !== layoutKey) {
     layoutKey = key;

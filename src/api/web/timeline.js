@@ -24,18 +24,17 @@ function createProgressBar(counts) {
 }
 
 function listMilestones({ racks, progress, counts }) {
-  const milestones = racks.flatMap((rack) => {
-    const subject = `${formatQuantity(rack.host_count, 'host')} of ${rack.name}`;
-    return [
-      { timeMs: rack.revoked_time_ms, state: 'revoked', severity: 'bad', subject },
-      { timeMs: rack.fenced_time_ms, state: 'fenced', severity: 'inactive', subject },
-    ];
-  });
-  milestones.push({ timeMs: progress[0]?.time_ms, state: 'running', subject: 'first VM' });
-  if (progress.length > 1) {
-    milestones.push({ timeMs: progress.at(-1).time_ms, state: 'running', subject: formatQuantity(counts.recovered, 'VM') });
-  }
-  return milestones.filter(({ timeMs }) => timeMs).sort((left, right) => left.timeMs - right.timeMs);
+  const milestones = [
+    ...racks.flatMap((rack) => [
+      [rack.first_revoked_time_ms, 'revoked', `first host of ${rack.name}`, 'bad'],
+      [rack.first_fenced_time_ms, 'fenced', `first host of ${rack.name}`, 'inactive'],
+      [rack.fenced_count > 1 && rack.last_fenced_time_ms, 'fenced', `${rack.fenced_count} hosts of ${rack.name}`, 'inactive'],
+    ]),
+    [progress[0]?.time_ms, 'running', 'first VM'],
+    [progress.length > 1 && progress.at(-1).time_ms, 'running', formatQuantity(counts.recovered, 'VM')],
+  ];
+  return milestones.map(([timeMs, state, subject, severity]) => ({ timeMs, state, subject, severity }))
+    .filter(({ timeMs }) => timeMs).sort((left, right) => left.timeMs - right.timeMs);
 }
 
 function createShape(tag, attributes, ...children) {
@@ -78,7 +77,11 @@ function describePendingFences(fences) {
   return countdowns.length > 0 ? `${subject}: fenced in ${formatDuration(Math.max(...countdowns))}` : subject;
 }
 
-export function renderRecovery(recovery, fences) {
+export function renderRecovery(recovery, { fences, quorum }) {
+  if (!quorum.has_quorum) {
+    updateChildren(getElement('recovery'), [createText('muted', 'Only a host of the majority knows the progress.')]);
+    return;
+  }
   const milestones = listMilestones(recovery);
   const vmCount = STAGES.reduce((sum, [name]) => sum + recovery.counts[name], 0);
   const content = [];

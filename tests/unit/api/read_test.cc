@@ -93,6 +93,8 @@ TEST(ApiReadTest, RecoveryCoversOnlyTheLatestSeriesOfFences) {
   const std::size_t vm_count = api.backend.model.get_host("r2-h1").vm_ids->size();
   api.backend.model.fence_host("r2-h1");
   api.backend.model.settle();
+  request_json(api, "POST /v1/hosts/r3-h1/drain");
+  api.backend.model.settle();
 
   const Json recovery = request_json(api, "GET /v1/recovery");
   EXPECT_THAT(collect_field(recovery["racks"], "name"), ElementsAre("r2"));
@@ -105,13 +107,16 @@ TEST(ApiReadTest, ExplanationShowsTheFenceBetweenTwoEpochs) {
   ApiHarness api(0);
   api.backend.model.add_vm("db", {1024, 1}, 500, "r1-h1");
   api.backend.model.settle();
+  api.backend.model.revoke_host("r1-h1");
+  api.backend.model.advance_time(1500);
   fail_rack(api, "r1");
   const Json history = request_json(api, "GET /v1/vms/db/explain")["history"];
   ASSERT_THAT(collect_field(history, "event"),
-              ElementsAre("queued", "starting", "running", "revoked", "fenced", "queued",
-                          "starting", "running"));
-  EXPECT_EQ(history[4]["host"], "r1-h1");
-  EXPECT_GT(history[7]["epoch"], history[2]["epoch"]);
+              ElementsAre("queued", "starting", "running", "last_renewal", "revoked",
+                          "lease_expired", "fenced", "queued", "starting", "running"));
+  EXPECT_EQ(history[6]["host"], "r1-h1");
+  EXPECT_EQ(history[6]["time_ms"], history[5]["time_ms"].get<std::int64_t>() + 500);
+  EXPECT_GT(history[9]["epoch"], history[2]["epoch"]);
 }
 
 TEST(ApiReadTest, StatusDoesNotWaitForASlowHeadroomComputation) {
@@ -146,6 +151,15 @@ TEST(ApiEventTest, LimitDoesNotSplitARevision) {
         collect_field(request_json(api, fmt::format("GET /v1/events?{}", query))["events"], "vm"),
         ElementsAre("c"));
   }
+}
+
+TEST(ApiEventTest, SnapshotIsReportedAsOneGap) {
+  ApiHarness api;
+  const HttpResponse stream = api.send_request("GET /v1/events?follow=true&after=5");
+  api.service.publish_snapshot(LogIndex(9));
+  EXPECT_EQ(Json::parse(*stream.read_next_chunk())["event"], "gap");
+  EXPECT_EQ(stream.read_next_chunk(), "");
+  EXPECT_EQ(request_json(api, "GET /v1/events?after=9")["has_gap"], false);
 }
 
 TEST(ApiEventTest, StreamSendsEachEventOnceAndReportsAGap) {
