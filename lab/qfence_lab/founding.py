@@ -28,13 +28,11 @@ def describe_host(cluster: Cluster, host: Host) -> Table:
         "event_log": host.event_log_path,
         "watchdog_directory": host.runtime_directory,
     }
-    role: Table = {"witness": True}
     if not spec.is_witness:
-        role = {"rack": spec.rack, "memory_mib": spec.memory_mib, "vcpus": spec.vcpus}
         options |= cluster.hypervisor.get_daemon_options(host)
         options["storage"] = [
             get_storage_proxy_address(host, index) if "storage_proxy" in cluster.features
             else address for index, address in enumerate(cluster.block_service.addresses)]
-    return {"name": spec.name, **role, "api_address": host.api_address,
+    return {**spec.describe_role(), "api_address": host.api_address,
             "addresses": [f"{ip}:{PEER_PROXY_PORT}" for ip in host.link_ips],
             "daemon": options | cluster.scenario.daemon_options}

@@ -13,6 +13,13 @@ from .scenario import HostSpec
 from .usage import UsageMeter
 
 
+def list_watchdog_arguments(host_directory: Path) -> list[object]:
+    return ["--host", host_directory.name, "--runtime-directory", host_directory / "run",
+            "--state-directory", host_directory / "fence",
+            "--lease-log", host_directory / "leases.csv",
+            "--event-log", host_directory / "watchdog-events.jsonl"]
+
+
 class Host:
     def __init__(self, spec: HostSpec, directory: Path, link_ips: list[str], hypervisor: Hypervisor,
                  handle_exit: Callable[["Host", Process], None]) -> None:
@@ -58,10 +65,8 @@ class Host:
         if not self.get_processes("watchdog"):
             await self._hypervisor.start_host(self)
             self.watchdog = self._start_program("qfence-watchdog", [
-                *self._hypervisor.get_watchdog_arguments(), "--host", self.name,
-                "--runtime-directory", self.runtime_directory,
-                "--state-directory", self.directory / "fence", "--lease-log", self.lease_log_path,
-                "--event-log", self.directory / "watchdog-events.jsonl"])
+                *self._hypervisor.get_watchdog_arguments(),
+                *list_watchdog_arguments(self.directory)])
         if not self.get_processes("daemon"):
             self.daemon = self._start_program("qfenced", ["--config", self.config_path])
 

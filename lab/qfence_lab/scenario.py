@@ -24,6 +24,13 @@ class HostSpec:
     def is_witness(self) -> bool:
         return self.name == WITNESS_NAME
 
+    def describe_role(self) -> Table:
+        """Returns the keys of the host's table in cluster.toml, except its addresses."""
+        if self.is_witness:
+            return {"name": self.name, "witness": True}
+        return {"name": self.name, "rack": self.rack, "memory_mib": self.memory_mib,
+                "vcpus": self.vcpus}
+
 
 @dataclass(frozen=True)
 class VmSpec:

@@ -1,0 +1,1 @@
+"""The steps of a run on separate machines. The user runs each step and causes the faults."""
