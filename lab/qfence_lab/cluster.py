@@ -61,7 +61,8 @@ class Cluster:
         return [host for host in self.hosts.values() if host.is_member]
 
     def list_services(self) -> list[Service]:
-        return [*self.load_pool.workers, *self.network.proxies, *self.block_service.shards.values()]
+        return [*self.load_pool.workers, *self.network.link_proxies, *self.network.storage_proxies,
+                *self.block_service.shards.values()]
 
     def resolve_selectors(self, selectors: Iterable[str]) -> list[str]:
         """Returns each selected host once, in the order of `selectors`."""
