@@ -8,9 +8,11 @@ namespace qfence {
 namespace {
 
 constexpr Duration kProbeInterval = 750ms;
-// Each round probes three times as many hosts as the previous one, within these limits.
-constexpr std::size_t kMinProbeCount = 3;
-constexpr std::size_t kMaxProbeCount = 27;
+// A probe can cost a TLS handshake, and without a leader every host probes. The limit for the whole
+// cluster, and an interval that grows with its size, keep probes from starving the election.
+constexpr std::size_t kMaxClusterProbeCount = 1000;
+constexpr std::size_t kMaxHostProbeCount = 12;
+constexpr Duration kProbeIntervalPerVoter = 2ms;
 
 bool expects_response(const node_pb::Envelope& envelope) {
   return envelope.raft().append_request().needs_response() ||
@@ -92,9 +94,6 @@ void Router::update_routes(bool reaches_majority, MonotonicTime now) {
     });
     unanswered_since_.clear();
   }
-  if (!needs_path(now)) {
-    probe_count_ = 0;
-  }
   const bool is_relayed = get_relay(raft_.get_leader()).is_set();
   if (!reaches_majority || !(needs_path(now) || is_relayed)) {
     probe_time_ = MonotonicTime::max();
@@ -105,15 +104,18 @@ void Router::update_routes(bool reaches_majority, MonotonicTime now) {
     probe_time_ = MonotonicTime::max();
   }
   // The first round is delayed too, since an election usually ends the search.
-  probe_time_ = std::min(probe_time_, now + kProbeInterval + raft_.get_round_trip());
+  const auto voter_count = std::ssize(raft_.get_latest_configuration().configuration.voters);
+  probe_time_ = std::min(probe_time_, now + kProbeInterval + voter_count * kProbeIntervalPerVoter +
+                                          raft_.get_round_trip());
 }
 
 void Router::send_probes(MonotonicTime now) {
   std::vector<HostId> targets;
   if (needs_path(now)) {
-    probe_count_ = std::clamp(3 * probe_count_, kMinProbeCount, kMaxProbeCount);
     const std::vector<HostId>& voters = raft_.get_latest_configuration().configuration.voters;
-    std::sample(voters.begin(), voters.end(), std::back_inserter(targets), probe_count_, random_);
+    const std::size_t probe_count =
+        std::min(kMaxHostProbeCount, 1 + kMaxClusterProbeCount / (1 + voters.size()));
+    std::sample(voters.begin(), voters.end(), std::back_inserter(targets), probe_count, random_);
   }
   if (raft_.get_last_known_leader().is_set()) {
     targets.push_back(raft_.get_last_known_leader());

@@ -56,7 +56,6 @@ class Router {
   HostId selected_leader_;
   MonotonicTime unheard_until_;
   MonotonicTime probe_time_ = MonotonicTime::max();
-  std::size_t probe_count_ = 0;
   std::vector<PeerMessage> messages_;
 };
 

@@ -27,11 +27,11 @@ class MachineClient:
 
     async def register_vms(self) -> None:
         scenario = self._scenario
-        await self._repeat_request("GET", "/v1/status", None, lambda status: (
+        await self._repeat_request("GET", "/v1/status", None, lambda status: bool(
             status["host_counts"]["online"] == len(scenario.voters)))
         specs = [{"name": vm.name, **vm.fields} for vm in scenario.vms]
         await self._repeat_request("POST", "/v1/vms/apply", {"vms": specs}, bool)
-        await self._repeat_request("GET", "/v1/status", None, lambda status: (
+        await self._repeat_request("GET", "/v1/status", None, lambda status: bool(
             status["vm_counts"]["running"] == len(specs)))
 
     async def run_load(self, duration_s: float) -> None:
