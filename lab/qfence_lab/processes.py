@@ -80,6 +80,7 @@ class Process:
         self.is_exit_expected = False
         self._pause_count = 0
         self._group_pause_count = 0
+        self._frozen_children: set[int] = set()  # Stopped before the group was paused.
         with log_path.open("ab") as log:
             self._popen = subprocess.Popen(
                 [get_program_path("qfence-lab-exec"), str(os.getpid()), *map(str, command)],
@@ -108,16 +109,20 @@ class Process:
         """Pauses nest: each needs one resume with the same `includes_group`."""
         self._pause_count += 1
         self._group_pause_count += includes_group
-        self.send_signal(signal.SIGSTOP, includes_group)
+        self.send_signal(signal.SIGSTOP)
+        if includes_group and self._group_pause_count == 1:
+            self._frozen_children = {pid for pid in self.list_children()
+                                     if get_process_state(pid) == "T"}
+            self.send_signal(signal.SIGSTOP, includes_group)
 
     def resume(self, includes_group: bool = False) -> None:
         self._pause_count -= 1
         self._group_pause_count -= includes_group
-        if not self._pause_count:
-            self.send_signal(signal.SIGCONT, includes_group)
-        elif includes_group and not self._group_pause_count:
-            for pid in self.list_children():
+        if includes_group and not self._group_pause_count:
+            for pid in set(self.list_children()) - self._frozen_children:
                 send_signal(pid, signal.SIGCONT)
+        if not self._pause_count:
+            self.send_signal(signal.SIGCONT)
 
     def list_children(self) -> list[int]:
         text = read_proc_file(self.pid, f"task/{self.pid}/children") if self.is_running else ""

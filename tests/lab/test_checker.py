@@ -42,6 +42,8 @@ def test_rejected_late_write_violates_p2_but_not_p1(tmp_path):
     sample.add_write(13, "vm-1", "h1", 1, result="rejected")
     assert [line[:2] for line in sample.list_violations()] == ["P2"]
     sample.add_fault(2, "hold_writes", hosts=["h1"])
+    assert sample.list_violations()
+    sample.add_fault(12.9, "heal")
     assert not sample.list_violations()
 
 
@@ -178,6 +180,16 @@ def test_p5_permits_request_in_partial_partition(tmp_path):
     sample = make_healthy_sample(tmp_path)
     sample.add_fault(1, "partition", hosts=["h1"], peers=["h2"])
     sample.add_request(5, "enable", "vm-1", revision=10, via="h1")
+    assert not sample.list_violations()
+
+
+def test_p5_permits_majority_that_is_reached_one_direction_at_a_time(tmp_path):
+    sample = make_failover_sample(tmp_path)
+    sample.add_fault(12, "partition", hosts=["h2", "h3"], one_way=True)
+    sample.add_fault(13, "end", event_index=0)
+    sample.add_fault(15, "partition", hosts=["h1"], one_way=True)
+    sample.add_fault(16, "end", event_index=1)
+    sample.add_request(14, "enable", "vm-1", revision=10, via="h1", latency_s=2.1)
     assert not sample.list_violations()
 
 

@@ -57,17 +57,27 @@ class Connectivity:
         self._links = frozenset(range(evidence.inventory.get("link_count", 1)))
         self.isolations: dict[str, list[Interval]] = defaultdict(list)
         self.quorum_losses: list[Interval] = []
+        self._cuts = [*self._list_network_cuts(), *self._list_process_cuts()]
         self._compute_intervals()
+
+    def was_always_isolated(self, host: str, first_ns: int, last_ns: int) -> bool:
+        """Stricter than find_isolation: a host may also reach a majority one voter at a time."""
+        return (self.find_isolation(host, first_ns, last_ns) is not None
+                and host not in self.find_possible_majority(first_ns, last_ns))
+
+    def find_possible_majority(self, first_ns: int, last_ns: int) -> set[str]:
+        """Considers only the cuts that were in force during the whole range."""
+        cuts = [cut for cut in self._cuts if cut.interval.covers(first_ns, last_ns)]
+        return self._find_majority(cuts, Interval(first_ns, first_ns, last_ns))
 
     def find_isolation(self, host: str, first_ns: int, last_ns: int) -> Interval | None:
         return next((interval for interval in self.isolations[host]
                      if interval.covers(first_ns, last_ns)), None)
 
     def _compute_intervals(self) -> None:
-        cuts = [*self._list_network_cuts(), *self._list_process_cuts()]
-        times = sorted({time_ns for cut in cuts for time_ns in cut.interval[1:]})
+        times = sorted({time_ns for cut in self._cuts for time_ns in cut.interval[1:]})
         for start_ns, end_ns in zip(times, times[1:]):
-            active = [cut for cut in cuts if cut.interval.covers(start_ns, start_ns)]
+            active = [cut for cut in self._cuts if cut.interval.covers(start_ns, start_ns)]
             begin_ns = min((cut.interval.begin_ns for cut in active
                             if cut.interval.start_ns == start_ns), default=start_ns)
             interval = Interval(begin_ns, start_ns, end_ns)

@@ -4,9 +4,12 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
-from ..evidence import LeaseRow
+from ..evidence import NS_PER_S, LeaseRow
 from ..writer_log import NEVER_NS, Instance
+from .connectivity import get_fault_interval
 from .history import History
+
+DELIVERY_NS = NS_PER_S
 
 
 def check_self_fencing(history: History) -> Iterator[str]:
@@ -37,25 +40,31 @@ def _list_lease_gaps(rows: list[LeaseRow]) -> list[tuple[int, int]]:
 def _check_writes(history: History) -> Iterator[str]:
     evidence = history.evidence
     gaps = {host: _list_lease_gaps(rows) for host, rows in evidence.leases.items()}
-    delayed_hosts = {host for row in evidence.get_faults("hold_writes") for host in row["hosts"]}
     for instance in evidence.writer_log.iterate_instances():
         lease = history.find_final_lease(instance.host, instance.open_ns)
         if lease is None:
             yield f"{instance} opened its disk before its host had a lease"
             continue
-        # A rejected write also shows a running VM, unless the network had held the write back.
-        attempts: list[Sequence[int]] = [instance.write_times_ns]
-        if instance.host not in delayed_hosts:
-            attempts.append(instance.rejected_times_ns)
+        # A rejected write also shows a running VM.
+        attempts: list[Sequence[int]] = [instance.write_times_ns, instance.rejected_times_ns]
         late_writes = (
             (time_ns, deadline_ns)
             for deadline_ns, renewal_ns in [*gaps[instance.host], (lease.deadline_ns, NEVER_NS)]
             for times in attempts
             for time_ns in times[bisect_right(times, deadline_ns):bisect_left(times, renewal_ns)]
-            if not history.is_disarmed(instance.host, time_ns))
+            if not history.is_disarmed(instance.host, time_ns)
+            and not _was_held(history, instance, time_ns))
         if late_write := next(late_writes, None):
             yield (f"{instance} wrote at {evidence.format_time(late_write[0])}, after its host's "
                    f"deadline {evidence.format_time(late_write[1])}")
+
+
+def _was_held(history: History, instance: Instance, write_ns: int) -> bool:
+    """Whether the write was sent earlier, and delivered by the end of a hold_writes fault."""
+    return any(
+        instance.host in fault["hosts"]
+        and 0 <= write_ns - get_fault_interval(history.evidence, fault).end_ns <= DELIVERY_NS
+        for fault in history.evidence.get_faults("hold_writes"))
 
 
 def _check_fence_times(history: History) -> Iterator[str]:
@@ -83,7 +92,7 @@ def _check_takeover(history: History, old: Instance, new: Instance) -> Iterator[
 def _could_confirm_stop(history: History, old: Instance, takeover_ns: int) -> bool:
     if old.last_activity_ns >= takeover_ns:
         return False
-    if history.connectivity.find_isolation(old.host, old.last_activity_ns, takeover_ns):
+    if history.connectivity.was_always_isolated(old.host, old.last_activity_ns, takeover_ns):
         return False
     if history.was_stop_requested(old) or old.is_standby and not old.write_times_ns:
         return True
