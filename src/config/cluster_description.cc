@@ -139,6 +139,10 @@ Result<ClusterDescription> load_cluster_description(const std::filesystem::path&
   const toml::table& settings = reader.get_table("settings");
   const toml::table& daemon_defaults = reader.get_table("daemon");
   const std::vector<const toml::table*> host_tables = reader.get_tables("hosts");
+  if (host_tables.size() > kMaxHostCount) {
+    reader.reject_key(
+        "hosts", fmt::format("has {} entries; the limit is {}", host_tables.size(), kMaxHostCount));
+  }
   QFENCE_RETURN_IF_ERROR(reader.finish_reading());
   QFENCE_RETURN_IF_ERROR(read_settings(TomlReader(settings, path), *founding.mutable_settings()));
   QFENCE_RETURN_IF_ERROR(validate_daemon_table((*table)["daemon"].as_table(), path));

@@ -255,6 +255,7 @@ void Daemon::apply_node_output() {
   }
   update_witness_status();
   status_log_.log_changes(backend_.get_published_view());
+  heap_trimmer_.trim_if_idle(node_.get_state().get_revision(), now);
 }
 
 void Daemon::submit_write(WriteBatch batch) {

@@ -5,6 +5,7 @@
 #include "api/api_server.h"
 #include "config/daemon_config.h"
 #include "daemon/event_log.h"
+#include "daemon/heap_trimmer.h"
 #include "daemon/key_manager.h"
 #include "daemon/lease_thread.h"
 #include "daemon/node_backend.h"
@@ -47,6 +48,7 @@ class Daemon {
   TaskQueue tasks_;
   EventLog event_log_;
   StatusLog status_log_;
+  HeapTrimmer heap_trimmer_;
   std::unique_ptr<StateStore> store_;     // For the disk thread only.
   std::unique_ptr<HostRuntime> runtime_;  // Null on a host without a hypervisor.
   Node node_;

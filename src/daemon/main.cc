@@ -33,6 +33,7 @@ Status run_daemon(const DaemonCommandLine& command_line) {
     });
   }
   configure_log(config->log_level);
+  limit_heap_retention();
   raise_descriptor_limit();
   reserve_descriptor_table(4096);
   const FileDescriptor signals = open_signal_descriptor();

@@ -65,7 +65,7 @@ std::optional<KeyBytes> Keyring::derive_pair_key(std::uint32_t own_generation, H
   if (own_key == own_keys_.end() || peer_key == nullptr ||
       peer_key->datagram_key().size() != shared_point.size() ||
       crypto_scalarmult(shared_point.data(), own_key->datagram_secret.data(),
-                        to_unsigned(peer_key->datagram_key().data())) != 0) {
+                        to_unsigned(peer_key->datagram_key())) != 0) {
     return std::nullopt;
   }
   return derive_key({"qfence pair", members_.cluster_id(), to_string_view(shared_point)});

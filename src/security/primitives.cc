@@ -18,7 +18,7 @@ KeyBytes derive_key(std::initializer_list<std::string_view> parts) {
     input.append(std::to_string(part.size())).append(":").append(part);
   }
   KeyBytes key;
-  crypto_generichash(key.data(), key.size(), to_unsigned(input.data()), input.size(), nullptr, 0);
+  crypto_generichash(key.data(), key.size(), to_unsigned(input), input.size(), nullptr, 0);
   return key;
 }
 

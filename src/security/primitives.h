@@ -8,9 +8,11 @@ namespace qfence {
 
 using KeyBytes = std::array<unsigned char, 32>;
 
-inline const unsigned char* to_unsigned(const char* bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes);
+inline const unsigned char* to_unsigned(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.begin());
 }
+// A pointer would convert to a string_view through strlen.
+const unsigned char* to_unsigned(const char* bytes) = delete;
 inline unsigned char* to_unsigned(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
 inline std::string_view to_string_view(const KeyBytes& key) {
   return {reinterpret_cast<const char*>(key.data()), key.size()};

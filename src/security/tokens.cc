@@ -41,7 +41,7 @@ std::string seal_with_token(std::string_view token, std::string_view plaintext) 
   std::string sealed(kSealOverheadBytes + plaintext.size(), '\0');
   unsigned char* nonce = to_unsigned(sealed.data());
   randombytes_buf(nonce, kNonceBytes);
-  crypto_secretbox_easy(nonce + kNonceBytes, to_unsigned(plaintext.data()), plaintext.size(), nonce,
+  crypto_secretbox_easy(nonce + kNonceBytes, to_unsigned(plaintext), plaintext.size(), nonce,
                         key.data());
   return sealed;
 }
@@ -51,7 +51,7 @@ std::optional<std::string> unseal_with_token(std::string_view token, std::string
     return std::nullopt;
   }
   std::string plaintext(sealed.size() - kSealOverheadBytes, '\0');
-  const unsigned char* nonce = to_unsigned(sealed.data());
+  const unsigned char* nonce = to_unsigned(sealed);
   if (crypto_secretbox_open_easy(to_unsigned(plaintext.data()), nonce + kNonceBytes,
                                  sealed.size() - kNonceBytes, nonce,
                                  derive_sealing_key(token).data()) != 0) {
@@ -62,8 +62,7 @@ std::optional<std::string> unseal_with_token(std::string_view token, std::string
 
 std::string encode_base64(std::string_view bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), kBase64Variant), '\0');
-  sodium_bin2base64(text.data(), text.size(), to_unsigned(bytes.data()), bytes.size(),
-                    kBase64Variant);
+  sodium_bin2base64(text.data(), text.size(), to_unsigned(bytes), bytes.size(), kBase64Variant);
   text.pop_back();
   return text;
 }

@@ -193,10 +193,10 @@ void DatagramProtocol::seal_packet(HostId to, DatagramChannel channel, std::uint
   }
   std::string bytes(sizeof(header) + payload.size() + kTagBytes, '\0');
   encode_header(header).copy(bytes.data(), sizeof(header));
-  crypto_aead_xchacha20poly1305_ietf_encrypt(
-      to_unsigned(&bytes[sizeof(header)]), nullptr, to_unsigned(payload.data()), payload.size(),
-      to_unsigned(bytes.data()), sizeof(header), nullptr,
-      to_unsigned(encode_header(header.nonce).data()), key->data());
+  crypto_aead_xchacha20poly1305_ietf_encrypt(to_unsigned(&bytes[sizeof(header)]), nullptr,
+                                             to_unsigned(payload), payload.size(),
+                                             to_unsigned(bytes), sizeof(header), nullptr,
+                                             to_unsigned(encode_header(header.nonce)), key->data());
   for (std::size_t link = 0; link < kMaxLinkCount; ++link) {
     if (peer.links[link].address) {
       packets_.push_back({link, *peer.links[link].address, bytes});
@@ -214,11 +214,10 @@ std::optional<std::string> DatagramProtocol::open_packet(const Header& header,
   }
   const KeyBytes* key = find_key(from, header.receiver_generation, header.sender_generation);
   std::string payload(ciphertext.size() - kTagBytes, '\0');
-  if (key == nullptr ||
-      crypto_aead_xchacha20poly1305_ietf_decrypt(
-          to_unsigned(payload.data()), nullptr, nullptr, to_unsigned(ciphertext.data()),
-          ciphertext.size(), to_unsigned(bytes.data()), sizeof(header),
-          to_unsigned(encode_header(header.nonce).data()), key->data()) != 0) {
+  if (key == nullptr || crypto_aead_xchacha20poly1305_ietf_decrypt(
+                            to_unsigned(payload.data()), nullptr, nullptr, to_unsigned(ciphertext),
+                            ciphertext.size(), to_unsigned(bytes), sizeof(header),
+                            to_unsigned(encode_header(header.nonce)), key->data()) != 0) {
     return std::nullopt;
   }
   return payload;

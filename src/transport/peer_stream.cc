@@ -151,6 +151,9 @@ Status PeerStream::read_input(MonotonicTime now) {
     input_.append(buffer.data(), byte_count);
     received_byte_count_ += byte_count;
     last_receive_time_ = now;
+    if (byte_count < buffer.size() && SSL_has_pending(tls_.get()) == 0) {
+      break;  // Another read would most likely fail with EAGAIN. If not, epoll reports the socket.
+    }
   }
   return {};
 }

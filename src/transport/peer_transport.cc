@@ -5,7 +5,7 @@
 namespace qfence {
 namespace {
 
-constexpr Duration kTimerResolution = 50ms;
+constexpr Duration kTimerResolution = 100ms;
 constexpr Duration kStallTimeout = StreamPool::kAcknowledgementDelay + 200ms;
 constexpr Duration kProbeInterval = 300ms;
 constexpr Duration kFallbackDuration = 10s;

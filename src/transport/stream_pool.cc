@@ -20,15 +20,17 @@ std::uint32_t get_poll_events(const PeerStream& stream) {
   return stream.is_waiting_to_write() ? EPOLLIN | EPOLLOUT : EPOLLIN;
 }
 
-// A failure shows as an error of the first write.
+// The result is closed after an immediate failure. A later failure is an error of the first write.
 FileDescriptor start_connection(SocketAddress source, const SocketAddress& destination) {
   FileDescriptor socket(
       ::socket(source.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   set_socket_option(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   source.set_port(0);
-  if (::bind(socket.get(), &source.generic, source.get_length()) == 0) {
-    static_cast<void>(::connect(socket.get(), &destination.generic, destination.get_length()));
+  if (::bind(socket.get(), &source.generic, source.get_length()) != 0 ||
+      (::connect(socket.get(), &destination.generic, destination.get_length()) != 0 &&
+       errno != EINPROGRESS)) {
+    socket.reset();
   }
   return socket;
 }
