@@ -1,0 +1,26 @@
+# Pause or kill on the loss of a lease
+
+An outage of the whole cluster network that outlasts the lease stops every VM, although no other host
+could have started one. `on_lease_loss = "pause"` freezes the VMs instead.
+
+We blacked out 80 hosts and the witness for 20 s, with 3,200 VMs, an 8 s lease and storage in `enforce`
+mode. The modes alternated, on a shared 32-core machine with a load average of up to 124. Times run from
+the end of the blackout to each VM's next accepted write.
+
+| mode | VMs restarted | hosts fenced | p50, s | p99, s |
+|---|---|---|---|---|
+| `kill` | 3,200 in each run | 80 | 4.22, 2.62, 4.80 | 4.82, 3.20, 6.23 |
+| `pause` | 0 | 0 | 2.42, 2.36, 3.09 | 3.65, 3.62, 3.98 |
+
+Every promise held and no host was reset. We expected a much larger difference in time, since a frozen
+host needs only one renewal; we did not find out how much of its 2 to 4 s is due to the machine's load.
+Stand-in VMs boot in no time, so with real guests `kill` also costs a cold boot and the guests' memory.
+A system test covers a 90 s outage at the default lease on three hosts.
+
+`kill` stays the default. SIGSTOP is weaker than a verified exit: a frozen process keeps its sockets and
+their buffered writes, any SIGCONT resumes it until the watchdog's next check, and the reset timer is off.
+Only storage that enforces epochs makes that harmless, so pause mode still kills every other VM. Turn it
+on if the VMs' disks are on the block service in `enforce` mode.
+
+We freeze with a signal rather than through libvirt, because libvirtd may hang, and rather than with the
+cgroup freezer, which needs privileges that the lab does not have.

@@ -1,0 +1,69 @@
+# The watchdog's processes, timers and files
+
+The watchdog must launch 800 VMs on the critical path of a recovery, yet nothing may block it when a
+kill or a renewal is due. All figures are from a shared, loaded 32-core machine.
+
+## How to launch
+
+Twenty watchdogs each started 40 stand-in VMs, 8 at a time, against one block service. The table has
+the time until all 800 had opened their disks, in ms, for five alternating runs. The fifth met a load
+spike. Each row adds one change to the row that it names.
+
+| variant | runs |
+|---|---|
+| A: `clone(CLONE_VM)` without waiting for the `execve` | 243, 241, 266, 229, 287 |
+| B: A, with the block service's descriptor table sized at start | 206, 190, 166, 146, 374 |
+| C: B, with the watchdog's table sized too (chosen) | 201, 153, 154, 168, 467 |
+| C with `CLONE_VFORK` | 256, 138, 172, 163, 373 |
+| C with a copied address space, as `fork` | 235, 189, 144, 270, 396 |
+
+We expected the kind of clone to matter. It does not, within this noise: a process of 4.5 MiB is cheap
+to copy. The gain came from the descriptor table. In a process with threads, each doubling of that
+table waits for an RCU grace period, and a recovery is when descriptors multiply. The same change in
+the watchdog is not distinguishable from noise.
+
+We kept the clone that does not wait for another reason: `vfork` blocks the parent while `execve`
+reads the program, so a stalled disk would turn a launch into a reset. Its cost is a child that shares
+the parent's `errno`, and ThreadSanitizer, whose `clone` interceptor assumes a fork and failed the first
+launch. Calling glibc's alias `__clone` avoids the interceptor.
+
+Killing and verifying all 800 took 9 to 58 ms of the 1 s stop budget. With 40 VMs and four logged
+renewals a second, a watchdog used 0.13% of a core and 4.5 MiB.
+
+## Making QEMU die with the watchdog
+
+`PR_SET_PDEATHSIG` works only for children, and QEMU is started by libvirtd. A cgroup needs privileges
+and still needs a live process to kill it. Instead the watchdog holds both ends of a pipe with
+`O_ASYNC`, QEMU as the owner, and SIGKILL as the signal. When the watchdog dies, the kernel closes one
+end and signals the owner of the other.
+
+## The device
+
+Tested in a QEMU guest with an i6300ESB, a 1 s timeout and a 10 s lease; one run each.
+
+| fault | reset before the deadline |
+|---|---|
+| Watchdog frozen | 8.9 s |
+| Killed | 8.9 s |
+| Frozen, then killed after 0.5 s (the exit is a keepalive) | 8.3 s |
+| Killed and restarted while a VM survives | 8.9 s |
+| A stop that cannot be verified | 3.5 s |
+| Verified stop; SIGTERM | no reset |
+
+Budgeting twice the timeout looked sufficient at first. But a device that fires at 2*T* and the exit
+of a frozen holder just before that add up to 4*T*, which is what we budget. We do not budget a third
+coincidence, a stall of 2*T* between reading the clock and the last keepalive.
+
+The first version reset seven of eight test guests at boot. It drew its random seed after opening the
+device, and that blocks early in a boot. Everything that can block now precedes the open.
+
+## Mistakes that tests and reviews found
+
+- The daemon kept renewing for a frozen watchdog. Voters recorded grants until the reset, so the lab
+  measured a recovery of 15.5 s at an 8 s lease. The daemon now pings the watchdog once a second and
+  renews nothing while a ping is unanswered. A freeze of 5 s still fences nobody.
+- Incarnations start again at 1 after a restore, or after a host is removed and added. A watchdog that
+  kept running would have reported, or had renewed, an incarnation of its former identity. The daemon now
+  names its cluster and host id when it connects, and a change makes the watchdog forget the old ones.
+- Sending the durable Raft mark as a message would leave an old mark in a frozen watchdog, and wake it
+  at each `fsync`. The mark is a file in the runtime directory, which each new watchdog removes.
