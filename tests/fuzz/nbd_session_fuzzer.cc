@@ -37,22 +37,39 @@ class CheckingBackend final : public ExportBackend {
   bool is_open_ = false;
 };
 
+void run_session(std::string_view prefix, std::string_view input, bool requires_tls) {
+  CheckingBackend backend;
+  NbdSession session(backend, requires_tls, [] {});
+  const std::string padding(nbd::kRequestHeaderBytes, '\0');  // Completes the last header.
+  const std::size_t split_index = input.size() / 2;
+  for (const auto part : {prefix, input.substr(0, split_index), input.substr(split_index),
+                          std::string_view(padding)}) {
+    session.append_input(part);
+    while (!session.process_input()) {
+      session.take_output();
+    }
+  }
+  QFENCE_CHECK(!backend.is_open() || session.is_tls_started() == requires_tls,
+               "an export was opened without TLS");
+}
+
+// Without this prefix, the fuzzer does not find its way to the transmission phase.
+std::string make_transmission_prefix() {
+  std::string prefix(sizeof(std::uint32_t), '\0');
+  prefix += nbd::encode_option(nbd::kOptionExportName, "db/epoch=1/host=a");
+  nbd::append_integers(prefix, nbd::kRequestMagic);
+  return prefix;
+}
+
 }  // namespace
 }  // namespace qfence::blockd
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace qfence::blockd;
   const std::string_view input(reinterpret_cast<const char*>(data), size);
   for (const bool requires_tls : {false, true}) {
-    qfence::blockd::CheckingBackend backend;
-    qfence::blockd::NbdSession session(backend, requires_tls, [] {});
-    for (const std::string_view part : {input.substr(0, size / 2), input.substr(size / 2)}) {
-      session.append_input(part);
-      while (!session.process_input()) {
-        session.take_output();
-      }
-    }
-    QFENCE_CHECK(!backend.is_open() || session.is_tls_started() == requires_tls,
-                 "an export was opened without TLS");
+    run_session("", input, requires_tls);
+    run_session(make_transmission_prefix(), input, requires_tls);
   }
   return 0;
 }
