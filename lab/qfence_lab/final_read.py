@@ -10,7 +10,8 @@ from .http_client import Exchange
 from .tasks import TaskSet
 
 READ_TIMEOUT_S = 1.7
-HEDGE_INTERVAL_S = 0.1
+MAX_READ_TIMEOUT_S = 20.0
+MAX_READ_COUNT = 16
 
 
 async def read_final_state(cluster: Cluster) -> tuple[int, Exchange] | None:
@@ -29,11 +30,13 @@ async def read_final_state(cluster: Cluster) -> tuple[int, Exchange] | None:
             result.set_result((invoke_ns, exchange))
 
     reads = TaskSet()
-    deadline_s = time.monotonic() + READ_TIMEOUT_S
-    for host in itertools.cycle(candidates):
-        if result.done() or time.monotonic() >= deadline_s:
+    # A follower's read takes two round trips.
+    timeout_s = min(READ_TIMEOUT_S + 4 * sum(cluster.network.added_delays_s.values()),
+                    MAX_READ_TIMEOUT_S)
+    for host in itertools.islice(itertools.cycle(candidates), MAX_READ_COUNT):
+        if result.done():
             break
         reads.start_task(read_from(host))
-        await asyncio.wait([result], timeout=HEDGE_INTERVAL_S)
+        await asyncio.wait([result], timeout=timeout_s / MAX_READ_COUNT)
     await reads.stop()
     return result.result() if result.done() else None

@@ -70,7 +70,9 @@ class Lab:
         resources = self._measure_resources()
         if final_read := await read_final_state(cluster):
             end_ns = time.monotonic_ns()
-            _write_json(cluster, "final", {"time_ns": final_read[0], **final_read[1].parse_body()})
+            # No request completes during the read, so any instant within it is a valid time_ns.
+            time_ns = max(final_read[0], end_ns - NS_PER_S)
+            _write_json(cluster, "final", {"time_ns": time_ns, **final_read[1].parse_body()})
         _write_json(cluster, "resources", resources)
         _write_json(cluster, "inventory", {
             "start_ns": self.start_ns, "end_ns": end_ns, "startup_s": self.startup_s,
@@ -120,8 +122,10 @@ async def open_lab(scenario: Scenario, output_directory: Path, console: Console,
         finally:
             await cluster.stop()
             merge_logs(output_directory)
-            for disks_directory in cluster.work_directory.glob("storage/*/disks"):
-                shutil.rmtree(disks_directory)
+            # Sparse images and sockets would make the directory hard to copy.
+            for pattern in ("storage/*/disks", "cluster/hosts/*/run"):
+                for directory in list(cluster.work_directory.glob(pattern)):
+                    shutil.rmtree(directory)
 
 
 def describe_inventory(scenario: Scenario) -> Table:

@@ -21,6 +21,7 @@ class Network:
     def __init__(self, directory: Path, seed: int) -> None:
         self.link_proxies: list[Service] = []
         self.storage_proxies: list[Service] = []
+        self.added_delays_s: dict[int, float] = {}  # One way, for each active fault id.
         self._directory = directory
         self._random = random.Random(seed)
 

@@ -8,7 +8,7 @@ from .actions import load_actions
 from .errors import FieldError
 from .scenario import LEADER_SELECTORS, WITNESS_NAME, Event, HostSpec, Scenario, VmSpec
 from .schema import (MAX_DURATION_S, Field, Table, expect_array, expect_choice, expect_integer,
-                     expect_number, expect_table, parse_any_table, parse_boolean,
+                     expect_number, expect_table, list_strings, parse_any_table, parse_boolean,
                      parse_duration_s, parse_name, parse_nested, parse_string, parse_table,
                      suggest_name)
 from .toml_files import load_toml
@@ -124,7 +124,7 @@ def _check_references(values: Table, fields: Mapping[str, Field], scenario: Scen
     for key, value in values.items():
         if kind := fields[key].refers_to:
             known_names = scenario.known_names[kind]
-            for name in [value] if isinstance(value, str) else value:
+            for name in list_strings(value):
                 if name not in known_names:
                     raise FieldError(f"unknown {_REFERENCE_NOUNS[kind]} {name!r:.80}"
                                      + suggest_name(name, known_names), key)

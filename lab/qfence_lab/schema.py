@@ -93,6 +93,15 @@ def expect_array(parse_element: Parser, allow_empty: bool = True) -> Parser:
     return parse
 
 
+def list_strings(value: str | list[str]) -> list[str]:
+    return [value] if isinstance(value, str) else value
+
+
+def parse_one_or_more_strings(value: Any) -> Any:
+    parse_strings(list_strings(value))
+    return value
+
+
 parse_any_table = make_parser("a table", lambda value: isinstance(value, dict))
 parse_boolean = make_parser("true or false", lambda value: isinstance(value, bool))
 parse_string = make_parser("a string", lambda value: isinstance(value, str))

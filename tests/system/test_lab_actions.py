@@ -94,6 +94,37 @@ def test_degrade_and_saturate_delay_requests(run_lab):
     assert evidence.final_vms["vm-2"]["host"] == "r3-h1"
 
 
+def test_final_read_succeeds_on_slow_network(run_lab):
+    evidence = run_lab(make_pinned_fleet(3, lease_ms=None), duration_s=20,
+                       events=[make_event(0, "degrade", hosts=["all"], delay_ms=1100)])
+    assert evidence.summary["final_states"] == {"running": 3}
+    assert evidence.end_ns - evidence.final["time_ns"] <= 2 * NS_PER_S
+
+
+def test_hosts_are_added_and_removed(run_lab):
+    document = make_pinned_fleet(3)
+    document["hosts"].append({**document["hosts"][0], "rack": "r4", "spare": True})
+    evidence = run_lab(document, duration_s=30, events=[
+        make_event(0, "add_host", hosts=["r4"]),
+        make_event(8, "request", op="relocate", vm="vm-2", to="r4-h1"),
+        make_event(9, "remove_host", hosts=["r1"], via="r2")])
+    assert evidence.operations[0]["result"] == evidence.operations[-1]["result"] == "ok"
+    assert list_event_hosts(evidence, "host_removed") == ["r1-h1"]
+    assert evidence.final_vms["vm-2"]["host"] == "r4-h1"
+    assert evidence.summary["final_states"] == {"running": 3}
+
+
+def test_disarmed_cluster_recovers_only_host_confirmed_off(run_lab):
+    evidence = run_lab(make_pinned_fleet(5), duration_s=22, events=[
+        make_event(0, "disarm"),
+        make_event(2, "crash", hosts=["r1"]),
+        make_event(2, "partition", hosts=["r2"], for_s=12),
+        make_event(12, "confirm_off", hosts=["r1"], via="r5"),
+        make_event(17, "arm", via="r5")])
+    assert evidence.get_interrupted_vms() == {"vm-1"}
+    assert evidence.instances["vm-1"][1].open_ns > evidence.get_faults("confirm_off")[0]["begin_ns"]
+
+
 def test_run_without_quorum_has_no_final_read(run_lab):
     evidence = run_lab(make_pinned_fleet(3), duration_s=1, events=[
         make_event(0, "crash", hosts=["r1", "r2"]),

@@ -19,12 +19,12 @@ from dataclasses import dataclass
 from ..cluster import Cluster
 from ..host import Host
 from ..scenario import Scenario
-from ..schema import Field, Table, parse_duration_s, parse_string, parse_strings
+from ..schema import Field, Table, parse_duration_s, parse_one_or_more_strings, parse_strings
 
 # Machinery that costs time, so a run sets it up only if one of its events needs it.
 FEATURES = frozenset({"storage_proxy", "stale_state", "preload"})
 HOSTS_FIELD = Field(parse_strings, refers_to="selector")
-VIA_FIELD = Field(parse_string, "leader", "selector")
+VIA_FIELD = Field(parse_one_or_more_strings, "leader", "selector")
 FOR_S_FIELD = Field(parse_duration_s, None)
 
 

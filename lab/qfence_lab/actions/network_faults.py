@@ -7,6 +7,7 @@ from ..schema import (Field, Table, expect_array, expect_choice, expect_integer,
                       parse_boolean, parse_string)
 from . import FOR_S_FIELD, HOSTS_FIELD, Fault, register_action
 
+RETRANSMISSION_TIMEOUT_MS = 200
 COMMON_FIELDS = {
     "hosts": HOSTS_FIELD,
     "links": Field(expect_array(expect_integer(0, 3), allow_empty=False), None),
@@ -43,7 +44,15 @@ async def apply_network_fault(cluster: Cluster, fault: Fault) -> None:
     fault_id = fault.row["event_index"]
     await cluster.network.send_command(fault.row["action"], id=fault_id, **fault.select_keys(
         "hosts", "links", *PARTITION_FIELDS, *DEGRADE_FIELDS, *SATURATE_FIELDS))
-    fault.end = lambda: cluster.network.send_command("end", id=fault_id)
+    delay_ms = sum(fault.select_keys("delay_ms", "jitter_ms", "buffer_ms").values())
+    if fault.row.get("loss_percent"):
+        delay_ms += 2 * delay_ms + RETRANSMISSION_TIMEOUT_MS
+    cluster.network.added_delays_s[fault_id] = delay_ms / 1000
+
+    async def end_fault() -> None:
+        cluster.network.added_delays_s.pop(fault_id, None)
+        await cluster.network.send_command("end", id=fault_id)
+    fault.end = end_fault
 
 
 @register_action("partition", COMMON_FIELDS | PARTITION_FIELDS, _validate_links,
@@ -57,4 +66,5 @@ async def partition_hosts(cluster: Cluster, fault: Fault) -> None:
 
 @register_action("heal", {})
 async def heal_network(cluster: Cluster, fault: Fault) -> None:
+    cluster.network.added_delays_s.clear()
     await cluster.network.send_command("heal")

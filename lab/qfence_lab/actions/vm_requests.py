@@ -8,7 +8,8 @@ from ..host import Host
 from ..operator_client import OPERATIONS, send_vm_request
 from ..scenario import Scenario
 from ..schema import (Field, Table, expect_choice, expect_integer, expect_number, expect_table,
-                      parse_api_path, parse_string, parse_strings)
+                      list_strings, parse_api_path, parse_one_or_more_strings, parse_string,
+                      parse_strings)
 from . import FOR_S_FIELD, VIA_FIELD, Fault, register_action
 
 REQUEST_FIELDS = {
@@ -17,7 +18,7 @@ REQUEST_FIELDS = {
     "to": Field(parse_string, None, "host"),
     "via": VIA_FIELD,
 }
-CLIENT_FIELDS = {"via": Field(parse_strings, None, "selector"), "for_s": FOR_S_FIELD}
+CLIENT_FIELDS = {"via": Field(parse_one_or_more_strings, None, "selector"), "for_s": FOR_S_FIELD}
 LOAD_FIELDS = CLIENT_FIELDS | {
     "rate_per_s": Field(expect_number(0.001, 100_000)),
     "zipf": Field(expect_number(0, 100), 1.1),
@@ -32,9 +33,9 @@ POLL_FIELDS = CLIENT_FIELDS | {
 }
 
 
-def choose_via(cluster: Cluster, selector: str) -> Host:
+def choose_via(cluster: Cluster, via: str | list[str]) -> Host:
     """Draws one of the selected hosts; one whose daemon runs, if there is any."""
-    hosts = [cluster.hosts[name] for name in cluster.resolve_selectors([selector])]
+    hosts = [cluster.hosts[name] for name in cluster.resolve_selectors(list_strings(via))]
     return cluster.random.choice([host for host in hosts if host.get_processes("daemon")] or hosts)
 
 
@@ -73,7 +74,7 @@ async def start_polling(cluster: Cluster, fault: Fault) -> None:
 
 async def _start_clients(cluster: Cluster, fault: Fault, parameters: Table) -> None:
     load = fault.row | parameters
-    via = cluster.resolve_selectors(load.get("via", ["all"]))
+    via = cluster.resolve_selectors(list_strings(load.get("via", "all")))
     await cluster.load_pool.reserve_workers(load["rate_per_s"])
     await cluster.load_pool.start_load(load | {
         "command": load["action"], "seed": f"{cluster.scenario.seed} {load['event_index']}",
