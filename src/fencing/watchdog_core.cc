@@ -56,8 +56,12 @@ void WatchdogCore::bind_incarnation(const WatchdogPolicy& policy) {
 
 void WatchdogCore::handle_extension(const LeaseExtension& extension, MonotonicTime now) {
   const Duration stop_budget = extension.stop_budget + config_.extra_stop_budget;
-  if (!is_bound() || extension.incarnation != status_.incarnation ||
-      extension.deadline <= deadline_) {
+  if (!is_bound() || extension.incarnation != status_.incarnation) {
+    return;
+  }
+  if (extension.deadline <= deadline_) {
+    // After lease_ms decreases, the old budget could stop the VMs before the deadline advances.
+    status_.stop_budget = std::min(status_.stop_budget, stop_budget);
     return;
   }
   const Duration usable_time = extension.deadline - stop_budget - now;

@@ -23,7 +23,7 @@ void LeaseHolder::handle_view(const LeaseView& previous, MonotonicTime now) {
     incarnation_ = incarnation;
     incarnation_start_ = now;
     deadlines_ = {};
-    stop_time_.reset();
+    deadline_.reset();
   } else if (get_own_lease(view) < get_own_lease(previous)) {
     // A lagging voter may have granted the old length long after the change. After a restart it
     // assumes only the new length, so that grant must not complete a later majority.
@@ -122,9 +122,9 @@ std::optional<LeaseExtension> LeaseHolder::take_extension(MonotonicTime now) {
     return std::nullopt;
   }
   sample_slack(now);
-  const Duration stop_budget = derive_lease_timers(lease).stop_budget;
-  stop_time_ = deadline - std::max(stop_budget, view.watchdog.stop_budget);
-  return LeaseExtension{incarnation_, deadline, stop_budget};
+  stop_budget_ = derive_lease_timers(lease).stop_budget;
+  deadline_ = std::max(deadline_.value_or(deadline), deadline);
+  return LeaseExtension{incarnation_, deadline, stop_budget_};
 }
 
 void LeaseHolder::sample_slack(MonotonicTime now) {
@@ -132,13 +132,21 @@ void LeaseHolder::sample_slack(MonotonicTime now) {
     slack_window_start_ = now;
     smallest_slack_ = {Duration::max(), smallest_slack_[0]};
   }
-  if (stop_time_) {
+  if (deadline_) {
     smallest_slack_[0] = std::min(smallest_slack_[0], get_slack(now).value_or(0s));
   }
 }
 
 std::optional<Duration> LeaseHolder::get_slack(MonotonicTime now) const {
-  return stop_time_ > now ? std::optional(*stop_time_ - now) : std::nullopt;
+  if (!deadline_) {
+    return std::nullopt;
+  }
+  // Before its first lease, the watchdog does not know the budget for this lease length.
+  const WatchdogStatus& watchdog = context_.view->watchdog;
+  const Duration watchdog_budget =
+      watchdog.phase == WatchdogPhase::kBound ? 0s : watchdog.stop_budget;
+  const Duration slack = *deadline_ - std::max(stop_budget_, watchdog_budget) - now;
+  return slack > 0s ? std::optional(slack) : std::nullopt;
 }
 
 std::optional<Duration> LeaseHolder::get_smallest_slack() const {
@@ -147,7 +155,7 @@ std::optional<Duration> LeaseHolder::get_smallest_slack() const {
 }
 
 bool LeaseHolder::is_acquiring(MonotonicTime now) const {
-  return incarnation_.is_set() && !stop_time_ &&
+  return incarnation_.is_set() && !deadline_ &&
          now - incarnation_start_ < context_.view->longest_lease;
 }
 
@@ -155,7 +163,7 @@ bool LeaseHolder::holds_lease(MonotonicTime now) const {
   if (context_.view->watchdog.is_unresponsive) {
     return false;
   }
-  return stop_time_ > now ||
+  return get_slack(now) ||
          (is_acquiring(now) && context_.view->watchdog.phase == WatchdogPhase::kLeased);
 }
 

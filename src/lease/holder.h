@@ -60,7 +60,8 @@ class LeaseHolder {
   MonotonicTime incarnation_start_;
   MajorityWatermark deadlines_;
   HostTable<AcceptedTerms> terms_;  // Of the grant behind each voter's time in deadlines_.
-  std::optional<MonotonicTime> stop_time_;
+  std::optional<MonotonicTime> deadline_;
+  Duration stop_budget_{};
 
   // The minimum in the current and in the previous window.
   std::array<Duration, 2> smallest_slack_{Duration::max(), Duration::max()};

@@ -38,6 +38,7 @@ class LeaseEngine::Implementation {
         bytes.size() <= kMaxLeaseDatagramBytes &&
         datagram.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
         datagram.version() == kLeaseProtocolVersion) {
+      sender_.record_peer_datagram(now);
       dispatch_datagram(from, datagram, now);
     }
   }
@@ -55,6 +56,7 @@ class LeaseEngine::Implementation {
       contact_.update_majority(now);
       if (const std::optional<LeaseExtension> extension = holder_.take_extension(now)) {
         output.extension = extension;
+        sender_.record_extension(now);
       }
       has_sent_renewal |= send_due_renewal(now);
       collector_.run_timers(now);

@@ -5,7 +5,6 @@
 namespace qfence {
 namespace {
 
-constexpr int kProbesPerRenewal = 4;
 constexpr std::ptrdiff_t kMinimumSampleCount = 16;
 // 2^32 divided by the golden ratio: any run of steps samples the voter list evenly.
 constexpr std::uint32_t kPositionStep = 0x9e3779b9;
@@ -17,7 +16,7 @@ std::vector<HostId> ReachabilityProbe::select_voters(MonotonicTime now) {
     return now - sample.send_time > context_.timers.lease;
   });
   std::vector<HostId> voters;
-  for (int count = 0; count < kProbesPerRenewal; ++count) {
+  for (std::size_t count = 0; count < kProbesPerRenewal; ++count) {
     position_ += kPositionStep;
     voters.push_back(context_.all_voters[(context_.all_voters.size() * position_) >> 32]);
     samples_.push_back({voters.back(), now});

@@ -6,6 +6,8 @@
 
 namespace qfence {
 
+constexpr std::size_t kProbesPerRenewal = 4;
+
 // Estimates, from a few direct renewals, whether a host that gets no tallies would reach a majority
 // directly. Without this evidence a blackout would make every host send to every voter at once.
 class ReachabilityProbe {

@@ -20,6 +20,20 @@ void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
       view.watchdog.abandoned_lease != previous.watchdog.abandoned_lease ||
       view.committed.lease != previous.committed.lease || view.may_grant != previous.may_grant) {
     due_time_ = now;
+    broadcast_time_ = kDistantPast;
+  }
+}
+
+void RenewalSender::record_peer_datagram(MonotonicTime now) {
+  has_heard_peer_ = true;
+  if (std::exchange(is_broadcast_deferred_, false)) {
+    due_time_ = now;
+  }
+}
+
+void RenewalSender::record_extension(MonotonicTime now) {
+  if (due_time_ > now) {
+    due_time_ = send_time_ + choose_interval(now);
   }
 }
 
@@ -101,7 +115,21 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   if (context_.uses_aggregated_rounds()) {
     return send_aggregated_renewal(std::move(datagram), now);
   }
-  context_.send_datagram(context_.all_voters, std::move(datagram));
+  std::vector<HostId> voters = select_all_to_all_recipients(now);
+  context_.send_datagram(voters, std::move(datagram));
+  return voters;
+}
+
+// While this host hears nobody, retries go to a few voters only, and the first datagram that it
+// receives triggers the broadcast. A blackout then does not end in a backlog of retries.
+std::vector<HostId> RenewalSender::select_all_to_all_recipients(MonotonicTime now) {
+  const bool has_heard_peer = std::exchange(has_heard_peer_, false);
+  is_broadcast_deferred_ = !has_heard_peer && context_.all_voters.size() > 2 * kProbesPerRenewal &&
+                           now - broadcast_time_ < context_.timers.renewal_interval;
+  if (is_broadcast_deferred_) {
+    return probe_.select_voters(now);
+  }
+  broadcast_time_ = now;
   return context_.all_voters;
 }
 

@@ -14,6 +14,9 @@ class RenewalSender {
   RenewalSender(LeaseContext& context, LeaseHolder& holder, const VoterContact& contact);
 
   void handle_view(const LeaseView& previous, MonotonicTime now);
+  void record_peer_datagram(MonotonicTime now);
+  // Cancels a retry that the new deadline makes unnecessary.
+  void record_extension(MonotonicTime now);
   void record_direct_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
   void record_tally(HostId collector, std::size_t voter_count, MonotonicTime now);
   // Sends a renewal if one is due, and returns its main recipients: the voters or the collectors.
@@ -26,6 +29,7 @@ class RenewalSender {
   MonotonicTime get_overdue_time() const;
   bool lacks_quorum(MonotonicTime now) const;
   void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
+  std::vector<HostId> select_all_to_all_recipients(MonotonicTime now);
   std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
   std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, MonotonicTime now);
 
@@ -37,8 +41,11 @@ class RenewalSender {
 
   MonotonicTime send_time_ = kDistantPast;
   MonotonicTime due_time_ = kDistantPast;
+  MonotonicTime broadcast_time_ = kDistantPast;
   MonotonicTime leader_send_time_ = kDistantPast;
   MonotonicTime slow_renewal_time_ = kDistantPast;
+  bool has_heard_peer_ = false;  // Since the last renewal.
+  bool is_broadcast_deferred_ = false;
   bool has_announced_lease_ = false;
   bool has_announced_quorum_ = false;
   bool bypasses_collectors_ = false;

@@ -188,6 +188,16 @@ TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
   EXPECT_TRUE(cluster.get_host(kVictim).fence_time);
 }
 
+TEST(AllToAllTest, BlackoutDoesNotMultiplyTheSendRate) {
+  LeaseCluster cluster({.host_count = 80});
+  cluster.black_out_hosts(cluster.get_all_hosts());
+  cluster.advance_time(4s);
+  const std::uint64_t initial_count = cluster.get_host(kVictim).datagram_count;
+  cluster.advance_time(2s);
+  const std::uint64_t regular_count = std::uint64_t{4} * 79;
+  EXPECT_LT(cluster.get_host(kVictim).datagram_count - initial_count, regular_count * 3 / 2);
+}
+
 class AggregatedRoundsTest : public testing::Test {
  protected:
   // The mean number of datagrams that one host sends and receives in one second.
