@@ -3,8 +3,11 @@
 // any watchdog can act on it. Fenced depends on it: an expired lease proves nothing about a host
 // that does not enforce its deadline.
 
+#include <utility>
+
 #include "base/instrumentation.h"
 #include "cluster/handlers.h"
+#include "lease/timers.h"
 
 namespace qfence {
 namespace {
@@ -16,6 +19,14 @@ void set_disarmed(Transaction& transaction, bool is_disarmed) {
   transaction.get_result().have_settings_changed = true;
   transaction.emit_event(is_disarmed ? ClusterEventKind::kClusterDisarmed
                                      : ClusterEventKind::kClusterArmed);
+}
+
+// A disarmed host may have written until just now, long after its lease and that lease's margin
+// ended. So its writes in flight need a fence margin of their own.
+void mark_armed(Transaction& transaction, Host& host) {
+  if (std::exchange(host.may_be_disarmed, false)) {
+    host.earliest_fence_ms = transaction.get_time_ms() + to_milliseconds(kFenceMargin);
+  }
 }
 
 }  // namespace
@@ -58,7 +69,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::AcknowledgeArmi
   }
   Host& host = transaction.get_mutable_host(current->id);
   host.acknowledged_arm_generation = state.get_arm_generation();
-  host.may_be_disarmed = may_be_disarmed;
+  if (is_armed) {
+    mark_armed(transaction, host);
+  }
   transaction.emit_host_event(
       may_be_disarmed ? ClusterEventKind::kHostDisarmed : ClusterEventKind::kHostArmed, host.id,
       command.is_abandoned() ? "its watchdog verified that the incarnation's VMs are gone" : "");
@@ -72,7 +85,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ConfirmPoweredO
   if ((*host)->state == HostState::kOnline) {
     revoke_host(transaction, host_id, "an operator confirmed that the host is powered off");
   }
-  transaction.get_mutable_host(host_id).may_be_disarmed = false;
+  mark_armed(transaction, transaction.get_mutable_host(host_id));
   return {};
 }
 

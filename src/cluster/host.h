@@ -50,6 +50,7 @@ struct Host {
 
   std::uint64_t acknowledged_arm_generation = 0;
   bool may_be_disarmed = false;  // Its watchdog may not enforce the deadline, so Fenced is refused.
+  std::int64_t earliest_fence_ms = 0;  // A fence margin after may_be_disarmed was last cleared.
 
   std::uint32_t recent_fence_count = 0;
   std::int64_t quarantine_end_ms = 0;
@@ -64,6 +65,9 @@ struct Host {
   // The components of `amount` for which the capacity is detected rather than configured.
   Resources select_detected_resources(const Resources& amount) const {
     return {spec->memory_mib() == 0 ? amount.memory_mib : 0, spec->vcpus() == 0 ? amount.vcpus : 0};
+  }
+  bool may_be_fenced(std::int64_t cluster_time_ms) const {
+    return state == HostState::kRevoked && !may_be_disarmed && cluster_time_ms >= earliest_fence_ms;
   }
   bool is_quarantined(std::int64_t cluster_time_ms) const {
     return cluster_time_ms < quarantine_end_ms;

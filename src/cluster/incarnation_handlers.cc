@@ -141,9 +141,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command
   const HostId host_id(command.host());
   QFENCE_RETURN_IF_ERROR(
       check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kRevoked));
-  if (state.find_host(host_id)->may_be_disarmed) {
+  if (!state.find_host(host_id)->may_be_fenced(transaction.get_time_ms())) {
     QFENCE_PROBE("fenced_refused_for_disarmed_host");
-    return make_error(ErrorCode::kConflict, "cannot fence host id {}: it may still be disarmed",
+    return make_error(ErrorCode::kConflict,
+                      "cannot fence host id {}: it may be disarmed, or was within the fence margin",
                       host_id);
   }
   Host& host = transaction.get_mutable_host(host_id);

@@ -171,6 +171,7 @@ void encode_record(const Host& host, cluster_pb::StoredHost& stored) {
   stored.set_storage_changed_ms(host.storage_changed_ms);
   stored.set_acknowledged_arm_generation(host.acknowledged_arm_generation);
   stored.set_may_be_disarmed(host.may_be_disarmed);
+  stored.set_earliest_fence_ms(host.earliest_fence_ms);
   stored.set_recent_fence_count(host.recent_fence_count);
   stored.set_quarantine_end_ms(host.quarantine_end_ms);
   *stored.mutable_spec() = *host.spec;
@@ -202,6 +203,7 @@ Result<Host> decode_record(const cluster_pb::StoredHost& stored) {
   host.storage_changed_ms = stored.storage_changed_ms();
   host.acknowledged_arm_generation = stored.acknowledged_arm_generation();
   host.may_be_disarmed = stored.may_be_disarmed();
+  host.earliest_fence_ms = stored.earliest_fence_ms();
   host.recent_fence_count = stored.recent_fence_count();
   host.quarantine_end_ms = stored.quarantine_end_ms();
   host.spec = std::make_shared<const cluster_pb::HostSpec>(stored.spec());

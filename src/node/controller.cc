@@ -56,7 +56,7 @@ void Controller::append_entries(const ClusterState& applied,
       add_revocations(report->revocable);
       add_revocations(monitor_.get_unresponsive_hosts());
     }
-    if (add_fences(*report)) {
+    if (add_fences(*report, times.cluster_time_ms)) {
       plan_time_ = times.now;
     }
   }
@@ -91,12 +91,11 @@ void Controller::add_revocations(const std::vector<RevocableIncarnation>& revoca
   }
 }
 
-bool Controller::add_fences(const LeaseReport& report) {
+bool Controller::add_fences(const LeaseReport& report, std::int64_t cluster_time_ms) {
   const std::size_t initial_count = commands_.size();
   for (const auto& [id, incarnation] : report.fenceable) {
     const Host* host = find_incarnation(id, incarnation);
-    if (host != nullptr && host->state == HostState::kRevoked &&
-        (!host->may_be_disarmed || QFENCE_MUTANT("fence_while_disarmed"))) {
+    if (host != nullptr && host->may_be_fenced(cluster_time_ms)) {
       cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
       fenced.set_host(id.get_value());
       fenced.set_incarnation(incarnation.get_value());

@@ -39,7 +39,7 @@ class Controller {
   const Host* find_incarnation(HostId host, Incarnation incarnation) const;
   void add_revocations(const std::vector<RevocableIncarnation>& revocable);
   // Returns whether it added any.
-  bool add_fences(const LeaseReport& report);
+  bool add_fences(const LeaseReport& report, std::int64_t cluster_time_ms);
   void append_joins(const LeaderTimes& times);
   void append_plan(const LeaderTimes& times);
 

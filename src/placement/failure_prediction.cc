@@ -29,14 +29,22 @@ Result<std::set<HostId>> resolve_selectors(const ClusterState& state,
   return ids;
 }
 
-// ConfirmPoweredOff revokes the host even if the cluster is disarmed.
-void fence_host(ClusterState& state, const Host& host) {
-  cluster_pb::Command command;
-  command.mutable_confirm_powered_off()->set_host(host.get_name());
-  state.apply_speculatively(command, state.get_cluster_time_ms());
-  command.mutable_fenced()->set_host(host.id.get_value());
-  command.mutable_fenced()->set_incarnation(host.incarnation.get_value());
-  state.apply_speculatively(command, state.get_cluster_time_ms());
+ClusterState fence_hosts(const ClusterState& state, const std::set<HostId>& ids) {
+  ClusterState outcome = state;
+  cluster_pb::Entry fences;
+  for (const HostId id : ids) {
+    const Host& host = *state.find_host(id);
+    cluster_pb::Command revocation;  // Unlike Revoke, it also works in a disarmed cluster.
+    revocation.mutable_confirm_powered_off()->set_host(host.get_name());
+    outcome.apply_speculatively(revocation, state.get_cluster_time_ms());
+    fences.set_cluster_time_ms(
+        std::max(fences.cluster_time_ms(), outcome.find_host(id)->earliest_fence_ms));
+    cluster_pb::Fenced& fenced = *fences.add_commands()->mutable_fenced();
+    fenced.set_host(id.get_value());
+    fenced.set_incarnation(host.incarnation.get_value());
+  }
+  outcome.apply(outcome.get_revision().get_next(), fences);
+  return outcome;
 }
 
 PredictedPlacement predict_placement(const ClusterState& outcome, const HostHealth& health,
@@ -55,14 +63,13 @@ Result<FailurePrediction> predict_failure(const ClusterState& state, const HostH
                                           const std::vector<std::string>& selectors) {
   const auto failed_hosts = resolve_selectors(state, {selectors.begin(), selectors.end()});
   QFENCE_RETURN_IF_ERROR(failed_hosts);
-  ClusterState outcome = state;
-  for (const HostId id : *failed_hosts) {
-    fence_host(outcome, *state.find_host(id));
-  }
+  ClusterState outcome = fence_hosts(state, *failed_hosts);
   settle_placements(outcome, health);
 
+  std::set<HostId> absent_hosts = health.silent_hosts;
+  absent_hosts.insert(failed_hosts->begin(), failed_hosts->end());
   FailurePrediction prediction{.failed_hosts = {failed_hosts->begin(), failed_hosts->end()},
-                               .has_quorum = has_quorum_without(outcome, health.silent_hosts)};
+                               .has_quorum = has_quorum_without(state, absent_hosts)};
   for (const Vm& vm : outcome.get_vms()) {
     const Vm& current = *state.find_vm(vm.id);
     const bool is_preempted = vm.cause == VmCause::kPreempted && vm.version != current.version;

@@ -90,7 +90,7 @@ Headroom compute_headroom(const ClusterState& state) {
   Headroom headroom;
   std::map<std::string, std::set<HostId>> racks;
   for (const Host& host : state.get_hosts()) {
-    if (host.state == HostState::kOnline) {
+    if (is_presumed_voting(host)) {
       evaluator.evaluate_loss(host.get_name(), {host.id}, headroom.host_shortfalls);
       racks[host.spec->rack()].insert(host.id);
     }

@@ -111,6 +111,9 @@ TEST_F(ArmingTest, FencedWaitsForTheAcknowledgementOfTheNextArm) {
   revoke_host("r1-h1");
   EXPECT_FALSE(submit_for_host("fenced", "r1-h1").status);
   EXPECT_TRUE(submit_for_host("acknowledge_arming", "r1-h1", "generation: 2").status);
+  advance_time(499);
+  EXPECT_FALSE(submit_for_host("fenced", "r1-h1").status) << "its writes may still be in flight";
+  advance_time(1);
   EXPECT_TRUE(submit_for_host("fenced", "r1-h1").status);
 }
 
@@ -138,6 +141,8 @@ TEST_F(ArmingTest, ConfirmedPowerOffPermitsRecoveryWhileDisarmed) {
   start_vm("db", "r1-h1");
   execute("disarm {}");
   execute("confirm_powered_off { host: 'r1-h1' }");
+  EXPECT_FALSE(submit_for_host("fenced", "r1-h1").status);
+  advance_time(500);
   fence_host("r1-h1");
   settle();
   EXPECT_EQ(get_vm("db").epoch, Epoch(2));

@@ -45,6 +45,19 @@ TEST_F(WhatIfTest, PredictionReportsLostQuorumAndUnknownNames) {
   EXPECT_EQ(predict_failure(get_state(), {}, {"r9"}).error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(WhatIfTest, WitnessBreaksAnEvenSplitWithoutJoining) {
+  execute("add_host { host { name: 'witness' is_witness: true } }");
+  EXPECT_TRUE(predict_failure(get_state(), {}, {"r1", "r2-h2"})->has_quorum);
+  EXPECT_FALSE(predict_failure(get_state(), {}, {"r1", "r2-h2", "witness"})->has_quorum);
+}
+
+TEST_F(WhatIfTest, PredictionWorksWhileDisarmed) {
+  execute("disarm {}");
+  const FailurePrediction prediction = predict_failure(get_state(), {}, {"r1-h1"}).value();
+  ASSERT_EQ(prediction.placements.size(), 1U);
+  EXPECT_GT(prediction.placements[0].destination, get_host("r1-h1").id);
+}
+
 TEST_F(WhatIfTest, PredictionIncludesPreemptedVms) {
   update_settings("preemption: true");
   start_vm("dev", "r2-h2", 1024, "priority: 100");
