@@ -13,11 +13,16 @@ constexpr std::size_t kMaxTopologyBytes = 64 << 20;
 
 Status start_workers(const Topology& topology, const Conditions& conditions,
                      std::deque<Worker>& workers) {
-  while (workers.size() < topology.thread_count) {
+  while (workers.size() < 2 * topology.thread_count) {
     workers.emplace_back(topology, workers.size(), conditions);
   }
   for (const Route& route : topology.routes) {
-    QFENCE_RETURN_IF_ERROR(workers[route.link.host_index % workers.size()].bind_route(route));
+    // Datagrams have their own workers, so that they never wait behind the streams' processing.
+    const std::size_t index = 2 * (route.link.host_index % topology.thread_count);
+    QFENCE_RETURN_IF_ERROR(workers[index].bind_route(route, /*is_datagram=*/false));
+    if (!route.is_storage) {
+      QFENCE_RETURN_IF_ERROR(workers[index + 1].bind_route(route, /*is_datagram=*/true));
+    }
   }
   for (Worker& worker : workers) {
     worker.start_thread();

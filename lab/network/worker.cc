@@ -11,7 +11,7 @@ namespace qfence::labnet {
 Worker::Worker(const Topology& topology, std::size_t worker_index, Conditions conditions)
     : topology_(topology),
       conditions_(std::move(conditions)),
-      random_(topology.seed * topology.thread_count + worker_index),
+      random_(topology.seed * 2 * topology.thread_count + worker_index),
       task_event_(::eventfd(0, EFD_CLOEXEC)) {
   poller_.add_descriptor(task_event_.get(), EPOLLIN);
 }
@@ -23,20 +23,18 @@ Worker::~Worker() {
   }
 }
 
-Status Worker::bind_route(const Route& route) {
-  const auto add_listener = [&](Result<FileDescriptor> socket, bool is_datagram) -> Status {
-    QFENCE_RETURN_IF_ERROR(socket);
-    const int descriptor = socket->get();
-    poller_.add_descriptor(descriptor, EPOLLIN);
-    listeners_[descriptor] = {std::move(*socket), &route, is_datagram};
-    if (is_datagram) {
-      // Holds a burst from every host, so that the proxy adds no loss of its own.
-      set_socket_option(descriptor, SOL_SOCKET, SO_RCVBUF, 4 << 20);
-    }
-    return {};
-  };
-  QFENCE_RETURN_IF_ERROR(add_listener(open_tcp_listener(route.proxy), false));
-  return route.is_storage ? Status() : add_listener(open_udp_socket(route.proxy), true);
+Status Worker::bind_route(const Route& route, bool is_datagram) {
+  Result<FileDescriptor> socket =
+      is_datagram ? open_udp_socket(route.proxy) : open_tcp_listener(route.proxy);
+  QFENCE_RETURN_IF_ERROR(socket);
+  const int descriptor = socket->get();
+  poller_.add_descriptor(descriptor, EPOLLIN);
+  listeners_[descriptor] = {std::move(*socket), &route, is_datagram};
+  if (is_datagram) {
+    // Holds a burst from every host, so that the proxy adds no loss of its own.
+    set_socket_option(descriptor, SOL_SOCKET, SO_RCVBUF, 4 << 20);
+  }
+  return {};
 }
 
 void Worker::start_thread() {

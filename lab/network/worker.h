@@ -22,7 +22,7 @@ class Worker {
   ~Worker();
 
   // Precondition: start_thread has not been called.
-  Status bind_route(const Route& route);
+  Status bind_route(const Route& route, bool is_datagram);
   void start_thread();
 
   std::future<void> set_conditions(const Conditions& conditions);
