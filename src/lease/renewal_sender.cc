@@ -130,7 +130,33 @@ std::vector<HostId> RenewalSender::select_all_to_all_recipients(MonotonicTime no
     return probe_.select_voters(now);
   }
   broadcast_time_ = now;
-  return context_.all_voters;
+  return omit_surplus_voters(now);
+}
+
+// At a short lease a voter need not get every renewal, provided that those that do get it include
+// a majority, and a reserve, of voters that granted recently. Under loss or delay, all get it.
+std::vector<HostId> RenewalSender::omit_surplus_voters(MonotonicTime now) {
+  constexpr std::size_t kReserveVoterCount = 5;
+  const Duration grant_period =
+      2 * context_.timers.renewal_interval + context_.timers.retry_interval;
+  std::vector<HostId> voters = context_.all_voters;
+  if (grant_period > context_.timers.contact_timeout) {
+    return voters;
+  }
+  const auto has_granted = [&](HostId voter) {
+    return holder_.has_grant_since(voter, now - grant_period);
+  };
+  std::size_t granting_count = std::ranges::count_if(voters, has_granted);
+  const std::uint64_t omitted_parity = ++broadcast_count_ % 2;
+  std::erase_if(voters, [&](HostId voter) {
+    const bool is_omitted =
+        granting_count > context_.view->committed.get_majority() + kReserveVoterCount &&
+        voter.get_value() % 2 == omitted_parity && has_granted(voter) &&
+        voter != context_.options.self && voter != context_.view->leader;
+    granting_count -= is_omitted ? 1 : 0;
+    return is_omitted;
+  });
+  return voters;
 }
 
 std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram datagram,

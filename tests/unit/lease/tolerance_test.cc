@@ -188,6 +188,25 @@ TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
   EXPECT_TRUE(cluster.get_host(kVictim).fence_time);
 }
 
+TEST(AllToAllTest, OmitsSurplusVotersAndStillToleratesBlackoutsWithRackDown) {
+  LeaseCluster cluster({.host_count = 80});
+  const std::uint64_t initial_count = cluster.get_host(kVictim).datagram_count;
+  cluster.advance_time(1s);
+  EXPECT_LT(cluster.get_host(kVictim).datagram_count - initial_count, 400U);
+  EXPECT_EQ(cluster.get_host(kVictim).report->reached_voter_count, 80U);
+
+  for (const HostId host : make_host_range(61, 80)) {
+    cluster.crash_host(host);
+  }
+  for (int phase = 0; phase < 10; ++phase) {
+    cluster.advance_time(700ms + phase * 50ms);
+    cluster.black_out_hosts(cluster.get_all_hosts());
+    cluster.advance_time(6s);
+    cluster.heal_network();
+  }
+  EXPECT_EQ(cluster.find_disturbed_hosts(), make_host_range(61, 80));
+}
+
 TEST(AllToAllTest, BlackoutDoesNotMultiplyTheSendRate) {
   LeaseCluster cluster({.host_count = 80});
   cluster.black_out_hosts(cluster.get_all_hosts());

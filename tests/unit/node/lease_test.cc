@@ -75,7 +75,7 @@ TEST(LeaseSystemTest, GrantsThatIgnoreTheConfigurationLetStaleHostsRenewEachOthe
 TEST(LeaseSystemTest, LeaseShorterThanThePreviousStopBudgetStopsNoVm) {
   RunningCluster cluster({.lease = 45s});
   cluster_pb::Command command;
-  command.mutable_update_settings()->mutable_settings()->set_lease_ms(3000);
+  command.mutable_set_lease()->set_lease_ms(3000);
   cluster.commit_change(HostId(1), command);
   cluster.advance_time(60s);
   EXPECT_TRUE(cluster.list_interrupted_hosts().empty());
