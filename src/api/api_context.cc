@@ -8,14 +8,16 @@ ClusterView ApiContext::make_view(bool is_stale) const {
 
 Result<HttpResponse> ApiContext::build_list(const std::function<Result<HttpResponse>()>& build) {
   if (!list_seconds.has_balance(scheduler.get_time())) {
-    return make_error(ErrorCode::kOverloaded,
-                      "lists take more than {:.0f}% of this host's API thread; retry later, on "
-                      "another host or with a limit",
-                      100 * limits.list_time_fraction);
+    return make_error(
+        ErrorCode::kOverloaded,
+        "lists take more than {:.0f}% of this host's API thread; retry later or on another host",
+        100 * limits.list_time_fraction);
   }
-  const Duration start = scheduler.get_cpu_time();
+  // Elapsed time, not CPU time: on a busy machine, half a core can be all that this thread gets.
+  const MonotonicTime start = scheduler.get_time();
   Result<HttpResponse> response = build();
-  list_seconds.charge_cost(to_seconds(scheduler.get_cpu_time() - start));
+  list_seconds.charge_cost(
+      to_seconds(std::min(scheduler.get_time() - start, limits.list_time_burst)));
   return response;
 }
 

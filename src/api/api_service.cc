@@ -25,8 +25,8 @@ Status check_query_parameters(const Route& route, const Query& query) {
 }
 
 std::size_t get_body_limit(const Route& route, const ApiLimits& limits) {
-  if (route.access == Access::kPublic) {
-    return limits.max_public_body_bytes;
+  if (route.access != Access::kAdmin) {
+    return limits.max_small_body_bytes;
   }
   return route.accepts_bulk_body ? limits.max_bulk_body_bytes : limits.max_body_bytes;
 }

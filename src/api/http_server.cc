@@ -28,6 +28,7 @@ constexpr Duration kStreamPollInterval = 100ms;
 constexpr Duration kAcceptRetryInterval = 100ms;
 constexpr Duration kLingerTimeout = 5s;
 constexpr std::size_t kReadBufferBytes = std::size_t{16} << 10;
+constexpr std::size_t kLargeResponseBytes = std::size_t{256} << 10;
 constexpr int kNiceIncrement = 5;
 
 class Connection;
@@ -38,6 +39,7 @@ struct ServerState {
   // Every open connection is in one list. Idle ones have no admitted request; oldest first.
   std::list<Connection*> idle_connections;
   std::list<Connection*> busy_connections;
+  std::size_t unsent_byte_count = 0;
 };
 
 // Serves one client's requests in sequence. Its pending operation keeps it alive.
@@ -49,7 +51,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
         timer_(stream_.get_executor()),
         list_(&server.idle_connections),
         list_position_(list_->insert(list_->end(), this)) {}
-  ~Connection() { close_socket(); }
+  ~Connection() {
+    close_socket();
+    release_response();
+  }
 
   void start_handshake() {
     error_code ignored;
@@ -101,6 +106,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     list.splice(list.end(), *std::exchange(list_, &list), list_position_);
   }
 
+  void release_response() {
+    server_.unsent_byte_count -= response_ ? response_->body().size() : 0;
+    response_.reset();
+  }
+
   void handle_error(error_code error) {
     const bool is_parse_error =
         error.category() == error_code(http::error::bad_method).category() &&
@@ -117,7 +127,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void read_header() {
     move_to_list(server_.idle_connections);
-    response_.reset();
+    release_response();
     parser_.emplace();
     parser_->header_limit(server_.limits.max_header_bytes);
     parser_->body_limit(std::numeric_limits<std::uint64_t>::max());  // admit_request lowers it.
@@ -135,7 +145,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_keep_alive_ = header.keep_alive();
     admission_ = server_.handler.admit_request(request_);
     // A refused request's small body is read and dropped, which saves the client a new handshake.
-    const std::size_t body_limit = admission_.value_or(server_.limits.max_public_body_bytes);
+    const std::size_t body_limit = admission_.value_or(server_.limits.max_small_body_bytes);
     if (parser_->content_length().value_or(0) > body_limit) {
       refuse_body();
       return;
@@ -185,7 +195,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
     write_response(make_error_response(error));
   }
 
+  // Only a read's response may be replaced by a refusal: a change has already taken effect.
+  bool exceeds_unsent_limit(const HttpResponse& response) const {
+    return parser_->get().method() == http::verb::get &&
+           response.body.size() > kLargeResponseBytes &&
+           server_.unsent_byte_count > server_.limits.max_unsent_bytes;
+  }
+
   void write_response(HttpResponse response) {
+    if (exceeds_unsent_limit(response)) {
+      write_response(make_error_response(
+          {ErrorCode::kOverloaded,
+           fmt::format("clients have yet to read {} bytes of responses; retry later",
+                       server_.unsent_byte_count)}));
+      return;
+    }
     response_.emplace();
     response_->result(response.status);
     response_->set(http::field::content_type, response.content_type);
@@ -205,6 +229,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     response_->content_length(response.body.size());
     if (parser_->get().method() != http::verb::head) {
+      server_.unsent_byte_count += response.body.size();
       response_->body() = std::move(response.body);
     }
     http::async_write(

@@ -13,7 +13,9 @@ struct ApiLimits {
   std::size_t max_header_bytes = std::size_t{8} << 10;
   std::size_t max_body_bytes = std::size_t{1} << 20;
   std::size_t max_bulk_body_bytes = std::size_t{48} << 20;
-  std::size_t max_public_body_bytes = std::size_t{16} << 10;
+  std::size_t max_small_body_bytes = std::size_t{64} << 10;  // Where no admin token is needed.
+  // While responses of this total size wait for their clients, large reads are refused.
+  std::size_t max_unsent_bytes = std::size_t{64} << 20;
   std::size_t max_pending_requests = 1024;
   std::size_t max_pending_analyses = 64;  // What-if plans, dry runs and admission checks.
   std::size_t max_event_streams = 128;

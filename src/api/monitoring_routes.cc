@@ -14,7 +14,7 @@ constexpr Duration kFirstHeadroomTimeout = 200ms;
 // Returns a function that forwards to `done`. If `timeout` passes first, calls done(false) instead.
 std::function<void(bool)> race_with_timeout(ApiContext& context, Duration timeout,
                                             std::function<void(bool)> done) {
-  const auto complete =
+  auto complete =
       [pending = std::make_shared<std::function<void(bool)>>(std::move(done))](bool is_success) {
         if (*pending) {
           std::exchange(*pending, nullptr)(is_success);

@@ -25,7 +25,7 @@ class ApiHarness : public Scheduler {
   HttpResponse send_request(const std::string& request_line, const std::string& body = {});
   void advance_time(Duration duration);
 
-  MonotonicTime get_time() override { return now_; }
+  MonotonicTime get_time() override { return now_ += time_step; }
   Duration get_cpu_time() override { return cpu_time_ += cpu_time_step; }
   void post_task(Task task, Duration delay) override;
   void post_background_task(Task task) override;
@@ -34,7 +34,9 @@ class ApiHarness : public Scheduler {
   ApiService service;
   std::string token = ModelBackend::kAdminToken;
   std::string idempotency_key;
-  Duration cpu_time_step{};  // What each measured computation appears to cost.
+  // What each reading adds to its clock, and so what a measured computation appears to cost.
+  Duration time_step{};
+  Duration cpu_time_step{};
   bool is_background_paused = false;
   std::size_t background_task_count = 0;
 

@@ -6,6 +6,8 @@ import subprocess
 
 import pytest
 
+from qfence_lab.live import wait_until
+
 AUTHORIZATION = b"Authorization: Bearer admin-secret\r\n"
 
 
@@ -105,6 +107,22 @@ def test_bulk_apply_of_40000_vms_round_trips(start_model_api):
     exported = api.send_request("GET", "/v1/vms?view=spec")[1]["vms"]
     _, change = api.send_request("POST", "/v1/vms/apply", {"vms": exported})
     assert change["unchanged_count"] == 40_000
+
+
+def test_flood_of_unread_lists_is_shed_while_changes_and_status_succeed(start_model_api):
+    api = start_model_api(rack_count=25, hosts_per_rack=40, vm_count=40_000)
+    responses = []
+    for _ in range(20):
+        connection = api.open_connection()
+        connection.request("GET", "/v1/vms", headers=api.admin_headers)
+        responses.append((connection, connection.getresponse()))
+    assert [responses[index][1].status for index in (0, -1)] == [200, 429]
+    assert api.send_request("POST", "/v1/vms/vm-1/disable")[0] == 200
+    assert api.send_request("GET", "/v1/status")[0] == 200
+
+    for connection, _ in responses:
+        connection.close()
+    wait_until(lambda: api.send_request("GET", "/v1/vms")[0] == 200)
 
 
 def test_metrics_pass_promtool(start_model_api):

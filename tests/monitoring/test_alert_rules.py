@@ -7,7 +7,8 @@ import pytest
 import yaml
 
 RULES_PATH = Path(__file__).parents[2] / "packaging" / "prometheus" / "qfence-alerts.yml"
-RULES = {rule["alert"]: rule for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]}
+RULES = {rule["alert"]: rule
+         for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]}
 
 HEALTHY_SERIES = {
     "voters": 9, "voters_reached": 9, "voters_needed": 5, "has_leader": 1, "is_leader": 0,
@@ -82,7 +83,8 @@ def assert_alerts(directory, leader_changes, follower_changes, expected_alerts, 
             "alert_rule_test": [
                 {"alertname": alert, "eval_time": time, "exp_alerts": list_expected(alert)}
                 for alert in RULES]}]}))
-    result = subprocess.run(["promtool", "test", "rules", test_path], capture_output=True, text=True)
+    result = subprocess.run(["promtool", "test", "rules", test_path],
+                            capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
 
 

@@ -29,7 +29,8 @@ class Dashboard:
         return wait.until(lambda _: condition(), description)
 
     def find_element(self, selector):
-        return self.wait_until(lambda: self.driver.find_element(By.CSS_SELECTOR, selector), selector)
+        return self.wait_until(lambda: self.driver.find_element(By.CSS_SELECTOR, selector),
+                               selector)
 
     def wait_for_text(self, selector, text):
         self.wait_until(lambda: text in self.find_element(selector).text, f"{text!r} in {selector}")

@@ -166,9 +166,10 @@ def test_cut_off_host_is_healthy_but_not_ready_and_marks_its_status_stale(start_
 
     lab.inject("partition", hosts=["r1-h1"])
     wait_until(lambda: get_status_code("/readyz") == 503)
-    assert [get_status_code(path) for path in ["/healthz", "/metrics", "/v1/vms"]] == [200, 200, 503]
+    assert list(map(get_status_code, ["/healthz", "/metrics", "/v1/vms"])) == [200, 200, 503]
     status = lab.get_json("/v1/status", via="r1-h1")
-    assert (status["stale"], status["quorum"]["reached"], status["quorum"]["needed"]) == (True, 1, 2)
+    assert status["stale"]
+    assert (status["quorum"]["reached"], status["quorum"]["needed"]) == (1, 2)
 
 
 def test_web_page_follows_a_rack_failure(start_lab):

@@ -112,13 +112,15 @@ TEST(ApiLoadTest, RateLimitAppliesToEachTokenSeparately) {
 }
 
 TEST(ApiLoadTest, ListsAreShedBeforeStatusAndChanges) {
-  ApiHarness api;
-  api.cpu_time_step = 3s;
+  ApiHarness api(8, {.list_time_fraction = 0.01});
+  api.time_step = 2s;
   request_json(api, "GET /v1/vms");
-  EXPECT_THAT(api.send_request("GET /v1/vms"), is_refusal(429, "lists take more than 50%"));
+  request_json(api, "GET /v1/vms");
+  api.time_step = {};
+  EXPECT_THAT(api.send_request("GET /v1/vms"), is_refusal(429, "lists take more than 1%"));
   request_json(api, "GET /v1/status");
   request_json(api, "POST /v1/vms/vm-1/disable");
-  api.advance_time(3s);
+  api.advance_time(200s);
   request_json(api, "GET /v1/vms");
 }
 
