@@ -15,6 +15,8 @@ namespace qfence {
 // An epoll instance. Events identify their descriptor in data.fd. Closing a descriptor removes it.
 class EventPoller {
  public:
+  static constexpr std::size_t kBatchSize = 64;
+
   EventPoller();
 
   void add_descriptor(int descriptor, std::uint32_t events);
@@ -30,7 +32,7 @@ class EventPoller {
   void update_registration(int operation, int descriptor, std::uint32_t events);
 
   FileDescriptor epoll_;
-  std::array<epoll_event, 64> events_{};
+  std::array<epoll_event, kBatchSize> events_{};
 };
 
 }  // namespace qfence

@@ -22,6 +22,7 @@ struct FrameHeader {
   WireUint32 payload_bytes;
   WireUint64 sequence;  // 0 in a frame that only acknowledges.
   WireUint64 received_byte_count;
+  std::uint8_t needs_acknowledgement;
 };
 
 void erase_prefix(std::string& buffer, std::size_t byte_count) {
@@ -76,7 +77,7 @@ Status PeerStream::receive_messages(const MessageHandler& handle_message, Monoto
       acknowledged_byte_count_ = header->received_byte_count;
       has_progress = true;
     }
-    if (header->sequence != 0) {
+    if (header->needs_acknowledgement != 0) {
       unacknowledged_since_ = unacknowledged_since_.value_or(now);
     }
     const std::size_t frame_bytes = sizeof(FrameHeader) + header->payload_bytes;
@@ -99,13 +100,15 @@ Status PeerStream::receive_messages(const MessageHandler& handle_message, Monoto
   return read_status;
 }
 
-void PeerStream::queue_message(std::uint64_t sequence, std::string_view bytes, MonotonicTime now) {
-  queue_frame(sequence, bytes);
-  last_message_end_ = queued_byte_count_;
-  waiting_since_ = waiting_since_.value_or(now);
+void PeerStream::queue_message(const OutgoingMessage& message, MonotonicTime now) {
+  queue_frame(message);
+  if (message.needs_acknowledgement) {
+    last_message_end_ = queued_byte_count_;
+    waiting_since_ = waiting_since_.value_or(now);
+  }
 }
 
-void PeerStream::queue_acknowledgement() { queue_frame(0, ""); }
+void PeerStream::queue_acknowledgement() { queue_frame({.needs_acknowledgement = false}); }
 
 Status PeerStream::flush_output() {
   ERR_clear_error();
@@ -177,11 +180,11 @@ Status PeerStream::accept_greeting(const Keyring& keyring) {
   return {};
 }
 
-void PeerStream::queue_frame(std::uint64_t sequence, std::string_view bytes) {
-  const FrameHeader header{static_cast<std::uint32_t>(bytes.size()), sequence,
-                           received_byte_count_};
-  output_.append(encode_header(header)).append(bytes);
-  queued_byte_count_ += sizeof(header) + bytes.size();
+void PeerStream::queue_frame(const OutgoingMessage& message) {
+  const FrameHeader header{static_cast<std::uint32_t>(message.bytes.size()), message.sequence,
+                           received_byte_count_, message.needs_acknowledgement};
+  output_.append(encode_header(header)).append(message.bytes);
+  queued_byte_count_ += sizeof(header) + message.bytes.size();
   unacknowledged_since_.reset();
 }
 

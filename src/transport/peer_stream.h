@@ -13,6 +13,12 @@ namespace qfence {
 
 inline constexpr std::size_t kMaxPeerMessageBytes = std::size_t{128} << 20;
 
+struct OutgoingMessage {
+  std::uint64_t sequence = 0;  // Not 0.
+  std::string_view bytes;
+  bool needs_acknowledgement = true;  // If false, its delay does not count as a stall.
+};
+
 // One mutually authenticated connection that carries numbered messages in both directions. Each
 // frame acknowledges the bytes received so far, so the sender notices a stall long before TCP does.
 // No method blocks. After an error the stream must be destroyed.
@@ -26,8 +32,8 @@ class PeerStream {
   // Continues the TLS handshake and the exchange of host ids, until is_established().
   Status continue_handshake(const Keyring& keyring, std::uint64_t boot_id, MonotonicTime now);
   Status receive_messages(const MessageHandler& handle_message, MonotonicTime now);
-  // `sequence` is not 0. Neither function writes to the socket.
-  void queue_message(std::uint64_t sequence, std::string_view bytes, MonotonicTime now);
+  // Neither function writes to the socket.
+  void queue_message(const OutgoingMessage& message, MonotonicTime now);
   void queue_acknowledgement();
   Status flush_output();
 
@@ -49,7 +55,7 @@ class PeerStream {
   Status check_tls_result(int result);
   Status read_input(MonotonicTime now);
   Status accept_greeting(const Keyring& keyring);
-  void queue_frame(std::uint64_t sequence, std::string_view bytes);
+  void queue_frame(const OutgoingMessage& message);
 
   FileDescriptor socket_;
   OpensslPointer<SSL> tls_;

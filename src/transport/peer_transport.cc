@@ -7,12 +7,13 @@ namespace {
 
 constexpr Duration kTimerResolution = 100ms;
 constexpr Duration kStallTimeout = StreamPool::kAcknowledgementDelay + 200ms;
-constexpr Duration kProbeInterval = 300ms;
+constexpr Duration kMinProbeInterval = 300ms;
+constexpr Duration kProbeSpacing = 2ms;  // Among all peers.
+// A peer or stream that was heard within this time probably works.
+constexpr Duration kContactTimeout = 1s;
 constexpr Duration kFallbackDuration = 10s;
 // Probes stop, and waiting messages are dropped, this long after the last message for a peer.
 constexpr Duration kDemandTimeout = 30s;
-// An election needs fewer messages, so only its winner opens streams.
-constexpr std::size_t kMaxStreamlessMessageCount = 8;
 // Each limit may be exceeded by one message.
 constexpr std::size_t kMaxQueuedBytes = 16 << 20;
 constexpr std::size_t kMaxBacklogBytes = 1 << 20;
@@ -28,7 +29,9 @@ struct PeerTransport::DatagramHeader {
 };
 
 PeerTransport::PeerTransport(KeyringPointer keyring, const PeerTransportOptions& options)
-    : options_(options), streams_(std::move(keyring), options.boot_id, *this) {}
+    : options_(options),
+      streams_(std::move(keyring), options.boot_id, *this),
+      probe_interval_(kMinProbeInterval) {}
 
 Status PeerTransport::listen_on_links(const std::vector<SocketAddress>& addresses) {
   return streams_.listen_on_links(addresses);
@@ -48,8 +51,13 @@ void PeerTransport::handle_datagram(const ReceivedDatagram& datagram, MonotonicT
   if (!header) {
     return;
   }
+  peers_[datagram.from].last_datagram_time = now;
   switch (header->kind) {
     case DatagramKind::kMessage:
+      // The peer distrusts the stream, so responses take this path too.
+      if (Peer& peer = peers_[datagram.from]; !maintains_streams_) {
+        peer.fallback_end_time = std::max(peer.fallback_end_time, now + kContactTimeout);
+      }
       deliver_message(datagram.from, datagram.boot_id, header->value,
                       std::string_view(datagram.payload).substr(sizeof(DatagramHeader)));
       break;
@@ -68,43 +76,44 @@ std::vector<ReceivedMessage> PeerTransport::take_messages() { return std::exchan
 void PeerTransport::send_message(HostId to, std::string_view bytes, MonotonicTime now) {
   Peer& peer = peers_[to];
   ++peer.last_sequence;
-  peer.last_send_time = now;
-  schedule_timers(now + kStallTimeout);
-
+  const bool fits_datagram = options_.uses_datagram_fallback &&
+                             sizeof(DatagramHeader) + bytes.size() <= kMaxDatagramPayloadBytes;
+  const bool needs_stream = !fits_datagram || maintains_streams_;
+  if (needs_stream) {
+    peer.last_demand_time = now;
+    schedule_timers(now + kStallTimeout);
+  }
   const PeerStream* stream = streams_.find_stream(to);
-  const bool uses_datagram = options_.uses_datagram_fallback &&
-                             sizeof(DatagramHeader) + bytes.size() <= kMaxDatagramPayloadBytes &&
-                             (stream == nullptr || now < peer.fallback_end_time);
-  if (uses_datagram) {
+  if (fits_datagram && (stream == nullptr || now < peer.fallback_end_time ||
+                        now - stream->get_last_receive_time() > kContactTimeout)) {
     queue_datagram(to, {DatagramKind::kMessage, peer.last_sequence}, bytes);
   }
   if (stream != nullptr) {
-    peer.needs_stream = true;
-    const bool is_stalled = get_stall_time(to, peer).value_or(MonotonicTime::max()) <= now;
+    const bool is_stalled = get_stall_time(to, peer) <= now;
     if (stream->get_queued_bytes() <= (is_stalled ? kMaxBacklogBytes : kMaxQueuedBytes)) {
-      streams_.queue_message(to, peer.last_sequence, bytes, now);
+      streams_.queue_message(to, {peer.last_sequence, bytes, needs_stream}, now);
     }
     return;
   }
-  if (!uses_datagram) {
+  if (!fits_datagram) {
     append_to_backlog(peer, bytes);
   }
-  if (!uses_datagram || ++peer.streamless_message_count > kMaxStreamlessMessageCount) {
-    peer.needs_stream = true;
-    if (peer.reconnect_policy.is_unprobed_attempt_due(now)) {
-      connect_peer(to, 0, now);
-    }
+  if (needs_stream && peer.reconnect_policy.is_unprobed_attempt_due(now)) {
+    request_connection(to, 0, now);
   }
 }
 
 PeerTransportOutput PeerTransport::take_output(MonotonicTime now) {
   if (now >= next_timer_time_) {
     next_timer_time_ = streams_.run_timers(now);
+    int probed_count = 0;
     for (auto& [host, peer] : peers_) {
-      run_peer_timers(host, peer, now);
+      probed_count += run_peer_timers(host, peer, now) ? 1 : 0;
     }
+    probe_interval_ = std::max(kMinProbeInterval, probed_count * kProbeSpacing);
     next_timer_time_ = std::max(next_timer_time_, now + kTimerResolution);
   }
+  start_queued_connections(now);
   streams_.flush_streams(now);
   return std::exchange(output_, {});
 }
@@ -114,7 +123,7 @@ void PeerTransport::handle_established_stream(const PeerStream& stream, Monotoni
   peer.reconnect_policy.handle_established_stream();
   peer.backlog_bytes = 0;
   for (const auto& [sequence, bytes] : std::exchange(peer.backlog, {})) {
-    streams_.queue_message(stream.get_peer(), sequence, bytes, now);
+    streams_.queue_message(stream.get_peer(), {sequence, bytes}, now);
   }
 }
 
@@ -156,6 +165,31 @@ void PeerTransport::append_to_backlog(Peer& peer, std::string_view bytes) {
   }
 }
 
+void PeerTransport::request_connection(HostId host, std::size_t working_link, MonotonicTime now) {
+  Peer& peer = peers_[host];
+  if (peer.queued_link) {
+    return;
+  }
+  // An attempt to a silent peer costs next to nothing, and must not occupy a slot.
+  if (peer.last_datagram_time < now - kContactTimeout) {
+    connect_peer(host, working_link, now);
+    return;
+  }
+  peer.queued_link = working_link;
+  limiter_.enqueue_peer(host);
+}
+
+void PeerTransport::start_queued_connections(MonotonicTime now) {
+  const auto is_connecting = [this](HostId host) { return streams_.is_connecting(host); };
+  while (const std::optional<HostId> host = limiter_.admit_peer(is_connecting, now)) {
+    Peer& peer = peers_[*host];
+    const std::size_t link = *std::exchange(peer.queued_link, std::nullopt);
+    if (get_stall_time(*host, peer) <= now) {
+      connect_peer(*host, link, now);
+    }
+  }
+}
+
 void PeerTransport::connect_peer(HostId host, std::size_t working_link, MonotonicTime now) {
   if (const std::size_t link_count = streams_.count_links(host); link_count > 0) {
     streams_.connect_stream(
@@ -172,7 +206,7 @@ void PeerTransport::handle_probe_reply(const ReceivedDatagram& datagram,
     streams_.close_stream(stream->get_descriptor(), "the peer restarted", now);
   }
   Peer& peer = peers_[host];
-  if (get_stall_time(host, peer).value_or(MonotonicTime::max()) > now ||
+  if (get_stall_time(host, peer) > now ||
       std::cmp_greater(header.value.value(), now.time_since_epoch().count())) {
     return;
   }
@@ -182,40 +216,44 @@ void PeerTransport::handle_probe_reply(const ReceivedDatagram& datagram,
                                                   : kAbsent;
   const Duration round_trip = now.time_since_epoch() - Duration(header.value.value());
   if (peer.reconnect_policy.handle_probe_reply(state, round_trip, now)) {
-    connect_peer(host, header.link, now);
+    request_connection(host, header.link, now);
   }
 }
 
-std::optional<MonotonicTime> PeerTransport::get_stall_time(HostId host, const Peer& peer) const {
+MonotonicTime PeerTransport::get_stall_time(HostId host, const Peer& peer) const {
   const PeerStream* stream = streams_.find_stream(host);
-  if (!peer.needs_stream || (stream != nullptr && !stream->get_waiting_since())) {
-    return std::nullopt;
+  if (!peer.last_demand_time || (stream != nullptr && !stream->get_waiting_since())) {
+    return MonotonicTime::max();
   }
   return stream != nullptr ? *stream->get_waiting_since() + kStallTimeout : MonotonicTime();
 }
 
-void PeerTransport::run_peer_timers(HostId host, Peer& peer, MonotonicTime now) {
-  if (now - peer.last_send_time > kDemandTimeout && !streams_.is_connecting(host)) {
-    peer.needs_stream = false;
-    peer.streamless_message_count = 0;
+bool PeerTransport::run_peer_timers(HostId host, Peer& peer, MonotonicTime now) {
+  if (peer.last_demand_time < now - kDemandTimeout && !streams_.is_connecting(host)) {
+    peer.last_demand_time.reset();
     peer.backlog.clear();
     peer.backlog_bytes = 0;
   }
-  const MonotonicTime stall_time = get_stall_time(host, peer).value_or(MonotonicTime::max());
+  const MonotonicTime stall_time = get_stall_time(host, peer);
   if (stall_time > now) {
     peer.reconnect_policy.discard_evidence();
     schedule_timers(stall_time);
-    return;
+    return false;
   }
   if (streams_.find_stream(host) != nullptr) {
     peer.fallback_end_time = now + kFallbackDuration;
   }
+  if (peer.queued_link) {
+    schedule_timers(now + HandshakeLimiter::kSlotTimeout);
+    return false;
+  }
   if (now >= peer.next_probe_time) {
     const auto send_time = static_cast<std::uint64_t>(now.time_since_epoch().count());
     queue_datagram(host, {DatagramKind::kProbe, send_time});
-    peer.next_probe_time = now + kProbeInterval;
+    peer.next_probe_time = now + probe_interval_;
   }
   schedule_timers(peer.next_probe_time);
+  return true;
 }
 
 void PeerTransport::schedule_timers(MonotonicTime time) {

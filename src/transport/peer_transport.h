@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "transport/datagram.h"
+#include "transport/handshake_limiter.h"
 #include "transport/reconnect_policy.h"
 #include "transport/replay_window.h"
 #include "transport/stream_pool.h"
@@ -37,6 +38,9 @@ class PeerTransport : private StreamObserver {
 
   Status listen_on_links(const std::vector<SocketAddress>& addresses);
   void set_keyring(KeyringPointer keyring, MonotonicTime now);
+  // For the leader: small messages also open streams and keep them working, so that a large message
+  // never waits for a handshake.
+  void set_maintains_streams(bool maintains_streams) { maintains_streams_ = maintains_streams; }
 
   // Call handle_events whenever it is readable.
   int get_poll_descriptor() const { return streams_.get_poll_descriptor(); }
@@ -55,9 +59,9 @@ class PeerTransport : private StreamObserver {
   struct DatagramHeader;
   struct Peer {
     std::uint64_t last_sequence = 0;
-    MonotonicTime last_send_time;
-    std::size_t streamless_message_count = 0;  // Of the current burst of messages.
-    bool needs_stream = false;
+    std::optional<MonotonicTime> last_demand_time;  // Of the last message that called for a stream.
+    std::optional<MonotonicTime> last_datagram_time;
+    std::optional<std::size_t> queued_link;  // Set while an attempt waits in the limiter.
     std::list<std::pair<std::uint64_t, std::string>> backlog;  // Waits for a stream.
     std::size_t backlog_bytes = 0;
     MonotonicTime fallback_end_time;
@@ -78,16 +82,22 @@ class PeerTransport : private StreamObserver {
                        std::string_view bytes);
   void queue_datagram(HostId to, const DatagramHeader& header, std::string_view bytes = "");
   static void append_to_backlog(Peer& peer, std::string_view bytes);
+  void request_connection(HostId host, std::size_t working_link, MonotonicTime now);
+  void start_queued_connections(MonotonicTime now);
   void connect_peer(HostId host, std::size_t working_link, MonotonicTime now);
   void handle_probe_reply(const ReceivedDatagram& datagram, const DatagramHeader& header,
                           MonotonicTime now);
-  // From when on `host` lacks a working stream, if it needs one.
-  std::optional<MonotonicTime> get_stall_time(HostId host, const Peer& peer) const;
-  void run_peer_timers(HostId host, Peer& peer, MonotonicTime now);
+  // From when on `host` lacks a working stream; the maximum if it needs none.
+  MonotonicTime get_stall_time(HostId host, const Peer& peer) const;
+  // Returns whether `host` is being probed.
+  bool run_peer_timers(HostId host, Peer& peer, MonotonicTime now);
   void schedule_timers(MonotonicTime time);
 
   PeerTransportOptions options_;
+  bool maintains_streams_ = false;
   StreamPool streams_;
+  HandshakeLimiter limiter_;
+  Duration probe_interval_;
   std::unordered_map<HostId, Peer> peers_;
   std::vector<ReceivedMessage> messages_;
   PeerTransportOutput output_;

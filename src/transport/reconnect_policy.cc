@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 // Longer than TCP's first retransmission timeout.
 constexpr Duration kStreamTimeout = 250ms;
-constexpr Duration kHandshakeTimeout = 1s;
+constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kUnprobedRetryDelay = 3s;
 constexpr Duration kMaxUnprobedRetryDelay = 12s;
 constexpr int kMaxBackoffFactor = 16;

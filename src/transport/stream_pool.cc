@@ -11,7 +11,7 @@ namespace {
 
 // Also limits a handshake, which takes three round trips and retransmissions.
 constexpr Duration kIdleTimeout = 120s;
-constexpr Duration kHandshakeTimeBudget = 1ms;
+constexpr Duration kHandshakeTimeBudget = 4ms;
 constexpr std::size_t kMaxStreamsPerPeer = 3;
 constexpr std::size_t kSpareHandshakeCount = 64;
 constexpr int kMaxAcceptsPerCall = 16;
@@ -95,13 +95,12 @@ const PeerStream* StreamPool::find_stream(HostId peer) const {
              : &entries_.at(descriptors->second.back()).stream;
 }
 
-void StreamPool::queue_message(HostId peer, std::uint64_t sequence, std::string_view bytes,
-                               MonotonicTime now) {
+void StreamPool::queue_message(HostId peer, const OutgoingMessage& message, MonotonicTime now) {
   PeerStream& stream = entries_.at(established_.at(peer).back()).stream;
   if (stream.get_queued_bytes() == 0) {
     unflushed_.push_back(stream.get_descriptor());
   }
-  stream.queue_message(sequence, bytes, now);
+  stream.queue_message(message, now);
 }
 
 void StreamPool::close_stream(int descriptor, std::string_view reason, MonotonicTime now) {
@@ -116,16 +115,27 @@ void StreamPool::close_stream(int descriptor, std::string_view reason, Monotonic
 }
 
 void StreamPool::handle_events(MonotonicTime now) {
-  for (const epoll_event& event : poller_.wait_for_events(0s)) {
-    const int descriptor = event.data.fd;
-    const auto entry = entries_.find(descriptor);
-    if (descriptor == handshake_poller_.get_descriptor()) {
-      continue_handshakes(now);
-    } else if (std::ranges::count(listeners_, descriptor, &FileDescriptor::get) != 0) {
-      accept_streams(descriptor, now);
-    } else if (entry != entries_.end() && entry->second.stream.is_established()) {
-      receive_messages(entry->second, now);
+  // Unread acknowledgements would look like stalls, so one call visits every ready stream.
+  for (std::size_t event_count = 0; event_count <= entries_.size();) {
+    const std::span<const epoll_event> events = poller_.wait_for_events(0s);
+    for (const epoll_event& event : events) {
+      handle_event(event.data.fd, now);
     }
+    if (events.size() < EventPoller::kBatchSize) {
+      return;
+    }
+    event_count += events.size();
+  }
+}
+
+void StreamPool::handle_event(int descriptor, MonotonicTime now) {
+  const auto entry = entries_.find(descriptor);
+  if (descriptor == handshake_poller_.get_descriptor()) {
+    continue_handshakes(now);
+  } else if (std::ranges::count(listeners_, descriptor, &FileDescriptor::get) != 0) {
+    accept_streams(descriptor, now);
+  } else if (entry != entries_.end() && entry->second.stream.is_established()) {
+    receive_messages(entry->second, now);
   }
 }
 

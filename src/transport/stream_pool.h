@@ -40,8 +40,7 @@ class StreamPool {
   // The newest established stream, which carries all further messages.
   const PeerStream* find_stream(HostId peer) const;
   // Precondition: find_stream(peer) is not null.
-  void queue_message(HostId peer, std::uint64_t sequence, std::string_view bytes,
-                     MonotonicTime now);
+  void queue_message(HostId peer, const OutgoingMessage& message, MonotonicTime now);
   void close_stream(int descriptor, std::string_view reason, MonotonicTime now);
 
   int get_poll_descriptor() const { return poller_.get_descriptor(); }
@@ -58,6 +57,7 @@ class StreamPool {
     std::uint32_t events = 0;  // As registered.
   };
 
+  void handle_event(int descriptor, MonotonicTime now);
   void add_stream(FileDescriptor socket, HostId peer, MonotonicTime now);
   void accept_streams(int listener, MonotonicTime now);
   void continue_handshakes(MonotonicTime now);
