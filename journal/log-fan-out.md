@@ -35,6 +35,19 @@ of unacknowledged entries. Leader loss under 5 s delay and 30% loss, until all s
 | Resend on rejection | 59 s, 90 s | 47 s, 114 s |
 | Repeat in heartbeats | 38 s, 57 s | 38 s, 54 s |
 
+## The disk under a one-machine lab
+
+A throwaway program released one writer thread per voter at once, on one shared virtual disk, and timed the majority. The
+machine was heavily loaded.
+
+| Median per round | The state directory | `pwrite` and `fdatasync` in place |
+|---|---|---|
+| 81 writers, 4 entries each (two runs) | 5.0 and 5.2 ms | 3.9 and 6.5 ms |
+| 1,000 writers, 50 entries each (early and late rounds of one run) | 259 and 286 ms | 86 and 181 ms |
+
+At 81 voters a log format of our own would gain nothing. At 1,000 voters on one disk the fsyncs, not the leader, set the
+request latency, and SQLite costs 1.6 to 3 times the floor. Real hosts each have a disk, so we kept SQLite.
+
 ## Not built: relaying through racks
 
 The leader sends 78 MiB/s at 1,000 voters and 500/s, and 1 GiB when 250 hosts need a 4 MiB snapshot (0.65 s, 271 ms busy).

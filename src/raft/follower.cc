@@ -95,6 +95,7 @@ bool Follower::discard_log_if_diverged(const LogPosition& position) {
   }
   context_.log.install_snapshot(nullptr);
   context_.hard_state.trust = DiskTrust::kIncomplete;
+  context_.acknowledged_indexes.clear();
   received_index_ = LogIndex();
   return true;
 }

@@ -38,7 +38,7 @@ struct ChildProcess::LaunchMemory {
 // Runs in the child, in the parent's memory and concurrently with the parent, so it only makes
 // system calls. A failed call overwrites the parent's errno; no decision of the watchdog's main
 // loop depends on errno.
-[[gnu::no_sanitize("address", "thread", "undefined")]] int ChildProcess::execute_program(
+__attribute__((no_sanitize("address", "thread", "undefined"))) int ChildProcess::execute_program(
     void* launch_memory) {
   const auto* memory = static_cast<const LaunchMemory*>(launch_memory);
   if (::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL, 0, 0, 0) == 0 &&

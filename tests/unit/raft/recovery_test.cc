@@ -45,6 +45,17 @@ TEST(RecoveryTest, DiskOneBatchAheadOfMarkSkipsRecovery) {
   EXPECT_TRUE(cluster.get_node(cluster.leader).has_skipped_recovery());
 }
 
+TEST(RecoveryTest, NewClusterStartsUnderWatchdogsOfPreviousCluster) {
+  ElectedCluster cluster({});
+  RaftCluster new_cluster({});
+  new_cluster.stop_daemons(cluster.voters);
+  for (const HostId host : cluster.voters) {
+    new_cluster.get_host(host).mark = cluster.get_host(host).mark;
+  }
+  new_cluster.start_hosts(cluster.voters);
+  EXPECT_TRUE(new_cluster.wait_for_convergence(cluster.voters).is_set());
+}
+
 TEST(RecoveryTest, ColdStartNeedsThreeQuartersAndEveryHostReportsWhatIsMissing) {
   ElectedCluster cluster({.voter_count = 81});
   const HostList missing_hosts(cluster.voters.begin(), cluster.voters.begin() + 21);
