@@ -11,10 +11,12 @@ struct ExperimentOptions {
   int fleet_count = 5;
   int host_count = 80;
   std::size_t vm_count = 3200;
+  std::vector<int> utilization_percents = {90, 95, 97, 99};  // Of the packing experiment.
 
-  Fleet make_fleet(int index, double utilization, bool has_irregular_sizes = false) const {
-    return generate_fleet(
-        {first_seed + index, host_count / 4, utilization, has_irregular_sizes, vm_count});
+  Fleet make_fleet(int index, double utilization, bool has_irregular_sizes = false,
+                   bool are_both_resources_scarce = false) const {
+    return generate_fleet({first_seed + index, host_count / 4, utilization, has_irregular_sizes,
+                           are_both_resources_scarce, vm_count});
   }
 };
 

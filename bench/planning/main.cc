@@ -17,7 +17,12 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::Range(100, 100'000))
       ->capture_default_str();
   app.add_subcommand("time", "Planning time (the default)");
-  const CLI::App* packing = app.add_subcommand("packing", "VMs placed, against an upper bound");
+  CLI::App* packing = app.add_subcommand("packing", "VMs placed, against an upper bound");
+  packing
+      ->add_option("--full", options.utilization_percents,
+                   "Utilizations after the loss, in percent")
+      ->check(CLI::Range(1, 120))
+      ->capture_default_str();
   const CLI::App* strategies = app.add_subcommand("strategies", "Spreading against best fit");
   CLI11_PARSE(app, argument_count, arguments);
   options.host_count -= options.host_count % 4;

@@ -38,26 +38,38 @@ void compare_fleet(const Fleet& fleet, Comparison& comparison) {
   }
 }
 
+// Prints one row, and returns whether each class reaches kRequiredRatio over all its fleets.
+bool compare_fleets(const ExperimentOptions& options, int percent, bool is_irregular,
+                    bool are_both_scarce) {
+  Comparison comparison;
+  for (int index = 0; index < options.fleet_count; ++index) {
+    compare_fleet(options.make_fleet(index, percent / 100.0, is_irregular, are_both_scarce),
+                  comparison);
+  }
+  fmt::print("{:6} {:9} {:3}%", are_both_scarce ? "both" : "one",
+             is_irregular ? "irregular" : "2^n", percent);
+  bool is_sufficient = true;
+  for (const auto& [priority, bound] : comparison.bounds) {
+    fmt::print("  {}/{}", comparison.placed[priority], bound);
+    is_sufficient &= comparison.placed[priority] >= kRequiredRatio * bound;
+  }
+  fmt::print("  {}/{}  {:.1f}%\n", comparison.optimal_fleet_count, options.fleet_count,
+             100 * comparison.worst_ratio);
+  return is_sufficient;
+}
+
 }  // namespace
 
 bool measure_packing_quality(const ExperimentOptions& options) {
   fmt::print(
-      "sizes         full  placed/bound for each priority, highest first; fleets at the bound; "
-      "worst class\n");
+      "scarce sizes     full  placed/bound by descending priority; fleets at the bound; worst "
+      "class of a fleet\n");
   bool is_sufficient = true;
-  for (const bool is_irregular : {false, true}) {
-    for (const double utilization : {0.90, 0.95, 0.97, 0.99}) {
-      Comparison comparison;
-      for (int index = 0; index < options.fleet_count; ++index) {
-        compare_fleet(options.make_fleet(index, utilization, is_irregular), comparison);
+  for (const bool are_both_scarce : {false, true}) {
+    for (const bool is_irregular : {false, true}) {
+      for (const int percent : options.utilization_percents) {
+        is_sufficient &= compare_fleets(options, percent, is_irregular, are_both_scarce);
       }
-      fmt::print("{:13} {:3.0f}%", is_irregular ? "irregular" : "powers of two", 100 * utilization);
-      for (const auto& [priority, bound] : comparison.bounds) {
-        fmt::print("  {}/{}", comparison.placed[priority], bound);
-        is_sufficient &= comparison.placed[priority] >= kRequiredRatio * bound;
-      }
-      fmt::print("  {}/{}  {:.2f}%\n", comparison.optimal_fleet_count, options.fleet_count,
-                 100 * comparison.worst_ratio);
     }
   }
   return is_sufficient;

@@ -84,4 +84,33 @@ void complete_in_service_order(Packing& packing, std::int64_t work_budget) {
   }
 }
 
+void defer_overtaking_items(Packing& packing) {
+  const std::vector<PackingHost>& hosts = packing.get_hosts();
+  std::vector<Resources> available(hosts.size());  // As if no room were kept.
+  std::ranges::transform(hosts, available.begin(),
+                         [](const PackingHost& host) { return host.record->get_free_resources(); });
+  std::vector<std::int64_t> minimum_priorities(hosts.size());
+  for (std::size_t index = 0; index < packing.get_items().size(); ++index) {
+    const PackingItem& item = packing.get_items()[index];
+    const std::int64_t priority = -item.order.negated_priority;
+    if (item.kind != DemandKind::kQueued) {
+      continue;
+    }
+    if (!item.is_placed()) {
+      const HostFilter filter(packing, item);
+      for (std::size_t host = 0; host < hosts.size(); ++host) {
+        if (priority > minimum_priorities[host] && item.size.fits_in(available[host]) &&
+            filter.permits_host(hosts[host])) {
+          minimum_priorities[host] = priority;
+        }
+      }
+    } else if (priority < minimum_priorities[item.host_index]) {
+      QFENCE_PROBE("overtaking_start_deferred");
+      packing.unassign_item(index);
+    } else {
+      available[item.host_index] -= item.size;
+    }
+  }
+}
+
 }  // namespace qfence

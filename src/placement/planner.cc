@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "placement/completion.h"
 #include "placement/demand.h"
 #include "placement/dependencies.h"
 #include "placement/free_space.h"
@@ -70,19 +71,16 @@ PackingProblem build_problem(const PlanContext& context,
   return problem;
 }
 
-// The hosts of one failure are fenced at slightly different times. If capacity is short, placing
-// each host's VMs by themselves would waste room, so they wait for the others, or the window's end.
-bool is_failure_incomplete(const PlanContext& context, const PackingProblem& problem) {
-  return context.now_ms < context.state.get_data().failure_window_end_ms &&
-         problem.items.back().kind == DemandKind::kExpected;
-}
-
 std::optional<Packing> choose_hosts(PlanContext& context, PackingProblem problem) {
   const ClusterState& state = context.state;
   if (problem.items.empty()) {
     return std::nullopt;
   }
-  if (is_failure_incomplete(context, problem)) {
+  const bool is_fence_expected = problem.items.back().kind == DemandKind::kExpected;
+  // The hosts of one failure are fenced at slightly different times. If capacity is short, placing
+  // each host's VMs by themselves would waste room, so they wait for the others or the window's
+  // end.
+  if (is_fence_expected && context.now_ms < state.get_data().failure_window_end_ms) {
     std::optional<Packing> packing = solve_by_spreading(state, problem);
     if (!packing) {
       QFENCE_PROBE("placement_deferred_for_further_fences");
@@ -97,6 +95,9 @@ std::optional<Packing> choose_hosts(PlanContext& context, PackingProblem problem
   }
   if (state.get_settings().preemption()) {
     preempt_lower_priorities(context, packing);
+  }
+  if (is_fence_expected) {
+    defer_overtaking_items(packing);
   }
   return packing;
 }
@@ -123,7 +124,7 @@ void add_waiting_candidates(PlanContext& context, const VmIdSet& placed_vms,
   const auto is_blocked = [&](VmId id) {
     return has_dependencies(state) && resolver.is_blocked(id);
   };
-  // A preemption may have taken the room that was planned for a dependency.
+  // A dependency may have lost its planned host to a preemption or a deferral.
   std::erase_if(candidates,
                 [&](const StartCandidate& candidate) { return is_blocked(candidate.vm->id); });
   for (const VmId id : state.list_vm_ids(VmState::kWaiting)) {

@@ -109,9 +109,12 @@ std::string explain_waiting(const PlanContext& context, const Vm& vm) {
                        vm.backoff_end_ms - vm.queued_since_ms);
   }
   const cluster_pb::Settings& settings = context.state.get_settings();
-  return settings.max_starts_per_host() + settings.max_starts_per_cluster() > 0
-             ? "a start throttle applies"
-             : "it is about to start";
+  if (settings.max_starts_per_host() + settings.max_starts_per_cluster() > 0) {
+    return "a start throttle applies";
+  }
+  return context.state.get_rule_set().list_dependencies(vm.id).empty()
+             ? "it is about to start"
+             : "a VM that it starts after is still booting";
 }
 
 std::string describe_latest_cause(const Vm& vm) {

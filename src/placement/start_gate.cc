@@ -19,11 +19,8 @@ std::int64_t get_throttle_end_ms(const ClusterState& state, const Vm& vm) {
 }  // namespace
 
 bool StartGate::admit_start(const Vm& vm, const Host& host) {
-  // This plan may itself stop a dependency.
-  const auto is_handled = [&](VmId id) { return context_.handled_vms.contains(id); };
   if (!context_.has_reached(get_earliest_start_ms(context_.state, vm)) ||
-      std::ranges::any_of(context_.state.get_rule_set().list_dependencies(vm.id), is_handled) ||
-      find_unmet_dependency(context_.state, vm, context_.health.silent_hosts) != nullptr) {
+      !have_dependencies_booted(vm)) {
     return false;
   }
   if (is_throttled(host) && !context_.has_reached(get_throttle_end_ms(context_.state, vm))) {
@@ -39,6 +36,22 @@ bool StartGate::admit_start(const Vm& vm, const Host& host) {
   return true;
 }
 
+bool StartGate::have_dependencies_booted(const Vm& vm) {
+  const ClusterState& state = context_.state;
+  return find_unmet_dependency(state, vm, context_.health.silent_hosts) == nullptr &&
+         std::ranges::all_of(state.get_rule_set().list_dependencies(vm.id), [&](VmId id) {
+           // This plan may itself stop the dependency.
+           return !context_.handled_vms.contains(id) && !is_booting(*state.find_vm(id));
+         });
+}
+
+bool StartGate::is_booting(const Vm& vm) {
+  const std::int64_t boot_ms =
+      std::max(context_.state.get_settings().boot_window_ms(), vm.spec->boot_ms());
+  return vm.state == VmState::kStarting ||
+         (vm.state == VmState::kRunning && !context_.has_reached(vm.state_since_ms + boot_ms));
+}
+
 bool StartGate::is_throttled(const Host& host) {
   const std::size_t host_limit = context_.state.get_settings().max_starts_per_host();
   const std::size_t cluster_limit = context_.state.get_settings().max_starts_per_cluster();
@@ -50,13 +63,8 @@ bool StartGate::is_throttled(const Host& host) {
 std::size_t& StartGate::get_boot_count(const Host& host) {
   const auto [entry, is_new] = boot_counts_.try_emplace(host.id);
   if (is_new) {
-    const std::int64_t window_ms = context_.state.get_settings().boot_window_ms();
-    entry->second = std::ranges::count_if(*host.vm_ids, [&](VmId id) {
-      const Vm& vm = *context_.state.find_vm(id);
-      return vm.state == VmState::kStarting ||
-             (vm.state == VmState::kRunning &&
-              !context_.has_reached(vm.state_since_ms + window_ms));
-    });
+    entry->second = std::ranges::count_if(
+        *host.vm_ids, [&](VmId id) { return is_booting(*context_.state.find_vm(id)); });
   }
   return entry->second;
 }

@@ -16,6 +16,8 @@ class StartGate {
   bool admit_start(const Vm& vm, const Host& host);
 
  private:
+  bool have_dependencies_booted(const Vm& vm);
+  bool is_booting(const Vm& vm);
   bool is_throttled(const Host& host);
   std::size_t& get_boot_count(const Host& host);
   std::size_t& get_cluster_boot_count();

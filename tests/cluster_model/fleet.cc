@@ -50,19 +50,19 @@ Fleet generate_fleet(const FleetOptions& options) {
     shapes.push_back(draw_element(random, kHostShapes));
     surviving += host.rack() == "r1" ? Resources{} : shapes.back();
   }
-  // By seed, memory is the scarcer resource, or vCPUs are, or both are equally scarce.
   const auto scale = [&](const Resources& shape, std::int64_t Resources::* resource,
                          bool is_scarce) {
-    const double utilization = options.utilization_after_loss * (is_scarce ? 1 : 0.9);
+    const double utilization =
+        options.utilization_after_loss * (is_scarce || options.are_both_resources_scarce ? 1 : 0.9);
     return static_cast<std::int64_t>(
         std::round(static_cast<double>(shape.*resource * demand.*resource) /
                    static_cast<double>(surviving.*resource) / utilization));
   };
   for (std::size_t index = 0; index < shapes.size(); ++index) {
     const std::int64_t memory_mib =
-        scale(shapes[index], &Resources::memory_mib, options.seed % 3 != 1);
+        scale(shapes[index], &Resources::memory_mib, options.seed % 2 == 0);
     fleet.hosts[index].set_memory_mib((memory_mib + kGib / 2) / kGib * kGib);
-    fleet.hosts[index].set_vcpus(scale(shapes[index], &Resources::vcpus, options.seed % 3 != 2));
+    fleet.hosts[index].set_vcpus(scale(shapes[index], &Resources::vcpus, options.seed % 2 == 1));
   }
   return fleet;
 }

@@ -17,6 +17,8 @@ struct FleetOptions {
   // The VMs' share of the scarcer resource of the hosts outside rack r1.
   double utilization_after_loss = 0.9;
   bool has_irregular_sizes = false;  // Any multiple of 512 MiB instead of a power of two.
+  // If false, one resource, which alternates with the seed, is 10% less utilized.
+  bool are_both_resources_scarce = false;
   std::size_t vm_count = 40UL * hosts_per_rack * 4;
 };
 

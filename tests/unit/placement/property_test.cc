@@ -160,7 +160,8 @@ TEST(PlannerPropertyTest, NoRestartedVmHoldsRoomThatAQueuedVmOfHigherPriorityFit
   static std::uint64_t last_seed = 0;
   run_with_seeds(last_seed, kSeedCount / 5, [](std::uint64_t seed) {
     const double utilization = 0.95 + 0.05 * static_cast<double>(seed % 5);
-    ClusterModel cluster = start_fleet(generate_fleet({seed, 4, utilization, seed % 2 == 0}));
+    ClusterModel cluster =
+        start_fleet(generate_fleet({seed, 4, utilization, seed % 4 < 2, seed % 3 == 0}));
     fence_rack_gradually(cluster, 4, static_cast<std::int64_t>(100 * (seed % 7)));
     const ClusterState& state = cluster.get_state();
     for (const VmId id : state.list_vm_ids(VmState::kQueued)) {

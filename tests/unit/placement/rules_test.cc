@@ -98,6 +98,15 @@ TEST_F(RulesTest, DependentStartsOnceItsDependencyIsRunning) {
   EXPECT_THAT(locate_vm("a"), StartsWith("r2"));
 }
 
+TEST_F(RulesTest, DependentWaitsForTheBootWindowOfItsDependency) {
+  set_rule("name: 'order' kind: START_AFTER vms: 'a' after: 'b'");
+  update_settings("boot_window_ms: 5000");
+  fence_host("r1-h1");
+  settle();
+  EXPECT_THAT(explain_vm("a"), HasSubstr("still booting"));
+  EXPECT_EQ(run_planner().replan_time_ms, get_time_ms() + 5000);
+}
+
 TEST_F(RulesTest, DependencyInheritsPriorityAndABlockedDependentHoldsNoRoom) {
   set_rule("name: 'order' kind: START_AFTER vms: 'a' after: 'c'");
   start_vm("resident-1", "r2-h1", 8192);

@@ -65,6 +65,20 @@ TEST_F(ShortageTest, HigherPriorityWaitsForFurtherFencesAtMostAQuarterLease) {
   EXPECT_EQ(locate_vm("db"), "r2-h2");
 }
 
+TEST_F(ShortageTest, LowerPriorityDoesNotOvertakeAVmThatWaitsForKeptRoom) {
+  start_vm("dev", "r1-h1", 1024, "priority: 100");
+  start_vm("app", "r1-h1", 4096, "priority: 500");
+  start_vm("db", "r1-h2", 6144, "priority: 900");
+  start_vm("resident", "r2-h1", 8192);
+  silence_host("r1-h2");
+  fence_host("r1-h1");
+  advance_time(3000);
+  EXPECT_TRUE(run_planner().commands.empty());
+  fence_host("r1-h2");
+  settle();
+  EXPECT_THAT(list_queue(get_state()), testing::ElementsAre(get_vm("app").id));
+}
+
 TEST_F(ShortageTest, NeverChoosesASilentOrLaggingHost) {
   silence_host("r1-h1");
   silence_host("r1-h2");
