@@ -53,6 +53,7 @@ Result<DaemonConfig> read_daemon_config(TomlReader reader) {
       .keys_directory = reader.get_path("keys_directory", "keys"),
       .state_directory = reader.get_path("state_directory", "state"),
       .event_log = reader.get_path("event_log"),
+      .mark_directory = reader.get_path("watchdog_directory", "/run/qfenced"),
       .log_level = reader.get_choice("log_level", {"info", "debug", "warning", "error"}),
       .dscp = reader.get_integer("dscp", kNetworkControlDscp, 63),
       .uses_datagram_fallback = reader.get_boolean("datagram_fallback", true)};

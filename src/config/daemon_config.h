@@ -20,7 +20,8 @@ struct DaemonConfig {
   std::string api_listen_address;
   std::filesystem::path keys_directory;
   std::filesystem::path state_directory;
-  std::filesystem::path event_log;  // Empty: no event log.
+  std::filesystem::path event_log;       // Empty: no event log.
+  std::filesystem::path mark_directory;  // Used only without `runtime`.
   std::string log_level;
   std::uint32_t dscp = 0;
   bool uses_datagram_fallback = true;

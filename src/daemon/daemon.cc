@@ -2,7 +2,6 @@
 
 #include "config/configured_keyring.h"
 #include "daemon/credential_routes.h"
-#include "daemon/witness_status.h"
 #include "security/tokens.h"
 #include "system/clock.h"
 
@@ -77,8 +76,11 @@ Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, Opened
       event_log_(keyring->get_own_member().name()),
       store_(std::move(store.store)),
       runtime_(std::move(runtime)),
+      own_mark_(runtime_ ? std::nullopt
+                         : std::optional(open_boot_mark_file(config.mark_directory))),
       node_({.self = keyring->get_self(), .random_seed = generate_random_id()}, store.state,
-            runtime_ ? runtime_->get_remembered_mark() : std::nullopt, read_monotonic_time()),
+            runtime_ ? runtime_->get_remembered_mark() : own_mark_->read_mark(),
+            read_monotonic_time()),
       backend_(keyring->get_self(), node_, tasks_),
       api_(backend_),
       transport_(keyring, {boot_id_, config.uses_datagram_fallback}),
@@ -265,6 +267,8 @@ void Daemon::submit_write(WriteBatch batch) {
   const auto handle_completion = [this, mark = batch.mark, sequence = batch.sequence] {
     if (runtime_) {
       runtime_->store_mark(mark);
+    } else {
+      own_mark_->write_mark(mark);
     }
     node_.handle_persisted(sequence, read_monotonic_time());
     is_writing_ = false;

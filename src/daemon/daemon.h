@@ -10,6 +10,7 @@
 #include "daemon/lease_thread.h"
 #include "daemon/node_backend.h"
 #include "daemon/status_log.h"
+#include "daemon/witness.h"
 #include "hypervisor/host_runtime.h"
 #include "storage/state_store.h"
 #include "transport/peer_transport.h"
@@ -51,6 +52,7 @@ class Daemon {
   HeapTrimmer heap_trimmer_;
   std::unique_ptr<StateStore> store_;     // For the disk thread only.
   std::unique_ptr<HostRuntime> runtime_;  // Null on a host without a hypervisor.
+  std::optional<MarkFile> own_mark_;      // Set if runtime_ is null.
   Node node_;
   NodeBackend backend_;
   ApiServer api_;

@@ -38,7 +38,8 @@ class DirectCluster:
     def write_description(self, host_count):
         path = self.directory.with_suffix(".toml")
         path.write_text(format_toml({
-            "name": "test", "settings": {"lease_ms": 8000}, "daemon": {"hypervisor": "none"},
+            "name": "test", "settings": {"lease_ms": 8000},
+            "daemon": {"hypervisor": "none", "watchdog_directory": "absent"},
             "hosts": [self.describe_host(number) for number in range(1, host_count + 1)]}))
         return path
 

@@ -83,7 +83,7 @@ def test_daemon_serves_without_a_watchdog_and_excludes_a_second_daemon(direct_cl
     direct_cluster.initialize_hosts(1)
     directory = direct_cluster.get_host_directory(1)
     direct_cluster.start_hosts(1, arguments=[
-        "--set", 'hypervisor="simvm"', "--set", 'watchdog_directory="absent"',
+        "--set", 'hypervisor="simvm"',
         "--set", 'log_level="debug"', "--storage", direct_cluster.subnet.get_shard_address(0)])
     direct_cluster.wait_for_hosts(1)
     assert run_program("qfenced", "--config", directory / "qfenced.toml").returncode == 2

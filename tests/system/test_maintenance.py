@@ -5,7 +5,7 @@ import shutil
 import time
 
 from direct_cluster import open_direct_cluster
-from qfence_lab.fleet import make_small_fleet
+from qfence_lab.fleet import make_event, make_small_fleet
 from qfence_lab.live import wait_until
 
 
@@ -23,6 +23,14 @@ def test_shutdown_of_the_leader_hands_over_within_its_lease(start_lab):
     wait_until(lambda: not lab.hosts[leader].get_processes())
     handover_ns = time.monotonic_ns()
     assert handover_ns < lab.stop().leases[leader][-1].deadline_ns
+
+
+def test_witness_restart_in_a_bare_majority_fences_nobody(run_lab):
+    evidence = run_lab(make_small_fleet(2, 2, 4, witness=True), duration_s=22, events=[
+        make_event(0, "crash", hosts=["r1"]),
+        make_event(10, "crash", hosts=["witness"], target="daemon"),
+        make_event(10.5, "restart", hosts=["witness"])])
+    assert evidence.get_fenced_hosts() == {"r1-h1", "r1-h2"}
 
 
 def test_lease_length_changes_in_both_directions(start_lab):
