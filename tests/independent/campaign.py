@@ -1,0 +1,68 @@
+"""Runs scenarios through the lab's command line, and checks the evidence of each."""
+
+import fnmatch
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+from qfence_lab.limits import count_cores
+from qfence_lab.toml_files import format_toml
+
+from .checker import check_directory
+from .directed_scenarios import make_directed_scenarios
+from .random_scenarios import make_random_scenarios
+
+LARGE_SCENARIO_PREFIXES = ("full-", "random-")
+CORES_PER_SMALL_LAB = 3
+POLL_INTERVAL_S = 0.05
+
+
+def run_lab(document, directory):
+    """Returns the lab's exit status, and the longest scheduling delay seen meanwhile in ms."""
+    directory.mkdir(parents=True, exist_ok=True)
+    scenario_path = directory / "scenario.toml"
+    scenario_path.write_text(format_toml(document))
+    command = [sys.executable, "-m", "qfence_lab", "run", scenario_path, "--output", directory]
+    longest_delay_s = 0
+    with (directory / "lab.log").open("w") as log, subprocess.Popen(
+            command, stdout=log, stderr=subprocess.STDOUT) as lab:
+        while lab.poll() is None:
+            due_s = time.monotonic() + POLL_INTERVAL_S
+            time.sleep(POLL_INTERVAL_S)
+            longest_delay_s = max(longest_delay_s, time.monotonic() - due_s)
+    return lab.returncode, round(longest_delay_s * 1000)
+
+
+def run_scenario(document, directory, keeps_evidence):
+    """Prints the verdict and returns the run's counts. A failed run's evidence is always kept."""
+    exit_status, delay_ms = run_lab(document, directory)
+    report = check_directory(directory) if exit_status in (0, 1) else None
+    has_passed = exit_status == 0 and report.is_settled and not report.violations
+    print(f"{'passed' if has_passed else 'FAILED'} {directory.name}: lab_exit_status={exit_status} "
+          f"scheduling_delay_ms={delay_ms} {report or 'see lab.log'}", flush=True)
+    if has_passed and not keeps_evidence:
+        shutil.rmtree(directory)
+    return Counter(runs=1, failed_runs=int(not has_passed), **(report.counts if report else {}))
+
+
+def run_campaign(output_directory, seed, patterns, keeps_evidence):
+    """Returns whether every scenario whose name matches one of `patterns` passed."""
+    scenarios = make_directed_scenarios() | make_random_scenarios(seed)
+    names = [name for name in scenarios
+             if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
+    if not names:
+        raise ValueError(f"{patterns} matches none of the scenarios {', '.join(scenarios)}")
+    totals = Counter()
+    for is_large in (False, True):
+        worker_count = 1 if is_large else max(1, count_cores() // CORES_PER_SMALL_LAB)
+        with ProcessPoolExecutor(worker_count) as pool:
+            runs = [pool.submit(run_scenario, scenarios[name] | {"seed": seed},
+                                output_directory / name, keeps_evidence)
+                    for name in names if name.startswith(LARGE_SCENARIO_PREFIXES) == is_large]
+        for run in runs:
+            totals.update(run.result())
+    print("total:", *(f"{name}={count}" for name, count in totals.items()))
+    return not totals["failed_runs"]

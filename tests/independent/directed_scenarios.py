@@ -1,0 +1,165 @@
+"""Scenarios for each lab action and key, and for the failures that the design names."""
+
+from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
+
+TARGETS = ("host", "daemon", "watchdog")
+
+
+def make_load(for_s, **arguments):
+    return make_event(0, "load", for_s=for_s, **{"rate_per_s": 20, "zipf": 1.1} | arguments)
+
+
+def make_request(at_s, op, vm, via, **arguments):
+    return make_event(at_s, "request", op=op, vm=vm, via=via, **arguments)
+
+
+def make_scenario(*events, fleet=None, settle_s=18):
+    """The default fleet is eight hosts in four racks, and a witness."""
+    last_s = max(event["at_s"] + event.get("for_s", 0) for event in events
+                 if event["action"] != "load")
+    return (fleet or make_small_fleet(4, 2, 40, witness=True)) | {
+        "events": list(events), "duration_s": last_s + settle_s}
+
+
+def make_process_scenarios():
+    for target in TARGETS:
+        yield f"crash-{target}", make_scenario(
+            make_load(15), make_event(2, "crash", hosts=["leader-rack"], target=target))
+        yield f"short-pause-{target}", make_scenario(
+            make_load(15), make_event(1, "pause", hosts=["leader"], target=target, for_s=5),
+            make_event(10, "pause", hosts=["all"], target=target, for_s=4))
+        yield f"long-pause-{target}", make_scenario(
+            make_load(20), make_event(2, "pause", hosts=["leader"], target=target, for_s=14))
+        yield f"restart-offsets-{target}", make_scenario(
+            make_load(15), make_event(1, "crash", hosts=["r1"], target=target),
+            *(make_event(1 + offset_s, "restart", hosts=[f"r1-h{index + 1}"])
+              for index, offset_s in enumerate((0, 3, 6.7, 7.3, 8, 8.5))),
+            fleet=make_small_fleet(3, 6, 90))
+    yield "crash-watchdog-of-paused-daemon", make_scenario(
+        make_event(1, "pause", hosts=["r1"], target="daemon", for_s=12),
+        make_event(1, "crash", hosts=["r1"], target="watchdog"))
+    yield "restart-all-daemons", make_scenario(make_load(15), *(
+        event for at_s in (1, 7, 13) for event in (
+            make_event(at_s, "crash", hosts=["all"], target="daemon"),
+            make_event(at_s + 1, "restart", hosts=["all"]))))
+    yield "restart-daemon-in-bare-majority", make_scenario(
+        make_event(1, "crash", hosts=["r1", "r2"]),
+        make_event(13, "crash", hosts=["leader"], target="daemon"),
+        make_event(14, "restart", hosts=["r3", "r4"]))
+    yield "repeated-kill-vm", make_scenario(
+        *(make_event(1 + 2 * index, "kill_vm", vms=["vm-1", "vm-2"]) for index in range(12)),
+        settle_s=35)
+    yield "second-failure", make_scenario(
+        make_load(20), make_event(1, "crash", hosts=["r1"]), make_event(9.4, "crash", hosts=["r2"]))
+    yield "leader-failure-in-recovery", make_scenario(
+        make_load(20), make_event(1, "partition", hosts=["leader-rack"]),
+        make_event(8.8, "crash", hosts=["leader"]))
+
+
+def make_disk_scenarios():
+    for disk in ("keep", "empty", "stale"):
+        yield f"cold-start-{disk}", make_scenario(
+            make_load(20), make_event(5, "crash", hosts=["all"]),
+            make_event(6, "restart", hosts=["r1"], disk=disk),
+            make_event(7, "restart", hosts=["all"]), settle_s=25)
+        yield f"daemon-disk-{disk}", make_scenario(
+            make_load(15), make_event(4, "crash", hosts=["leader-rack"], target="daemon"),
+            make_event(5, "restart", hosts=["all"], disk=disk))
+        # Only r1 to r3 store the request. Then r3 loses it, and is connected to r4 and r5.
+        yield f"forgotten-request-{disk}", make_scenario(
+            make_event(1, "partition", hosts=["r4", "r5"], for_s=5),
+            make_request(4, "disable", "vm-1", "r1-h1"), make_event(5, "crash", hosts=["r3"]),
+            make_event(5.5, "partition", hosts=["r1", "r2"], for_s=12),
+            make_event(6, "restart", hosts=["r3"], disk=disk),
+            make_request(12, "disable", "vm-2", "r4-h1"), fleet=make_small_fleet(), settle_s=25)
+    yield "cold-start-without-rack", make_scenario(
+        make_load(20), make_event(3, "crash", hosts=["all"]),
+        make_event(5, "restart", hosts=["r1", "r2", "r3", "witness"]), settle_s=25)
+    yield "rolling-empty-disks", make_scenario(make_load(35), *(
+        event for index, rack in enumerate(("r1", "r2", "witness", "r3", "r4")) for event in (
+            make_event(1 + 7 * index, "crash", hosts=[rack]),
+            make_event(2 + 7 * index, "restart", hosts=[rack], disk="empty"))))
+
+
+def make_network_scenarios():
+    others = ["r2", "r3", "r4", "witness"]
+    for name, action, arguments in (
+            ("receive-only", "partition", {"hosts": ["leader-rack"], "one_way": True}),
+            ("send-only", "partition", {"hosts": others, "peers": ["r1"], "one_way": True}),
+            ("partial-partition", "partition", {"hosts": ["leader"], "peers": ["r1", "r2"]}),
+            ("cut-with-storage", "partition", {"hosts": ["r1"], "storage": True, "for_s": 12}),
+            ("storage-cut", "partition", {"hosts": ["r1"], "peers": [], "storage": True,
+                                          "for_s": 25}),
+            ("storage-cut-all", "partition", {"hosts": ["all"], "peers": [], "storage": True,
+                                              "for_s": 25}),
+            ("long-blackout", "blackout", {"hosts": ["all"], "for_s": 12}),
+            ("delay", "degrade", {"hosts": ["all"], "delay_ms": 1500, "for_s": 20}),
+            ("jitter-and-loss", "degrade", {"hosts": ["all"], "delay_ms": 300, "jitter_ms": 400,
+                                            "loss_percent": 30, "for_s": 20}),
+            ("saturation", "saturate", {"hosts": ["leader-rack"], "link_mbit_s": 1000,
+                                        "buffer_ms": 2000, "for_s": 20})):
+        yield name, make_scenario(make_load(15), make_event(2, action, **arguments))
+    yield "repeated-blackouts", make_scenario(make_load(35), *(
+        make_event(1 + 9.13 * index, "blackout", hosts=[selector], for_s=6)
+        for index, selector in enumerate(("all", "leader", "leader-rack", "all"))))
+    yield "ring", make_scenario(make_load(15), *(
+        make_event(1, "partition", hosts=[f"r{index + 1}"], peers=[f"r{(index + 2) % 5 + 1}"])
+        for index in range(5)), make_event(8, "kill_vm", vms=["vm-9", "vm-10"]),
+        fleet=make_small_fleet())
+    yield "heal-offsets", make_scenario(make_load(15), *(
+        make_event(1, "partition", hosts=[f"r1-h{index + 1}"], for_s=for_s)
+        for index, for_s in enumerate((6.4, 6.8, 7.2, 7.6, 8, 8.4))),
+        fleet=make_small_fleet(3, 6, 90))
+    yield "minority-requests", make_scenario(
+        make_load(25, via=["r1", "r2"]), make_event(2, "partition", hosts=["r1", "r2"]),
+        make_request(2, "disable", "vm-40", "r1-h1"), make_request(6, "disable", "vm-39", "r2"),
+        make_request(6, "disable", "vm-38", "witness"), make_event(18, "heal"))
+
+
+def make_shortage_fleet():
+    """Six hosts that are 92% full, with the VMs of each priority spread over all of them."""
+    return make_small_fleet(3, 2) | {"vms": [
+        {"name": name, "count": count, "memory_mib": memory_mib, "vcpus": vcpus,
+         "priority": priority, "boot_ms": 300, "initial_hosts": ["r1", "r2", "r3"]}
+        for name, count, memory_mib, vcpus, priority in (
+            ("low", 30, 1024, 1, 100), ("high", 6, 1024, 6, 900), ("medium", 24, 1024, 2, 500),
+            ("large", 6, 4864, 4, 700))]}
+
+
+def make_placement_scenarios():
+    yield "shortage", make_scenario(
+        make_event(1, "crash", hosts=["r1-h1"]), make_event(2.5, "crash", hosts=["r1-h2"]),
+        fleet=make_shortage_fleet())
+    yield "shortage-with-freed-capacity", make_scenario(
+        make_event(1, "partition", hosts=["r1"]), make_request(13, "disable", "large-3", "r2"),
+        make_request(14, "disable", "low-4", "r2"), make_request(16, "enable", "low-4", "r3"),
+        fleet=make_shortage_fleet())
+    yield "shortage-until-rejoin", make_scenario(
+        make_event(1, "partition", hosts=["r1"], for_s=13), fleet=make_shortage_fleet())
+    yield "requests-in-recovery", make_scenario(
+        make_event(1, "partition", hosts=["r1"]),
+        make_request(1.1, "relocate", "low-3", "r2", to="r1-h1"),
+        make_request(4, "disable", "high-1", "r2"),
+        make_request(4, "relocate", "high-2", "r2", to="r3-h1"),
+        make_request(5, "relocate", "high-1", "r2"),
+        make_request(12, "relocate", "low-4", "r2", to="r1-h2"),
+        make_request(12, "relocate", "large-3", "r2", to="r3-h2"), fleet=make_shortage_fleet())
+
+
+def make_full_size_scenarios():
+    yield "full-even-split", make_scenario(
+        make_load(15, rate_per_s=100, vms=["dev"]), make_event(2, "partition", hosts=["r1", "r2"]),
+        fleet=make_fleet())
+    yield "full-rack-fails-twice", make_scenario(
+        make_load(25, rate_per_s=100), make_event(1, "partition", hosts=["r1"], for_s=8.6),
+        make_event(9.5, "crash", hosts=["r2-h1"]), make_event(12, "crash", hosts=["r1"]),
+        fleet=make_fleet())
+    yield "full-cold-start", make_scenario(
+        make_load(20, rate_per_s=100), make_event(3, "crash", hosts=["all"]),
+        make_event(5, "restart", hosts=["r1"], disk="stale"),
+        make_event(5, "restart", hosts=["r2", "r3", "witness"]), fleet=make_fleet(), settle_s=25)
+
+
+def make_directed_scenarios():
+    return dict([*make_process_scenarios(), *make_disk_scenarios(), *make_network_scenarios(),
+                 *make_placement_scenarios(), *make_full_size_scenarios()])

@@ -1,0 +1,118 @@
+"""P1, P2, and the absence of fences and VM stops that no fault explains."""
+
+from itertools import pairwise
+
+from .evidence import SECOND_NS
+
+LEASE_END_EVENTS = ("lease_lost", "reset", "revoked", "fenced")
+# A host reports lost storage, and its return, within this time.
+STORAGE_REPORT_NS = 10 * SECOND_NS
+
+
+def check_single_writer(evidence, _):
+    for instances in evidence.instances_by_vm.values():
+        for index, new in enumerate(instances):
+            if index and new.epoch <= instances[index - 1].epoch:
+                yield f"{new} follows {instances[index - 1]} without a higher epoch"
+        for old, new in pairwise(instances):
+            if old.write_times_ns and old.write_times_ns[-1] >= new.open_ns:
+                yield (f"{old} wrote at {evidence.format_time(old.write_times_ns[-1])}, after "
+                       f"{new} opened the disk at {evidence.format_time(new.open_ns)}")
+
+
+def check_writes_under_lease(evidence, _):
+    slack_ns = evidence.tolerance_ns
+    for host, instances in evidence.instances_by_host.items():
+        lapses = [(old.deadline_ns + slack_ns, new.time_ns - slack_ns)
+                  for old, new in pairwise(evidence.leases_by_host[host])
+                  if old.deadline_ns < new.time_ns]
+        for instance in instances:
+            deadline_ns = evidence.get_deadline_ns(instance)
+            last_ns = max(instance.last_attempt_ns, instance.open_ns)
+            if last_ns > deadline_ns + slack_ns:
+                yield (f"{instance} used its disk at {evidence.format_time(last_ns)}, after the "
+                       f"deadline at {evidence.format_time(deadline_ns)}")
+            elif any(instance.count_writes(*lapse) for lapse in lapses):
+                yield f"{instance} wrote between a deadline and the next renewal"
+
+
+def check_starts_after_deadline(evidence, timeline):
+    """Before the deadline, only a stop that the old host could confirm permits a move."""
+    for instances in evidence.instances_by_vm.values():
+        for old, new in pairwise(instances):
+            deadline_ns = evidence.get_deadline_ns(old)
+            if old.host == new.host or new.open_ns + evidence.tolerance_ns > deadline_ns:
+                continue
+            was_stopped = (evidence.find_stop_order(old) or evidence.was_killed(old)
+                           or timeline.was_storage_cut(old.host, old.open_ns, new.open_ns))
+            if not (was_stopped and old.close_ns <= new.open_ns and timeline.may_reach_majority(
+                    [old.host], max(old.last_attempt_ns, old.open_ns), new.open_ns)):
+                yield (f"{new} started at {evidence.format_time(new.open_ns)} without a confirmed "
+                       f"stop of {old}, which closed at {evidence.format_time(old.close_ns)} and "
+                       f"had its deadline at {evidence.format_time(deadline_ns)}")
+
+
+def check_fences_after_deadline(evidence, _):
+    for row in evidence.host_events:
+        if row["event"] == "fenced":
+            lease = evidence.find_lease(row["host"], row["time_ns"] - evidence.tolerance_ns)
+            if (lease and row.get("incarnation", lease.incarnation) == lease.incarnation
+                    and row["time_ns"] + evidence.tolerance_ns < lease.deadline_ns):
+                yield (f"{row['host']} was fenced at {evidence.format_time(row['time_ns'])}, "
+                       f"before its deadline at {evidence.format_time(lease.deadline_ns)}")
+
+
+def check_fence_causes(evidence, timeline):
+    """The first sign of each incarnation's end follows faults that a lease need not tolerate."""
+    for host, rows in evidence.events_by_host.items():
+        is_active = False
+        for row in rows:
+            time_ns = row["time_ns"]
+            if row["event"] == "joined":
+                is_active = True
+            elif row["event"] in LEASE_END_EVENTS and time_ns < evidence.end_ns:
+                interval = time_ns - evidence.lease_ns, time_ns + evidence.tolerance_ns
+                if row["event"] == "reset":
+                    is_explained = any(
+                        condition.target in ("host", "watchdog") and condition.action != "reset"
+                        for condition in timeline.select_conditions(host, *interval))
+                else:
+                    # A revocation may wait for a quorum long after the last renewal.
+                    lease = evidence.find_lease(host, time_ns)
+                    renewal_ns = lease.deadline_ns - evidence.lease_ns if lease else 0
+                    is_explained = not is_active or timeline.may_lose_lease(
+                        host, min(renewal_ns, interval[0]), interval[1])
+                if not is_explained:
+                    yield (f"no fault explains {row['event']} of {host} at "
+                           f"{evidence.format_time(time_ns)}: {row['reason']}")
+                is_active = False
+
+
+def is_stop_order_explained(evidence, timeline, instance, order):
+    return timeline.was_storage_cut(
+        instance.host, order.time_ns - STORAGE_REPORT_NS, order.time_ns) or any(
+        request["op"] != "enable" and (
+            request["revision"] == order.revision or (
+                request["result"] == "unknown"
+                and request["invoke_ns"] < order.time_ns + evidence.tolerance_ns))
+        for request in evidence.requests_by_vm[instance.vm])
+
+
+def check_stop_causes(evidence, timeline):
+    """An instance ends only by a request, a fault of its own, or the end of its host's lease."""
+    for instance in evidence.instances:
+        order = evidence.find_stop_order(instance)
+        if order and not is_stop_order_explained(evidence, timeline, instance, order):
+            yield (f"no request or fault explains revision={order.revision} at "
+                   f"{evidence.format_time(order.time_ns)}, which stops {instance}")
+        if order or instance.close_ns >= evidence.end_ns - evidence.tolerance_ns:
+            continue
+        begin_ns = instance.open_ns - SECOND_NS
+        end_ns = instance.close_ns + SECOND_NS
+        if not (any(row["event"] in LEASE_END_EVENTS and begin_ns < row["time_ns"] < end_ns
+                    for row in evidence.events_by_host[instance.host])
+                or any(condition.action == "crash" and condition.target != "daemon" for condition
+                       in timeline.select_conditions(instance.host, begin_ns, end_ns))
+                or evidence.was_killed(instance)):
+            yield (f"no fault explains the end of {instance} at "
+                   f"{evidence.format_time(instance.close_ns)}")

@@ -1,0 +1,166 @@
+"""Checks the names, types and order of the evidence files' fields."""
+
+import json
+
+from .evidence import MILLISECOND_NS, SECOND_NS, group_rows, read_csv_rows, read_json_lines
+
+CSV_COLUMNS = {
+    "writes.csv": "time_ns,op,disk,host,instance,epoch,result",
+    "leases.csv": "time_ns,host,incarnation,deadline_ns",
+    "placements.csv": "time_ns,revision,vm,host,state,epoch",
+}
+# A schema is a type, a set of values, a dictionary of schemas, or a list with one item schema.
+SIZE_SCHEMA = {"name": str, "memory_mib": int, "vcpus": int}
+JSON_SCHEMAS = {
+    "inventory.json": {
+        "lease_ms": int, "start_ns": int, "end_ns": int, "witness": bool,
+        "hosts": [SIZE_SCHEMA | {"rack": str}],
+        "vms": [SIZE_SCHEMA | {"priority": int, "boot_ms": int, "write_interval_ms": int}]},
+    "faults.jsonl": [{"action": str, "begin_ns": int, "applied_ns": int, "event_index": int}],
+    "hosts.jsonl": [{"time_ns": int, "host": str, "event": str, "reason": str}],
+    "requests.jsonl": [{
+        "invoke_ns": int, "complete_ns": int, "via": str, "op": {"enable", "disable", "relocate"},
+        "vm": str, "to": str | None, "result": {"ok", "refused", "unknown"},
+        "revision": int | None}],
+    "final.json": {"time_ns": int, "revision": int, "vms": [{
+        "name": str, "enabled": bool, "state": str, "host": str | None, "epoch": int,
+        "reason": str | None}]},
+    "summary.json": {},
+}
+
+
+def check_schema(value, schema, location):
+    if isinstance(schema, dict) and isinstance(value, dict):
+        for key, item_schema in schema.items():
+            if key in value:
+                yield from check_schema(value[key], item_schema, f"{location}.{key}")
+            else:
+                yield f"{location} lacks the key {key}"
+    elif isinstance(schema, list) and isinstance(value, list):
+        for index, item in enumerate(value):
+            yield from check_schema(item, schema[0], f"{location}[{index}]")
+    elif isinstance(schema, dict | list) or not (
+            value in schema if isinstance(schema, set) else isinstance(value, schema)):
+        yield f"{location} is {value!r}, expected {schema}"
+
+
+def check_csv_file(path, columns):
+    with path.open() as file:
+        header = file.readline().rstrip("\n")
+    if not f"{header},".startswith(f"{columns},"):
+        yield f"{path.name} has the header {header}, expected {columns}"
+    column_count = header.count(",") + 1
+    previous_ns = 0
+    for row in read_csv_rows(path):
+        if len(row) != column_count or int(row[0]) < previous_ns:
+            yield f"{path.name}: row {row} is incomplete or not in time order"
+        previous_ns = int(row[0])
+
+
+def check_connections(path):
+    identities = {}
+    open_instances = set()
+    for row in read_csv_rows(path):
+        _, op, disk, host, instance, epoch, result = row[:7]
+        if identities.setdefault(instance, (disk, host, epoch)) != (disk, host, epoch):
+            yield f"{path.name}: row {row} reuses the instance of {identities[instance]}"
+        if op not in ("write", "open", "close") or result not in ("accepted", "rejected"):
+            yield f"{path.name}: row {row} has an unknown op or result"
+        elif op == "open":
+            open_instances.add(instance)
+        elif instance not in open_instances:
+            yield f"{path.name}: row {row} has no open connection"
+        elif op == "close":
+            open_instances.remove(instance)
+
+
+def check_files(directory):
+    for name in (*CSV_COLUMNS, *JSON_SCHEMAS):
+        path = directory / name
+        if not path.exists():
+            if name != "final.json":
+                yield f"{name} is missing"
+        elif name in CSV_COLUMNS:
+            yield from check_csv_file(path, CSV_COLUMNS[name])
+        else:
+            is_lines = path.suffix == ".jsonl"
+            value = read_json_lines(path) if is_lines else json.loads(path.read_text())
+            yield from check_schema(value, JSON_SCHEMAS[name], name)
+    yield from check_connections(directory / "writes.csv")
+
+
+def check_names(evidence, _):
+    hosts = {row.host for row in (*evidence.instances, *evidence.leases, *evidence.placements)}
+    hosts |= {*evidence.events_by_host, *(row["via"] for row in evidence.requests)}
+    hosts |= {name for row in evidence.faults
+              for name in (*row.get("hosts", []), *row.get("peers", []))}
+    vms = {*evidence.instances_by_vm, *evidence.placements_by_vm, *evidence.requests_by_vm}
+    for name in (hosts - {"", *evidence.voters}) | (vms - set(evidence.vms)):
+        yield f"the name {name!r} is not in inventory.json"
+
+
+def check_fault_rows(evidence, _):
+    for index, (first, *others) in group_rows(
+            evidence.faults, lambda row: row["event_index"]).items():
+        if any(not evidence.start_ns <= row["begin_ns"] <= row["applied_ns"] <= evidence.end_ns
+               for row in (first, *others)):
+            yield f"event_index={index}: expected start_ns <= begin_ns <= applied_ns <= end_ns"
+        actions = [row["action"] for row in others]
+        is_end_due = "for_s" in first and (
+            first["applied_ns"] + (first["for_s"] + 3) * SECOND_NS < evidence.end_ns)
+        if "at_s" not in first or actions not in ([], ["end"]) or (is_end_due and not actions):
+            yield f"event_index={index}: {first['action']} is followed by the rows {actions}"
+
+
+def check_lease_rows(evidence, _):
+    for leases in evidence.leases_by_host.values():
+        for previous, lease in zip([None, *leases], leases):
+            if not 0 < lease.deadline_ns - lease.time_ns <= evidence.lease_ns:
+                yield f"{lease} is not within lease_ms ahead"
+            if previous and ((lease.incarnation, lease.deadline_ns)
+                             <= (previous.incarnation, previous.deadline_ns)):
+                yield f"{lease} does not advance the deadline"
+
+
+def check_host_events(evidence, _):
+    for host in evidence.hosts:
+        events = [row["event"] for row in evidence.events_by_host[host]]
+        incarnation_count = len({lease.incarnation for lease in evidence.leases_by_host[host]})
+        for event, minimum in (("joined", max(incarnation_count, 1)),
+                               ("revoked", incarnation_count - 1),
+                               ("fenced", incarnation_count - 1)):
+            if events.count(event) < minimum:
+                yield f"{host} has {events.count(event)} {event} rows, expected at least {minimum}"
+    for row in evidence.host_events:
+        if row["event"] in ("lease_lost", "reset", "revoked", "fenced") and not row["reason"]:
+            yield f"hosts.jsonl: {row} has no reason"
+    if not any(row["event"] == "elected" for row in evidence.host_events):
+        yield "hosts.jsonl has no elected row"
+
+
+def check_placement_rows(evidence, _):
+    assignments = {(row.vm, row.host, row.epoch) for row in evidence.placements
+                   if row.state == "starting"}
+    for instance in evidence.instances:
+        if (instance.open_ns < evidence.end_ns
+                and (instance.vm, instance.host, instance.epoch) not in assignments):
+            yield f"placements.csv has no starting row for {instance}"
+    for vm in evidence.vms:
+        states = [row.state for row in evidence.placements_by_vm[vm]
+                  if row.time_ns <= evidence.start_ns + evidence.tolerance_ns]
+        if not {"running", "stopped", "queued"} & set(states if evidence.tolerance_ns
+                                                      else states[-1:]):
+            yield f"{vm} has the states {states} at start_ns"
+
+
+def check_final_read(evidence, timeline):
+    if not evidence.final:
+        if timeline.is_settled():
+            yield "final.json is absent although there is a quorum"
+        return
+    age_ns = evidence.end_ns - evidence.final["time_ns"]
+    # On separate machines the read may follow end_ns.
+    if not (-2 * SECOND_NS if evidence.tolerance_ns else 0) <= age_ns <= 2 * SECOND_NS:
+        yield f"final.json was read {age_ns // MILLISECOND_NS} ms before end_ns, expected 0 to 2000"
+    if sorted(vm["name"] for vm in evidence.final["vms"]) != sorted(evidence.vms):
+        yield "final.json and inventory.json list different VMs"

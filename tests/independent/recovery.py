@@ -1,0 +1,158 @@
+"""P3, and the state at the end of a run."""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+from .evidence import MILLISECOND_NS, SECOND_NS, group_rows
+from .timeline import SETTLE_NS
+
+RESOURCES = ("memory_mib", "vcpus")
+RECOVERY_LIMIT_NS = 120 * SECOND_NS
+OCCUPYING_STATES = ("starting", "running", "stopping")
+WRITE_DELAY_NS = 3 * SECOND_NS  # Permitted in addition to a VM's write_interval_ms.
+
+
+def check_usage(evidence, changes):
+    """`changes` are (position, host, vm, +1 or -1) in order."""
+    usage = defaultdict(Counter)
+    for position, host, vm, sign in changes:
+        for resource in RESOURCES:
+            usage[host][resource] += sign * evidence.vms[vm][resource]
+            if sign > 0 and usage[host][resource] > evidence.hosts[host][resource]:
+                yield (f"{vm} overcommits {host} at {position}: {resource}="
+                       f"{usage[host][resource]} exceeds {evidence.hosts[host][resource]}")
+
+
+def check_instance_capacity(evidence, _):
+    changes = []
+    for instance in evidence.instances:
+        # A real power loss closes no connection, so there the last write ends an instance.
+        end_ns = (max(instance.last_attempt_ns, instance.open_ns + 1) if evidence.tolerance_ns
+                  else instance.close_ns)
+        changes += [(instance.open_ns, 1, instance.host, instance.vm),
+                    (end_ns, -1, instance.host, instance.vm)]
+    yield from check_usage(evidence, ((evidence.format_time(time_ns), host, vm, sign)
+                                      for time_ns, sign, host, vm in sorted(changes)))
+
+
+def check_assigned_capacity(evidence, _):
+    changes = []
+    for vm, rows in evidence.placements_by_vm.items():
+        for row, next_row in pairwise([*rows, None]):
+            if row.state in OCCUPYING_STATES:
+                changes.append((row.revision, 1, row.host, vm))
+                changes += [(next_row.revision, -1, row.host, vm)] if next_row else []
+    yield from check_usage(evidence, ((f"revision={revision}", host, vm, sign)
+                                      for revision, sign, host, vm in sorted(changes)))
+
+
+def list_outages(evidence):
+    """Yields (vm, begin_ns, end_ns) for each time without a writer, unless stopped or queued."""
+    for vm in evidence.vms:
+        excused = [(instance.write_times_ns[0], instance.write_times_ns[-1])
+                   for instance in evidence.instances_by_vm[vm] if instance.write_times_ns]
+        excused += [(row.time_ns, next_row.time_ns if next_row else evidence.end_ns)
+                    for row, next_row in pairwise([*evidence.placements_by_vm[vm], None])
+                    if row.state in ("stopped", "queued")]
+        covered_ns = evidence.start_ns
+        for begin_ns, end_ns in sorted([*excused, (evidence.end_ns, evidence.end_ns)]):
+            if begin_ns > covered_ns:
+                yield vm, covered_ns, begin_ns
+            covered_ns = max(covered_ns, end_ns)
+
+
+def check_recovery_time(evidence, timeline):
+    for vm, begin_ns, end_ns in list_outages(evidence):
+        if any(timeline.must_reach_majority(evidence.hosts, time_ns, time_ns + RECOVERY_LIMIT_NS)
+               for time_ns in range(begin_ns, end_ns - RECOVERY_LIMIT_NS, SECOND_NS)):
+            yield (f"{vm} did not write from {evidence.format_time(begin_ns)} to "
+                   f"{evidence.format_time(end_ns)}")
+
+
+def check_fence_delay(evidence, timeline):
+    """With a quorum, an expired lease is fenced within the lease that a restarted voter assumes."""
+    for host, leases in evidence.leases_by_host.items():
+        for deadline_ns in {lease.incarnation: lease.deadline_ns for lease in leases}.values():
+            limit_ns = deadline_ns + evidence.lease_ns + SETTLE_NS
+            if limit_ns < evidence.end_ns and timeline.must_reach_majority(
+                    evidence.hosts, deadline_ns, limit_ns) and not any(
+                    row["event"] == "fenced" and deadline_ns < row["time_ns"] < limit_ns
+                    for row in evidence.events_by_host[host]):
+                yield (f"{host} was not fenced between its deadline at "
+                       f"{evidence.format_time(deadline_ns)} and {evidence.format_time(limit_ns)}")
+
+
+def list_healthy_hosts(evidence, timeline):
+    interval = evidence.end_ns - SETTLE_NS, evidence.end_ns
+    return [host for host in evidence.hosts if timeline.must_reach_majority([host], *interval)
+            and not any(condition.target or condition.row.get("storage")
+                        for condition in timeline.select_conditions(host, *interval))]
+
+
+def list_settled_vms(evidence, timeline):
+    """Returns the final rows of the VMs that nothing disturbed at the end of the run."""
+    begin_ns = evidence.end_ns - SETTLE_NS
+    disturbed = {row["vm"] for row in evidence.requests if row["complete_ns"] > begin_ns}
+    disturbed |= {vm for row in evidence.faults
+                  if row["action"] == "kill_vm" and row["begin_ns"] > begin_ns for vm in row["vms"]}
+    return [vm for name, vm in evidence.final_vms.items()
+            if name not in disturbed] if timeline.is_settled() else []
+
+
+def has_overtaken(evidence, resident, queued):
+    """Whether `resident` got its host while `queued`, of higher priority, had no writer."""
+    if evidence.vms[resident["name"]]["priority"] >= evidence.vms[queued["name"]]["priority"]:
+        return False
+    rows = evidence.placements_by_vm[resident["name"]]
+    arrival_ns = max((new.time_ns for old, new in pairwise(rows) if old.host != new.host),
+                     default=0)
+    needed_since_ns = max([
+        0, *(instance.last_attempt_ns for instance in evidence.instances_by_vm[queued["name"]]),
+        *(new.time_ns for old, new in pairwise(evidence.placements_by_vm[queued["name"]])
+          if old.state == "stopped")])
+    # The cluster needs up to half a lease to notice a failure.
+    return arrival_ns > needed_since_ns + evidence.lease_ns / 2
+
+
+def check_queue(evidence, timeline):
+    for vm in evidence.final_vms.values():
+        if vm["state"] == "queued" and not vm["reason"]:
+            yield f"{vm['name']} is queued without a reason"
+    residents = group_rows(evidence.final_vms.values(), lambda vm: vm["host"])
+    hosts = list_healthy_hosts(evidence, timeline)
+
+    def has_room(host, vms):
+        return all(sum(evidence.vms[vm["name"]][resource] for vm in vms)
+                   <= evidence.hosts[host][resource] for resource in RESOURCES)
+
+    for vm in list_settled_vms(evidence, timeline):
+        for host in hosts if vm["state"] == "queued" else []:
+            if has_room(host, [vm, *residents[host]]):
+                yield f"{vm['name']} is queued although it fits on {host}: {vm['reason']}"
+            elif has_room(host, [vm, *(resident for resident in residents[host]
+                                       if not has_overtaken(evidence, resident, vm))]):
+                yield f"{vm['name']} is queued because lower priorities took its room on {host}"
+
+
+def check_final_states(evidence, timeline):
+    for vm in list_settled_vms(evidence, timeline):
+        if vm["state"] not in (("running", "queued") if vm["enabled"] else ("stopped",)):
+            yield f"{vm['name']} ends with enabled={vm['enabled']} in state {vm['state']}"
+            continue
+        spec = evidence.vms[vm["name"]]
+        begin_ns = evidence.end_ns - WRITE_DELAY_NS - spec["write_interval_ms"] * MILLISECOND_NS
+        writers = [(instance.host, instance.epoch)
+                   for instance in evidence.instances_by_vm[vm["name"]]
+                   if instance.count_writes(begin_ns, evidence.end_ns) or begin_ns
+                   < instance.open_ns + spec["boot_ms"] * MILLISECOND_NS
+                   and instance.close_ns > evidence.end_ns]
+        expected = [(vm["host"], vm["epoch"])] if vm["state"] == "running" else []
+        if writers != expected:
+            yield f"{vm['name']} ends {vm['state']} with the writers {writers}, expected {expected}"
+
+
+def check_final_leases(evidence, timeline):
+    for host in list_healthy_hosts(evidence, timeline) if timeline.is_settled() else []:
+        lease = evidence.find_lease(host, evidence.end_ns)
+        if not lease or lease.deadline_ns < evidence.end_ns:
+            yield f"{host} is healthy at end_ns but holds no lease"

@@ -1,0 +1,173 @@
+"""The independent checker accepts a real run, and rejects each falsification of its evidence."""
+
+import csv
+import json
+import shutil
+from contextlib import contextmanager
+
+from qfence_lab.fleet import make_event
+
+from .campaign import run_lab
+from .checker import check_directory
+from .directed_scenarios import make_load, make_scenario
+from .evidence import MILLISECOND_NS, SECOND_NS, Evidence, read_json_lines
+from .random_scenarios import make_random_scenario
+
+CUT_HOST = "r1-h1"
+HEALTHY_HOST = "r2-h1"
+
+
+@contextmanager
+def edit_file(path):
+    """Yields the parsed content of an evidence file, and writes it back."""
+    if path.suffix == ".json":
+        content = json.loads(path.read_text())
+        yield content
+        path.write_text(json.dumps(content))
+    elif path.suffix == ".jsonl":
+        rows = read_json_lines(path)
+        yield rows
+        path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    else:
+        reader = csv.DictReader(path.read_text().splitlines())
+        rows = list(reader)
+        yield rows
+        with path.open("w") as file:
+            writer = csv.DictWriter(file, reader.fieldnames, lineterminator="\n")
+            writer.writeheader()
+            writer.writerows(sorted(rows, key=lambda row: int(row["time_ns"])))
+
+
+def find_failover(evidence):
+    """Returns the last two instances of a VM that was recovered from CUT_HOST."""
+    return next(instances[-2:] for instances in evidence.instances_by_vm.values()
+                if len(instances) > 1 and instances[-2].host == CUT_HOST
+                and not evidence.find_stop_order(instances[-2]))
+
+
+def move_write_row(directory, instance, op, time_ns):
+    """Sets the time of the instance's last row of `op`, and keeps its close row last."""
+    with edit_file(directory / "writes.csv") as rows:
+        last_rows = {row["op"]: row for row in rows
+                     if (row["disk"], int(row["epoch"])) == (instance.vm, instance.epoch)}
+        last_rows[op]["time_ns"] = time_ns
+        last_rows["close"]["time_ns"] = max(time_ns + 1, instance.close_ns)
+
+
+def add_second_writer(directory, evidence):
+    old, new = find_failover(evidence)
+    move_write_row(directory, old, "write", new.write_times_ns[0] + 1)
+
+
+def reuse_epoch(directory, evidence):
+    with edit_file(directory / "writes.csv") as rows:
+        for row in rows:
+            row["epoch"] = 1
+
+
+def write_after_deadline(directory, evidence):
+    old, _ = find_failover(evidence)
+    move_write_row(directory, old, "write", evidence.get_deadline_ns(old) + MILLISECOND_NS)
+
+
+def start_before_deadline(directory, evidence):
+    old, new = find_failover(evidence)
+    move_write_row(directory, new, "open", evidence.get_deadline_ns(old) - 1)
+
+
+def shrink_host(directory, evidence):
+    with edit_file(directory / "inventory.json") as inventory:
+        inventory["hosts"][-1]["vcpus"] = 2
+
+
+def extend_run(directory, evidence):
+    with edit_file(directory / "inventory.json") as inventory:
+        inventory["end_ns"] += 125 * SECOND_NS
+
+
+def edit_recovered_vm(**fields):
+    def edit_final_row(directory, evidence):
+        name = find_failover(evidence)[0].vm
+        with edit_file(directory / "final.json") as final:
+            next(vm for vm in final["vms"] if vm["name"] == name).update(fields)
+    return edit_final_row
+
+
+def lose_acknowledged_disable(directory, evidence):
+    vm = next(name for name in evidence.vms if not evidence.requests_by_vm[name])
+    with edit_file(directory / "requests.jsonl") as rows:
+        next(row for row in rows if row["result"] == "ok").update(op="disable", vm=vm)
+
+
+def reverse_revisions(directory, evidence):
+    with edit_file(directory / "requests.jsonl") as rows:
+        first, *_, last = (row for row in rows if row["result"] == "ok")
+        first["revision"], last["revision"] = last["revision"], first["revision"]
+
+
+def acknowledge_in_minority(directory, evidence):
+    with edit_file(directory / "requests.jsonl") as rows:
+        next(row for row in reversed(rows) if row["result"] == "ok")["via"] = CUT_HOST
+
+
+def hide_partition(directory, evidence):
+    with edit_file(directory / "faults.jsonl") as rows:
+        rows[:] = [row for row in rows if row["action"] != "partition"]
+
+
+def hide_lost_lease(directory, evidence):
+    with edit_file(directory / "hosts.jsonl") as rows:
+        rows[:] = [row for row in rows if row["event"] in ("joined", "elected")]
+
+
+def extend_partition(directory, evidence):
+    with edit_file(directory / "faults.jsonl") as rows:
+        next(row for row in rows if row["action"] == "partition")["hosts"].append(HEALTHY_HOST)
+
+
+def drop_request_key(directory, evidence):
+    with edit_file(directory / "requests.jsonl") as rows:
+        del next(row for row in rows if row["op"] == "enable")["to"]
+
+
+def test_accepts_random_faults(tmp_path):
+    scenario = make_random_scenario("leaders", seed=1, fault_count=8, fault_period_s=16,
+                                    hosts_per_rack=3, vms_per_host=5)
+    assert run_lab(scenario, tmp_path)[0] == 0
+    report = check_directory(tmp_path)
+    assert report.is_settled and report.counts["faults"] == 8 and not report.violations, report
+
+
+FALSIFICATIONS = (
+    (add_second_writer, "P1", "opened the disk"),
+    (reuse_epoch, "P1", "without a higher epoch"),
+    (write_after_deadline, "P2", "after the deadline"),
+    (start_before_deadline, "P2", "without a confirmed stop"),
+    (shrink_host, "P3", "overcommits"),
+    (extend_run, "P3", "did not write"),
+    (edit_recovered_vm(state="queued", host=None, reason="full"), "P3", "although it fits"),
+    (lose_acknowledged_disable, "P4", "contradicts enabled=False"),
+    (reverse_revisions, "P4", "lower revision"),
+    (acknowledge_in_minority, "P5", "a minority acknowledged"),
+    (extend_partition, "P5", "renewed in a minority"),
+    (hide_partition, "no-cascade", "no fault explains lease_lost"),
+    (hide_lost_lease, "no-cascade", "no fault explains the end"),
+    (edit_recovered_vm(state="starting"), "liveness", "in state starting"),
+    (drop_request_key, "format", "lacks the key to"),
+)
+
+
+def test_rejects_falsified_evidence(tmp_path):
+    recorded = tmp_path / "recorded"
+    scenario = make_scenario(make_load(6), make_event(1, "partition", hosts=["r1"]))
+    assert run_lab(scenario, recorded)[0] == 0
+    assert not check_directory(recorded).violations
+    evidence = Evidence(recorded)
+    for index, (falsify, category, expected_text) in enumerate(FALSIFICATIONS):
+        directory = shutil.copytree(recorded, tmp_path / str(index),
+                                    ignore=shutil.ignore_patterns("work"))
+        falsify(directory, evidence)
+        messages = check_directory(directory).violations.get(category, [])
+        assert any(expected_text in message for message in messages), (expected_text, messages)
+        if falsify in (write_after_deadline, start_before_deadline):
+            assert not check_directory(directory, clock_tolerance_ms=20).violations
