@@ -254,6 +254,9 @@ void Daemon::apply_node_output() {
   }
 
   backend_.publish_output(output, now);
+  if (output.snapshot_revision.is_set()) {
+    api_.publish_snapshot(output.snapshot_revision);
+  }
   if (!output.events.empty()) {
     api_.publish_events(std::move(output.events));
   }

@@ -13,6 +13,21 @@ constexpr Duration kMaxReportAge = 1s;
 // Bounds the leader's share of time in the planner under a stream of requests.
 constexpr Duration kPlanIntervalPerItem = 25us;
 
+// A host repeats a report until it commits. Appending the repetitions would lengthen the log
+// fastest when commits are slowest.
+bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::Command& command) {
+  if (command.has_report_instance()) {
+    const cluster_pb::ReportInstance& report = command.report_instance();
+    return state.is_report_needed(origin, {VmId(report.vm()), Epoch(report.epoch()),
+                                           static_cast<InstancePhase>(report.phase())});
+  }
+  return (command.has_report_storage() || command.has_leave() ||
+          command.has_acknowledge_arming()) &&
+         !ClusterState(state)
+              .apply_speculatively(command, state.get_cluster_time_ms())
+              .changed_hosts.empty();
+}
+
 }  // namespace
 
 Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied)
@@ -31,9 +46,7 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
   for (cluster_pb::Command& command : commands) {
     if (command.has_join()) {
       joins_[origin] = {std::move(command), proposal.expiry_cluster_time_ms()};
-    } else if (raft_.can_propose() &&
-               (command.has_report_instance() || command.has_report_storage() ||
-                command.has_leave() || command.has_acknowledge_arming())) {
+    } else if (raft_.can_propose() && is_new_report(log_.get_state(), origin, command)) {
       commands_.push_back(std::move(command));
     }
   }

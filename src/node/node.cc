@@ -113,6 +113,8 @@ void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOut
   uncompacted_bytes_ = 0;
   clock_.observe_time(applied_.term, state_.get_cluster_time_ms(), now);
   requests_.handle_installed_snapshot();
+  output.snapshot_revision = applied_.index;
+  output.events.clear();
   agent_.handle_leader_change();
   view_builder_.handle_host_change();
   output.has_state_changed = true;

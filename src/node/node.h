@@ -39,6 +39,7 @@ struct [[nodiscard]] NodeOutput {
   std::vector<InstanceCommand> instance_commands;
   std::vector<RequestOutcome> outcomes;
 
+  LogIndex snapshot_revision;  // Set if a snapshot skipped the events through this revision.
   std::vector<ClusterEvent> events;
   bool are_events_from_leader = false;  // This host committed them, so it writes the event log.
   std::optional<Term> elected_term;     // Set if this host became the leader.

@@ -15,18 +15,19 @@ namespace {
 constexpr Duration kResponseTimeout = 15s;
 // Time counts this much slower for a host behind a congested link, whose reports may be in transit.
 constexpr int kCongestionFactor = 8;
-// A longer gap between two reports means that the leader itself was stalled.
-constexpr Duration kMaxReportGap = 2s;
+// A scan visits every pending operation. Twice this gap means that the leader itself was stalled.
+constexpr Duration kScanInterval = 900ms;
 
 }  // namespace
 
 void ProgressMonitor::handle_report(const ClusterState& state, const LeaseReport& report) {
   unresponsive_.clear();
-  if (update_health(state, report)) {
+  if (!update_health(state, report)) {
+    waiting_times_.clear();
+  } else if (report.time - scan_time_ >= kScanInterval) {
     update_operations(state, report);
     find_unresponsive_hosts(state);
-  } else {
-    waiting_times_.clear();
+    scan_time_ = report.time;
   }
   // A host that reaches only a minority can rejoin before the next report, but can run nothing.
   for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
@@ -34,7 +35,6 @@ void ProgressMonitor::handle_report(const ClusterState& state, const LeaseReport
       health_.lagging_hosts.insert(host);
     }
   }
-  last_report_time_ = report.time;
 }
 
 bool ProgressMonitor::update_health(const ClusterState& state, const LeaseReport& report) {
@@ -77,8 +77,7 @@ bool ProgressMonitor::update_health(const ClusterState& state, const LeaseReport
 }
 
 void ProgressMonitor::update_operations(const ClusterState& state, const LeaseReport& report) {
-  const Duration elapsed =
-      std::min(report.time - std::min(last_report_time_, report.time), kMaxReportGap);
+  const Duration elapsed = std::min(report.time - scan_time_, 2 * kScanInterval);
   std::map<OperationKey, Duration> finished = std::exchange(waiting_times_, {});
   const auto add_operation = [&](HostId host, VmId vm) {
     const std::optional<DesiredInstance> desired = state.get_desired_instance(host, vm);

@@ -32,7 +32,7 @@ class ProgressMonitor {
   HostHealth health_;
   std::deque<std::pair<MonotonicTime, LogIndex>> revisions_;  // Recent samples, oldest first.
   std::map<OperationKey, Duration> waiting_times_;
-  MonotonicTime last_report_time_ = MonotonicTime::max();
+  MonotonicTime scan_time_;
   std::vector<RevocableIncarnation> unresponsive_;
 };
 

@@ -167,7 +167,7 @@ void Nemesis::pause_processes(const std::vector<HostId>& hosts, Duration duratio
       host.get_daemon().pause_process(duration);
     }
     if (target == 2 || target == 3) {
-      host.get_watchdog().get_thread().pause_for(duration);
+      host.get_watchdog().pause_process(duration);
     }
   }
   end_time_ = std::max(end_time_, environment_.get_time() + duration);

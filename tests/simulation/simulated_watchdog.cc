@@ -7,6 +7,7 @@ namespace qfence {
 namespace {
 
 constexpr Duration kSocketDelay = 50us;
+constexpr Duration kPingTimeout = 2s;
 constexpr Duration kMaxResetLatency = 45ms;
 // How long after a power loss a write can still land: the fence margin less the drift of two
 // clocks, and for a libvirt VM on storage without epochs also the I/O drain time.
@@ -37,6 +38,19 @@ void SimulatedWatchdog::start_process() {
 void SimulatedWatchdog::kill_process() {
   thread_.set_alive(false);
   mark_.reset();
+}
+
+// The daemon's hypervisor driver marks a watchdog that does not answer its pings.
+void SimulatedWatchdog::pause_process(Duration duration) {
+  thread_.pause_for(duration);
+  environment_.scheduler.schedule_task(kPingTimeout, [this] {
+    if (thread_.is_alive() && thread_.is_paused()) {
+      WatchdogStatus status = core_->get_status();
+      status.is_unresponsive = true;
+      callbacks_.notify_daemon(status, {});
+      send_connect();
+    }
+  });
 }
 
 void SimulatedWatchdog::cut_power() {

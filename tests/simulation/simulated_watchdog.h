@@ -28,6 +28,7 @@ class SimulatedWatchdog {
 
   void start_process();
   void kill_process();
+  void pause_process(Duration duration);
   void cut_power();
   void crash_vm();
   SimulatedThread& get_thread() { return thread_; }
