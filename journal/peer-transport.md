@@ -10,8 +10,11 @@ ends. A timeout short enough to fix that closes every stream at a 10 s round tri
 nothing: a stalled sender probes by datagram, and opens another stream once probes have been answered for
 250 ms plus four round trips. The reply names a working link, and its boot id reveals a reboot.
 
-After link 0 of two was cut on all five hosts, the next large request was committed in 0.68 to 0.97 s
-(6 runs).
+After link 0 of two was cut on all five hosts, the next large request took 3.3 s in two of three runs.
+The likely cause was that a new leader's first attempt always used link 0. It now uses the link of the
+peer's last datagram, and the request takes 0.85 to 1.11 s (12 runs). A host that was off for 20 s and
+returns with an empty disk answers a linearizable read after 0.14 to 0.40 s (3 runs). At a 10 s round trip,
+a large request commits in 10.0 s.
 
 ## Small messages as datagrams
 
@@ -24,7 +27,7 @@ recently stalled. The versions ran alternately, three times each, before the cha
 | the same, maximum, s | 1.24, 1.37, 1.42 | 3.25, 3.66, 5.67 |
 | 80 hosts: crash of the leader to the next commit, s | 1.12, 0.95, 0.97 | 1.61, 1.61, 1.16 |
 
-It is on by default.
+After that change, p50 under loss was 0.14 to 0.21 s with it and 1.00 to 1.33 s without. It is on by default.
 
 ## A handshake storm at 1,000 hosts
 

@@ -51,11 +51,13 @@ void PeerTransport::handle_datagram(const ReceivedDatagram& datagram, MonotonicT
   if (!header) {
     return;
   }
-  peers_[datagram.from].last_datagram_time = now;
+  Peer& peer = peers_[datagram.from];
+  peer.last_datagram_time = now;
+  peer.last_datagram_link = datagram.link;
   switch (header->kind) {
     case DatagramKind::kMessage:
       // The peer distrusts the stream, so responses take this path too.
-      if (Peer& peer = peers_[datagram.from]; !maintains_streams_) {
+      if (!maintains_streams_) {
         peer.fallback_end_time = std::max(peer.fallback_end_time, now + kContactTimeout);
       }
       deliver_message(datagram.from, datagram.boot_id, header->value,
@@ -99,7 +101,7 @@ void PeerTransport::send_message(HostId to, std::string_view bytes, MonotonicTim
     append_to_backlog(peer, bytes);
   }
   if (needs_stream && peer.reconnect_policy.is_unprobed_attempt_due(now)) {
-    request_connection(to, 0, now);
+    request_connection(to, peer.last_datagram_link, now);
   }
 }
 

@@ -61,6 +61,7 @@ class PeerTransport : private StreamObserver {
     std::uint64_t last_sequence = 0;
     std::optional<MonotonicTime> last_demand_time;  // Of the last message that called for a stream.
     std::optional<MonotonicTime> last_datagram_time;
+    std::size_t last_datagram_link = 0;
     std::optional<std::size_t> queued_link;  // Set while an attempt waits in the limiter.
     std::list<std::pair<std::uint64_t, std::string>> backlog;  // Waits for a stream.
     std::size_t backlog_bytes = 0;
