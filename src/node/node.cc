@@ -57,7 +57,8 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   NodeOutput output;
   process_raft_output(now, output);
   run_agent(now, output);
-  for (node_pb::Proposal& proposal : requests_.take_proposals(applied_, now)) {
+  const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count};
+  for (node_pb::Proposal& proposal : requests_.take_proposals(applied_, voters, now)) {
     send_proposal(std::move(proposal), now);
   }
   if (controller_) {
@@ -67,7 +68,6 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
     process_raft_output(now, output);
   }
 
-  const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count};
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applied_, voters, now);
   output.lease_view = view_builder_.take_view(state_, agent_.get_watchdog_status());

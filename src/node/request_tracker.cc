@@ -12,6 +12,8 @@ constexpr std::size_t kMaxRequestCount = 4096;
 constexpr Duration kMinTimeout = 8s;
 constexpr Duration kMaxTimeout = 60s;
 constexpr Duration kMinResendInterval = 500ms;
+// For a host that hears a leader but no majority. After a partition heals, either may come first.
+constexpr Duration kMajorityTimeout = 1s;
 
 }  // namespace
 
@@ -67,8 +69,8 @@ void RequestTracker::handle_applied_entry(const cluster_pb::Entry& entry,
 
 void RequestTracker::handle_installed_snapshot() {
   for (auto& [id, request] : requests_) {
-    request.may_be_in_snapshot = request.proposal && request.proposal->term() != 0 &&
-                                 !QFENCE_MUTANT("node_retry_after_snapshot");
+    request.may_be_in_snapshot =
+        request.may_be_stored() && !QFENCE_MUTANT("node_retry_after_snapshot");
   }
 }
 
@@ -89,6 +91,7 @@ void RequestTracker::handle_refusal(const node_pb::Refusal& refusal) {
 }
 
 std::vector<node_pb::Proposal> RequestTracker::take_proposals(LogPosition applied,
+                                                              VoterCounts voters,
                                                               MonotonicTime now) {
   // The leader is usable once an entry of its term has applied: that settles every older proposal.
   const bool has_leader = raft_.get_leader().is_set() && applied.term == raft_.get_term();
@@ -103,7 +106,7 @@ std::vector<node_pb::Proposal> RequestTracker::take_proposals(LogPosition applie
       QFENCE_PROBE("node_request_outlived_leader");
       proposal.clear_term();
     }
-    if (proposal.term() == 0 && has_leader && !raft_.is_recovering()) {
+    if (proposal.term() == 0 && has_leader && voters.has_majority() && !raft_.is_recovering()) {
       proposal.set_term(applied.term.get_value());
       proposal.set_expiry_cluster_time_ms(clock_.get_time_ms(request.submit_time + get_timeout()));
       request.resend_time = now;
@@ -122,13 +125,17 @@ std::vector<node_pb::Proposal> RequestTracker::take_proposals(LogPosition applie
 
 std::vector<RequestOutcome> RequestTracker::take_outcomes(LogPosition applied, VoterCounts voters,
                                                           MonotonicTime now) {
-  const bool is_in_minority = !voters.has_majority() && !raft_.get_leader().is_set();
   std::erase_if(requests_, [&](const auto& item) {
     const auto& [id, request] = item;
     if (request.read_index && *request.read_index <= applied.index && !raft_.is_recovering()) {
       outcomes_.push_back({id, Status(), applied.index});
       return true;
     }
+    const bool is_majority_overdue =
+        !request.may_be_stored() &&
+        now >= request.submit_time + kMajorityTimeout + 2 * raft_.get_round_trip();
+    const bool is_in_minority =
+        !voters.has_majority() && (!raft_.get_leader().is_set() || is_majority_overdue);
     if (is_in_minority || now >= request.submit_time + get_timeout()) {
       raft_.cancel_read(id);
       outcomes_.push_back({id, tl::unexpected(describe_failure(request, voters, now))});
@@ -150,8 +157,7 @@ Error RequestTracker::describe_failure(const Request& request, VoterCounts voter
   }
   cause += fmt::format(": this host reaches {} of {} voters and needs {}", voters.reached,
                        raft_.get_latest_configuration().configuration.voters.size(), voters.needed);
-  if (request.proposal && request.proposal->term() != 0 &&
-      !QFENCE_MUTANT("node_refuse_proposed_request")) {
+  if (request.may_be_stored() && !QFENCE_MUTANT("node_refuse_proposed_request")) {
     return {
         ErrorCode::kUnknownOutcome,
         cause + "; the change may still take effect, so retry it with the same idempotency key"};

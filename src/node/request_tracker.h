@@ -37,8 +37,10 @@ class RequestTracker {
   void handle_read_result(const ReadResult& result);
   void handle_refusal(const node_pb::Refusal& refusal);
 
-  // Returns the proposals that are due for the current leader.
-  std::vector<node_pb::Proposal> take_proposals(LogPosition applied, MonotonicTime now);
+  // Returns the proposals that are due for the current leader. A host that reaches no majority
+  // proposes no new change, so that it can refuse it with certainty.
+  std::vector<node_pb::Proposal> take_proposals(LogPosition applied, VoterCounts voters,
+                                                MonotonicTime now);
   // Completes reads, and fails the requests that have timed out or cannot reach a majority.
   std::vector<RequestOutcome> take_outcomes(LogPosition applied, VoterCounts voters,
                                             MonotonicTime now);
@@ -53,6 +55,8 @@ class RequestTracker {
     MonotonicTime resend_time = MonotonicTime::max();
     bool may_be_in_snapshot = false;
     std::optional<LogIndex> read_index;
+
+    bool may_be_stored() const { return proposal && proposal->term() != 0; }
   };
 
   bool add_request(RequestId id, Request request);

@@ -38,7 +38,7 @@ class Condition:
         return self.row["applied_ns"], self.end_row["begin_ns"]
 
 
-def list_conditions(evidence):
+def list_injected_conditions(evidence):
     for index, row in enumerate(evidence.faults):
         later_rows = evidence.faults[index + 1:]
         if row["action"] not in MODELED_ACTIONS:
@@ -52,6 +52,9 @@ def list_conditions(evidence):
             ends = (end for end in later_rows if end["event_index"] == row["event_index"]
                     or (end["action"] == "heal" and row["action"] != "pause"))
             yield Condition(row["hosts"], row, next(ends, NO_END_ROW))
+
+
+def list_resets(evidence):
     for event in evidence.host_events:
         if event["event"] == "reset" and event["time_ns"] < evidence.end_ns:
             row = {"action": "reset", "begin_ns": event["time_ns"],
@@ -60,6 +63,21 @@ def list_conditions(evidence):
                     if end["action"] == "restart" and end["applied_ns"] > event["time_ns"]
                     and event["host"] in end.get("started", end["hosts"]))
             yield Condition([event["host"]], row, next(ends, NO_END_ROW))
+
+
+def list_conditions(evidence):
+    """A pause is split by host, since it does not apply to processes that start during it."""
+    conditions = [*list_injected_conditions(evidence), *list_resets(evidence)]
+    for condition in conditions:
+        if condition.action != "pause":
+            yield condition
+            continue
+        for host in condition.hosts:
+            resume_ns = min(other.end_row["begin_ns"] for other in conditions
+                            if other is condition or (
+                                other.action in ("crash", "reset") and host in other.hosts
+                                and other.end_row["begin_ns"] >= condition.row["applied_ns"]))
+            yield Condition([host], condition.row, condition.end_row | {"begin_ns": resume_ns})
 
 
 def check_fault_effects(evidence, timeline):

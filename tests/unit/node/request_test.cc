@@ -46,6 +46,24 @@ TEST(RequestTest, WorksWhenOnlyOneDirectionToTheLeaderIsCut) {
   expect_every_host_serves_requests_and_starts_vms(cluster);
 }
 
+TEST(RequestTest, HostThatHearsTheLeaderButCannotSendRefusesChanges) {
+  RunningCluster cluster;
+  const HostId host = cluster.find_follower();
+  cluster.get_environment().network.add_fault({.hosts = make_host_set({host}), .is_one_way = true});
+  cluster.advance_time(2500ms);
+
+  const TrueTime submit_time = cluster.get_time();
+  const Status status = cluster.wait_for_outcome(cluster.submit_change(
+      host, make_relocate_command(RunningCluster::get_vm_name(host), cluster.find_leader())));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kNoQuorum);
+  EXPECT_LT(cluster.get_time() - submit_time, 1500ms);
+
+  cluster.heal_network();
+  cluster.advance_time(10s);
+  EXPECT_THAT(cluster.list_interrupted_hosts(), testing::IsEmpty());
+}
+
 TEST(RequestTest, RetryWithTheSameIdempotencyKeyTakesEffectOnceAcrossALeaderCrash) {
   for (Duration offset = 0s; offset <= 15ms; offset += 500us) {
     RunningCluster cluster;
