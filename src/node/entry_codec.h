@@ -1,17 +1,17 @@
 #pragma once
 
-#include "base/check.h"
+// The payloads of log entries. The leader sends each one to every voter, so a large
+// payload is compressed: a zero byte, which starts no protobuf message, then a Zstandard frame.
+
+#include <string>
+
 #include "cluster/cluster.pb.h"
 #include "raft/raft_types.h"
 
 namespace qfence {
 
+std::string encode_entry(const cluster_pb::Entry& entry);
 // Raft's own barrier entries decode to an entry without commands.
-inline cluster_pb::Entry decode_entry(const LogEntry& log_entry) {
-  cluster_pb::Entry entry;
-  const bool is_valid = entry.ParseFromString(log_entry.payload);
-  QFENCE_CHECK(is_valid, "log entry index={} cannot be decoded", log_entry.index);
-  return entry;
-}
+cluster_pb::Entry decode_entry(const LogEntry& log_entry);
 
 }  // namespace qfence

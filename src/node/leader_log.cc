@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "cluster/commands.h"
 #include "node/entry_codec.h"
 
@@ -48,8 +49,8 @@ Status LeaderLog::append_request(cluster_pb::Entry& entry, const LeaderTimes& ti
   }
   const Result<LogIndex> index =
       configuration && *configuration != make_configuration(state_)
-          ? raft_.propose_configuration(*configuration, entry.SerializeAsString(), times.now)
-          : raft_.propose(entry.SerializeAsString(), times.now);
+          ? raft_.propose_configuration(*configuration, encode_entry(entry), times.now)
+          : raft_.propose(encode_entry(entry), times.now);
   QFENCE_RETURN_IF_ERROR(index);
   state_.apply(*index, entry);
   return {};
@@ -62,7 +63,7 @@ ApplyResult LeaderLog::append_commands(std::vector<cluster_pb::Command> commands
   for (cluster_pb::Command& command : commands) {
     *entry.add_commands() = std::move(command);
   }
-  const Result<LogIndex> index = raft_.propose(entry.SerializeAsString(), times.now);
+  const Result<LogIndex> index = raft_.propose(encode_entry(entry), times.now);
   QFENCE_CHECK(index.has_value(), "cannot append an entry: {}", index.error().message);
   return state_.apply(*index, entry);
 }

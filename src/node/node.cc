@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/instrumentation.h"
 #include "node/entry_codec.h"
 

@@ -87,10 +87,11 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
 void VmAgent::drive_instance(const ClusterState& state, const Host& host, const Vm& vm,
                              const DesiredInstance& desired, Instance& instance, MonotonicTime now,
                              AgentOutput& output) {
-  const bool is_new_goal = instance.commanded != desired;
+  const std::pair goal{desired.goal, desired.migration_epoch};
+  const bool is_new_goal = instance.commanded != goal;
   // A launch cannot finish without storage, and that is not a failure of the VM.
   if (is_new_goal || !host.has_storage) {
-    instance.commanded = desired;
+    instance.commanded = goal;
     instance.first_command_time = now;
   }
   if (is_new_goal || (desired.is_confirmation_pending && now >= instance.resend_time)) {

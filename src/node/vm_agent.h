@@ -31,7 +31,7 @@ class VmAgent {
   struct Instance {
     Epoch epoch;
     std::optional<InstanceReport> report;
-    std::optional<DesiredInstance> commanded;
+    std::optional<std::pair<InstanceGoal, Epoch>> commanded;  // With the migration target's epoch.
     MonotonicTime first_command_time;
     MonotonicTime resend_time;
     bool has_launch_timed_out = false;

@@ -14,6 +14,8 @@ class History:
     def __init__(self, evidence: Evidence) -> None:
         self.evidence = evidence
         self.connectivity = Connectivity(evidence)
+        # On separate machines, a first write can seem to precede the grant that permitted it.
+        self.clock_skew_ns = int(evidence.inventory.get("clock_skew_ms", 0)) * NS_PER_MS
 
     @cached_property
     def longest_lease_ns(self) -> int:
@@ -53,7 +55,7 @@ class History:
     def find_final_lease(self, host: str, time_ns: int) -> LeaseRow | None:
         """Returns the last row of the newest incarnation that `host` had leased by `time_ns`."""
         rows = self.evidence.leases[host]
-        index = bisect_right(rows, time_ns, key=lambda row: row.time_ns)
+        index = bisect_right(rows, time_ns + self.clock_skew_ns, key=lambda row: row.time_ns)
         return self.final_leases[host, rows[index - 1].incarnation] if index else None
 
     def is_disarmed(self, host: str, time_ns: int) -> bool:

@@ -52,7 +52,8 @@ def _check_writes(history: History) -> Iterator[str]:
             for deadline_ns, renewal_ns in [*gaps[instance.host], (lease.deadline_ns, NEVER_NS)]
             for times in attempts
             for time_ns in times[bisect_right(times, deadline_ns):bisect_left(times, renewal_ns)]
-            if not history.is_disarmed(instance.host, time_ns)
+            if time_ns + history.clock_skew_ns < renewal_ns
+            and not history.is_disarmed(instance.host, time_ns)
             and not _was_held(history, instance, time_ns))
         if late_write := next(late_writes, None):
             yield (f"{instance} wrote at {evidence.format_time(late_write[0])}, after its host's "

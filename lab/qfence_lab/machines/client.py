@@ -16,6 +16,8 @@ from ..scenario_parser import load_scenario
 from ..schema import Table
 from ..startup import STAGE_TIMEOUT_S
 
+CLOCK_SKEW_MS = 50
+
 
 class MachineClient:
     def __init__(self, directory: Path) -> None:
@@ -50,7 +52,8 @@ class MachineClient:
         await pool.stop_load()
         end_ns = time.monotonic_ns()
         (self._directory / "inventory.json").write_text(json.dumps(
-            {"start_ns": start_ns, "end_ns": end_ns, **describe_inventory(scenario)}))
+            {"start_ns": start_ns, "end_ns": end_ns, "clock_skew_ms": CLOCK_SKEW_MS,
+             **describe_inventory(scenario)}))
         final = await self._repeat_request("GET", "/v1/vms", None, bool)
         (self._directory / "final.json").write_text(json.dumps({"time_ns": end_ns, **final}))
 
