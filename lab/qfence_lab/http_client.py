@@ -6,14 +6,17 @@ import re
 import ssl
 import time
 from collections import defaultdict
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import cast
 
 from .schema import Table
 
 DEFAULT_TIMEOUT_S = 20.0
-MAX_CONNECTIONS_PER_HOST = 128
+# A handshake costs as much CPU as 25 requests, so pools that grew without a limit on the rate
+# would turn a short stall of the cluster into an overload of the client (journal/lab.md).
+HANDSHAKE_INTERVAL_S = 0.02
 # Below the server's idle timeout, so that a request never races with the server's close.
 MAX_IDLE_S = 20.0
 _CONTENT_LENGTH = re.compile(rb"\r\ncontent-length: *(\d+)")
@@ -54,7 +57,7 @@ class Exchange:
 class _Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.is_reusable = True
-        self.last_use_s = 0.0
+        self.last_use_s = time.monotonic()
         self._buffer = bytearray()
         self._response: asyncio.Future[tuple[int, bytes]] | None = None
 
@@ -89,38 +92,68 @@ class _Connection(asyncio.Protocol):
         self._buffer.clear()
 
 
+@dataclass
+class _Pool:
+    idle: list[_Connection] = field(default_factory=list)
+    busy_count: int = 0
+    waiting_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    release_event: asyncio.Event = field(default_factory=asyncio.Event)
+
+
 class HttpClient:
     """Keeps a pool of connections to each address, with one request in flight on each."""
 
     def __init__(self, cluster_directory: Path) -> None:
         self._context = ssl.create_default_context(cafile=cluster_directory / "ca.pem")
         self._token = (cluster_directory / "admin.token").read_text().strip()
-        self._idle: dict[str, list[_Connection]] = defaultdict(list)
-        self._slots: dict[str, asyncio.Semaphore] = defaultdict(
-            lambda: asyncio.Semaphore(MAX_CONNECTIONS_PER_HOST))
+        self._pools: dict[str, _Pool] = defaultdict(_Pool)
+        self._next_handshake_s = 0.0
 
     async def send_request(self, address: str, exchange: Exchange,
                            timeout_s: float = DEFAULT_TIMEOUT_S) -> Exchange:
         """Fills in and returns `exchange`, which is also accurate after a cancellation."""
         try:
-            async with asyncio.timeout(timeout_s), self._slots[address]:
+            async with asyncio.timeout(timeout_s):
                 await self._exchange(address, await self._acquire_connection(address), exchange)
         except OSError as error:
             exchange.failure = str(error) or f"no response within {timeout_s} s"
         return exchange
 
+    async def add_connection(self, address: str) -> None:
+        with suppress(OSError):
+            self._pools[address].idle.append(await self._connect(address))
+
     def close(self) -> None:
-        for connections in self._idle.values():
-            while connections:
-                connections.pop().transport.abort()
+        for pool in self._pools.values():
+            while pool.idle:
+                pool.idle.pop().transport.abort()
 
     async def _acquire_connection(self, address: str) -> _Connection:
-        idle = self._idle[address]
+        if connection := self._take_idle_connection(address):
+            return connection
+        pool = self._pools[address]
+        async with pool.waiting_lock:
+            while not (connection := self._take_idle_connection(address)):
+                delay_s = self._next_handshake_s - time.monotonic()
+                if delay_s <= 0 or not pool.busy_count:
+                    self._next_handshake_s = time.monotonic() + HANDSHAKE_INTERVAL_S
+                    return await self._connect(address)
+                pool.release_event.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(delay_s):
+                        await pool.release_event.wait()
+            return connection
+
+    def _take_idle_connection(self, address: str) -> _Connection | None:
+        idle = self._pools[address].idle
         while idle:
             connection = idle.pop()
             if connection.is_reusable and time.monotonic() - connection.last_use_s < MAX_IDLE_S:
                 return connection
             connection.transport.abort()
+        return None
+
+    async def _connect(self, address: str) -> _Connection:
         ip, _, port = address.rpartition(":")
         _, connection = await asyncio.get_running_loop().create_connection(
             _Connection, ip, int(port), ssl=self._context)
@@ -136,11 +169,15 @@ class HttpClient:
         header_text = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         request = f"{exchange.method} {exchange.path} HTTP/1.1\r\n{header_text}\r\n{body}"
         exchange.is_sent = True
+        pool = self._pools[address]
+        pool.busy_count += 1
         try:
             exchange.status, exchange.content = await connection.send_request(request.encode())
         finally:
+            pool.busy_count -= 1
+            pool.release_event.set()
             if exchange.status and connection.is_reusable:
                 connection.last_use_s = time.monotonic()
-                self._idle[address].append(connection)
+                pool.idle.append(connection)
             else:
                 connection.transport.abort()

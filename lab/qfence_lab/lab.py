@@ -10,6 +10,7 @@ from contextlib import asynccontextmanager
 from pathlib import Path
 
 from .actions import FEATURES, load_actions
+from .actions.vm_requests import compute_rate_per_s
 from .cluster import Cluster
 from .console import Console
 from .errors import LabError
@@ -109,8 +110,7 @@ async def open_lab(scenario: Scenario, output_directory: Path, console: Console,
         cluster = Cluster(scenario, output_directory, features)
         try:
             await start_cluster(cluster, console.report_progress)
-            await cluster.load_pool.reserve_workers(
-                sum(event.arguments.get("rate_per_s", 0) for event in scenario.events))
+            await _prepare_load_workers(cluster)
             initial_counts = await cluster.network.send_command("get_statistics")
             lab = Lab(cluster, console, launch_ns)
             console.report_progress(f"ready after {lab.startup_s:.1f} s")
@@ -140,6 +140,14 @@ def describe_inventory(scenario: Scenario) -> Table:
                   for host in scenario.hosts],
         "vms": [{"name": vm.name, **vm.fields} for vm in scenario.vms],
     }
+
+
+async def _prepare_load_workers(cluster: Cluster) -> None:
+    rate_per_s = sum(compute_rate_per_s(event.arguments) for event in cluster.scenario.events
+                     if event.action in ("load", "poll"))
+    await cluster.load_pool.reserve_workers(rate_per_s)
+    await cluster.load_pool.connect_workers(
+        [host.api_address for host in cluster.list_members()], rate_per_s)
 
 
 def _write_json(cluster: Cluster, name: str, content: Table) -> None:

@@ -30,6 +30,13 @@ class LoadPool:
         for worker in self.workers[first_index:]:
             await worker.read_reply()
 
+    async def connect_workers(self, addresses: list[str], rate_per_s: float) -> None:
+        """Opens connections for 0.2 s of requests, which keeps handshakes out of the run."""
+        worker_rate = min(rate_per_s, REQUESTS_PER_WORKER_S)
+        addresses = addresses * min(math.ceil(0.2 * worker_rate / len(addresses)), 16)
+        await asyncio.gather(*(worker.send_command({"command": "connect", "addresses": addresses})
+                               for worker in self.workers))
+
     async def start_load(self, load: Table) -> None:
         await asyncio.gather(*(
             worker.send_command({**load, "worker_index": index, "worker_count": len(self.workers)})

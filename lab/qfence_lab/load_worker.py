@@ -59,6 +59,8 @@ class LoadWorker:
             if command["command"] == "stop":
                 await self._generators.stop()
                 await self._requests.stop(DRAIN_TIMEOUT_S)
+            elif command["command"] == "connect":
+                await asyncio.gather(*map(self._client.add_connection, command["addresses"]))
             else:
                 self._generators.start_task(self._generate_load(command))
             writer.write(b'{"ok":true}\n')

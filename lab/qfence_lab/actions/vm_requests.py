@@ -39,6 +39,12 @@ def choose_via(cluster: Cluster, via: str | list[str]) -> Host:
     return cluster.random.choice([host for host in hosts if host.get_processes("daemon")] or hosts)
 
 
+def compute_rate_per_s(arguments: Table) -> float:
+    """`arguments` are those of a load or a poll."""
+    return float(arguments.get("rate_per_s")
+                 or 1000 * arguments["client_count"] / arguments["interval_ms"])
+
+
 def _validate_request(arguments: Table, scenario: Scenario) -> None:
     if "to" in arguments and arguments["op"] not in ("relocate", "migrate"):
         raise FieldError(f"op = \"{arguments['op']}\" takes no destination", "to")
@@ -68,8 +74,7 @@ async def start_load(cluster: Cluster, fault: Fault) -> None:
 
 @register_action("poll", POLL_FIELDS)
 async def start_polling(cluster: Cluster, fault: Fault) -> None:
-    rate_per_s = 1000 * fault.row["client_count"] / fault.row["interval_ms"]
-    await _start_clients(cluster, fault, {"rate_per_s": rate_per_s})
+    await _start_clients(cluster, fault, {"rate_per_s": compute_rate_per_s(fault.row)})
 
 
 async def _start_clients(cluster: Cluster, fault: Fault, parameters: Table) -> None:
