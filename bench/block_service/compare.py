@@ -27,7 +27,8 @@ def start_server(server: str, directory: Path, port: int) -> subprocess.Popen[by
         subprocess.run(compile_command, cwd=directory, check=True)
         command = ["nbdkit", "--exit-with-parent", "-i127.0.0.1", f"-p{port}", "./plugin.so"]
     else:
-        command = [f"{BIN_DIRECTORY}/qfence-blockd", "--directory=.", f"--listen=127.0.0.1:{port}"]
+        command = [f"{BIN_DIRECTORY}/qfence-blockd", "--directory=.", f"--listen=127.0.0.1:{port}",
+                   "--log-max-mib=0"]
     return subprocess.Popen(command, cwd=directory, stdout=subprocess.DEVNULL,
                             stderr=subprocess.DEVNULL)
 

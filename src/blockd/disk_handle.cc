@@ -58,7 +58,7 @@ void DiskHandle::flush_data(IoCompletion completion) {
 
 Result<Disk*> DiskHandle::admit_client(const nbd::ExportName& name) {
   Result<Disk*> disk = store_.get_disk(name.disk);
-  if (!disk || mode_ == Mode::kAudit) {
+  if (!disk || mode_ == Mode::kAudit || name.is_read_only) {
     return disk;
   }
   const nbd::ExportName& owner = (*disk)->owner;
@@ -83,7 +83,7 @@ Status DiskHandle::attach_disk() {
 }
 
 void DiskHandle::raise_epoch_if_newer() {
-  if (name_.epoch > disk_->owner.epoch) {
+  if (!name_.is_read_only && name_.epoch > disk_->owner.epoch) {
     store_.set_owner(*disk_, name_);
   }
 }
@@ -91,7 +91,8 @@ void DiskHandle::raise_epoch_if_newer() {
 // The check and the write run on the thread that changes owners, so no open can come between them.
 std::uint32_t DiskHandle::apply_write(std::uint64_t offset, std::string_view data) {
   const bool is_permitted =
-      mode_ == Mode::kAudit || classify_claim(disk_->owner, name_) == Claim::kOwner;
+      !name_.is_read_only &&
+      (mode_ == Mode::kAudit || classify_claim(disk_->owner, name_) == Claim::kOwner);
   const std::uint32_t error =
       is_permitted ? image_->write_range(offset, data) : nbd::kErrorPermission;
   log_.append_row("write", name_, error == nbd::kSuccess, offset, data);

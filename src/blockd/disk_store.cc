@@ -8,22 +8,6 @@
 #include "system/files.h"
 
 namespace qfence::blockd {
-namespace {
-
-// Creates `path` and its missing ancestors so that they survive a power loss.
-Status create_durable_directory(const std::filesystem::path& path) {
-  if (::access(path.c_str(), F_OK) == 0) {
-    return {};
-  }
-  QFENCE_RETURN_IF_ERROR(create_durable_directory(path.parent_path()));
-  const FileDescriptor parent(::open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-  if ((::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) || ::fsync(parent.get()) != 0) {
-    return make_errno_error("create " + path.string());
-  }
-  return {};
-}
-
-}  // namespace
 
 DiskStore::DiskStore(std::filesystem::path directory, std::uint64_t default_disk_size)
     : directory_(std::move(directory)), default_disk_size_(default_disk_size) {}

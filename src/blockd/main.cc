@@ -17,6 +17,7 @@ struct Arguments {
   std::string listen_address = "127.0.0.1:10809";
   std::string mode = "enforce";
   std::string log_path;
+  std::uint64_t log_max_mib = 64;
   std::uint64_t disk_size_mib = 1024;
   std::vector<std::string> allowed_networks;
   std::string tls_directory;
@@ -32,6 +33,11 @@ void define_options(CLI::App& parser, Arguments& arguments) {
       ->check(CLI::IsMember({"enforce", "audit"}))
       ->capture_default_str();
   parser.add_option("--log", arguments.log_path, "Writer log; default DIRECTORY/writes.csv");
+  parser
+      .add_option("--log-max-mib", arguments.log_max_mib,
+                  "Size at which the log is rotated; 0: never")
+      ->check(CLI::Range(0, 1 << 30))
+      ->capture_default_str();
   parser.add_option("--disk-size-mib", arguments.disk_size_mib, "Size of a new disk")
       ->check(CLI::Range(1, 1 << 30))
       ->capture_default_str();
@@ -50,6 +56,7 @@ Result<ServerOptions> make_server_options(const Arguments& arguments) {
   ServerOptions options{.listen_address = *address,
                         .directory = arguments.directory,
                         .log_path = arguments.log_path,
+                        .log_max_bytes = arguments.log_max_mib << 20,
                         .mode = arguments.mode == "audit" ? Mode::kAudit : Mode::kEnforce,
                         .default_disk_size = arguments.disk_size_mib << 20,
                         .tls_directory = arguments.tls_directory};

@@ -13,8 +13,11 @@ constexpr std::size_t kIdleCapacityBytes = 1 << 16;
 constexpr std::uint32_t kMinimumBlockBytes = 1;
 constexpr std::uint32_t kPreferredBlockBytes = 4096;
 constexpr std::uint16_t kHandshakeFlags = nbd::kFlagFixedNewstyle | nbd::kFlagNoZeroes;
-constexpr std::uint16_t kTransmissionFlags =
-    nbd::kTransmissionHasFlags | nbd::kTransmissionSendFlush | nbd::kTransmissionSendFua;
+
+std::uint16_t get_transmission_flags(const nbd::ExportName& name) {
+  return nbd::kTransmissionHasFlags | nbd::kTransmissionSendFlush | nbd::kTransmissionSendFua |
+         (name.is_read_only ? nbd::kTransmissionReadOnly : 0);
+}
 
 // Returns the export name in the data of NBD_OPT_GO or NBD_OPT_INFO, if the lengths are consistent.
 std::optional<std::string_view> decode_export_selection(std::string_view data) {
@@ -161,12 +164,13 @@ void NbdSession::open_by_export_name(std::string_view data) {
     phase_ = Phase::kClosed;
     return;
   }
+  transmission_flags_ = get_transmission_flags(*name);
   is_waiting_ = true;
   backend_.open_export(*name, [this](const Result<std::uint64_t>& export_size) {
     phase_ = export_size ? Phase::kTransmission : Phase::kClosed;
     if (export_size) {
       export_size_ = *export_size;
-      append_integers(output_, export_size_, kTransmissionFlags);
+      append_integers(output_, export_size_, transmission_flags_);
       output_.append(omits_padding_ ? 0 : nbd::kExportPaddingBytes, '\0');
     }
     finish_operation();
@@ -183,8 +187,11 @@ void NbdSession::select_export(std::uint32_t option, std::string_view data) {
   if (!name) {
     append_option_reply(
         option, nbd::kReplyErrorUnknownExport,
-        "expected the export name DISK/epoch=N/host=HOST[/instance=ID][/standby=1]");
-  } else if (option == nbd::kOptionInfo) {
+        "expected the export name DISK/epoch=N/host=HOST[/instance=ID][/standby=1][/readonly=1]");
+    return;
+  }
+  transmission_flags_ = get_transmission_flags(*name);
+  if (option == nbd::kOptionInfo) {
     finish_selection(option, backend_.query_export(*name));
   } else {
     is_waiting_ = true;
@@ -201,7 +208,7 @@ void NbdSession::finish_selection(std::uint32_t option, const Result<std::uint64
     return;
   }
   std::string export_info;
-  append_integers(export_info, nbd::kInfoExport, *export_size, kTransmissionFlags);
+  append_integers(export_info, nbd::kInfoExport, *export_size, transmission_flags_);
   append_option_reply(option, nbd::kReplyInfo, export_info);
   std::string block_info;
   append_integers(block_info, nbd::kInfoBlockSize, kMinimumBlockBytes, kPreferredBlockBytes,

@@ -60,6 +60,7 @@ class NbdSession {
   bool is_tls_started_ = false;
   bool is_waiting_ = false;
   bool is_processing_ = false;
+  std::uint16_t transmission_flags_ = 0;
   std::uint64_t export_size_ = 0;
   std::string input_;
   std::string output_;

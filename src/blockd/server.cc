@@ -39,7 +39,7 @@ Result<SocketAddress> Server::start_listening() {
   set_socket_option(listener_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(listener_.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   QFENCE_RETURN_IF_ERROR(store_.open_directory());
-  QFENCE_RETURN_IF_ERROR(log_.open_file(options_.log_path));
+  QFENCE_RETURN_IF_ERROR(log_.open_file(options_.log_path, options_.log_max_bytes));
   poller_.add_descriptor(listener_.get(), EPOLLIN);
   for (const int descriptor : store_.get_descriptors()) {
     poller_.add_descriptor(descriptor, EPOLLIN);

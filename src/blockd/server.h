@@ -14,6 +14,7 @@ struct ServerOptions {
   SocketAddress listen_address;
   std::filesystem::path directory;
   std::filesystem::path log_path;
+  std::uint64_t log_max_bytes = 0;  // 0 disables rotation.
   Mode mode = Mode::kEnforce;
   std::uint64_t default_disk_size = 0;
   std::vector<IpNetwork> allowed_networks;  // Empty admits every client address.

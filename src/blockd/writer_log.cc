@@ -9,13 +9,15 @@
 
 namespace qfence::blockd {
 
-Status WriterLog::open_file(const std::filesystem::path& path) {
+Status WriterLog::open_file(const std::filesystem::path& path, std::uint64_t max_bytes) {
   constexpr std::string_view kHeader =
       "time_ns,op,disk,host,instance,epoch,result,standby,offset,length,marker\n";
   file_.reset(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!file_.is_open()) {
     return make_errno_error("open " + path.string());
   }
+  path_ = path;
+  max_bytes_ = is_regular_file(std::filesystem::symlink_status(path)) ? max_bytes : 0;
   off_t size = ::lseek(file_.get(), 0, SEEK_END);
   if (size <= 0) {
     return write_all(file_.get(), kHeader);
@@ -36,6 +38,9 @@ Status WriterLog::open_file(const std::filesystem::path& path) {
 
 void WriterLog::append_row(std::string_view operation, const nbd::ExportName& client,
                            bool is_accepted, std::uint64_t offset, std::string_view data) {
+  if (client.is_read_only) {
+    return;
+  }
   const std::size_t length = data.size();
   const auto marker = length < sizeof(std::uint64_t) ? 0 : nbd::take_integer<std::uint64_t>(data);
   fmt::format_to(std::back_inserter(buffer_), "{},{},{},{},{},{},{},{:d},{},{},{}\n",
@@ -45,11 +50,22 @@ void WriterLog::append_row(std::string_view operation, const nbd::ExportName& cl
 }
 
 Status WriterLog::flush_rows() {
+  if (!buffer_.empty() && max_bytes_ != 0 &&
+      std::cmp_greater_equal(::lseek(file_.get(), 0, SEEK_END), max_bytes_)) {
+    QFENCE_RETURN_IF_ERROR(rotate_file());
+  }
   if (!write_all(file_.get(), buffer_)) {
     return make_errno_error("append to the writer log");
   }
   buffer_.clear();
   return {};
+}
+
+Status WriterLog::rotate_file() {
+  if (::rename(path_.c_str(), (path_.string() + ".1").c_str()) != 0 && errno != ENOENT) {
+    return make_errno_error("rotate " + path_.string());
+  }
+  return open_file(path_, max_bytes_);
 }
 
 }  // namespace qfence::blockd

@@ -30,6 +30,17 @@ class ChunkedMap {
     buckets_.get_mutable(get_bucket_index(key)).get_mutable().emplace_back(key, std::move(value));
   }
 
+  // Inserts a default value if `key` is absent.
+  Value& get_mutable(std::string_view key) {
+    auto& entries = buckets_.get_mutable(get_bucket_index(key)).get_mutable();
+    for (auto& [stored_key, value] : entries) {
+      if (stored_key == key) {
+        return value;
+      }
+    }
+    return entries.emplace_back(key, Value()).second;
+  }
+
   void erase(std::string_view key) {
     std::erase_if(buckets_.get_mutable(get_bucket_index(key)).get_mutable(),
                   [&](const auto& entry) { return entry.first == key; });

@@ -65,6 +65,20 @@ Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& 
   return {};
 }
 
+Status check_disk_claims(const ClusterState& state, VmId id, const VmSpec& spec) {
+  for (const WritableDisk& disk : collect_writable_disks(spec)) {
+    if (const VmId other = state.get_data().disk_claims.find_conflict(id, disk); other.is_set()) {
+      return make_error(ErrorCode::kConflict,
+                        "VM {0}: disk {1} is also writable by VM {2}; use another disk, stop {2} "
+                        "and remove the disk from its libvirt_xml first, or, outside the block "
+                        "service, mark it <shareable/> in both VMs",
+                        spec.name(), sanitize_text(disk.identity),
+                        state.find_vm(other)->get_name());
+    }
+  }
+  return {};
+}
+
 std::shared_ptr<const VmSpec> make_stored_spec(const VmSpec& spec) {
   auto stored = std::make_shared<VmSpec>(fill_vm_defaults(spec));
   stored->clear_enabled();
@@ -116,6 +130,8 @@ Status create_vm(Transaction& transaction, const VmSpec& spec) {
 Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
   for (const VmSpec& spec : command.vms()) {
     const Vm* existing = transaction.get_state().find_vm(spec.name());
+    QFENCE_RETURN_IF_ERROR(check_disk_claims(transaction.get_state(),
+                                             existing != nullptr ? existing->id : VmId(), spec));
     QFENCE_RETURN_IF_ERROR(existing != nullptr ? change_vm(transaction, *existing, spec)
                                                : create_vm(transaction, spec));
   }
@@ -127,7 +143,7 @@ Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& c
 
 Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command) {
   QFENCE_RETURN_IF_ERROR(check_definitions(transaction.get_state(), command));
-  // Adoptions and rules can be checked only against the changed state, so a refusal rolls back.
+  // Disks, adoptions and rules are checked against the changed state, so a refusal rolls back.
   StateData previous_data = transaction.get_data();
   ApplyResult previous_result = transaction.get_result();
   Status status = apply_definitions(transaction, command);

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "cluster/chunked_map.h"
 #include "cluster/chunked_table.h"
+#include "cluster/disk_claims.h"
 #include "cluster/host.h"
 #include "cluster/rule_set.h"
 #include "cluster/vm.h"
@@ -53,7 +54,7 @@ struct StateData {
   VmId last_vm_id;
   CopyOnWrite<RuleSet> rule_set;
 
-  // A new VM may reuse the disk of a deleted one, so it inherits these maxima over the deleted VMs.
+  // A VM may reuse a disk that another released, so it inherits these maxima over all releases.
   Epoch epoch_floor;
   std::int64_t io_drain_floor_ms = 0;
   // After a restore, no VM starts before the old cluster's leases have expired.
@@ -71,6 +72,7 @@ struct StateData {
   // Indexes, derived from the fields above.
   ChunkedMap<HostId> host_ids;
   ChunkedMap<VmId> vm_ids;
+  DiskClaims disk_claims;
   ChunkedMap<std::size_t> idempotency_indexes;
   std::array<VmIdSet, kVmStateCount> vm_ids_by_state;
   std::array<std::size_t, kVmStateCount> vm_counts{};

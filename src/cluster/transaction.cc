@@ -50,6 +50,7 @@ void add_reservations(StateData& data, const Vm& vm) {
 
 void index_vm(StateData& data, const Vm& vm) {
   data.vm_ids.insert(vm.get_name(), vm.id);
+  data.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
   set_state_membership(data, vm.state, vm.id, true);
   data.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
   ++data.vm_counts_by_size.get_mutable()[vm.get_size()];
@@ -105,6 +106,7 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   ++vm.version;
   result_.changed_vms.push_back(vm.id);
   update_reservations(previous, vm);
+  update_disk_claims(previous, vm);
   data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
   if (vm.state != previous.state) {
     set_state_membership(data_, previous.state, vm.id, false);
@@ -137,6 +139,31 @@ void Transaction::update_reservations(const Assignment& previous, const Vm& vm) 
   }
 }
 
+void Transaction::update_disk_claims(const Assignment& previous, Vm& vm) {
+  if (vm.spec == previous.spec && vm.pending_spec == previous.pending_spec) {
+    return;
+  }
+  data_.disk_claims.remove_claims(
+      vm.id, collect_writable_disks(*previous.spec, previous.pending_spec.get()));
+  data_.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  if (collect_writable_disks(*vm.spec) == collect_writable_disks(*previous.spec)) {
+    return;
+  }
+  // The disks change only between instances, so an instance in vm.host was assigned by this update.
+  const Epoch epoch_floor = data_.epoch_floor;
+  raise_disk_floors(vm);
+  vm.io_drain_end_ms = data_.io_drain_floor_ms;
+  vm.highest_epoch = data_.epoch_floor;
+  if (vm.host.is_set()) {
+    vm.epoch = vm.highest_epoch = std::max(vm.epoch, epoch_floor.get_next());
+  }
+}
+
+void Transaction::raise_disk_floors(const Vm& vm) {
+  data_.epoch_floor = std::max(data_.epoch_floor, vm.highest_epoch);
+  data_.io_drain_floor_ms = std::max(data_.io_drain_floor_ms, vm.io_drain_end_ms);
+}
+
 void Transaction::record_transition(Vm& vm) {
   vm.state_since_ms = data_.cluster_time_ms;
   // The history is almost always shared with a copy, so it is rebuilt in one allocation.
@@ -152,8 +179,8 @@ void Transaction::record_transition(Vm& vm) {
 
 void Transaction::delete_vm(const Vm& vm) {
   emit_vm_event(ClusterEventKind::kVmRemoved, vm);
-  data_.epoch_floor = std::max(data_.epoch_floor, vm.highest_epoch);
-  data_.io_drain_floor_ms = std::max(data_.io_drain_floor_ms, vm.io_drain_end_ms);
+  raise_disk_floors(vm);
+  data_.disk_claims.remove_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
   set_state_membership(data_, vm.state, vm.id, false);
   remove_size(data_, vm.get_size());
   data_.vm_ids.erase(vm.get_name());

@@ -24,7 +24,8 @@ class Transaction {
   template <typename Modifier>
   void update_vm(VmId id, Modifier&& modify) {
     Vm& vm = data_.vms.get_mutable(id.get_value());
-    const Assignment previous{vm.state, vm.host, vm.target_host, vm.epoch, vm.get_size()};
+    const Assignment previous{vm.state,      vm.host, vm.target_host, vm.epoch,
+                              vm.get_size(), vm.spec, vm.pending_spec};
     modify(vm);
     finish_vm_update(previous, vm);
   }
@@ -42,10 +43,14 @@ class Transaction {
     HostId target_host;
     Epoch epoch;
     Resources size;
+    std::shared_ptr<const cluster_pb::VmSpec> spec;
+    std::shared_ptr<const cluster_pb::VmSpec> pending_spec;
   };
 
   void finish_vm_update(const Assignment& previous, Vm& vm);
   void update_reservations(const Assignment& previous, const Vm& vm);
+  void update_disk_claims(const Assignment& previous, Vm& vm);
+  void raise_disk_floors(const Vm& vm);
   void record_transition(Vm& vm);
   void emit_vm_event(ClusterEventKind kind, const Vm& vm);
   void delete_vm(const Vm& vm);

@@ -21,6 +21,11 @@ bool BlockServiceProbe::run_round() {
     }
     return false;
   }
+  if (!has_greeting_ &&
+      !std::string_view(reply.data(), byte_count).starts_with(nbd::kGreetingMagic)) {
+    connect_to_next_shard();
+    return false;
+  }
   is_late_ = false;
   std::string request;
   if (!std::exchange(has_greeting_, true)) {

@@ -8,7 +8,6 @@
 #include "hypervisor/storage_monitor.h"
 #include "hypervisor/watchdog_client.h"
 #include "system/clock.h"
-#include "system/files.h"
 
 namespace qfence {
 namespace {
@@ -23,10 +22,6 @@ HostCheck check_device(const WatchdogInfo& info, Duration lease, Duration stop_b
             fmt::format("{} needs a stop budget of {} ms, more than half of lease_ms={}",
                         info.device, budget_ms, to_milliseconds(lease)),
             "lower qfence-watchdog's --device-timeout-s, use another device, or raise lease_ms"};
-  }
-  if (read_file("/sys/module/softdog/initstate", 64)) {
-    return {"watchdog", false, "the softdog module is loaded; it cannot reset a hung kernel",
-            "load the driver of this machine's hardware watchdog, and unload softdog"};
   }
   return {"watchdog", true,
           fmt::format("{} is in use, with a stop budget of {} ms", info.device, budget_ms)};

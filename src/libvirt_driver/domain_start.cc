@@ -122,7 +122,8 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   }
   const Result<std::string> xml = read_domain_xml(*domain);
   QFENCE_RETURN_IF_ERROR(xml);
-  QFENCE_RETURN_IF_ERROR(check_adopted_xml(*xml, options.storage_enforces_epochs));
+  QFENCE_RETURN_IF_ERROR(
+      check_adopted_xml(*xml, options.owner.epoch, options.storage_enforces_epochs));
   QFENCE_RETURN_IF_ERROR(check_size(options, *xml));
   Result<Process> process = find_qemu_process(options, *domain);
   QFENCE_RETURN_IF_ERROR(process);

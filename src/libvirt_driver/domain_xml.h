@@ -25,8 +25,8 @@ struct DomainOwner {
 Result<std::string> prepare_launch_xml(const std::string& xml, const std::string& vm_name,
                                        const DomainOwner& owner, bool storage_enforces_epochs);
 
-// Applies the checks of prepare_launch_xml() to the XML of a running domain.
-Status check_adopted_xml(const std::string& xml, bool storage_enforces_epochs);
+// Applies the checks of prepare_launch_xml() to a running domain that is adopted at `epoch`.
+Status check_adopted_xml(const std::string& xml, Epoch epoch, bool storage_enforces_epochs);
 
 // Returns the XML of a running domain of `source`, changed to open its disks as target's standby.
 Result<std::string> prepare_target_xml(const std::string& xml, const DomainOwner& source,

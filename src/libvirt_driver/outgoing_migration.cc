@@ -29,9 +29,10 @@ Status migrate_domain(const LibvirtDriverOptions& options, const std::string& ar
             return prepare_target_xml(xml, options.owner, target);
           });
   QFENCE_RETURN_IF_ERROR(target_xml);
-  // Tunnelling gives the guest's memory the encryption of the libvirt connection.
-  constexpr unsigned int kFlags =
-      VIR_MIGRATE_LIVE | VIR_MIGRATE_PAUSED | VIR_MIGRATE_PEER2PEER | VIR_MIGRATE_TUNNELLED;
+  // Tunnelling gives the guest's memory the encryption of the libvirt connection. Without
+  // auto-convergence, a guest that dirties memory faster than bandwidth_mib_s migrates forever.
+  constexpr unsigned int kFlags = VIR_MIGRATE_LIVE | VIR_MIGRATE_PAUSED | VIR_MIGRATE_PEER2PEER |
+                                  VIR_MIGRATE_TUNNELLED | VIR_MIGRATE_AUTO_CONVERGE;
   if (virDomainMigrateToURI2(domain->get(), target_uri.c_str(), nullptr, target_xml->c_str(),
                              kFlags, nullptr, bandwidth_mib_s) != 0) {
     return make_libvirt_error("migrate to " + target.host);

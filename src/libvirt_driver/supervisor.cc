@@ -17,6 +17,7 @@ constexpr Duration kRetryInterval = 20ms;
 // A domain that has never run is given up after this time, so that the VM can start anew.
 constexpr Duration kFirstResumeTimeout = 20s;
 constexpr Duration kMigrationResultTimeout = 5s;
+constexpr Duration kIoErrorPollInterval = 2s;
 
 // Does not wait for a thread that is blocked in libvirt.
 [[noreturn]] void exit_with_line(const std::string& line) {
@@ -39,6 +40,9 @@ class Supervisor {
       : options_(options), control_(control), qemu_(std::move(qemu)) {}
 
   void request_resume() {
+    if (!has_run_) {
+      qemu_.enable_reset_on_exit();  // A migration target opens its disks after it is attached.
+    }
     should_resume_ = true;
     resume_deadline_ = read_monotonic_time() + kFirstResumeTimeout;
   }
@@ -47,8 +51,10 @@ class Supervisor {
     while (!qemu_.has_exited()) {
       collect_migration(0s);
       continue_resume();
+      poll_io_error();
       const bool is_busy = should_resume_ || migration_.valid() || !send_arguments_.empty();
-      control_.wait_for_line(is_busy ? kRetryInterval : 1h, qemu_.get_descriptor());
+      control_.wait_for_line(is_busy ? kRetryInterval : kIoErrorPollInterval,
+                             qemu_.get_descriptor());
       handle_line(control_.take_line());
       if (!send_arguments_.empty() && !should_resume_ && !migration_.valid()) {
         migration_ = std::async(std::launch::async, migrate_domain, options_,
@@ -63,6 +69,7 @@ class Supervisor {
   void handle_line(const std::string& line) {
     if (line.starts_with("send ")) {
       send_arguments_ = line.substr(line.find(' '));
+      may_run_ = false;
     } else if (line == "resume") {
       send_arguments_.clear();
       request_resume();
@@ -86,6 +93,15 @@ class Supervisor {
     int state = VIR_DOMAIN_NOSTATE;
     virDomainGetState(domain, &state, nullptr, 0);
     return state == VIR_DOMAIN_RUNNING ? 0 : virDomainResume(domain);
+  }
+
+  static int resume_after_io_error(virDomain* domain) {
+    int state = VIR_DOMAIN_NOSTATE;
+    int reason = 0;
+    virDomainGetState(domain, &state, &reason, 0);
+    return state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_IOERROR
+               ? virDomainResume(domain)
+               : 0;
   }
 
   static std::optional<Status> take_result(std::future<Status>& call, Duration timeout) {
@@ -119,9 +135,21 @@ class Supervisor {
     if (result && *result) {
       should_resume_ = false;
       has_run_ = true;
+      may_run_ = send_arguments_.empty();
       ControlChannel::send_line("running");
     } else if (!has_run_ && read_monotonic_time() > resume_deadline_) {
       exit_with_line("error " + (result ? result->error().message : "the domain did not resume"));
+    }
+  }
+
+  // QEMU pauses a guest on a full disk, and with error_policy='stop' on any I/O error. Resuming it
+  // repeats the failed requests.
+  void poll_io_error() {
+    take_result(io_error_check_, 0s);
+    const MonotonicTime now = read_monotonic_time();
+    if (may_run_ && !io_error_check_.valid() && now >= next_io_error_check_time_) {
+      next_io_error_check_time_ = now + kIoErrorPollInterval - kRetryInterval;
+      io_error_check_ = start_call(resume_after_io_error, "resume the domain");
     }
   }
 
@@ -129,12 +157,15 @@ class Supervisor {
   ControlChannel& control_;
   Process qemu_;
   bool has_run_ = options_.is_adoption;
+  bool may_run_ = options_.is_adoption;  // False from "send" until the next "resume".
   bool should_resume_ = false;
+  MonotonicTime next_io_error_check_time_;
   MonotonicTime resume_deadline_;
   std::string send_arguments_;  // Of a migration that has not begun.
   std::future<Status> migration_;
   std::future<Status> cancellation_;
   std::future<Status> resumption_;
+  std::future<Status> io_error_check_;
 };
 
 Result<Process> start_domain(const LibvirtDriverOptions& options, ControlChannel& control) {

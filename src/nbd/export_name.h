@@ -1,7 +1,7 @@
 #pragma once
 
 // NBD has no field for an owner, so the export name carries it:
-//   DISK/epoch=N/host=HOST[/instance=ID][/standby=1]
+//   DISK/epoch=N/host=HOST[/instance=ID][/standby=1][/readonly=1]
 
 #include <algorithm>
 #include <charconv>
@@ -22,6 +22,8 @@ struct ExportName {
   std::string instance;
   // A migration target: the disk's epoch is raised at the first write instead of at the open.
   bool is_standby = false;
+  // A reader: it is admitted at any epoch, never owns the disk, and cannot write.
+  bool is_read_only = false;
 
   bool operator==(const ExportName&) const = default;
 };
@@ -40,7 +42,7 @@ inline bool is_valid_identifier(std::string_view text) {
 inline std::string format_export_name(const ExportName& name) {
   return name.disk + "/epoch=" + std::to_string(name.epoch) + "/host=" + name.host +
          (name.instance.empty() ? "" : "/instance=" + name.instance) +
-         (name.is_standby ? "/standby=1" : "");
+         (name.is_standby ? "/standby=1" : "") + (name.is_read_only ? "/readonly=1" : "");
 }
 
 // Stores one KEY=VALUE component in `name`. Returns false if it is unknown, invalid or repeated.
@@ -60,6 +62,10 @@ inline bool parse_export_attribute(std::string_view attribute, ExportName& name)
   }
   if (attribute == "standby=1" && !name.is_standby) {
     name.is_standby = true;
+    return true;
+  }
+  if (attribute == "readonly=1" && !name.is_read_only) {
+    name.is_read_only = true;
     return true;
   }
   return false;

@@ -33,6 +33,7 @@ constexpr std::uint16_t kFlagFixedNewstyle = 1 << 0;
 constexpr std::uint16_t kFlagNoZeroes = 1 << 1;
 
 constexpr std::uint16_t kTransmissionHasFlags = 1 << 0;
+constexpr std::uint16_t kTransmissionReadOnly = 1 << 1;
 constexpr std::uint16_t kTransmissionSendFlush = 1 << 2;
 constexpr std::uint16_t kTransmissionSendFua = 1 << 3;
 

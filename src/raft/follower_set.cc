@@ -91,8 +91,8 @@ DiskTrust FollowerSet::get_counted_trust(HostId follower, const Replicator& repl
 
 // The delay lets a voter that knows a higher term depose this leader before it commits on disks
 // that may have forgotten that term.
-DiskTrust FollowerSet::get_commit_trust(HostId follower, const Replicator& replicator) const {
-  const DiskTrust trust = get_counted_trust(follower, replicator);
+DiskTrust FollowerSet::get_commit_trust(const Replicator& replicator) const {
+  const DiskTrust trust = replicator.get_trust();
   const MonotonicTime contact_time = replicator.get_boot_contact_time();
   const bool is_delayed = trust == DiskTrust::kUnverified && contact_time >= cold_start_end_time_ &&
                           context_.now < contact_time + context_.get_cold_start_delay();
@@ -100,6 +100,11 @@ DiskTrust FollowerSet::get_commit_trust(HostId follower, const Replicator& repli
 }
 
 LogIndex FollowerSet::find_quorum_index() const {
+  return std::max(find_quorum_index(HostId()),
+                  joining_voter_.is_set() ? find_quorum_index(joining_voter_) : LogIndex());
+}
+
+LogIndex FollowerSet::find_quorum_index(HostId credited_voter) const {
   const LogIndex commit_index = context_.log.get_commit_index();
   std::vector<VoterProgress> voters;
   voters.reserve(replicators_.size() + 2);
@@ -110,15 +115,18 @@ LogIndex FollowerSet::find_quorum_index() const {
   for (const auto& [follower, replicator] : replicators_) {
     const LogIndex index =
         std::max(replicator.get_durable_index(),
-                 follower == joining_voter_ ? context_.log.get_latest_configuration().position.index
+                 follower == credited_voter ? context_.log.get_latest_configuration().position.index
                                             : LogIndex());
     if (index > commit_index) {
-      voters.push_back({index.get_value(), get_commit_trust(follower, replicator)});
+      voters.push_back({index.get_value(), follower == credited_voter
+                                               ? DiskTrust::kVerified
+                                               : get_commit_trust(replicator)});
     }
   }
-  return std::max(commit_index,
-                  LogIndex(find_quorum_value(std::move(voters), context_.make_tally(),
-                                             std::mem_fn(&QuorumTally::has_any_quorum))));
+  const auto is_quorum =
+      credited_voter.is_set() ? &QuorumTally::has_majority : &QuorumTally::has_any_quorum;
+  return std::max(commit_index, LogIndex(find_quorum_value(std::move(voters), context_.make_tally(),
+                                                           std::mem_fn(is_quorum))));
 }
 
 std::uint64_t FollowerSet::find_confirmed_round() const {

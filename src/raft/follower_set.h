@@ -36,8 +36,10 @@ class FollowerSet {
   HostId select_successor(const std::vector<HostId>& targets) const;
 
  private:
+  // credited_voter is joining_voter_, or unset.
+  LogIndex find_quorum_index(HostId credited_voter) const;
   DiskTrust get_counted_trust(HostId follower, const Replicator& replicator) const;
-  DiskTrust get_commit_trust(HostId follower, const Replicator& replicator) const;
+  DiskTrust get_commit_trust(const Replicator& replicator) const;
 
   RaftContext& context_;
   std::map<HostId, Replicator> replicators_;
@@ -47,7 +49,8 @@ class FollowerSet {
   // only after that entry commits, so the entry does not wait for it; and it counts before it has
   // recovered, or one voter could never add a second. This is safe because the other members of
   // such a quorum are a majority of the previous configuration, and so intersect every majority, of
-  // either configuration, that can elect the next leader.
+  // either configuration, that can elect the next leader. That argument needs verified disks, so
+  // the credit never completes the cold quorum of a commit.
   HostId joining_voter_;
 };
 

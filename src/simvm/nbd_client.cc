@@ -59,6 +59,10 @@ Reply NbdClient::negotiate_export(std::string_view export_name) {
       return {Outcome::kAccepted};
     }
     if ((type & nbd::kReplyErrorBit) != 0) {
+      // NBD requires a soft disconnect here. The reset at the close would drop an unanswered one.
+      if (send_bytes(nbd::encode_option(nbd::kOptionAbort, ""))) {
+        receive_bytes(header, nbd::kOptionReplyHeaderBytes);
+      }
       return {Outcome::kRefused, payload};
     }
   }

@@ -20,12 +20,8 @@ Result<FileDescriptor> create_private_file(const std::filesystem::path& path) {
 }
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) {
-    return make_error(ErrorCode::kSystem, "cannot create state directory {}: {}",
-                      directory.string(), error.message());
-  }
+  // SQLite synchronizes the directory of the database, but not that directory's own entry.
+  QFENCE_RETURN_IF_ERROR(create_durable_directory(directory));
   Result<FileDescriptor> lock = create_private_file(directory / "raft.lock");
   if (lock && ::flock(lock->get(), LOCK_EX | LOCK_NB) != 0) {
     return make_error(ErrorCode::kConflict,

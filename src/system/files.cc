@@ -49,6 +49,19 @@ Status write_all(int descriptor, std::string_view bytes) {
   return {};
 }
 
+Status create_durable_directory(const std::filesystem::path& path) {
+  if (path.empty() || ::access(path.c_str(), F_OK) == 0) {
+    return {};
+  }
+  const std::filesystem::path parent_path = std::filesystem::absolute(path).parent_path();
+  QFENCE_RETURN_IF_ERROR(create_durable_directory(parent_path));
+  const FileDescriptor parent(::open(parent_path.c_str(), O_RDONLY | O_CLOEXEC));
+  if ((::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) || ::fsync(parent.get()) != 0) {
+    return make_errno_error("create " + path.string());
+  }
+  return {};
+}
+
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
                              mode_t mode) {
   std::string temporary_path = path.string() + ".XXXXXX";

@@ -19,6 +19,9 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t max
 // Writes all of `bytes` to a blocking descriptor.
 Status write_all(int descriptor, std::string_view bytes);
 
+// Creates `path` and its missing ancestors so that they survive a power loss.
+Status create_durable_directory(const std::filesystem::path& path);
+
 // Replaces the file durably: after a power loss it has either its old or its new content.
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
                              mode_t mode = 0600);

@@ -43,6 +43,31 @@ class StandInTimer : public ResetTimer {
   timer_t timer_;
 };
 
+Status check_device(const std::string& path, const watchdog_info& info) {
+  const auto refuse = [&](std::string_view problem) {
+    return make_error(ErrorCode::kInvalidArgument, "{} {}; pass another --device", path, problem);
+  };
+  const std::string identity(std::begin(info.identity), std::ranges::find(info.identity, 0));
+  if (identity == "Software Watchdog") {
+    return refuse("is softdog, which cannot reset a hung kernel");
+  }
+  if ((info.options & WDIOF_ALARMONLY) != 0) {
+    return refuse("has WDIOF_ALARMONLY, so it does not reset the host");
+  }
+  // ipmi_watchdog reports no options, although it implements magic close.
+  if (identity == "IPMI") {
+    const std::string action =
+        read_file("/sys/module/ipmi_watchdog/parameters/action", 64).value_or("");
+    return action.starts_with("reset") || action.starts_with("power_")
+               ? Status()
+               : refuse("does not reset the host unless ipmi_watchdog has action=reset");
+  }
+  if ((info.options & WDIOF_MAGICCLOSE) == 0) {
+    return refuse("lacks WDIOF_MAGICCLOSE, so a crash of qfence-watchdog would stop it");
+  }
+  return {};
+}
+
 class DeviceTimer : public ResetTimer {
  public:
   explicit DeviceTimer(FileDescriptor device) : device_(std::move(device)) {}
@@ -52,11 +77,9 @@ class DeviceTimer : public ResetTimer {
     if (::ioctl(device_.get(), WDIOC_GETSUPPORT, &info) != 0) {
       return make_errno_error(fmt::format("use {} as a watchdog device", path));
     }
-    if ((info.options & WDIOF_MAGICCLOSE) == 0) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} lacks WDIOF_MAGICCLOSE, so a crash of qfence-watchdog would stop it; "
-                        "pass another --device",
-                        path);
+    if (Status status = check_device(path, info); !status) {
+      stop_timer();
+      return status;
     }
     // A device may round or refuse the value; only the one that it reports back counts.
     ::ioctl(device_.get(), WDIOC_SETTIMEOUT, &timeout_s);

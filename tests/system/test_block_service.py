@@ -1,5 +1,6 @@
 """qfence-blockd against a minimal NBD client, qemu-io and fio."""
 
+import csv
 import errno
 import random
 import resource
@@ -226,3 +227,32 @@ def test_tls_admits_only_clients_of_its_certificate_authority(start_service, tmp
     assert not service.read_rows()
     result = run_qemu_io(own)
     assert result.returncode == 0, result.stdout
+
+
+def test_reader_neither_takes_ownership_nor_writes(service):
+    owner = service.open_export("db/epoch=5/host=a")
+    for epoch in (1, 5, 9):
+        reader = service.open_export(f"db/epoch={epoch}/host=a/readonly=1")
+        assert owner.write_data(b"kept") == 0
+        assert reader.write_data(b"lost") == errno.EPERM
+        assert reader.read_data(4) == b"kept"
+    assert len(service.read_rows(op="open")) == 1
+    uri = f"nbd://{service.address}/db/epoch=1/host=b/readonly=1"
+    assert run_command("qemu-io", "-r", "-f", "raw", "-c", "read 0 512", uri).returncode == 0
+    assert run_command("qemu-io", "-f", "raw", "-c", "read 0 512", uri).returncode != 0
+
+
+def test_log_is_rotated_at_its_size_limit(start_service):
+    service = start_service("--log-max-mib", 1)
+    client = service.open_export(f"{'d' * 128}/epoch=1/host={'h' * 128}")
+    write_count = 6000  # More than 2 MiB of rows.
+    for marker in range(write_count):
+        client.send_request(nbd.WRITE, 0, 8, marker.to_bytes(8, "big"))
+        if marker % 100 == 99:
+            assert not any(client.receive_error() for _ in range(100))
+    paths = sorted(service.directory.glob("writes.csv*"), reverse=True)
+    assert [path.name for path in paths] == ["writes.csv.1", "writes.csv"]
+    assert all(path.stat().st_size < 1.1 * 2**20 for path in paths)
+    markers = [int(row["marker"]) for path in paths
+               for row in csv.DictReader(path.read_text().splitlines())]
+    assert markers[0] > 0 and markers == list(range(markers[0], write_count))

@@ -12,7 +12,7 @@ from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
 from qfence_lab.processes import get_process_state, get_program_path
-from vm_processes import list_vm_processes, wait_for_writer
+from vm_processes import list_vm_processes, read_instances, wait_for_writer
 
 
 @pytest.fixture
@@ -148,3 +148,25 @@ def test_inspection_counts_unmanaged_domains_and_removes_orphans(start_lab):
          "--lock-directory", host.runtime_directory / "domains"], text=True)
     assert unmanaged_size == "16 1\n"
     wait_until(lambda: run_virsh(lab, "r2-h1", "list", "--name") == ["unmanaged"])
+
+
+def test_guest_sees_no_error_while_block_service_restarts(lab):
+    epoch = wait_for_writer(lab, "vm-1").epoch
+    lab.inject("crash_storage", for_s=8)
+    wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", "vm-1") == ["paused"])
+    instance = wait_for_writer(lab, "vm-1")
+    assert instance.epoch == epoch
+    # The guest does not repeat a failed write, so an error would skip a marker.
+    assert len(instance.write_times_ns) > instance.last_marker - instance.first_marker
+
+
+def test_refuses_second_vm_on_disk_but_shares_read_only_export(lab):
+    wait_for_writer(lab, "vm-1")
+    xml, _ = create_file_guest(lab, "first")
+    add_vm(lab, "first", xml, enabled=False)
+    assert not lab.send_request("POST", "/v1/vms", {
+        "name": "second", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}).is_ok
+    add_vm(lab, "reader", make_domain_xml("reader", """<disk type='network'><readonly/>
+        <source protocol='nbd' name='vm-1'/><target dev='vda' bus='virtio'/></disk>"""))
+    wait_for_state(lab, "reader", "running")
+    assert len(read_instances(lab, "vm-1")) == 1

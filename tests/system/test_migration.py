@@ -1,6 +1,7 @@
 """Live migration with both drivers: one writer throughout, and the VM ends up running."""
 
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -56,6 +57,9 @@ def test_guest_keeps_running_if_libvirtd_dies_during_capped_transfer(start_lab, 
     wait_until(lambda: len(list_vm_processes(lab)) == 2)
     time.sleep(2)
     assert lab.get_vms()["vm-1"]["state"] == "migrating"
+    assert b'{"state":true,"capability":"auto-converge"}' in subprocess.check_output(
+        ["virsh", "-c", lab.cluster.hypervisor.get_uri(lab.hosts["r1-h1"]),
+         "qemu-monitor-command", "vm-1", "query-migrate-capabilities"])
     send_signal(lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts[victim]), signal.SIGKILL)
     assert wait_for_writer(lab, "vm-1", "r1-h1").epoch == epoch
     wait_until(lambda: len(list_vm_processes(lab)) == 1)
@@ -111,11 +115,26 @@ class HeldMigration:
             send_signal(pid, signal.SIGSTOP)
 
 
-def assert_not_restarted(evidence, migration):
-    """The last writer is the source's original instance, or the one that it migrated to."""
+def list_successors(evidence, migration):
+    """Returns how each writer after the source started: "migrated" or "restarted"."""
     writers = [instance for instance in evidence.instances[migration.vm] if instance.write_times_ns]
-    source_index = [instance.host for instance in writers].index(migration.source)
-    assert all(instance.is_standby for instance in writers[source_index + 1:]), migration.vm
+    writers = writers[[instance.host for instance in writers].index(migration.source):]
+    for predecessor, writer in zip(writers, writers[1:]):
+        assert not writer.is_standby or writer.first_marker == predecessor.last_marker + 1
+    return ["migrated" if writer.is_standby else "restarted" for writer in writers[1:]]
+
+
+def list_expected_successors(step, victim, action):
+    """Returns the permitted results of list_successors()."""
+    if victim == "leader":
+        return [[], ["migrated"]] if step in STEPS[:3] else [["migrated"]]
+    if victim == "source":
+        # Only the source's committed report proves that the target has the final state.
+        return [["migrated"]] if step == "stop_committed" else [["restarted"]]
+    if step in STEPS[3:]:
+        return [["restarted"], ["migrated", "restarted"]]
+    # A partition does not stop migration traffic, so the transfer may complete before the fence.
+    return [[], ["restarted"]] if action == "partition" and step != "requested" else [[]]
 
 
 def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
@@ -147,13 +166,9 @@ def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
                description="the end of every abandoned source and target")
     evidence = lab.stop()
     assert evidence.get_fenced_hosts() == set(victims)
-    # Only the source's report proves that the target has the final state. A partition does not
-    # stop migration traffic, so a transfer to a ready target completes before that is fenced.
-    steps_without_restart = {"leader": STEPS, "source": ["stop_committed"],
-                             "target": STEPS[:1] if action == "partition" else STEPS[:3]}[victim]
     for migration, step in zip(migrations, steps):
-        if step in steps_without_restart:
-            assert_not_restarted(evidence, migration)
+        expected_successors = list_expected_successors(step, victim, action)
+        assert list_successors(evidence, migration) in expected_successors, step
 
 
 @pytest.mark.parametrize("action", ["crash", "pause", "partition"])

@@ -1,12 +1,15 @@
 """qfence-simvm against qfence-blockd."""
 
 import signal
+import socket
+import struct
 import subprocess
 from contextlib import ExitStack
 
 import pytest
 
-from block_service import TIMEOUT_S, BlockService, read_line
+from block_service import (OPTION_ABORT, REPLY_POLICY, TIMEOUT_S, BlockService, read_line,
+                           receive_exactly)
 from qfence_lab.live import wait_until
 
 
@@ -130,3 +133,18 @@ def test_bad_option_is_named(service, option, value):
     vm = service.start_vm(1, option, value)
     assert option in read_line(vm)
     assert vm.wait(TIMEOUT_S) == 2
+
+
+def test_refused_open_ends_with_soft_disconnect(service):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(TIMEOUT_S)
+        vm = service.start_vm(1, address=f"127.0.0.1:{listener.getsockname()[1]}")
+        with listener.accept()[0] as connection:
+            connection.settimeout(TIMEOUT_S)
+            connection.sendall(b"NBDMAGICIHAVEOPT\0\1")
+            *_, option, length = struct.unpack(">IQII", receive_exactly(connection, 20))
+            receive_exactly(connection, length)
+            connection.sendall(struct.pack(">QIII", 0x3e889045565a9, option, REPLY_POLICY, 0))
+            assert receive_exactly(connection, 16) == b"IHAVEOPT" + struct.pack(
+                ">II", OPTION_ABORT, 0)
+    assert vm.wait(TIMEOUT_S) == 4

@@ -1,4 +1,4 @@
-"""qfence-watchdog with Linux's i6300esb driver. The device exists only inside a QEMU guest."""
+"""qfence-watchdog with Linux's drivers. The devices exist only inside a QEMU guest."""
 
 import fcntl
 import re
@@ -11,7 +11,8 @@ import pytest
 
 from qfence_lab.processes import get_program_path
 
-MODULES = ("watchdog.ko", "i6300esb.ko")
+MODULES = ("watchdog.ko", "i6300esb.ko", "softdog.ko", "ipmi_msghandler.ko", "ipmi_si.ko",
+           "ipmi_watchdog.ko")
 
 
 def run_command(*command, **options):
@@ -27,7 +28,7 @@ def download_kernel(cache_directory):
         run_command("apt-get", "download", re.search(r"linux-image-\d\S+", dependencies)[0],
                     cwd=directory)
         run_command("dpkg-deb --fsys-tarfile *.deb | tar -x --wildcards '*/vmlinuz-*' "
-                    "'*/drivers/watchdog/*'", shell=True, cwd=directory)
+                    "'*/drivers/watchdog/*' '*/drivers/char/ipmi/*'", shell=True, cwd=directory)
         for module in MODULES:
             shutil.copy(next(directory.rglob(module)), cache_directory)
         shutil.copy(next(directory.rglob("vmlinuz-*")), cache_directory / "vmlinuz")
@@ -40,10 +41,11 @@ def kernel_directory():
     with (directory / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         try:
-            if not (directory / "vmlinuz").exists():
+            if not all((directory / name).exists() for name in ("vmlinuz", *MODULES)):
                 download_kernel(directory)
         except subprocess.CalledProcessError as error:
-            pytest.skip(f"cannot download the package linux-image-amd64: {error}")
+            pytest.fail(f"cannot download the package linux-image-amd64: {error} Run apt-get "
+                        f"update, or copy vmlinuz, {', '.join(MODULES)} to {directory}")
     return directory
 
 
@@ -58,6 +60,7 @@ def run_guest(kernel_directory, tmp_path_factory):
     for module in MODULES:
         shutil.copy(kernel_directory / module, root)
     (root / "proc").mkdir()
+    (root / "sys").mkdir()
     run_command("find . ! -name initrd | cpio --quiet -o -H newc -O initrd", shell=True, cwd=root)
 
     def run(fault):
@@ -66,6 +69,7 @@ def run_guest(kernel_directory, tmp_path_factory):
         run_command(
             "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none",
             "-serial", f"file:{console_path}", "-no-reboot", "-device", "i6300esb",
+            "-device", "ipmi-bmc-sim,id=bmc", "-device", "isa-ipmi-kcs,bmc=bmc",
             "-action", "watchdog=reset", "-kernel", kernel_directory / "vmlinuz",
             "-initrd", root / "initrd", "-append",
             f"console=ttyS0 quiet no_timer_check panic=-1 qfence_guest_fault={fault}", timeout=300)
@@ -82,7 +86,8 @@ def get_last_remaining_ms(output):
 
 
 @pytest.mark.parametrize(
-    "fault", ["freeze", "kill", "freeze_then_kill", "hung_stop", "kill_and_restart_with_survivor"])
+    "fault", ["freeze", "kill", "freeze_then_kill", "hung_stop", "kill_and_restart_with_survivor",
+              "ipmi_freeze_then_kill"])
 def test_device_resets_guest_before_deadline(run_guest, fault):
     output, was_reset = run_guest(fault)
     print(f"{fault}: reset {get_last_remaining_ms(output)} ms before the deadline")
@@ -106,4 +111,12 @@ def test_device_that_cannot_meet_deadline_admits_no_vm(run_guest):
     output, was_reset = run_guest("slow_device")
     assert "vm running" not in output
     assert "doctor false /dev/watchdog needs a stop budget of 125500 ms" in output
+    assert not was_reset
+
+
+@pytest.mark.parametrize("fault, message", [("softdog_refused", "is softdog"),
+                                            ("ipmi_refused", "action=reset")])
+def test_device_that_may_not_reset_is_refused_and_stopped(run_guest, fault, message):
+    output, was_reset = run_guest(fault)
+    assert message in output and "vm running" not in output
     assert not was_reset

@@ -26,13 +26,25 @@ constexpr Duration kLease = 10s;
 constexpr Duration kStopBudget = 2s;
 constexpr Incarnation kIncarnation{1};
 
-void prepare_guest() {
+void load_module(const std::string& name, const char* parameters = "") {
+  const FileDescriptor module(::open(("/" + name + ".ko").c_str(), O_RDONLY));
+  QFENCE_CHECK(::syscall(SYS_finit_module, module.get(), parameters, 0) == 0, "{}: errno={}", name,
+               errno);
+}
+
+void prepare_guest(std::string_view fault) {
   QFENCE_CHECK(::mount("proc", "/proc", "proc", 0, nullptr) == 0, "mount /proc: errno={}", errno);
   QFENCE_CHECK(::mount("dev", "/dev", "devtmpfs", 0, nullptr) == 0, "mount /dev: errno={}", errno);
-  for (const char* path : {"/watchdog.ko", "/i6300esb.ko"}) {
-    const FileDescriptor module(::open(path, O_RDONLY));
-    QFENCE_CHECK(::syscall(SYS_finit_module, module.get(), "", 0) == 0, "{}: errno={}", path,
-                 errno);
+  QFENCE_CHECK(::mount("sys", "/sys", "sysfs", 0, nullptr) == 0, "mount /sys: errno={}", errno);
+  load_module("watchdog");
+  if (fault.starts_with("ipmi")) {
+    load_module("ipmi_msghandler");
+    load_module("ipmi_si");
+    load_module("ipmi_watchdog", fault == "ipmi_refused" ? "action=none" : "");
+  } else if (fault == "softdog_refused") {
+    load_module("softdog", "soft_margin=5");
+  } else {
+    load_module("i6300esb");
   }
 }
 
@@ -46,8 +58,10 @@ class GuestHost {
 
   void request_vm() {
     while (!client_.open_connection()) {
-      const auto output = watchdog_->wait_for_output(20ms);
-      QFENCE_CHECK(!output, "the watchdog ended: {}", output->error().message);
+      if (const auto output = watchdog_->wait_for_output(20ms)) {
+        fmt::print(stderr, "the watchdog ended: {}\n", output->error().message);
+        return;
+      }
     }
     while (!client_.get_status()) {
       poller_.wait_for_events(1s);
@@ -138,7 +152,7 @@ void run_vm(std::string_view fault) {
 int main(int argument_count, char** /*arguments*/) try {
   const char* const fault = std::getenv("qfence_guest_fault");
   if (fault != nullptr && ::getpid() == 1) {
-    qfence::prepare_guest();
+    qfence::prepare_guest(fault);
     qfence::run_fault(fault);
     fmt::print(stderr, "survived\n");
     std::this_thread::sleep_for(std::chrono::milliseconds(100));

@@ -26,6 +26,7 @@ def write_archives(scenario: Scenario, host_ips: list[str], storage_ips: list[st
     shards = [f"{storage_ips[index % len(storage_ips)]}:{FIRST_SHARD_PORT + index}"
               for index in range(scenario.shard_count)]
     shard_arguments = ["--directory", ".", "--mode", scenario.storage["mode"], "--disk-size-mib", 1,
+                       "--log-max-mib", 0,
                        *(argument for ip in host_ips for argument in ("--allow", ip))]
     names_by_ip: dict[str, list[str]] = defaultdict(list)
     hosts = []

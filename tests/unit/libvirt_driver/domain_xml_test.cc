@@ -52,8 +52,8 @@ TEST(DomainXmlTest, PreventsHostPageCacheOnStorageWithoutEpochs) {
       prepare_xml(make_domain("<disk><driver cache='writeback'/><target dev='vdb'/></disk>")),
       testing::MatchesRegex("libvirt_xml disk 'vdb'.*set cache='none'"));
   EXPECT_THAT(prepare_xml(make_domain("<filesystem/>")), HasSubstr("add <readonly/>"));
-  EXPECT_FALSE(check_adopted_xml(make_domain(kFileDisk), false));
-  EXPECT_TRUE(check_adopted_xml(make_domain("<disk device='cdrom'/>"), true));
+  EXPECT_FALSE(check_adopted_xml(make_domain(kFileDisk), Epoch(1), false));
+  EXPECT_TRUE(check_adopted_xml(make_domain("<disk device='cdrom'/>"), Epoch(1), true));
 }
 
 TEST(DomainXmlTest, RefusesDisksThatContradictTheSpecOrBypassTheChecks) {
@@ -69,6 +69,56 @@ TEST(DomainXmlTest, AcceptsBomAndCrlfAndNamesLineOfSyntaxError) {
             prepare_xml(make_domain(kNbdDisk)));
   EXPECT_THAT(prepare_xml("<domain>\n\n<a></b></domain>"), HasSubstr("libvirt_xml line 3"));
   EXPECT_THAT(prepare_xml("<network/>"), HasSubstr("not <domain>"));
+}
+
+TEST(DomainXmlTest, RefusesOtherWritersThatOutliveQemu) {
+  EXPECT_THAT(prepare_xml(make_domain("<disk><driver io='io_uring'/></disk>")),
+              HasSubstr("set io='native'"));
+  EXPECT_THAT(prepare_xml(make_domain("</devices><devices><disk><driver cache='unsafe'/></disk>")),
+              HasSubstr("set cache='none'"));
+  EXPECT_THAT(
+      prepare_xml(make_domain("<memory model='nvdimm'><source><path>/a</path></source></memory>")),
+      HasSubstr("set access='private'"));
+  EXPECT_THAT(prepare_xml(make_domain("<hostdev type='scsi'/>"), true), HasSubstr("has no epoch"));
+  for (const std::string option : {"--drive", "-hda", "-readconfig"}) {
+    EXPECT_THAT(prepare_xml("<domain><q:commandline><q:arg value='" + option +
+                            "'/></q:commandline></domain>"),
+                HasSubstr("cannot be fenced"));
+  }
+}
+
+TEST(DomainXmlTest, ReadOnlyExportClaimsNoOwnership) {
+  const std::string xml =
+      prepare_xml(make_domain("<disk device='cdrom'><source protocol='nbd' name='iso'/></disk>"));
+  EXPECT_THAT(xml, HasSubstr("iso/epoch=7/host=h1/readonly=1"));
+  EXPECT_THAT(prepare_target_xml(xml, make_owner(), make_owner()).value(),
+              HasSubstr("/readonly=1"));
+  EXPECT_THAT(prepare_xml(make_domain("<disk><source protocol='nbd'/><shareable/></disk>")),
+              HasSubstr("remove <shareable/>"));
+}
+
+TEST(DomainXmlTest, HidesBlockServiceRestartOnlyIfEveryWriteIsDurable) {
+  EXPECT_THAT(prepare_xml(make_domain(kNbdDisk)),
+              HasSubstr(R"(cache="directsync" error_policy="stop")"));
+  EXPECT_THAT(
+      prepare_xml(make_domain("<disk><driver cache='none'/><source protocol='nbd'/></disk>")),
+      HasSubstr(R"(<driver cache="none"/>)"));
+}
+
+TEST(DomainXmlTest, GuestKeepsItsHardwareIdentityAcrossStarts) {
+  EXPECT_THAT(prepare_xml(make_domain("")),
+              HasSubstr("<uuid>84168fb4-9ffc-56fe-888c-73a9260da633</uuid>"));
+  EXPECT_THAT(prepare_xml("<domain><uuid>own</uuid></domain>"),
+              HasSubstr("<uuid>own</uuid><name>db-1</name><metadata>"));
+  EXPECT_THAT(prepare_xml(make_domain("<interface type='bridge'/>")), HasSubstr("add <mac"));
+  EXPECT_THAT(prepare_xml(make_domain("<interface><mac address='52:54:00:00:00:01'/></interface>")),
+              HasSubstr("<name>db-1</name>"));
+}
+
+TEST(DomainXmlTest, RefusesAdoptionIfFailoverWouldHaveStaleEpoch) {
+  const std::string xml = prepare_xml(make_domain(kNbdDisk));
+  EXPECT_TRUE(check_adopted_xml(xml, Epoch(7), true));
+  EXPECT_FALSE(check_adopted_xml(xml, Epoch(6), true));
 }
 
 }  // namespace

@@ -74,5 +74,20 @@ TEST(MembershipTest, JoinerWithOldMemberListThatDiesRepeatedlyCausesNoElection) 
   EXPECT_EQ(cluster.get_node(joiner).get_term(), cluster.term);
 }
 
+TEST(MembershipTest, AbsentJoinerDoesNotCompleteColdQuorumWithStaleDisk) {
+  ElectedCluster cluster({.spare_count = 1});
+  const StoredState stale_disk = cluster.get_host(cluster.followers[0]).disk;
+  cluster.partition_hosts({{cluster.leader}, cluster.followers});
+  const LogIndex index =
+      cluster.propose_voters(cluster.leader, {HostId(1), HostId(2), HostId(3), HostId(4)}).value();
+  ASSERT_TRUE(cluster.commit_entry(cluster.wait_for_convergence(cluster.followers)));
+  cluster.crash_hosts(cluster.followers);
+  cluster.advance_time(10ms);
+  cluster.heal_network();
+  cluster.reboot_hosts({cluster.followers[0]}, stale_disk);
+  cluster.advance_time(10s);
+  EXPECT_LT(cluster.get_host(cluster.leader).applied_index, index);
+}
+
 }  // namespace
 }  // namespace qfence

@@ -117,5 +117,20 @@ TEST_F(HostRuntimeTest, HostChecksNameRemedies) {
   EXPECT_THAT(collect_remedies(), testing::ContainsRegex("--device.*virsh undefine .* db-1$"));
 }
 
+TEST_F(HostRuntimeTest, ServerOfAnotherProtocolIsNotStorage) {
+  const FileDescriptor listener = open_tcp_listener(*parse_ip_address("127.0.0.1")).value();
+  BlockServiceProbe probe({get_local_address(listener.get())}, 0);
+  probe.run_round();
+  FileDescriptor socket;
+  ASSERT_TRUE(wait_until([&] {
+    if (!socket.is_open()) {
+      socket.reset(::accept(listener.get(), nullptr, nullptr));
+    }
+    return socket.is_open();
+  }));
+  ASSERT_TRUE(write_all(socket.get(), "220 another protocol's greeting\r\n"));
+  EXPECT_FALSE(probe.run_round());
+}
+
 }  // namespace
 }  // namespace qfence
