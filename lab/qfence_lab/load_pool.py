@@ -9,7 +9,7 @@ from .limits import count_cores
 from .schema import Table
 from .service import Service
 
-REQUESTS_PER_WORKER_S = 1_000
+REQUESTS_PER_WORKER_S = 500
 
 
 class LoadPool:
@@ -19,7 +19,7 @@ class LoadPool:
         self._log_directory = log_directory
 
     async def reserve_workers(self, rate_per_s: float) -> None:
-        count = min(math.ceil(rate_per_s / REQUESTS_PER_WORKER_S), max(2, count_cores() // 4))
+        count = min(math.ceil(rate_per_s / REQUESTS_PER_WORKER_S), max(2, count_cores() // 2))
         first_index = len(self.workers)
         for index in range(first_index, count):
             prefix = self._log_directory / f"worker-{index}"
