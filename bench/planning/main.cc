@@ -23,6 +23,11 @@ int main(int argument_count, char** arguments) try {
                    "Utilizations after the loss, in percent")
       ->check(CLI::Range(1, 120))
       ->capture_default_str();
+  packing
+      ->add_option("--scarce", options.scarce_resource_counts,
+                   "Numbers of resources that are that full")
+      ->check(CLI::Range(1, 2))
+      ->capture_default_str();
   const CLI::App* strategies = app.add_subcommand("strategies", "Spreading against best fit");
   CLI11_PARSE(app, argument_count, arguments);
   options.host_count -= options.host_count % 4;

@@ -65,10 +65,10 @@ bool measure_packing_quality(const ExperimentOptions& options) {
       "scarce sizes     full  placed/bound by descending priority; fleets at the bound; worst "
       "class of a fleet\n");
   bool is_sufficient = true;
-  for (const bool are_both_scarce : {false, true}) {
+  for (const int scarce_count : options.scarce_resource_counts) {
     for (const bool is_irregular : {false, true}) {
       for (const int percent : options.utilization_percents) {
-        is_sufficient &= compare_fleets(options, percent, is_irregular, are_both_scarce);
+        is_sufficient &= compare_fleets(options, percent, is_irregular, scarce_count == 2);
       }
     }
   }

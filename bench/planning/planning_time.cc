@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ctime>
 #include <functional>
 
 #include "base/check.h"
@@ -14,11 +15,18 @@ namespace {
 
 constexpr std::string_view kRecoveryLabel = "plan the recovery";
 
+std::string format_samples(std::vector<double> samples) {
+  std::ranges::sort(samples);
+  return fmt::format("{:10.3f} {:10.3f}", samples[samples.size() / 2], samples.back());
+}
+
 class TimingTable {
  public:
   void measure_step(std::string_view label, const std::function<void()>& run_step) {
     const auto start = std::chrono::steady_clock::now();
+    const std::clock_t cpu_start = std::clock();
     run_step();
+    const double cpu_ms = 1000.0 * static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
     const std::chrono::duration<double, std::milli> elapsed =
         std::chrono::steady_clock::now() - start;
     auto row = std::ranges::find(rows_, label, &Row::label);
@@ -26,6 +34,7 @@ class TimingTable {
       row = rows_.insert(row, {std::string(label)});
     }
     row->samples_ms.push_back(elapsed.count());
+    row->cpu_samples_ms.push_back(cpu_ms);
   }
 
   double get_maximum_ms(std::string_view label) const {
@@ -33,10 +42,11 @@ class TimingTable {
   }
 
   void print_rows() {
-    for (auto& [label, samples_ms] : rows_) {
-      std::ranges::sort(samples_ms);
-      fmt::print("{:44} median {:9.3f} ms  max {:9.3f} ms\n", label,
-                 samples_ms[samples_ms.size() / 2], samples_ms.back());
+    fmt::print("{:44} {:>10} {:>10} {:>10} {:>10}\n", "milliseconds", "median", "max", "CPU median",
+               "CPU max");
+    for (const Row& row : rows_) {
+      fmt::print("{:44} {} {}\n", row.label, format_samples(row.samples_ms),
+                 format_samples(row.cpu_samples_ms));
     }
   }
 
@@ -44,6 +54,7 @@ class TimingTable {
   struct Row {
     std::string label;
     std::vector<double> samples_ms;
+    std::vector<double> cpu_samples_ms;
   };
   std::vector<Row> rows_;
 };

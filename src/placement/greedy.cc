@@ -7,8 +7,11 @@
 namespace qfence {
 namespace {
 
-// Spreading compares at most this many suitable hosts, so its cost is independent of cluster size.
-constexpr std::size_t kCandidateCount = 64;
+// Spreading compares a bounded number of suitable hosts for each item, so that its cost does not
+// grow with the cluster. The bound falls from the maximum to the minimum as the items get numerous.
+constexpr std::size_t kMaxCandidateCount = 64;
+constexpr std::size_t kMinCandidateCount = 16;
+constexpr std::size_t kComparisonBudget = 160'000;
 // One more concurrent start on a host counts like this much more utilization.
 constexpr double kUtilizationPerStart = 0.005;
 
@@ -84,8 +87,10 @@ class Spreader {
     const double memory_share = compute_memory_share(item.size);
     std::size_t best_index = kNoHost;
     HostCost best_cost = kInfiniteCost;
+    const std::size_t candidate_limit = std::clamp(kComparisonBudget / packing_.get_items().size(),
+                                                   kMinCandidateCount, kMaxCandidateCount);
     std::size_t candidate_count = 0;
-    for (std::size_t step = 0; step < hosts.size() && candidate_count < kCandidateCount; ++step) {
+    for (std::size_t step = 0; step < hosts.size() && candidate_count < candidate_limit; ++step) {
       const std::size_t index =
           std::exchange(cursor_, cursor_ + 1 < hosts.size() ? cursor_ + 1 : 0);
       const PackingHost& host = hosts[index];

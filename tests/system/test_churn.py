@@ -3,6 +3,9 @@
 The fixtures' checker covers double writers and overcommit.
 """
 
+import tomllib
+from pathlib import Path
+
 import pytest
 
 from placement_helpers import (LEASE_S, assert_no_leaked_reservation, list_vms_on,
@@ -120,3 +123,10 @@ def test_operator_disables_and_relocates_vms_in_recovery(start_lab, phase):
     assert {name for name, vm in vms.items() if vm["state"] != "running"} == {disabled}
     assert vms[relocated]["host"] == destination
     assert_no_leaked_reservation(lab)
+
+
+def test_churn_scenario_ends_with_every_enabled_vm_running(run_lab):
+    path = Path(__file__).parents[2] / "scenarios" / "churn.toml"
+    evidence = run_lab(tomllib.loads(path.read_text()))
+    assert len(evidence.get_host_events("fenced")) == 5
+    assert {vm["state"] for vm in evidence.final_vms.values() if vm["enabled"]} == {"running"}
