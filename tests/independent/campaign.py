@@ -1,12 +1,14 @@
 """Runs scenarios through the lab's command line, and checks the evidence of each."""
 
 import fnmatch
+import os
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 from qfence_lab.limits import count_cores
 from qfence_lab.toml_files import format_toml
@@ -17,32 +19,45 @@ from .random_scenarios import make_random_scenarios
 
 LARGE_SCENARIO_PREFIXES = ("full-", "random-")
 CORES_PER_SMALL_LAB = 3
-POLL_INTERVAL_S = 0.05
+PROBE_INTERVAL_S = 0.1
+
+
+def measure_longest_call_ms(function, lab):
+    """Calls `function` repeatedly while `lab` runs."""
+    longest_s = 0
+    while lab.poll() is None:
+        due_s = time.monotonic() + PROBE_INTERVAL_S
+        time.sleep(PROBE_INTERVAL_S)
+        function()
+        longest_s = max(longest_s, time.monotonic() - due_s)
+    return round(longest_s * 1000)
 
 
 def run_lab(document, directory):
-    """Returns the lab's exit status, and the longest scheduling delay seen meanwhile in ms."""
+    """Returns the lab's exit status, and a description of the machine's longest stalls."""
     directory.mkdir(parents=True, exist_ok=True)
     scenario_path = directory / "scenario.toml"
     scenario_path.write_text(format_toml(document))
     command = [sys.executable, "-m", "qfence_lab", "run", scenario_path, "--output", directory]
-    longest_delay_s = 0
-    with (directory / "lab.log").open("w") as log, subprocess.Popen(
-            command, stdout=log, stderr=subprocess.STDOUT) as lab:
-        while lab.poll() is None:
-            due_s = time.monotonic() + POLL_INTERVAL_S
-            time.sleep(POLL_INTERVAL_S)
-            longest_delay_s = max(longest_delay_s, time.monotonic() - due_s)
-    return lab.returncode, round(longest_delay_s * 1000)
+    with ((directory / "lab.log").open("w") as log,
+          tempfile.TemporaryFile(dir=directory, buffering=0) as probe_file,
+          subprocess.Popen(command, stdout=log, stderr=subprocess.STDOUT) as lab,
+          ThreadPoolExecutor() as pool):
+        def write_durably():
+            probe_file.write(b"0")
+            os.fsync(probe_file)
+        delay_ms, fsync_ms = pool.map(measure_longest_call_ms, [os.sched_yield, write_durably],
+                                      [lab, lab])
+    return lab.returncode, f"max_scheduling_delay_ms={delay_ms} max_fsync_ms={fsync_ms}"
 
 
 def run_scenario(document, directory, keeps_evidence):
     """Prints the verdict and returns the run's counts. A failed run's evidence is always kept."""
-    exit_status, delay_ms = run_lab(document, directory)
+    exit_status, stalls = run_lab(document, directory)
     report = check_directory(directory) if exit_status in (0, 1) else None
     has_passed = exit_status == 0 and report.is_settled and not report.violations
     print(f"{'passed' if has_passed else 'FAILED'} {directory.name}: lab_exit_status={exit_status} "
-          f"scheduling_delay_ms={delay_ms} {report or 'see lab.log'}", flush=True)
+          f"{stalls} {report or 'see lab.log'}", flush=True)
     if has_passed and not keeps_evidence:
         shutil.rmtree(directory)
     return Counter(runs=1, failed_runs=int(not has_passed), **(report.counts if report else {}))

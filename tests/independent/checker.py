@@ -11,7 +11,8 @@ from .timeline import Timeline
 CHECKS = {
     "format": (file_format.check_names, file_format.check_fault_rows, file_format.check_lease_rows,
                file_format.check_host_events, file_format.check_placement_rows,
-               file_format.check_final_read, conditions.check_fault_effects),
+               file_format.check_close_rows, file_format.check_final_read,
+               conditions.check_fault_effects),
     "P1": (fencing.check_single_writer,),
     "P2": (fencing.check_writes_under_lease, fencing.check_starts_after_deadline,
            fencing.check_fences_after_deadline),
@@ -20,9 +21,10 @@ CHECKS = {
     "P4": (operator_requests.check_revision_order, operator_requests.check_single_history,
            operator_requests.check_enabled_flags, operator_requests.check_relocations),
     "P5": (operator_requests.check_minority_requests, operator_requests.check_minority_progress),
-    "no-cascade": (fencing.check_fence_causes, fencing.check_stop_causes),
-    "liveness": (recovery.check_fence_delay, recovery.check_final_states,
-                 recovery.check_final_leases, operator_requests.check_majority_requests),
+    "no-cascade": (fencing.check_fence_causes, fencing.check_stop_causes, fencing.check_exits),
+    "liveness": (recovery.check_fence_delay, recovery.check_destinations,
+                 recovery.check_final_states, recovery.check_final_hosts,
+                 operator_requests.check_majority_requests),
 }
 MAX_PRINTED_VIOLATIONS = 5
 

@@ -116,6 +116,65 @@ def make_network_scenarios():
         make_request(6, "disable", "vm-38", "witness"), make_event(18, "heal"))
 
 
+def make_combined_scenarios():
+    storage_cut = {"peers": [], "storage": True}
+    every_vm = [f"vm-{index + 1}" for index in range(40)]
+    for name, action, arguments in (
+            ("delay", "degrade", {"hosts": ["all"], "delay_ms": 1000, "jitter_ms": 500}),
+            ("loss", "degrade", {"hosts": ["all"], "delay_ms": 200, "loss_percent": 20}),
+            ("saturation", "saturate", {"hosts": ["r2", "r3"], "link_mbit_s": 100,
+                                        "buffer_ms": 1000}),
+            ("storage-cut", "partition", {"hosts": ["r2"], **storage_cut}),
+            ("partial-partition", "partition", {"hosts": ["r2"], "peers": ["r3"]})):
+        fault = make_event(1, action, for_s=30, **arguments)
+        yield f"crash-during-{name}", make_scenario(
+            make_load(25, rate_per_s=5), fault, make_event(6, "crash", hosts=["r1"]))
+        yield f"kill-vm-during-{name}", make_scenario(fault, make_event(6, "kill_vm", vms=every_vm))
+    yield "kill-vm-without-daemon", make_scenario(
+        make_event(1, "crash", hosts=["r1"], target="daemon"),
+        make_event(1, "pause", hosts=["r2"], target="watchdog", for_s=3),
+        make_event(2, "kill_vm", vms=every_vm), make_event(3, "restart", hosts=["all"]))
+    yield "witness-as-only-relay", make_scenario(
+        make_load(25), make_event(1, "partition", hosts=["r1", "r2"], peers=["r3", "r4"]),
+        make_event(10, "pause", hosts=["leader"], target="daemon", for_s=3))
+    yield "flapping-host", make_scenario(make_load(40), *(
+        make_event(1 + 11 * index, "blackout", hosts=["r1-h1"], for_s=9) for index in range(4)),
+        fleet=make_small_fleet(3, 1, 48))
+
+
+def make_small_cluster_scenarios():
+    yield "one-host", make_scenario(
+        make_load(15), make_event(2, "crash", hosts=["all"]),
+        make_event(3, "restart", hosts=["all"]), fleet=make_small_fleet(1))
+    yield "two-hosts-and-witness", make_scenario(
+        make_load(30), make_event(2, "crash", hosts=["leader"]),
+        make_event(14, "restart", hosts=["all"], disk="empty"),
+        make_event(20, "crash", hosts=["leader"]), fleet=make_small_fleet(2, witness=True))
+    yield "three-hosts-lose-majority", make_scenario(
+        make_load(25), make_event(2, "crash", hosts=["r1", "r2"]),
+        make_event(14, "restart", hosts=["all"]), fleet=make_small_fleet(3))
+    yield "even-split-without-witness", make_scenario(
+        make_load(25), make_event(2, "partition", hosts=["r1", "r2"], for_s=15),
+        fleet=make_small_fleet(4))
+    yield "five-hosts-lose-two-disks", make_scenario(
+        make_load(30), make_event(4, "crash", hosts=["r1", "r2"]),
+        make_event(5, "restart", hosts=["r1"], disk="empty"),
+        make_event(5, "restart", hosts=["r2"], disk="stale"),
+        make_event(10, "crash", hosts=["r3", "r4"]), fleet=make_small_fleet())
+
+
+def make_default_lease_scenarios():
+    fleet = make_small_fleet(4, 2, 40, witness=True, lease_ms=None)
+    yield "default-lease-blackout", make_scenario(
+        make_load(50), make_event(2, "blackout", hosts=["all"], for_s=38), fleet=fleet, settle_s=55)
+    yield "default-lease-congestion", make_scenario(
+        make_event(1, "degrade", hosts=["all"], delay_ms=5000, loss_percent=30, for_s=70),
+        fleet=fleet, settle_s=55)
+    yield "default-lease-second-failure", make_scenario(
+        make_event(21, "crash", hosts=["r1"]), make_event(67, "crash", hosts=["r2"]),
+        fleet=fleet | {"vms": [fleet["vms"][0] | {"boot_ms": 20000}]}, settle_s=76)
+
+
 def make_shortage_fleet():
     """Six hosts that are 92% full, with the VMs of each priority spread over all of them."""
     return make_small_fleet(3, 2) | {"vms": [
@@ -150,6 +209,17 @@ def make_full_size_scenarios():
     yield "full-even-split", make_scenario(
         make_load(15, rate_per_s=100, vms=["dev"]), make_event(2, "partition", hosts=["r1", "r2"]),
         fleet=make_fleet())
+    yield "full-blackout-and-relay", make_scenario(
+        make_load(25, rate_per_s=100), make_event(1, "blackout", hosts=["all"], for_s=6),
+        make_event(12, "partition", hosts=["r1", "r2"], peers=["r3", "r4"]), fleet=make_fleet())
+    yield "full-saturated-leader", make_scenario(
+        make_load(40, rate_per_s=100),
+        make_event(1, "saturate", hosts=["leader"], link_mbit_s=1000, buffer_ms=1000, for_s=40),
+        make_event(10, "crash", hosts=["r1-h1", "r2-h1"]), fleet=make_fleet())
+    yield "full-leader-crashes", make_scenario(
+        make_load(30, rate_per_s=100),
+        *(make_event(1 + 6 * index, "crash", hosts=["leader"]) for index in range(5)),
+        fleet=make_fleet())
     yield "full-rack-fails-twice", make_scenario(
         make_load(25, rate_per_s=100), make_event(1, "partition", hosts=["r1"], for_s=8.6),
         make_event(9.5, "crash", hosts=["r2-h1"]), make_event(12, "crash", hosts=["r1"]),
@@ -161,5 +231,7 @@ def make_full_size_scenarios():
 
 
 def make_directed_scenarios():
-    return dict([*make_process_scenarios(), *make_disk_scenarios(), *make_network_scenarios(),
+    return dict([*make_default_lease_scenarios(),
+                 *make_process_scenarios(), *make_disk_scenarios(), *make_network_scenarios(),
+                 *make_combined_scenarios(), *make_small_cluster_scenarios(),
                  *make_placement_scenarios(), *make_full_size_scenarios()])

@@ -122,7 +122,7 @@ class Evidence:
                      if row.state == "stopping" and row.epoch == instance.epoch), None)
 
     def was_killed(self, instance):
-        return any(row["action"] == "kill_vm" and instance.vm in row["vms"]
+        return any(row["action"] == "kill_vm" and instance.vm in row.get("killed", row["vms"])
                    and instance.open_ns - SECOND_NS < row["begin_ns"] < instance.close_ns
                    for row in self.faults)
 

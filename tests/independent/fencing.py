@@ -65,11 +65,11 @@ def check_fences_after_deadline(evidence, _):
 def check_fence_causes(evidence, timeline):
     """The first sign of each incarnation's end follows faults that a lease need not tolerate."""
     for host, rows in evidence.events_by_host.items():
-        is_active = False
+        join_ns = None  # None between two incarnations.
         for row in rows:
             time_ns = row["time_ns"]
             if row["event"] == "joined":
-                is_active = True
+                join_ns = time_ns
             elif row["event"] in LEASE_END_EVENTS and time_ns < evidence.end_ns:
                 interval = time_ns - evidence.lease_ns, time_ns + evidence.tolerance_ns
                 if row["event"] == "reset":
@@ -80,12 +80,12 @@ def check_fence_causes(evidence, timeline):
                     # A revocation may wait for a quorum long after the last renewal.
                     lease = evidence.find_lease(host, time_ns)
                     renewal_ns = lease.deadline_ns - evidence.lease_ns if lease else 0
-                    is_explained = not is_active or timeline.may_lose_lease(
-                        host, min(renewal_ns, interval[0]), interval[1])
+                    is_explained = join_ns is None or timeline.may_lose_lease(
+                        host, min(max(renewal_ns, join_ns), interval[0]), interval[1])
                 if not is_explained:
                     yield (f"no fault explains {row['event']} of {host} at "
                            f"{evidence.format_time(time_ns)}: {row['reason']}")
-                is_active = False
+                join_ns = None
 
 
 def is_stop_order_explained(evidence, timeline, instance, order):
@@ -116,3 +116,9 @@ def check_stop_causes(evidence, timeline):
                 or evidence.was_killed(instance)):
             yield (f"no fault explains the end of {instance} at "
                    f"{evidence.format_time(instance.close_ns)}")
+
+
+def check_exits(evidence, _):
+    for row in evidence.host_events:
+        if row["event"] == "unexpected_exit":
+            yield f"a process of {row['host']} ended by itself: {row['reason']}"

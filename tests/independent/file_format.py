@@ -1,6 +1,7 @@
 """Checks the names, types and order of the evidence files' fields."""
 
 import json
+from itertools import pairwise
 
 from .evidence import MILLISECOND_NS, SECOND_NS, group_rows, read_csv_rows, read_json_lines
 
@@ -145,12 +146,23 @@ def check_placement_rows(evidence, _):
         if (instance.open_ns < evidence.end_ns
                 and (instance.vm, instance.host, instance.epoch) not in assignments):
             yield f"placements.csv has no starting row for {instance}"
+    for old, new in pairwise(evidence.placements):
+        if new.time_ns + evidence.tolerance_ns < old.time_ns:
+            yield f"placements.csv has {new} before {old}"
     for vm in evidence.vms:
         states = [row.state for row in evidence.placements_by_vm[vm]
                   if row.time_ns <= evidence.start_ns + evidence.tolerance_ns]
         if not {"running", "stopped", "queued"} & set(states if evidence.tolerance_ns
                                                       else states[-1:]):
             yield f"{vm} has the states {states} at start_ns"
+
+
+def check_close_rows(evidence, _):
+    """On one machine, each connection ends before the disk's next one begins."""
+    for instances in () if evidence.tolerance_ns else evidence.instances_by_vm.values():
+        for old, new in pairwise(instances):
+            if old.close_ns > new.open_ns:
+                yield f"{old} has no close row by {evidence.format_time(new.open_ns)}, before {new}"
 
 
 def check_final_read(evidence, timeline):
@@ -164,3 +176,8 @@ def check_final_read(evidence, timeline):
         yield f"final.json was read {age_ns // MILLISECOND_NS} ms before end_ns, expected 0 to 2000"
     if sorted(vm["name"] for vm in evidence.final["vms"]) != sorted(evidence.vms):
         yield "final.json and inventory.json list different VMs"
+    for name, vm in evidence.final_vms.items():
+        rows = [(row.state, row.epoch) for row in evidence.placements_by_vm[name]
+                if row.revision <= evidence.final["revision"]]
+        if rows[-1:] != [(vm["state"], vm["epoch"])]:
+            yield f"final.json has {vm}, but placements.csv ends with {rows[-1:]}"

@@ -92,6 +92,9 @@ def make_random_scenario(profile, seed, fault_count=130, fault_period_s=110, **f
 def make_random_scenarios(seed):
     scenarios = {f"random-{profile}": make_random_scenario(profile, seed)
                  for profile in SCOPE_WEIGHTS}
+    for profile in SCOPE_WEIGHTS:
+        scenarios[f"small-random-{profile}"] = make_random_scenario(
+            profile, seed, 25, 70, hosts_per_rack=3, vms_per_host=10)
     defaults = make_random_scenario("leaders", seed, 40, 60, lease_ms=None, witness=None)
     del defaults["cluster"], defaults["storage"]
     return scenarios | {"random-default-settings": defaults}

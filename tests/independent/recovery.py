@@ -1,5 +1,6 @@
 """P3, and the state at the end of a run."""
 
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import pairwise
 
@@ -9,6 +10,7 @@ from .timeline import SETTLE_NS
 RESOURCES = ("memory_mib", "vcpus")
 RECOVERY_LIMIT_NS = 120 * SECOND_NS
 OCCUPYING_STATES = ("starting", "running", "stopping")
+PLANNING_NS = SECOND_NS  # A shorter time in the queue is no sign of a shortage.
 WRITE_DELAY_NS = 3 * SECOND_NS  # Permitted in addition to a VM's write_interval_ms.
 
 
@@ -53,7 +55,8 @@ def list_outages(evidence):
                    for instance in evidence.instances_by_vm[vm] if instance.write_times_ns]
         excused += [(row.time_ns, next_row.time_ns if next_row else evidence.end_ns)
                     for row, next_row in pairwise([*evidence.placements_by_vm[vm], None])
-                    if row.state in ("stopped", "queued")]
+                    if row.state == "stopped" or (row.state == "queued" and (
+                        not next_row or next_row.time_ns - row.time_ns > PLANNING_NS))]
         covered_ns = evidence.start_ns
         for begin_ns, end_ns in sorted([*excused, (evidence.end_ns, evidence.end_ns)]):
             if begin_ns > covered_ns:
@@ -80,6 +83,20 @@ def check_fence_delay(evidence, timeline):
                     for row in evidence.events_by_host[host]):
                 yield (f"{host} was not fenced between its deadline at "
                        f"{evidence.format_time(deadline_ns)} and {evidence.format_time(limit_ns)}")
+
+
+def check_destinations(evidence, timeline):
+    """No VM is assigned to a host that has been down or cut off for half a lease."""
+    for row in evidence.placements:
+        if row.state != "starting":
+            continue
+        # The commit may be slow. The leader decided after each earlier request was sent.
+        index = bisect_left(evidence.acknowledged, row.revision, key=lambda ok: ok["revision"])
+        decision_ns = evidence.acknowledged[index - 1]["invoke_ns"] if index else 0
+        if not timeline.may_reach_majority(
+                [row.host], decision_ns - evidence.lease_ns // 2, row.time_ns):
+            yield (f"{row.vm} was assigned to the silent host {row.host} at "
+                   f"{evidence.format_time(row.time_ns)}")
 
 
 def list_healthy_hosts(evidence, timeline):
@@ -151,7 +168,11 @@ def check_final_states(evidence, timeline):
             yield f"{vm['name']} ends {vm['state']} with the writers {writers}, expected {expected}"
 
 
-def check_final_leases(evidence, timeline):
+def check_final_hosts(evidence, timeline):
+    leaders = [row["host"] for row in evidence.host_events
+               if row["event"] == "elected" and row["time_ns"] < evidence.end_ns]
+    if timeline.is_settled() and leaders[-1:] == ["witness"]:
+        yield "the witness stays leader"
     for host in list_healthy_hosts(evidence, timeline) if timeline.is_settled() else []:
         lease = evidence.find_lease(host, evidence.end_ns)
         if not lease or lease.deadline_ns < evidence.end_ns:
