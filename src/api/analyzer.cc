@@ -7,6 +7,7 @@ constexpr double kSpareCpuFraction = 0.02;
 constexpr Duration kSpareCpuBurst = 100ms;
 // One long analysis must not suspend the headroom's refresh for minutes.
 constexpr Duration kMaxChargedCpuTime = 500ms;
+constexpr Duration kRecoveryYieldTime = 1500ms;
 
 }  // namespace
 
@@ -25,7 +26,15 @@ Status Analyzer::check_capacity(std::size_t extra_count) const {
   return {};
 }
 
-bool Analyzer::has_spare_time() { return cpu_seconds_.has_balance(scheduler_.get_time()); }
+bool Analyzer::has_spare_time() {
+  const MonotonicTime now = scheduler_.get_time();
+  return now >= yield_end_time_ && cpu_seconds_.has_balance(now);
+}
+
+void Analyzer::handle_host_failure(LogIndex revision) {
+  failure_revision_ = revision;
+  yield_end_time_ = scheduler_.get_time() + kRecoveryYieldTime;
+}
 
 void Analyzer::run_analysis(std::function<Task()> analyze) {
   ++pending_count_;
@@ -36,7 +45,7 @@ void Analyzer::run_analysis(std::function<Task()> analyze) {
     scheduler_.post_task(
         [this, cost, complete = std::move(complete)] {
           --pending_count_;
-          if (has_spare_time()) {
+          if (cpu_seconds_.has_balance(scheduler_.get_time())) {
             cpu_seconds_.charge_cost(to_seconds(cost));
           }
           complete();
@@ -45,10 +54,18 @@ void Analyzer::run_analysis(std::function<Task()> analyze) {
   });
 }
 
+bool Analyzer::is_refresh_due(const ClusterState& state) {
+  if (has_valid_headroom()) {
+    return headroom_->revision < state.get_revision() && has_spare_time();
+  }
+  return scheduler_.get_time() >= yield_end_time_ ||
+         (state.count_vms(VmState::kStarting) == 0 &&
+          std::ranges::count(state.get_hosts(), HostState::kRevoked, &Host::state) == 0);
+}
+
 void Analyzer::refresh_headroom(const StatePointer& state, Task done) {
   const bool is_running = !refresh_waiters_.empty();
-  if (!is_running && headroom_ &&
-      (headroom_->revision >= state->get_revision() || !has_spare_time())) {
+  if (!is_running && !is_refresh_due(*state)) {
     done();
     return;
   }

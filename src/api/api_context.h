@@ -20,6 +20,7 @@ struct ApiContext {
   ApiLimits limits;
   Analyzer analyzer{scheduler, limits};
   EventBuffer events;
+  MonotonicTime last_event_time;
   TokenBucket list_seconds{limits.list_time_fraction, to_seconds(limits.list_time_burst)};
   std::map<int, std::uint64_t> response_counts;  // By HTTP status.
 

@@ -54,18 +54,11 @@ Result<std::uint16_t> ApiServer::start(const std::string& ip_address, std::uint1
 void ApiServer::stop() { threads_->stop(); }
 
 void ApiServer::publish_events(std::vector<ClusterEvent> events) {
-  if (!events.empty()) {
-    threads_->post_task(
-        [threads = threads_.get(), events = std::move(events)]() mutable {
-          threads->service->publish_events(std::move(events));
-        },
-        {});
-  }
+  threads_->service->publish_events(std::move(events));
 }
 
 void ApiServer::publish_snapshot(LogIndex revision) {
-  threads_->post_task(
-      [threads = threads_.get(), revision] { threads->service->publish_snapshot(revision); }, {});
+  threads_->service->publish_snapshot(revision);
 }
 
 }  // namespace qfence

@@ -12,6 +12,7 @@ namespace qfence {
 namespace {
 
 constexpr std::string_view kNameSegment = "{name}";
+constexpr Duration kUpdateDelay = 50ms;
 
 Status check_query_parameters(const Route& route, const Query& query) {
   for (const auto& [name, value] : query) {
@@ -50,11 +51,42 @@ void ApiService::add_route(Route route) {
 }
 
 void ApiService::publish_events(std::vector<ClusterEvent> events) {
+  defer_update([this, events = std::move(events)]() mutable { record_events(std::move(events)); });
+}
+
+void ApiService::record_events(std::vector<ClusterEvent> events) {
+  for (const ClusterEvent& event : events) {
+    if (event.kind == ClusterEventKind::kHostRevoked ||
+        event.kind == ClusterEventKind::kHostFenced) {
+      context_.analyzer.handle_host_failure(event.revision);
+    }
+  }
+  context_.last_event_time = context_.scheduler.get_time();
   context_.events.append_events(std::move(events));
 }
 
 void ApiService::publish_snapshot(LogIndex revision) {
-  context_.events.record_snapshot(revision, context_.backend.get_local_state()->get_wall_time_ms());
+  defer_update([this, revision] {
+    context_.events.record_snapshot(revision,
+                                    context_.backend.get_local_state()->get_wall_time_ms());
+  });
+}
+
+void ApiService::defer_update(Task update) {
+  const std::lock_guard lock(updates_mutex_);
+  deferred_updates_.push_back(std::move(update));
+  if (deferred_updates_.size() == 1) {
+    context_.scheduler.post_task([this] { run_deferred_updates(); }, kUpdateDelay);
+  }
+}
+
+void ApiService::run_deferred_updates() {
+  std::unique_lock lock(updates_mutex_);
+  const std::vector<Task> updates = std::exchange(deferred_updates_, {});
+  lock.unlock();
+  for (const Task& update : updates) {
+    update();
+  }
 }
 
 Result<std::size_t> ApiService::admit_request(const HttpRequest& request) {
@@ -70,6 +102,7 @@ Result<std::size_t> ApiService::admit_request(const HttpRequest& request) {
 }
 
 void ApiService::handle_request(HttpRequest request, Responder respond) {
+  run_deferred_updates();
   const std::uint64_t request_number = ++request_count_;
   pending_responders_.emplace(request_number, std::move(respond));
   const auto call = std::make_shared<RouteCall>(RouteCall{.request = std::move(request)});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -11,13 +12,15 @@
 
 namespace qfence {
 
-// Routing, authentication and load shedding. Performs no I/O. Use on the API thread only.
+// Routing, authentication and load shedding. Performs no I/O. Use on the API thread only, except
+// where noted.
 class ApiService : public HttpHandler {
  public:
   ApiService(ApiBackend& backend, Scheduler& scheduler, const ApiLimits& limits);
 
   void add_route(Route route);
   const std::vector<Route>& get_routes() const { return routes_; }
+  // These two are thread-safe.
   void publish_events(std::vector<ClusterEvent> events);
   void publish_snapshot(LogIndex revision);
 
@@ -25,6 +28,11 @@ class ApiService : public HttpHandler {
   void handle_request(HttpRequest request, Responder respond) override;
 
  private:
+  // Runs `update` on the API thread before the next request, or after a delay. Waking that thread
+  // for each commit would cost more than the requests do.
+  void defer_update(Task update);
+  void run_deferred_updates();
+  void record_events(std::vector<ClusterEvent> events);
   // Authenticates call.request and fills in the call's name, actor and query.
   Result<const Route*> resolve_route(RouteCall& call) const;
   Result<const Route*> match_route(RouteCall& call) const;
@@ -39,6 +47,8 @@ class ApiService : public HttpHandler {
   // Kept here so that a connection is released on the API thread, whichever thread responds.
   std::unordered_map<std::uint64_t, Responder> pending_responders_;
   std::uint64_t request_count_ = 0;
+  std::mutex updates_mutex_;
+  std::vector<Task> deferred_updates_;
 };
 
 }  // namespace qfence

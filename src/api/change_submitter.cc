@@ -59,6 +59,22 @@ Status simulate_command(const ClusterView& view, Command command) {
   return copy.apply_speculatively(command, view.get_cluster_time_ms()).status;
 }
 
+// Whether the whole cluster is taking more than 160 requests a second. A check would then add its
+// 10 ms or more to the latency of many of them.
+bool is_under_load(const ClusterState& state, Duration time_since_last_event) {
+  constexpr std::size_t kRequestCount = 16;
+  constexpr Duration kWindow = 100ms;
+  const StateData& data = state.get_data();
+  if (data.audit_record_count < kRequestCount || time_since_last_event > 1s) {
+    return false;
+  }
+  const auto get_time_ms = [&](std::size_t age) {
+    return (*data.audit_records.find((data.audit_record_count - age) % kAuditCapacity))
+        ->wall_time_ms();
+  };
+  return get_time_ms(1) - get_time_ms(kRequestCount) < to_milliseconds(kWindow);
+}
+
 bool is_retry(const ClusterState& state, const ChangeRequest& request) {
   cluster_pb::Entry entry;
   entry.set_actor(request.actor);
@@ -126,6 +142,9 @@ bool ChangeSubmitter::is_warning_check_needed(const StatePointer& state, const C
                            command.has_migrate_vm() || command.apply_vms().vms_size() == 1;
   if (!is_frequent) {
     return true;
+  }
+  if (is_under_load(*state, context_.scheduler.get_time() - context_.last_event_time)) {
+    return false;
   }
   const HeadroomPointer cached = analyzer.get_headroom();
   const Duration age = cached && cached->revision >= context_.events.get_inventory_revision()

@@ -9,7 +9,7 @@ namespace {
 // After these timeouts, the answer uses the local state and the previous headroom.
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kHeadroomTimeout = 40ms;
-constexpr Duration kFirstHeadroomTimeout = 200ms;
+constexpr Duration kInvalidHeadroomTimeout = 200ms;
 
 // Returns a function that forwards to `done`. If `timeout` passes first, calls done(false) instead.
 std::function<void(bool)> race_with_timeout(ApiContext& context, Duration timeout,
@@ -26,7 +26,7 @@ std::function<void(bool)> race_with_timeout(ApiContext& context, Duration timeou
 
 void wait_for_headroom(ApiContext& context, const Task& done) {
   const Duration timeout =
-      context.analyzer.get_headroom() ? kHeadroomTimeout : kFirstHeadroomTimeout;
+      context.analyzer.has_valid_headroom() ? kHeadroomTimeout : kInvalidHeadroomTimeout;
   const auto complete =
       race_with_timeout(context, timeout, [done](bool /*is_success*/) { done(); });
   context.analyzer.refresh_headroom(context.backend.get_local_state(),
@@ -36,8 +36,9 @@ void wait_for_headroom(ApiContext& context, const Task& done) {
 void get_status(ApiContext& context, const RouteCallPointer& call) {
   const auto respond = [&context, call](bool is_linearizable) {
     wait_for_headroom(context, [&context, call, is_linearizable] {
-      call->respond(
-          render_status(context.make_view(!is_linearizable), context.analyzer.get_headroom()));
+      call->respond(render_status(
+          context.make_view(!is_linearizable),
+          context.analyzer.has_valid_headroom() ? context.analyzer.get_headroom() : nullptr));
     });
   };
   if (find_flag(call->query, "stale").value_or(false) ||

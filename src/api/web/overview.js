@@ -29,7 +29,7 @@ function createHeadroomStatistic(domain, { headroom, fences }) {
 function createStatistics(status) {
   const { quorum, host_counts: hosts, vm_counts: vms, racks, fences, recovery } = status;
   const formatRatio = (part, total) => `${formatCount(part)} / ${formatCount(total)}`;
-  const silentCount = fences.filter((fence) => fence.state === 'silent').length;
+  const silentCount = fences.filter((fence) => fence.state === 'silent' && fence.rack).length;
   const [onlineCount, hostCount] = ['online_count', 'host_count'].map((name) => racks.reduce((sum, rack) => sum + rack[name], 0));
   const runningCount = Math.max(0, vms.running + vms.migrating - recovery.waiting);
   const vmSeverity = recovery.waiting + vms.queued + vms.error > 0 ? 'warning' : 'good';

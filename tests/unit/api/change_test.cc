@@ -173,14 +173,16 @@ TEST(ApiAdmissionTest, RetryReturnsTheFirstRevisionAlthoughTheRequestWouldNowBeR
 }
 
 TEST(ApiAdmissionTest, FrequentRequestsCauseFewAnalyses) {
-  for (const int vm_count : {8, kVmCountAtRackHeadroom}) {
-    ApiHarness api(vm_count);
-    api.cpu_time_step = 20ms;
+  // At 1,000 requests/s the checks stop. At 100 requests/s their CPU time is limited.
+  for (const auto& [interval, cost] : {std::pair(1ms, 0ms), std::pair(10ms, 20ms)}) {
+    ApiHarness api(kVmCountAtRackHeadroom);
+    api.cpu_time_step = cost;
     for (int index = 0; index < 1000; ++index) {
       request_json(api, "POST /v1/vms/vm-1/enable");
-      api.advance_time(1ms);
+      api.advance_time(interval);
+      api.backend.model.advance_time(interval.count());
     }
-    EXPECT_LE(api.background_task_count, 10U) << vm_count << " VMs";
+    EXPECT_LE(api.background_task_count, 20U) << "interval_ms=" << interval.count();
   }
 }
 

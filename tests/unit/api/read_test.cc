@@ -133,6 +133,20 @@ TEST(ApiReadTest, StatusDoesNotWaitForASlowHeadroomComputation) {
   EXPECT_EQ(api.background_task_count, 1U);
 }
 
+TEST(ApiReadTest, HeadroomIsNeitherComputedNorOutdatedWhileARecoveryStartsVms) {
+  ApiHarness api;
+  api.cpu_time_step = 500ms;
+  request_json(api, "GET /v1/status");
+  ClusterModel& model = api.backend.model;
+  model.fence_rack("r1");
+  model.run_planner();
+  api.service.publish_events({{ClusterEventKind::kHostFenced, model.get_state().get_revision()}});
+  EXPECT_EQ(request_json(api, "GET /v1/status")["headroom"], nullptr);
+  EXPECT_EQ(api.background_task_count, 1U);
+  model.settle();
+  EXPECT_EQ(request_json(api, "GET /v1/status")["headroom"]["rack"]["survivable"], false);
+}
+
 TEST(ApiReadTest, BackupDecodes) {
   ApiHarness api(5);
   EXPECT_EQ(decode_backup(api.send_request("GET /v1/backup").body).value().vms_size(), 5);
@@ -157,6 +171,7 @@ TEST(ApiEventTest, SnapshotIsReportedAsOneGap) {
   ApiHarness api;
   const HttpResponse stream = api.send_request("GET /v1/events?follow=true&after=5");
   api.service.publish_snapshot(LogIndex(9));
+  api.advance_time(50ms);
   EXPECT_EQ(Json::parse(*stream.read_next_chunk())["event"], "gap");
   EXPECT_EQ(stream.read_next_chunk(), "");
   EXPECT_EQ(request_json(api, "GET /v1/events?after=9")["has_gap"], false);
@@ -166,6 +181,7 @@ TEST(ApiEventTest, StreamSendsEachEventOnceAndReportsAGap) {
   ApiHarness api;
   const HttpResponse stream = api.send_request("GET /v1/events?follow=true");
   api.service.publish_events({{.revision = LogIndex(5), .vm = "a"}});
+  api.advance_time(50ms);
   EXPECT_EQ(Json::parse(*stream.read_next_chunk())["vm"], "a");
   EXPECT_EQ(stream.read_next_chunk(), "");
   api.advance_time(2s);
@@ -173,6 +189,7 @@ TEST(ApiEventTest, StreamSendsEachEventOnceAndReportsAGap) {
 
   api.service.publish_events(
       std::vector(EventBuffer::kCapacity + 1, ClusterEvent{.revision = LogIndex(6), .vm = "b"}));
+  api.advance_time(50ms);
   const std::string lines = *stream.read_next_chunk();
   EXPECT_EQ(Json::parse(lines.substr(0, lines.find('\n')))["event"], "gap");
   EXPECT_EQ(request_json(api, "GET /v1/events?after=5&vm=a")["has_gap"], true);
