@@ -39,7 +39,10 @@ leaders, and the cluster never became ready.
 
 Now only the leader opens streams for small messages, 32 at a time, and all its probes together are limited
 to 500 a second. Followers' small messages ask for no acknowledgement. The same scenario then had 9
-replaced handshakes and was ready in 52 s (one run). The changes were not measured separately.
+replaced handshakes and was ready in 52 s. The changes were not measured separately.
+
+Two later runs, at load averages of 180 to 410, were not ready within two minutes. The one with logs had
+four leaders and 1,318 replaced handshakes. Whether CPU starvation alone explains that is unknown.
 
 ## Idle cost
 
