@@ -12,6 +12,7 @@ constexpr Duration kProbeSpacing = 2ms;  // Among all peers.
 // A peer or stream that was heard within this time probably works.
 constexpr Duration kContactTimeout = 1s;
 constexpr Duration kFallbackDuration = 10s;
+constexpr Duration kMinFragmentInterval = 2s;
 // Probes stop, and waiting messages are dropped, this long after the last message for a peer.
 constexpr Duration kDemandTimeout = 30s;
 // Each limit may be exceeded by one message.
@@ -20,7 +21,12 @@ constexpr std::size_t kMaxBacklogBytes = 1 << 20;
 
 }  // namespace
 
-enum class PeerTransport::DatagramKind : std::uint8_t { kMessage = 0, kProbe = 1, kProbeReply = 2 };
+enum class PeerTransport::DatagramKind : std::uint8_t {
+  kMessage = 0,
+  kProbe = 1,
+  kProbeReply = 2,
+  kFragment = 3
+};
 
 struct PeerTransport::DatagramHeader {
   DatagramKind kind;
@@ -29,9 +35,7 @@ struct PeerTransport::DatagramHeader {
 };
 
 PeerTransport::PeerTransport(KeyringPointer keyring, const PeerTransportOptions& options)
-    : options_(options),
-      streams_(std::move(keyring), options.boot_id, *this),
-      probe_interval_(kMinProbeInterval) {}
+    : options_(options), streams_(std::move(keyring), options.boot_id, *this) {}
 
 Status PeerTransport::listen_on_links(const std::vector<SocketAddress>& addresses) {
   return streams_.listen_on_links(addresses);
@@ -54,14 +58,19 @@ void PeerTransport::handle_datagram(const ReceivedDatagram& datagram, MonotonicT
   Peer& peer = peers_[datagram.from];
   peer.last_datagram_time = now;
   peer.last_datagram_link = datagram.link;
+  const std::string_view body = std::string_view(datagram.payload).substr(sizeof(DatagramHeader));
   switch (header->kind) {
     case DatagramKind::kMessage:
       // The peer distrusts the stream, so responses take this path too.
       if (!maintains_streams_) {
         peer.fallback_end_time = std::max(peer.fallback_end_time, now + kContactTimeout);
       }
-      deliver_message(datagram.from, datagram.boot_id, header->value,
-                      std::string_view(datagram.payload).substr(sizeof(DatagramHeader)));
+      deliver_message(datagram.from, datagram.boot_id, header->value, body);
+      break;
+    case DatagramKind::kFragment:
+      if (const auto message = peer.assembler.add_fragment(datagram.boot_id, header->value, body)) {
+        deliver_message(datagram.from, datagram.boot_id, header->value, *message);
+      }
       break;
     case DatagramKind::kProbe:
       queue_datagram(datagram.from, {DatagramKind::kProbeReply, header->value,
@@ -89,6 +98,8 @@ void PeerTransport::send_message(HostId to, std::string_view bytes, MonotonicTim
   if (fits_datagram && (stream == nullptr || now < peer.fallback_end_time ||
                         now - stream->get_last_receive_time() > kContactTimeout)) {
     queue_datagram(to, {DatagramKind::kMessage, peer.last_sequence}, bytes);
+  } else if (options_.uses_datagram_fallback && !fits_datagram) {
+    send_fragments(to, peer, bytes, now);
   }
   if (stream != nullptr) {
     const bool is_stalled = get_stall_time(to, peer) <= now;
@@ -112,7 +123,7 @@ PeerTransportOutput PeerTransport::take_output(MonotonicTime now) {
     for (auto& [host, peer] : peers_) {
       probed_count += run_peer_timers(host, peer, now) ? 1 : 0;
     }
-    probe_interval_ = std::max(kMinProbeInterval, probed_count * kProbeSpacing);
+    probed_count_ = probed_count;
     next_timer_time_ = std::max(next_timer_time_, now + kTimerResolution);
   }
   start_queued_connections(now);
@@ -156,6 +167,21 @@ void PeerTransport::queue_datagram(HostId to, const DatagramHeader& header,
                                    std::string_view bytes) {
   output_.datagrams.push_back({to, std::string(encode_header(header))});
   output_.datagrams.back().payload.append(bytes);
+}
+
+void PeerTransport::send_fragments(HostId to, Peer& peer, std::string_view bytes,
+                                   MonotonicTime now) {
+  if (bytes.size() > kMaxFragmentedMessageBytes || !peer.next_fragment_time ||
+      now < *peer.next_fragment_time || peer.last_datagram_time < now - kMinFragmentInterval) {
+    return;
+  }
+  if (const std::optional<Duration> cost = fragment_limiter_.admit_message(bytes.size(), now)) {
+    // The interval gives each stalled peer an equal share of the rate.
+    peer.next_fragment_time = now + std::max(kMinFragmentInterval, probed_count_ * *cost);
+    for (const std::string& fragment : split_into_fragments(bytes)) {
+      queue_datagram(to, {DatagramKind::kFragment, peer.last_sequence}, fragment);
+    }
+  }
 }
 
 void PeerTransport::append_to_backlog(Peer& peer, std::string_view bytes) {
@@ -239,9 +265,11 @@ bool PeerTransport::run_peer_timers(HostId host, Peer& peer, MonotonicTime now) 
   const MonotonicTime stall_time = get_stall_time(host, peer);
   if (stall_time > now) {
     peer.reconnect_policy.discard_evidence();
+    peer.next_fragment_time.reset();
     schedule_timers(stall_time);
     return false;
   }
+  peer.next_fragment_time = peer.next_fragment_time.value_or(now + kMinFragmentInterval);
   if (streams_.find_stream(host) != nullptr) {
     peer.fallback_end_time = now + kFallbackDuration;
   }
@@ -252,7 +280,7 @@ bool PeerTransport::run_peer_timers(HostId host, Peer& peer, MonotonicTime now) 
   if (now >= peer.next_probe_time) {
     const auto send_time = static_cast<std::uint64_t>(now.time_since_epoch().count());
     queue_datagram(host, {DatagramKind::kProbe, send_time});
-    peer.next_probe_time = now + probe_interval_;
+    peer.next_probe_time = now + std::max(kMinProbeInterval, probed_count_ * kProbeSpacing);
   }
   schedule_timers(peer.next_probe_time);
   return true;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "transport/datagram.h"
+#include "transport/fragments.h"
 #include "transport/handshake_limiter.h"
 #include "transport/reconnect_policy.h"
 #include "transport/replay_window.h"
@@ -15,7 +16,8 @@ namespace qfence {
 
 struct PeerTransportOptions {
   std::uint64_t boot_id = 0;  // The same as that of the DatagramProtocol.
-  // Sends small messages as datagrams while a stream is absent or was recently stalled.
+  // Sends small messages as datagrams while a stream is absent or was recently stalled, and medium
+  // ones as fragments once that has lasted for seconds.
   bool uses_datagram_fallback = true;
 };
 
@@ -66,6 +68,8 @@ class PeerTransport : private StreamObserver {
     std::list<std::pair<std::uint64_t, std::string>> backlog;  // Waits for a stream.
     std::size_t backlog_bytes = 0;
     MonotonicTime fallback_end_time;
+    std::optional<MonotonicTime> next_fragment_time;  // Set while the peer is being probed.
+    FragmentAssembler assembler;
     MonotonicTime next_probe_time;
     ReconnectPolicy reconnect_policy;
     // Filters the second copy of a message that came on both paths.
@@ -82,6 +86,7 @@ class PeerTransport : private StreamObserver {
   void deliver_message(HostId from, std::uint64_t boot_id, std::uint64_t sequence,
                        std::string_view bytes);
   void queue_datagram(HostId to, const DatagramHeader& header, std::string_view bytes = "");
+  void send_fragments(HostId to, Peer& peer, std::string_view bytes, MonotonicTime now);
   static void append_to_backlog(Peer& peer, std::string_view bytes);
   void request_connection(HostId host, std::size_t working_link, MonotonicTime now);
   void start_queued_connections(MonotonicTime now);
@@ -98,7 +103,8 @@ class PeerTransport : private StreamObserver {
   bool maintains_streams_ = false;
   StreamPool streams_;
   HandshakeLimiter limiter_;
-  Duration probe_interval_;
+  FragmentRateLimiter fragment_limiter_;
+  int probed_count_ = 0;
   std::unordered_map<HostId, Peer> peers_;
   std::vector<ReceivedMessage> messages_;
   PeerTransportOutput output_;

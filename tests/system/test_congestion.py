@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
 from qfence_lab.limits import count_cores
 
@@ -42,10 +44,9 @@ def test_tolerates_sudden_delays_and_saturated_links(run_lab):
     assert_only_hosts_disturbed(run_lab(make_fleet(), **chain_faults(faults, for_s=9)))
 
 
-def test_tolerates_blackout_and_lossy_delay_at_default_lease(run_lab):
-    assert_only_hosts_disturbed(run_lab(make_fleet(lease_ms=None), duration_s=100, events=[
-        make_event(1, "degrade", hosts=["all"], delay_ms=5000, loss_percent=30, for_s=47),
-        make_event(51, "blackout", hosts=["all"], for_s=38)]))
+def test_tolerates_blackout_at_default_lease(run_lab):
+    assert_only_hosts_disturbed(run_lab(make_fleet(lease_ms=None), duration_s=48, events=[
+        make_event(1, "blackout", hosts=["all"], for_s=38)]))
 
 
 def test_serves_requests_while_no_host_reaches_all_others(run_lab):
@@ -76,14 +77,16 @@ def test_tolerates_mass_boot_and_request_flood(run_lab):
     assert {evidence.final_vms[vm]["state"] for vm in killed_vms} == {"running"}
 
 
-def test_recovers_rack_that_dies_during_congestion(run_lab):
-    evidence = run_lab(make_fleet(), duration_s=45, events=[
-        make_event(0, "saturate", hosts=["all"], link_mbit_s=1000, buffer_ms=300, for_s=40),
-        make_event(0, "degrade", hosts=["r4"], delay_ms=700, loss_percent=5, for_s=40),
+@pytest.mark.parametrize(("lease_ms", "for_s", "action", "keys"), [
+    (8000, 25, "saturate", {"link_mbit_s": 1000, "buffer_ms": 300}),
+    (None, 122, "degrade", {"delay_ms": 5000, "loss_percent": 30})])
+def test_recovers_rack_that_dies_during_congestion(run_lab, lease_ms, for_s, action, keys):
+    evidence = run_lab(make_fleet(lease_ms=lease_ms), duration_s=for_s + 6, events=[
+        make_event(0, action, hosts=["all"], for_s=for_s, **keys),
         make_event(2, "crash", hosts=["leader-rack"])])
     assert_only_hosts_disturbed(evidence, evidence.get_faults("crash")[0]["hosts"])
-    congestion_end_ns = evidence.get_faults("end")[0]["begin_ns"]
-    assert max(instances[-1].open_ns for instances in evidence.instances.values()) < congestion_end_ns
+    last_start_ns = max(instances[-1].open_ns for instances in evidence.instances.values())
+    assert last_start_ns < evidence.get_faults("end")[0]["begin_ns"]
 
 
 def test_fences_send_only_and_receive_only_hosts_after_one_lease(run_lab):
