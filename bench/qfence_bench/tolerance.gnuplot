@@ -22,6 +22,6 @@ do for [panel = 1:4] {
   set arrow 1 from limit_s, graph 0 to limit_s, graph 1 nohead dashtype 2 linecolor "#555555"
   set label 1 sprintf("%g s", limit_s) at limit_s, graph 0.85 right offset -0.5,0
   plot "tolerance.csv" skip 1 \
-    using 3:($1 == 1000 * leases_s[panel] && strcol(2) eq faults[panel] ? $4 : NaN) \
+    using ($1 == 1000 * leases_s[panel] && strcol(2) eq faults[panel] ? $3 : NaN):4 \
     with linespoints linewidth 2 pointtype 7 pointsize 0.6 linecolor "#1f66b0"
 }
