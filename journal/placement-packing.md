@@ -21,8 +21,8 @@ Penalties on single VMs failed because hundreds of VMs are identical: a chain ke
 The overload search permits a host to be 1 vCPU over for a while, and its prices carry over between insertions. Commit
 ca43bc7 has the ejection chains.
 
-Four other greedy scores (product of the remainders, its square root, absolute and squared imbalance) placed 2,710 to
-2,820 with ejection chains. None beat the cosine once the overload search was in.
+Five other greedy scores (the product of the remainders, its square root, and three measures of imbalance) placed 2,704
+to 2,820 with ejection chains. We tried the best three with the overload search, and none beat the cosine.
 
 Which VMs of one class are "smallest" depends on the scarce resource, which fragmentation hides. Repeating an
 incomplete packing with four other vCPU weights cut the VMs left queued from 2,020 to 1,891 over 108 fleets, for up to
