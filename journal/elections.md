@@ -30,3 +30,13 @@ Choices made by reasoning, not measurement:
   round trip. The same rule elects a leader when every fsync takes 5 s.
 - **The round-trip estimate has no smoothing**, and leaderless voters ping five peers while it exceeds 500 ms. Otherwise a
   leader that dies as a congestion ends leaves everyone waiting out a 21 s timeout.
+
+## Elections that cause elections
+
+The virtual-time benchmark has no CPU cost, and missed this. With 1,001 real daemons on a shared machine at a load average
+above 200 on 32 cores, the cluster elected 26 leaders in 129 s and only 69 hosts joined. Each election took one term, but each
+leader lost its quorum within seconds. Our explanation, which we did not profile, is its 1,000 TLS handshakes.
+
+The election timeout now grows with the number of recent term changes, by up to 8 s at 1,000 voters and 0.65 s at 81. The
+first two changes are free, so a single failover is as fast as before. A unit test silences each new leader for 3 s. We did
+not repeat the overloaded run.

@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "raft/election_backoff.h"
 #include "raft/quorum.h"
 #include "raft/raft_log.h"
 #include "raft/round_trip_estimator.h"
@@ -35,7 +36,8 @@ struct RaftContext {
   // Also the retransmission interval. It does not depend on the round trip: requests are pipelined.
   Duration get_heartbeat_interval() const { return 250ms + std::ssize(get_voters()) * 250us; }
   Duration get_election_timeout() const {
-    return 500ms + 2 * get_heartbeat_interval() + 2 * round_trips.get_estimate();
+    return 500ms + 2 * get_heartbeat_interval() + 2 * round_trips.get_estimate() +
+           backoff.get_level() * std::ssize(get_voters()) * 2ms;
   }
   // How long every reachable voter gets to object before unverified disks count.
   Duration get_cold_start_delay() const {
@@ -55,6 +57,7 @@ struct RaftContext {
   HardState hard_state;  // commit_index and write_sequence are those of the newest batch.
   HardState durable_hard_state;
   PeerRoundTripEstimator round_trips;
+  ElectionBackoff backoff;
   // Numbers requests. It starts at a random value, since a boot id can outlast a daemon.
   std::uint64_t last_round;
   HostId last_leader;

@@ -121,6 +121,7 @@ void RoleCoordinator::advance_term(Term term) {
   }
   context_.hard_state.term = term;
   context_.hard_state.vote = HostId();
+  context_.backoff.record_term_change(context_.now);
   leader_.reset();
   follower_.reset();
   candidate_.discard_ballots();
@@ -170,6 +171,7 @@ void RoleCoordinator::run_candidate() {
 
 void RoleCoordinator::run_timers() {
   context_.round_trips.update_estimate(context_.now);
+  context_.backoff.expire_term_changes(context_.now);
   grantor_.send_durable_grant();
   if (!leader_) {
     run_candidate();

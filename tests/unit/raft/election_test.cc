@@ -97,6 +97,21 @@ TEST(ElectionTest, MinorityOfLargeClusterSendsFewRequests) {
   EXPECT_LT(cluster.get_traffic().candidates.size(), 10U);
 }
 
+TEST(ElectionTest, ElectionsEndAlthoughEachNewLeaderStalls) {
+  ElectedCluster cluster({.voter_count = 500});
+  std::map<std::uint64_t, MonotonicTime> election_times;
+  cluster.get_network().filter = [&](HostId, const RaftMessage& sent) -> std::optional<Duration> {
+    if (!sent.message.has_append_request()) {
+      return 0s;
+    }
+    const MonotonicTime now = cluster.get_time();
+    const Duration term_age = now - election_times.emplace(sent.message.term(), now).first->second;
+    return term_age < 3s ? std::nullopt : std::optional(Duration());
+  };
+  cluster.crash_hosts({cluster.leader});
+  EXPECT_TRUE(cluster.wait_for_convergence(cluster.followers, 15s).is_set());
+}
+
 TEST(ElectionTest, ElectsWhenEveryFsyncExceedsElectionTimeout) {
   ElectedCluster cluster({.voter_count = 5});
   for (const HostId host : cluster.voters) {
