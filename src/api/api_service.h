@@ -28,8 +28,8 @@ class ApiService : public HttpHandler {
   void handle_request(HttpRequest request, Responder respond) override;
 
  private:
-  // Runs `update` on the API thread before the next request, or after a delay. Waking that thread
-  // for each commit would cost more than the requests do.
+  // Runs `update` on the API thread before the next request or after a delay, so that a commit does
+  // not wake that thread.
   void defer_update(Task update);
   void run_deferred_updates();
   void record_events(std::vector<ClusterEvent> events);
