@@ -37,6 +37,9 @@ def measure_stages(evidence: Evidence) -> Iterator[Measurement]:
             yield Measurement(f"stage p99: {name}", percentiles["p99"], "ms",
                               floor=floors_ms.get(name, 0))
     yield Measurement(f"{AFTER_MARGIN}, max", max(after_margin_ms), "ms", 2 * launch_ms, launch_ms)
+    # The overhead of a fault right after a renewal: the worst phase.
+    yield Measurement("overhead from the last renewal, p99",
+                      FENCE_MARGIN_MS + (compute_percentiles(after_margin_ms) or {})["p99"], "ms")
 
 
 def _collect_durations(evidence: Evidence) -> dict[str, list[float]]:

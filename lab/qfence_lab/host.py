@@ -35,6 +35,7 @@ class Host:
         self.event_log_path = directory / "qfenced-events.jsonl"
         self.lease_log_path = directory / "leases.csv"
         self.environment: dict[str, str] = {}
+        self.shares_session = False
         self.daemon: Process | None = None
         self.watchdog: Process | None = None
         self.services: list[Process] = []
@@ -128,7 +129,7 @@ class Host:
 
     def _start_program(self, name: str, arguments: Sequence[object]) -> Process:
         process = Process([get_program_path(name), *arguments], self.directory / f"{name}.log",
-                          self.environment)
+                          self.environment, shares_session=self.shares_session)
         process.exit_status.add_done_callback(
             lambda _: None if process.is_exit_expected else self._handle_exit(self, process))
         return process

@@ -24,6 +24,11 @@ def count_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
+def is_oversubscribed(voter_count: int) -> bool:
+    """Whether a recovery saturates the CPU, so that the hosts must share it by thread priority."""
+    return voter_count > 8 * count_cores()
+
+
 def count_link_proxies(voter_count: int) -> int:
     """Processes, not threads: each gets its own descriptor limit and scheduling group."""
     return max(1, min(count_cores(), voter_count // 20), voter_count // 100)

@@ -70,11 +70,15 @@ async def wait_for_state(pid: int, states: str) -> None:
 
 
 class Process:
-    """A child that leads its own session and process group."""
+    """A child that leads its own process group."""
 
     def __init__(self, command: Sequence[object], log_path: Path,
-                 environment: Mapping[str, str] | None = None, channel: int | None = None) -> None:
-        """`channel` is a descriptor that becomes the child's standard input and output."""
+                 environment: Mapping[str, str] | None = None, channel: int | None = None,
+                 shares_session: bool = False) -> None:
+        """`channel` is a descriptor that becomes the child's standard input and output.
+
+        With sched_autogroup_enabled, the kernel divides the CPU equally among sessions.
+        """
         self.name = Path(str(command[0])).name
         self.log_path = log_path
         self.is_exit_expected = False
@@ -85,7 +89,8 @@ class Process:
             self._popen = subprocess.Popen(
                 [get_program_path("qfence-lab-exec"), str(os.getpid()), *map(str, command)],
                 stdin=channel or subprocess.DEVNULL, stdout=channel or log, stderr=log,
-                env={**os.environ, **environment} if environment else None, start_new_session=True)
+                env={**os.environ, **environment} if environment else None,
+                start_new_session=not shares_session, process_group=0 if shares_session else None)
         self.pid = self._popen.pid
         self._loop = asyncio.get_running_loop()
         self.exit_status: asyncio.Future[int] = self._loop.create_future()
