@@ -97,8 +97,7 @@ void WatchdogCore::abandon_incarnation(const std::string& reason, MonotonicTime 
 }
 
 void WatchdogCore::handle_request(const InstanceRequest& request) {
-  if (is_bound() && (request.incarnation == status_.incarnation ||
-                     QFENCE_MUTANT("watchdog_admits_other_incarnation"))) {
+  if (is_bound() && request.incarnation == status_.incarnation) {
     instances_.handle_request(request);
   }
 }

@@ -9,7 +9,7 @@ set_target_properties(qfence_instrumented_core PROPERTIES EXPORT_COMPILE_COMMAND
 target_compile_definitions(qfence_instrumented_core PUBLIC QFENCE_SIMULATION)
 target_include_directories(qfence_instrumented_core PUBLIC ${PROJECT_SOURCE_DIR}/src ..)
 target_link_libraries(qfence_instrumented_core PUBLIC qfence_node_proto fmt::fmt tl::expected
-                                                      qfence_lease_proto PkgConfig::Zstd)
+                                                      qfence_lease_proto qfence_libvirt_xml PkgConfig::Zstd)
 
 qfence_add_library(simulation qfence_instrumented_core)
 add_executable(qfence-simulate main.cc)

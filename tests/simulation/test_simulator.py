@@ -21,14 +21,12 @@ RARELY_CAUGHT_MUTANTS = {
     "lease_deadline_from_acknowledgement",
     "lease_grant_before_catch_up",
     "node_retry_after_snapshot",
-    "raft_acknowledge_before_fsync",
     "raft_commit_old_term_by_count",
     "raft_ignore_boot_id",
     "raft_recover_without_barrier",
     "raft_trust_disk_behind_mark",
     "raft_vote_before_fsync",
     "watchdog_acknowledges_arm_early",
-    "watchdog_admits_other_incarnation",
     "watchdog_relaunches_epoch",
 }
 
@@ -56,7 +54,7 @@ def test_seeds_replay_exactly_on_any_number_of_threads():
 @pytest.mark.parametrize("mutant", sorted(set(MUTANTS) - RARELY_CAUGHT_MUTANTS))
 def test_deliberate_bug_violates_a_safety_promise(mutant):
     result = run_simulator(
-        "--mutant", mutant, "--hosts", 3, "--count", 20000, "--jobs", 4, "--max-failures", 3
+        "--mutant", mutant, "--hosts", 3, "--count", 20000, "--jobs", 4, "--max-failures", 4
     )
     assert result.returncode == 1
     assert re.search(r"hosts: (P[1245]:|P3: host \d+ is overcommitted)", result.stdout)

@@ -64,6 +64,32 @@ TEST(LeaseSystemTest, HostThatReachesOnlyTheLeaderGetsNoVmWhenItRejoins) {
 }
 
 }  // namespace
+TEST(LeaseSystemTest, ArmIsAcknowledgedOnlyOnceTheTimerEnforcesALease) {
+  expect_mutant_caught("watchdog_acknowledges_arm_early", [] {
+    RunningCluster cluster;
+    const HostId leader = cluster.find_leader();
+    const HostId host = cluster.find_follower();
+    cluster_pb::Command command;
+    command.mutable_disarm();
+    cluster.commit_change(leader, command);
+    cluster.get_environment().network.add_fault(
+        {.hosts = make_host_set({host}), .peers = ~make_host_set({leader})});
+    cluster.advance_time(20s);
+    // The delay lets the arm reach the host, and its acknowledgement return, but no revocation.
+    NetworkFault fault{.hosts = ~HostSet(),
+                       .peers = make_host_set({host}),
+                       .is_one_way = true,
+                       .loss_percent = 0,
+                       .delay = 300ms};
+    cluster.get_environment().network.add_fault(fault);
+    command.mutable_arm();
+    cluster.commit_change(leader, command);
+    fault.loss_percent = 100;
+    cluster.get_environment().network.add_fault(fault);
+    cluster.advance_time(20s);
+  });
+}
+
 TEST(LeaseSystemTest, GrantsThatIgnoreTheConfigurationLetStaleHostsRenewEachOther) {
   expect_mutant_caught("lease_configuration_ignored", [] {
     RunningCluster cluster({.host_count = 3});

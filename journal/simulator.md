@@ -1,0 +1,34 @@
+# The deterministic simulator
+
+## Choices
+
+- **Intervals, not writes.** An instance counts as writing at every instant from its open to its
+  verified death, and for 300 ms after a power loss. That is stricter than periodic writes, and costs
+  no events.
+- **A few fault kinds per seed.** 70% of the seeds enable at most six of the kinds, so that rare
+  combinations, such as a disarm with a power loss, recur within one run.
+- **Mostly small clusters.** A seed costs about 60 ms on average and grows with the square of the
+  size. Nearly every deliberate bug shows at three hosts.
+
+## What it found
+
+| Seeds | Finding | Fix |
+|---|---|---|
+| 9 of the first 6,000 | A follower whose daemon restarted quickly never received entries again. The leader believed that it still held entries that had not been synchronized. | The received index follows the newest response. |
+| 1 of 120,000 | Two writers. A host that might have been disarmed lost power past its deadline, rebooted, confirmed that its VMs were gone, and was fenced at once, with no margin for writes in flight. | `Fenced` waits one margin after that confirmation. |
+| A directed test | Adding a fourth voter while one of three was down was accepted, could not commit, and would have fenced every host. | The new voter no longer counts as running. |
+
+## Where the simulator was wrong
+
+- A duplicated packet crossed a partition, which looked like a violation of P5.
+- The checker demanded that the addition of a voter be stored by a majority of the new voters. Our
+  first explanation, that the checker saw compacted entries late, was wrong: the seeds still failed.
+  Raft commits that entry with a majority of the previous voters, on purpose, and the checker now
+  accepts either. A model review checked the change (`review-specifications.md`).
+
+## What it cannot see
+
+Computation takes no virtual time and links have no bandwidth, so it missed both overload collapses
+in `node.md`. One deliberate bug, a watchdog that admits launches of another incarnation, survived
+60,000 seeds, because the node never sends such a launch. We removed the hook; a unit test of the
+watchdog covers the check.
