@@ -16,10 +16,12 @@ from vm_processes import list_vm_processes, wait_for_writer
 
 STEPS = ["requested", "target_ready", "transferring", "source_stopped", "stop_committed"]
 COMMIT_WAIT_S = 0.7
+# A daemon stays frozen until the slowest migration has reached its step, and must keep its lease.
+LEASE_S = {"simvm": 8, "libvirt": 16}
 
 
-def make_document(hypervisor, host_count):
-    document = make_small_fleet(host_count, vm_count=0, hypervisor=hypervisor)
+def make_document(hypervisor, host_count, **settings):
+    document = make_small_fleet(host_count, vm_count=0, hypervisor=hypervisor, **settings)
     document["vms"] = [{"name": "vm", "count": 1, "memory_mib": 16, "vcpus": 1,
                         "write_interval_ms": 20, "live_migration": True, "initial_hosts": ["r1"]}]
     return document
@@ -80,6 +82,8 @@ class HeldMigration:
         self._freeze_daemon(self.target if step == "requested" else self.source)
         assert self.lab.inject("request", op="migrate", vm=self.vm, to=self.target,
                                via="leader")["result"] == "ok"
+        if step != "requested":
+            wait_until(self.lab.hosts[self.target].watchdog.list_children)
         time.sleep(COMMIT_WAIT_S)
         if step in ("requested", "target_ready"):
             return
@@ -139,7 +143,7 @@ def list_expected_successors(step, victim, action):
 
 def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
     """Each step has its own source and target, and the fault hits all of them at once."""
-    document = make_document(hypervisor, 2 * len(steps) + 3)
+    document = make_document(hypervisor, 2 * len(steps) + 3, lease_ms=1000 * LEASE_S[hypervisor])
     document["vms"][0]["count"] = len(steps)
     lab = start_lab(document)
     followers = [host for host in lab.hosts if host not in (lab.get_leader(), "r1-h1")]
@@ -154,11 +158,12 @@ def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
 
     victims = ([lab.get_leader()] if victim == "leader"
                else [getattr(migration, victim) for migration in migrations])
-    lab.inject(action, hosts=victims, **({"for_s": 12} if action == "pause" else {}))
+    pause_s = 1.5 * LEASE_S[hypervisor]
+    lab.inject(action, hosts=victims, **({"for_s": pause_s} if action == "pause" else {}))
     for migration in migrations:
         if action != "pause" or migration.held_host not in victims:
             migration.release_processes()
-    time.sleep(13)  # Longer than the lease and the pause.
+    time.sleep(pause_s + 1)
 
     for migration in migrations:
         wait_for_writer(lab, migration.vm)

@@ -69,8 +69,7 @@ class GuestHost {
     }
     print_watchdog_properties();
     client_.send_message(WatchdogPolicy{client_.get_status()->join_token, kIncarnation});
-    deadline_ = read_monotonic_time() + kLease;
-    client_.send_message(LeaseExtension{kIncarnation, deadline_, kStopBudget});
+    renew_lease();
     client_.send_message(InstanceRequest{kIncarnation,
                                          VmId(1),
                                          Epoch(1),
@@ -78,9 +77,12 @@ class GuestHost {
                                          {.arguments = {"/init", "vm"}, .is_guest = true}});
   }
 
-  // Returns early at a report of `phase`.
+  // With `phase`, renews the lease until a report of it arrives, and then returns.
   void print_progress(Duration duration, std::optional<InstancePhase> phase = std::nullopt) {
     for (const MonotonicTime end = read_monotonic_time() + duration; read_monotonic_time() < end;) {
+      if (phase) {
+        renew_lease();
+      }
       std::this_thread::sleep_for(50ms);
       fmt::print(stderr, "remaining_ms {}\n", to_milliseconds(deadline_ - read_monotonic_time()));
       for (const InstanceReport& report : client_.exchange_messages()) {
@@ -98,6 +100,11 @@ class GuestHost {
   void signal_watchdog(int signal_number) { watchdog_->get_process().send_signal(signal_number); }
 
  private:
+  void renew_lease() {
+    deadline_ = read_monotonic_time() + kLease;
+    client_.send_message(LeaseExtension{kIncarnation, deadline_, kStopBudget});
+  }
+
   void print_watchdog_properties() {
     const pid_t pid = watchdog_->get_process().get_pid();
     const HostCheck check =
@@ -117,7 +124,7 @@ void run_fault(std::string_view fault) {
   GuestHost host;
   host.start_watchdog(fault == "slow_device" ? 30 : 1);
   host.request_vm();
-  host.print_progress(3s, InstancePhase::kRunning);
+  host.print_progress(kLease, InstancePhase::kRunning);
   if (fault.starts_with("freeze")) {
     host.signal_watchdog(SIGSTOP);
     host.print_progress(500ms);
