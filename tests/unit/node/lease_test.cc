@@ -83,7 +83,10 @@ TEST(LeaseSystemTest, ArmIsAcknowledgedOnlyOnceTheTimerEnforcesALease) {
                        .delay = 300ms};
     cluster.get_environment().network.add_fault(fault);
     command.mutable_arm();
-    cluster.commit_change(leader, command);
+    cluster.submit_change(leader, command);
+    while (cluster.get_state().is_disarmed()) {
+      cluster.advance_time(100us);
+    }
     fault.loss_percent = 100;
     cluster.get_environment().network.add_fault(fault);
     cluster.advance_time(20s);
