@@ -35,9 +35,13 @@ them intersect every majority, so we considered letting any empty disk break a t
 - For votes: two voters each vote, lose their disks, and vote for the other's candidate. Two leaders share a term.
 - For commits: A, B, C, D add E; C, D and E elect a leader; D is wiped; the old leader A commits with B and D.
 
-What remains is safe: only the voter that this very leader added last breaks a tie, and only for that leader. We once
+What remains: only the voter that this very leader added last breaks a tie, and only for that leader. We once
 narrowed it to the second voter, and widened it again: if one of three voters died just before a fourth was added, the
 cluster stayed without a quorum until the dead one returned.
+
+That wider rule had a bug, which 30,000 random seeds missed and a model review found: the absent newcomer also counted
+toward the cold-start quorum, so an old leader and one stale disk could commit. The random test never combines stale disks
+with membership changes. A directed test now covers the case.
 
 ## The watchdog's record
 
