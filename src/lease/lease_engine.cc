@@ -38,6 +38,7 @@ class LeaseEngine::Implementation {
         bytes.size() <= kMaxLeaseDatagramBytes &&
         datagram.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
         datagram.version() == kLeaseProtocolVersion) {
+      peers_.detect_stall(now);
       sender_.record_peer_datagram(now);
       dispatch_datagram(from, datagram, now);
     }
@@ -48,6 +49,7 @@ class LeaseEngine::Implementation {
     if (!knows_voters()) {
       return output;
     }
+    peers_.detect_stall(now);
     bool has_sent_renewal = false;
     do {
       for (const lease_pb::Datagram& datagram : std::exchange(context_.loopback, {})) {

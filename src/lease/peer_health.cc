@@ -22,6 +22,12 @@ void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
   }
 }
 
+void PeerHealth::detect_stall(MonotonicTime now) {
+  if (now - std::exchange(activity_time_, now) > 2 * context_.timers.renewal_interval) {
+    backlog_end_time_ = now + context_.timers.retry_interval;
+  }
+}
+
 void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime time) {
   Peer& peer = peers_[host];
   if (time >= peer.heard_time) {
@@ -73,7 +79,8 @@ void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime
 void PeerHealth::handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now) {
   std::vector<HostId> hosts;
   for (const std::uint32_t host : query.hosts()) {
-    if (has_recent_health(HostId(host), now)) {
+    if (has_recent_health(HostId(host), now) &&
+        peers_.get_value(HostId(host)).health_time > backlog_end_time_) {
       hosts.emplace_back(host);
     }
   }
@@ -115,10 +122,12 @@ std::size_t PeerHealth::count_voters_heard_since(MonotonicTime time) const {
 LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) const {
   const Peer& peer = peers_.get_value(host);
   const Duration timeout = context_.timers.silence_timeout;
+  // Relayed health is up to three intervals old.
+  const bool is_health_current = now - peer.health_time < 4 * context_.timers.renewal_interval;
   LeaseHostReport report{
       .is_silent = now - peer.heard_time >= timeout,
       .lacks_quorum = peer.health.lacks_quorum() && peer.heard_time - peer.health_time < timeout,
-      .renews_promptly = peer.health.renews_promptly() && now - peer.health_time < timeout,
+      .renews_promptly = peer.health.renews_promptly() && is_health_current,
       .applied_index = LogIndex(peer.health.applied_index()),
   };
   if (peer.health.has_smallest_slack_ms() && peer.heard_time - peer.health_time < kSlackWindow) {

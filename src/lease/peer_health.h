@@ -15,6 +15,8 @@ class PeerHealth {
       : context_(context), random_(context.options.random_seed) {}
 
   void handle_view(const LeaseView& previous, MonotonicTime now);
+  // Call before each datagram and each output. A gap between two calls is a stall of this host.
+  void detect_stall(MonotonicTime now);
   // `time` is when the host was heard first-hand, here or by the voter that relayed it.
   void record_health(HostId host, const lease_pb::HostHealth& health, MonotonicTime time);
   // For a renewal in an aggregated round, which carries no other health.
@@ -46,6 +48,9 @@ class PeerHealth {
   LeaseContext& context_;
   std::minstd_rand random_;
   HostTable<Peer> peers_;
+  MonotonicTime activity_time_ = kDistantFuture;
+  // A datagram read until then may have waited in the socket for the whole of the last stall.
+  MonotonicTime backlog_end_time_ = kDistantPast;
 };
 
 }  // namespace qfence

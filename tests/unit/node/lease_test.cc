@@ -50,6 +50,24 @@ TEST(LeaseSystemTest, VoterWithStaleDiskDoesNotResumeFencedHost) {
   });
 }
 
+TEST(LeaseSystemTest, StaleRenewalsAtResumedVotersDoNotRevokeHostInToleratedBlackout) {
+  RunningCluster cluster({.host_count = 9, .lease = 45s});
+  cluster.advance_time(15s);  // Only then does a host count as renewing promptly.
+  const HostId leader = cluster.find_leader();
+  const HostId host = cluster.find_follower();
+  for (const int index : {1, 2, 3}) {
+    cluster.get_host(cluster.find_follower(index)).get_daemon().pause_process(3s + index * 4s);
+  }
+  cluster.advance_time(3s);
+  cluster.partition_hosts({host});
+  cluster.commit_change(leader, make_relocate_command(RunningCluster::get_vm_name(host), leader));
+  cluster.advance_time(30s);
+  cluster.heal_network();
+  cluster.advance_time(30s);
+  EXPECT_TRUE(cluster.get_environment().writes.get_fences().empty());
+  EXPECT_EQ(cluster.get_writers(host).back().host, leader);
+}
+
 TEST(LeaseSystemTest, HostThatReachesOnlyTheLeaderGetsNoVmWhenItRejoins) {
   for (const bool uses_aggregated_rounds : {false, true}) {
     RunningCluster cluster({.host_count = 9, .uses_aggregated_rounds = uses_aggregated_rounds});
