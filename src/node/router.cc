@@ -74,9 +74,11 @@ void Router::handle_route_message(HostId origin, HostId relay, node_pb::Envelope
     send_route_message(origin, relay, node_pb::ROUTE_OFFER);
   } else if (envelope.route() == node_pb::ROUTE_PROBE) {
     const HostId leader = raft_.get_leader();
-    if (!relay.is_set() && leader.is_set() && !get_relay(leader).is_set()) {
+    // A relayed follower passes the probe to its own relay, so that a rare relay is found sooner.
+    const HostId own_relay = get_relay(leader);
+    if (leader.is_set() && !(relay.is_set() && own_relay.is_set())) {
       envelope.set_origin(origin.get_value());
-      transmit(leader, HostId(), envelope);
+      transmit(own_relay.is_set() ? own_relay : leader, HostId(), envelope);
     }
   } else if (envelope.route() == node_pb::ROUTE_OFFER && (needs_path(now) || !relay.is_set())) {
     selected_leader_ = origin;
@@ -115,7 +117,13 @@ void Router::send_probes(MonotonicTime now) {
     const std::vector<HostId>& voters = raft_.get_latest_configuration().configuration.voters;
     const std::size_t probe_count =
         std::min(kMaxHostProbeCount, 1 + kMaxClusterProbeCount / (1 + voters.size()));
-    std::sample(voters.begin(), voters.end(), std::back_inserter(targets), probe_count, random_);
+    if (unprobed_voters_.empty()) {
+      unprobed_voters_ = voters;
+      std::ranges::shuffle(unprobed_voters_, random_);
+    }
+    for (; targets.size() < probe_count && !unprobed_voters_.empty(); unprobed_voters_.pop_back()) {
+      targets.push_back(unprobed_voters_.back());
+    }
   }
   if (raft_.get_last_known_leader().is_set()) {
     targets.push_back(raft_.get_last_known_leader());

@@ -52,6 +52,7 @@ class Router {
   std::unordered_map<HostId, HostId> relays_;
   // On the leader: when the oldest unanswered request to each follower was sent.
   std::unordered_map<HostId, MonotonicTime> unanswered_since_;
+  std::vector<HostId> unprobed_voters_;  // The rest of one pass over all voters.
   Term term_;
   HostId selected_leader_;
   MonotonicTime unheard_until_;

@@ -35,6 +35,16 @@ TEST(RequestTest, WorksInAPartialPartitionWhereNoHostReachesAllOthers) {
   }
 }
 
+TEST(RequestTest, FortyHostsFindTheOnlyRelayWithinSixSeconds) {
+  RunningCluster cluster({.host_count = 81, .has_witness = true});
+  cluster.get_environment().network.add_fault({.hosts = make_host_set(make_host_range(1, 40)),
+                                               .peers = make_host_set(make_host_range(41, 80))});
+  cluster.advance_time(6s);
+  for (const HostId host : cluster.get_voters()) {
+    EXPECT_TRUE(cluster.get_host(host).get_daemon().find_node()->get_status().raft.leader.is_set());
+  }
+}
+
 TEST(RequestTest, WorksWhenOnlyOneDirectionToTheLeaderIsCut) {
   RunningCluster cluster({.host_count = 7});
   const HostSet leader = make_host_set({cluster.find_leader()});
