@@ -159,7 +159,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& com
     transaction.update_vm(id, [&](Vm& vm) {
       set_cause(vm, VmCause::kRelocated);
       vm.avoids_previous_host = true;
-      reassign_vm(vm, move->destination);
+      // The planner serves the queue by priority, unless the operator names the destination.
+      if (vm.state != VmState::kQueued || !command.to().empty()) {
+        reassign_vm(vm, move->destination);
+      }
     });
   }
   return {};

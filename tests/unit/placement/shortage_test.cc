@@ -79,6 +79,21 @@ TEST_F(ShortageTest, LowerPriorityDoesNotOvertakeAVmThatWaitsForKeptRoom) {
   EXPECT_THAT(list_queue(get_state()), testing::ElementsAre(get_vm("app").id));
 }
 
+TEST_F(ShortageTest, RelocationWithoutDestinationDoesNotBypassTheQueue) {
+  const ClusterState initial_state = get_state();
+  for (const Host& host : initial_state.get_hosts()) {
+    start_vm("on-" + host.get_name(), host.get_name(), 8192);
+  }
+  add_vm("high", {8192, 1}, 900);
+  add_vm("low", {8192, 1}, 100);
+  execute("disable_vm { vm: 'on-r1-h1' }");
+  run_agents();
+  execute("relocate_vm { vm: 'low' }");
+  settle();
+  EXPECT_EQ(locate_vm("high"), "r1-h1");
+  EXPECT_EQ(locate_vm("low"), "queued");
+}
+
 TEST_F(ShortageTest, NeverChoosesASilentOrLaggingHost) {
   silence_host("r1-h1");
   silence_host("r1-h2");
