@@ -56,14 +56,14 @@ Transit pass_queue(const Saturation& saturation, Saturation::Queue& queue, const
   }
   std::atomic<MonotonicTime>& idle_time = queue[static_cast<std::size_t>(packet.kind)];
   MonotonicTime previous_idle_time = idle_time.load();
+  const MonotonicTime draw_time = packet.send_time + packet.draw_delay;
   Duration wait{};
   do {
-    wait = std::max(previous_idle_time - packet.send_time, 0ns);
+    wait = std::max(previous_idle_time - draw_time, 0ns);
     if (packet.kind == PacketKind::kDatagram && wait > saturation.buffer / 4) {
       return {.is_lost = true};
     }
-  } while (
-      !idle_time.compare_exchange_weak(previous_idle_time, packet.send_time + wait + transmission));
+  } while (!idle_time.compare_exchange_weak(previous_idle_time, draw_time + wait + transmission));
   return {.delay = bulk_backlog + wait + transmission};
 }
 

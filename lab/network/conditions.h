@@ -64,6 +64,8 @@ struct Packet {
   PacketKind kind = PacketKind::kDatagram;
   std::size_t byte_count = 0;
   MonotonicTime send_time;
+  // A retransmission is drawn this long after send_time. Packets sent meanwhile do not delay it.
+  Duration draw_delay{};
 };
 
 struct Transit {

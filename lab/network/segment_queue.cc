@@ -48,7 +48,8 @@ MonotonicTime SegmentQueue::get_due_time() const {
 
 void SegmentQueue::transmit_packets(Entry& entry, const Environment& environment) const {
   const Packet packet{path_, PacketKind::kStreamSegment,
-                      std::min(entry.segment.bytes.size(), kPacketPayloadBytes), entry.send_time};
+                      std::min(entry.segment.bytes.size(), kPacketPayloadBytes), entry.send_time,
+                      environment.now - entry.send_time};
   for (std::size_t count = entry.unsent_packet_count; count > 0; --count) {
     const Transit transit = environment.conditions.draw_transit(packet, environment.random);
     if (!transit.is_lost) {

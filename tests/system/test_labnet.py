@@ -158,6 +158,21 @@ def test_saturated_link_limits_the_rate_of_a_stream(network):
     assert transfer_data(client, server, 1_000_000) > 1
 
 
+def test_segments_lost_in_one_overflow_are_retransmitted_together(network):
+    client, server = network.open_stream()
+    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    network.apply_command("saturate", id=1, hosts=["a"], link_mbit_s=1000, buffer_ms=1000)
+    # Each cycle of 5 s loses about 100 segments. One after another, they would take 100 s.
+    deadline_s = time.monotonic() + 40
+    received_count = 0
+    while received_count < 2500:
+        assert time.monotonic() < deadline_s, f"{received_count=}"
+        client.sendall(b"x")
+        time.sleep(0.002)
+        if select.select([server], [], [], 0)[0]:
+            received_count += len(server.recv(4096))
+
+
 def test_stream_is_intact_beyond_the_window_and_under_loss(network):
     client, server = network.open_stream()
     transfer_data(client, server, 40_000_000)
