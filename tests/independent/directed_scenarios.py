@@ -167,6 +167,10 @@ def make_default_lease_scenarios():
     fleet = make_small_fleet(4, 2, 40, witness=True, lease_ms=None)
     yield "default-lease-blackout", make_scenario(
         make_load(50), make_event(2, "blackout", hosts=["all"], for_s=38), fleet=fleet, settle_s=55)
+    yield "default-lease-host-blackouts", make_scenario(
+        make_load(50), make_event(13, "pause", hosts=["witness"], for_s=12),
+        *(make_event(15, "blackout", hosts=[f"r{index + 1}-h1"], for_s=for_s)
+          for index, for_s in enumerate((11, 20, 38))), fleet=fleet, settle_s=55)
     yield "default-lease-congestion", make_scenario(
         make_event(1, "degrade", hosts=["all"], delay_ms=5000, loss_percent=30, for_s=70),
         fleet=fleet, settle_s=55)
@@ -193,6 +197,9 @@ def make_placement_scenarios():
         make_event(1, "partition", hosts=["r1"]), make_request(13, "disable", "large-3", "r2"),
         make_request(14, "disable", "low-4", "r2"), make_request(16, "enable", "low-4", "r3"),
         fleet=make_shortage_fleet())
+    yield "shortage-under-load", make_scenario(
+        make_load(18), make_event(1, "partition", hosts=["r1"]), fleet=make_shortage_fleet(),
+        settle_s=27)
     yield "shortage-until-rejoin", make_scenario(
         make_event(1, "partition", hosts=["r1"], for_s=13), fleet=make_shortage_fleet())
     yield "requests-in-recovery", make_scenario(
@@ -227,7 +234,7 @@ def make_full_size_scenarios():
     yield "full-cold-start", make_scenario(
         make_load(20, rate_per_s=100), make_event(3, "crash", hosts=["all"]),
         make_event(5, "restart", hosts=["r1"], disk="stale"),
-        make_event(5, "restart", hosts=["r2", "r3", "witness"]), fleet=make_fleet(), settle_s=25)
+        make_event(5, "restart", hosts=["all"]), fleet=make_fleet(), settle_s=25)
 
 
 def make_directed_scenarios():

@@ -121,8 +121,9 @@ def has_overtaken(evidence, resident, queued):
     if evidence.vms[resident["name"]]["priority"] >= evidence.vms[queued["name"]]["priority"]:
         return False
     rows = evidence.placements_by_vm[resident["name"]]
-    arrival_ns = max((new.time_ns for old, new in pairwise(rows) if old.host != new.host),
-                     default=0)
+    # An operator may relocate a running VM to any room.
+    arrival_ns = max((new.time_ns for old, new in pairwise(rows)
+                      if old.host != new.host and old.state != "stopping"), default=0)
     needed_since_ns = max([
         0, *(instance.last_attempt_ns for instance in evidence.instances_by_vm[queued["name"]]),
         *(new.time_ns for old, new in pairwise(evidence.placements_by_vm[queued["name"]])
