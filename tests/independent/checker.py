@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from . import conditions, fencing, file_format, operator_requests, recovery
+from . import capacity, conditions, fencing, file_format, operator_requests, recovery
 from .evidence import MILLISECOND_NS, Evidence
 from .timeline import Timeline
 
@@ -16,8 +16,8 @@ CHECKS = {
     "P1": (fencing.check_single_writer,),
     "P2": (fencing.check_writes_under_lease, fencing.check_starts_after_deadline,
            fencing.check_fences_after_deadline),
-    "P3": (recovery.check_instance_capacity, recovery.check_assigned_capacity,
-           recovery.check_recovery_time, recovery.check_queue),
+    "P3": (capacity.check_instance_capacity, capacity.check_assigned_capacity,
+           recovery.check_recovery_time, capacity.check_queue),
     "P4": (operator_requests.check_revision_order, operator_requests.check_single_history,
            operator_requests.check_enabled_flags, operator_requests.check_relocations),
     "P5": (operator_requests.check_minority_requests, operator_requests.check_minority_progress),

@@ -1,51 +1,14 @@
-"""P3, and the state at the end of a run."""
+"""P3's time limit, and the state at the end of a run."""
 
 from bisect import bisect_left
-from collections import Counter, defaultdict
 from itertools import pairwise
 
-from .evidence import MILLISECOND_NS, SECOND_NS, group_rows
+from .evidence import MILLISECOND_NS, SECOND_NS
 from .timeline import SETTLE_NS
 
-RESOURCES = ("memory_mib", "vcpus")
 RECOVERY_LIMIT_NS = 120 * SECOND_NS
-OCCUPYING_STATES = ("starting", "running", "stopping")
 PLANNING_NS = SECOND_NS  # A shorter time in the queue is no sign of a shortage.
 WRITE_DELAY_NS = 3 * SECOND_NS  # Permitted in addition to a VM's write_interval_ms.
-
-
-def check_usage(evidence, changes):
-    """`changes` are (position, host, vm, +1 or -1) in order."""
-    usage = defaultdict(Counter)
-    for position, host, vm, sign in changes:
-        for resource in RESOURCES:
-            usage[host][resource] += sign * evidence.vms[vm][resource]
-            if sign > 0 and usage[host][resource] > evidence.hosts[host][resource]:
-                yield (f"{vm} overcommits {host} at {position}: {resource}="
-                       f"{usage[host][resource]} exceeds {evidence.hosts[host][resource]}")
-
-
-def check_instance_capacity(evidence, _):
-    changes = []
-    for instance in evidence.instances:
-        # A real power loss closes no connection, so there the last write ends an instance.
-        end_ns = (max(instance.last_attempt_ns, instance.open_ns + 1) if evidence.tolerance_ns
-                  else instance.close_ns)
-        changes += [(instance.open_ns, 1, instance.host, instance.vm),
-                    (end_ns, -1, instance.host, instance.vm)]
-    yield from check_usage(evidence, ((evidence.format_time(time_ns), host, vm, sign)
-                                      for time_ns, sign, host, vm in sorted(changes)))
-
-
-def check_assigned_capacity(evidence, _):
-    changes = []
-    for vm, rows in evidence.placements_by_vm.items():
-        for row, next_row in pairwise([*rows, None]):
-            if row.state in OCCUPYING_STATES:
-                changes.append((row.revision, 1, row.host, vm))
-                changes += [(next_row.revision, -1, row.host, vm)] if next_row else []
-    yield from check_usage(evidence, ((f"revision={revision}", host, vm, sign)
-                                      for revision, sign, host, vm in sorted(changes)))
 
 
 def list_outages(evidence):
@@ -114,42 +77,6 @@ def list_settled_vms(evidence, timeline):
                   if row["action"] == "kill_vm" and row["begin_ns"] > begin_ns for vm in row["vms"]}
     return [vm for name, vm in evidence.final_vms.items()
             if name not in disturbed] if timeline.is_settled() else []
-
-
-def has_overtaken(evidence, resident, queued):
-    """Whether `resident` got its host while `queued`, of higher priority, had no writer."""
-    if evidence.vms[resident["name"]]["priority"] >= evidence.vms[queued["name"]]["priority"]:
-        return False
-    rows = evidence.placements_by_vm[resident["name"]]
-    # An operator may relocate a running VM to any room.
-    arrival_ns = max((new.time_ns for old, new in pairwise(rows)
-                      if old.host != new.host and old.state != "stopping"), default=0)
-    needed_since_ns = max([
-        0, *(instance.last_attempt_ns for instance in evidence.instances_by_vm[queued["name"]]),
-        *(new.time_ns for old, new in pairwise(evidence.placements_by_vm[queued["name"]])
-          if old.state == "stopped")])
-    # The cluster needs up to half a lease to notice a failure.
-    return arrival_ns > needed_since_ns + evidence.lease_ns / 2
-
-
-def check_queue(evidence, timeline):
-    for vm in evidence.final_vms.values():
-        if vm["state"] == "queued" and not vm["reason"]:
-            yield f"{vm['name']} is queued without a reason"
-    residents = group_rows(evidence.final_vms.values(), lambda vm: vm["host"])
-    hosts = list_healthy_hosts(evidence, timeline)
-
-    def has_room(host, vms):
-        return all(sum(evidence.vms[vm["name"]][resource] for vm in vms)
-                   <= evidence.hosts[host][resource] for resource in RESOURCES)
-
-    for vm in list_settled_vms(evidence, timeline):
-        for host in hosts if vm["state"] == "queued" else []:
-            if has_room(host, [vm, *residents[host]]):
-                yield f"{vm['name']} is queued although it fits on {host}: {vm['reason']}"
-            elif has_room(host, [vm, *(resident for resident in residents[host]
-                                       if not has_overtaken(evidence, resident, vm))]):
-                yield f"{vm['name']} is queued because lower priorities took its room on {host}"
 
 
 def check_final_states(evidence, timeline):

@@ -9,7 +9,7 @@ from qfence_lab.fleet import make_event
 
 from .campaign import run_lab
 from .checker import check_directory
-from .directed_scenarios import make_load, make_scenario
+from .directed_scenarios import make_load, make_scenario, make_shortage_fleet
 from .evidence import MILLISECOND_NS, SECOND_NS, Evidence, read_json_lines
 from .random_scenarios import make_random_scenario
 
@@ -171,3 +171,13 @@ def test_rejects_falsified_evidence(tmp_path):
         assert any(expected_text in message for message in messages), (expected_text, messages)
         if falsify in (write_after_deadline, start_before_deadline):
             assert not check_directory(directory, clock_tolerance_ms=20).violations
+
+
+def test_rejects_priority_inversion(tmp_path):
+    scenario = make_scenario(make_event(0, "crash", hosts=["r1"]), fleet=make_shortage_fleet())
+    assert run_lab(scenario, tmp_path)[0] == 0
+    assert not check_directory(tmp_path).violations
+    with edit_file(tmp_path / "inventory.json") as inventory:
+        for vm in inventory["vms"]:
+            vm["priority"] = 1000 - vm["priority"]
+    assert "to lower priorities" in check_directory(tmp_path).violations["P3"][0]
