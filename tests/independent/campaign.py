@@ -9,6 +9,8 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
 
 from qfence_lab.limits import count_cores
 from qfence_lab.toml_files import format_toml
@@ -18,7 +20,7 @@ from .directed_scenarios import make_directed_scenarios
 from .random_scenarios import make_random_scenarios
 
 LARGE_SCENARIO_PREFIXES = ("full-", "random-")
-CORES_PER_SMALL_LAB = 3
+CORES_PER_SMALL_LAB = 5
 PROBE_INTERVAL_S = 0.1
 
 
@@ -63,21 +65,27 @@ def run_scenario(document, directory, keeps_evidence):
     return Counter(runs=1, failed_runs=int(not has_passed), **(report.counts if report else {}))
 
 
+def run_interface_tests():
+    path = Path(__file__).with_name("test_lab_interface.py")
+    exit_status = subprocess.call([sys.executable, "-m", "pytest", "-q", path])
+    return Counter(runs=1, failed_runs=int(exit_status != 0))
+
+
 def run_campaign(output_directory, seed, patterns, keeps_evidence):
-    """Returns whether every scenario whose name matches one of `patterns` passed."""
-    scenarios = make_directed_scenarios() | make_random_scenarios(seed)
-    names = [name for name in scenarios
-             if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
+    """Returns whether every run whose name matches one of `patterns` passed."""
+    runs = {name: partial(run_scenario, document | {"seed": seed}, output_directory / name,
+                          keeps_evidence)
+            for name, document in (make_random_scenarios(seed) | make_directed_scenarios()).items()}
+    runs["lab-interface"] = run_interface_tests
+    names = [name for name in runs if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
     if not names:
-        raise ValueError(f"{patterns} matches none of the scenarios {', '.join(scenarios)}")
+        raise ValueError(f"{patterns} matches none of {', '.join(runs)}")
+    with (ProcessPoolExecutor(1) as large_pool,
+          ProcessPoolExecutor(max(1, count_cores() // CORES_PER_SMALL_LAB)) as small_pool):
+        futures = [(large_pool if name.startswith(LARGE_SCENARIO_PREFIXES) else small_pool)
+                   .submit(runs[name]) for name in names]
     totals = Counter()
-    for is_large in (False, True):
-        worker_count = 1 if is_large else max(1, count_cores() // CORES_PER_SMALL_LAB)
-        with ProcessPoolExecutor(worker_count) as pool:
-            runs = [pool.submit(run_scenario, scenarios[name] | {"seed": seed},
-                                output_directory / name, keeps_evidence)
-                    for name in names if name.startswith(LARGE_SCENARIO_PREFIXES) == is_large]
-        for run in runs:
-            totals.update(run.result())
+    for future in futures:
+        totals.update(future.result())
     print("total:", *(f"{name}={count}" for name, count in totals.items()))
     return not totals["failed_runs"]

@@ -26,8 +26,7 @@ def check_instance_capacity(evidence, _):
     changes = []
     for instance in evidence.instances:
         # A real power loss closes no connection, so there the last write ends an instance.
-        end_ns = (max(instance.last_attempt_ns, instance.open_ns + 1) if evidence.tolerance_ns
-                  else instance.close_ns)
+        end_ns = instance.last_attempt_ns + 1 if evidence.tolerance_ns else instance.close_ns
         changes += [(instance.open_ns, 1, instance.host, instance.vm),
                     (end_ns, -1, instance.host, instance.vm)]
     yield from check_usage(evidence, ((evidence.format_time(time_ns), host, vm, sign)

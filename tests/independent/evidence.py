@@ -22,8 +22,8 @@ class Instance:
     host: str
     epoch: int
     open_ns: int
+    last_attempt_ns: int  # Of the last write, accepted or rejected; else of the open.
     close_ns: float = math.inf
-    last_attempt_ns: int = 0  # Of the last write, accepted or rejected.
     write_times_ns: array = field(default_factory=lambda: array("q"))
 
     def __str__(self):
@@ -60,7 +60,7 @@ def read_instances(path):
         if instance is None:
             if result == "rejected" or op == "close":
                 continue
-            instance = instances[name] = Instance(disk, host, int(epoch), time_ns)
+            instance = instances[name] = Instance(disk, host, int(epoch), time_ns, time_ns)
         if op == "write":
             instance.last_attempt_ns = time_ns
             if result == "accepted":

@@ -28,7 +28,7 @@ def check_writes_under_lease(evidence, _):
                   if old.deadline_ns < new.time_ns]
         for instance in instances:
             deadline_ns = evidence.get_deadline_ns(instance)
-            last_ns = max(instance.last_attempt_ns, instance.open_ns)
+            last_ns = instance.last_attempt_ns
             if last_ns > deadline_ns + slack_ns:
                 yield (f"{instance} used its disk at {evidence.format_time(last_ns)}, after the "
                        f"deadline at {evidence.format_time(deadline_ns)}")
@@ -46,7 +46,7 @@ def check_starts_after_deadline(evidence, timeline):
             was_stopped = (evidence.find_stop_order(old) or evidence.was_killed(old)
                            or timeline.was_storage_cut(old.host, old.open_ns, new.open_ns))
             if not (was_stopped and old.close_ns <= new.open_ns and timeline.may_reach_majority(
-                    [old.host], max(old.last_attempt_ns, old.open_ns), new.open_ns)):
+                    [old.host], old.last_attempt_ns, new.open_ns)):
                 yield (f"{new} started at {evidence.format_time(new.open_ns)} without a confirmed "
                        f"stop of {old}, which closed at {evidence.format_time(old.close_ns)} and "
                        f"had its deadline at {evidence.format_time(deadline_ns)}")

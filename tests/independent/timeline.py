@@ -20,7 +20,7 @@ TOLERANCES_NS = {8 * SECOND_NS: (6 * SECOND_NS, 1.5 * SECOND_NS),
                  45 * SECOND_NS: (38 * SECOND_NS, 5 * SECOND_NS)}
 INJECTION_SLACK_NS = SECOND_NS // 10  # By which an outer interval may exceed its for_s.
 
-Segment = namedtuple("Segment", "begin_ns end_ns running connected delays_ns")
+Segment = namedtuple("Segment", "begin_ns end_ns connected running delays_ns", defaults=[0, None])
 
 
 def list_indexes(mask):
@@ -54,11 +54,19 @@ class Timeline:
 
     def may_reach_majority(self, hosts, begin_ns, end_ns):
         """Whether one of `hosts` could exchange messages with a majority, also through relays."""
-        slack_ns, mask = self._evidence.tolerance_ns, self._get_mask(hosts)
+        mask = self._get_mask(hosts)
         # A delayed packet is still delivered after a cut.
         begin_ns -= 2 * self.get_max_delay_ns(begin_ns - SECOND_NS, end_ns)
-        return any(segment.connected & mask for segment in
-                   select_segments(self._best_case, begin_ns - slack_ns, end_ns + slack_ns))
+        begin_ns -= self._evidence.tolerance_ns
+        end_ns += self._evidence.tolerance_ns
+        segments = select_segments(self._best_case, begin_ns, end_ns)
+        if any(segment.connected & mask for segment in segments):
+            return True
+        # A majority can also be reached one voter at a time.
+        lasting = (condition for condition in self.conditions
+                   if condition.row["applied_ns"] <= begin_ns
+                   and end_ns < condition.end_row["begin_ns"])
+        return len(segments) > 1 and bool(self._find_connected_majority(lasting) & mask)
 
     def must_reach_majority(self, hosts, begin_ns, end_ns):
         """Whether at each instant one of `hosts` directly reached a caught-up majority."""
@@ -147,16 +155,19 @@ class Timeline:
                 senders[index] &= ~sources | 1 << index
         return running, receivers, senders
 
+    def _find_connected_majority(self, conditions):
+        unvisited, receivers, senders = self._compute_links(conditions)
+        while unvisited:
+            index = unvisited.bit_length() - 1
+            component = find_reachable(index, receivers) & find_reachable(index, senders)
+            if component.bit_count() >= self._majority:
+                return component
+            unvisited &= ~component
+        return 0
+
     def _compute_best_case(self):
         for begin_ns, end_ns, conditions in self._split_time(Condition.get_inner_interval):
-            running, receivers, senders = self._compute_links(conditions)
-            unvisited, connected = running, 0
-            while unvisited and not connected:
-                index = unvisited.bit_length() - 1
-                component = find_reachable(index, receivers) & find_reachable(index, senders)
-                unvisited &= ~component
-                connected = component if component.bit_count() >= self._majority else 0
-            yield Segment(begin_ns, end_ns, running, connected, {})
+            yield Segment(begin_ns, end_ns, self._find_connected_majority(conditions))
 
     def _compute_worst_case(self):
         ticks_ns = range(self._evidence.start_ns, self._evidence.end_ns, MAX_SEGMENT_NS)
@@ -180,7 +191,7 @@ class Timeline:
             connected = sum(1 << index for index, mask in enumerate(grantors)
                             if mask.bit_count() >= self._majority) & ~recovering
             delays_ns = self._compute_delays(conditions, grantors)
-            yield Segment(begin_ns, end_ns, running, connected, delays_ns)
+            yield Segment(begin_ns, end_ns, connected, running, delays_ns)
             for index in list(catch_up_ns):
                 if ((peers[index] & ~unverified).bit_count() < self._majority
                         and (peers[index] & ~wiped).bit_count() < cold_quorum):
