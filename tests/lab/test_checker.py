@@ -201,6 +201,17 @@ def test_p5_detects_commit_and_renewal_without_any_majority(tmp_path):
     assert_violation(sample, "P5", "renewed its lease")
 
 
+def test_p5_excuses_late_commit_for_one_lease_after_a_delay(tmp_path):
+    sample = make_healthy_sample(tmp_path)
+    sample.add_fault(0.5, "degrade", hosts=["h3"], delay_ms=100)
+    sample.add_fault(1, "end", event_index=0)
+    sample.add_fault(1.5, "blackout", hosts=["h1", "h2"])
+    sample.add_placement(5, "vm-1", "h1", "running")
+    assert not any("no majority was connected" in line for line in sample.list_violations())
+    sample.add_placement(10, "vm-1", "h1", "running")
+    assert_violation(sample, "P5", "no majority was connected")
+
+
 def test_check_command_exits_with_1_after_violation(tmp_path):
     make_failover_sample(tmp_path, last_write_s=12).write_files()
     result = subprocess.run([sys.executable, "-m", "qfence_lab", "check", tmp_path],

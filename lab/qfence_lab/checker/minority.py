@@ -36,7 +36,7 @@ def _check_commits(history: History) -> Iterator[str]:
     for loss in connectivity.quorum_losses:
         for revision, time_ns in commit_times_ns.items():
             if (loss.covers(time_ns - APPLY_GRACE_NS, time_ns)
-                    and not any(delay.overlaps(loss.begin_ns - history.longest_lease_ns, time_ns)
+                    and not any(delay.overlaps(time_ns - history.longest_lease_ns, time_ns)
                                 for delay in delays)
                     and not connectivity.find_possible_majority(loss.start_ns, time_ns)):
                 yield (f"revision {revision} was committed at {evidence.format_time(time_ns)}, "
