@@ -30,5 +30,5 @@ The first membership model had 22 million states and took 67 s and 2.7 GB. Commi
 
 ## What the lab found
 
-- A host that heard only its own rack was fenced, rejoined through a relay and, being empty, received recovered VMs. In the failing run, 26 of 78 were still not running at the end. Renewals now say whether their sender reaches a majority, and the planner skips those that do not.
+- After the fence of a host that heard only its own rack, 26 of 78 VMs stayed in `starting`. The cause was inferred from the code, not from that run's logs: such a host rejoins through a relay and, being empty, receives recovered VMs that it has no lease to start. Renewals now say whether their sender reaches a majority, and the planner skips those that do not.
 - The holder used the watchdog's initial 5 s stop budget for its first lease, so healthy hosts showed a near miss for two minutes. Reading that code showed a worse fault: after a change from 45 s to 3 s, the old budget would stop the VMs before any new deadline passed the old one. The watchdog now adopts a smaller budget at once.

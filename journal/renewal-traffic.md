@@ -20,7 +20,7 @@ The first version sent each retry to every voter, about 50,000 datagrams/s at th
 
 | Version | Delay until the lab's proxy had ended the blackout | Result |
 |---|---|---|
-| Every retry to every voter | 0.45 to 0.86 s | All hosts fenced |
+| Every retry to every voter | 0.45 to 0.86 s | All hosts fenced at 8 s, some at 45 s |
 | Four voters while nobody is heard; a full renewal on the first datagram | 0.36 to 0.50 s | Most hosts fenced |
 | In addition, the proxy forwards datagrams on separate threads | Not recorded | No fence in three consecutive blackouts |
 
