@@ -51,7 +51,6 @@ class Cluster:
         self.load_pool = LoadPool(self.cluster_directory, self.work_directory)
         self.leader_tracker = LeaderTracker(self.hosts.values())
         self.requests = TaskSet()  # The operator's requests in flight.
-        self.monitors = TaskSet()
         self._power_losses = TaskSet()
 
     @cached_property
@@ -107,7 +106,6 @@ class Cluster:
         try:
             await self.wait_for_resets()
             await self.requests.stop()
-            await self.monitors.stop()
             await asyncio.sleep(0.1)  # The block service logs the last closes.
         finally:
             for service in self.list_services():

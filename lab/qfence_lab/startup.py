@@ -12,7 +12,6 @@ from .http_client import Exchange
 from .initial_placement import assign_initial_hosts
 from .limits import is_oversubscribed
 from .preload import install_preload
-from .scheduling import prioritize_leader
 from .schema import Table
 
 STAGE_TIMEOUT_S = 120
@@ -35,7 +34,6 @@ async def start_cluster(cluster: Cluster, report: Callable[[str], None]) -> None
     if is_oversubscribed(len(members)):
         for host in cluster.hosts.values():
             host.shares_session = True
-        cluster.monitors.start_task(prioritize_leader(cluster))
     await cluster.power_on(members)
     await _wait_for_status(cluster, lambda status: _describe_missing_hosts(cluster, status))
     report(f"all hosts are online; registering {len(scenario.vms)} VMs")
