@@ -18,6 +18,7 @@ struct Parameter {
   std::string name;  // "--option", or "NAME" for a positional argument.
   Arity arity = Arity::kOptional;
   std::string help;
+  bool splits_at_commas = true;  // Applies only to a list.
 
   bool is_positional() const { return !name.starts_with("--"); }
   bool is_required() const { return arity == Arity::kRequired || arity == Arity::kOneOrMore; }

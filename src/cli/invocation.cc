@@ -47,6 +47,15 @@ Result<std::uint64_t> Invocation::get_integer(const std::string& name, std::uint
   return value;
 }
 
+Result<std::optional<Duration>> Invocation::get_request_timeout() const {
+  if (!has_argument("--timeout-s")) {
+    return std::nullopt;
+  }
+  const Result<std::uint64_t> timeout_s = get_integer("--timeout-s", 0);
+  QFENCE_RETURN_IF_ERROR(timeout_s);
+  return std::chrono::seconds(*timeout_s);
+}
+
 Result<ClientConfig> Invocation::load_config() const {
   const char* const environment_path = std::getenv("QFENCE_CONFIG");
   const char* const default_path =
@@ -66,6 +75,9 @@ Result<ClientConfig> Invocation::load_config() const {
                         config->endpoints.front());
     }
   }
+  const Result<std::optional<Duration>> timeout = get_request_timeout();
+  QFENCE_RETURN_IF_ERROR(timeout);
+  config->request_timeout = *timeout;
   return config;
 }
 
@@ -73,9 +85,7 @@ Result<ApiClient*> Invocation::get_client() {
   if (!client_) {
     const Result<ClientConfig> config = load_config();
     QFENCE_RETURN_IF_ERROR(config);
-    const Result<std::uint64_t> timeout_s = get_integer("--timeout-s", 60);
-    QFENCE_RETURN_IF_ERROR(timeout_s);
-    client_.emplace(*config, std::chrono::seconds(*timeout_s));
+    client_.emplace(*config);
   }
   return &*client_;
 }

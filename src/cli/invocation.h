@@ -34,7 +34,9 @@ class Invocation {
                                     std::uint64_t maximum = UINT32_MAX) const;
   bool prints_json() const { return has_argument("--json"); }
 
-  // Applies --config and --endpoint.
+  // The value of --timeout-s, if it was given.
+  Result<std::optional<Duration>> get_request_timeout() const;
+  // Applies --config, --endpoint and --timeout-s.
   Result<ClientConfig> load_config() const;
   Result<ApiClient*> get_client();
   Result<Json> fetch_json(const ClientRequest& request);

@@ -15,7 +15,7 @@ void add_parameter(CLI::App& parser, const Parameter& parameter, const std::stri
   option->type_name(parameter.is_positional() ? "" : "VALUE");
   option->required(parameter.is_required());
   if (parameter.is_list()) {
-    option->expected(1, -1)->allow_extra_args()->delimiter(',');
+    option->expected(1, -1)->allow_extra_args()->delimiter(parameter.splits_at_commas ? ',' : '\0');
   }
 }
 

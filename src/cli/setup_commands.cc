@@ -99,7 +99,9 @@ Status join_host(Invocation& invocation) {
       settings.push_back(format_assignment(key, invocation.get_list("--" + key)));
     }
   }
-  const Result<std::string> name = join_cluster(token, directory, settings);
+  const Result<std::optional<Duration>> timeout = invocation.get_request_timeout();
+  QFENCE_RETURN_IF_ERROR(timeout);
+  const Result<std::string> name = join_cluster(token, directory, settings, *timeout);
   QFENCE_RETURN_IF_ERROR(name);
   const std::string config_path = directory / kDaemonConfigName;
   invocation.print_result(
@@ -201,7 +203,10 @@ std::vector<Command> get_setup_commands() {
         {"--listen", Arity::kZeroOrMore,
          "The local IP:PORT of each link, if it is not the advertised one"},
         {"--storage", Arity::kZeroOrMore, "The IP:PORT of each block service shard"},
-        {"--set", Arity::kZeroOrMore, "Another key of qfenced.toml, as KEY=TOML_VALUE"}},
+        {.name = "--set",
+         .arity = Arity::kZeroOrMore,
+         .help = "Another key of qfenced.toml, as KEY=TOML_VALUE",
+         .splits_at_commas = false}},
        join_host},
       {"",
        "doctor",

@@ -50,9 +50,9 @@ Error decode_error(const HttpsOutcome& outcome) {
 
 }  // namespace
 
-ApiClient::ApiClient(ClientConfig config, Duration timeout)
+ApiClient::ApiClient(ClientConfig config, Duration default_timeout)
     : config_(std::move(config)),
-      timeout_(timeout),
+      timeout_(config_.request_timeout.value_or(default_timeout)),
       endpoints_(interleave_endpoints(config_.endpoints)) {}
 
 Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {

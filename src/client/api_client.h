@@ -16,7 +16,7 @@ namespace qfence {
 // reachable, the error is kNoQuorum. An empty config.token sends no Authorization header.
 class ApiClient {
  public:
-  explicit ApiClient(ClientConfig config, Duration timeout = 60s);
+  explicit ApiClient(ClientConfig config, Duration default_timeout = 60s);
 
   Result<std::string> fetch_bytes(const ClientRequest& request);
   Result<Json> fetch_json(const ClientRequest& request);

@@ -148,12 +148,14 @@ Result<std::string> invite_host(const ClientConfig& config, cluster_pb::HostSpec
 }
 
 Result<std::string> join_cluster(const std::string& token, const std::filesystem::path& directory,
-                                 const std::vector<std::string>& daemon_settings) {
+                                 const std::vector<std::string>& daemon_settings,
+                                 std::optional<Duration> request_timeout) {
   const Result<security_pb::JoinTicket> ticket = decode_ticket(token);
   QFENCE_RETURN_IF_ERROR(ticket);
   QFENCE_RETURN_IF_ERROR(check_unused_directory(directory));
   ApiClient client({.endpoints = {ticket->endpoints().begin(), ticket->endpoints().end()},
-                    .ca_pem = ticket->ca_pem()},
+                    .ca_pem = ticket->ca_pem(),
+                    .request_timeout = request_timeout},
                    kJoinTimeout);
   const Result<Candidate> candidate = fetch_invitation(client, ticket->secret());
   QFENCE_RETURN_IF_ERROR(candidate);

@@ -18,6 +18,7 @@ Result<std::string> invite_host(const ClientConfig& config, cluster_pb::HostSpec
 // Redeems `token`, writes qfenced.toml and keys/ into `directory`, and returns the host's name.
 // daemon_settings are TOML assignments for qfenced.toml.
 Result<std::string> join_cluster(const std::string& token, const std::filesystem::path& directory,
-                                 const std::vector<std::string>& daemon_settings);
+                                 const std::vector<std::string>& daemon_settings,
+                                 std::optional<Duration> request_timeout);
 
 }  // namespace qfence

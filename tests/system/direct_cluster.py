@@ -97,9 +97,9 @@ class DirectCluster:
                              "--address", *host["addresses"],
                              "--api-address", host["api_address"], *arguments)["token"]
 
-    def join_host(self, number, token):
+    def join_host(self, number, token, *arguments):
         return run_program("qfence", "host", "join", token, "--set", 'hypervisor="none"',
-                           "--directory", self.get_host_directory(number))
+                           "--directory", self.get_host_directory(number), *arguments)
 
     def add_host(self, number):
         result = self.join_host(number, self.invite_host(number))

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+import tomllib
 
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -26,6 +27,15 @@ def test_join_token_works_once_and_expires(direct_cluster):
         assert "expired or used" in result.stderr
     assert not (direct_cluster.get_host_directory(5) / "keys").exists()
     assert direct_cluster.list_names("host", via=4) == ["h1", "h2", "h3", "h4"]
+
+
+def test_join_keeps_the_commas_of_a_setting(direct_cluster):
+    direct_cluster.start_new_cluster(1)
+    result = direct_cluster.join_host(2, direct_cluster.invite_host(2),
+                                      "--set", 'storage_probe_paths=["/absent/a,b", "/absent/c"]')
+    assert result.returncode == 0, result.stderr
+    config = tomllib.loads((direct_cluster.get_host_directory(2) / "qfenced.toml").read_text())
+    assert config["storage_probe_paths"] == ["/absent/a,b", "/absent/c"]
 
 
 def test_cluster_grows_from_one_host_and_outlives_it(direct_cluster):
