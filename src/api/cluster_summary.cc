@@ -92,7 +92,7 @@ ClusterSummary summarize_cluster(const ClusterView& view) {
     summary.host_counts_by_state[get_state_name(state)] = 0;
   }
   for (const Host& host : view.get_state().get_hosts()) {
-    ++summary.host_counts_by_state[get_state_name(get_displayed_state(host))];
+    ++summary.host_counts_by_state[get_state_name(host.state)];
     count_conditions(view, host, summary);
     if (!host.spec->is_witness()) {
       add_to_rack(view, host, summary.racks);

@@ -75,12 +75,6 @@ std::optional<Duration> ClusterView::get_time_until_fence(const Host& host) cons
   return std::max(*fence_time - now_, Duration::zero());
 }
 
-HostState get_displayed_state(const Host& host) {
-  return host.spec->is_witness() && host.state == HostState::kNew && !host.is_retired
-             ? HostState::kOnline
-             : host.state;
-}
-
 std::string describe_fence(const FenceRecord& fence) {
   if (fence.watchdog_reason.empty()) {
     return fence.revocation_reason;

@@ -46,9 +46,6 @@ class ClusterView {
   HostHealth health_;
 };
 
-// A witness votes without ever joining, so it is shown as online until it is retired.
-HostState get_displayed_state(const Host& host);
-
 // The reasons that the cluster and the host's watchdog gave for the fence.
 std::string describe_fence(const FenceRecord& fence);
 

@@ -113,7 +113,7 @@ Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) 
   const ListFilter filter(query);
   Page<Host> page(query);
   for (const Host& host : view.get_state().get_hosts()) {
-    if (filter.matches_item(host.get_name(), get_state_name(get_displayed_state(host)), &host)) {
+    if (filter.matches_item(host.get_name(), get_state_name(host.state), &host)) {
       page.add_match(host.id.get_value(), host);
     }
   }

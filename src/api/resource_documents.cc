@@ -30,7 +30,7 @@ Json encode_host(const ClusterView& view, const Host& host) {
   return Fields{{"name", host.get_name()},
                 {"rack", encode_text(host.spec->rack())},
                 {"witness", host.spec->is_witness()},
-                {"state", get_state_name(get_displayed_state(host))},
+                {"state", get_state_name(host.state)},
                 {"incarnation", host.incarnation.get_value()},
                 {"leader", host.id == view.get_local().node.raft.leader},
                 {"silent", report.is_silent},
