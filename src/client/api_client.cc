@@ -60,7 +60,6 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
   std::deque<std::string> candidates = endpoints_;
   std::optional<Error> error;
   bool may_be_stored = false;
-  error_body_.clear();
   for (int send_count = 0; send_count < kMaxSendCount; ++send_count) {
     HttpsOutcome outcome =
         transport_.send_to_first_reachable(config_, request, candidates, deadline);
@@ -72,11 +71,9 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
     }
     std::ranges::rotate(endpoints_, std::ranges::find(endpoints_, outcome.endpoint));
     if (outcome.status_code / 100 == 2) {
-      error_body_.clear();
       return std::move(outcome.body);
     }
     error = decode_error(outcome);
-    error_body_ = std::move(outcome.body);
     // A later refusal does not settle an earlier attempt, which may still be on its way to the log.
     may_be_stored |= request.is_change() && error->code == ErrorCode::kUnknownOutcome;
     if (!is_transient_error(*error) || (may_be_stored && !request.is_repeatable())) {

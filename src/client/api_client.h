@@ -24,15 +24,12 @@ class ApiClient {
   // Makes the next request start at another host.
   void rotate_endpoints();
   std::size_t get_endpoint_count() const { return endpoints_.size(); }
-  // The body of the last request's error response, or empty.
-  const std::string& get_error_body() const { return error_body_; }
 
  private:
   ClientConfig config_;
   Duration timeout_;
   std::deque<std::string> endpoints_;
   HttpsTransport transport_;
-  std::string error_body_;
 };
 
 // True if the same request may succeed later or on another host.

@@ -23,9 +23,7 @@ class CopyOnWrite {
   }
   ~CopyOnWrite() = default;
 
-  // False until the first get_mutable(); the value then reads as Value{}.
-  bool is_allocated() const { return node_ != nullptr; }
-
+  // Reads as Value{} until the first get_mutable().
   const Value& operator*() const { return node_ ? node_->value : get_default_value(); }
   const Value* operator->() const { return &**this; }
 

@@ -28,14 +28,4 @@ Status validate_lease_ms(std::int64_t lease_ms) {
   return {};
 }
 
-Status validate_stop_budget(Duration lease, Duration stop_budget) {
-  if (stop_budget * 4 > lease * 3) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "stop_budget_ms={} exceeds three quarters of lease_ms={}; use a watchdog "
-                      "device with a shorter timeout, or increase lease_ms",
-                      to_milliseconds(stop_budget), to_milliseconds(lease));
-  }
-  return {};
-}
-
 }  // namespace qfence

@@ -34,8 +34,4 @@ LeaseTimers derive_lease_timers(Duration lease);
 // Fails with kInvalidArgument outside [kMinimumLease, kMaximumLease].
 Status validate_lease_ms(std::int64_t lease_ms);
 
-// Fails with kInvalidArgument if a watchdog device's stop budget leaves less than a quarter of the
-// lease usable.
-Status validate_stop_budget(Duration lease, Duration stop_budget);
-
 }  // namespace qfence

@@ -60,14 +60,6 @@ void Packing::unassign_item(std::size_t item_index) {
   }
 }
 
-void Packing::unassign_unpinned_items() {
-  for (std::size_t index = 0; index < items_.size(); ++index) {
-    if (items_[index].is_placed() && !items_[index].is_pinned) {
-      unassign_item(index);
-    }
-  }
-}
-
 void Packing::reweigh_items(double factor) {
   vcpu_weight_ *= factor;
   std::ranges::stable_sort(items_, {}, [&](const PackingItem& item) {

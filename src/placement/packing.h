@@ -75,7 +75,6 @@ class Packing {
   // Precondition: the item is unplaced. The caller must remove any overload before it is done.
   void assign_item(std::size_t item_index, std::size_t host_index);
   void unassign_item(std::size_t item_index);
-  void unassign_unpinned_items();
   // Multiplies the weight of vCPUs by `factor`, and orders the items of equal priority and age by
   // weight, lightest first. Precondition: no item is placed.
   void reweigh_items(double factor);
