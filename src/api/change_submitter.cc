@@ -1,5 +1,6 @@
 #include "api/change_submitter.h"
 
+#include "base/text.h"
 #include "cluster/request_log.h"
 #include "cluster/validation.h"
 

@@ -3,18 +3,12 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/text.h"
+
 namespace qfence {
 namespace {
 
 constexpr std::size_t kMaxListedNameCount = 8;
-
-std::string abbreviate_names(std::vector<std::string> names) {
-  if (names.size() > kMaxListedNameCount) {
-    names[kMaxListedNameCount] = fmt::format("and {} more", names.size() - kMaxListedNameCount);
-    names.resize(kMaxListedNameCount + 1);
-  }
-  return fmt::to_string(fmt::join(names, ", "));
-}
 
 void count_conditions(const ClusterView& view, const Host& host, ClusterSummary& summary) {
   const bool is_silent = view.get_lease_report(host).is_silent;
@@ -64,7 +58,7 @@ void add_fencing_warnings(const ClusterView& view, const ClusterSummary& summary
     warnings.push_back(fmt::format(
         "hosts that have not confirmed the {}: {}",
         is_disarmed ? "disarm, and may still fence themselves" : "arm, and cannot be fenced yet",
-        abbreviate_names(summary.unconfirmed_arming_hosts)));
+        format_names(summary.unconfirmed_arming_hosts, kMaxListedNameCount)));
   }
   if (!view.get_local().watchdog && !view.is_witness()) {
     warnings.emplace_back("this host's daemon is not connected to qfence-watchdog");
@@ -122,7 +116,8 @@ std::optional<std::string> describe_cold_start(const ClusterView& view) {
   return fmt::format(
       "a cold start needs {} voters with a usable state directory, and has {}; missing: {}; start "
       "them, or run `qfence cluster accept-bare-majority`",
-      cold_start->required_count, cold_start->counted_count, abbreviate_names(std::move(names)));
+      cold_start->required_count, cold_start->counted_count,
+      format_names(names, kMaxListedNameCount));
 }
 
 std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSummary& summary,

@@ -2,8 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <ranges>
+
+#include "base/integer_parser.h"
 
 namespace qfence {
 namespace {
@@ -11,12 +12,6 @@ namespace {
 constexpr std::array<std::string_view, 4> kFlagParameters = {"dry_run", "enabled", "follow",
                                                              "stale"};
 constexpr std::array<std::string_view, 3> kIntegerParameters = {"after", "cursor", "limit"};
-
-std::optional<std::uint64_t> parse_unsigned(std::string_view text, int base) {
-  std::uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, base);
-  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
-}
 
 Result<std::string> decode_percent_escapes(std::string_view text) {
   std::string decoded;
@@ -97,7 +92,7 @@ std::optional<bool> find_flag(const Query& query, std::string_view name) {
 }
 
 std::optional<std::uint64_t> find_integer(const Query& query, std::string_view name) {
-  return parse_unsigned(find_text(query, name).value_or(""), 10);
+  return parse_unsigned(find_text(query, name).value_or(""));
 }
 
 bool matches_parameter(const Query& query, std::string_view name, std::string_view value) {

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/integer_parser.h"
+
 namespace qfence::blockd {
 namespace {
 
@@ -27,8 +29,8 @@ Result<IpNetwork> IpNetwork::parse_network(std::string_view text) {
   const std::size_t bit_count = address->is_ipv4() ? 32 : 128;
   std::size_t length = bit_count;
   if (slash_index != std::string_view::npos) {
-    const auto [end, error] = std::from_chars(text.begin() + slash_index + 1, text.end(), length);
-    if (error != std::errc() || end != text.end() || length > bit_count) {
+    length = parse_unsigned(text.substr(slash_index + 1)).value_or(UINT64_MAX);
+    if (length > bit_count) {
       return make_error(ErrorCode::kInvalidArgument,
                         "network '{}': expected a prefix length from 0 to {}", text, bit_count);
     }

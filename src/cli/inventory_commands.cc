@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "cli/command_table.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"

@@ -1,9 +1,9 @@
 #include "cli/invocation.h"
 
-#include <charconv>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
 
+#include "base/integer_parser.h"
 #include "system/files.h"
 #include "system/socket_address.h"
 
@@ -38,13 +38,12 @@ Result<std::uint64_t> Invocation::get_integer(const std::string& name, std::uint
     return fallback;
   }
   const std::string text = get_string(name);
-  std::uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  if (error != std::errc() || *end != '\0' || value > maximum) {
+  const std::optional<std::uint64_t> value = parse_unsigned(text);
+  if (!value || *value > maximum) {
     return make_error(ErrorCode::kInvalidArgument, "{} '{}': expected an integer from 0 to {}",
                       name, text, maximum);
   }
-  return value;
+  return *value;
 }
 
 Result<std::optional<Duration>> Invocation::get_request_timeout() const {

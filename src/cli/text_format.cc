@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <span>
 
-#include "cluster/validation.h"
+#include "base/text.h"
 
 namespace qfence::cli {
 
@@ -64,13 +64,6 @@ std::string format_time(const Json& unix_time_ms) {
 
 std::string format_count(std::size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
-
-std::string format_names(const std::vector<std::string>& names, std::size_t max_count) {
-  const auto listed = std::span(names).first(std::min(names.size(), max_count));
-  return fmt::format(
-      "{}{}", fmt::join(listed, ", "),
-      names.size() > max_count ? fmt::format(" and {} more", names.size() - max_count) : "");
 }
 
 std::string format_rows(const std::vector<Row>& rows) {

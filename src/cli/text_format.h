@@ -22,8 +22,6 @@ std::string format_time(const Json& unix_time_ms);  // In the local time zone.
 
 // Returns "1 VM" or "2 VMs".
 std::string format_count(std::size_t count, std::string_view noun);
-// Joins the first max_count of `names`, and counts the rest.
-std::string format_names(const std::vector<std::string>& names, std::size_t max_count = 5);
 
 // Pads each column to its widest cell.
 std::string format_rows(const std::vector<Row>& rows);

@@ -1,6 +1,6 @@
 #include "cluster/commands.h"
 
-#include "cluster/validation.h"
+#include "base/text.h"
 
 namespace qfence {
 namespace {

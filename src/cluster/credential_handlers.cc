@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "cluster/handlers.h"
 #include "cluster/validation.h"
 

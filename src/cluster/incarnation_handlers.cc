@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "base/text.h"
 #include "cluster/constraints.h"
 #include "cluster/handlers.h"
 #include "cluster/validation.h"

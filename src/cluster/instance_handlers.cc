@@ -1,8 +1,8 @@
 // The protocol between the state and a host's agent: goals out, reports in.
 
 #include "base/instrumentation.h"
+#include "base/text.h"
 #include "cluster/handlers.h"
-#include "cluster/validation.h"
 #include "cluster/vm_lifecycle.h"
 
 namespace qfence {

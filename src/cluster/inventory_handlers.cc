@@ -2,6 +2,7 @@
 
 #include <unordered_set>
 
+#include "base/text.h"
 #include "cluster/handlers.h"
 #include "cluster/validation.h"
 #include "cluster/vm_lifecycle.h"

@@ -3,9 +3,9 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "base/text.h"
 #include "cluster/checksum.h"
 #include "cluster/commands.h"
-#include "cluster/validation.h"
 
 namespace qfence {
 namespace {

@@ -2,6 +2,7 @@
 #include <map>
 
 #include "base/instrumentation.h"
+#include "base/text.h"
 #include "cluster/constraints.h"
 #include "cluster/handlers.h"
 #include "cluster/rule_conflicts.h"

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/text.h"
 #include "cluster/handlers.h"
 #include "cluster/validation.h"
 #include "cluster/vm_lifecycle.h"

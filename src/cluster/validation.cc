@@ -4,6 +4,7 @@
 #include <initializer_list>
 #include <unordered_set>
 
+#include "base/text.h"
 #include "lease/timers.h"
 
 namespace qfence {
@@ -196,13 +197,6 @@ Settings get_default_settings() {
   settings.set_migration_timeout_ms(kHourMs);
   settings.set_max_migrations_per_host(2);
   return settings;
-}
-
-std::string sanitize_text(std::string_view text, std::size_t max_length) {
-  std::string sanitized(text.substr(0, max_length));
-  std::ranges::replace_if(
-      sanitized, [](char character) { return character < ' ' || character > '~'; }, '?');
-  return sanitized;
 }
 
 }  // namespace qfence

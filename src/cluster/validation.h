@@ -44,7 +44,4 @@ Status validate_settings(const cluster_pb::Settings& settings);
 cluster_pb::VmSpec fill_vm_defaults(const cluster_pb::VmSpec& spec);
 cluster_pb::Settings get_default_settings();
 
-// Truncates `text` to max_length bytes and replaces each byte outside printable ASCII with '?'.
-std::string sanitize_text(std::string_view text, std::size_t max_length = 512);
-
 }  // namespace qfence

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
-#include "cluster/validation.h"
+#include "base/text.h"
 
 namespace qfence {
 namespace {

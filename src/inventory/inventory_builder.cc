@@ -1,5 +1,6 @@
 #include "inventory/inventory_builder.h"
 
+#include "base/text.h"
 #include "cluster/validation.h"
 
 namespace qfence {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/validation.h"
+#include "base/text.h"
 #include "inventory/field_text.h"
 
 namespace qfence::proxmox {

@@ -4,11 +4,12 @@
 //   DISK/epoch=N/host=HOST[/instance=ID][/standby=1][/readonly=1]
 
 #include <algorithm>
-#include <charconv>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+
+#include "base/integer_parser.h"
 
 namespace qfence::nbd {
 
@@ -49,8 +50,8 @@ inline std::string format_export_name(const ExportName& name) {
 inline bool parse_export_attribute(std::string_view attribute, ExportName& name) {
   const std::string_view value = attribute.substr(attribute.find('=') + 1);
   if (attribute.starts_with("epoch=") && name.epoch == 0) {
-    const auto [end, error] = std::from_chars(value.begin(), value.end(), name.epoch);
-    return error == std::errc() && end == value.end() && name.epoch != 0;
+    name.epoch = parse_unsigned(value).value_or(0);
+    return name.epoch != 0;
   }
   if (attribute.starts_with("host=") && name.host.empty()) {
     name.host = value;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/text.h"
 #include "cluster/validation.h"
 #include "placement/queue.h"
 #include "placement/quorum.h"

@@ -1,8 +1,8 @@
 #include "setup/cluster_checks.h"
 
 #include <nlohmann/json.hpp>
-#include <span>
 
+#include "base/text.h"
 #include "security/openssl.h"
 
 namespace qfence {
@@ -15,12 +15,7 @@ HostCheck check_none(const std::string& subject, const std::string& problem,
   if (names.empty()) {
     return {subject, true, problem + ": none"};
   }
-  const auto listed = std::span(names).first(std::min(names.size(), kMaxListedCount));
-  const std::size_t omitted_count = names.size() - listed.size();
-  return {subject, false,
-          fmt::format("{}: {}{}", problem, fmt::join(listed, ", "),
-                      omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : ""),
-          remedy};
+  return {subject, false, problem + ": " + format_names(names, kMaxListedCount), remedy};
 }
 
 template <typename Predicate>

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/integer_parser.h"
 #include "simvm/control_channel.h"
 
 namespace qfence::simvm {
@@ -21,13 +22,12 @@ constexpr const char* kUsage =
 
 std::uint64_t parse_number(const std::string& option, const std::string& value,
                            std::uint64_t minimum, std::uint64_t maximum) {
-  std::uint64_t number = 0;
-  const auto [end, error] = std::from_chars(value.data(), value.data() + value.size(), number);
-  if (error != std::errc() || *end != '\0' || number < minimum || number > maximum) {
+  const std::optional<std::uint64_t> number = parse_unsigned(value);
+  if (!number || *number < minimum || *number > maximum) {
     reject_value(option, value,
                  "an integer from " + std::to_string(minimum) + " to " + std::to_string(maximum));
   }
-  return number;
+  return *number;
 }
 
 std::string parse_identifier(const std::string& option, const std::string& value) {

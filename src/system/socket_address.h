@@ -7,11 +7,12 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <charconv>
 #include <cstdint>
 #include <optional>
 #include <string>
 #include <string_view>
+
+#include "base/integer_parser.h"
 
 namespace qfence {
 
@@ -54,12 +55,11 @@ inline std::optional<SocketAddress> parse_socket_address(std::string_view text) 
     ip_text = ip_text.substr(1, ip_text.size() - 2);
   }
   std::optional<SocketAddress> address = parse_ip_address(ip_text);
-  std::uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.begin() + colon_index + 1, text.end(), port);
-  if (!address || address->is_ipv4() == has_brackets || error != std::errc() || end != text.end()) {
+  const auto port = parse_unsigned<std::uint16_t>(text.substr(colon_index + 1));
+  if (!address || address->is_ipv4() == has_brackets || !port) {
     return std::nullopt;
   }
-  address->set_port(port);
+  address->set_port(*port);
   return address;
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/text.h"
 #include "system/files.h"
 #include "watchdog_protocol/packet_socket.h"
 
@@ -151,14 +152,6 @@ Status InstanceProcess::attach_guest(pid_t pid) {
     }
   }
   return directory_.add_guest_record(guest_);
-}
-
-std::string sanitize_text(std::string_view text) {
-  constexpr std::size_t kMaxLength = 500;
-  std::string result(text.substr(0, kMaxLength));
-  std::ranges::replace_if(
-      result, [](char character) { return character < ' ' || character > '~'; }, '?');
-  return result;
 }
 
 }  // namespace qfence

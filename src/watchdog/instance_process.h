@@ -50,7 +50,4 @@ class InstanceProcess {
   std::string error_;
 };
 
-// Returns a prefix of `text` in printable ASCII, so that any log or message can hold it.
-std::string sanitize_text(std::string_view text);
-
 }  // namespace qfence

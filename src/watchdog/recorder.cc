@@ -4,9 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "system/clock.h"
 #include "system/files.h"
-#include "watchdog/instance_process.h"
 
 namespace qfence {
 namespace {

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <random>
 
+#include "base/text.h"
 #include "fencing/watchdog_core.h"
 #include "system/clock.h"
 #include "system/files.h"

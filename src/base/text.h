@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace qfence {
+
+// Truncates `text` to max_length bytes and replaces each byte outside printable ASCII with '?'.
+std::string sanitize_text(std::string_view text, std::size_t max_length = 512);
+
+// Lists the first max_count names: "a, b and 3 more".
+std::string format_names(const std::vector<std::string>& names, std::size_t max_count = 5);
+
+}  // namespace qfence
