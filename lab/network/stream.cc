@@ -1,9 +1,10 @@
 #include "network/stream.h"
 
-#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <cerrno>
+
+#include "system/sockets.h"
 
 namespace qfence::labnet {
 namespace {
@@ -122,15 +123,8 @@ void Stream::connect_to_server(const Environment& environment) {
   if (environment.now < connect_time_) {
     return;
   }
-  server_.socket.reset(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int socket = server_.socket.get();
-  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-  SocketAddress source = route_.proxy;
-  source.set_port(0);
-  if (::bind(socket, &source.generic, source.get_length()) != 0 ||
-      (::connect(socket, &route_.target.generic, route_.target.get_length()) != 0 &&
-       errno != EINPROGRESS)) {
+  server_.socket = start_tcp_connection(route_.proxy, route_.target);
+  if (!server_.socket.is_open()) {
     abort_stream();
   }
 }

@@ -1,7 +1,5 @@
 #include "network/worker.h"
 
-#include <sys/eventfd.h>
-
 #include "base/check.h"
 #include "system/clock.h"
 #include "system/sockets.h"
@@ -11,9 +9,8 @@ namespace qfence::labnet {
 Worker::Worker(const Topology& topology, std::size_t worker_index, Conditions conditions)
     : topology_(topology),
       conditions_(std::move(conditions)),
-      random_(topology.seed * 2 * topology.thread_count + worker_index),
-      task_event_(::eventfd(0, EFD_CLOEXEC)) {
-  poller_.add_descriptor(task_event_.get(), EPOLLIN);
+      random_(topology.seed * 2 * topology.thread_count + worker_index) {
+  poller_.add_descriptor(tasks_.get_descriptor(), EPOLLIN);
 }
 
 Worker::~Worker() {
@@ -59,17 +56,10 @@ Statistics Worker::get_statistics() {
 }
 
 std::future<void> Worker::post_task(std::function<void()> task) {
-  const std::scoped_lock lock(task_mutex_);
-  task_ = std::packaged_task<void()>(std::move(task));
-  ::eventfd_write(task_event_.get(), 1);
-  return task_.get_future();
-}
-
-void Worker::run_posted_task() {
-  const std::scoped_lock lock(task_mutex_);
-  eventfd_t event_count = 0;
-  ::eventfd_read(task_event_.get(), &event_count);
-  task_();
+  const auto packaged_task = std::make_shared<std::packaged_task<void()>>(std::move(task));
+  std::future<void> completion = packaged_task->get_future();
+  tasks_.post_task([packaged_task] { (*packaged_task)(); });
+  return completion;
 }
 
 void Worker::run_event_loop() {
@@ -107,8 +97,8 @@ void Worker::handle_event(const epoll_event& event) {
     }
   } else if (streams_.contains(descriptor)) {
     serve_stream(descriptor);
-  } else if (descriptor == task_event_.get()) {
-    run_posted_task();
+  } else if (descriptor == tasks_.get_descriptor()) {
+    tasks_.run_tasks();
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <future>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <thread>
 #include <unordered_map>
@@ -11,6 +10,7 @@
 #include "network/datagram_forwarder.h"
 #include "network/stream.h"
 #include "system/event_poller.h"
+#include "system/task_queue.h"
 
 namespace qfence::labnet {
 
@@ -40,7 +40,6 @@ class Worker {
   };
 
   std::future<void> post_task(std::function<void()> task);
-  void run_posted_task();
   void run_event_loop();
   void handle_event(const epoll_event& event);
   void accept_stream(const Listener& listener);
@@ -61,9 +60,7 @@ class Worker {
   std::set<std::pair<MonotonicTime, int>> stream_timers_;
   bool is_stopping_ = false;
 
-  FileDescriptor task_event_;
-  std::mutex task_mutex_;
-  std::packaged_task<void()> task_;
+  TaskQueue tasks_;
   std::thread thread_;
 };
 

@@ -1,9 +1,9 @@
-#include <sys/signalfd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
 
 #include "blockd/server.h"
+#include "system/signals.h"
 #include "system/sockets.h"
 
 namespace qfence::blockd {
@@ -71,15 +71,6 @@ Result<ServerOptions> make_server_options(const Arguments& arguments) {
   return options;
 }
 
-// Must run before any thread starts, so that all of them inherit the signal mask.
-FileDescriptor open_stop_signal() {
-  sigset_t signals{};
-  ::sigaddset(&signals, SIGTERM);
-  ::sigaddset(&signals, SIGINT);
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
-}
-
 int report_error(const Error& error, int exit_status) {
   fmt::print(stderr, "qfence-blockd: {}\n", error.message);
   return exit_status;
@@ -93,7 +84,7 @@ int run_server(const Arguments& arguments) {
   raise_descriptor_limit();
   reserve_descriptor_table(1 << 16);
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond RLIMIT_FSIZE then fails like any other.
-  const FileDescriptor stop_signal = open_stop_signal();
+  const FileDescriptor stop_signal = open_signal_descriptor({SIGINT, SIGTERM});
   Server server(*options);
   const Result<SocketAddress> address = server.start_listening();
   if (!address) {

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <thread>
 
-#include "daemon/task_queue.h"
 #include "hypervisor/lease_extension_sender.h"
 #include "lease/lease_engine.h"
+#include "system/task_queue.h"
 #include "transport/datagram_protocol.h"
 #include "transport/datagram_sockets.h"
 

@@ -5,22 +5,11 @@
 #include "config/configured_keyring.h"
 #include "daemon/command_line.h"
 #include "daemon/daemon.h"
+#include "system/signals.h"
 #include "system/sockets.h"
 
 namespace qfence {
 namespace {
-
-// Must precede the start of any thread, which inherits the signal mask.
-FileDescriptor open_signal_descriptor() {
-  std::signal(SIGPIPE, SIG_IGN);
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGUSR1}) {
-    sigaddset(&signals, signal_number);
-  }
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  return FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
-}
 
 Status run_daemon(const DaemonCommandLine& command_line) {
   constexpr Duration kFinalWriteTimeout = 2s;
@@ -36,7 +25,8 @@ Status run_daemon(const DaemonCommandLine& command_line) {
   limit_heap_retention();
   raise_descriptor_limit();
   reserve_descriptor_table(4096);
-  const FileDescriptor signals = open_signal_descriptor();
+  std::signal(SIGPIPE, SIG_IGN);
+  const FileDescriptor signals = open_signal_descriptor({SIGINT, SIGTERM, SIGUSR1});
   const Result<std::unique_ptr<Daemon>> started = Daemon::start_daemon(*config);
   QFENCE_RETURN_IF_ERROR(started);
   Daemon& daemon = **started;

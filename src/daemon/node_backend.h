@@ -4,7 +4,7 @@
 #include <unordered_map>
 
 #include "api/api_backend.h"
-#include "daemon/task_queue.h"
+#include "system/task_queue.h"
 
 namespace qfence {
 

@@ -26,6 +26,20 @@ Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) {
   return socket;
 }
 
+FileDescriptor start_tcp_connection(SocketAddress source, const SocketAddress& destination) {
+  FileDescriptor socket(
+      ::socket(source.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  source.set_port(0);
+  if (::bind(socket.get(), &source.generic, source.get_length()) != 0 ||
+      (::connect(socket.get(), &destination.generic, destination.get_length()) != 0 &&
+       errno != EINPROGRESS)) {
+    socket.reset();
+  }
+  return socket;
+}
+
 Result<FileDescriptor> open_udp_socket(const SocketAddress& address) {
   FileDescriptor socket(
       ::socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));

@@ -9,6 +9,10 @@ namespace qfence {
 // Returns a non-blocking TCP listener. Accepted sockets inherit its TCP_NODELAY.
 Result<FileDescriptor> open_tcp_listener(const SocketAddress& address);
 
+// Starts a non-blocking connection from the IP address of `source`, with TCP_NODELAY. The result is
+// closed after an immediate failure. A later failure is an error of the first write.
+FileDescriptor start_tcp_connection(SocketAddress source, const SocketAddress& destination);
+
 // Returns a non-blocking UDP socket bound to `address`.
 Result<FileDescriptor> open_udp_socket(const SocketAddress& address);
 

@@ -1,7 +1,5 @@
 #include "transport/stream_pool.h"
 
-#include <netinet/tcp.h>
-
 #include "system/clock.h"
 #include "system/sockets.h"
 #include "transport/tls_context.h"
@@ -18,21 +16,6 @@ constexpr int kMaxAcceptsPerCall = 16;
 
 std::uint32_t get_poll_events(const PeerStream& stream) {
   return stream.is_waiting_to_write() ? EPOLLIN | EPOLLOUT : EPOLLIN;
-}
-
-// The result is closed after an immediate failure. A later failure is an error of the first write.
-FileDescriptor start_connection(SocketAddress source, const SocketAddress& destination) {
-  FileDescriptor socket(
-      ::socket(source.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  set_socket_option(socket.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-  source.set_port(0);
-  if (::bind(socket.get(), &source.generic, source.get_length()) != 0 ||
-      (::connect(socket.get(), &destination.generic, destination.get_length()) != 0 &&
-       errno != EINPROGRESS)) {
-    socket.reset();
-  }
-  return socket;
 }
 
 }  // namespace
@@ -81,7 +64,7 @@ void StreamPool::connect_stream(HostId peer, std::size_t link, MonotonicTime now
   const std::optional<SocketAddress> destination =
       parse_socket_address(keyring_->find_member(peer)->addresses(static_cast<int>(link)));
   FileDescriptor socket =
-      destination ? start_connection(listen_addresses_[link], *destination) : FileDescriptor();
+      destination ? start_tcp_connection(listen_addresses_[link], *destination) : FileDescriptor();
   if (socket.is_open()) {
     attempts_[peer] = socket.get();
     add_stream(std::move(socket), peer, now);

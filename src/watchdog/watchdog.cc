@@ -2,7 +2,6 @@
 
 #include <sched.h>
 #include <sys/mman.h>
-#include <sys/signalfd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -12,6 +11,7 @@
 #include "fencing/watchdog_core.h"
 #include "system/clock.h"
 #include "system/files.h"
+#include "system/signals.h"
 #include "system/sockets.h"
 #include "watchdog/client_connections.h"
 #include "watchdog/instance_process.h"
@@ -235,18 +235,6 @@ Status enter_real_time_mode() {
   return {};
 }
 
-FileDescriptor open_shutdown_signals() {
-  sigset_t signals{};
-  ::sigaddset(&signals, SIGTERM);
-  ::sigaddset(&signals, SIGINT);
-  FileDescriptor descriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
-  // The loss of a terminal or of a log reader must not reset the host.
-  ::sigaddset(&signals, SIGHUP);
-  ::sigaddset(&signals, SIGPIPE);
-  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
-  return descriptor;
-}
-
 }  // namespace
 
 Status run_watchdog(const WatchdogOptions& options) {
@@ -258,7 +246,9 @@ Status run_watchdog(const WatchdogOptions& options) {
   if (!options.device.empty()) {
     QFENCE_RETURN_IF_ERROR(enter_real_time_mode());
   }
-  FileDescriptor signals = open_shutdown_signals();
+  FileDescriptor signals = open_signal_descriptor({SIGINT, SIGTERM});
+  // The loss of a terminal or of a log reader must not reset the host.
+  block_signals({SIGHUP, SIGPIPE});
   const auto recorder = WatchdogRecorder::create(options);
   QFENCE_RETURN_IF_ERROR(recorder);
   // Both can block, the seed early in a boot, so they too precede the opening of the device.

@@ -1,4 +1,4 @@
-#include "daemon/task_queue.h"
+#include "system/task_queue.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <csignal>
+#include <initializer_list>
+
+#include "system/file_descriptor.h"
+
+namespace qfence {
+
+// Call both functions before starting a thread, so that every thread inherits the signal mask.
+
+// Adds signal_numbers to the signal mask, and returns them as a set.
+sigset_t block_signals(std::initializer_list<int> signal_numbers);
+
+// Blocks signal_numbers, and returns a signalfd that is readable while one of them is pending.
+FileDescriptor open_signal_descriptor(std::initializer_list<int> signal_numbers);
+
+}  // namespace qfence
