@@ -16,6 +16,7 @@
 |---|---|---|
 | 9 of the first 6,000 | A follower whose daemon restarted quickly never received entries again. The leader believed that it still held entries that had not been synchronized. | The received index follows the newest response. |
 | 1 of 120,000 | Two writers. A host that might have been disarmed lost power past its deadline, rebooted, confirmed that its VMs were gone, and was fenced at once, with no margin for writes in flight. | `Fenced` waits one margin after that confirmation. |
+| 1 of 2,000 | A leader counted a joining voter toward its quorum but not toward commits. It could commit nothing, yet refused the operator's override because it was the leader. | The credit counts toward the majority alone in both places. Seeds that need the override now use it and must then settle. |
 | A directed test | Adding a fourth voter while one of three was down was accepted, could not commit, and would have fenced every host. | The new voter no longer counts as running. |
 
 ## Where the simulator was wrong

@@ -85,6 +85,12 @@ void FollowerSet::change_configuration(const Configuration& configuration) {
   }
 }
 
+void FollowerSet::end_credit_if_recovered(HostId follower) {
+  if (follower == joining_voter_ && find_responsive_trust(follower) > DiskTrust::kIncomplete) {
+    joining_voter_ = {};
+  }
+}
+
 DiskTrust FollowerSet::get_counted_trust(HostId follower, const Replicator& replicator) const {
   return follower == joining_voter_ ? DiskTrust::kVerified : replicator.get_trust();
 }
@@ -152,7 +158,8 @@ QuorumTally FollowerSet::count_responsive_voters(QuorumTally tally) const {
   tally.add_voter(context_.get_trust());
   for (const auto& [follower, replicator] : replicators_) {
     if (replicator.has_responded() && replicator.is_responsive()) {
-      tally.add_voter(get_counted_trust(follower, replicator));
+      follower == joining_voter_ ? tally.add_joining_voter()
+                                 : tally.add_voter(replicator.get_trust());
     }
   }
   return tally;

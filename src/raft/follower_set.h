@@ -34,6 +34,8 @@ class FollowerSet {
   std::optional<DiskTrust> find_responsive_trust(HostId voter) const;
   // Unset if none of `targets` (empty: of all followers) is responsive and recovered.
   HostId select_successor(const std::vector<HostId>& targets) const;
+  // A joining voter becomes an ordinary one once its disk is usable.
+  void end_credit_if_recovered(HostId follower);
 
  private:
   // credited_voter is joining_voter_, or unset.

@@ -60,6 +60,7 @@ void Leader::handle_append_response(HostId from, const raft_pb::Message& message
   }
   Replicator& replicator = found->second;
   replicator.handle_response(message);
+  followers_.end_credit_if_recovered(from);
   needs_barrier_ |= replicator.needs_barrier();
   needs_round_ |=
       replicator.has_pending_request() || (is_transferring() && from == transfer_target_);

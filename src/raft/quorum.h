@@ -25,6 +25,9 @@ class QuorumTally {
     }
   }
 
+  // A voter that is being added counts toward the majority, but never toward the cold quorum.
+  void add_joining_voter() { ++verified_count_; }
+
   std::size_t get_usable_count() const { return usable_count_; }
   std::size_t get_majority_size() const { return voter_count_ / 2 + 1; }
   std::size_t get_cold_quorum_size() const {

@@ -142,6 +142,7 @@ void Nemesis::replace_disks(const std::vector<HostId>& hosts, Duration duration)
     host.get_daemon().get_disk() = random_.draw_percent(70) ? old_disks_[id] : StoredState();
     environment_.trace_event("host {} gets a disk with {} entries", id,
                              host.get_daemon().get_disk().entries.size());
+    has_restored_old_disk_ |= host.get_daemon().get_disk().snapshot != nullptr;
     damaged_hosts_.insert(id);
     schedule_restart(id, duration);
   }

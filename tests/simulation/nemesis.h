@@ -19,6 +19,7 @@ class Nemesis {
   void stop_faults();
   // By this time every pause and stall has ended.
   TrueTime get_end_time() const { return end_time_; }
+  bool has_restored_old_disk() const { return has_restored_old_disk_; }
 
  private:
   using Fault = void (Nemesis::*)(const std::vector<HostId>&, Duration);
@@ -62,6 +63,7 @@ class Nemesis {
   std::size_t added_host_count_ = 0;
   std::size_t removed_host_count_ = 0;
   TrueTime end_time_{};
+  bool has_restored_old_disk_ = false;
   bool is_stopped_ = false;
 };
 

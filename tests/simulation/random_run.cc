@@ -89,12 +89,39 @@ class RandomRun {
           2 * from_milliseconds(cluster_.get_state().get_data().metadata->longest_lease_ms));
       settle_cluster(cluster_, {}, "the heal");
     } catch (const OverrideRequired&) {
-      QFENCE_PROBE("cold_start_needs_operator");
+      if (nemesis.has_restored_old_disk() || !accept_bare_majority()) {
+        QFENCE_PROBE("cold_start_needs_restore");
+        return false;
+      }
+      QFENCE_PROBE("cold_start_overridden");
+      settle_cluster(cluster_, {}, "the override");
       return false;
     }
     QFENCE_REQUIRE(
         cluster_.get_state().get_revision() >= environment_.requests.get_acknowledged_revision(),
         "P4: the log ends before an acknowledged revision");
+    return true;
+  }
+
+  // Returns false if no majority has a usable disk.
+  bool accept_bare_majority() {
+    std::vector<HostId> usable_hosts = cluster_.get_voters();
+    std::size_t voter_count = 0;
+    std::erase_if(usable_hosts, [&](HostId host) {
+      const RaftNode& raft = cluster_.get_host(host).get_daemon().find_node()->get_raft();
+      voter_count =
+          std::max(voter_count, raft.get_latest_configuration().configuration.voters.size());
+      return raft.get_status().trust == DiskTrust::kIncomplete;
+    });
+    if (2 * usable_hosts.size() <= voter_count) {
+      return false;
+    }
+    cluster_.get_host(environment_.random.draw_element(usable_hosts))
+        .get_daemon()
+        .run_on_node([](Node& node, MonotonicTime now) {
+          const Status status = node.accept_bare_majority(now);
+          QFENCE_REQUIRE(status.has_value(), "progress: {}", status.error().message);
+        });
     return true;
   }
 
