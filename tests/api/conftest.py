@@ -2,16 +2,13 @@
 
 import http.client
 import json
-import os
 import ssl
 import subprocess
 from contextlib import ExitStack, closing
-from pathlib import Path
 
 import pytest
 
-BIN_DIRECTORY = Path(os.environ.get("QFENCE_BIN_DIRECTORY",
-                                    Path(__file__).parents[2] / "build" / "bin"))
+from qfence_lab.processes import get_program_path
 
 
 class ModelApi:
@@ -50,7 +47,7 @@ def start_model_api():
     def start(rack_count=4, hosts_per_rack=2, vm_count=40, max_connections=64):
         arguments = map(str, [rack_count, hosts_per_rack, vm_count, max_connections])
         process = stack.enter_context(subprocess.Popen(
-            [BIN_DIRECTORY / "qfence-model-api", *arguments],
+            [get_program_path("qfence-model-api"), *arguments],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         stack.callback(stop, process)
         return ModelApi(int(process.stdout.readline()))

@@ -1,13 +1,13 @@
 """The fixed seeds of the deterministic simulator, and the deliberate bugs that it must catch."""
 
-import os
 import re
 import subprocess
 from pathlib import Path
 
 import pytest
 
-BIN_DIRECTORY = Path(os.environ["QFENCE_BIN_DIRECTORY"])
+from qfence_lab.processes import get_program_path
+
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "src"
 MUTANTS = sorted({
     name
@@ -32,7 +32,7 @@ RARELY_CAUGHT_MUTANTS = {
 
 
 def run_simulator(*arguments):
-    command = ["nice", BIN_DIRECTORY / "qfence-simulate", *map(str, arguments)]
+    command = ["nice", get_program_path("qfence-simulate"), *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=1800)
 
 
@@ -63,5 +63,5 @@ def test_deliberate_bug_violates_a_safety_promise(mutant):
 def test_no_deliberate_bug_is_in_a_production_program():
     assert len(MUTANTS) >= 15
     for program in ("qfenced", "qfence-watchdog"):
-        content = (BIN_DIRECTORY / program).read_bytes()
+        content = get_program_path(program).read_bytes()
         assert [name for name in [*MUTANTS, "is_mutant_enabled"] if name.encode() in content] == []

@@ -17,12 +17,10 @@ See qfence_lab.evidence.Evidence and qfence_lab.live.LiveLab for the rest of the
 """
 
 import itertools
-import os
 import shutil
 import socket
 import time
 from contextlib import ExitStack, contextmanager, suppress
-from pathlib import Path
 
 import pytest
 
@@ -33,9 +31,6 @@ from qfence_lab.live import LiveLab
 from qfence_lab.runner import run_scenario
 from qfence_lab.scenario_parser import load_scenario
 from qfence_lab.toml_files import format_toml
-
-os.environ.setdefault("QFENCE_BIN_DIRECTORY", str(Path(__file__).parents[2] / "build" / "bin"))
-os.environ.setdefault("PYTHONPATH", str(Path(__file__).parents[2] / "lab"))
 
 LARGE_LAB_HOST_COUNT = 40
 CORES_PER_LARGE_LAB = 8

@@ -1,4 +1,4 @@
-"""Fleets and assertions that the placement, churn and host-condition tests share."""
+"""Fleets, queries and assertions for the tests that check where VMs run."""
 
 from collections import Counter
 
@@ -61,3 +61,11 @@ def assert_no_leaked_reservation(lab, via="leader"):
             expected[vm["host"]] += vm[resource]
         for name, host in lab.get_hosts(via).items():
             assert host[f"used_{resource}"] == expected[name], name
+
+
+def assert_enabled_vms_run(evidence):
+    assert {vm["state"] for vm in evidence.final_vms.values() if vm["enabled"]} == {"running"}
+
+
+def list_followers(lab):
+    return sorted(set(lab.hosts) - {lab.get_leader()})

@@ -8,8 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from placement_helpers import (LEASE_S, assert_no_leaked_reservation, list_vms_on,
-                               make_uneven_fleet, wait_for_hosts, wait_for_settled_vms)
+from placement_helpers import (LEASE_S, assert_enabled_vms_run, assert_no_leaked_reservation,
+                               list_followers, list_vms_on, make_uneven_fleet, wait_for_hosts,
+                               wait_for_settled_vms)
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
@@ -108,7 +109,7 @@ def test_leader_dies_in_the_middle_of_a_recovery(start_lab):
 @pytest.mark.parametrize("phase", ["before_fence", "after_fence"])
 def test_operator_disables_and_relocates_vms_in_recovery(start_lab, phase):
     lab = start_lab(make_small_fleet(vm_count=50))
-    source, destination = [name for name in lab.hosts if name != lab.get_leader()][:2]
+    source, destination = list_followers(lab)[:2]
     # These two are the last in the queue.
     disabled, relocated = sorted(list_vms_on(lab, source), key=lambda name: int(name[3:]))[-2:]
     throttle_starts(lab)
@@ -129,4 +130,4 @@ def test_churn_scenario_ends_with_every_enabled_vm_running(run_lab):
     path = Path(__file__).parents[2] / "scenarios" / "churn.toml"
     evidence = run_lab(tomllib.loads(path.read_text()))
     assert len(evidence.get_host_events("fenced")) == 5
-    assert {vm["state"] for vm in evidence.final_vms.values() if vm["enabled"]} == {"running"}
+    assert_enabled_vms_run(evidence)

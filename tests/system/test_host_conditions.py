@@ -2,14 +2,10 @@
 
 import time
 
-from placement_helpers import (LEASE_S, list_vms_on, make_vm_group, wait_for_hosts,
+from placement_helpers import (LEASE_S, list_followers, list_vms_on, make_vm_group, wait_for_hosts,
                                wait_for_settled_vms)
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
-
-
-def choose_follower(lab):
-    return next(name for name in lab.hosts if name != lab.get_leader())
 
 
 def get_arming(lab):
@@ -25,7 +21,7 @@ def change_arming(lab, action):
 def test_flapping_host_gets_only_vms_that_would_stay_queued(start_lab):
     lab = start_lab(make_small_fleet(rack_count=3, lease_ms=4000) | {
         "vms": [make_vm_group("vm", 5, 8, enabled=False)]})
-    flapping = choose_follower(lab)
+    flapping = list_followers(lab)[0]
     for incarnation in (2, 3, 4):
         assert not lab.get_hosts()[flapping]["quarantined"]
         lab.inject("crash", hosts=[flapping])
@@ -76,7 +72,7 @@ def test_disarmed_cluster_outlasts_a_blackout_and_recovers_once_armed(start_lab)
     wait_for_hosts(lab, "all", silent=False)
     change_arming(lab, "arm")
 
-    failed = choose_follower(lab)
+    failed = list_followers(lab)[0]
     lost_vms = list_vms_on(lab, failed)
     lab.inject("partition", hosts=[failed])
     wait_for_hosts(lab, failed, state="fenced")
@@ -87,7 +83,7 @@ def test_disarmed_cluster_outlasts_a_blackout_and_recovers_once_armed(start_lab)
 def test_host_that_missed_the_arm_is_recovered_only_once_confirmed_off(start_lab):
     lab = start_lab(make_small_fleet())
     change_arming(lab, "disarm")
-    isolated = choose_follower(lab)
+    isolated = list_followers(lab)[0]
     isolated_vms = list_vms_on(lab, isolated)
     lab.inject("partition", hosts=[isolated])
     assert lab.inject("arm")["result"] == "ok"
@@ -105,7 +101,7 @@ def test_host_that_missed_the_arm_is_recovered_only_once_confirmed_off(start_lab
 
 def test_host_that_missed_the_disarm_fences_itself_and_rejoins_after_the_arm(start_lab):
     lab = start_lab(make_small_fleet())
-    isolated = choose_follower(lab)
+    isolated = list_followers(lab)[0]
     isolated_vms = list_vms_on(lab, isolated)
     lab.inject("partition", hosts=[isolated])
     assert lab.inject("disarm")["result"] == "ok"

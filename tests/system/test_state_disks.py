@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from placement_helpers import assert_enabled_vms_run, list_followers
 from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
 from qfence_lab.live import wait_until
 
@@ -26,14 +27,6 @@ def count_acknowledgements(evidence, first_s, last_s):
                and evidence.get_offset_s(request["invoke_ns"]) >= first_s
                and evidence.get_offset_s(request["complete_ns"]) <= last_s
                for request in evidence.requests)
-
-
-def assert_enabled_vms_run(evidence):
-    assert {vm["state"] for vm in evidence.final_vms.values() if vm["enabled"]} == {"running"}
-
-
-def list_followers(lab):
-    return sorted(set(lab.hosts) - {lab.get_leader()})
 
 
 def disable_vm(lab, name, via):

@@ -2,14 +2,16 @@
 
 #include <string_view>
 
+#include "simulation/instrumentation.h"
+
 namespace qfence {
 
 // Enables one QFENCE_MUTANT for its lifetime.
 class ScopedMutant {
  public:
-  explicit ScopedMutant(std::string_view name);
+  explicit ScopedMutant(std::string_view name) { set_enabled_mutant(std::string(name)); }
   ScopedMutant(const ScopedMutant&) = delete;
-  ~ScopedMutant();
+  ~ScopedMutant() { set_enabled_mutant(""); }
 };
 
 }  // namespace qfence
