@@ -17,14 +17,15 @@ PURE_DIRECTORIES = [directory for directory, layer in LAYERS_BY_DIRECTORY.items(
 # Add a header only if it gives no access to sockets, threads or files.
 PURE_HEADERS = set("""
     algorithm array atomic bit cctype charconv chrono cmath compare concepts cstddef cstdint cstdlib
-    cstring deque functional initializer_list iterator limits list map memory numeric optional queue
-    random ranges set span stdexcept string string_view tuple type_traits unordered_map
-    unordered_set utility variant vector
+    cstring deque filesystem functional initializer_list iterator limits list map memory numeric
+    optional queue random ranges set span stdexcept string string_view tuple type_traits
+    unordered_map unordered_set utility variant vector
     boost/crc.hpp fmt/format.h fmt/ranges.h pugixml.hpp tl/expected.hpp zstd.h""".split())
 PURE_HEADER_PREFIXES = ("google/protobuf/", "nlohmann/")
 # The impure names that PURE_HEADERS declare, also transitively.
 IMPURE_NAME = re.compile(
     r"\b(?:\w+_clock::now|random_device|thread_local|std::(?:j?thread|this_thread|mutex)\b"
+    r"|filesystem::(?!path\b)\w+"
     r"|(?:clock_gettime|time|s?rand|getenv|fopen|f?printf?|load_file|save_file)\()")
 
 

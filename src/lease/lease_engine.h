@@ -39,7 +39,7 @@ struct [[nodiscard]] LeaseOutput {
 // proof. Performs no I/O and reads no clock. Not thread-safe. After any number of inputs call
 // take_output, and again at get_next_wakeup(). `now` never decreases.
 //
-// Safety requires three things of the caller:
+// The caller has three safety obligations:
 // - The previous daemon of this host has exited before the engine is constructed.
 // - `now` is read after a datagram is received, and before the output's datagrams are sent.
 // - The node publishes a view before it sends the peer messages of the same output, and a published

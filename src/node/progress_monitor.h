@@ -24,7 +24,7 @@ class ProgressMonitor {
  private:
   using OperationKey = std::tuple<HostId, VmId, Epoch, InstanceGoal>;
 
-  // Returns false if most hosts lag or lack storage, so that no single host is to blame.
+  // Returns false if most hosts lag or lack storage, which indicates a cluster-wide fault.
   bool update_health(const ClusterState& state, const LeaseReport& report);
   void update_operations(const ClusterState& state, const LeaseReport& report);
   void find_unresponsive_hosts(const ClusterState& state);
