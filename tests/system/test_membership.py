@@ -1,9 +1,13 @@
 """Joining and removing hosts, and rotating their keys."""
 
 import shutil
+import socket
 import time
 import tomllib
 
+import pytest
+
+from qfence_lab.addresses import API_PORT
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
@@ -36,6 +40,17 @@ def test_join_keeps_the_commas_of_a_setting(direct_cluster):
     assert result.returncode == 0, result.stderr
     config = tomllib.loads((direct_cluster.get_host_directory(2) / "qfenced.toml").read_text())
     assert config["storage_probe_paths"] == ["/absent/a,b", "/absent/c"]
+
+
+@pytest.mark.parametrize("command", [
+    "cluster rotate-keys", "host add h2 --rack r2 --address {ip}:7001 --api-address {ip}:7002"])
+def test_setup_command_applies_the_request_timeout(direct_cluster, command):
+    direct_cluster.initialize_hosts(1)
+    arguments = command.format(ip=direct_cluster.get_ip(2)).split()
+    with socket.create_server((direct_cluster.get_ip(1), API_PORT)):
+        result = direct_cluster.run_cli(*arguments, "--timeout-s", 1)
+    # With the default timeout, the connection timeout would expire first.
+    assert result.returncode == 1 and "no response within the timeout" in result.stderr
 
 
 def test_cluster_grows_from_one_host_and_outlives_it(direct_cluster):
