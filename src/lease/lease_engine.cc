@@ -34,7 +34,7 @@ class LeaseEngine::Implementation {
 
   void handle_datagram(HostId from, std::string_view bytes, MonotonicTime now) {
     lease_pb::Datagram datagram;
-    if (knows_voters() && from.is_set() && from.get_value() <= kMaxLeaseHostId &&
+    if (has_voters() && from.is_set() && from.get_value() <= kMaxLeaseHostId &&
         bytes.size() <= kMaxLeaseDatagramBytes &&
         datagram.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
         datagram.version() == kLeaseProtocolVersion) {
@@ -46,7 +46,7 @@ class LeaseEngine::Implementation {
 
   LeaseOutput take_output(MonotonicTime now) {
     LeaseOutput output;
-    if (!knows_voters()) {
+    if (!has_voters()) {
       return output;
     }
     peers_.detect_stall(now);
@@ -70,7 +70,7 @@ class LeaseEngine::Implementation {
   }
 
   MonotonicTime get_next_wakeup() const {
-    if (!knows_voters()) {
+    if (!has_voters()) {
       return MonotonicTime::max();
     }
     return std::min({sender_.get_next_wakeup(), collector_.get_next_wakeup(),
@@ -78,7 +78,7 @@ class LeaseEngine::Implementation {
   }
 
  private:
-  bool knows_voters() const { return !context_.all_voters.empty(); }
+  bool has_voters() const { return !context_.all_voters.empty(); }
 
   bool send_due_renewal(MonotonicTime now) {
     const std::vector<HostId> recipients = sender_.send_due_renewal(now);

@@ -15,7 +15,7 @@ void ControlChannel::send_line(std::string line) {
   send_packet(STDOUT_FILENO, line + "\n");
 }
 
-void ControlChannel::ask_watchdog(const std::string& request, const std::string& reply) {
+void ControlChannel::call_watchdog(const std::string& request, const std::string& reply) {
   send_line(request);
   while (std::erase(lines_, reply) == 0) {
     receive_line(1h, -1);

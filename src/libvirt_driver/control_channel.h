@@ -14,7 +14,7 @@ class ControlChannel {
   static void send_line(std::string line);
   // Sends `request` and waits for `reply`; other lines stay queued. The watchdog refuses a request
   // by killing the process.
-  void ask_watchdog(const std::string& request, const std::string& reply);
+  void call_watchdog(const std::string& request, const std::string& reply);
   // Returns whether a line is queued. Also returns when other_descriptor is readable.
   bool wait_for_line(Duration timeout, int other_descriptor = -1);
   // Returns the oldest queued packet without its final newline, or an empty string.

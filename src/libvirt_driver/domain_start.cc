@@ -44,7 +44,7 @@ Result<Process> find_qemu_process(const LibvirtDriverOptions& options,
 }
 
 Process attach_process(Process process, ControlChannel& control) {
-  control.ask_watchdog(fmt::format("attach {}", process.get_pid()), "attached");
+  control.call_watchdog(fmt::format("attach {}", process.get_pid()), "attached");
   return process;
 }
 
@@ -99,7 +99,7 @@ Status remove_definition(const LibvirtDomain& domain) {
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                               const std::string& xml) {
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
-  control.ask_watchdog("create", "proceed");
+  control.call_watchdog("create", "proceed");
   const Result<LibvirtDomain> domain = create_paused_domain(options.uri, xml);
   QFENCE_RETURN_IF_ERROR(domain);
   Result<Process> process =

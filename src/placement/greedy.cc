@@ -38,7 +38,7 @@ double compute_load(const Resources& free, const Resources& capacity, double mem
 
 // How many hosts should keep room for the largest VM: enough for half of the large VMs, but at most
 // half of the hosts, and no more than the capacity that the items leave can provide.
-std::int64_t count_rooms_to_keep(const Packing& packing, const Resources& largest) {
+std::int64_t count_reserved_slots(const Packing& packing, const Resources& largest) {
   const auto& vm_counts = *packing.get_state().get_data().vm_counts_by_size;
   std::int64_t large_vm_count = 0;
   for (auto entry = vm_counts.lower_bound({largest.memory_mib / 2 + 1, 0});
@@ -51,7 +51,7 @@ std::int64_t count_rooms_to_keep(const Packing& packing, const Resources& larges
 }
 
 // For each host, the resources to keep free: the largest VM's size on some, nothing on the others.
-std::vector<Resources> choose_kept_rooms(const Packing& packing) {
+std::vector<Resources> choose_reserved_capacities(const Packing& packing) {
   const std::vector<PackingHost>& hosts = packing.get_hosts();
   const Resources largest = packing.get_state().get_data().vm_counts_by_size->rbegin()->first;
   std::vector<std::pair<double, std::size_t>> candidates;
@@ -64,18 +64,18 @@ std::vector<Resources> choose_kept_rooms(const Packing& packing) {
   }
   const auto end =
       candidates.begin() +
-      std::clamp<std::int64_t>(count_rooms_to_keep(packing, largest), 0, std::ssize(candidates));
+      std::clamp<std::int64_t>(count_reserved_slots(packing, largest), 0, std::ssize(candidates));
   std::ranges::nth_element(candidates, end);
-  std::vector<Resources> kept_rooms(hosts.size());
+  std::vector<Resources> reserved_capacities(hosts.size());
   std::for_each(candidates.begin(), end,
-                [&](const auto& candidate) { kept_rooms[candidate.second] = largest; });
-  return kept_rooms;
+                [&](const auto& candidate) { reserved_capacities[candidate.second] = largest; });
+  return reserved_capacities;
 }
 
 class Spreader {
  public:
   explicit Spreader(const Packing& packing)
-      : packing_(packing), kept_rooms_(choose_kept_rooms(packing)) {
+      : packing_(packing), reserved_capacities_(choose_reserved_capacities(packing)) {
     for (const PackingHost& host : packing.get_hosts()) {
       total_capacity_ += host.capacity;
     }
@@ -98,8 +98,8 @@ class Spreader {
         continue;
       }
       const Resources remaining = host.free - item.size;
-      const int penalty =
-          2 * filter.compute_penalty(host) + (kept_rooms_[index].fits_in(remaining) ? 0 : 1);
+      const int penalty = 2 * filter.compute_penalty(host) +
+                          (reserved_capacities_[index].fits_in(remaining) ? 0 : 1);
       if (penalty > best_cost.first) {
         continue;
       }
@@ -122,7 +122,7 @@ class Spreader {
   }
 
   const Packing& packing_;
-  std::vector<Resources> kept_rooms_;
+  std::vector<Resources> reserved_capacities_;
   Resources total_capacity_{1, 1};
   std::size_t cursor_ = 0;
 };

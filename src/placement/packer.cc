@@ -57,7 +57,7 @@ std::vector<PackingHost> exclude_quarantined_hosts(std::vector<PackingHost> host
 }
 
 // The length of the longest prefix of the items that the total free capacity could hold.
-std::size_t count_affordable_items(const Packing& packing) {
+std::size_t count_items_within_total_capacity(const Packing& packing) {
   Resources available = packing.sum_free_resources();
   std::size_t item_count = 0;
   for (const PackingItem& item : packing.get_items()) {
@@ -89,13 +89,14 @@ bool unpin_outranked_items(Packing& packing) {
 
 bool spread_all_items(Packing& packing) {
   pin_to_initial_hosts(packing);
-  return count_affordable_items(packing) == packing.get_items().size() && spread_items(packing);
+  return count_items_within_total_capacity(packing) == packing.get_items().size() &&
+         spread_items(packing);
 }
 
 Packing pack_tightly(Packing packing, double vcpu_factor, std::int64_t work_budget) {
   packing.reweigh_items(vcpu_factor);
   pin_to_initial_hosts(packing);
-  fit_items_tightly(packing, count_affordable_items(packing));
+  fit_items_tightly(packing, count_items_within_total_capacity(packing));
   complete_in_service_order(packing, work_budget);
   if (unpin_outranked_items(packing)) {
     complete_in_service_order(packing, 0);

@@ -92,7 +92,7 @@ void StreamPool::close_stream(int descriptor, std::string_view reason, Monotonic
   get_poller(stream).remove_descriptor(descriptor);
   // Otherwise the kernel would keep retransmitting obsolete messages.
   enable_reset_on_close(descriptor);
-  forget_handshake(stream);
+  remove_pending_handshake(stream);
   std::erase(established_[stream.get_peer()], descriptor);
   observer_.handle_closed_stream(stream, reason, now);
 }
@@ -189,7 +189,7 @@ void StreamPool::continue_handshakes(MonotonicTime now) {
 
 void StreamPool::establish_stream(Entry& entry, MonotonicTime now) {
   const int descriptor = entry.stream.get_descriptor();
-  forget_handshake(entry.stream);
+  remove_pending_handshake(entry.stream);
   handshake_poller_.remove_descriptor(descriptor);
   poller_.add_descriptor(descriptor, entry.events);
   // The peer may still send on an older stream, so that one stays open until it is idle.
@@ -226,7 +226,7 @@ EventPoller& StreamPool::get_poller(const PeerStream& stream) {
   return stream.is_established() ? poller_ : handshake_poller_;
 }
 
-void StreamPool::forget_handshake(const PeerStream& stream) {
+void StreamPool::remove_pending_handshake(const PeerStream& stream) {
   std::erase(accepted_handshakes_, stream.get_descriptor());
   if (const auto attempt = attempts_.find(stream.get_peer());
       attempt != attempts_.end() && attempt->second == stream.get_descriptor()) {

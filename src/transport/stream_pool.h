@@ -66,7 +66,7 @@ class StreamPool {
   // Closes the stream after an error, and otherwise updates its registration.
   void finish_operation(Entry& entry, const Status& status, MonotonicTime now);
   EventPoller& get_poller(const PeerStream& stream);
-  void forget_handshake(const PeerStream& stream);
+  void remove_pending_handshake(const PeerStream& stream);
 
   KeyringPointer keyring_;
   std::uint64_t boot_id_;

@@ -1,4 +1,4 @@
-"""Scenarios for each lab action and key, and for the failures that the design names."""
+"""Scenarios for each lab action and key, and for the failures that the manual names."""
 
 from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
 

@@ -280,7 +280,7 @@ TEST_F(LeaseEngineTest, RepeatedConfigurationChangesDoNotDelayTheFence) {
 
 class SuspicionTest : public LeaseEngineTest {
  protected:
-  void keep_quorum_for(Duration duration) {
+  void advance_with_quorum(Duration duration) {
     for (const MonotonicTime end = now + duration; now < end; now += 500ms) {
       deliver_grant({2, 4}, prepare_grant());
     }
@@ -293,9 +293,9 @@ class SuspicionTest : public LeaseEngineTest {
 };
 
 TEST_F(SuspicionTest, NeedsCurrentReportsOfMajority) {
-  keep_quorum_for(12s);
+  advance_with_quorum(12s);
   report_peer({2}, Observation::NO_USABLE_LEASE);
-  keep_quorum_for(3s);
+  advance_with_quorum(3s);
   report_peer({4, 5}, Observation::NO_USABLE_LEASE);
   report_peer({5}, std::nullopt);
   EXPECT_THAT(take_revocable(), IsEmpty()) << "one report is stale and one is retracted";
@@ -305,7 +305,7 @@ TEST_F(SuspicionTest, NeedsCurrentReportsOfMajority) {
 }
 
 TEST_F(SuspicionTest, IgnoresReportsQueuedWhileLeaderWasPaused) {
-  keep_quorum_for(12s);
+  advance_with_quorum(12s);
   const lease_pb::Grant queued_grant = prepare_grant();
   now += 5s;
   report_peer({2, 4, 5}, Observation::NO_USABLE_LEASE);
