@@ -47,9 +47,10 @@ def test_join_keeps_the_commas_of_a_setting(direct_cluster):
 def test_setup_command_applies_the_request_timeout(direct_cluster, command):
     direct_cluster.initialize_hosts(1)
     arguments = command.format(ip=direct_cluster.get_ip(2)).split()
+    start_time = time.monotonic()
     with socket.create_server((direct_cluster.get_ip(1), API_PORT)):
         result = direct_cluster.run_cli(*arguments, "--timeout-s", 1)
-    # With the default timeout, the connection timeout would expire first.
+    assert time.monotonic() - start_time < 60, "the default timeout was applied"
     assert result.returncode == 1 and "no response within the timeout" in result.stderr
 
 
