@@ -153,7 +153,7 @@ std::size_t Stream::deliver_segments(End& source, End& destination,
       byte_count = ::send(destination.socket.get(), segment->bytes.data(),
                           std::min(segment->bytes.size(), window - delivered_count), MSG_NOSIGNAL);
       if (byte_count <= 0) {
-        // An event follows, both when the socket has room again and when it has failed.
+        // An event follows, both when the socket is writable again and when it has failed.
         destination.has_socket_error |= byte_count < 0 && errno != EAGAIN;
         break;
       }

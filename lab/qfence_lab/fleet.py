@@ -25,7 +25,7 @@ def make_event(at_s: float, action: str, **arguments: object) -> Table:
 
 def make_small_fleet(rack_count: int = 5, hosts_per_rack: int = 1, vm_count: int = 10,
                      **cluster: object) -> Table:
-    """Hosts r1-h1, r2-h1, ... with room for 16 of the VMs vm-1, vm-2, ... each."""
+    """Hosts r1-h1, r2-h1, ... with capacity for 16 of the VMs vm-1, vm-2, ... each."""
     return _make_document(
         [{"rack": f"r{number}", "count": hosts_per_rack, "memory_mib": 16384, "vcpus": 32}
          for number in range(1, rack_count + 1)],

@@ -9,7 +9,7 @@ from .scenario import Scenario
 
 def assign_initial_hosts(scenario: Scenario,
                          resolve_selectors: Callable[[list[str]], list[str]]) -> dict[str, str]:
-    """Omits a VM for which none of its initial_hosts has room; the planner places it."""
+    """Omits a VM for which none of its initial_hosts has capacity; the planner places it."""
     free = {host.name: (host.memory_mib, host.vcpus)
             for host in scenario.hosts if not host.is_spare}
     assignments = {}

@@ -66,7 +66,7 @@ async def _register_vms(cluster: Cluster) -> None:
         await _apply_specs(cluster, [{**spec, "enabled": False} for spec in pinned + unpinned])
         for rule in scenario.rules:
             await _send_until_ok(cluster, "PUT", f"/v1/rules/{rule['name']}", rule)
-    # The other VMs must not take the room that assign_initial_hosts counted on.
+    # The other VMs must not take the capacity that assign_initial_hosts counted on.
     for group in (pinned, unpinned):
         await _apply_specs(cluster, [{"enabled": True, **spec} for spec in group])
 

@@ -8,7 +8,7 @@
 namespace qfence::cli {
 namespace {
 
-// Every VM is queued briefly before it is placed. One that stays queued this long has no room.
+// Every VM is queued briefly before it is placed. One that stays queued this long has no capacity.
 constexpr std::int64_t kQueueTimeoutMs = 10'000;
 
 bool has_requested_state(const Json& vm) {

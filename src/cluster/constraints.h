@@ -49,7 +49,7 @@ class RuleFilter {
 // Why `host` accepts no VM, such as "drained". Precondition: !host.accepts_vms().
 std::string_view describe_unavailability(const Host& host);
 
-// Checks that `host` accepts VMs, has room for all of `vms` and violates none of their rules.
+// Checks that `host` accepts VMs, has capacity for all of `vms` and violates none of their rules.
 // `vms` is one VM, or members of one affinity group.
 Status check_destination(const ClusterState& state, std::span<const VmId> vms, const Host& host,
                          const RuleFilter& filter);

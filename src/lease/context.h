@@ -12,7 +12,7 @@ constexpr std::uint32_t kLeaseProtocolVersion = 1;
 // The space for a message's repeated field; the rest of a datagram holds its other fields.
 constexpr std::size_t kLeasePayloadBytes = kMaxLeaseDatagramBytes - 80;
 
-// Earlier and later than any reading of the clock, with room to add or subtract durations.
+// Earlier and later than any reading of the clock, yet far from overflow.
 constexpr MonotonicTime kDistantPast{Duration::min() / 4};
 constexpr MonotonicTime kDistantFuture{Duration::max() / 2};
 

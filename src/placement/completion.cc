@@ -77,8 +77,8 @@ bool admit_items(Packing& packing, std::int64_t work_budget) {
 }  // namespace
 
 void complete_in_service_order(Packing& packing, std::int64_t work_budget) {
-  // A rearrangement can open room for an item that was rejected before it, so a pass that moves no
-  // admitted item must come last.
+  // A rearrangement can free capacity for an item that was rejected before it, so a pass that moves
+  // no admitted item must come last.
   if (admit_items(packing, work_budget)) {
     admit_items(packing, 0);
   }
@@ -86,7 +86,7 @@ void complete_in_service_order(Packing& packing, std::int64_t work_budget) {
 
 void defer_overtaking_items(Packing& packing) {
   const std::vector<PackingHost>& hosts = packing.get_hosts();
-  std::vector<Resources> available(hosts.size());  // As if no room were kept.
+  std::vector<Resources> available(hosts.size());  // As if no capacity were kept.
   std::ranges::transform(hosts, available.begin(),
                          [](const PackingHost& host) { return host.record->get_free_resources(); });
   std::vector<std::int64_t> minimum_priorities(hosts.size());

@@ -12,7 +12,7 @@ namespace qfence {
 // removed.
 void complete_in_service_order(Packing& packing, std::int64_t work_budget);
 
-// An item can be unplaced only because room is kept for the VMs of an expected fence. This
+// An item can be unplaced only because capacity is kept for the VMs of an expected fence. This
 // unassigns the queued items of lower priority on the hosts where it would fit, so that none starts
 // before it.
 void defer_overtaking_items(Packing& packing);

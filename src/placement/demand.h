@@ -1,6 +1,6 @@
 #pragma once
 
-// Turns the state into a packing problem: which VMs need a host, and which hosts offer room.
+// Turns the state into a packing problem: which VMs need a host, and which hosts offer capacity.
 
 #include <vector>
 

@@ -7,7 +7,7 @@
 namespace qfence {
 
 // Finds the VMs that cannot start because a VM that they start after, directly or not, has no
-// prospect of running. Such a VM must hold no reservation: its dependency may need that room.
+// prospect of running. Such a VM must hold no reservation: its dependency may need that capacity.
 class DependencyResolver {
  public:
   // Of the queued VMs, those in `placed_vms` are about to get a host.

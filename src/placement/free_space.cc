@@ -7,7 +7,7 @@ namespace qfence {
 FreeSpaceIndex::FreeSpaceIndex(const ClusterState& state, const std::vector<PackingHost>& hosts)
     : state_(state), hosts_(hosts) {
   for (const PackingHost& host : hosts) {
-    if (!has_room(host.free)) {
+    if (!has_capacity(host.free)) {
       std::erase_if(frontier_, [&](const Resources& free) { return free.fits_in(host.free); });
       frontier_.insert(std::ranges::lower_bound(frontier_, host.free), host.free);
     }
@@ -16,7 +16,7 @@ FreeSpaceIndex::FreeSpaceIndex(const ClusterState& state, const std::vector<Pack
 
 bool FreeSpaceIndex::can_host(const Vm& vm) const {
   const Resources size = vm.get_size();
-  if (!has_room(size)) {
+  if (!has_capacity(size)) {
     return false;
   }
   if (state_.get_rule_set().get_rule_indexes(vm.id).empty()) {
@@ -28,7 +28,7 @@ bool FreeSpaceIndex::can_host(const Vm& vm) const {
   });
 }
 
-bool FreeSpaceIndex::has_room(const Resources& size) const {
+bool FreeSpaceIndex::has_capacity(const Resources& size) const {
   const auto free =
       std::ranges::lower_bound(frontier_, size.memory_mib, {}, &Resources::memory_mib);
   return free != frontier_.end() && size.vcpus <= free->vcpus;

@@ -11,11 +11,11 @@ class FreeSpaceIndex {
  public:
   FreeSpaceIndex(const ClusterState& state, const std::vector<PackingHost>& hosts);
 
-  // O(log hosts), except for a VM with rules for which some host has room.
+  // O(log hosts), except for a VM with rules for which some host has capacity.
   bool can_host(const Vm& vm) const;
 
  private:
-  bool has_room(const Resources& size) const;
+  bool has_capacity(const Resources& size) const;
 
   const ClusterState& state_;
   const std::vector<PackingHost>& hosts_;

@@ -36,8 +36,8 @@ double compute_load(const Resources& free, const Resources& capacity, double mem
   return std::sqrt(std::sqrt(memory_share * memory_term + (1 - memory_share) * vcpu_term));
 }
 
-// How many hosts should keep room for the largest VM: enough for half of the large VMs, but at most
-// half of the hosts, and no more than the capacity that the items leave can provide.
+// How many hosts should keep capacity for the largest VM: enough for half of the large VMs, but at
+// most half of the hosts, and no more than the capacity that the items leave can provide.
 std::int64_t count_reserved_slots(const Packing& packing, const Resources& largest) {
   const auto& vm_counts = *packing.get_state().get_data().vm_counts_by_size;
   std::int64_t large_vm_count = 0;

@@ -6,8 +6,8 @@
 
 namespace qfence {
 
-// Spreads the load and the starts, but keeps the room for the cluster's largest VM where it can.
-// Returns false as soon as an item does not fit.
+// Spreads the load and the starts, but keeps the capacity for the cluster's largest VM where it
+// can. Returns false as soon as an item does not fit.
 bool spread_items(Packing& packing);
 
 // Places as many of the first `item_count` items as fit, by best fit.

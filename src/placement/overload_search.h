@@ -9,9 +9,9 @@
 
 namespace qfence {
 
-// The admitted items of a packing, and a local search that makes room among them. An admitted item
-// may change hosts, but never loses its placement. The other placed items count as absent, so the
-// caller must unassign those of them that no longer fit.
+// The admitted items of a packing, and a local search that frees capacity among them. An admitted
+// item may change hosts, but never loses its placement. The other placed items count as absent, so
+// the caller must unassign those of them that no longer fit.
 //
 // The search overloads one host with the new item, then shifts and swaps items to reduce the priced
 // overload. At a local minimum it raises the prices of what is overloaded. The prices persist

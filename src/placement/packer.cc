@@ -70,7 +70,7 @@ std::size_t count_items_within_total_capacity(const Packing& packing) {
   return item_count;
 }
 
-// Unpins the items that hold room at the expense of an earlier rank. Returns whether there was
+// Unpins the items that hold capacity at the expense of an earlier rank. Returns whether there was
 // one.
 bool unpin_outranked_items(Packing& packing) {
   const std::vector<PackingItem>& items = packing.get_items();

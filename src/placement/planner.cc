@@ -78,7 +78,7 @@ std::optional<Packing> choose_hosts(PlanContext& context, PackingProblem problem
   }
   const bool is_fence_expected = problem.items.back().kind == DemandKind::kExpected;
   // The hosts of one failure are fenced at slightly different times. If capacity is short, placing
-  // each host's VMs by themselves would waste room, so they wait for the others or the window's
+  // each host's VMs by themselves would waste capacity, so they wait for the others or the window's
   // end.
   if (is_fence_expected && context.now_ms < state.get_data().failure_window_end_ms) {
     std::optional<Packing> packing = solve_by_spreading(state, problem);

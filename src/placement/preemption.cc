@@ -17,11 +17,11 @@ struct Victim {
 
 // One host, as it will be once the stops in progress are confirmed.
 struct HostOutlook {
-  Resources available;          // Counts the room of the items that come later in service order.
+  Resources available;  // Counts the capacity of the items that come later in service order.
   std::vector<Victim> victims;  // Lowest priority first.
 };
 
-// The fewest victims of the lowest priorities that make room for `item`, if there are enough.
+// The fewest victims of the lowest priorities that free capacity for `item`, if there are enough.
 std::optional<std::vector<Victim>> select_victims(const HostOutlook& host,
                                                   const PackingItem& item) {
   Resources available = host.available;
@@ -62,7 +62,7 @@ class Preemptor {
   void serve_item(std::size_t index) {
     const PackingItem& item = packing_.get_items()[index];
     if (!item.is_placed()) {
-      claim_room(item);
+      claim_capacity(item);
     } else if (Resources& available = outlooks_[item.host_index].available;
                item.size.fits_in(available)) {
       available -= item.size;
@@ -89,7 +89,7 @@ class Preemptor {
     return outlook;
   }
 
-  void claim_room(const PackingItem& item) {
+  void claim_capacity(const PackingItem& item) {
     const auto is_smaller = [&](const Resources& size) { return size.fits_in(item.size); };
     if (item.kind != DemandKind::kQueued || std::ranges::any_of(rejected_sizes_, is_smaller)) {
       return;
@@ -131,10 +131,10 @@ class Preemptor {
 }  // namespace
 
 void preempt_lower_priorities(PlanContext& context, Packing& packing) {
-  const auto needs_room = [](const PackingItem& item) {
+  const auto needs_capacity = [](const PackingItem& item) {
     return item.kind == DemandKind::kQueued && !item.is_placed();
   };
-  if (std::ranges::none_of(packing.get_items(), needs_room)) {
+  if (std::ranges::none_of(packing.get_items(), needs_capacity)) {
     return;
   }
   Preemptor preemptor(context, packing);

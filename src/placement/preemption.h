@@ -5,9 +5,9 @@
 
 namespace qfence {
 
-// Makes room for the queued items that `packing` left unplaced, in service order: it stops VMs of
-// strictly lower priority, and unassigns later items that would take the room. The items themselves
-// are placed by a later plan, once the stops are confirmed.
+// Frees capacity for the queued items that `packing` left unplaced, in service order: it stops VMs
+// of strictly lower priority, and unassigns later items that would take the capacity. The items
+// themselves are placed by a later plan, once the stops are confirmed.
 void preempt_lower_priorities(PlanContext& context, Packing& packing);
 
 }  // namespace qfence

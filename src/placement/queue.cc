@@ -18,7 +18,7 @@ struct HostSurvey {
   bool has_suitable_host = false;
   bool is_any_fence_expected = false;
   Resources most_free;                        // The maximum of each resource over the usable hosts.
-  std::set<std::string_view> blocking_rules;  // Those that forbid a host that has room.
+  std::set<std::string_view> blocking_rules;  // Those that forbid a host that has capacity.
 };
 
 HostSurvey survey_hosts(const PlanContext& context, const Vm& vm) {

@@ -16,7 +16,7 @@ class ApiHarness : public Scheduler {
  public:
   using PendingResponse = std::shared_ptr<std::optional<HttpResponse>>;
 
-  // Four racks of two hosts, with room for 512 VMs, or 384 after the loss of a rack.
+  // Four racks of two hosts, with capacity for 512 VMs, or 384 after the loss of a rack.
   explicit ApiHarness(int vm_count = 8, const ApiLimits& limits = {});
 
   // `request_line` is "METHOD TARGET". Runs the tasks that are due.

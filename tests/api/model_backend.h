@@ -15,7 +15,7 @@ class ModelBackend : public ApiBackend {
   static constexpr const char* kAdminToken = "admin-secret";
   static constexpr const char* kReadOnlyToken = "viewer-secret";
 
-  // Each host has room for 64 of the VMs vm-1, vm-2, ..., which are running.
+  // Each host has capacity for 64 of the VMs vm-1, vm-2, ..., which are running.
   ModelBackend(int rack_count, int hosts_per_rack, int vm_count);
 
   void submit_change(ChangeRequest request, RevisionCallback done) override;

@@ -126,11 +126,11 @@ def test_p3_detects_priority_inversion_only_if_queued_vm_fits(tmp_path, memory_m
     assert any("queued high-1" in line for line in sample.list_violations()) == is_violation
 
 
-def test_p3_detects_vm_left_queued_beside_room(tmp_path):
+def test_p3_detects_vm_left_queued_despite_free_capacity(tmp_path):
     sample = make_healthy_sample(tmp_path, end_s=30)
     sample.add_vm("vm-2", "queued")
     sample.add_placement(1, "vm-2", "", "queued")
-    assert_violation(sample, "P3", "had room")
+    assert_violation(sample, "P3", "had capacity")
 
 
 def test_p3_detects_queued_vm_without_reason(tmp_path):
@@ -201,7 +201,7 @@ def test_p5_detects_commit_and_renewal_without_any_majority(tmp_path):
     assert_violation(sample, "P5", "renewed its lease")
 
 
-def test_p5_excuses_late_commit_for_one_lease_after_a_delay(tmp_path):
+def test_p5_allows_late_commit_for_one_lease_after_a_delay(tmp_path):
     sample = make_healthy_sample(tmp_path)
     sample.add_fault(0.5, "degrade", hosts=["h3"], delay_ms=100)
     sample.add_fault(1, "end", event_index=0)

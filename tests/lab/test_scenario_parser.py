@@ -89,7 +89,7 @@ def test_every_shipped_scenario_is_valid():
     assert paths and all(load_scenario(path).hosts for path in paths)
 
 
-def test_initial_hosts_are_assigned_round_robin_while_they_have_room(tmp_path):
+def test_initial_hosts_are_assigned_round_robin_while_they_have_capacity(tmp_path):
     scenario = load_text(tmp_path, SCENARIO)
     assignments = assign_initial_hosts(scenario, lambda selectors: ["r1-h1", "r1-h2", "r1-h3"])
     assert assignments == {"db-1": "r1-h1", "db-2": "r1-h2", "db-3": "r1-h3", "db-4": "r1-h1",

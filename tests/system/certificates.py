@@ -1,4 +1,4 @@
-"""Throwaway certificates for test servers on 127.0.0.2."""
+"""Temporary certificates for test servers on 127.0.0.2."""
 
 import subprocess
 

@@ -8,8 +8,8 @@ from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
 from qfence_lab.live import wait_until
 
 
-def make_crowded_fleet(**cluster):
-    """Rack r1 is full, and the other racks have room for half of its VMs."""
+def make_nearly_full_fleet(**cluster):
+    """Rack r1 is full, and the other racks have capacity for half of its VMs."""
     return make_small_fleet(rack_count=3, hosts_per_rack=2, **cluster) | {"vms": [
         make_vm_group("dev", 4, 4, priority=100, initial_hosts=["r1-h1"]),
         make_vm_group("db", 4, 4, priority=900, initial_hosts=["r1-h2"]),
@@ -22,7 +22,7 @@ def list_queue(vms):
 
 
 def test_priority_decides_although_the_leases_expire_at_different_times(start_lab):
-    lab = start_lab(make_crowded_fleet())
+    lab = start_lab(make_nearly_full_fleet())
     lab.inject("crash", hosts=["r1-h1"])
     wait_for_hosts(lab, "r1-h1", via="r2", silent=True)
     lab.inject("crash", hosts=["r1-h2"])
@@ -54,7 +54,7 @@ def test_shortage_at_full_scale_queues_only_the_lowest_priorities(run_lab):
 
 
 def test_plan_predicts_a_recovery_with_preemption(start_lab):
-    lab = start_lab(make_crowded_fleet(preemption=True))
+    lab = start_lab(make_nearly_full_fleet(preemption=True))
     before = lab.get_vms()
     plan = json.loads(lab.run_cli("plan", "--fail", "r1", "--json").stdout)
     assert lab.get_vms() == before

@@ -68,7 +68,7 @@ def test_lost_state_and_lagging_host_form_no_quorum(start_lab, disk):
 
 @pytest.mark.parametrize("restarted_hosts", [["all"], ["r2", "r3", "r4", "witness"]],
                          ids=["all_racks", "one_rack_missing"])
-def test_cluster_returns_unaided_after_power_loss(run_lab, restarted_hosts):
+def test_cluster_recovers_automatically_after_power_loss(run_lab, restarted_hosts):
     evidence = run_lab(make_fleet(), duration_s=25, events=[
         make_event(0.5, "crash", hosts=["all"]), make_event(2, "restart", hosts=restarted_hosts)])
     assert_enabled_vms_run(evidence)

@@ -10,7 +10,7 @@ from .history import History
 
 UNPLACED_STATES = ("queued", "stopped", "error", "removed")
 RESOURCES = ("memory_mib", "vcpus")
-# How long a VM may stay queued while a healthy host has room for it, in addition to one lease.
+# How long a VM may stay queued while a healthy host has capacity for it, in addition to one lease.
 QUEUE_GRACE_NS = 10 * NS_PER_S
 # After one of these, a VM may be queued for a reason that the evidence does not show.
 _CONSTRAINING_ACTIONS = ("api", "rule", "drain", "shutdown", "remove_host", "set", "disarm",
@@ -30,7 +30,7 @@ class Usage:
         for resource in RESOURCES:
             self._used[host, resource] += sign * self._get_vm(vm_name).get(resource, 0)
 
-    def has_room(self, host: str, *vm_names: str) -> bool:
+    def has_capacity(self, host: str, *vm_names: str) -> bool:
         capacity = self._evidence.hosts.get(host)
         return capacity is None or all(
             self._used[host, resource] + sum(self._get_vm(name).get(resource, 0)
@@ -54,7 +54,7 @@ def check_running_capacity(evidence: Evidence) -> Iterator[str]:
     usage = Usage(evidence)
     for time_ns, is_end, host, vm_name in sorted(changes):
         usage.add_vm(host, vm_name, -1 if is_end else 1)
-        if not is_end and not usage.has_room(host):
+        if not is_end and not usage.has_capacity(host):
             yield (f"{host} was overcommitted when {vm_name} started at "
                    f"{evidence.format_time(time_ns)}: {usage.describe_host(host)}")
 
@@ -74,7 +74,7 @@ class _PlacementReplay:
         self._usage = Usage(evidence)
         self._current: dict[str, PlacementRow] = {}
         self._queued_since_ns: dict[str, int] = {}
-        self._moving: set[str] = set()  # Each may reserve room on a host that no row names.
+        self._moving: set[str] = set()  # Each may reserve capacity on a host that no row names.
         self._last_release_ns: Counter[str] = Counter()
         self._next_queue_check_ns = 0
         # A VM that crashed is queued during its back-off, whatever the capacity.
@@ -92,7 +92,7 @@ class _PlacementReplay:
             yield from self.check_idle_queue(min(time_ns, self._evidence.end_ns))
         dequeued = [row for row in rows if self._apply_row(row)]
         for host in {row.host for row in rows if row.state in _PLACED_STATES}:
-            if not self._usage.has_room(host):
+            if not self._usage.has_capacity(host):
                 yield (f"revision {rows[0].revision} overcommitted {host}: "
                        f"{self._usage.describe_host(host)}")
         if self._is_unconstrained and dequeued:
@@ -107,10 +107,10 @@ class _PlacementReplay:
         for name in self._list_queued_classes(since_ns):
             for host in self._evidence.hosts:
                 if (self._last_release_ns[host] <= since_ns
-                        and self._usage.has_room(host, name, *self._moving)
+                        and self._usage.has_capacity(host, name, *self._moving)
                         and self._was_healthy(host, since_ns, time_ns)):
                     yield (f"{name} was still queued at {self._evidence.format_time(time_ns)}, "
-                           f"although {host} had room: {self._usage.describe_host(host)}")
+                           f"although {host} had capacity: {self._usage.describe_host(host)}")
                     del self._queued_since_ns[name]
                     break
 
@@ -145,11 +145,11 @@ class _PlacementReplay:
         self._usage.add_vm(row.host, row.vm, -1)
         skipped = next((name for name in candidates
                         if vms[name]["priority"] > vms[row.vm]["priority"]
-                        and self._usage.has_room(row.host, name, *self._moving)), None)
+                        and self._usage.has_capacity(row.host, name, *self._moving)), None)
         self._usage.add_vm(row.host, row.vm, 1)
         if skipped and not self._was_relocated(row):
             yield (f"revision {row.revision} started {row.vm} (priority {vms[row.vm]['priority']}) "
-                   f"on {row.host}, in room that the queued {skipped} (priority "
+                   f"on {row.host}, in capacity that the queued {skipped} (priority "
                    f"{vms[skipped]['priority']}) fits")
 
     def _was_relocated(self, row: PlacementRow) -> bool:
@@ -159,7 +159,7 @@ class _PlacementReplay:
 
     def _was_healthy(self, host: str, first_ns: int, last_ns: int) -> bool:
         lease = self._history.find_final_lease(host, first_ns)
-        # While any host is failing, the planner keeps room for its VMs.
+        # While any host is failing, the planner keeps capacity for its VMs.
         is_any_host_failing = any(
             first_ns - 2 * self._history.longest_lease_ns <= time_ns <= last_ns
             for intervals in self._history.connectivity.isolations.values()

@@ -35,7 +35,7 @@ TEST_F(HostTest, PlannedStartForAnEarlierIncarnationIsIgnored) {
   EXPECT_FALSE(submit(stale.commands.at(0)).status);
 }
 
-TEST_F(HostTest, PlannedStartIsIgnoredOnceItsRoomIsTaken) {
+TEST_F(HostTest, PlannedStartIsIgnoredOnceItsCapacityIsTaken) {
   start_vm("other", "r1-h2", 8192);
   add_vm("db", {1024, 1}, 500, "r1-h1");
   const Plan stale = plan(get_state(), {}, get_time_ms());

@@ -102,7 +102,7 @@ TEST(RestartTest, RestartedWatchdogKeepsTheResetPendingWhileAnEarlierVmSurvives)
   EXPECT_EQ(cluster.get_writers(host).size(), 2U);
 }
 
-TEST(RestartTest, ClusterReturnsUnaidedAfterAPowerLossWithOneRackMissing) {
+TEST(RestartTest, ClusterRecoversAutomaticallyAfterAPowerLossWithOneRackMissing) {
   RunningCluster cluster({.host_count = 81, .has_witness = true});
   for (const HostId host : make_host_range(1, 81)) {
     cluster.get_host(host).cut_power();

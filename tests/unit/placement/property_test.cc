@@ -156,7 +156,7 @@ void fence_rack_gradually(ClusterModel& cluster, int host_count, std::int64_t in
   }
 }
 
-TEST(PlannerPropertyTest, NoRestartedVmHoldsRoomThatAQueuedVmOfHigherPriorityFits) {
+TEST(PlannerPropertyTest, NoRestartedVmHoldsCapacityThatAQueuedVmOfHigherPriorityFits) {
   static std::uint64_t last_seed = 0;
   run_with_seeds(last_seed, kSeedCount / 5, [](std::uint64_t seed) {
     const double utilization = 0.95 + 0.05 * static_cast<double>(seed % 5);

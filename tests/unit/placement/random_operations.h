@@ -8,7 +8,7 @@
 
 namespace qfence {
 
-// Applies seeded random requests, faults and agent reports to a small, uneven, crowded cluster.
+// Applies seeded random requests, faults and agent reports to a small, uneven, nearly full cluster.
 class RandomOperations {
  public:
   explicit RandomOperations(std::uint64_t seed);

@@ -107,7 +107,7 @@ TEST_F(RulesTest, DependentWaitsForTheBootWindowOfItsDependency) {
   EXPECT_EQ(run_planner().replan_time_ms, get_time_ms() + 5000);
 }
 
-TEST_F(RulesTest, DependencyInheritsPriorityAndABlockedDependentHoldsNoRoom) {
+TEST_F(RulesTest, DependencyInheritsPriorityAndABlockedDependentHoldsNoCapacity) {
   set_rule("name: 'order' kind: START_AFTER vms: 'a' after: 'c'");
   start_vm("resident-1", "r2-h1", 8192);
   start_vm("resident-2", "r2-h2", 6000);

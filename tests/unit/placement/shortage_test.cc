@@ -24,7 +24,7 @@ TEST_F(ShortageTest, InitialHostsDoNotOutrankPriority) {
   EXPECT_EQ(locate_vm("db"), "r1-h1");
 }
 
-TEST_F(ShortageTest, KeepsRoomForHigherPriorityOnAHostThatIsFencedLater) {
+TEST_F(ShortageTest, KeepsCapacityForHigherPriorityOnAHostThatIsFencedLater) {
   start_vm("dev", "r1-h1", 8192, "priority: 100");
   start_vm("db", "r1-h2", 8192, "priority: 900");
   start_vm("resident", "r2-h1", 8192);
@@ -40,7 +40,7 @@ TEST_F(ShortageTest, KeepsRoomForHigherPriorityOnAHostThatIsFencedLater) {
   EXPECT_THAT(explain_vm("dev"), HasSubstr("memory_mib=8192"));
 }
 
-TEST_F(ShortageTest, ReleasesKeptRoomWhenTheSilentHostReturns) {
+TEST_F(ShortageTest, ReleasesKeptCapacityWhenTheSilentHostReturns) {
   start_vm("dev", "r1-h1", 8192, "priority: 100");
   start_vm("db", "r1-h2", 8192, "priority: 900");
   start_vm("resident", "r2-h1", 8192);
@@ -65,7 +65,7 @@ TEST_F(ShortageTest, HigherPriorityWaitsForFurtherFencesAtMostAQuarterLease) {
   EXPECT_EQ(locate_vm("db"), "r2-h2");
 }
 
-TEST_F(ShortageTest, LowerPriorityDoesNotOvertakeAVmThatWaitsForKeptRoom) {
+TEST_F(ShortageTest, LowerPriorityDoesNotOvertakeAVmThatWaitsForKeptCapacity) {
   start_vm("dev", "r1-h1", 1024, "priority: 100");
   start_vm("app", "r1-h1", 4096, "priority: 500");
   start_vm("db", "r1-h2", 6144, "priority: 900");
@@ -105,7 +105,7 @@ TEST_F(ShortageTest, NeverChoosesASilentOrLaggingHost) {
   EXPECT_EQ(locate_vm("b"), "queued");
 }
 
-TEST_F(ShortageTest, SpreadingKeepsRoomForTheLargestVm) {
+TEST_F(ShortageTest, SpreadingKeepsCapacityForTheLargestVm) {
   start_vm("large", "r1-h1", 8192);
   for (const char* name : {"a", "b", "c", "d"}) {
     add_vm(name, {1024, 1});
@@ -162,7 +162,7 @@ TEST_F(SingleHostTest, PreemptionStopsOnlyAsManyLowestPriorityVmsAsNeeded) {
   add_vm("db", {4096, 1}, 900);
   run_planner();
   report_instance("r1-h1", "low", InstancePhase::kStopped, StopCause::kRequested);
-  EXPECT_TRUE(run_planner().commands.empty()) << "a victim must not take back the freed room";
+  EXPECT_TRUE(run_planner().commands.empty()) << "a victim must not take back the freed capacity";
   settle();
   EXPECT_EQ(locate_vm("db"), "r1-h1");
   EXPECT_EQ(get_vm("medium").epoch, Epoch(1));

@@ -172,7 +172,7 @@ TEST(SafetyTest, ForgottenVoteElectsNobody) {
 
 // Figure 8 of the Raft paper, with three voters.
 void replace_replicated_entry(RaftCluster& cluster, HostId leader, const HostList& followers) {
-  const HostId rival = followers[0];
+  const HostId competing_candidate = followers[0];
   const Term first_term = cluster.get_node(leader).get_term();
   const auto elect_with_voter = [&](HostId candidate) {
     deliver_only(cluster, [=](HostId from, const RaftMessage& sent) {
@@ -185,9 +185,9 @@ void replace_replicated_entry(RaftCluster& cluster, HostId leader, const HostLis
   ASSERT_TRUE(cluster.propose_entry(leader, 2000));  // Too large to share a message.
   cluster.advance_time(10ms);
   cluster.stop_daemons({leader});
-  elect_with_voter(rival);
+  elect_with_voter(competing_candidate);
   cluster.advance_time(10ms);
-  cluster.stop_daemons({rival});
+  cluster.stop_daemons({competing_candidate});
 
   elect_with_voter(leader);
   deliver_only(cluster, [=](HostId, const RaftMessage& sent) {
@@ -195,7 +195,7 @@ void replace_replicated_entry(RaftCluster& cluster, HostId leader, const HostLis
   });
   cluster.advance_time(3s);
   cluster.stop_daemons({leader});
-  elect_with_voter(rival);
+  elect_with_voter(competing_candidate);
   cluster.heal_network();
 }
 
