@@ -38,7 +38,7 @@ warnings have no comma before "and N more".
 - `host join --set` split a TOML array at its commas.
 - The API showed a witness that had never started as `online`.
 - `api/http_server.cc` held both the listener and the connection's state machine.
-- Seven functions had no caller. One, `validate_stop_budget`, looked like a safety check; the
+- Six functions had no caller. One, `validate_stop_budget`, looked like a safety check; the
   watchdog and `qfence doctor` make that check themselves.
 - Everyday words in names and comments were replaced, most often "room" by "capacity".
 

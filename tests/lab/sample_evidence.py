@@ -27,7 +27,8 @@ class Sample:
     def add_vm(self, name, state="running", memory_mib=1024, priority=500):
         self.vms[name] = {"name": name, "memory_mib": memory_mib, "vcpus": 1, "priority": priority,
                           "boot_ms": 0, "write_interval_ms": 250}
-        self.final_vms[name] = {"name": name, "enabled": True, "state": state, "reason": "no capacity"}
+        self.final_vms[name] = {"name": name, "enabled": True, "state": state,
+                                "reason": "no capacity"}
 
     def add_leases(self, host, last_s, first_s=-2, incarnation=1):
         self.leases += [(to_ns(at_s), host, incarnation, to_ns(at_s + 7.999))
