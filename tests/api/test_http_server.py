@@ -2,10 +2,10 @@
 
 import http.client
 import json
-import subprocess
 
 import pytest
 
+from debian_packages import run_promtool
 from qfence_lab.live import wait_until
 
 AUTHORIZATION = b"Authorization: Bearer admin-secret\r\n"
@@ -129,6 +129,5 @@ def test_metrics_pass_promtool(start_model_api):
     api = start_model_api()
     api.send_request("POST", "/model/silence/r1")
     _, metrics = api.send_request("GET", "/metrics")
-    result = subprocess.run(["promtool", "check", "metrics"], input=metrics, capture_output=True)
-    assert (result.returncode, result.stdout + result.stderr) == (0, b"")
+    assert run_promtool("check", "metrics", input_text=metrics.decode()) == ""
     assert b'qfence_host_conditions{condition="silent"} 2\n' in metrics

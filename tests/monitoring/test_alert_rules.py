@@ -1,10 +1,11 @@
 """Evaluates the packaged alert rules with promtool on the series of a 9-voter cluster."""
 
-import subprocess
 from pathlib import Path
 
 import pytest
 import yaml
+
+from debian_packages import run_promtool
 
 RULES_PATH = Path(__file__).parents[2] / "packaging" / "prometheus" / "qfence-alerts.yml"
 RULES = {rule["alert"]: rule
@@ -83,9 +84,7 @@ def assert_alerts(directory, leader_changes, follower_changes, expected_alerts, 
             "alert_rule_test": [
                 {"alertname": alert, "eval_time": time, "exp_alerts": list_expected(alert)}
                 for alert in RULES]}]}))
-    result = subprocess.run(["promtool", "test", "rules", test_path],
-                            capture_output=True, text=True)
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_promtool("test", "rules", test_path)
 
 
 def test_every_rule_has_a_case():

@@ -3,13 +3,13 @@
 import json
 import re
 import ssl
-import subprocess
 from http.client import HTTPSConnection
 from pathlib import Path
 
 import jsonschema
 
 from dashboard import open_dashboard
+from debian_packages import run_promtool
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
@@ -132,7 +132,7 @@ def test_metrics_pass_promtool_and_match_the_alert_rules_and_the_manual(start_la
 
     wait_until(lambda: rule_names <= set(METRIC_NAME.findall(read_metrics())))
     assert set(METRIC_NAME.findall(read_metrics())) == documented_names
-    subprocess.run(["promtool", "check", "metrics"], input=read_metrics(), text=True, check=True)
+    run_promtool("check", "metrics", input_text=read_metrics())
 
 
 def test_change_on_one_host_is_read_deduplicated_and_streamed_on_the_others(start_lab):

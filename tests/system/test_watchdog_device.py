@@ -1,14 +1,12 @@
 """qfence-watchdog with Linux's drivers. The devices exist only inside a QEMU guest."""
 
-import fcntl
 import re
 import shutil
 import subprocess
-import tempfile
-from pathlib import Path
 
 import pytest
 
+from debian_packages import unpack_files
 from qfence_lab.processes import get_program_path
 
 MODULES = ("watchdog.ko", "i6300esb.ko", "softdog.ko", "ipmi_msghandler.ko", "ipmi_si.ko",
@@ -20,33 +18,11 @@ def run_command(*command, **options):
                           **options).stdout
 
 
-def download_kernel(cache_directory):
-    """Unpacks Debian's kernel without installing it."""
-    dependencies = run_command("apt-cache", "depends", "linux-image-amd64")
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        run_command("apt-get", "download", re.search(r"linux-image-\d\S+", dependencies)[0],
-                    cwd=directory)
-        run_command("dpkg-deb --fsys-tarfile *.deb | tar -x --wildcards '*/vmlinuz-*' "
-                    "'*/drivers/watchdog/*' '*/drivers/char/ipmi/*'", shell=True, cwd=directory)
-        for module in MODULES:
-            shutil.copy(next(directory.rglob(module)), cache_directory)
-        shutil.copy(next(directory.rglob("vmlinuz-*")), cache_directory / "vmlinuz")
-
-
 @pytest.fixture(scope="module")
 def kernel_directory():
-    directory = get_program_path("qfence-watchdog").parents[1] / "guest-kernel"
-    directory.mkdir(exist_ok=True)
-    with (directory / "lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        try:
-            if not all((directory / name).exists() for name in ("vmlinuz", *MODULES)):
-                download_kernel(directory)
-        except subprocess.CalledProcessError as error:
-            pytest.fail(f"cannot download the package linux-image-amd64: {error} Run apt-get "
-                        f"update, or copy vmlinuz, {', '.join(MODULES)} to {directory}")
-    return directory
+    dependencies = run_command("apt-cache", "depends", "linux-image-amd64")
+    return unpack_files(re.search(r"linux-image-\d\S+", dependencies)[0],
+                        {"vmlinuz": "*/vmlinuz-*"} | {name: f"*/{name}" for name in MODULES})
 
 
 @pytest.fixture(scope="module")
