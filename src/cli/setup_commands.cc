@@ -29,8 +29,9 @@ Status write_cluster(const Invocation& invocation,
        {"host_count", state->get_hosts().size()},
        {"vm_count", state->get_vms().size()}},
       fmt::format("Created cluster {1} with {2} voters and {3} VMs.\n"
-                  "Move the content of {0}/hosts/NAME to /etc/qfence on each host, and start "
-                  "qfenced.\nThen run: qfence --config {0}/client.toml status\n",
+                  "From {0}/hosts/NAME, move qfenced.toml and keys into that host's /etc/qfence,\n"
+                  "rename state to its /var/lib/qfence, and start qfenced.\n"
+                  "Then run: qfence --config {0}/client.toml status\n",
                   directory, state->get_cluster_name(), state->get_hosts().size(),
                   state->get_vms().size()));
   return {};
@@ -49,7 +50,10 @@ Status restore_cluster(Invocation& invocation) {
   }
   const Result<cluster_pb::Backup> backup =
       read_file(invocation.get_string("--backup"), kMaxBackupBytes).and_then(decode_backup);
-  QFENCE_RETURN_IF_ERROR(backup);
+  if (!backup) {
+    return make_error(ErrorCode::kInvalidArgument, "--backup {}: {}",
+                      invocation.get_string("--backup"), backup.error().message);
+  }
   return write_cluster(invocation, *backup);
 }
 

@@ -31,6 +31,28 @@ HostRuntimeOptions read_runtime_options(TomlReader& reader) {
   return options;
 }
 
+std::filesystem::path read_state_directory(TomlReader& reader) {
+  const std::filesystem::path path = reader.get_path("state_directory", kFoundingStateName);
+  const bool is_installed = path.lexically_normal().parent_path() ==
+                            std::filesystem::path(kDefaultDaemonConfigPath).parent_path();
+  return is_installed && !reader.has_key("state_directory") ? "/var/lib/qfence" : path;
+}
+
+// Founders that all start without the founding state would wait for a leader forever.
+Status check_founding_state(const std::filesystem::path& config_path, const DaemonConfig& config) {
+  const std::filesystem::path founding_state = config_path.parent_path() / kFoundingStateName;
+  const auto has_files = [](const std::filesystem::path& directory) {
+    std::error_code error;
+    return !std::filesystem::is_empty(directory, error) && !error;
+  };
+  if (has_files(founding_state) && !has_files(config.state_directory)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "state_directory {1} holds no state, but {0} does; run `mv -T {0} {1}`",
+                      founding_state.string(), config.state_directory.string());
+  }
+  return {};
+}
+
 Status apply_assignments(toml::table& table, const std::vector<std::string>& assignments) {
   for (const std::string& assignment : assignments) {
     Result<toml::table> parsed = parse_toml(assignment, fmt::format("option '{}'", assignment));
@@ -51,7 +73,7 @@ Result<DaemonConfig> read_daemon_config(TomlReader reader) {
       .listen_addresses = reader.get_addresses("listen"),
       .api_listen_address = reader.get_address("api_listen"),
       .keys_directory = reader.get_path("keys_directory", "keys"),
-      .state_directory = reader.get_path("state_directory", "state"),
+      .state_directory = read_state_directory(reader),
       .event_log = reader.get_path("event_log"),
       .mark_directory = reader.get_path("watchdog_directory", "/run/qfenced"),
       .log_level = reader.get_choice("log_level", {"info", "debug", "warning", "error"}),
@@ -86,7 +108,10 @@ Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path,
   Result<toml::table> table = parse_toml_file(path);
   QFENCE_RETURN_IF_ERROR(table);
   QFENCE_RETURN_IF_ERROR(apply_assignments(*table, overrides));
-  return read_daemon_config(TomlReader(*table, path));
+  Result<DaemonConfig> config = read_daemon_config(TomlReader(*table, path));
+  QFENCE_RETURN_IF_ERROR(config);
+  QFENCE_RETURN_IF_ERROR(check_founding_state(path, *config));
+  return config;
 }
 
 Result<std::string> format_daemon_config(const std::vector<std::string>& assignments) {

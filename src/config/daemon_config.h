@@ -13,6 +13,8 @@ namespace qfence {
 class TomlReader;
 
 inline constexpr const char* kDefaultDaemonConfigPath = "/etc/qfence/qfenced.toml";
+// Beside qfenced.toml: where `cluster init` writes the founding state.
+inline constexpr const char* kFoundingStateName = "state";
 
 // The content of qfenced.toml. See docs/configuration.md. Every address is a valid IP:PORT.
 struct DaemonConfig {

@@ -82,8 +82,9 @@ Status write_host_files(const std::filesystem::path& directory,
       const std::filesystem::path host_directory = directory / "hosts" / member.name();
       QFENCE_RETURN_IF_ERROR(write_host_directory(host_directory, description.daemon_configs[index],
                                                   members, secrets.host_keys[index]));
-      QFENCE_RETURN_IF_ERROR(StateStore::initialize_directory(
-          host_directory / "state", {members.cluster_id(), HostId(member.host())}, stored));
+      QFENCE_RETURN_IF_ERROR(
+          StateStore::initialize_directory(host_directory / kFoundingStateName,
+                                           {members.cluster_id(), HostId(member.host())}, stored));
     }
     return {};
   };

@@ -95,3 +95,21 @@ def test_daemon_serves_without_a_watchdog_and_excludes_a_second_daemon(direct_cl
     assert {"started", "elected", "exiting"} <= {
         json.loads(line)["message"] for line in log.splitlines()}
     assert (direct_cluster.directory / "admin.token").read_text().strip() not in log
+
+
+def test_daemon_refuses_to_ignore_the_founding_state(direct_cluster):
+    direct_cluster.initialize_hosts(1)
+    directory = direct_cluster.get_host_directory(1)
+    option = ["--set", 'state_directory="moved"']
+    result = run_program("qfenced", "--config", directory / "qfenced.toml", "--check", *option)
+    assert result.returncode == 2 and f"mv -T {directory}/state {directory}/moved" in result.stderr
+    (directory / "state").rename(directory / "moved")
+    direct_cluster.start_hosts(1, arguments=option)
+    direct_cluster.wait_for_hosts(1)
+
+
+def test_restore_names_a_file_that_is_no_backup(direct_cluster):
+    path = direct_cluster.write_description(1)
+    result = run_program("qfence", "cluster", "restore", path, "--backup", path,
+                         "--output", direct_cluster.directory, "--old-hosts-are-stopped")
+    assert result.returncode == 2 and f"--backup {path}: " in result.stderr

@@ -1,0 +1,1 @@
+qfence_add_unit_test(config qfence_config)
