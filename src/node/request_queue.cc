@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "cluster/commands.h"
+#include "cluster/request_log.h"
 
 namespace qfence {
 namespace {
@@ -54,7 +55,8 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
     if (!raft_.can_change_configuration() || !configuration.has_voter(self_)) {
       return false;
     }
-  } else {
+  } else if (!find_earlier_outcome(log.get_state().get_data(), entry)) {
+    // Not for a retry, which must get its first outcome and not a refusal.
     status = prepare_request(log.get_state(), health, *entry.mutable_commands(0));
   }
   if (status) {

@@ -34,6 +34,19 @@ void add_hints(const PlanContext& context, const Move& move, cluster_pb::MoveHin
   }
 }
 
+// With a mistyped name, the confirmation would stop a healthy host's VMs, or run them twice.
+Status check_host_silence(const PlanContext& context, const std::string& name) {
+  const Host* host = context.state.find_host(name);
+  if (host != nullptr && host->state == HostState::kOnline &&
+      !context.health.silent_hosts.contains(host->id)) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot confirm that host {} is powered off: it has just renewed its lease; "
+                      "check the name, or repeat once `qfence host list` shows it as silent",
+                      name);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status prepare_request(const ClusterState& state, const HostHealth& health,
@@ -44,6 +57,8 @@ Status prepare_request(const ClusterState& state, const HostHealth& health,
     add_hints(context, command.relocate_vm(), *command.mutable_move_hints());
   } else if (command.has_migrate_vm()) {
     add_hints(context, command.migrate_vm(), *command.mutable_move_hints());
+  } else if (command.has_confirm_powered_off()) {
+    return check_host_silence(context, command.confirm_powered_off().host());
   } else if (!is_operator_command(command)) {
     return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not an operator command",
                       get_operation_name(command));
