@@ -36,6 +36,14 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
   if (existing != nullptr && is_create_only) {
     return make_error(ErrorCode::kConflict, "VM {} already exists", spec.name());
   }
+  // The VM would keep running, and fail only at its next start, such as a failover.
+  if (existing != nullptr && spec.libvirt_xml().empty() &&
+      !existing->get_latest_spec().libvirt_xml().empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "VM {} is a libvirt guest, but its new definition has no libvirt_xml; edit "
+                      "the output of `qfence vm export`, or use `qfence vm set`",
+                      spec.name());
+  }
   for (const std::string& selector : spec.initial_hosts()) {
     if (existing == nullptr && !selectors.contains(selector)) {
       return make_error(ErrorCode::kInvalidArgument,

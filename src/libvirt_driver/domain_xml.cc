@@ -14,6 +14,11 @@ namespace {
 constexpr const char* kMarkerElement = "qfence:instance";
 
 Status parse_domain(const std::string& xml, pugi::xml_document& document) {
+  if (xml.find_first_not_of(" \n") == std::string::npos) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the VM has no libvirt_xml; run `qfence vm set NAME --libvirt-xml-file FILE`");
+  }
   const pugi::xml_parse_result result = document.load_string(xml.c_str());
   if (!result) {
     return make_error(ErrorCode::kInvalidArgument, "libvirt_xml line {}: {}",

@@ -69,6 +69,7 @@ TEST(DomainXmlTest, AcceptsBomAndCrlfAndNamesLineOfSyntaxError) {
             prepare_xml(make_domain(kNbdDisk)));
   EXPECT_THAT(prepare_xml("<domain>\n\n<a></b></domain>"), HasSubstr("libvirt_xml line 3"));
   EXPECT_THAT(prepare_xml("<network/>"), HasSubstr("not <domain>"));
+  EXPECT_THAT(prepare_xml("\n"), HasSubstr("has no libvirt_xml"));
 }
 
 TEST(DomainXmlTest, RefusesOtherWritersThatOutliveQemu) {
