@@ -66,6 +66,8 @@ Status change_arming(bool is_disarmed, Invocation& invocation) {
 }
 
 Status accept_bare_majority(Invocation& invocation) {
+  // Selects a host with a leader, which refuses, or else the one with the newest state.
+  QFENCE_RETURN_IF_ERROR(fetch_freshest_status(invocation));
   const Result<Json> response =
       invocation.fetch_json({.method = "POST", .target = "/v1/cluster/accept-bare-majority"});
   QFENCE_RETURN_IF_ERROR(response);

@@ -15,7 +15,6 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr std::uint64_t kDefaultWaitTimeoutSeconds = 600;
 constexpr std::size_t kMaxKeyLength = 100;
-constexpr std::size_t kMaxStatusHostCount = 5;
 
 Result<std::string> get_idempotency_key(const Invocation& invocation) {
   if (!invocation.has_argument("--idempotency-key")) {
@@ -79,19 +78,8 @@ Status print_resource(Invocation& invocation, const std::string& target, const F
 }
 
 Result<Json> fetch_freshest_status(Invocation& invocation) {
-  const Result<ApiClient*> client = invocation.get_client();
-  QFENCE_RETURN_IF_ERROR(client);
-  const ClientRequest request{.target = "/v1/status"};
-  Result<Json> best = (*client)->fetch_json(request);
-  const std::size_t host_count = std::min((*client)->get_endpoint_count(), kMaxStatusHostCount);
-  for (std::size_t count = 1; count < host_count && best && best->at("stale"); ++count) {
-    (*client)->rotate_endpoints();
-    Result<Json> other = (*client)->fetch_json(request);
-    if (other && (!other->at("stale") || other->at("revision") > best->at("revision"))) {
-      best = std::move(other);
-    }
-  }
-  return best;
+  return invocation.get_client().and_then(
+      [](ApiClient* client) { return client->fetch_freshest_status(); });
 }
 
 std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters) {

@@ -25,7 +25,6 @@ std::string append_query(const std::string& target, const std::string& key,
 Result<Json> read_resource(Invocation& invocation, const std::string& target);
 Status print_resource(Invocation& invocation, const std::string& target, const Formatter& format);
 
-// Returns a confirmed status if one of a few hosts has it, and else the newest stale one.
 Result<Json> fetch_freshest_status(Invocation& invocation);
 
 struct Progress {

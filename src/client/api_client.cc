@@ -60,6 +60,7 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
   std::deque<std::string> candidates = endpoints_;
   std::optional<Error> error;
   bool may_be_stored = false;
+  error_body_.clear();
   for (int send_count = 0; send_count < kMaxSendCount; ++send_count) {
     HttpsOutcome outcome =
         transport_.send_to_first_reachable(config_, request, candidates, deadline);
@@ -71,9 +72,11 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
     }
     std::ranges::rotate(endpoints_, std::ranges::find(endpoints_, outcome.endpoint));
     if (outcome.status_code / 100 == 2) {
+      error_body_.clear();
       return std::move(outcome.body);
     }
     error = decode_error(outcome);
+    error_body_ = std::move(outcome.body);
     // A later refusal does not settle an earlier attempt, which may still be on its way to the log.
     may_be_stored |= request.is_change() && error->code == ErrorCode::kUnknownOutcome;
     if (!is_transient_error(*error) || (may_be_stored && !request.is_repeatable())) {
@@ -92,6 +95,24 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
 
 Result<Json> ApiClient::fetch_json(const ClientRequest& request) {
   return fetch_bytes(request).and_then(parse_json);
+}
+
+Result<Json> ApiClient::fetch_freshest_status() {
+  constexpr std::size_t kMaxStatusHostCount = 5;
+  const ClientRequest request{.target = "/v1/status"};
+  Result<Json> best = fetch_json(request);
+  std::deque<std::string> best_order = endpoints_;
+  const std::size_t host_count = std::min(endpoints_.size(), kMaxStatusHostCount);
+  for (std::size_t count = 1; count < host_count && best && best->at("stale"); ++count) {
+    rotate_endpoints();
+    Result<Json> other = fetch_json(request);
+    if (other && (!other->at("stale") || other->at("revision") > best->at("revision"))) {
+      best = std::move(other);
+      best_order = endpoints_;
+    }
+  }
+  endpoints_ = std::move(best_order);
+  return best;
 }
 
 void ApiClient::rotate_endpoints() { std::ranges::rotate(endpoints_, endpoints_.begin() + 1); }

@@ -20,16 +20,21 @@ class ApiClient {
 
   Result<std::string> fetch_bytes(const ClientRequest& request);
   Result<Json> fetch_json(const ClientRequest& request);
+  // Returns a confirmed status if one of a few hosts has it, and else the newest stale one. The
+  // next request starts at the host that it came from.
+  Result<Json> fetch_freshest_status();
 
   // Makes the next request start at another host.
   void rotate_endpoints();
-  std::size_t get_endpoint_count() const { return endpoints_.size(); }
+  // The body of the last request's error response, or empty.
+  const std::string& get_error_body() const { return error_body_; }
 
  private:
   ClientConfig config_;
   Duration timeout_;
   std::deque<std::string> endpoints_;
   HttpsTransport transport_;
+  std::string error_body_;
 };
 
 // True if the same request may succeed later or on another host.

@@ -18,7 +18,7 @@ struct ClusterFacts {
 };
 
 Result<ClusterFacts> inspect_cluster(ApiClient* client) {
-  const Result<Json> status = client->fetch_json({.target = "/v1/status"});
+  const Result<Json> status = client->fetch_freshest_status();
   QFENCE_RETURN_IF_ERROR(status);
   const Result<Json> hosts = client->fetch_json({.target = "/v1/hosts?stale=true"});
   QFENCE_RETURN_IF_ERROR(hosts);
