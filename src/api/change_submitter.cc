@@ -1,5 +1,6 @@
 #include "api/change_submitter.h"
 
+#include "api/inventory_errors.h"
 #include "base/text.h"
 #include "cluster/request_log.h"
 #include "cluster/validation.h"
@@ -92,6 +93,13 @@ Result<Warning> check_request(const ClusterView& view, const HeadroomPointer& ca
     return std::nullopt;  // It must get the first attempt's outcome, not a refusal.
   }
   return check_headroom(view.get_state(), cached, request.command);
+}
+
+bool is_refused_inventory(const Command& command, const Status& status) {
+  constexpr std::array kElementErrorCodes = {ErrorCode::kInvalidArgument, ErrorCode::kNotFound,
+                                             ErrorCode::kConflict, ErrorCode::kNoCapacity};
+  return command.has_apply_vms() && !command.apply_vms().create_only() && !status &&
+         std::ranges::count(kElementErrorCodes, status.error().code) > 0;
 }
 
 }  // namespace
@@ -222,6 +230,20 @@ void ChangeSubmitter::enqueue_for_admission(const ChangePointer& change) {
   }
 }
 
+void ChangeSubmitter::send_response(const ChangePointer& change) {
+  if (!is_refused_inventory(change->request.command, change->status) ||
+      !context_.analyzer.check_capacity()) {
+    change->call->respond(
+        change->status.map([&] { return make_change_response(change->receipt); }));
+    return;
+  }
+  context_.analyzer.run_analysis([change, state = context_.backend.get_local_state()] {
+    return [change, details = list_inventory_errors(*state, change->request.command.apply_vms())] {
+      change->call->respond(make_error_response(change->status.error(), details));
+    };
+  });
+}
+
 void ChangeSubmitter::complete_step(const ChangePointer& change, const Status& status) {
   if (!status) {
     change->status = status;
@@ -229,7 +251,7 @@ void ChangeSubmitter::complete_step(const ChangePointer& change, const Status& s
   if (--change->pending_step_count > 0) {
     return;
   }
-  change->call->respond(change->status.map([&] { return make_change_response(change->receipt); }));
+  send_response(change);
   if (!admission_queue_.empty() && admission_queue_.front() == change) {
     admission_queue_.pop_front();
     if (!admission_queue_.empty()) {

@@ -23,6 +23,7 @@ class ChangeSubmitter {
 
   bool is_warning_check_needed(const StatePointer& state, const cluster_pb::Command& command);
   void commit_with_warning(const ChangePointer& change, const StatePointer& state);
+  void send_response(const ChangePointer& change);
   void commit_change(const ChangePointer& change);
   // Checks the change against a linearizable read, then commits it unless it is a dry run.
   void check_then_commit(const ChangePointer& change);

@@ -111,9 +111,11 @@ Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) 
   QFENCE_RETURN_IF_ERROR(validate_state_filter(query, HostState::kFenced));
   QFENCE_RETURN_IF_ERROR(validate_location_filters(view.get_state(), query));
   const ListFilter filter(query);
+  const std::optional<bool> silent = find_flag(query, "silent");
   Page<Host> page(query);
   for (const Host& host : view.get_state().get_hosts()) {
-    if (filter.matches_item(host.get_name(), get_state_name(host.state), &host)) {
+    if ((!silent || *silent == view.get_lease_report(host).is_silent) &&
+        filter.matches_item(host.get_name(), get_state_name(host.state), &host)) {
       page.add_match(host.id.get_value(), host);
     }
   }
@@ -197,7 +199,8 @@ std::vector<Route> make_read_routes(ApiContext& context) {
             {"state", "host", "rack", "enabled", "search", "view", "limit", "cursor"});
   add_route("/v1/vms/{name}", make_vm_reader(render_vm));
   add_route("/v1/vms/{name}/explain", make_vm_reader(render_vm_explanation));
-  add_route("/v1/hosts", limit_time(list_hosts), {"state", "rack", "search", "limit", "cursor"});
+  add_route("/v1/hosts", limit_time(list_hosts),
+            {"state", "silent", "rack", "search", "limit", "cursor"});
   add_route("/v1/hosts/{name}", get_host);
   add_route("/v1/recovery", make_reader(render_recovery));
   add_route("/v1/settings", make_reader(render_settings));

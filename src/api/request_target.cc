@@ -9,8 +9,8 @@
 namespace qfence {
 namespace {
 
-constexpr std::array<std::string_view, 4> kFlagParameters = {"dry_run", "enabled", "follow",
-                                                             "stale"};
+constexpr std::array<std::string_view, 5> kFlagParameters = {"dry_run", "enabled", "follow",
+                                                             "silent", "stale"};
 constexpr std::array<std::string_view, 3> kIntegerParameters = {"after", "cursor", "limit"};
 
 Result<std::string> decode_percent_escapes(std::string_view text) {

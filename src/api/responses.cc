@@ -48,7 +48,8 @@ HttpResponse make_json_response(const Json& document) {
 HttpResponse make_error_response(const Error& error, const std::vector<ErrorDetail>& details) {
   Json detail_array = Json::array();
   for (const ErrorDetail& detail : details) {
-    detail_array.push_back({{"index", detail.index}, {"message", detail.message}});
+    detail_array.push_back(
+        {{"field", detail.field}, {"index", detail.index}, {"message", detail.message}});
   }
   const ErrorClass error_class = classify_error(error.code);
   HttpResponse response = make_json_response(

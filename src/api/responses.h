@@ -16,6 +16,7 @@ namespace qfence {
 struct ErrorDetail {
   std::size_t index = 0;
   std::string message;
+  std::string_view field = "vms";  // The request's array that `index` refers to.
 };
 
 struct InventoryDifference {

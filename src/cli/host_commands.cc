@@ -51,7 +51,7 @@ Column make_usage_column(std::string title, const std::string& key,
 }
 
 Status list_hosts(Invocation& invocation) {
-  const std::string query = make_query(invocation, {"state", "rack", "search", "limit"});
+  const std::string query = make_query(invocation, {"state", "silent", "rack", "search", "limit"});
   return print_resource(invocation, "/v1/hosts" + query, [](const Json& response) {
     return format_table(response.at("hosts"),
                         {{"NAME", "name"},
@@ -148,6 +148,7 @@ std::vector<Command> get_host_commands() {
   return {{"host", "list", "List hosts",
            make_read_parameters(
                {{"--state", Arity::kOptional, "Only new, online, revoked or fenced hosts"},
+                {"--silent", Arity::kOptional, "true or false"},
                 {"--rack", Arity::kOptional, "Only hosts in this rack"},
                 {"--search", Arity::kOptional, "Only names that contain this text"},
                 {"--limit", Arity::kOptional, "At most this many hosts"}}),

@@ -80,6 +80,29 @@ std::string format_differences(bool lists_all_names, const Json& response) {
   return text + fmt::format("  {} unchanged\n", format_value(response.at("unchanged_count")));
 }
 
+// Adds a FILE:LINE line for each element that the API's error response lists.
+Error locate_errors(Invocation& invocation, const Inventory& inventory, const Error& error) {
+  const Result<Json> body = invocation.get_client().and_then(
+      [](const ApiClient* client) { return parse_json(client->get_error_body()); });
+  const Json::json_pointer details("/error/details");
+  if (!body || !body->contains(details)) {
+    return error;
+  }
+  const std::string path = invocation.get_string("FILE");
+  std::string summary = error.message;
+  std::string rows;
+  for (const Json& detail : body->at(details)) {
+    const auto& lines =
+        detail.value("field", "") == "rules" ? inventory.rule_lines : inventory.vm_lines;
+    rows += fmt::format("\n{}:{}: {}", path, lines.at(detail.at("index")),
+                        format_value(detail.at("message")));
+    if (detail.at("message") == error.message) {
+      summary = path + " has at least " + format_count(body->at(details).size(), "error");
+    }
+  }
+  return {error.code, summary + rows};
+}
+
 Status apply_inventory(Invocation& invocation) {
   const Result<Inventory> inventory = load_inventory(invocation);
   QFENCE_RETURN_IF_ERROR(inventory);
@@ -87,15 +110,16 @@ Status apply_inventory(Invocation& invocation) {
   for (const cluster_pb::VmSpec& vm : inventory->vms) {
     names.insert(vm.name());
   }
-  return execute_change(
-      invocation,
-      {.target = "/v1/vms/apply",
-       .body = dump_json(convert_inventory_to_json(*inventory)),
-       .description = fmt::format("apply {} and {}", format_count(inventory->vms.size(), "VM"),
-                                  format_count(inventory->rules.size(), "rule")),
-       .probe = make_inventory_probe(std::move(names)),
-       .format_details =
-           std::bind_front(format_differences, invocation.has_argument("--dry-run"))});
+  return execute_change(invocation,
+                        {.target = "/v1/vms/apply",
+                         .body = dump_json(convert_inventory_to_json(*inventory)),
+                         .description = fmt::format("apply {} and {}",
+                                                    format_count(inventory->vms.size(), "VM"),
+                                                    format_count(inventory->rules.size(), "rule")),
+                         .probe = make_inventory_probe(std::move(names)),
+                         .format_details = std::bind_front(format_differences,
+                                                           invocation.has_argument("--dry-run"))})
+      .map_error([&](const Error& error) { return locate_errors(invocation, *inventory, error); });
 }
 
 Status validate_inventory(Invocation& invocation) {

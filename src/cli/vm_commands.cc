@@ -16,7 +16,7 @@ using VmHandler = std::function<Status(Invocation&, const std::string& name)>;
 
 // Defines a command whose first parameter is a VM's name. Proxmox's vm:100 means vm-100.
 Command make_vm_command(std::string verb, std::string summary, std::vector<Parameter> parameters,
-                        VmHandler handle) {
+                        VmHandler handle, std::vector<std::string> aliases = {}) {
   parameters.insert(parameters.begin(), {"NAME", Arity::kRequired, "The VM"});
   const auto execute = [handle = std::move(handle)](Invocation& invocation) {
     std::string name = invocation.get_string("NAME");
@@ -25,7 +25,8 @@ Command make_vm_command(std::string verb, std::string summary, std::vector<Param
     }
     return validate_name("VM name", name).and_then([&] { return handle(invocation, name); });
   };
-  return {"vm", std::move(verb), std::move(summary), std::move(parameters), execute};
+  return {"vm",    std::move(verb),   std::move(summary), std::move(parameters),
+          execute, std::move(aliases)};
 }
 
 std::string format_vm_state(const Json& vm) {
@@ -103,7 +104,7 @@ std::vector<Parameter> make_spec_parameters(Arity size_arity) {
        {"--max-restart", optional, "Restarts on one host after a crash"},
        {"--max-relocate", optional, "Further hosts to try before the error state"},
        {"--initial-hosts", Arity::kZeroOrMore, "Hosts or racks for the first placement"},
-       {"--libvirt-xml-file", optional, "Domain XML; without it the VM is a stand-in"},
+       {"--libvirt-xml-file", optional, "Domain XML; required on libvirt hosts"},
        {"--adopt-host", optional, "The host on which the domain already runs"},
        {"--storage-enforces-epochs", optional, "true if its storage rejects stale epochs"},
        {"--live-migration", optional, "true if a drain migrates it live, or false"},
@@ -215,9 +216,9 @@ std::vector<Command> get_vm_commands() {
       make_vm_command("remove", "Stop a VM and delete its definition, but not its disk",
                       make_change_parameters(), remove_vm),
       make_vm_command("enable", "Keep a VM running; also ends its error state",
-                      make_change_parameters(), std::bind_front(switch_vm, "enable")),
+                      make_change_parameters(), std::bind_front(switch_vm, "enable"), {"start"}),
       make_vm_command("disable", "Stop a VM and keep it stopped", make_change_parameters(),
-                      std::bind_front(switch_vm, "disable")),
+                      std::bind_front(switch_vm, "disable"), {"stop"}),
       make_vm_command("relocate", "Stop a VM and start it on another host",
                       make_change_parameters({host, to}), std::bind_front(move_vm, "relocate")),
       make_vm_command("migrate", "Move a running VM to another host, live",

@@ -17,6 +17,9 @@ struct Inventory {
   std::vector<cluster_pb::VmSpec> vms;
   std::vector<cluster_pb::Rule> rules;
   std::vector<std::string> warnings;  // What the source contains and the inventory omits.
+  // The source line of each element of `vms` and `rules`, if they were parsed from one file.
+  std::vector<std::size_t> vm_lines;
+  std::vector<std::size_t> rule_lines;
 };
 
 // Returns the content of a file that an inventory refers to.

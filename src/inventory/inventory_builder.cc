@@ -28,6 +28,7 @@ void InventoryBuilder::add_vm(std::size_t line, cluster_pb::VmSpec vm) {
   if (check_status(line, validate_vm_spec(vm)) &&
       check_status(line, register_name("VM", vm.name(), line, kMaxVmCount, vm_lines_))) {
     inventory_.vms.push_back(std::move(vm));
+    inventory_.vm_lines.push_back(line);
   }
 }
 
@@ -35,6 +36,7 @@ void InventoryBuilder::add_rule(std::size_t line, cluster_pb::Rule rule) {
   if (check_status(line, validate_rule(rule)) &&
       check_status(line, register_name("rule", rule.name(), line, kMaxRuleCount, rule_lines_))) {
     inventory_.rules.push_back(std::move(rule));
+    inventory_.rule_lines.push_back(line);
   }
 }
 

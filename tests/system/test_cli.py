@@ -37,7 +37,7 @@ def test_vm_lifecycle(start_lab):
     assert change_vm("migrate vm-100 --to r4-h1") == ("running", "r4-h1")
     assert "vm-100" in list_names(lab, "vm list --rack r4 --state running")
     assert change_vm("relocate vm-100")[1] not in ("r4-h1", None)
-    assert change_vm("disable vm-100") == ("stopped", None)
+    assert change_vm("stop vm-100") == ("stopped", None)
     assert list_names(lab, "vm list --enabled false") == ["vm-100"]
     assert "it is disabled" in run_cli(lab, "vm relocate vm-100", expected_status=1).stderr
     assert change_vm("enable vm-100 --dry-run")[0] == "stopped"
@@ -75,6 +75,47 @@ def test_inventory_is_atomic_and_idempotent_and_round_trips(start_lab, tmp_path)
     assert read_json(lab, "vm export") == expected_inventory
     assert read_json(lab, "vm validate", tmp_path / "export.toml")["rules"] == [
         {"name": "ledger-first", "kind": "start_after", "vms": ["web-1"], "after": ["ledger"]}]
+
+
+def test_apply_names_every_row_that_the_cluster_refuses(start_lab, tmp_path):
+    lab = start_lab(make_small_fleet(rack_count=3, vm_count=2))
+    guest = {"name": "guest", "memory_mib": 1, "vcpus": 1, "enabled": False,
+             "libvirt_xml": "<domain/>"}
+    assert lab.send_request("POST", "/v1/vms", guest).is_ok
+    path = tmp_path / "vms.toml"
+    path.write_text("""vms = [
+        {name = "a", memory_mib = 1, vcpus = 1, initial_hosts = ["r9"]},
+        {name = "b", memory_mib = 1, vcpus = 1},
+        {name = "c", memory_mib = 1, vcpus = 1, libvirt_xml = "<domain/>", adopt_host = "h9"},
+        {name = "guest", memory_mib = 2, vcpus = 1}]
+      rules = [
+        {name = "valid", kind = "start_after", vms = ["a"], after = ["b"]},
+        {name = "bad-rack", kind = "required_location", vms = ["b"], racks = ["r8"]},
+        {name = "bad-vm", kind = "affinity", vms = ["b", "absent"]}]""")
+    expected_texts = {2: "r9", 4: "h9", 5: "no libvirt_xml", 8: "r8", 9: "absent"}
+    for command in ("vm apply --dry-run", "vm apply"):
+        summary, *rows = run_cli(lab, command, path, expected_status=2).stderr.splitlines()
+        assert summary.endswith("has at least 5 errors")
+        for row, (line, text) in zip(rows, expected_texts.items(), strict=True):
+            assert row.startswith(f"{path}:{line}: ") and text in row
+    assert len(lab.get_vms()) == 3
+
+
+def test_emergency_commands_use_the_view_of_the_majority(start_lab):
+    lab = start_lab(make_small_fleet())
+    first_host = read_json(lab, "status")["host"]
+    lab.inject("partition", hosts=[first_host])
+    wait_until(lambda: first_host in lab.run_cli("host", "list", "--silent", "true").stdout)
+    assert list_names(lab, "host list --silent true") == [first_host]
+    report = run_cli(lab, "doctor", expected_status=1).stdout
+    assert "ok    quorum" in report and f"silent hosts: {first_host}\n" in report
+    wait_until(lambda: not lab.send_request("GET", "/readyz", via=first_host).is_ok)
+    assert "has a leader" in run_cli(lab, "cluster accept-bare-majority", expected_status=1).stderr
+
+    healthy_host = list_names(lab, "host list --silent false")[0]
+    assert "renewed" in run_cli(lab, "host confirm-off", healthy_host, expected_status=1).stderr
+    run_cli(lab, "host confirm-off --wait", first_host)
+    assert set(lab.stop().get_fenced_hosts()) == {first_host}
 
 
 def test_host_maintenance_and_removal(start_lab):

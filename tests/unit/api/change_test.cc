@@ -90,7 +90,9 @@ TEST(ApiChangeTest, ApplyNamesEveryBadVmAndAddsNone) {
   EXPECT_THAT(response, is_refusal(400, "3 of 4 VMs are invalid"));
   const Json details = Json::parse(response.body)["error"]["details"];
   ASSERT_EQ(details.size(), 3U);
-  EXPECT_EQ(details[1], Json({{"index", 2}, {"message", "VM extra is already defined by vms[0]"}}));
+  EXPECT_EQ(
+      details[1],
+      Json({{"field", "vms"}, {"index", 2}, {"message", "VM extra is already defined by vms[0]"}}));
   EXPECT_EQ(api.backend.model.get_state().get_vms().size(), 0U);
 }
 
