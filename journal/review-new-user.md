@@ -1,0 +1,38 @@
+# Review as a new operator
+
+A model that had not written the code followed the README and the manual on an 80-host lab, with the
+leader's rack cut off. It ran about 150 commands, with valid input and with typical mistakes.
+
+## Fixed
+
+| finding | fix | test |
+|---|---|---|
+| `host confirm-off` accepted a healthy host, and restarted its 56 VMs. The manual only warned that VMs may then run twice. | The leader refuses it for an online host that is not silent. | `test_emergency_commands_use_the_view_of_the_majority` |
+| `doctor` asked the first endpoint, which was in the lost rack. It reported no quorum, and offered `host remove` for the 61 healthy voters. | It chooses its host as `status` does. | the same |
+| `cluster accept-bare-majority` succeeded on that minority host while the majority had a leader. | The same choice of host, which then refuses. | the same |
+| "An omitted field returns to its default" included `libvirt_xml`. A four-column CSV would erase it, and the VM would fail at its next failover. | Refused. A VM that never had XML names the remedy as its reason. | `test_apply_names_every_row_that_the_cluster_refuses` |
+| `vm apply` named only the first error that depends on the cluster, without its line. | After a refusal, the API bisects the inventory on a copy of the state. | the same |
+| An installed daemon kept its log in `/etc/qfence`. With another `state_directory`, it would ignore the founding state. | The default is `/var/lib/qfence`, and a founding state that was left behind is an error. | `InstalledDaemonKeepsItsStateOutsideEtc`, `test_daemon_refuses_to_ignore_the_founding_state` |
+| `cluster restore` did not name a bad backup file, and exited with 1. | It names the file, and exits with 2. | `test_restore_names_a_file_that_is_no_backup` |
+| No filter listed the hosts that `status` calls silent. `vm start` and `vm stop` were unknown. | `host list --silent`, and two aliases. | `test_cli.py` |
+| `./run test` installed a Prometheus server to get `promtool`. | The tests unpack that one file. | |
+| The deployment guide ran `doctor` on hosts that had no client configuration. | It installs a read-only one. | |
+
+Collecting every inventory error in the state machine was rejected: a refusal's text is replicated
+with its idempotency key, of which 32,768 are kept. With bisection, `vm apply` refuses 40,000 rows in
+1.6 to 1.8 s whether 1, 400 or all are bad (five hosts, one run each, on a shared, loaded machine).
+
+## No finding
+
+- 144 variants of a CSV inventory, a TOML inventory, a scenario and `cluster.toml`: none was misread
+  or caused a crash.
+- The links, paths, options and test names of the manual, apart from two pages that were not yet written.
+
+## Left as it is
+
+- `vm add` of a VM larger than every host succeeds without a warning. `--wait`, `status` and
+  `vm explain` give the reason.
+- `events --vm` and `--host` print nothing for an unknown name, which may be that of a removed VM.
+- `cluster rotate-keys` took 25 s for 61 hosts, and prints no progress.
+- `HEAD /healthz` returns 404; only `GET` is served.
+- The deployment guide's `scp` and `systemctl` steps were read, not run.
