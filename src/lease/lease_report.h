@@ -11,6 +11,8 @@ namespace qfence {
 
 struct LeaseHostReport {
   bool is_silent = false;  // Not heard here for LeaseTimers::silence_timeout.
+  // Not heard; it counts as not silent only because this daemon just started, or it just joined.
+  bool is_presumed_alive = false;
   // It announced that no majority has answered it for silence_timeout, so it can get no lease.
   bool lacks_quorum = false;
   // It holds a lease, and no renewal was overdue within the last quarter of a lease.

@@ -17,7 +17,10 @@ void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
     if (view.get_host(host).state == IncarnationState::kActive &&
         view.get_host(host).incarnation != previous.get_host(host).incarnation) {
-      record_heartbeat(host, claims_lease(host, now), now);
+      Peer& peer = peers_[host];
+      peer.holds_lease = claims_lease(host, now);
+      peer.was_heard &= now - peer.heard_time < context_.timers.silence_timeout;
+      peer.heard_time = now;
     }
   }
 }
@@ -30,6 +33,7 @@ void PeerHealth::detect_stall(MonotonicTime now) {
 
 void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime time) {
   Peer& peer = peers_[host];
+  peer.was_heard = true;
   if (time >= peer.heard_time) {
     peer.heard_time = time;
     peer.holds_lease = holds_lease;
@@ -126,6 +130,7 @@ LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) co
   const bool is_health_current = now - peer.health_time < 4 * context_.timers.renewal_interval;
   LeaseHostReport report{
       .is_silent = now - peer.heard_time >= timeout,
+      .is_presumed_alive = !peer.was_heard,
       .lacks_quorum = peer.health.lacks_quorum() && peer.heard_time - peer.health_time < timeout,
       .renews_promptly = peer.health.renews_promptly() && is_health_current,
       .applied_index = LogIndex(peer.health.applied_index()),

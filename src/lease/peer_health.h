@@ -36,6 +36,7 @@ class PeerHealth {
  private:
   struct Peer {
     MonotonicTime heard_time = kDistantPast;
+    bool was_heard = false;  // False if heard_time is only assumed.
     bool holds_lease = false;
     lease_pb::HostHealth health;
     MonotonicTime health_time = kDistantPast;

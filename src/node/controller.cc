@@ -76,7 +76,7 @@ void Controller::append_entries(const ClusterState& applied,
   if (!commands_.empty()) {
     log_.append_commands(std::exchange(commands_, {}), times);
   }
-  append_joins(times);
+  append_joins(*report, times);
   requests_.append_requests(log_, monitor_.get_health(), times);
 
   if (raft_.get_last_index() != initial_index) {
@@ -119,7 +119,7 @@ bool Controller::add_fences(const LeaseReport& report, std::int64_t cluster_time
 
 // A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a
 // power loss of every host, the plan therefore sees all hosts that are back.
-void Controller::append_joins(const LeaderTimes& times) {
+void Controller::append_joins(const LeaseReport& report, const LeaderTimes& times) {
   std::vector<cluster_pb::Command> commands;
   std::erase_if(joins_, [&](const auto& item) {
     const auto& [id, pending] = item;
@@ -128,7 +128,10 @@ void Controller::append_joins(const LeaderTimes& times) {
     if (host == nullptr || times.cluster_time_ms > pending.expiry_cluster_time_ms) {
       return true;
     }
-    if (host->state == HostState::kNew || host->state == HostState::kFenced) {
+    // A host that died while it waited would join empty, and so attract the recovered VMs.
+    const bool is_silent =
+        id.get_value() < report.hosts.size() && report.hosts[id.get_value()].is_silent;
+    if (host->state == HostState::kNew || (host->state == HostState::kFenced && !is_silent)) {
       commands.push_back(pending.command);
       return true;
     }

@@ -40,7 +40,7 @@ class Controller {
   void add_revocations(const std::vector<RevocableIncarnation>& revocable);
   // Returns whether it added any.
   bool add_fences(const LeaseReport& report, std::int64_t cluster_time_ms);
-  void append_joins(const LeaderTimes& times);
+  void append_joins(const LeaseReport& report, const LeaderTimes& times);
   void append_plan(const LeaderTimes& times);
 
   RaftNode& raft_;

@@ -31,7 +31,8 @@ void ProgressMonitor::handle_report(const ClusterState& state, const LeaseReport
   }
   // A host that reaches only a minority can rejoin before the next report, but can run nothing.
   for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
-    if (report.hosts[host.get_value()].lacks_quorum) {
+    const LeaseHostReport& host_report = report.hosts[host.get_value()];
+    if (host_report.lacks_quorum || host_report.is_presumed_alive) {
       health_.lagging_hosts.insert(host);
     }
   }

@@ -67,8 +67,11 @@ def run_scenario(document, directory, keeps_evidence):
 
 def run_interface_tests():
     path = Path(__file__).with_name("test_lab_interface.py")
-    exit_status = subprocess.call([sys.executable, "-m", "pytest", "-q", path])
-    return Counter(runs=1, failed_runs=int(exit_status != 0))
+    result = subprocess.run([sys.executable, "-m", "pytest", "-q", path], stdout=subprocess.PIPE,
+                            text=True)
+    print(f"FAILED lab-interface:\n{result.stdout}" if result.returncode
+          else "passed lab-interface", flush=True)
+    return Counter(runs=1, failed_runs=int(result.returncode != 0))
 
 
 def run_campaign(output_directory, seed, patterns, keeps_evidence):

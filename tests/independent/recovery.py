@@ -88,9 +88,9 @@ def check_final_states(evidence, timeline):
         begin_ns = evidence.end_ns - WRITE_DELAY_NS - spec["write_interval_ms"] * MILLISECOND_NS
         writers = [(instance.host, instance.epoch)
                    for instance in evidence.instances_by_vm[vm["name"]]
-                   if instance.count_writes(begin_ns, evidence.end_ns) or begin_ns
-                   < instance.open_ns + spec["boot_ms"] * MILLISECOND_NS
-                   and instance.close_ns > evidence.end_ns]
+                   if instance.close_ns > evidence.end_ns - WRITE_DELAY_NS and (
+                       instance.count_writes(begin_ns, evidence.end_ns)
+                       or instance.open_ns + spec["boot_ms"] * MILLISECOND_NS > begin_ns)]
         expected = [(vm["host"], vm["epoch"])] if vm["state"] == "running" else []
         if writers != expected:
             yield f"{vm['name']} ends {vm['state']} with the writers {writers}, expected {expected}"

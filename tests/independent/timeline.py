@@ -7,6 +7,8 @@ what the cluster may do. The worst case uses the outer interval, and bounds what
 import math
 from bisect import bisect_right
 from collections import namedtuple
+from functools import reduce
+from operator import or_
 
 from .conditions import Condition, list_conditions
 from .evidence import MILLISECOND_NS, SECOND_NS
@@ -20,7 +22,8 @@ TOLERANCES_NS = {8 * SECOND_NS: (6 * SECOND_NS, 1.5 * SECOND_NS),
                  45 * SECOND_NS: (38 * SECOND_NS, 5 * SECOND_NS)}
 INJECTION_SLACK_NS = SECOND_NS // 10  # By which an outer interval may exceed its for_s.
 
-Segment = namedtuple("Segment", "begin_ns end_ns connected running delays_ns", defaults=[0, None])
+BestCase = namedtuple("BestCase", "begin_ns end_ns connected links")
+WorstCase = namedtuple("WorstCase", "begin_ns end_ns connected running delays_ns")
 
 
 def list_indexes(mask):
@@ -60,13 +63,13 @@ class Timeline:
         begin_ns -= self._evidence.tolerance_ns
         end_ns += self._evidence.tolerance_ns
         segments = select_segments(self._best_case, begin_ns, end_ns)
-        if any(segment.connected & mask for segment in segments):
-            return True
+        is_connected = any(segment.connected & mask for segment in segments)
+        if is_connected or len(segments) == 1:
+            return is_connected
         # A majority can also be reached one voter at a time.
-        lasting = (condition for condition in self.conditions
-                   if condition.row["applied_ns"] <= begin_ns
-                   and end_ns < condition.end_row["begin_ns"])
-        return len(segments) > 1 and bool(self._find_connected_majority(lasting) & mask)
+        links = [[reduce(or_, masks) for masks in zip(*direction)]
+                 for direction in zip(*(segment.links for segment in segments))]
+        return bool(self._find_connected_majority(*links) & mask)
 
     def must_reach_majority(self, hosts, begin_ns, end_ns):
         """Whether at each instant one of `hosts` directly reached a caught-up majority."""
@@ -155,8 +158,8 @@ class Timeline:
                 senders[index] &= ~sources | 1 << index
         return running, receivers, senders
 
-    def _find_connected_majority(self, conditions):
-        unvisited, receivers, senders = self._compute_links(conditions)
+    def _find_connected_majority(self, receivers, senders):
+        unvisited = reduce(or_, receivers)
         while unvisited:
             index = unvisited.bit_length() - 1
             component = find_reachable(index, receivers) & find_reachable(index, senders)
@@ -167,7 +170,8 @@ class Timeline:
 
     def _compute_best_case(self):
         for begin_ns, end_ns, conditions in self._split_time(Condition.get_inner_interval):
-            yield Segment(begin_ns, end_ns, self._find_connected_majority(conditions))
+            _, *links = self._compute_links(conditions)
+            yield BestCase(begin_ns, end_ns, self._find_connected_majority(*links), links)
 
     def _compute_worst_case(self):
         ticks_ns = range(self._evidence.start_ns, self._evidence.end_ns, MAX_SEGMENT_NS)
@@ -191,7 +195,7 @@ class Timeline:
             connected = sum(1 << index for index, mask in enumerate(grantors)
                             if mask.bit_count() >= self._majority) & ~recovering
             delays_ns = self._compute_delays(conditions, grantors)
-            yield Segment(begin_ns, end_ns, connected, running, delays_ns)
+            yield WorstCase(begin_ns, end_ns, connected, running, delays_ns)
             for index in list(catch_up_ns):
                 if ((peers[index] & ~unverified).bit_count() < self._majority
                         and (peers[index] & ~wiped).bit_count() < cold_quorum):

@@ -68,6 +68,66 @@ TEST(LeaseSystemTest, StaleRenewalsAtResumedVotersDoNotRevokeHostInToleratedBlac
   EXPECT_EQ(cluster.get_writers(host).back().host, leader);
 }
 
+TEST(LeaseSystemTest, HostThatDiesWhileItsJoinAwaitsTheFenceStaysFenced) {
+  RunningCluster cluster({.lease = 4s});
+  const HostId host = cluster.find_follower();
+  cluster.get_host(host).cut_power();
+  cluster.get_host(host).start_processes();
+  cluster.advance_time(2800ms);
+  cluster.get_host(host).cut_power();
+  cluster.advance_time(3s);
+  EXPECT_EQ(cluster.get_host_record(host).state, HostState::kFenced);
+  EXPECT_EQ(cluster.get_writers(host).size(), 2U);
+}
+
+TEST(LeaseSystemTest, HostThatDiesBeforeItsJoinCommitsGetsNoVm) {
+  RunningCluster cluster;
+  const HostId leader = cluster.find_leader();
+  const HostId host = cluster.find_follower();
+  cluster.partition_hosts({host});
+  cluster.advance_time(12s);
+  for (const HostId voter : cluster.get_voters()) {
+    cluster.get_host(voter).get_daemon().stall_disk(voter == host ? 0s : 6s);
+  }
+  cluster.heal_network();
+  cluster.advance_time(2s);
+  cluster.get_host(host).cut_power();
+  cluster.advance_time(5s);
+  ASSERT_EQ(cluster.get_host_record(host).state, HostState::kOnline);
+
+  cluster_pb::Command command;
+  command.mutable_relocate_vm()->set_vm(RunningCluster::get_vm_name(leader));
+  cluster.commit_change(leader, command);
+  cluster.advance_time(1s);
+  EXPECT_EQ(cluster.get_writers(leader).size(), 2U);
+}
+
+TEST(LeaseSystemTest, RestartedLeaderPlacesNoVmOnHostThatItHasNeverHeard) {
+  std::size_t reelection_count = 0;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    RunningCluster cluster({.seed = seed, .host_count = 3, .lease = 45s});
+    const HostId leader = cluster.find_leader();
+    const HostId dead_host = cluster.find_follower();
+    const std::string vm = RunningCluster::get_vm_name(dead_host);
+    cluster_pb::Command command;
+    command.mutable_disable_vm()->set_vm(vm);
+    cluster.commit_change(leader, command);
+    cluster.advance_time(2s);
+    cluster.get_host(dead_host).cut_power();
+    cluster.advance_time(15s);
+
+    cluster.get_host(leader).get_daemon().kill_process();
+    cluster.get_host(leader).start_processes();
+    cluster.advance_time(300ms);
+    command.mutable_enable_vm()->set_vm(vm);
+    cluster.commit_change(leader, command);
+    cluster.advance_time(5s);
+    EXPECT_EQ(cluster.get_writers(dead_host).size(), 2U) << "seed " << seed;
+    reelection_count += cluster.find_leader() == leader ? 1 : 0;
+  }
+  EXPECT_GT(reelection_count, 0U);
+}
+
 TEST(LeaseSystemTest, HostThatReachesOnlyTheLeaderGetsNoVmWhenItRejoins) {
   for (const bool uses_aggregated_rounds : {false, true}) {
     RunningCluster cluster({.host_count = 9, .uses_aggregated_rounds = uses_aggregated_rounds});
