@@ -27,18 +27,56 @@ to 2,820 with ejection chains. We tried the best three with the overload search,
 Which VMs of one class are "smallest" depends on the scarce resource, which fragmentation hides. Repeating an
 incomplete packing with four other vCPU weights cut the VMs left queued from 2,020 to 1,891 over 108 fleets, for up to
 five times the planning time. Twelve repetitions that also varied the greedy score gave 1,893, so we kept four. A
-recovery at 99% full now takes 20 ms of CPU for 3,200 VMs, against 1.5 ms when spreading succeeds. That is over the
-10 ms target; we prefer it to leaving VMs down.
+recovery at 99% full then took 20 ms of CPU for 3,200 VMs, over the 10 ms target.
 
 The other large gain was in [the placement before the failure](placement-spreading.md).
 
-## What is still missed
+## Stranded capacity
 
-docs/placement.md has the table, on seeds that were not used for tuning. The lowest class misses 99.5% in 6 of 16
-cells, five of them with both resources equally scarce. Our guess that this was only a loose bound was wrong: for one
-fleet CBC found a packing with 62 VMs of that class where the planner placed 28. The planner had left a VM of 64 GiB
-and 16 vCPUs on a host that was short of vCPUs. Correcting that takes an exchange of one VM for about ten, and the
-search only shifts one or swaps one for one.
+With that search the lowest class still missed 99.5% in 6 of 16 cells, five of them with both resources equally scarce.
+Our guess that this was only a loose bound was wrong: for one fleet CBC found a packing with 62 VMs of that class where
+the planner placed 28. The planner had left a VM of 64 GiB and 16 vCPUs on a host that was short of vCPUs. We expected
+to need exchanges of one VM for ten. It was enough not to make that assignment.
+
+If VMs are divisible, they fit exactly if the sum of `min(memory, r * vcpus)` over the VMs is at most that sum over the
+hosts, for every ratio `r`. Forty multiplicative-weights steps find the binding ratios (`src/placement/scarcity.h`).
+Their weighted sum gives each VM and each host a value, and shows how much an assignment strands.
+
+Lowest-priority VMs placed over the nine hardest cells, seeds 1 to 10, with one attempt for each fleet:
+
+| use of the value | placed |
+|---|---|
+| It selects and orders the VMs of a class | 13,656 |
+| That, and in the search's cost | 13,878 |
+| That, and in the greedy choice of host | 14,163 |
+| All three | 14,167 |
+| All three, with 30 times the weight in the search | 14,185 |
+
+Changes to "all three", each alone:
+
+| change | placed | mean CPU in the slowest cell |
+|---|---|---|
+| none | 14,167 | 28 ms |
+| Five attempts with different vCPU weights | 14,186 | 114 ms |
+| 2,000 steps for each insertion | 14,181 | 109 ms |
+
+So the search could shrink. In separate comparisons on a loaded machine, examining 6 destinations in a step instead of
+16 cut that cell from 19 to 13 ms, and skipping swaps that do not reduce the overload cut it from 21 to 19 ms. With
+both, faster price increases and a stronger preference for full hosts, it took 7 ms and the total was 14,179. Skipping
+every VM of higher value than a rejected one, and leaving 0.2% or 1% of the capacity to the search, placed no more.
+
+Two things were lost with the smaller search, and partly restored:
+
+- On 8 hosts, where VMs are nearly as large as hosts, the value misled: one more VM of the third class stayed queued
+  over 64 fleets. Small problems, and those in which fragmentation blocks a higher class, still get five attempts, two
+  of them without the value.
+- On seeds 101 to 110, two large VMs of higher classes needed more than 300 steps. The limit now grows with the VM's
+  weight, up to 3,000. That raises the slowest cell to 14 to 18 ms; we prefer it to leaving those VMs down.
+
+Seeds 1001 to 1010 were not used for tuning. On them the cells below 99.5% fell from 4 to 1, the fleets at the bound
+rose from 121 to 146 of 160, and the higher classes gained 4 VMs. The remaining cell went from 956/1112 to 954/967: its
+bound fell because three more large VMs of the third class run. Among the tuning seeds, 1 to 4 gave 533/536 with both
+resources 97% full (before the last change), so cells near the limit depend on the seeds.
 
 ## Fences that arrive one by one
 

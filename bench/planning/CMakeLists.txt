@@ -6,5 +6,13 @@ add_executable(qfence-planning-bench ${sources})
 target_link_libraries(qfence-planning-bench PRIVATE qfence_cluster_model CLI11::CLI11 PkgConfig::cbc)
 add_dependencies(benchmarks qfence-planning-bench)
 
-add_test(NAME packing_quality
-         COMMAND qfence-planning-bench packing --scarce 1 --full 90 95 97 --fleets 4)
+function(add_packing_test name)
+  add_test(NAME packing_quality_${name}
+           COMMAND qfence-planning-bench packing --seed 1001 --fleets 4 ${ARGN})
+endfunction()
+
+# Every cell of the table in docs/placement.md that reaches 99.5% of the bound.
+add_packing_test(one_scarce --scarce 1)
+add_packing_test(both_scarce_up_to_95 --scarce 2 --full 90 95)
+add_packing_test(both_scarce_97 --scarce 2 --full 97)
+add_packing_test(both_scarce_99 --scarce 2 --full 99 --irregular false)

@@ -11,9 +11,10 @@ struct ExperimentOptions {
   int fleet_count = 5;
   int host_count = 80;
   std::size_t vm_count = 3200;
-  // These two select the rows of the packing experiment.
+  // These three select the rows of the packing experiment.
   std::vector<int> utilization_percents = {90, 95, 97, 99};
   std::vector<int> scarce_resource_counts = {1, 2};
+  std::vector<bool> irregular_size_flags = {false, true};
 
   Fleet make_fleet(int index, double utilization, bool has_irregular_sizes = false,
                    bool are_both_resources_scarce = false) const {

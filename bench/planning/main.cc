@@ -28,6 +28,9 @@ int main(int argument_count, char** arguments) try {
                    "Numbers of resources that are that full")
       ->check(CLI::Range(1, 2))
       ->capture_default_str();
+  packing->add_option(
+      "--irregular", options.irregular_size_flags,
+      "Whether VM memory is any multiple of 512 MiB, or a power of two (default: both)");
   const CLI::App* strategies = app.add_subcommand("strategies", "Spreading against best fit");
   CLI11_PARSE(app, argument_count, arguments);
   options.host_count -= options.host_count % 4;

@@ -66,7 +66,7 @@ bool measure_packing_quality(const ExperimentOptions& options) {
       "class of a fleet\n");
   bool is_sufficient = true;
   for (const int scarce_count : options.scarce_resource_counts) {
-    for (const bool is_irregular : {false, true}) {
+    for (const bool is_irregular : options.irregular_size_flags) {
       for (const int percent : options.utilization_percents) {
         is_sufficient &= compare_fleets(options, percent, is_irregular, scarce_count == 2);
       }

@@ -15,7 +15,9 @@ constexpr std::size_t kComparisonBudget = 160'000;
 // One more concurrent start on a host counts like this much more utilization.
 constexpr double kUtilizationPerStart = 0.005;
 
-constexpr double kFullnessBias = 1e-3;
+constexpr double kFullnessBias = 3;
+// Stranding 1% of an item's weight costs as much as the largest difference in proportions.
+constexpr double kStrandingFactor = 100;
 
 // Compared lexicographically; lower is better.
 using HostCost = std::pair<int, double>;
@@ -127,15 +129,21 @@ class Spreader {
   std::size_t cursor_ = 0;
 };
 
-// Lowest for the host whose free resources have the proportions of `size` (the negated cosine of
-// the angle between them, up to a constant factor). Among like hosts, the fullest wins.
+// Lowest for the host on which `size` strands the least scarce capacity. Next, for the host whose
+// free resources have the proportions of `size` (the negated squared cosine of the angle between
+// them), and among like hosts for the fullest.
 double compute_mismatch(const Packing& packing, const Resources& free, const Resources& size) {
   const double memory = packing.compute_weight({free.memory_mib, 0});
   const double vcpus = packing.compute_weight({0, free.vcpus});
-  const double dot_product = memory * packing.compute_weight({size.memory_mib, 0}) +
-                             vcpus * packing.compute_weight({0, size.vcpus});
-  return -square(dot_product) /
-         ((square(memory) + square(vcpus)) * (1 + kFullnessBias * (memory + vcpus)));
+  const double item_memory = packing.compute_weight({size.memory_mib, 0});
+  const double item_vcpus = packing.compute_weight({0, size.vcpus});
+  const double similarity =
+      square(memory * item_memory + vcpus * item_vcpus) /
+      ((square(memory) + square(vcpus)) * (square(item_memory) + square(item_vcpus)) *
+       (1 + kFullnessBias * (memory + vcpus)));
+  const Scarcity& scarcity = packing.get_scarcity();
+  const double lost_value = scarcity.compute_value(free) - scarcity.compute_value(free - size);
+  return kStrandingFactor * lost_value / (item_memory + item_vcpus) - similarity;
 }
 
 }  // namespace

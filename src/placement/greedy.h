@@ -13,8 +13,8 @@ bool spread_items(Packing& packing);
 // Places as many of the first `item_count` items as fit, by best fit.
 void fit_items_tightly(Packing& packing, std::size_t item_count);
 
-// The permitted host whose free resources best match the item's proportions, or kNoHost. If
-// `available` is not empty, it replaces the hosts' free resources.
+// The permitted host on which the item strands the least capacity and best matches the proportions
+// of the free resources, or kNoHost. If `available` is not empty, it replaces the free resources.
 std::size_t find_best_fit(const Packing& packing, const PackingItem& item,
                           std::span<const Resources> available = {});
 

@@ -7,12 +7,21 @@
 namespace qfence {
 namespace {
 
-constexpr int kMaxStepCount = 300;             // For one insertion.
-constexpr std::size_t kDestinationCount = 16;  // Examined in one step.
-constexpr double kPriceFactor = 1.5;
+// For one insertion. An item of n times the mean weight gets n times the minimum.
+constexpr double kMinStepCount = 300;
+constexpr double kMaxStepCount = 3000;
+constexpr std::size_t kDestinationCount = 6;  // Examined in one step.
+constexpr double kPriceFactor = 2.5;
+// A move that strands scarce capacity is taken only after the prices have risen by this factor.
+constexpr double kUnclaimedValueFactor = 30;
 constexpr double kMaxPrice = 1e100;  // Keeps every cost finite.
 
 bool is_overloaded(const Resources& unclaimed) { return !Resources{}.fits_in(unclaimed); }
+
+bool reduces_overload(const Resources& unclaimed, const Resources& removed) {
+  return (unclaimed.memory_mib < 0 && removed.memory_mib > 0) ||
+         (unclaimed.vcpus < 0 && removed.vcpus > 0);
+}
 
 }  // namespace
 
@@ -29,6 +38,10 @@ OverloadSearch::OverloadSearch(Packing& packing, std::int64_t work_budget)
     }
   }
   unpinned_ = unclaimed_;
+  for (const PackingItem& item : packing.get_items()) {
+    mean_weight_ +=
+        packing.compute_weight(item.size) / static_cast<double>(packing.get_items().size());
+  }
 }
 
 std::vector<OverloadSearch::ItemClass>::iterator OverloadSearch::find_class(
@@ -78,7 +91,8 @@ void OverloadSearch::move_reversibly(std::size_t item_index, std::size_t host_in
 double OverloadSearch::compute_cost(std::size_t host_index, const Resources& unclaimed) const {
   const Resources overload = get_componentwise_maximum(Resources{} - unclaimed, {});
   return static_cast<double>(overload.memory_mib) * prices_[host_index].memory +
-         static_cast<double>(overload.vcpus) * prices_[host_index].vcpu;
+         static_cast<double>(overload.vcpus) * prices_[host_index].vcpu -
+         kUnclaimedValueFactor * packing_.get_scarcity().compute_value(unclaimed);
 }
 
 bool OverloadSearch::is_permitted(std::size_t item_index, std::size_t host_index) const {
@@ -115,6 +129,9 @@ void OverloadSearch::improve_exchange(std::size_t source, const ItemClass& leavi
     best = {item_index, destination, std::nullopt, change};
   }
   for (const ItemClass& returning : classes_[destination]) {
+    if (!reduces_overload(unclaimed_[source], leaving.size - returning.size)) {
+      continue;
+    }
     const double change = compute_change(leaving.size - returning.size);
     if (change < best.cost_change && is_permitted(item_index, destination) &&
         is_permitted(returning.item_indexes.back(), source)) {
@@ -145,10 +162,9 @@ void OverloadSearch::raise_prices(std::size_t host_index) {
   raise_price(prices_[host_index].vcpu, unclaimed_[host_index].vcpus);
 }
 
-bool OverloadSearch::remove_overload(std::size_t first_host_index) {
+bool OverloadSearch::remove_overload(std::size_t first_host_index, int step_count) {
   std::deque<std::size_t> overloaded_hosts = {first_host_index};
-  for (int step = 0; !overloaded_hosts.empty() && step < kMaxStepCount && work_budget_ > 0;
-       ++step) {
+  for (int step = 0; !overloaded_hosts.empty() && step < step_count && work_budget_ > 0; ++step) {
     const std::size_t source = overloaded_hosts.front();
     const Exchange exchange = find_best_exchange(source);
     if (exchange.destination == kNoHost) {
@@ -183,7 +199,10 @@ bool OverloadSearch::insert_item(std::size_t item_index) {
   const std::vector<Prices> previous_prices = prices_;
   undo_log_.clear();
   move_reversibly(item_index, host_index);
-  if (remove_overload(host_index)) {
+  const double step_count =
+      std::clamp(kMinStepCount * packing_.compute_weight(item.size) / mean_weight_, kMinStepCount,
+                 kMaxStepCount);
+  if (remove_overload(host_index, static_cast<int>(step_count))) {
     return true;
   }
   for (auto move = undo_log_.rbegin(); move != undo_log_.rend(); ++move) {

@@ -14,8 +14,9 @@ namespace qfence {
 // the caller must unassign those of them that no longer fit.
 //
 // The search overloads one host with the new item, then shifts and swaps items to reduce the priced
-// overload. At a local minimum it raises the prices of what is overloaded. The prices persist
-// between insertions, and come to reflect which resource is scarce on which host.
+// overload and the stranded capacity. At a local minimum it raises the prices of what is
+// overloaded. The prices persist between insertions, and come to reflect which resource is scarce
+// on which host.
 class OverloadSearch {
  public:
   // `work_budget` bounds all searches together, in evaluated moves.
@@ -42,7 +43,7 @@ class OverloadSearch {
     std::size_t item_index = 0;
     std::size_t destination = kNoHost;
     std::optional<std::size_t> returning_item_index;
-    double cost_change = 0;
+    double cost_change = -Scarcity::kValueTolerance;
   };
 
   double compute_cost(std::size_t host_index, const Resources& unclaimed) const;
@@ -51,7 +52,7 @@ class OverloadSearch {
   void improve_exchange(std::size_t source, const ItemClass& leaving, std::size_t destination,
                         Exchange& best);
   Exchange find_best_exchange(std::size_t source);
-  bool remove_overload(std::size_t first_host_index);
+  bool remove_overload(std::size_t first_host_index, int step_count);
   void raise_prices(std::size_t host_index);
   void move_item(std::size_t item_index, std::size_t host_index);
   void move_reversibly(std::size_t item_index, std::size_t host_index);
@@ -59,6 +60,7 @@ class OverloadSearch {
 
   Packing& packing_;
   std::int64_t work_budget_;
+  double mean_weight_ = 0;  // Of all items.
   // Indexed by host.
   std::vector<Resources> unclaimed_;
   std::vector<Resources> unpinned_;  // What no pinned item uses.

@@ -4,7 +4,9 @@
 #include <array>
 #include <map>
 #include <set>
+#include <span>
 #include <tuple>
+#include <utility>
 
 #include "base/instrumentation.h"
 #include "placement/completion.h"
@@ -17,11 +19,18 @@ namespace {
 // The local search's budget, in evaluated moves. It bounds the time for which a plan occupies the
 // node's thread. Only an item that can result in a command earns budget.
 constexpr std::int64_t kWorkPerItem = 50'000;
-constexpr std::int64_t kMaxWork = 5'000'000;
+constexpr std::int64_t kMaxWork = 2'000'000;
 
-// Which resource limits a packing is not known beforehand, because fragmentation strands some of
-// each. So an incomplete packing is repeated with other relative weights.
-constexpr std::array kAlternativeVcpuFactors = {1.0 / 32, 32.0, 1.0 / 3, 3.0};
+struct Weighting {
+  double vcpu_factor = 1;
+  bool uses_scarcity = true;  // The relaxation misleads if items are nearly as large as hosts.
+};
+
+// An incomplete packing is repeated with these weightings if it has a fragmented rank, or at most
+// kSmallPairCount pairs of an item and a host.
+constexpr std::array<Weighting, 4> kAlternativeWeightings = {
+    {{1.0 / 32, false}, {32, false}, {1.0 / 3, true}, {3, true}}};
+constexpr std::int64_t kSmallPairCount = 5'000;
 
 // Merges the members of each affinity group into their most urgent one, except for `split_vms`.
 std::vector<PackingItem> group_items(const ClusterState& state, std::vector<PackingItem> items,
@@ -56,13 +65,22 @@ std::vector<PackingHost> exclude_quarantined_hosts(std::vector<PackingHost> host
   return hosts;
 }
 
-// The length of the longest prefix of the items that the total free capacity could hold.
+// The length of the longest prefix of the items that the free capacity could hold if items were
+// divisible. An item that is larger than every host's free resources needs none.
 std::size_t count_items_within_total_capacity(const Packing& packing) {
+  const Scarcity& scarcity = packing.get_scarcity();
   Resources available = packing.sum_free_resources();
+  double available_value = Scarcity::kValueTolerance;
+  for (const PackingHost& host : packing.get_hosts()) {
+    available_value += scarcity.compute_value(host.free);
+  }
   std::size_t item_count = 0;
   for (const PackingItem& item : packing.get_items()) {
-    available -= item.is_placed() ? Resources{} : item.size;
-    if (!Resources{}.fits_in(available)) {
+    if (!item.is_placed() && packing.has_capacity_for(item.size)) {
+      available -= item.size;
+      available_value -= scarcity.compute_value(item.size);
+    }
+    if (available_value < 0 || !Resources{}.fits_in(available)) {
       break;
     }
     ++item_count;
@@ -89,19 +107,35 @@ bool unpin_outranked_items(Packing& packing) {
 
 bool spread_all_items(Packing& packing) {
   pin_to_initial_hosts(packing);
-  return count_items_within_total_capacity(packing) == packing.get_items().size() &&
+  return packing.sum_unplaced_sizes().fits_in(packing.sum_free_resources()) &&
          spread_items(packing);
 }
 
-Packing pack_tightly(Packing packing, double vcpu_factor, std::int64_t work_budget) {
-  packing.reweigh_items(vcpu_factor);
+struct TightPacking {
+  Packing packing;
+  // Fragmentation left an item unplaced although the capacity suffices for a later rank.
+  bool has_fragmented_rank = false;
+};
+
+TightPacking pack_tightly(const Packing& empty, const Weighting& weighting,
+                          std::int64_t work_budget) {
+  Packing packing = empty;
+  packing.reweigh_items(weighting.vcpu_factor,
+                        weighting.uses_scarcity ? empty.estimate_scarcity() : Scarcity());
   pin_to_initial_hosts(packing);
-  fit_items_tightly(packing, count_items_within_total_capacity(packing));
+  const auto feasible_items =
+      std::span(packing.get_items()).first(count_items_within_total_capacity(packing));
+  fit_items_tightly(packing, feasible_items.size());
   complete_in_service_order(packing, work_budget);
   if (unpin_outranked_items(packing)) {
     complete_in_service_order(packing, 0);
   }
-  return packing;
+  const bool has_fragmented_rank =
+      std::ranges::any_of(feasible_items, [&](const PackingItem& item) {
+        return !item.is_placed() && item.get_rank() < feasible_items.back().get_rank() &&
+               empty.has_capacity_for(item.size);
+      });
+  return {std::move(packing), has_fragmented_rank};
 }
 
 // The number of unplaced items of each rank, in service order. Lexicographically less is better.
@@ -118,27 +152,29 @@ std::vector<std::size_t> count_unplaced_by_rank(const Packing& packing) {
 }
 
 Packing pack_items(const Packing& empty) {
-  Packing best = empty;
-  if (spread_all_items(best)) {
-    return best;
+  if (Packing spread = empty; spread_all_items(spread)) {
+    return spread;
   }
   QFENCE_PROBE("tight_packing");
   const auto actionable_count = std::ranges::count_if(
       empty.get_items(),
       [](const PackingItem& item) { return item.kind != DemandKind::kExpected; });
   const std::int64_t work_budget = std::min(kWorkPerItem * actionable_count, kMaxWork);
-  const bool is_large = std::ssize(empty.get_items()) * std::ssize(empty.get_hosts()) > work_budget;
-  best = pack_tightly(empty, 1, work_budget);
-  for (const double vcpu_factor : kAlternativeVcpuFactors) {
-    if (is_large || std::ranges::all_of(best.get_items(), &PackingItem::is_placed)) {
+  const std::size_t pair_count = empty.get_items().size() * empty.get_hosts().size();
+  TightPacking best = pack_tightly(empty, {}, work_budget);
+  for (const Weighting& weighting : kAlternativeWeightings) {
+    const std::int64_t max_pair_count =
+        best.has_fragmented_rank ? work_budget : std::min(work_budget, kSmallPairCount);
+    if (std::cmp_greater(pair_count, max_pair_count) ||
+        std::ranges::all_of(best.packing.get_items(), &PackingItem::is_placed)) {
       break;
     }
-    Packing alternative = pack_tightly(empty, vcpu_factor, work_budget);
-    if (count_unplaced_by_rank(alternative) < count_unplaced_by_rank(best)) {
+    TightPacking alternative = pack_tightly(empty, weighting, work_budget);
+    if (count_unplaced_by_rank(alternative.packing) < count_unplaced_by_rank(best.packing)) {
       best = std::move(alternative);
     }
   }
-  return best;
+  return std::move(best.packing);
 }
 
 bool has_urgent_unplaced_item(const Packing& packing) {

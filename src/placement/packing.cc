@@ -8,6 +8,7 @@ namespace {
 
 constexpr int kQuarantinePenalty = 1 << 21;
 constexpr int kAvoidedHostPenalty = 1 << 20;
+constexpr double kTieBreakFactor = 0.01;
 
 // One unit's share of the supply, times the ratio of demand to supply.
 double compute_unit_weight(std::int64_t demand, std::int64_t supply) {
@@ -60,11 +61,33 @@ void Packing::unassign_item(std::size_t item_index) {
   }
 }
 
-void Packing::reweigh_items(double factor) {
-  vcpu_weight_ *= factor;
+Scarcity Packing::estimate_scarcity() const {
+  std::vector<Resources> supply(hosts_.size());
+  std::ranges::transform(hosts_, supply.begin(), &PackingHost::free);
+  std::vector<std::vector<Resources>> demand;
+  for (std::size_t index = 0; index < items_.size(); ++index) {
+    if (index == 0 || items_[index].get_rank() != items_[index - 1].get_rank()) {
+      demand.emplace_back();
+    }
+    if (has_capacity_for(items_[index].size)) {
+      demand.back().push_back(items_[index].size);
+    }
+  }
+  return {supply, demand};
+}
+
+void Packing::reweigh_items(double vcpu_factor, Scarcity scarcity) {
+  vcpu_weight_ *= vcpu_factor;
+  scarcity_ = std::move(scarcity);
   std::ranges::stable_sort(items_, {}, [&](const PackingItem& item) {
-    return std::pair(item.get_rank(), compute_weight(item.size));
+    return std::pair(item.get_rank(), scarcity_.compute_value(item.size) +
+                                          kTieBreakFactor * compute_weight(item.size));
   });
+}
+
+bool Packing::has_capacity_for(const Resources& size) const {
+  return std::ranges::any_of(hosts_,
+                             [&](const PackingHost& host) { return size.fits_in(host.free); });
 }
 
 void Packing::pin_item(std::size_t item_index, std::size_t host_index) {

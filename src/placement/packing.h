@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/constraints.h"
+#include "placement/scarcity.h"
 #include "placement/service_order.h"
 
 namespace qfence {
@@ -75,15 +76,18 @@ class Packing {
   // Precondition: the item is unplaced. The caller must remove any overload before it is done.
   void assign_item(std::size_t item_index, std::size_t host_index);
   void unassign_item(std::size_t item_index);
-  // Multiplies the weight of vCPUs by `factor`, and orders the items of equal priority and age by
-  // weight, lightest first. Precondition: no item is placed.
-  void reweigh_items(double factor);
+  // Precondition of both: no item is placed.
+  Scarcity estimate_scarcity() const;
+  // Multiplies the weight of vCPUs by `vcpu_factor`, and orders the items of each rank by ascending
+  // value under `scarcity`, then by weight.
+  void reweigh_items(double vcpu_factor, Scarcity scarcity);
   void pin_item(std::size_t item_index, std::size_t host_index);
 
   const ClusterState& get_state() const { return *state_; }
   const std::vector<PackingHost>& get_hosts() const { return hosts_; }
   const std::vector<PackingItem>& get_items() const { return items_; }
   const PlacementAssumptions& get_assumptions() const { return assumptions_; }
+  const Scarcity& get_scarcity() const { return scarcity_; }
 
   // A scalar size, in which each resource counts by its scarcity.
   double compute_weight(const Resources& amount) const {
@@ -92,6 +96,7 @@ class Packing {
   }
   // The unplaced ones among the first `item_count` items, heaviest first.
   std::vector<std::size_t> list_unplaced_by_weight(std::size_t item_count) const;
+  bool has_capacity_for(const Resources& size) const;
   Resources sum_free_resources() const;
   Resources sum_unplaced_sizes() const;
 
@@ -100,6 +105,7 @@ class Packing {
   std::vector<PackingHost> hosts_;
   std::vector<PackingItem> items_;
   PlacementAssumptions assumptions_;
+  Scarcity scarcity_;
   double memory_weight_ = 0;
   double vcpu_weight_ = 0;
 };

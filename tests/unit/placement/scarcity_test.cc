@@ -1,0 +1,46 @@
+#include "placement/scarcity.h"
+
+#include <gtest/gtest.h>
+
+namespace qfence {
+namespace {
+
+constexpr Resources kMemoryRichHost{800'000, 50};
+constexpr Resources kVcpuRichHost{100'000, 400};
+constexpr Resources kMemoryHeavyVm{8000, 1};
+constexpr Resources kBalancedVm{4000, 1};
+constexpr Resources kVcpuHeavyVm{2000, 2};
+
+// The totals suffice, but only 60 of the 100 balanced VMs fit beside the earlier ranks.
+Scarcity make_scarcity() {
+  return {std::vector{kMemoryRichHost, kVcpuRichHost},
+          std::vector{std::vector(10, kMemoryHeavyVm), std::vector(10, kVcpuHeavyVm),
+                      std::vector(100, kBalancedVm)}};
+}
+
+double compute_lost_value(const Resources& host, const Resources& vm) {
+  const Scarcity scarcity = make_scarcity();
+  return scarcity.compute_value(host) - scarcity.compute_value(host - vm);
+}
+
+TEST(ScarcityTest, AssignmentLosesLeastValueOnHostWithSurplusOfDominantResource) {
+  EXPECT_LT(compute_lost_value(kMemoryRichHost, kMemoryHeavyVm),
+            compute_lost_value(kVcpuRichHost, kMemoryHeavyVm));
+  EXPECT_LT(compute_lost_value(kVcpuRichHost, kVcpuHeavyVm),
+            compute_lost_value(kMemoryRichHost, kVcpuHeavyVm));
+}
+
+TEST(ScarcityTest, HostValueCountsVmsOfBindingRatio) {
+  const Scarcity scarcity = make_scarcity();
+  const double vm_value = scarcity.compute_value(kBalancedVm);
+  EXPECT_NEAR(scarcity.compute_value(kMemoryRichHost) / vm_value, 50, 0.5);
+  EXPECT_NEAR(scarcity.compute_value(kVcpuRichHost) / vm_value, 25, 0.5);
+  EXPECT_EQ(scarcity.compute_value({800'000, 0}), 0);
+}
+
+TEST(ScarcityTest, ValueIsZeroWithoutDemand) {
+  EXPECT_EQ(Scarcity(std::vector{kMemoryRichHost}, {}).compute_value(kBalancedVm), 0);
+}
+
+}  // namespace
+}  // namespace qfence
