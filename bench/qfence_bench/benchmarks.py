@@ -18,6 +18,11 @@ from .trial import SHORT_LEASE_MS, Measurement, PromiseViolation, Trial
 
 P99_OVERHEAD = "overhead, p99"
 LOAD_DURATION_S = 10
+IDLE_DURATION_S = 15
+
+
+def list_host_costs(evidence: Evidence, key: str) -> list[float]:
+    return [host[key] + host["watchdog"][key] for host in evidence.resources.values()]
 
 
 def measure_planning(trial: Trial) -> Iterator[Measurement]:
@@ -36,17 +41,17 @@ def measure_planning(trial: Trial) -> Iterator[Measurement]:
 def measure_idle_cost(trial: Trial) -> Iterator[Measurement]:
     """CPU and memory of each host's daemon plus watchdog"""
     for lease_ms in (DEFAULT_LEASE_MS, SHORT_LEASE_MS):
-        with trial.run_events([], 15, lease_ms) as evidence:
+        with trial.run_events([], IDLE_DURATION_S, lease_ms) as evidence:
             prefix = f"lease {lease_ms // 1000} s: "
             for key, name, unit, target in (
                     ("cpu_percent", "CPU", "%", 2 if trial.is_large else 1),
                     ("peak_rss_mib", "peak RSS", "MiB", 96 if trial.is_large else 32)):
-                values = [host[key] + host["watchdog"][key] for host in evidence.resources.values()]
+                values = list_host_costs(evidence, key)
                 yield Measurement(f"{prefix}{name}, median host", statistics.median(values), unit,
                                   target)
                 yield Measurement(f"{prefix}{name}, busiest host", max(values), unit, target)
-            yield Measurement(f"{prefix}datagrams", evidence.network["forwarded_datagrams"] // 15,
-                              "/s")
+            yield Measurement(f"{prefix}datagrams",
+                              evidence.network["forwarded_datagrams"] // IDLE_DURATION_S, "/s")
 
 
 def measure_requests(trial: Trial) -> Iterator[Measurement]:
