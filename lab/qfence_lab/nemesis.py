@@ -42,7 +42,7 @@ class _FaultGenerator:
         weights: dict[Callable[[], None], int] = {
             self._add_crash: 8, self._add_disk_loss: 4, self._add_pause: 6, self._add_partition: 8,
             self._add_congestion: 6, self._add_machine_fault: 4, self._add_vm_kill: 2,
-            self._add_storage_fault: 2, self._add_maintenance: 2, self._add_cluster_fault: 1}
+            self._add_storage_fault: 2, self._add_maintenance: 2, self._add_global_fault: 1}
         while True:
             self._at_s += mean_interval_s * self._random.uniform(0, 2)
             if self._at_s > self._heal_s - 0.1:
@@ -115,7 +115,7 @@ class _FaultGenerator:
         self._add_start(action, hosts=hosts)
         self._events.append(make_event(self._at_s + self._for_s, inverse, hosts=hosts))
 
-    def _add_cluster_fault(self) -> None:
+    def _add_global_fault(self) -> None:
         target = self._random.choice(["host", "daemon", None])
         if target:
             self._add_start("crash", hosts=["all"], target=target)
