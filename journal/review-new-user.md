@@ -3,6 +3,12 @@
 A model that had not written the code followed the README and the manual on an 80-host lab, with the
 leader's rack cut off. It ran about 150 commands, with valid input and with typical mistakes.
 
+## From a fresh clone
+
+`./run demo` at 9cb40e7 held P1 to P5 as an unprivileged user on 2 cores, with the packages installed
+and no compiler cache. It chose 12 hosts and 480 VMs, and said so. It took 21 min 12 s and 26.5 CPU
+minutes, nearly all of it the build. Other work shared those cores, at a load average of about 130.
+
 ## Fixed
 
 | finding | fix | test |
