@@ -11,7 +11,8 @@ namespace qfence {
 
 struct LeaseHostReport {
   bool is_silent = false;  // Not heard here for LeaseTimers::silence_timeout.
-  // Not heard; it counts as not silent only because this daemon just started, or it just joined.
+  // Not heard; it counts as not silent only because this daemon just started or resumed, or it just
+  // joined.
   bool is_presumed_alive = false;
   // It announced that no majority has answered it for silence_timeout, so it can get no lease.
   bool lacks_quorum = false;

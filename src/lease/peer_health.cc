@@ -28,12 +28,15 @@ void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
 void PeerHealth::detect_stall(MonotonicTime now) {
   if (now - std::exchange(activity_time_, now) > 2 * context_.timers.renewal_interval) {
     backlog_end_time_ = now + context_.timers.retry_interval;
+    for (const HostId voter : context_.all_voters) {
+      peers_[voter].was_heard = false;
+    }
   }
 }
 
 void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime time) {
   Peer& peer = peers_[host];
-  peer.was_heard = true;
+  peer.was_heard |= time > backlog_end_time_;
   if (time >= peer.heard_time) {
     peer.heard_time = time;
     peer.holds_lease = holds_lease;

@@ -128,6 +128,26 @@ TEST(LeaseSystemTest, RestartedLeaderPlacesNoVmOnHostThatItHasNeverHeard) {
   EXPECT_GT(reelection_count, 0U);
 }
 
+TEST(LeaseSystemTest, ResumedLeaderPlacesNoVmOnHostThatDiedDuringItsPause) {
+  RunningCluster cluster({.host_count = 3, .lease = 45s});
+  const HostId leader = cluster.find_leader();
+  const HostId dead_host = cluster.find_follower(0);
+  cluster_pb::Command command;
+  command.mutable_disable_vm()->set_vm(RunningCluster::get_vm_name(dead_host));
+  cluster.commit_change(leader, command);
+  cluster.advance_time(2s);
+  cluster.get_host(cluster.find_follower(1)).get_daemon().pause_process(20s);
+  cluster.get_host(leader).get_daemon().pause_process(20s);
+  cluster.advance_time(2s);
+  cluster.get_host(dead_host).cut_power();
+  cluster.advance_time(19s);
+
+  command.mutable_enable_vm()->set_vm(RunningCluster::get_vm_name(dead_host));
+  cluster.commit_change(leader, command);
+  cluster.advance_time(5s);
+  EXPECT_EQ(cluster.get_writers(dead_host).size(), 2U);
+}
+
 TEST(LeaseSystemTest, HostThatReachesOnlyTheLeaderGetsNoVmWhenItRejoins) {
   for (const bool uses_aggregated_rounds : {false, true}) {
     RunningCluster cluster({.host_count = 9, .uses_aggregated_rounds = uses_aggregated_rounds});
