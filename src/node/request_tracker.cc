@@ -132,8 +132,7 @@ std::vector<RequestOutcome> RequestTracker::take_outcomes(LogPosition applied, V
       return true;
     }
     const bool is_majority_overdue =
-        !request.may_be_stored() &&
-        now >= request.submit_time + kMajorityTimeout + 2 * raft_.get_round_trip();
+        !request.may_be_stored() && now >= request.submit_time + kMajorityTimeout;
     const bool is_in_minority =
         !voters.has_majority() && (!raft_.get_leader().is_set() || is_majority_overdue);
     if (is_in_minority || now >= request.submit_time + get_timeout()) {

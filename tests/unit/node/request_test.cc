@@ -58,9 +58,12 @@ TEST(RequestTest, WorksWhenOnlyOneDirectionToTheLeaderIsCut) {
 
 TEST(RequestTest, HostThatHearsTheLeaderButCannotSendRefusesChanges) {
   RunningCluster cluster;
+  cluster.get_environment().network.add_fault(
+      {.hosts = ~HostSet(), .loss_percent = 0, .delay = 300ms});
+  cluster.advance_time(5s);
   const HostId host = cluster.find_follower();
   cluster.get_environment().network.add_fault({.hosts = make_host_set({host}), .is_one_way = true});
-  cluster.advance_time(2500ms);
+  cluster.advance_time(3600ms);
 
   const TrueTime submit_time = cluster.get_time();
   const Status status = cluster.wait_for_outcome(cluster.submit_change(
