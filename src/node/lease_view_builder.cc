@@ -35,8 +35,9 @@ RenewalMode get_renewal_mode(const cluster_pb::Settings& settings) {
   }
 }
 
-Incarnation get_previous_incarnation(Incarnation incarnation) {
-  return Incarnation(std::max<std::uint64_t>(incarnation.get_value(), 1) - 1);
+Incarnation get_newest_revoked_incarnation(const Host& host) {
+  return host.state == HostState::kOnline ? Incarnation(host.incarnation.get_value() - 1)
+                                          : host.incarnation;
 }
 
 }  // namespace
@@ -76,7 +77,7 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
   view.longest_lease = std::max({view.committed.lease, view.latest.lease,
                                  from_milliseconds(state.get_data().metadata->longest_lease_ms)});
   add_hosts(state, view);
-  refuse_stored_revocations(applied_index_, view);
+  refuse_stored_revocations(state, view);
   if (view_ && *view_ == view) {
     return nullptr;
   }
@@ -91,9 +92,7 @@ void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
   view.hosts.assign(state.get_next_host_id().get_value(),
                     {.refused_through = Incarnation(UINT64_MAX)});
   for (const Host& host : state.get_hosts()) {
-    const Incarnation revoked = host.state == HostState::kOnline
-                                    ? get_previous_incarnation(host.incarnation)
-                                    : host.incarnation;
+    const Incarnation revoked = get_newest_revoked_incarnation(host);
     const bool is_durable = host.revoked_revision <= durable_index_;
     awaits_durability_ |= !is_durable;
     view.hosts[host.id.get_value()] = {
@@ -109,16 +108,16 @@ void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
 
 // A daemon that skips recovery grants before it learns the commit index. Its previous run may have
 // reported a revocation that is stored but not applied yet, so it refuses every stored one.
-void LeaseViewBuilder::refuse_stored_revocations(LogIndex applied_index, LeaseView& view) const {
+// Several commands revoke, so the entries are applied to a copy instead of being inspected.
+void LeaseViewBuilder::refuse_stored_revocations(ClusterState state, LeaseView& view) const {
   const LogIndex last_index = std::min(stored_last_index_, raft_.get_last_index());
-  for (LogIndex index = applied_index.get_next(); index <= last_index; index = index.get_next()) {
-    const cluster_pb::Entry entry = decode_entry(raft_.get_entry(index));
-    for (const cluster_pb::Command& command : entry.commands()) {
-      if (command.has_revoke()) {
+  for (LogIndex index = applied_index_.get_next(); index <= last_index; index = index.get_next()) {
+    for (const HostId id : state.apply(index, decode_entry(raft_.get_entry(index))).changed_hosts) {
+      if (const Host* host = state.find_host(id);
+          host != nullptr && host->state != HostState::kOnline) {
         QFENCE_PROBE("node_stored_revocation_refused");
-        view.hosts.resize(std::max(view.hosts.size(), command.revoke().host() + 1));
-        Incarnation& refused = view.hosts[command.revoke().host()].refused_through;
-        refused = std::max(refused, Incarnation(command.revoke().incarnation()));
+        view.hosts.resize(std::max(view.hosts.size(), id.get_value() + 1));
+        view.hosts[id.get_value()].refused_through = get_newest_revoked_incarnation(*host);
       }
     }
   }

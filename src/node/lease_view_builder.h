@@ -21,7 +21,7 @@ class LeaseViewBuilder {
 
  private:
   void add_hosts(const ClusterState& state, LeaseView& view);
-  void refuse_stored_revocations(LogIndex applied_index, LeaseView& view) const;
+  void refuse_stored_revocations(ClusterState state, LeaseView& view) const;
 
   const RaftNode& raft_;
   LogIndex stored_last_index_;  // Unset once the applied index has passed it.

@@ -59,6 +59,24 @@ TEST(RestartTest, DaemonRestartInABareMajorityStopsNoVm) {
   EXPECT_TRUE(cluster.wait_for_outcome(cluster.submit_read(HostId(1))));
 }
 
+TEST(RestartTest, RestartedDaemonRefusesAnIncarnationThatAStoredOperatorCommandRevoked) {
+  RunningCluster cluster({.has_witness = true});
+  const HostId voter = cluster.find_follower();
+  const HostId retired_host(5);
+  cluster_pb::Command command;
+  command.mutable_retire_host()->set_host(make_host_spec(retired_host).name());
+  cluster.commit_change(voter, command);
+  const StoredState disk = cluster.get_host(voter).get_daemon().get_disk();
+  ASSERT_LT(disk.hard_state.commit_index, cluster.get_host_record(retired_host).revoked_revision);
+
+  const MonotonicTime now(1h);
+  Node node({.self = voter, .random_seed = 1}, disk,
+            cluster.get_host(voter).get_watchdog().get_mark(), now);
+  const LeaseView view = *node.take_output(now, 0).lease_view;
+  EXPECT_TRUE(view.may_grant);
+  EXPECT_EQ(view.get_host(retired_host).refused_through, Incarnation(1));
+}
+
 TEST(RestartTest, RestartOfAllDaemonsStopsNoVm) {
   RunningCluster cluster;
   for (const HostId host : make_host_range(1, 5)) {
