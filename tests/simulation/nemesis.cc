@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "raft/quorum.h"
+
 namespace qfence {
 namespace {
 
@@ -139,7 +141,9 @@ void Nemesis::replace_disks(const std::vector<HostId>& hosts, Duration duration)
       host.cut_power();
     }
     host.get_daemon().kill_process();
-    host.get_daemon().get_disk() = random_.draw_percent(70) ? old_disks_[id] : StoredState();
+    host.get_daemon().get_disk() = random_.draw_percent(70) && can_restore_disk(old_disks_[id])
+                                       ? old_disks_[id]
+                                       : StoredState();
     environment_.trace_event("host {} gets a disk with {} entries", id,
                              host.get_daemon().get_disk().entries.size());
     has_restored_old_disk_ |= host.get_daemon().get_disk().snapshot != nullptr;
@@ -155,6 +159,19 @@ bool Nemesis::can_damage_disk() {
   const std::size_t voter_count = cluster_.get_voters().size();
   return voter_count >= 3 &&
          damaged_hosts_.size() < std::max<std::size_t>(1, (voter_count - 1) / 4);
+}
+
+// Each change of the voters that a stale disk predates lowers the tolerance by one.
+bool Nemesis::can_restore_disk(const StoredState& disk) {
+  const RaftNode raft({.self = HostId(1)}, disk, std::nullopt, MonotonicTime());
+  const std::vector<HostId> voters = cluster_.get_voters();
+  std::vector<HostId> changed_voters;
+  std::ranges::set_symmetric_difference(raft.get_latest_configuration().configuration.voters,
+                                        voters, std::back_inserter(changed_voters));
+  const QuorumTally tally(voters.size(), false);
+  const std::size_t tolerated_count =
+      tally.get_majority_size() + tally.get_cold_quorum_size() - voters.size() - 1;
+  return damaged_hosts_.size() + changed_voters.size() < tolerated_count;
 }
 
 void Nemesis::pause_processes(const std::vector<HostId>& hosts, Duration duration) {

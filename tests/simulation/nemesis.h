@@ -53,6 +53,7 @@ class Nemesis {
   void schedule_task(Duration delay, const Task& task);
   void schedule_restart(HostId host, Duration delay);
   bool can_damage_disk();
+  bool can_restore_disk(const StoredState& disk);
 
   SimulatedCluster& cluster_;
   Environment& environment_;

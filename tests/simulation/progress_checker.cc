@@ -132,10 +132,10 @@ void settle_cluster(SimulatedCluster& cluster, const HostSet& lost_hosts, std::s
     }
     cluster.advance_time(1s);
   }
+  trace_hosts(cluster);
   if (lost_hosts.none() && needs_override(cluster)) {
     throw OverrideRequired(fmt::format("P3: no leader can be elected after {}", cause));
   }
-  trace_hosts(cluster);
   QFENCE_REQUIRE(false, "P3: two minutes after {}, {}", cause, problem);
 }
 

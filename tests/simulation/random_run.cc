@@ -105,13 +105,20 @@ class RandomRun {
 
   // Returns false if no majority has a usable disk.
   bool accept_bare_majority() {
-    std::vector<HostId> usable_hosts = cluster_.get_voters();
-    std::size_t voter_count = 0;
+    const auto get_raft = [&](HostId host) -> const RaftNode& {
+      cluster_.get_host(host).start_processes();
+      return cluster_.get_host(host).get_daemon().find_node()->get_raft();
+    };
+    const auto get_position = [&](HostId host) {
+      return get_raft(host).get_latest_configuration().position;
+    };
+    // The newest configuration decides, also if it is not committed.
+    const HostId newest_host = std::ranges::max(cluster_.get_voters(), {}, get_position);
+    std::vector<HostId> usable_hosts =
+        get_raft(newest_host).get_latest_configuration().configuration.voters;
+    const std::size_t voter_count = usable_hosts.size();
     std::erase_if(usable_hosts, [&](HostId host) {
-      const RaftNode& raft = cluster_.get_host(host).get_daemon().find_node()->get_raft();
-      voter_count =
-          std::max(voter_count, raft.get_latest_configuration().configuration.voters.size());
-      return raft.get_status().trust == DiskTrust::kIncomplete;
+      return get_raft(host).get_status().trust == DiskTrust::kIncomplete;
     });
     if (2 * usable_hosts.size() <= voter_count) {
       return false;
