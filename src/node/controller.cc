@@ -31,7 +31,13 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
 }  // namespace
 
 Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied)
-    : raft_(raft), term_(raft.get_term()), log_(raft, applied), requests_(self, raft) {}
+    : raft_(raft),
+      term_(raft.get_term()),
+      log_(raft, applied),
+      requests_(self, raft),
+      monitor_(self, [&raft](HostId host, MonotonicTime now) {
+        return raft.get_last_follower_contact(host) > now - 2 * raft.get_election_timeout();
+      }) {}
 
 void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
                                  std::int64_t cluster_time_ms) {

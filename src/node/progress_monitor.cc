@@ -77,18 +77,26 @@ bool ProgressMonitor::update_health(const ClusterState& state, const LeaseReport
   return 2 * without_storage_count <= heard_count;
 }
 
+// A host that answers heartbeats but lags is waiting for entries that the leader has not delivered.
+bool ProgressMonitor::is_path_congested(HostId host, const LeaseReport& report) const {
+  const auto renews_promptly = [&](HostId id) {
+    return id.get_value() < report.hosts.size() && report.hosts[id.get_value()].renews_promptly;
+  };
+  return !renews_promptly(host) || !renews_promptly(leader_) ||
+         (health_.lagging_hosts.contains(host) && is_answering_(host, report.time));
+}
+
 void ProgressMonitor::update_operations(const ClusterState& state, const LeaseReport& report) {
   const Duration elapsed = std::min(report.time - scan_time_, 2 * kScanInterval);
   std::map<OperationKey, Duration> finished = std::exchange(waiting_times_, {});
   const auto add_operation = [&](HostId host, VmId vm) {
     const std::optional<DesiredInstance> desired = state.get_desired_instance(host, vm);
     if (!desired || !desired->is_confirmation_pending || health_.silent_hosts.contains(host) ||
-        host.get_value() >= report.hosts.size() ||
         (desired->goal != InstanceGoal::kStop && !state.find_host(host)->has_storage)) {
       return;
     }
     const OperationKey key{host, vm, desired->epoch, desired->goal};
-    const int divisor = report.hosts[host.get_value()].renews_promptly ? 1 : kCongestionFactor;
+    const int divisor = is_path_congested(host, report) ? kCongestionFactor : 1;
     const auto previous = finished.extract(key);
     waiting_times_[key] = previous ? previous.mapped() + elapsed / divisor : Duration();
   };

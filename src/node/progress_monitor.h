@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <tuple>
 #include <utility>
@@ -15,6 +16,10 @@ namespace qfence {
 // those that leave a committed start or stop unconfirmed for too long.
 class ProgressMonitor {
  public:
+  // is_answering tells whether a host's main loop has recently answered `leader`.
+  ProgressMonitor(HostId leader, std::function<bool(HostId, MonotonicTime)> is_answering)
+      : leader_(leader), is_answering_(std::move(is_answering)) {}
+
   // `state` is the committed state.
   void handle_report(const ClusterState& state, const LeaseReport& report);
 
@@ -28,7 +33,10 @@ class ProgressMonitor {
   bool update_health(const ClusterState& state, const LeaseReport& report);
   void update_operations(const ClusterState& state, const LeaseReport& report);
   void find_unresponsive_hosts(const ClusterState& state);
+  bool is_path_congested(HostId host, const LeaseReport& report) const;
 
+  HostId leader_;
+  std::function<bool(HostId, MonotonicTime)> is_answering_;
   HostHealth health_;
   std::deque<std::pair<MonotonicTime, LogIndex>> revisions_;  // Recent samples, oldest first.
   std::map<OperationKey, Duration> waiting_times_;

@@ -164,6 +164,17 @@ HostId RaftNode::get_leader() const { return components_->roles.get_leader(); }
 
 HostId RaftNode::get_last_known_leader() const { return components_->context.last_leader; }
 
+std::optional<MonotonicTime> RaftNode::get_last_follower_contact(HostId follower) const {
+  if (const std::optional<Leader>& leader = components_->roles.get_leader_role()) {
+    const auto& replicators = leader->get_followers().get_replicators();
+    const auto found = replicators.find(follower);
+    if (found != replicators.end() && found->second.has_responded()) {
+      return found->second.get_contact_time();
+    }
+  }
+  return std::nullopt;
+}
+
 Term RaftNode::get_term() const { return components_->context.hard_state.term; }
 
 bool RaftNode::is_recovering() const {

@@ -54,6 +54,8 @@ class RaftNode {
   // Unset if no leader with a quorum was heard within the election timeout.
   HostId get_leader() const;
   HostId get_last_known_leader() const;
+  // On the leader: when `follower` last responded in this term.
+  std::optional<MonotonicTime> get_last_follower_contact(HostId follower) const;
   Term get_term() const;
   // While true, the host must not grant leases.
   bool is_recovering() const;

@@ -44,6 +44,7 @@ class Replicator {
     return context_.now < contact_time_ + context_.get_election_timeout();
   }
   bool has_responded() const { return boot_id_.has_value(); }
+  MonotonicTime get_contact_time() const { return contact_time_; }
   // When the follower's current boot first responded.
   MonotonicTime get_boot_contact_time() const { return boot_contact_time_; }
   DiskTrust get_trust() const { return trust_; }
