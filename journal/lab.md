@@ -20,7 +20,7 @@ for a crashed host's VMs before it records `applied_ns`.
 
 The first version had one proxy process with up to 8 threads. At 1,000 hosts it ran out of its 20,000
 descriptors. The cause was a product bug (without a leader, each host opened streams to 27 new peers
-every 750 ms), but it showed a second problem. Each child has its own session, so with
+every 750 ms), but it showed a second problem. Each child had its own session, so with
 `sched_autogroup_enabled` the whole network had the CPU share of one daemon. There is now one
 single-threaded proxy for each 20 hosts. The gain of the split alone was not measured.
 

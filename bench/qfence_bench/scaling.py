@@ -14,7 +14,7 @@ from qfence_lab.scenario import DEFAULT_LEASE_MS
 from .benchmarks import IDLE_DURATION_S, list_host_costs
 from .trial import Trial
 
-# All-to-all renewal of 1,000 hosts is about a million datagrams a second: too many for one machine.
+# All-to-all renewal of 1,000 hosts is millions of datagrams a second: too many for one machine.
 HOST_COUNTS = {"aggregated": (20, 80, 250, 1000), "all_to_all": (20, 80, 250)}
 COLUMNS = ["renewal_mode", "host_count", "median_cpu_percent", "max_cpu_percent",
            "median_peak_rss_mib", "max_peak_rss_mib", "datagrams_per_s"]

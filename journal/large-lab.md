@@ -1,0 +1,59 @@
+# 1,000 hosts on 32 cores, and tuning attempts at 80
+
+Unless noted, each figure is from an otherwise idle machine with 32 AMD EPYC cores.
+
+## The problem
+
+On a machine shared with other work, the 1,000-host lab never became ready. On an idle one it did, but
+losing 250 hosts then fenced 179 healthy ones.
+
+Every process had its own session. With `sched_autogroup_enabled`, the kernel divides the CPU among
+sessions first. So when the recovery saturated the machine, a network proxy got the share of one
+daemon, and a lease thread's priority counted only against its own daemon's other threads.
+
+| attempt | ready | healthy hosts fenced | overhead p99 |
+|---|---|---|---|
+| One session for each process | yes | 179 | does not count |
+| All hosts in one session; proxies and shards in their own (kept) | 41 s, 37 s | 0 | 2.65 s, 2.20 s |
+| The same without root, so with no priority for lease threads | 41 s | 0 | 2.20 s |
+| The same, and the leader at nice -15 (commit 677369f, removed) | 49 s | 0 | 3.09 s |
+| The same, with glibc's fast bins off and a larger thread cache | 35 s | 0 | 2.54 s |
+
+The guess that the leader was starved was wrong, and so was the guess that lease threads need their
+priority here. That leaves the share of the proxies and shards as the likely cause. Only labs with more
+than 8 hosts for each core share a session, because a small lab would otherwise lose CPU to any other
+busy session.
+
+The target of 2 s is still missed. A profile of the 12 s after the cut shows node threads at 14 to 16% of
+the machine, lease threads at 15 to 17%, and idle time down to 7 to 14% in the seconds after the fence.
+The node threads' top entries are `malloc` and the copy-on-write tables: each of 750 followers applies
+three transitions of 3,000 VMs, and publishes a copy of its state after each batch, which makes the next
+batch copy chunks again. Not tried: publishing only when the API has a reader, and one transition in place
+of `queued` then `starting`.
+
+Requests at 1,000 hosts (p99 6.0 s at 500/s) were not profiled. `log-fan-out.md` measured 0.26 s for one
+round of 1,000 fsyncs on one disk, which alone exceeds the target.
+
+## Request latency at 80 hosts, 500/s
+
+| attempt | p50, ms | p99, ms |
+|---|---|---|
+| Before the client connected in advance and paced its handshakes (`lab.md`); other commits lie between | 24 | 484 |
+| After (kept) | 19, 21, 16, 17, 17 | 34, 41, 29, 32, 32 |
+| The leader's pacing at 20 us a message, not 50 | 17 | 26 |
+| At 15 us, with 16 shards, alternating with the last three runs of the second row | 16, 17, 17 | 30, 27, 34 |
+| The lab's files in memory (a diagnosis: nothing is durable) | 10 | 21 |
+
+The single run at 20 us looked like a gain. The alternating runs show none, so the pacing stays.
+
+## The time after the margin at 80 hosts
+
+The guess was that 200 disk opens queue on each of 4 shards. The same alternating runs had 16 shards:
+
+| | first write stage, p99 | end of the margin to the last VM |
+|---|---|---|
+| 4 shards, 50 us | 15, 14, 10 ms | 174, 171, 169 ms |
+| 16 shards, 15 us | 3, 5, 5 ms | 82, 147, 211 ms |
+
+One run met the target of twice the floor and one was the worst of all. With two changes at once and
+that spread, neither was adopted. It is the first thing to repeat.
