@@ -13,6 +13,9 @@ constexpr Duration kProbeInterval = 750ms;
 constexpr std::size_t kMaxClusterProbeCount = 1000;
 constexpr std::size_t kMaxHostProbeCount = 12;
 constexpr Duration kProbeIntervalPerVoter = 2ms;
+// Two hosts can each take the other for the leader, and would otherwise pass a probe back and
+// forth.
+constexpr std::uint32_t kMaxProbeHopCount = 2;
 
 bool expects_response(const node_pb::Envelope& envelope) {
   return envelope.raft().append_request().needs_response() ||
@@ -76,7 +79,9 @@ void Router::handle_route_message(HostId origin, HostId relay, node_pb::Envelope
     const HostId leader = raft_.get_leader();
     // A relayed follower passes the probe to its own relay, so that a rare relay is found sooner.
     const HostId own_relay = get_relay(leader);
-    if (leader.is_set() && !(relay.is_set() && own_relay.is_set())) {
+    if (leader.is_set() && !(relay.is_set() && own_relay.is_set()) &&
+        envelope.probe_hop_count() < kMaxProbeHopCount) {
+      envelope.set_probe_hop_count(envelope.probe_hop_count() + 1);
       envelope.set_origin(origin.get_value());
       transmit(own_relay.is_set() ? own_relay : leader, HostId(), envelope);
     }
