@@ -17,6 +17,8 @@
 | 9 of the first 6,000 | A follower whose daemon restarted quickly never received entries again. The leader believed that it still held entries that had not been synchronized. | The received index follows the newest response. |
 | 1 of 120,000 | Two writers. A host that might have been disarmed lost power past its deadline, rebooted, confirmed that its VMs were gone, and was fenced at once, with no margin for writes in flight. | `Fenced` waits one margin after that confirmation. |
 | 1 of 2,000 | A leader counted a joining voter toward its quorum but not toward commits. It could commit nothing, yet refused the operator's override because it was the leader. | The credit counts toward the majority alone in both places. Seeds that need the override now use it and must then settle. |
+| 1 of 1,000,000 | A fence 1.4 s before the deadline. A restarted daemon refuses the revocations in its stored log, but looked only for `Revoke` commands; retiring a host revokes it too. It needed a retirement, and a majority of the daemons killed before their next write. | The stored entries are applied to a copy of the state, so no list of commands can be incomplete. |
+| 1 of 1,000,000 | The seed never ended. Two hosts each took the other for the leader and passed a route probe back and forth, and duplication multiplied it. | A hop limit. |
 | A directed test | Adding a fourth voter while one of three was down was accepted, could not commit, and would have fenced every host. | The new voter no longer counts as running. |
 
 ## Where the simulator was wrong
@@ -26,6 +28,10 @@
   first explanation, that the checker saw compacted entries late, was wrong: the seeds still failed.
   Raft commits that entry with a majority of the previous voters, on purpose, and the checker now
   accepts either. A model review checked the change (`review-specifications.md`).
+- Two of 1,000,000 seeds went past the documented tolerance. One restored a disk from before the
+  removal of one of four voters, where no stale disk is tolerated, and did lose a committed entry.
+  The other expected the override to work with four empty disks among eight voters. The generator
+  and the expectation now follow `docs/replication.md`; the product did not change.
 
 ## What it cannot see
 

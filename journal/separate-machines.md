@@ -1,0 +1,26 @@
+# Runs on separate machines
+
+The machines were virtual, and their traffic passed through user-space tunnels that share the hosts'
+cores. Their processors differ in speed by up to a factor of two.
+
+| Run | What happened | Consequence |
+|---|---|---|
+| 80 hosts, first | The cluster came through every fault, but the run proved nothing: the power loss also dropped the lease logs, and the load client lacked a program. | The logs live on another file system. |
+| 1,000 hosts, first | Registering 40,000 VMs never finished. | `node.md`, "A collapse at 40,000 VMs". |
+| 1,000 hosts, second | 240 hosts cut off, later 40 powered off: overhead p99 2.5 s, max 47 s (not investigated). The checker reported four late writes. Two that we traced were opens logged 3 ms before their grant, on another machine's clock. The 40 hosts did not restart, because the power loss had dropped our edit of their configuration. | 50 ms of skew is allowed at the start of a lease, none at its end. |
+| 80 and 1,000 hosts, last | `docs/performance.md`. P1 to P5 held. At 1,000 hosts the overhead p99 was 6.5 s and 21 s, and one healthy host was fenced. | Below. |
+
+## The false fence
+
+The leader's rack had an added delay of 1 s, and its machine was the busiest. Host `r20-h1` renewed
+promptly but did not confirm a stop within 15 s, and was revoked as unresponsive. The rule allowed
+for congestion on the host's link only. It now also allows for the leader's link, and for a host
+that answers heartbeats but lacks entries. Unit tests cover this; the run was not repeated.
+
+## The slow recoveries
+
+In the 21 s case the leader proposed the revocations on time, and they committed 8 s later. The
+launches then came at a steady 1,500 a second. Both point to the leader's outgoing link, which here
+is one tunnel process, but we did not prove it. The second run was three times faster on other
+machines and before entries were compressed, so these runs show no gain from compression. Relaying
+through racks is the next thing to build for this size.
