@@ -1,10 +1,14 @@
 """Controls the shards of qfence-blockd."""
 
+import asyncio
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
-from .processes import get_program_path
+from .processes import get_program_path, wait_for_state
 from .service import Service
+
+IDLE_TIMEOUT_S = 1  # An overloaded shard never sleeps.
 
 
 class BlockService:
@@ -32,6 +36,14 @@ class BlockService:
         for index in set(indexes) & set(self.shards):
             await self.shards[index].stop()
             del self.shards[index]
+
+    async def wait_for_received_writes(self) -> None:
+        """Returns once each thread has slept, and so has applied what it had received before."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(IDLE_TIMEOUT_S):
+                await asyncio.gather(*(
+                    wait_for_state(int(task.name), "SZX") for shard in self.shards.values()
+                    for task in Path(f"/proc/{shard.pid}/task").glob("*")))
 
     def get_image_path(self, disk: str) -> Path:
         return self._directory / f"shard-{self.get_shard_index(disk)}" / "disks" / f"{disk}.img"

@@ -1,5 +1,9 @@
 """Each action has its documented effect. Independent actions share a run, on different hosts."""
 
+import signal
+import threading
+import time
+
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_event, make_small_fleet
 
@@ -183,3 +187,15 @@ def test_disk_faults_on_majority_prevent_acknowledgement(run_lab):
             or during["complete_ns"] > evidence.get_faults("end")[0]["begin_ns"])
     assert after["result"] == "ok"
     assert not evidence.get_fenced_hosts() & {"r4-h1", "r5-h1"}
+
+
+def test_storage_cut_is_applied_only_after_forwarded_writes(start_lab):
+    lab = start_lab(make_pinned_fleet(3))
+    shard = lab.cluster.block_service.shards[0]
+    shard.send_signal(signal.SIGSTOP)
+    time.sleep(0.2)  # Each VM's next write now waits in the shard's socket.
+    threading.Timer(0.3, shard.send_signal, [signal.SIGCONT]).start()
+    cut = lab.inject("partition", hosts=["all"], peers=[], storage=True)
+    time.sleep(0.5)
+    evidence = lab.stop()
+    assert count_writes(evidence, "vm-1", evidence.get_offset_s(cut["applied_ns"]), 100) == 0

@@ -62,6 +62,8 @@ async def partition_hosts(cluster: Cluster, fault: Fault) -> None:
     peers = fault.row.get("peers", cluster.resolve_selectors(["all"]))
     fault.row["peers"] = [name for name in peers if name not in hosts]
     await apply_network_fault(cluster, fault)
+    if fault.row["storage"]:
+        await cluster.block_service.wait_for_received_writes()
 
 
 @register_action("heal", {})
