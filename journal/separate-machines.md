@@ -8,19 +8,25 @@ cores. Their processors differ in speed by up to a factor of two.
 | 80 hosts, first | The cluster came through every fault, but the run proved nothing: the power loss also dropped the lease logs, and the load client lacked a program. | The logs live on another file system. |
 | 1,000 hosts, first | Registering 40,000 VMs never finished. | `node.md`, "A collapse at 40,000 VMs". |
 | 1,000 hosts, second | 240 hosts cut off, later 40 powered off: overhead p99 2.5 s, max 47 s (not investigated). The checker reported four late writes. Two that we traced were opens logged 3 ms before their grant, on another machine's clock. The 40 hosts did not restart, because the power loss had dropped our edit of their configuration. | 50 ms of skew is allowed at the start of a lease, none at its end. |
-| 80 and 1,000 hosts, last | `docs/performance.md`. P1 to P5 held. At 1,000 hosts the overhead p99 was 6.5 s and 21 s, and one healthy host was fenced. | Below. |
+| 80 hosts, second; 1,000 hosts, third | `docs/performance.md`. P1 to P5 held. At 1,000 hosts the overhead p99 was 6.5 s and 21 s, and one healthy host was fenced. | Below. |
+| 1,000 hosts, fourth | The same faults after the fix: no false fence; overhead p99 9.9 s and 2.3 s. | |
 
 ## The false fence
 
 The leader's rack had an added delay of 1 s, and its machine was the busiest. Host `r20-h1` renewed
 promptly but did not confirm a stop within 15 s, and was revoked as unresponsive. The rule allowed
 for congestion on the host's link only. It now also allows for the leader's link, and for a host
-that answers heartbeats but lacks entries. Unit tests cover this; the run was not repeated.
+that answers heartbeats but lacks entries. Unit tests cover this. The fourth run does not confirm it,
+because its leader was outside the delayed racks.
+
+In the same minute seven hosts reported lost storage, and 254 running VMs were moved. The delay also
+applied to the storage path, and the probe gave a new connection 2 s for two round trips. It now
+gives 5 s. This fix has a unit test and came after the fourth run.
 
 ## The slow recoveries
 
 In the 21 s case the leader proposed the revocations on time, and they committed 8 s later. The
 launches then came at a steady 1,500 a second. Both point to the leader's outgoing link, which here
-is one tunnel process, but we did not prove it. The second run was three times faster on other
-machines and before entries were compressed, so these runs show no gain from compression. Relaying
+is one tunnel process, but we did not prove it. The second run was as fast as the best later
+case and preceded the change by which entries were compressed, so these runs show no gain from compression. Relaying
 through racks is the next thing to build for this size.
