@@ -57,3 +57,22 @@ The guess was that 200 disk opens queue on each of 4 shards. The same alternatin
 
 One run met the target of twice the floor and one was the worst of all. With two changes at once and
 that spread, neither was adopted. It is the first thing to repeat.
+
+## Against the baseline
+
+Overhead from the last renewal, p99, in ms, from alternating runs of `baseline` and 00cbeef:
+
+| baseline | final |
+|---|---|
+| 592, 563, 615, 678, 566, 615 | 671, 700, 682, 654, 597, 704 |
+
+The final version is slower by 73 ms in the median. The difference is in the disk open stage (23 ms
+against 72 ms) and the launch queue. The likely cause, not isolated, is that renewals are now in step:
+the baseline's 20 hosts were fenced over half a second, and now all 800 starts arrive together. The plain
+p99 overhead fell from 500 to 397 ms for the same reason, which is an effect of phase and no speed-up.
+
+The three runs at 5,000 requests/s had a p99 of 90, 932 and 102 ms. In the turn with the slow one, the
+machine's virtual CPUs waited 120 s in total for their host, against 13 s in the first.
+
+The other figures of docs/performance.md are from 905ac99 and d49d0db, a few correctness fixes earlier;
+one 1,000-host recovery is from 677369f without the leader's priority.
