@@ -1,0 +1,85 @@
+# Model review: an independent check of the promises
+
+A model that wrote none of qfence wrote `tests/independent` from the evidence format and the design,
+without reading the lab's checker. It read part of that checker only afterwards, to review the test
+changes below. All runs shared a 32-core machine with a load average between 70 and 420.
+
+## The promises
+
+| Promise | Source | Checked here |
+|---|---|---|
+| P1: one writer for each disk, with increasing epochs | safety.md | yes |
+| P2: no write after the deadline, and no start elsewhere before it | safety.md | yes |
+| P3: recovery within 2 minutes, else queued by priority with a reason; no overcommit | safety.md | yes |
+| P4: an acknowledged request is ordered and survives; a refused one has no effect | safety.md | yes |
+| P5: a minority refuses, promptly, and neither renews nor commits | safety.md, architecture.md | yes |
+| No fence and no VM stop within the tolerated blackout, delay or partial partition | congestion.md | yes |
+| A daemon's restart or a host's return stops no VM | safety.md, placement.md | yes |
+| A host that reaches a majority serves requests, through a relay if necessary | architecture.md | yes |
+| Empty and stale disks lose no request; a cold start needs no operator | replication.md | yes |
+| A fenced host rejoins, a crashed VM restarts, the witness hands over leadership | watchdog.md, architecture.md | yes |
+| No VM is placed on a silent host | placement.md | yes |
+| Reads are linearizable | safety.md | the final read only |
+| The evidence has the documented format; bad scenarios exit with 2; a killed lab leaves no process | lab.md, lab-evidence.md | yes |
+| Idempotency keys, membership and lease changes, disarm, pause mode, rules, drain, migration, restore, authentication, the hardware watchdog, upgrades | their pages | no; only their own tests |
+
+## Findings
+
+The lab's own checker passed every one of these runs. None was a second writer or a lost request. Each
+fix has a test that failed before it.
+
+| Evidence | Root cause | Fix |
+|---|---|---|
+| At the default lease, a host was revoked 17 s into a 20 s partition, and lost its VMs. | A voter that resumed from a pause read old renewals from its socket and relayed them as new. The leader saw a host that renews but ignores a stop. | Health read right after a stall is not relayed, and "renews promptly" expires after four renewal intervals. |
+| A receive-only host answered `unknown` after 8 s. In the simulator the change then took effect after the heal. | It heard the leader, so it kept proposing. | No proposal without a majority, and a refusal after 1 s. A first version added two of the leader's round trips, and took 3 s under congestion. |
+| With the witness as the only relay of 40 hosts, some had no leader after 18 s. | Each round probed 12 random voters of 81, which has a geometric tail. | One pass over all voters, and relayed followers pass probes to their relay. |
+| A queued VM of priority 100 took room that 390 queued VMs of priority 400 fitted. | `relocate` reserved freed room before the next plan. | Without a destination, a queued VM stays in the queue. |
+| Up to 57 VMs were assigned to a dead host. | A late `Join`, a leader's own restart, and its own pause each reset the host's silence. The pause was found in the simulator. | A host gets placements only once it is really heard. |
+| With the leader's link saturated, 2,310 of 4,000 requests were unknown and a fence was 24 s late. | The lab's proxy retransmitted lost TCP segments one queue delay apart. | They are retransmitted together: 7 unknown requests, and a median of 2 s. |
+| Two writes were applied 0.4 ms into a storage cut. | They had already passed the proxy. | `applied_ns` waits for the block service. |
+
+For the saturated leader, the first guess was a collapse of Raft's retransmissions. The proxy's counters
+showed no reconnection, its window was far from full, and a probe saw at most 8 ms of scheduling delay,
+which ruled out starvation.
+
+The checker was itself wrong five times: a pause does not outlive a restart; a VM that passes through
+the queue within one revision does not end its outage; small VMs may take freed room one after another;
+a VM that never wrote still has a failure time; and the final writer's window must follow
+`write_interval_ms`.
+
+## Results
+
+The local runs are `./run promises campaign --seed 2`, under Zipf load.
+
+| Commit | Run | Result |
+|---|---|---|
+| 5a87d6d | 80 hosts, 3,200 VMs, audit mode: 520 faults, 63 replaced disks, 445 fences, 41,670 acknowledged requests, 5.1 million writes | Everything held. The longest outage was 27 s. |
+| 5a87d6d | The same fleet at default settings: 40 faults, 20 fences | Everything held. The longest outage was 88 s. |
+| 5a87d6d | Nine small scenarios: storage cuts and random faults | Everything held. |
+| f90dd95 | 78 of the 86 runs, stopped for the repeat above | 76 passed. One showed the storage cut's timing, since fixed. One showed the revoked join below, which is not fixed and did not recur. |
+| 12f0219 | The six directed scenarios at 80 hosts; not repeated later | Everything held. |
+| c6f2d0f | 80 separate machines with real power loss: 5 faults, 140 fences; clock tolerance 100 ms | Everything held. |
+| c6f2d0f | 1,000 hosts and 40,000 VMs on separate machines: 3 faults, 481 fences | P1 to P5 and the format held. One healthy host was fenced behind a delayed leader; 4ad6c81 addresses that, and this run was not repeated here. Two more findings are below. |
+
+## Open findings
+
+- **A join under loss can be revoked.** A rebooted host with 1.2 s of delay and 10% loss learned its new
+  incarnation after 8.5 s, and was revoked just before its first lease. It ran no VM, and joined again.
+  The checker reports this as `no-cascade`, and was left as strict.
+- **Storage reports under delay.** In the 1,000-host run, 1 s of delay on six machines made seven hosts
+  of the leader's machine report lost storage, and 254 running VMs were moved. The one host that was
+  sampled kept writing. The delay probably also reached the storage probe; this was not confirmed.
+- **A new leader is slow at 1,000 hosts.** After 240 hosts and the leader lost power, `Revoke` committed
+  after 14 s instead of 7 s, and 142 requests to the majority failed.
+- At 80 hosts with a new leader every 3 s, one healthy host applied nothing for 13 s.
+
+## Test changes by others
+
+| Change | Verdict |
+|---|---|
+| 133882f: a majority may be reached one voter at a time | Correct: a lease needs no simultaneous majority. The independent checker got the same rule, with the union of the links. |
+| 133882f: a held write is excused for 1 s after `hold_writes` ends | Correct. It newly excuses accepted writes in that second, and is stricter otherwise. P1 still counts them. |
+| 133882f: a commit without a majority is excused after a delay | Too loose: one short delay turned the rule off for a whole quorum loss. It now lasts one lease, with a test. |
+| The restore test renames incarnation 1 of the old cluster to 0 | Correct, and stricter: otherwise the new cluster's leases would cover the old VMs. No time changes. |
+| fdd3d0a: the simulator restores no stale disk beyond the tolerance | Accepted: it matches the limit that replication.md already stated, and 300 seeds still restore 69 stale disks. The excluded case is real. In seed 916288, one stale disk of four voters, older than a host's removal, lost an acknowledged request. |
+| fdd3d0a: the override needs a majority of the newest configuration | Accepted: it changes only when the simulator expects progress, and no safety check. |
