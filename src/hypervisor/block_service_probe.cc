@@ -14,9 +14,11 @@ bool BlockServiceProbe::run_round() {
   std::array<char, 1024> reply;
   const ssize_t byte_count = ::recv(socket_.get(), reply.data(), reply.size(), 0);
   if (byte_count <= 0) {
-    // A slow shard gets a second round to answer.
+    // A shard that stops answering is left early, because another may work. A new connection needs
+    // two round trips, and gets longer, so that a slow path is not mistaken for a lost one.
+    const int max_pending_round_count = has_greeting_ ? 2 : 5;
     const bool is_pending = byte_count < 0 && errno == EAGAIN;
-    if (!is_pending || std::exchange(is_late_, true)) {
+    if (!is_pending || ++pending_round_count_ >= max_pending_round_count) {
       connect_to_next_shard();
     }
     return false;
@@ -26,7 +28,7 @@ bool BlockServiceProbe::run_round() {
     connect_to_next_shard();
     return false;
   }
-  is_late_ = false;
+  pending_round_count_ = 0;
   std::string request;
   if (!std::exchange(has_greeting_, true)) {
     nbd::append_integers(request, std::uint32_t{nbd::kFlagFixedNewstyle});
@@ -42,7 +44,7 @@ void BlockServiceProbe::connect_to_next_shard() {
   socket_.reset(::socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   enable_reset_on_close(socket_.get());
   has_greeting_ = false;
-  is_late_ = false;
+  pending_round_count_ = 0;
   std::ignore = ::connect(socket_.get(), &address.generic, address.get_length());
 }
 

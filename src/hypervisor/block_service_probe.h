@@ -26,7 +26,7 @@ class BlockServiceProbe {
   std::size_t shard_index_;
   FileDescriptor socket_;
   bool has_greeting_ = false;
-  bool is_late_ = false;
+  int pending_round_count_ = 0;
 };
 
 }  // namespace qfence

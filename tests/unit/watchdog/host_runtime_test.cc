@@ -1,5 +1,6 @@
 #include "hypervisor/host_checks.h"
 #include "hypervisor/storage_monitor.h"
+#include "nbd/protocol.h"
 #include "system/sockets.h"
 #include "unit/watchdog/watchdog_fixture.h"
 
@@ -115,6 +116,17 @@ TEST_F(HostRuntimeTest, HostChecksNameRemedies) {
   options.hypervisor = HypervisorKind::kLibvirt;
   write_driver("echo db-1; echo unmanaged");
   EXPECT_THAT(collect_remedies(), testing::ContainsRegex("--device.*virsh undefine .* db-1$"));
+}
+
+TEST_F(HostRuntimeTest, StorageThatGreetsAfterFourRoundsIsReachable) {
+  const FileDescriptor listener = open_tcp_listener(*parse_ip_address("127.0.0.1")).value();
+  BlockServiceProbe probe({get_local_address(listener.get())}, 0);
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_FALSE(probe.run_round());
+  }
+  const FileDescriptor socket(::accept(listener.get(), nullptr, nullptr));
+  ASSERT_TRUE(write_all(socket.get(), nbd::kGreetingMagic));
+  EXPECT_TRUE(probe.run_round());
 }
 
 TEST_F(HostRuntimeTest, ServerOfAnotherProtocolIsNotStorage) {
