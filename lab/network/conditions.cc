@@ -64,7 +64,8 @@ Transit pass_queue(const Saturation& saturation, Saturation::Queue& queue, const
       return {.is_lost = true};
     }
   } while (!idle_time.compare_exchange_weak(previous_idle_time, draw_time + wait + transmission));
-  return {.delay = bulk_backlog + wait + transmission};
+  // A retransmission has passed the backlog while it waited to be drawn, but not the link.
+  return {.delay = std::max(bulk_backlog, packet.draw_delay) + wait + transmission};
 }
 
 Transit draw_degradation(const Degradation& degradation, RandomEngine& random) {
