@@ -62,3 +62,13 @@ of 1.1 s; the timeout now grows with the delay that is in force.
 - With a paused watchdog, the daemon kept renewing until the timer reset the host. At an 8 s lease it
   was revoked after 13.7 s, and it received a placement after its reset. The daemon now stops renewing.
 - The stream storm above.
+
+## When a lab is ready
+
+A test of `doctor` failed once: a daemon's first lease report precedes some peers' first renewal, and
+named them as silent in 7 of 32 starts. We first made no peer silent during a daemon's first renewal
+interval. That broke 13 system tests. The lab had relied on "no silent host" to know that the leader
+had heard everyone, and the leader places nothing on a host that it has not heard, so all VMs went to
+two of five hosts. We dropped that change. The lab now waits until the leader has each host's lease
+slack and the first host hears all others: 0 of 32. For up to one renewal interval after its start, a
+daemon can still list a healthy peer as silent.
