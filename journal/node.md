@@ -53,3 +53,9 @@ leader sends each entry to 1,000 voters. Zstandard at level 1, on entries from 5
 | Inventory | 78,078 B | 2,795 B |
 | Placements | 44,683 B | 6,868 B |
 | A batch of reports | 17,785 B | 3,518 B |
+
+## Confirming a power-off
+
+`host confirm-off` is refused unless the host is silent. A system test failed once because a follower
+listed the host as silent before the leader's next lease report did. The leader now holds such a
+request for up to 1.5 s before it refuses; the test is unchanged.

@@ -11,6 +11,8 @@ namespace {
 
 // Bounds the requests that a Revoke or Fenced can wait behind.
 constexpr std::uint64_t kMaxUncommittedEntryCount = 8192;
+// Another host can list a peer as silent one renewal interval before the leader does.
+constexpr std::int64_t kSilenceWaitMs = 1500;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ void RequestQueue::add_request(HostId origin, node_pb::Proposal proposal,
   const auto [seen, is_new] = seen_requests_.try_emplace(key);
   if (is_new || QFENCE_MUTANT("node_duplicate_request_appended")) {
     expiries_.emplace_back(proposal.expiry_cluster_time_ms(), key);
-    queue_.push_back({origin, std::move(proposal)});
+    queue_.push_back({origin, std::move(proposal), cluster_time_ms});
   } else if (seen->second) {
     refusals_.emplace_back(origin, *seen->second);
   }
@@ -58,6 +60,10 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
   } else if (!find_earlier_outcome(log.get_state().get_data(), entry)) {
     // Not for a retry, which must get its first outcome and not a refusal.
     status = prepare_request(log.get_state(), health, *entry.mutable_commands(0));
+    if (!status && entry.commands(0).has_confirm_powered_off() &&
+        times.cluster_time_ms < request.arrival_cluster_time_ms + kSilenceWaitMs) {
+      return false;
+    }
   }
   if (status) {
     status = log.append_request(entry, times);

@@ -32,6 +32,7 @@ class RequestQueue {
   struct Request {
     HostId origin;
     node_pb::Proposal proposal;
+    std::int64_t arrival_cluster_time_ms = 0;
   };
 
   // Returns false if the request must wait.
