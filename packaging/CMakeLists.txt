@@ -3,11 +3,12 @@
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY examples prometheus DESTINATION ${CMAKE_INSTALL_DATADIR}/qfence)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(FILES debian/copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 configure_file(install_documentation.cmake.in install_documentation.cmake @ONLY)
 install(SCRIPT ${CMAKE_CURRENT_BINARY_DIR}/install_documentation.cmake)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "qfence maintainers <root@localhost>")
+set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/set_maintainer.cmake)
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "high-availability manager for virtual machines")
 set(CPACK_PACKAGE_DESCRIPTION
     "Restarts the VMs of crashed or cut-off hosts on the surviving hosts, using

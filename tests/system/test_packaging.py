@@ -28,7 +28,8 @@ def package_path(tmp_path_factory, worker_id):
     with open(directory / "package.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not any(directory.glob("*.deb")):
-            run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory)
+            run_command("cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", directory,
+                        env=os.environ | {"DEBFULLNAME": "Test", "DEBEMAIL": "test@example.org"})
     (path,) = directory.glob("qfence_*.deb")
     return path
 
@@ -86,6 +87,12 @@ def test_maintainer_scripts_stop_the_watchdog_only_on_removal(package_prefix, tm
     output = run_command(package_prefix.parent / "DEBIAN" / script, argument,
                          env={"PATH": str(tmp_path)})
     assert output.splitlines() == expected_calls
+
+
+def test_package_names_its_builder_and_has_a_copyright_file(package_path, package_prefix):
+    maintainer = run_command("dpkg-deb", "--field", package_path, "Maintainer")
+    assert maintainer == "Test <test@example.org>\n"
+    assert (package_prefix / "share/doc/qfence/copyright").read_text()
 
 
 def test_systemd_accepts_the_units(package_prefix):
