@@ -45,6 +45,19 @@ Status follow_events(Invocation& invocation, const Json& recent) {
   }
 }
 
+// An unknown name is no error: it may be that of a VM or host that was removed, or will be added.
+void warn_about_unknown_names(Invocation& invocation) {
+  for (const std::string noun : {"vm", "host"}) {
+    if (const std::string name = invocation.get_string("--" + noun); !name.empty()) {
+      const Result<Json> resource = invocation.fetch_json(
+          {.target = fmt::format("/v1/{}s/{}?stale=true", noun, encode_url_component(name))});
+      if (!resource && resource.error().code == ErrorCode::kNotFound) {
+        print_notice("warning: " + resource.error().message);
+      }
+    }
+  }
+}
+
 Status show_events(Invocation& invocation) {
   // Events come from one host's memory, so prefer a host in the majority.
   const Result<Json> status = fetch_freshest_status(invocation);
@@ -57,6 +70,10 @@ Status show_events(Invocation& invocation) {
   QFENCE_RETURN_IF_ERROR(recent);
   if (recent->at("has_gap")) {
     print_notice("warning: the oldest of the requested events are no longer in this host's memory");
+  }
+  if (recent->at("events").empty()) {
+    warn_about_unknown_names(invocation);
+    print_notice("no recent event matches");
   }
   if (invocation.has_argument("--follow")) {
     return follow_events(invocation, *recent);

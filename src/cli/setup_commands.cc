@@ -121,8 +121,9 @@ Status rotate_keys(Invocation& invocation) {
   const Result<ClientConfig> config = invocation.load_config();
   QFENCE_RETURN_IF_ERROR(config);
   const Result<RotationResult> result =
-      invocation.has_argument("--ca") ? replace_authority(*config)
-                                      : rotate_host_keys(*config, invocation.get_list("HOST"));
+      invocation.has_argument("--ca")
+          ? replace_authority(*config, print_notice)
+          : rotate_host_keys(*config, invocation.get_list("HOST"), print_notice);
   QFENCE_RETURN_IF_ERROR(result);
   if (!result->failures.empty()) {
     return make_error(ErrorCode::kUnknownOutcome,

@@ -1,6 +1,7 @@
 #include "setup/key_rotation.h"
 
 #include "setup/credential_client.h"
+#include "system/clock.h"
 #include "system/files.h"
 
 namespace qfence {
@@ -10,6 +11,7 @@ using HostEntry = security_pb::KeyInventory::Entry;
 using RotationStep = std::function<Status(ApiClient&, const HostEntry&)>;
 
 constexpr Duration kHostTimeout = 15s;
+constexpr Duration kReportInterval = 2s;
 
 Status install_new_key(const CertificateAuthority& authority, ApiClient& client,
                        const HostEntry& host) {
@@ -36,16 +38,32 @@ RotationStep make_request_step(const char* method, const char* target) {
   };
 }
 
-RotationResult rotate_hosts(ClientConfig config, const CertificateAuthority& authority,
-                            std::vector<HostEntry> hosts) {
-  // Every host accepts a key before its owner uses it, and stops using it before it is revoked.
+// Every host accepts a key before its owner uses it, and stops using it before it is revoked.
+std::vector<std::pair<const char*, RotationStep>> make_rotation_steps(
+    const CertificateAuthority& authority) {
   const RotationStep catch_up = make_request_step("GET", "/v1/settings");
-  const std::vector<RotationStep> steps{std::bind_front(install_new_key, authority), catch_up,
-                                        make_request_step("POST", "/v1/keys/activate"), catch_up,
-                                        make_request_step("POST", "/v1/keys/retire")};
+  return {{"install the new keys", std::bind_front(install_new_key, authority)},
+          {"replicate the new keys", catch_up},
+          {"activate the new keys", make_request_step("POST", "/v1/keys/activate")},
+          {"verify each host's quorum", catch_up},
+          {"revoke the old keys", make_request_step("POST", "/v1/keys/retire")}};
+}
+
+RotationResult rotate_hosts(ClientConfig config, const CertificateAuthority& authority,
+                            std::vector<HostEntry> hosts, const RotationReporter& report_progress) {
+  const auto steps = make_rotation_steps(authority);
   RotationResult result;
-  for (const RotationStep& run_step : steps) {
+  for (std::size_t step_index = 0; step_index < steps.size(); ++step_index) {
+    MonotonicTime next_report_time = read_monotonic_time();
+    std::size_t host_number = 0;
     std::erase_if(hosts, [&](const HostEntry& host) {
+      const auto& [description, run_step] = steps[step_index];
+      ++host_number;
+      if (const MonotonicTime now = read_monotonic_time(); now >= next_report_time) {
+        next_report_time = now + kReportInterval;
+        report_progress(fmt::format("step {} of {}, {}: host {} of {}", step_index + 1,
+                                    steps.size(), description, host_number, hosts.size()));
+      }
       config.endpoints = {host.api_address()};
       ApiClient client(config, kHostTimeout);
       const Status status = host.is_silent() ? make_error(ErrorCode::kNoQuorum, "it is silent")
@@ -80,7 +98,8 @@ Result<CertificateAuthority> load_or_generate_successor(const CertificateAuthori
 }  // namespace
 
 Result<RotationResult> rotate_host_keys(const ClientConfig& config,
-                                        const std::vector<std::string>& host_names) {
+                                        const std::vector<std::string>& host_names,
+                                        const RotationReporter& report_progress) {
   const Result<CertificateAuthority> authority = load_authority(config.ca_key_file);
   QFENCE_RETURN_IF_ERROR(authority);
   ApiClient client(config);
@@ -96,10 +115,11 @@ Result<RotationResult> rotate_host_keys(const ClientConfig& config,
   std::erase_if(hosts, [&](const HostEntry& host) {
     return !host_names.empty() && std::ranges::count(host_names, host.name()) == 0;
   });
-  return rotate_hosts(config, *authority, std::move(hosts));
+  return rotate_hosts(config, *authority, std::move(hosts), report_progress);
 }
 
-Result<RotationResult> replace_authority(const ClientConfig& config) {
+Result<RotationResult> replace_authority(const ClientConfig& config,
+                                         const RotationReporter& report_progress) {
   const Result<CertificateAuthority> authority = load_authority(config.ca_key_file);
   QFENCE_RETURN_IF_ERROR(authority);
   ApiClient client(config);
@@ -114,8 +134,8 @@ Result<RotationResult> replace_authority(const ClientConfig& config) {
     QFENCE_RETURN_IF_ERROR(check_authority(*authority, *inventory));
     QFENCE_RETURN_IF_ERROR(set_trusted_authorities(client, inventory->ca_pem() + successor_pem));
   }
-  RotationResult result =
-      rotate_hosts(config, *successor, {inventory->hosts().begin(), inventory->hosts().end()});
+  RotationResult result = rotate_hosts(
+      config, *successor, {inventory->hosts().begin(), inventory->hosts().end()}, report_progress);
 
   inventory = fetch_key_inventory(client);
   QFENCE_RETURN_IF_ERROR(inventory);

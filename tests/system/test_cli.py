@@ -168,6 +168,18 @@ def test_rules_settings_arming_tokens_and_audit(start_lab, tmp_path):
     assert read_json(lab, "cluster backup", path)["byte_count"] == path.stat().st_size > 0
 
 
+def test_events_warn_about_an_unknown_name(direct_cluster):
+    direct_cluster.start_new_cluster(1)
+    for option in ("--vm", "--host"):
+        result = run_cli(direct_cluster, f"events {option} absent")
+        assert "absent does not exist" in result.stderr and not result.stdout
+    run_cli(direct_cluster, "vm add db --memory-mib 1 --vcpus 1")
+    assert run_cli(direct_cluster, "events --vm db --host h1").stderr == "no recent event matches\n"
+    run_cli(direct_cluster, "vm remove db --wait")
+    result = run_cli(direct_cluster, "events --vm db")
+    assert "removed" in result.stdout and not result.stderr
+
+
 def test_event_stream_survives_the_loss_of_its_host(start_lab):
     lab = start_lab(make_small_fleet())
     with run_program("qfence", "events", "--follow", "--json", "--vm", "vm-3", "--config",

@@ -143,6 +143,7 @@ def test_rotation_stops_no_vm_and_recovery_works_afterwards(start_lab):
     for arguments in ([], ["--ca"]):
         result = lab.run_cli("cluster", "rotate-keys", *arguments)
         assert result.stdout == "Rotated the keys of 5 hosts.\n", result.stderr
+        assert "step 5 of 5, revoke the old keys: host 1 of 5" in result.stderr
     lost_vms = {name for name, vm in lab.get_vms().items() if vm["host"] == "r1-h1"}
     lab.inject("crash", hosts=["r1"])
     wait_until(lambda: all(vm["state"] == "running" and vm["host"] != "r1-h1"
