@@ -111,7 +111,8 @@ Result<Json> send_change(Invocation& invocation, const Change& change) {
   if (response) {
     invocation.record_stored_change(response->at("revision"));
   } else if (response.error().code == ErrorCode::kUnknownOutcome && change.is_repeatable) {
-    response.error().message += "; to settle it, repeat the command with --idempotency-key " + *key;
+    response.error().message +=
+        "; to determine the outcome, repeat the command with --idempotency-key " + *key;
   }
   return response;
 }

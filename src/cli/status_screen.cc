@@ -147,7 +147,7 @@ std::string describe_headroom(const Json& headroom, const char* domain) {
                             : "",
       worst.at("loses_quorum")
           ? "no quorum would remain"
-          : fmt::format("no room for {} ({}, {})", format_count(worst.at("vm_count"), "VM"),
+          : fmt::format("no capacity for {} ({}, {})", format_count(worst.at("vm_count"), "VM"),
                         format_memory(worst.at("memory_mib")),
                         format_count(worst.at("vcpus"), "vCPU")));
 }

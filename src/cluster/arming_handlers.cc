@@ -74,7 +74,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::AcknowledgeArmi
   }
   transaction.emit_host_event(
       may_be_disarmed ? ClusterEventKind::kHostDisarmed : ClusterEventKind::kHostArmed, host.id,
-      command.is_abandoned() ? "its watchdog verified that the incarnation's VMs are gone" : "");
+      command.is_abandoned() ? "its watchdog verified that the incarnation's VMs have exited" : "");
   return {};
 }
 

@@ -87,7 +87,7 @@ Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
                     "cannot {} VM {}: no other online host that its rules permit has "
                     "memory_mib={} and vcpus={} free{}",
                     request.get_verb(), request.vm, vm.spec->memory_mib(), vm.spec->vcpus(),
-                    vms.size() > 1 ? ", plus room for its affinity group" : "");
+                    vms.size() > 1 ? ", plus capacity for its affinity group" : "");
 }
 
 Result<Move> prepare_move(const ClusterState& state, const MoveRequest& request) {

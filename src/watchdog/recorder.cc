@@ -86,7 +86,7 @@ void WatchdogRecorder::record_phase(const WatchdogStatus& status, bool is_shutti
     append_event("vms_stopped", reason);
     store_fence_reason(reason);
   } else if (has_entered(kStopping)) {
-    store_fence_reason(reason + "; the host was reset before its VMs were verified to be gone");
+    store_fence_reason(reason + "; the host was reset before the exit of its VMs was verified");
   } else if (has_entered(kFrozen)) {
     append_event("frozen", "no majority of the voters renewed the lease in time");
   } else if (has_entered(kLeased) && status_.phase == kFrozen) {

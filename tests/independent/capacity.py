@@ -51,7 +51,7 @@ def find_admission(evidence, vm):
 
 
 def find_demand_time_ns(evidence, vm):
-    """Returns the time by which the cluster must have known that `vm` needs room."""
+    """Returns the time by which the cluster must have known that `vm` needs capacity."""
     # It needs up to half a lease to notice a failure.
     return max([0, *(instance.last_attempt_ns + evidence.lease_ns // 2
                      for instance in evidence.instances_by_vm[vm]),
@@ -60,7 +60,7 @@ def find_demand_time_ns(evidence, vm):
 
 
 def check_queue(evidence, timeline):
-    """A queued VM fits nowhere, and no plan gave room that it fitted to lower priorities."""
+    """A queued VM fits nowhere, and no plan gave capacity that it fitted to lower priorities."""
     for vm in evidence.final_vms.values():
         if vm["state"] == "queued" and not vm["reason"]:
             yield f"{vm['name']} is queued without a reason"
@@ -70,7 +70,7 @@ def check_queue(evidence, timeline):
         hosts = {row.vm: row.host for row in evidence.placements if row.revision <= revision}
         return group_rows(hosts, hosts.get)
 
-    def has_room(host, vms):
+    def has_capacity(host, vms):
         return all(sum(evidence.vms[vm][resource] for vm in vms) <= evidence.hosts[host][resource]
                    for resource in RESOURCES)
 
@@ -79,14 +79,14 @@ def check_queue(evidence, timeline):
         residents = set(get_residents(evidence.final["revision"])[host])
         admissions = [find_admission(evidence, vm) for vm in residents]
         for vm in queue:
-            if has_room(host, residents | {vm}):
+            if has_capacity(host, residents | {vm}):
                 yield f"{vm} is queued although it fits on {host}"
                 continue
             demand_ns, priority = find_demand_time_ns(evidence, vm), evidence.vms[vm]["priority"]
             later_rows = (row for row in admissions if row.host == host and row.time_ns > demand_ns
                           and evidence.vms[row.vm]["priority"] < priority)
             for revision, rows in group_rows(later_rows, lambda row: row.revision).items():
-                if all(has_room(host, {vm, *vms} - {row.vm for row in rows})
+                if all(has_capacity(host, {vm, *vms} - {row.vm for row in rows})
                        for vms in (residents, get_residents(revision)[host])):
-                    yield (f"{vm} is queued because revision={revision} gave its room on {host} "
-                           "to lower priorities")
+                    yield (f"{vm} is queued because revision={revision} gave its capacity on "
+                           f"{host} to lower priorities")
