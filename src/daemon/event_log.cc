@@ -53,18 +53,23 @@ void EventLog::record_instance_report(const InstanceReport& report, const Cluste
 
 void EventLog::record_lease_report(const LeaseReport& previous, const LeaseReport& report,
                                    const ClusterState& state) {
-  const auto record_additions = [&](std::string_view stage, auto list) {
+  const auto record_additions = [&](std::string_view stage, auto list, auto is_due) {
     for (const auto& entry : report.*list) {
       const Host* host = state.find_host(entry.host);
-      if (host != nullptr && std::ranges::none_of(previous.*list, [&](const auto& other) {
-            return other.host == entry.host && other.incarnation == entry.incarnation;
+      if (host != nullptr && is_due(entry, report) &&
+          std::ranges::none_of(previous.*list, [&](const auto& other) {
+            return other.host == entry.host && other.incarnation == entry.incarnation &&
+                   is_due(other, previous);
           })) {
         add_row("stage", {{"stage", stage}, {"host", host->get_name()}});
       }
     }
   };
-  record_additions("revoke_proposed", &LeaseReport::revocable);
-  record_additions("fence_proposed", &LeaseReport::fenceable);
+  record_additions("revoke_proposed", &LeaseReport::revocable, [](const auto&...) { return true; });
+  record_additions("fence_proposed", &LeaseReport::fenceable,
+                   [](const FenceableIncarnation& entry, const LeaseReport& source) {
+                     return entry.fence_time <= source.time;
+                   });
 }
 
 void EventLog::flush_rows() {

@@ -104,8 +104,8 @@ void FenceProver::update_fence_times() {
 std::vector<FenceableIncarnation> FenceProver::find_fenceable(MonotonicTime now) const {
   std::vector<FenceableIncarnation> fenceable;
   for (const auto& [host, proof] : proofs_) {
-    if (proof.fence_time <= now && context_.is_leader()) {
-      fenceable.push_back({host, proof.incarnation});
+    if (proof.fence_time - kFenceLookahead <= now && context_.is_leader()) {
+      fenceable.push_back({host, proof.incarnation, proof.fence_time});
     }
   }
   return fenceable;
@@ -114,8 +114,8 @@ std::vector<FenceableIncarnation> FenceProver::find_fenceable(MonotonicTime now)
 MonotonicTime FenceProver::find_next_fence_time(MonotonicTime now) const {
   MonotonicTime next_time = kDistantFuture;
   for (const auto& [host, proof] : proofs_) {
-    if (proof.fence_time > now) {
-      next_time = std::min(next_time, proof.fence_time);
+    for (const MonotonicTime time : {proof.fence_time - kFenceLookahead, proof.fence_time}) {
+      next_time = time > now ? std::min(next_time, time) : next_time;
     }
   }
   return next_time;

@@ -25,7 +25,7 @@ class FenceProver {
   void update_fence_times();
 
   std::vector<FenceableIncarnation> find_fenceable(MonotonicTime now) const;
-  // The earliest fence time after `now`.
+  // The earliest fence time, or start of its lookahead, after `now`.
   MonotonicTime find_next_fence_time(MonotonicTime now) const;
 
  private:

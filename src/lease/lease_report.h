@@ -33,9 +33,14 @@ struct RevocableIncarnation {
   bool operator==(const RevocableIncarnation&) const = default;
 };
 
+// A complete fence proof is reported this long before its fence_time, so the leader can prepare.
+constexpr Duration kFenceLookahead = 1s;
+
 struct FenceableIncarnation {
   HostId host;
   Incarnation incarnation;
+  // When its deadline and the fence margin have passed, in this host's clock. Never increases.
+  MonotonicTime fence_time;
 
   bool operator==(const FenceableIncarnation&) const = default;
 };
@@ -52,7 +57,7 @@ struct LeaseReport {
 
   // Set on the leader only. An entry stays until the view shows the incarnation revoked or fenced.
   std::vector<RevocableIncarnation> revocable;  // A majority knows of no usable lease.
-  std::vector<FenceableIncarnation> fenceable;  // Its deadline and the fence margin have passed.
+  std::vector<FenceableIncarnation> fenceable;  // Fenced must not commit before fence_time.
 };
 
 }  // namespace qfence

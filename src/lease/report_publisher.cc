@@ -22,7 +22,7 @@ void LeaseReportPublisher::handle_voter_report(HostId voter, const lease_pb::Vot
 }
 
 bool LeaseReportPublisher::update_decisions(MonotonicTime now) {
-  bool has_changed = false;
+  bool has_changed = now >= next_fence_time_;
   if (now >= next_evaluation_time_) {
     last_evaluation_time_ = now;
     next_evaluation_time_ = kDistantFuture;

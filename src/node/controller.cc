@@ -112,9 +112,9 @@ void Controller::add_revocations(const std::vector<RevocableIncarnation>& revoca
 
 bool Controller::add_fences(const LeaseReport& report, std::int64_t cluster_time_ms) {
   const std::size_t initial_count = commands_.size();
-  for (const auto& [id, incarnation] : report.fenceable) {
+  for (const auto& [id, incarnation, fence_time] : report.fenceable) {
     const Host* host = find_incarnation(id, incarnation);
-    if (host != nullptr && host->may_be_fenced(cluster_time_ms)) {
+    if (fence_time <= report.time && host != nullptr && host->may_be_fenced(cluster_time_ms)) {
       cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
       fenced.set_host(id.get_value());
       fenced.set_incarnation(incarnation.get_value());

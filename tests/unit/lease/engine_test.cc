@@ -110,7 +110,7 @@ class LeaseEngineTest : public testing::Test {
     for (const MonotonicTime start = now; now - start < 60s; now = engine.get_next_wakeup()) {
       const auto report = engine.take_output(now).report;
       if (report && !report->fenceable.empty()) {
-        return now - start;
+        return std::max(now, report->fenceable.front().fence_time) - start;
       }
     }
     return std::nullopt;

@@ -176,7 +176,9 @@ void LeaseCluster::send_datagram(HostId from, LeaseDatagram datagram) {
 }
 
 void LeaseCluster::commit_decisions(const LeaseReport& report) {
-  if (report.revocable.empty() && report.fenceable.empty()) {
+  std::vector<FenceableIncarnation> due_fences = report.fenceable;
+  std::erase_if(due_fences, [&](const auto& fenceable) { return fenceable.fence_time > now_; });
+  if (report.revocable.empty() && due_fences.empty()) {
     return;
   }
   change_view([&](LeaseView& view) {
@@ -185,7 +187,7 @@ void LeaseCluster::commit_decisions(const LeaseReport& report) {
       view.hosts[id.get_value()] = {incarnation, IncarnationState::kRevoked, incarnation,
                                     incarnation};
     }
-    for (const FenceableIncarnation& fenceable : report.fenceable) {
+    for (const FenceableIncarnation& fenceable : due_fences) {
       Host& host = hosts_[fenceable.host.get_value()];
       QFENCE_CHECK(!host.lease || host.lease->deadline + kFenceMargin <= now_,
                    "host {} is fenced before its deadline and the margin", fenceable.host);
