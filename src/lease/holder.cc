@@ -32,7 +32,7 @@ void LeaseHolder::handle_view(const LeaseView& previous, MonotonicTime now) {
   }
 }
 
-lease_pb::Renewal LeaseHolder::start_renewal(MonotonicTime now) {
+lease_pb::Renewal LeaseHolder::start_renewal(bool requests_lease, MonotonicTime now) {
   while (!renewals_.empty() && now - renewals_.front().send_time > context_.timers.lease) {
     renewals_.pop_front();
     ++first_sequence_;
@@ -43,7 +43,7 @@ lease_pb::Renewal LeaseHolder::start_renewal(MonotonicTime now) {
   renewal.set_run_id(context_.get_run_id());
   renewal.set_sequence(first_sequence_ + renewals_.size());
   const Incarnation incarnation =
-      context_.view->watchdog.is_unresponsive ? Incarnation() : incarnation_;
+      requests_lease && !context_.view->watchdog.is_unresponsive ? incarnation_ : Incarnation();
   renewal.set_incarnation(incarnation.get_value());
   if (const auto& abandoned = context_.view->watchdog.abandoned_lease) {
     renewal.set_abandoned_incarnation(abandoned->incarnation.get_value());

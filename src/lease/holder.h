@@ -23,8 +23,9 @@ class LeaseHolder {
   explicit LeaseHolder(const LeaseContext& context) : context_(context) {}
 
   void handle_view(const LeaseView& previous, MonotonicTime now);
-  // Returns the next renewal, without health or routing fields.
-  lease_pb::Renewal start_renewal(MonotonicTime now);
+  // Returns the next renewal, without health or routing fields. It is only a heartbeat unless
+  // `requests_lease`.
+  lease_pb::Renewal start_renewal(bool requests_lease, MonotonicTime now);
   // Empty if the renewal belongs to another run of the daemon, or is older than any lease.
   std::optional<SentRenewal> find_renewal(std::uint64_t run_id, std::uint64_t sequence) const;
   void record_grant(HostId voter, const SentRenewal& renewal, const lease_pb::GrantTerms& terms,

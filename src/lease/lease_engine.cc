@@ -186,7 +186,7 @@ class LeaseEngine::Implementation {
   VoterContact contact_{context_};
   PeerHealth peers_{context_};
   LeaseHolder holder_{context_};
-  RenewalSender sender_{context_, holder_, contact_};
+  RenewalSender sender_{context_, holder_, contact_, peers_};
   RenewalCollector collector_{context_};
   LeaseGrantor grantor_{context_};
   VoterReporter reporter_{context_, grantor_};

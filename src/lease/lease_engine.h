@@ -30,8 +30,8 @@ struct LeaseDatagram {
 struct [[nodiscard]] LeaseOutput {
   std::optional<LeaseExtension> extension;  // For the watchdog.
   std::vector<LeaseDatagram> datagrams;
-  // For the node. Set at once if `revocable`, `fenceable` or the quorum changed, and otherwise
-  // about once in each renewal interval.
+  // For the node. Set at once if `revocable`, `fenceable` or the quorum changed or a silent host
+  // returned, and otherwise about once in each renewal interval.
   std::shared_ptr<const LeaseReport> report;
 };
 

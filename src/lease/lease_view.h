@@ -44,6 +44,7 @@ struct LeaseHostView {
   std::uint32_t rack_index = 0;  // Equal for the hosts of one rack. Spreads the collectors.
   // Its acknowledgement of the latest arm is not committed, so it may run without a lease.
   bool may_be_disarmed = false;
+  std::uint64_t join_token = 0;  // Of `incarnation`.
 
   bool operator==(const LeaseHostView&) const = default;
 };

@@ -7,11 +7,14 @@ namespace {
 
 // The divisors are the largest encoded sizes of one element.
 constexpr std::size_t kMaxQueryHosts = kLeasePayloadBytes / 3;
-constexpr std::size_t kMaxReplyEntries = kLeasePayloadBytes / 35;
+constexpr std::size_t kMaxReplyEntries = kLeasePayloadBytes / 46;
+// The time for a host to learn of its join, which a congested log stream can delay regardless of
+// the lease length. A failure, this timeout and the fence take 106 s at the default lease.
+constexpr Duration kJoinTimeout = 60s;
 
 }  // namespace
 
-// A host that just joined, or that this run has had no time to hear, is not silent.
+// A host that just joined is not silent.
 void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
   const LeaseView& view = *context_.view;
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
@@ -20,9 +23,20 @@ void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
       Peer& peer = peers_[host];
       peer.holds_lease = claims_lease(host, now);
       peer.was_heard &= now - peer.heard_time < context_.timers.silence_timeout;
-      peer.heard_time = now;
+      peer.join_time = now;
+      set_heard_time(peer, now);
     }
   }
+}
+
+// This run must have had time to hear the host. The view is no evidence, because it may be stale.
+bool PeerHealth::is_silent(const Peer& peer, MonotonicTime now) const {
+  return now - std::max(peer.heard_time, context_.start_time) >= context_.timers.silence_timeout;
+}
+
+void PeerHealth::set_heard_time(Peer& peer, MonotonicTime time) {
+  return_count_ += is_silent(peer, time) ? 1 : 0;
+  peer.heard_time = time;
 }
 
 void PeerHealth::detect_stall(MonotonicTime now) {
@@ -38,7 +52,7 @@ void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime t
   Peer& peer = peers_[host];
   peer.was_heard |= time > backlog_end_time_;
   if (time >= peer.heard_time) {
-    peer.heard_time = time;
+    set_heard_time(peer, time);
     peer.holds_lease = holds_lease;
   }
 }
@@ -47,10 +61,22 @@ void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health,
                                MonotonicTime time) {
   record_heartbeat(host, health.holds_lease(), time);
   Peer& peer = peers_[host];
-  if (time >= peer.health_time) {
-    peer.health_time = time;
-    peer.health = health;
+  if (time < peer.health_time) {
+    return;
   }
+  peer.health_time = time;
+  peer.health = health;
+  const bool awaits_incarnation =
+      health.pending_join_token() != 0 &&
+      health.pending_join_token() == context_.view->get_host(host).join_token &&
+      time - peer.join_time < kJoinTimeout;
+  if ((awaits_incarnation || health.awaits_first_lease()) && !health.lacks_quorum()) {
+    peer.joining_announcement_time = time;
+  }
+}
+
+bool PeerHealth::was_joining_since(HostId host, MonotonicTime time) const {
+  return peers_.get_value(host).joining_announcement_time > time;
 }
 
 bool PeerHealth::has_recent_health(HostId host, MonotonicTime now) const {
@@ -132,7 +158,7 @@ LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) co
   // Relayed health is up to three intervals old.
   const bool is_health_current = now - peer.health_time < 4 * context_.timers.renewal_interval;
   LeaseHostReport report{
-      .is_silent = now - peer.heard_time >= timeout,
+      .is_silent = is_silent(peer, now),
       .is_presumed_alive = !peer.was_heard,
       .lacks_quorum = peer.health.lacks_quorum() && peer.heard_time - peer.health_time < timeout,
       .renews_promptly = peer.health.renews_promptly() && is_health_current,

@@ -29,6 +29,11 @@ class PeerHealth {
 
   // True if the host announced a usable lease within the last two renewal intervals.
   bool claims_lease(HostId host, MonotonicTime now) const;
+  // True if the host announced after `time` that it reaches a majority, and that it waits for the
+  // log entry of its join or for its first lease.
+  bool was_joining_since(HostId host, MonotonicTime time) const;
+  // Increases whenever a silent host is heard again or joins.
+  std::uint64_t get_return_count() const { return return_count_; }
   std::size_t count_voters_heard_since(MonotonicTime time) const;
   // Leaves estimated_fence_time empty.
   LeaseHostReport build_host_report(HostId host, MonotonicTime now) const;
@@ -40,8 +45,12 @@ class PeerHealth {
     bool holds_lease = false;
     lease_pb::HostHealth health;
     MonotonicTime health_time = kDistantPast;
+    MonotonicTime join_time = kDistantPast;  // When a view first showed its incarnation.
+    MonotonicTime joining_announcement_time = kDistantPast;
   };
 
+  bool is_silent(const Peer& peer, MonotonicTime now) const;
+  void set_heard_time(Peer& peer, MonotonicTime time);
   bool has_recent_health(HostId host, MonotonicTime now) const;
   // Keeps a random run of at most `limit` hosts, so that repeated messages cover all of them.
   void truncate_hosts(std::vector<HostId>& hosts, std::size_t limit);
@@ -49,6 +58,7 @@ class PeerHealth {
   LeaseContext& context_;
   std::minstd_rand random_;
   HostTable<Peer> peers_;
+  std::uint64_t return_count_ = 0;
   MonotonicTime activity_time_ = kDistantFuture;
   // A datagram read until then may have waited in the socket for the whole of the last stall.
   MonotonicTime backlog_end_time_ = kDistantPast;

@@ -5,10 +5,11 @@
 namespace qfence {
 
 RenewalSender::RenewalSender(LeaseContext& context, LeaseHolder& holder,
-                             const VoterContact& contact)
+                             const VoterContact& contact, const PeerHealth& peers)
     : context_(context),
       holder_(holder),
       contact_(contact),
+      peers_(peers),
       collectors_(context),
       probe_(context) {}
 
@@ -83,6 +84,15 @@ bool RenewalSender::lacks_quorum(MonotonicTime now) const {
          !contact_.get_contact_start(now);
 }
 
+// A frozen host never abandons its incarnation, so each grant that it requests and cannot receive
+// postpones its fence. No delay that a lease survives hides a majority for half of that lease.
+bool RenewalSender::should_request_lease(MonotonicTime now) const {
+  const MonotonicTime oldest_time = now - context_.timers.get_usable_lease() / 2;
+  return !context_.view->pauses_on_lease_loss ||
+         std::max(contact_.get_progress_time(), context_.start_time) >= oldest_time ||
+         peers_.count_voters_heard_since(oldest_time) >= context_.view->committed.get_majority();
+}
+
 void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now) {
   if (now >= get_overdue_time() || contact_.get_round_trip() > context_.timers.renewal_interval) {
     slow_renewal_time_ = now;
@@ -91,6 +101,11 @@ void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now)
   health.set_renews_promptly(health.holds_lease() &&
                              now - slow_renewal_time_ > context_.timers.silence_timeout);
   health.set_lacks_quorum(lacks_quorum(now));
+  const WatchdogStatus& watchdog = context_.view->watchdog;
+  health.set_pending_join_token(watchdog.phase == WatchdogPhase::kUnbound ? watchdog.join_token
+                                                                          : 0);
+  health.set_awaits_first_lease(watchdog.phase == WatchdogPhase::kBound &&
+                                !watchdog.is_unresponsive && holder_.is_acquiring(now));
   health.set_applied_index(context_.applied_index.get_value());
   if (const std::optional<Duration> slack = holder_.get_smallest_slack()) {
     health.set_smallest_slack_ms(encode_milliseconds(*slack));
@@ -100,7 +115,8 @@ void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now)
 std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   // A recovery is announced at once: until then, voters suspect the host and it gets no VMs.
   const bool has_recovered = (!has_announced_lease_ && holder_.holds_lease(now)) ||
-                             (!has_announced_quorum_ && !lacks_quorum(now));
+                             (!has_announced_quorum_ && !lacks_quorum(now)) ||
+                             (!has_requested_lease_ && should_request_lease(now));
   if (now < get_next_wakeup() && !has_recovered) {
     return {};
   }
@@ -108,9 +124,10 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   due_time_ = now + choose_interval(now);
   has_announced_quorum_ = !lacks_quorum(now);
   has_announced_lease_ = holder_.holds_lease(now);
+  has_requested_lease_ = should_request_lease(now);
 
   lease_pb::Datagram datagram;
-  *datagram.mutable_renewal() = holder_.start_renewal(now);
+  *datagram.mutable_renewal() = holder_.start_renewal(has_requested_lease_, now);
   fill_health(*datagram.mutable_renewal()->mutable_health(), now);
   if (context_.uses_aggregated_rounds()) {
     return send_aggregated_renewal(std::move(datagram), now);

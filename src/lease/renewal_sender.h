@@ -3,6 +3,7 @@
 #include "lease/collector_selector.h"
 #include "lease/context.h"
 #include "lease/holder.h"
+#include "lease/peer_health.h"
 #include "lease/reachability_probe.h"
 #include "lease/voter_contact.h"
 
@@ -11,7 +12,8 @@ namespace qfence {
 // Decides when this host sends a renewal, and to whom.
 class RenewalSender {
  public:
-  RenewalSender(LeaseContext& context, LeaseHolder& holder, const VoterContact& contact);
+  RenewalSender(LeaseContext& context, LeaseHolder& holder, const VoterContact& contact,
+                const PeerHealth& peers);
 
   void handle_view(const LeaseView& previous, MonotonicTime now);
   void record_peer_datagram(MonotonicTime now);
@@ -28,6 +30,7 @@ class RenewalSender {
   Duration choose_interval(MonotonicTime now) const;
   MonotonicTime get_overdue_time() const;
   bool lacks_quorum(MonotonicTime now) const;
+  bool should_request_lease(MonotonicTime now) const;
   void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
   std::vector<HostId> select_all_to_all_recipients(MonotonicTime now);
   std::vector<HostId> omit_surplus_voters(MonotonicTime now);
@@ -37,6 +40,7 @@ class RenewalSender {
   LeaseContext& context_;
   LeaseHolder& holder_;
   const VoterContact& contact_;
+  const PeerHealth& peers_;
   CollectorSelector collectors_;
   ReachabilityProbe probe_;
 
@@ -50,6 +54,7 @@ class RenewalSender {
   bool is_broadcast_deferred_ = false;
   bool has_announced_lease_ = false;
   bool has_announced_quorum_ = false;
+  bool has_requested_lease_ = true;
   bool bypasses_collectors_ = false;
 };
 

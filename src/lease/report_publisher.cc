@@ -5,6 +5,8 @@ namespace {
 
 // Batches the evaluation of reports, which all voters send at about the same time.
 constexpr Duration kEvaluationInterval = 10ms;
+// Limits the rate of the reports that announce the return of a silent host.
+constexpr Duration kReturnReportInterval = 50ms;
 
 }  // namespace
 
@@ -46,6 +48,11 @@ Duration LeaseReportPublisher::get_contact_timeout() const {
   return context_.timers.contact_timeout + contact_.get_round_trip() + failover_time;
 }
 
+MonotonicTime LeaseReportPublisher::get_return_report_time() const {
+  return peers_.get_return_count() == reported_return_count_ ? kDistantFuture
+                                                             : report_time_ + kReturnReportInterval;
+}
+
 std::shared_ptr<const LeaseReport> LeaseReportPublisher::take_report(bool has_sent_renewal,
                                                                      MonotonicTime now) {
   const bool is_periodic =
@@ -56,17 +63,20 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::take_report(bool has_se
   const bool have_decisions_changed = update_decisions(now);
   const bool had_quorum =
       std::exchange(has_quorum_, now < contact_.get_progress_time() + get_contact_timeout());
-  if (!is_periodic && !have_decisions_changed && had_quorum == has_quorum_) {
+  if (!is_periodic && !have_decisions_changed && had_quorum == has_quorum_ &&
+      now < get_return_report_time()) {
     return nullptr;
   }
   report_time_ = now;
+  reported_return_count_ = peers_.get_return_count();
   return build_report(now);
 }
 
 MonotonicTime LeaseReportPublisher::get_next_wakeup() const {
   const MonotonicTime quorum_loss_time =
       has_quorum_ ? contact_.get_progress_time() + get_contact_timeout() : kDistantFuture;
-  return std::min({next_evaluation_time_, next_fence_time_, quorum_loss_time});
+  return std::min(
+      {next_evaluation_time_, next_fence_time_, quorum_loss_time, get_return_report_time()});
 }
 
 std::size_t LeaseReportPublisher::count_reached_voters(MonotonicTime now) const {

@@ -24,6 +24,7 @@ class LeaseReportPublisher {
  private:
   // Returns true if revocable_ or fenceable_ changed.
   bool update_decisions(MonotonicTime now);
+  MonotonicTime get_return_report_time() const;
   Duration get_contact_timeout() const;
   std::size_t count_reached_voters(MonotonicTime now) const;
   std::shared_ptr<const LeaseReport> build_report(MonotonicTime now) const;
@@ -39,6 +40,7 @@ class LeaseReportPublisher {
   std::vector<RevocableIncarnation> revocable_;
   std::vector<FenceableIncarnation> fenceable_;
   bool has_quorum_ = false;
+  std::uint64_t reported_return_count_ = 0;
   MonotonicTime report_time_ = kDistantPast;
   MonotonicTime last_evaluation_time_ = kDistantPast;
   MonotonicTime next_evaluation_time_ = kDistantFuture;

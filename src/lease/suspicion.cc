@@ -47,7 +47,10 @@ void SuspicionTable::handle_report(HostId voter, const lease_pb::VoterReport& re
 bool SuspicionTable::has_lost_lease(HostId host, const Suspect& suspect, MonotonicTime now) const {
   const LeaseView& view = *context_.view;
   const std::optional<MonotonicTime> contact_start = contact_.get_contact_start(now);
-  if (view.is_disarmed || !contact_start || peers_.claims_lease(host, now)) {
+  // The voters learn of a first lease, and retract, up to one round trip later than this host.
+  const bool is_joining = peers_.was_joining_since(
+      host, now - context_.timers.silence_timeout - contact_.get_round_trip());
+  if (view.is_disarmed || !contact_start || peers_.claims_lease(host, now) || is_joining) {
     return false;
   }
   // Reports that arrive right after an outage of this host may have been queued during it. An

@@ -102,7 +102,8 @@ void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
         .reportable_through = is_durable ? revoked : Incarnation(),
         .rack_index =
             rack_indexes.try_emplace(host.spec->rack(), rack_indexes.size()).first->second,
-        .may_be_disarmed = host.may_be_disarmed};
+        .may_be_disarmed = host.may_be_disarmed,
+        .join_token = host.join_token};
   }
 }
 

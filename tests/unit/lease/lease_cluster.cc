@@ -72,6 +72,11 @@ void LeaseCluster::restart_daemon(HostId host) {
   publish_view(host);
 }
 
+void LeaseCluster::set_watchdog_status(HostId host, const WatchdogStatus& status) {
+  hosts_[host.get_value()].watchdog = status;
+  publish_view(host);
+}
+
 void LeaseCluster::change_view(const std::function<void(LeaseView&)>& change) {
   change(view_);
   for (const HostId id : get_all_hosts()) {

@@ -54,6 +54,7 @@ class LeaseCluster {
   void degrade_network(Duration delay, double loss_fraction);
   void crash_host(HostId host) { hosts_[host.get_value()].engine.reset(); }
   void restart_daemon(HostId host);
+  void set_watchdog_status(HostId host, const WatchdogStatus& status);
   void change_view(const std::function<void(LeaseView&)>& change);
 
  private:

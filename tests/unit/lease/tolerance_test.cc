@@ -168,14 +168,32 @@ TEST_P(LeaseToleranceTest, FrozenHostsResumeAfterOutageAndOnlyTheDeadOneIsFenced
   }
 }
 
-TEST_P(LeaseToleranceTest, FencesFrozenSendOnlyHostAfterAboutTwoLeases) {
+TEST_P(LeaseToleranceTest, FencesFrozenSendOnlyHostWithinOneAndAHalfLeases) {
   LeaseClusterOptions options = get_options();
   options.pauses_on_lease_loss = true;
   LeaseCluster paused(options);
   paused.drop_datagrams([](HostId, HostId to) { return to == kVictim; });
-  paused.advance_time(2 * get_lease() + 3s);
+  paused.advance_time(get_lease() * 3 / 2 + kFenceMargin);
   EXPECT_TRUE(paused.get_host(kVictim).fence_time);
   EXPECT_EQ(paused.find_disturbed_hosts(), HostSet{kVictim});
+}
+
+TEST_P(LeaseToleranceTest, PauseModeToleratesTheSameBlackoutAndDelay) {
+  LeaseClusterOptions options = get_options();
+  options.pauses_on_lease_loss = true;
+  LeaseCluster paused(options);
+  const int hop_count = options.renewal_mode == RenewalMode::kAggregated ? 4 : 2;
+  for (int phase = 0; phase < 10; ++phase) {
+    paused.black_out_hosts(paused.get_all_hosts());
+    paused.advance_time(get_tolerated_blackout());
+    paused.heal_network();
+    paused.advance_time(1s + phase * 55ms);
+    paused.degrade_network(get_tolerated_blackout() / hop_count, 0);
+    paused.advance_time(2 * get_lease());
+    paused.degrade_network(1ms, 0);
+    paused.advance_time(get_lease());
+  }
+  EXPECT_THAT(paused.find_disturbed_hosts(), IsEmpty());
 }
 
 TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
