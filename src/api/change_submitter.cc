@@ -71,8 +71,7 @@ bool is_under_load(const ClusterState& state, Duration time_since_last_event) {
     return false;
   }
   const auto get_time_ms = [&](std::size_t age) {
-    return (*data.audit_records.find((data.audit_record_count - age) % kAuditCapacity))
-        ->wall_time_ms();
+    return data.audit_records.find((data.audit_record_count - age) % kAuditCapacity)->wall_time_ms;
   };
   return get_time_ms(1) - get_time_ms(kRequestCount) < to_milliseconds(kWindow);
 }

@@ -124,9 +124,10 @@ Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) 
 
 Result<HttpResponse> list_audit_records(const ClusterView& view, const RouteCall& call) {
   const auto records = view.get_state().list_audit_records();
-  Page<cluster_pb::AuditRecord> page(call.query);
-  for (const cluster_pb::AuditRecord* record : std::views::reverse(records)) {
-    page.add_match(~record->revision(), *record);  // The complement ascends from the newest record.
+  Page<AuditRecord> page(call.query);
+  for (const AuditRecord* record : std::views::reverse(records)) {
+    page.add_match(~record->revision.get_value(),
+                   *record);  // The complement ascends from the newest record.
   }
   return render_audit_trail(view, page);
 }

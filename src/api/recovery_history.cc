@@ -58,7 +58,8 @@ std::size_t count_displaced_vms(const ClusterState& state, VmState vm_state) {
 // When the VM first ran after its latest fence, if it has.
 std::optional<std::int64_t> find_recovery_time_ms(const Vm& vm) {
   std::optional<std::int64_t> time_ms;
-  for (const VmTransition& transition : std::views::reverse(*vm.history)) {
+  const std::vector<VmTransition> transitions = vm.history.list_transitions();
+  for (const VmTransition& transition : std::views::reverse(transitions)) {
     if (transition.state == VmState::kRunning) {
       time_ms = transition.wall_time_ms;
     }
@@ -138,7 +139,7 @@ Recovery find_latest_recovery(const ClusterView& view) {
 std::vector<HistoryEntry> list_vm_history(const ClusterView& view, const Vm& vm) {
   std::vector<HistoryEntry> entries;
   const Host* host = nullptr;
-  for (const VmTransition& transition : *vm.history) {
+  for (const VmTransition& transition : vm.history.list_transitions()) {
     if (host != nullptr) {
       const auto fence =
           std::ranges::find(*host->fences, transition.revision, &FenceRecord::fenced_revision);

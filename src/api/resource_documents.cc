@@ -78,13 +78,13 @@ Json encode_history_entry(const HistoryEntry& entry) {
   return encode_named_event(entry.name, entry.event);
 }
 
-std::string format_audit_record(const cluster_pb::AuditRecord& record) {
-  return dump_json(Fields{
-      {"revision", record.revision()},
-      {"time_ms", record.wall_time_ms()},
-      {"actor", record.actor()},
-      {"action", record.operation() + (record.subject().empty() ? "" : " ") + record.subject()},
-      {"error", encode_text(record.error())}});
+std::string format_audit_record(const AuditRecord& record) {
+  return dump_json(
+      Fields{{"revision", record.revision.get_value()},
+             {"time_ms", record.wall_time_ms},
+             {"actor", record.actor},
+             {"action", record.operation + (record.subject.empty() ? "" : " ") + record.subject},
+             {"error", encode_text(record.error)}});
 }
 
 // Serializes one element at a time: a tree of 40,000 VMs would take several times the memory of its
@@ -145,8 +145,7 @@ HttpResponse render_host_list(const ClusterView& view, const Page<Host>& page) {
                      [&](const Host& host) { return dump_json(encode_host(view, host)); });
 }
 
-HttpResponse render_audit_trail(const ClusterView& view,
-                                const Page<cluster_pb::AuditRecord>& page) {
+HttpResponse render_audit_trail(const ClusterView& view, const Page<AuditRecord>& page) {
   return render_page(view, "records", page, format_audit_record);
 }
 

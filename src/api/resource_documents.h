@@ -18,7 +18,7 @@ HttpResponse render_vm_list(const ClusterView& view, const Page<Vm>& page);
 HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page);
 HttpResponse render_host(const ClusterView& view, const Host& host);
 HttpResponse render_host_list(const ClusterView& view, const Page<Host>& page);
-HttpResponse render_audit_trail(const ClusterView& view, const Page<cluster_pb::AuditRecord>& page);
+HttpResponse render_audit_trail(const ClusterView& view, const Page<AuditRecord>& page);
 HttpResponse render_settings(const ClusterView& view);
 HttpResponse render_rules(const ClusterView& view);
 HttpResponse render_tokens(const ClusterView& view);

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "cluster/commands.h"
 #include "cluster/handlers.h"
+#include "cluster/prefetch.h"
 #include "cluster/request_log.h"
 #include "cluster/validation.h"
 
@@ -13,6 +14,9 @@ namespace qfence {
 namespace {
 
 using cluster_pb::Command;
+
+// The records of this many commands fit in the processor's cache.
+constexpr std::size_t kPrefetchCommandCount = 32;
 
 Status dispatch_command(Transaction& transaction, const Command& command) {
   switch (command.kind_case()) {
@@ -99,19 +103,37 @@ Status apply_request(Transaction& transaction, const cluster_pb::Entry& entry) {
   return status;
 }
 
+// A vector that grows touches twice as much memory, and each new page costs a page fault.
+void reserve_results(Transaction& transaction, const cluster_pb::Entry& entry) {
+  std::size_t event_count = entry.commands_size();
+  for (const Command& command : entry.commands()) {
+    if (command.has_fenced()) {
+      event_count += transaction.get_state().get_vm_ids(HostId(command.fenced().host())).size();
+    }
+  }
+  transaction.get_result().events.reserve(event_count);
+  transaction.get_result().changed_vms.reserve(event_count);
+}
+
 Status apply_internal_commands(Transaction& transaction, const cluster_pb::Entry& entry) {
   if (std::ranges::any_of(entry.commands(), is_operator_command)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an operator command must be the only command of its entry");
   }
   Status first_error;
-  for (const Command& command : entry.commands()) {
-    Status status = dispatch_command(transaction, command);
+  const std::span commands(entry.commands().data(), entry.commands_size());
+  reserve_results(transaction, entry);
+  for (std::size_t index = 0; index < commands.size(); ++index) {
+    if (index % kPrefetchCommandCount == 0) {
+      prefetch_records(
+          transaction.get_state(),
+          commands.subspan(index, std::min(kPrefetchCommandCount, commands.size() - index)));
+    }
+    Status status = dispatch_command(transaction, *commands[index]);
     if (!status && first_error) {
       first_error = std::move(status);
     }
   }
-
   return first_error;
 }
 
@@ -153,24 +175,13 @@ ApplyResult ClusterState::apply_speculatively(const Command& command,
   return apply(data_.revision.get_next(), entry);
 }
 
-std::vector<const cluster_pb::AuditRecord*> ClusterState::list_audit_records() const {
-  std::vector<const cluster_pb::AuditRecord*> records;
-  for (const auto& record : data_.audit_records) {
-    records.push_back(record.get());
+std::vector<const AuditRecord*> ClusterState::list_audit_records() const {
+  std::vector<const AuditRecord*> records;
+  for (const AuditRecord& record : data_.audit_records) {
+    records.push_back(&record);
   }
-  std::ranges::rotate(records,
-                      std::ranges::min_element(records, {}, &cluster_pb::AuditRecord::revision));
+  std::ranges::rotate(records, std::ranges::min_element(records, {}, &AuditRecord::revision));
   return records;
-}
-
-const Host* ClusterState::find_host(std::string_view name) const {
-  const HostId* id = data_.host_ids.find(name);
-  return id != nullptr ? find_host(*id) : nullptr;
-}
-
-const Vm* ClusterState::find_vm(std::string_view name) const {
-  const VmId* id = data_.vm_ids.find(name);
-  return id != nullptr ? find_vm(*id) : nullptr;
 }
 
 std::size_t ClusterState::count_vms(VmState state) const {

@@ -90,16 +90,16 @@ class ClusterState {
     return data_.metadata->join_tokens;
   }
   // The latest operator requests, oldest first.
-  std::vector<const cluster_pb::AuditRecord*> list_audit_records() const;
+  std::vector<const AuditRecord*> list_audit_records() const;
 
   // Ranges in id order, with size(). The hosts include the witness.
   const ChunkedTable<Host>& get_hosts() const { return data_.hosts; }
   const ChunkedTable<Vm>& get_vms() const { return data_.vms; }
   // Each returns nullptr for an unknown or removed object.
   const Host* find_host(HostId id) const { return data_.hosts.find(id.get_value()); }
-  const Host* find_host(std::string_view name) const;
+  const Host* find_host(std::string_view name) const { return data_.find_host(name); }
   const Vm* find_vm(VmId id) const { return data_.vms.find(id.get_value()); }
-  const Vm* find_vm(std::string_view name) const;
+  const Vm* find_vm(std::string_view name) const { return data_.find_vm(name); }
   HostId get_next_host_id() const { return data_.last_host_id.get_next(); }
 
   std::size_t count_vms(VmState state) const;

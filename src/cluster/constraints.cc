@@ -40,6 +40,9 @@ std::vector<VmId> list_peers(const RuleSet& rule_set, const ResolvedRule& rule, 
 RuleFilter::RuleFilter(const ClusterState& state, const Vm& vm,
                        const PlacementAssumptions& assumptions) {
   const RuleSet& rule_set = state.get_rule_set();
+  if (rule_set.get_rule_indexes(vm.id).empty()) {
+    return;
+  }
   for (const VmId member : rule_set.list_colocated_vms(vm.id)) {
     for (const std::uint32_t rule_index : rule_set.get_rule_indexes(member)) {
       add_rule(state, rule_set.rules[rule_index], member, vm, assumptions);

@@ -113,7 +113,7 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   if (vm.pending_spec) {
     *stored.mutable_pending_spec() = *vm.pending_spec;
   }
-  for (const VmTransition& transition : *vm.history) {
+  for (const VmTransition& transition : vm.history.list_transitions()) {
     encode_transition(transition, *stored.add_history());
   }
 }
@@ -149,9 +149,8 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   if (stored.has_pending_spec()) {
     vm.pending_spec = std::make_shared<const cluster_pb::VmSpec>(stored.pending_spec());
   }
-  vm.history.get_mutable().reserve(stored.history_size());
   for (const cluster_pb::StoredTransition& transition : stored.history()) {
-    vm.history.get_mutable().push_back(decode_transition(transition));
+    vm.history.append_transition(decode_transition(transition));
   }
   return vm;
 }
@@ -246,6 +245,20 @@ Result<ClusterMetadata> decode_record(const cluster_pb::StoredMetadata& stored) 
   metadata.removed_credentials.assign(stored.removed_credentials().begin(),
                                       stored.removed_credentials().end());
   return metadata;
+}
+
+void encode_record(const AuditRecord& record, cluster_pb::StoredAuditRecord& stored) {
+  stored.set_revision(record.revision.get_value());
+  stored.set_wall_time_ms(record.wall_time_ms);
+  stored.set_actor(record.actor);
+  stored.set_operation(record.operation);
+  stored.set_subject(record.subject);
+  stored.set_error(record.error);
+}
+
+AuditRecord decode_record(const cluster_pb::StoredAuditRecord& stored) {
+  return {LogIndex(stored.revision()), stored.wall_time_ms(), stored.actor(),
+          stored.operation(),          stored.subject(),      stored.error()};
 }
 
 void encode_record(const IdempotencyRecord& record, cluster_pb::StoredOutcome& stored) {

@@ -25,7 +25,7 @@ std::optional<RecordedOutcome> find_earlier_outcome(const StateData& data,
 void record_request(StateData& data, const cluster_pb::Entry& entry, const Status& status);
 
 // Each evicts the oldest record at capacity.
-void append_audit_record(StateData& data, cluster_pb::AuditRecord record);
+void append_audit_record(StateData& data, AuditRecord record);
 void append_idempotency_record(StateData& data, IdempotencyRecord record);
 
 }  // namespace qfence

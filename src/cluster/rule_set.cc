@@ -18,12 +18,12 @@ Result<std::vector<VmId>> resolve_names(
     const google::protobuf::RepeatedPtrField<std::string>& names) {
   std::vector<VmId> ids;
   for (const std::string& name : names) {
-    const VmId* id = data.vm_ids.find(name);
-    if (id == nullptr || data.vms.find(id->get_value())->is_removed) {
+    const Vm* vm = data.find_vm(name);
+    if (vm == nullptr || vm->is_removed) {
       return make_error(ErrorCode::kInvalidArgument, "rule {}: VM {} does not exist", rule.name(),
                         name);
     }
-    ids.push_back(*id);
+    ids.push_back(vm->id);
   }
   return ids;
 }

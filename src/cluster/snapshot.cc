@@ -49,18 +49,17 @@ Status decode_hosts(const Snapshot& snapshot, StateData& data) {
     QFENCE_RETURN_IF_ERROR(validate_range("host id", stored.id(), 1, snapshot.last_host_id()));
     Result<Host> host = decode_record(stored);
     QFENCE_RETURN_IF_ERROR(host);
-    if (data.hosts.find(stored.id()) != nullptr ||
-        data.host_ids.find(host->get_name()) != nullptr) {
+    if (data.hosts.find(stored.id()) != nullptr || data.find_host(host->get_name()) != nullptr) {
       return make_error(ErrorCode::kCorruptData, "host {} is stored twice", host->get_name());
     }
-    data.host_ids.insert(host->get_name(), host->id);
+    data.host_ids.insert(host->get_name(), stored.id());
     data.hosts.get_mutable(stored.id()) = std::move(*host);
   }
   return {};
 }
 
 Status insert_decoded_vm(Vm vm, StateData& data) {
-  if (data.vms.find(vm.id.get_value()) != nullptr || data.vm_ids.find(vm.get_name()) != nullptr) {
+  if (data.vms.find(vm.id.get_value()) != nullptr || data.find_vm(vm.get_name()) != nullptr) {
     return make_error(ErrorCode::kCorruptData, "VM {} is stored twice", vm.get_name());
   }
   for (const HostId host : {vm.host, vm.target_host}) {
@@ -116,8 +115,8 @@ Result<ClusterState> decode_state(std::string_view bytes) {
   for (const auto decode_part : {decode_scalars, decode_hosts, decode_vms, decode_rules}) {
     QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
   }
-  for (cluster_pb::AuditRecord& record : *snapshot.mutable_audit_records()) {
-    append_audit_record(data, std::move(record));
+  for (const cluster_pb::StoredAuditRecord& stored : snapshot.audit_records()) {
+    append_audit_record(data, decode_record(stored));
   }
   for (const cluster_pb::StoredOutcome& stored : snapshot.outcomes()) {
     append_idempotency_record(data, decode_record(stored));
@@ -146,8 +145,8 @@ std::string ClusterState::encode_snapshot() const {
   for (const ResolvedRule& rule : data_.rule_set->rules) {
     *snapshot.add_rules() = rule.definition;
   }
-  for (const cluster_pb::AuditRecord* record : list_audit_records()) {
-    *snapshot.add_audit_records() = *record;
+  for (const AuditRecord* record : list_audit_records()) {
+    encode_record(*record, *snapshot.add_audit_records());
   }
   const std::uint64_t end = data_.idempotency_record_count;
   for (std::uint64_t number = end - data_.idempotency_records.size(); number < end; ++number) {

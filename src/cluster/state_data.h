@@ -2,15 +2,15 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <map>
-#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
-#include "cluster/chunked_map.h"
 #include "cluster/chunked_table.h"
 #include "cluster/disk_claims.h"
+#include "cluster/hash_index.h"
 #include "cluster/host.h"
 #include "cluster/rule_set.h"
 #include "cluster/vm.h"
@@ -33,6 +33,15 @@ struct ClusterMetadata {
   std::vector<std::string> removed_credentials;
 };
 
+struct AuditRecord {
+  LogIndex revision;
+  std::int64_t wall_time_ms = 0;
+  std::string actor;
+  std::string operation;  // The field name in Command, such as "enable_vm".
+  std::string subject;    // What the operation named. Never a secret.
+  std::string error;      // Empty if the request was accepted.
+};
+
 // The outcome of a request that had an idempotency key.
 struct IdempotencyRecord {
   std::string scoped_key;
@@ -40,6 +49,17 @@ struct IdempotencyRecord {
   LogIndex revision;
   Status status;
 };
+
+// Returns the record of `table` for which get_key returns `key`, or nullptr.
+template <typename Record, typename KeyGetter>
+const Record* find_record(const ChunkedTable<Record>& table, const HashIndex& hash_index,
+                          std::string_view key, KeyGetter get_key) {
+  const std::optional<std::size_t> index =
+      hash_index.find(key, [&](std::size_t candidate) -> const std::string& {
+        return std::invoke(get_key, table.find(candidate));
+      });
+  return index ? table.find(*index) : nullptr;
+}
 
 // The representation of ClusterState. Only this module modifies it.
 struct StateData {
@@ -64,20 +84,28 @@ struct StateData {
   std::int64_t failure_window_start_ms = 0;
 
   // Ring buffers: record n is at index n % capacity.
-  ChunkedTable<std::shared_ptr<const cluster_pb::AuditRecord>> audit_records;
+  ChunkedTable<AuditRecord> audit_records;
   std::uint64_t audit_record_count = 0;
   ChunkedTable<IdempotencyRecord> idempotency_records;
   std::uint64_t idempotency_record_count = 0;
 
   // Indexes, derived from the fields above.
-  ChunkedMap<HostId> host_ids;
-  ChunkedMap<VmId> vm_ids;
+  HashIndex host_ids;
+  HashIndex vm_ids;
   DiskClaims disk_claims;
-  ChunkedMap<std::size_t> idempotency_indexes;
+  HashIndex idempotency_indexes;
   std::array<VmIdSet, kVmStateCount> vm_ids_by_state;
   std::array<std::size_t, kVmStateCount> vm_counts{};
   VmIdSet misplaced_vm_ids;
   CopyOnWrite<std::map<Resources, std::size_t>> vm_counts_by_size;
+
+  // Each returns nullptr for an unknown name.
+  const Host* find_host(std::string_view name) const {
+    return find_record(hosts, host_ids, name, &Host::get_name);
+  }
+  const Vm* find_vm(std::string_view name) const {
+    return find_record(vms, vm_ids, name, &Vm::get_name);
+  }
 };
 
 }  // namespace qfence

@@ -9,8 +9,6 @@
 namespace qfence {
 namespace {
 
-constexpr std::size_t kMaxHistoryLength = 12;
-
 void remove_reservation(StateData& data, HostId host_id, VmId vm_id, const Resources& size) {
   Host& host = data.hosts.get_mutable(host_id.get_value());
   host.reserved -= size;
@@ -50,7 +48,7 @@ void add_reservations(StateData& data, const Vm& vm) {
 }  // namespace
 
 void index_vm(StateData& data, const Vm& vm) {
-  data.vm_ids.insert(vm.get_name(), vm.id);
+  data.vm_ids.insert(vm.get_name(), vm.id.get_value());
   data.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
   set_state_membership(data, vm.state, vm.id, true);
   data.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
@@ -167,13 +165,7 @@ void Transaction::raise_disk_floors(const Vm& vm) {
 
 void Transaction::record_transition(Vm& vm) {
   vm.state_since_ms = data_.cluster_time_ms;
-  // The history is almost always shared with a copy, so it is rebuilt in one allocation.
-  const auto previous = std::exchange(vm.history, {});
-  const auto kept = std::span(*previous).last(std::min(previous->size(), kMaxHistoryLength - 1));
-  std::vector<VmTransition>& history = vm.history.get_mutable();
-  history.reserve(kept.size() + 1);
-  history.assign(kept.begin(), kept.end());
-  history.push_back(
+  vm.history.append_transition(
       {data_.revision, data_.wall_time_ms, vm.get_assigned_host(), vm.epoch, vm.state, vm.cause});
   emit_vm_event(ClusterEventKind::kVmChanged, vm);
 }
@@ -184,7 +176,7 @@ void Transaction::delete_vm(const Vm& vm) {
   data_.disk_claims.remove_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
   set_state_membership(data_, vm.state, vm.id, false);
   remove_size(data_, vm.get_size());
-  data_.vm_ids.erase(vm.get_name());
+  data_.vm_ids.erase(vm.get_name(), vm.id.get_value());
   data_.vms.erase(vm.id.get_value());
 }
 

@@ -10,6 +10,7 @@
 #include "cluster/copy_on_write.h"
 #include "cluster/records.pb.h"
 #include "cluster/resources.h"
+#include "cluster/vm_history.h"
 
 namespace qfence {
 
@@ -68,6 +69,8 @@ struct VmTransition {
   Epoch epoch;
   VmState state = VmState::kStopped;
   VmCause cause = VmCause::kAdded;
+
+  bool operator==(const VmTransition&) const = default;
 };
 
 // Times are cluster time unless named otherwise.
@@ -103,8 +106,8 @@ struct Vm {
   std::uint32_t migration_bandwidth_mib_s = 0;
 
   CopyOnWrite<std::string> migration_address;
-  CopyOnWrite<std::string> failure_detail;         // The hypervisor's latest error text.
-  CopyOnWrite<std::vector<VmTransition>> history;  // The latest transitions, oldest first.
+  CopyOnWrite<std::string> failure_detail;  // The hypervisor's latest error text.
+  VmHistory history;
 
   const std::string& get_name() const { return spec->name(); }
   // The definition that the operator applied last.

@@ -224,7 +224,7 @@ void Daemon::update_witness_status() {
 // NodeOutput and LeaseEngine state the constraints on this order.
 void Daemon::apply_node_output() {
   const MonotonicTime now = read_monotonic_time();
-  NodeOutput output = node_.take_output(now, to_milliseconds(read_clock(CLOCK_REALTIME)));
+  NodeOutput output = backend_.take_node_output(now, to_milliseconds(read_clock(CLOCK_REALTIME)));
   if (output.write) {
     submit_write(std::move(*output.write));
   }
@@ -253,7 +253,7 @@ void Daemon::apply_node_output() {
     }
   }
 
-  backend_.publish_output(output, now);
+  backend_.complete_requests(output);
   if (output.snapshot_revision.is_set()) {
     api_.publish_snapshot(output.snapshot_revision);
   }

@@ -5,7 +5,9 @@
 namespace qfence {
 
 NodeBackend::NodeBackend(HostId self, Node& node, TaskQueue& node_tasks)
-    : node_(node), node_tasks_(node_tasks), view_{.self = self} {}
+    : node_(node),
+      node_tasks_(node_tasks),
+      view_{.state = {std::shared_ptr<void>(), &node.get_state()}, .self = self} {}
 
 void NodeBackend::submit_change(ChangeRequest request, RevisionCallback done) {
   node_tasks_.post_task([this, request = std::move(request), done = std::move(done)]() mutable {
@@ -29,25 +31,25 @@ void NodeBackend::accept_bare_majority(StatusCallback done) {
 
 std::shared_ptr<const ClusterState> NodeBackend::get_local_state() {
   const std::lock_guard lock(view_mutex_);
-  return view_.state;
+  return std::make_shared<const ClusterState>(*view_.state);
 }
 
 LocalView NodeBackend::get_local_view() {
   const std::lock_guard lock(view_mutex_);
-  return view_;
+  LocalView view = view_;
+  view.state = std::make_shared<const ClusterState>(*view_.state);
+  return view;
 }
 
-void NodeBackend::publish_output(const NodeOutput& output, MonotonicTime now) {
-  std::shared_ptr<const ClusterState> state =
-      output.has_state_changed ? std::make_shared<const ClusterState>(node_.get_state())
-                               : view_.state;
-  NodeStatus status = node_.get_status();
-  {
-    const std::lock_guard lock(view_mutex_);
-    view_.state.swap(state);
-    view_.node = std::move(status);
-    view_.cluster_time_ms = node_.get_cluster_time_ms(now);
-  }
+NodeOutput NodeBackend::take_node_output(MonotonicTime now, std::int64_t wall_time_ms) {
+  const std::lock_guard lock(view_mutex_);
+  NodeOutput output = node_.take_output(now, wall_time_ms);
+  view_.node = node_.get_status();
+  view_.cluster_time_ms = node_.get_cluster_time_ms(now);
+  return output;
+}
+
+void NodeBackend::complete_requests(const NodeOutput& output) {
   for (const RequestOutcome& outcome : output.outcomes) {
     callbacks_.extract(outcome.id).mapped()(outcome.status.map([&] { return outcome.revision; }));
   }

@@ -8,7 +8,9 @@
 
 namespace qfence {
 
-// Connects the API thread to the node, which only the thread that runs node_tasks may touch.
+// Connects the API thread to the node, which only the thread that runs node_tasks may modify.
+// The state is copied on demand, because applying an entry duplicates each record that a copy
+// shares.
 class NodeBackend : public ApiBackend {
  public:
   NodeBackend(HostId self, Node& node, TaskQueue& node_tasks);
@@ -21,11 +23,13 @@ class NodeBackend : public ApiBackend {
   LocalView get_local_view() override;
 
   // The remaining methods are for the node thread.
-  // Publishes the node's state and status, then completes the output's requests.
-  void publish_output(const NodeOutput& output, MonotonicTime now);
+  // Calls Node::take_output, the only function that changes the state, and publishes the status.
+  NodeOutput take_node_output(MonotonicTime now, std::int64_t wall_time_ms);
+  void complete_requests(const NodeOutput& output);
   void publish_lease_report(std::shared_ptr<const LeaseReport> report,
                             std::vector<std::uint8_t> link_masks);
   void publish_watchdog_status(const WatchdogStatus& status);
+  // Its `state` is the node's own, not a copy.
   const LocalView& get_published_view() const { return view_; }
   void discard_requests() { callbacks_.clear(); }
 
@@ -36,7 +40,7 @@ class NodeBackend : public ApiBackend {
   TaskQueue& node_tasks_;
   RequestId last_request_id_;
   std::unordered_map<RequestId, RevisionCallback> callbacks_;
-  std::mutex view_mutex_;
+  std::mutex view_mutex_;  // Also guards the node's state. Never held during I/O.
   LocalView view_;
 };
 

@@ -28,7 +28,7 @@ LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied)
     : raft_(raft), state_(std::move(applied)) {
   for (LogIndex index = raft.get_commit_index().get_next(); index <= raft.get_last_index();
        index = index.get_next()) {
-    state_.apply(index, decode_entry(raft.get_entry(index)));
+    state_.apply(index, *decode_entry(raft.get_entry(index)));
   }
 }
 

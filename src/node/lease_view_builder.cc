@@ -113,7 +113,8 @@ void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
 void LeaseViewBuilder::refuse_stored_revocations(ClusterState state, LeaseView& view) const {
   const LogIndex last_index = std::min(stored_last_index_, raft_.get_last_index());
   for (LogIndex index = applied_index_.get_next(); index <= last_index; index = index.get_next()) {
-    for (const HostId id : state.apply(index, decode_entry(raft_.get_entry(index))).changed_hosts) {
+    for (const HostId id :
+         state.apply(index, *decode_entry(raft_.get_entry(index))).changed_hosts) {
       if (const Host* host = state.find_host(id);
           host != nullptr && host->state != HostState::kOnline) {
         QFENCE_PROBE("node_stored_revocation_refused");

@@ -123,12 +123,12 @@ void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOut
 }
 
 void Node::apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput& output) {
-  const cluster_pb::Entry entry = decode_entry(log_entry);
-  ApplyResult result = state_.apply(log_entry.index, entry);
+  const auto entry = decode_entry(log_entry);
+  ApplyResult result = state_.apply(log_entry.index, *entry);
   applied_ = {log_entry.term, log_entry.index};
   uncompacted_bytes_ += log_entry.payload.size();
   clock_.observe_time(applied_.term, state_.get_cluster_time_ms(), now);
-  requests_.handle_applied_entry(entry, result);
+  requests_.handle_applied_entry(*entry, result);
   agent_.handle_applied_entry(state_, result);
   if (!result.changed_hosts.empty() || result.has_membership_changed ||
       result.have_settings_changed) {
@@ -136,7 +136,12 @@ void Node::apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput&
   }
   output.has_state_changed = true;
   output.have_credentials_changed |= result.have_credentials_changed;
-  std::ranges::move(result.events, std::back_inserter(output.events));
+  if (output.events.empty()) {
+    output.events = std::move(result.events);
+  } else {
+    output.events.insert(output.events.end(), std::make_move_iterator(result.events.begin()),
+                         std::make_move_iterator(result.events.end()));
+  }
 }
 
 void Node::update_leadership(MonotonicTime now, NodeOutput& output) {

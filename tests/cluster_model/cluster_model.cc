@@ -53,7 +53,11 @@ ClusterModel::ClusterModel(ClusterState founding_state) : state_(std::move(found
 ApplyResult ClusterModel::apply_entry(cluster_pb::Entry entry) {
   entry.set_cluster_time_ms(now_ms_);
   entry.set_wall_time_ms(kFoundingWallTimeMs + now_ms_);
-  return state_.apply(state_.get_revision().get_next(), entry);
+  const LogIndex index = state_.get_revision().get_next();
+  if (entry_observer_) {
+    entry_observer_(index, entry);
+  }
+  return state_.apply(index, entry);
 }
 
 ApplyResult ClusterModel::submit(const cluster_pb::Command& command,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,10 +14,14 @@ namespace qfence {
 // A function that returns no ApplyResult throws if the state refuses its command.
 class ClusterModel {
  public:
+  using EntryObserver = std::function<void(LogIndex, const cluster_pb::Entry&)>;
+
   // Founds the cluster and joins every host.
   explicit ClusterModel(const std::vector<cluster_pb::HostSpec>& hosts);
   explicit ClusterModel(ClusterState founding_state);
 
+  // `observer` receives each entry before it is applied.
+  void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
   ApplyResult apply_entry(cluster_pb::Entry entry);
   ApplyResult submit(const cluster_pb::Command& command, const std::string& idempotency_key = {});
   ApplyResult submit(const std::string& text, const std::string& idempotency_key = {});
@@ -58,6 +63,7 @@ class ClusterModel {
  private:
   ClusterState state_;
   HostHealth health_;
+  EntryObserver entry_observer_;
   std::int64_t now_ms_ = 1;
   std::uint64_t last_join_token_ = 0;
 };

@@ -1,0 +1,143 @@
+// Measures what decoding and applying the log costs one replica. The replicas alternate, so that
+// each finds the caches cold, as a daemon does.
+
+#include <malloc.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <ctime>
+#include <random>
+#include <span>
+
+#include "base/check.h"
+#include "cluster_model/fleet.h"
+#include "node/entry_codec.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kEntriesPerWakeup = 30;
+constexpr int kRequestCount = 5000;
+
+// Counts the part of the heap that is in use.
+double measure_heap_bytes() {
+  const struct mallinfo2 usage = ::mallinfo2();
+  return static_cast<double>(usage.uordblks + usage.hblkhd);
+}
+
+class ReplicaSet {
+ public:
+  ReplicaSet(const ClusterState& state, std::size_t replica_count) {
+    const std::string snapshot = state.encode_snapshot();
+    const double initial_bytes = measure_heap_bytes();
+    while (replicas_.size() < replica_count) {
+      replicas_.push_back(ClusterState::decode_snapshot(snapshot).value());
+    }
+    fmt::print("{:<10} {:8.0f} KiB in memory, {} KiB as a snapshot\n", "state",
+               (measure_heap_bytes() - initial_bytes) / 1024 / static_cast<double>(replica_count),
+               snapshot.size() / 1024);
+  }
+
+  // Calls change_leader, and applies the entries that it produces to each replica.
+  void measure_stage(std::string_view name, ClusterModel& leader,
+                     const std::function<void(ClusterModel&)>& change_leader) {
+    std::vector<LogEntry> entries;
+    int command_count = 0;
+    leader.set_entry_observer([&](LogIndex index, const cluster_pb::Entry& entry) {
+      entries.push_back({.index = index, .payload = encode_entry(entry)});
+      command_count += entry.commands_size();
+    });
+    change_leader(leader);
+    leader.set_entry_observer({});
+
+    const std::clock_t start_time = std::clock();
+    for (std::span remaining(entries); !remaining.empty();) {
+      const std::size_t entry_count = std::min(kEntriesPerWakeup, remaining.size());
+      apply_entries(remaining.first(entry_count));
+      remaining = remaining.subspan(entry_count);
+    }
+    const double cpu_ms = 1e3 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC /
+                          static_cast<double>(replicas_.size());
+    fmt::print("{:<10} {:8.2f} ms for {} commands, {:.2f} us each\n", name, cpu_ms, command_count,
+               1e3 * cpu_ms / command_count);
+    QFENCE_CHECK(replicas_.back().encode_snapshot() == leader.get_state().encode_snapshot(),
+                 "a replica differs from the leader after stage {}", name);
+  }
+
+ private:
+  void apply_entries(std::span<const LogEntry> entries) {
+    for (ClusterState& replica : replicas_) {
+      for (const LogEntry& entry : entries) {
+        replica.apply(entry.index, *decode_entry(entry));
+      }
+    }
+  }
+
+  std::vector<ClusterState> replicas_;
+};
+
+void fence_first_rack(ClusterModel& leader) {
+  cluster_pb::Entry revocations;
+  cluster_pb::Entry fences;
+  for (const Host& host : leader.get_state().get_hosts()) {
+    if (host.spec->rack() == "r1") {
+      const std::string fields =
+          fmt::format("{{ host: {} incarnation: {} }}", host.id, host.incarnation);
+      *revocations.add_commands() = parse_command("revoke " + fields);
+      *fences.add_commands() = parse_command("fenced " + fields);
+    }
+  }
+  leader.apply_entry(revocations);
+  leader.apply_entry(fences);
+}
+
+// Selects the VMs with a Zipf distribution.
+void submit_requests(ClusterModel& leader, const Fleet& fleet, std::uint64_t seed) {
+  constexpr std::array kOperations = {"enable_vm", "disable_vm", "relocate_vm"};
+  std::mt19937_64 random(seed);
+  std::discrete_distribution<std::size_t> vm_distribution(
+      fleet.vms.size(), 0.5, 0.5 + static_cast<double>(fleet.vms.size()),
+      [](double rank) { return std::pow(rank, -1.1); });
+  for (int number = 1; number <= kRequestCount; ++number) {
+    const std::string& vm_name = fleet.vms[vm_distribution(random)].name();
+    const char* operation = kOperations[random() % kOperations.size()];
+    leader.submit(fmt::format("{} {{ vm: '{}' }}", operation, vm_name),
+                  fmt::format("{:032x}", random()));
+    if (number % 10 == 0) {
+      leader.run_agents();
+      leader.run_planner();
+    }
+  }
+}
+
+void run_benchmark(const FleetOptions& options, std::size_t replica_count) {
+  const Fleet fleet = generate_fleet(options);
+  ClusterModel leader = start_fleet(fleet);
+  ReplicaSet replicas(leader.get_state(), replica_count);
+  replicas.measure_stage("fences", leader, fence_first_rack);
+  replicas.measure_stage("placements", leader, &ClusterModel::run_planner);
+  replicas.measure_stage("reports", leader, &ClusterModel::run_agents);
+  replicas.measure_stage("requests", leader,
+                         [&](ClusterModel& model) { submit_requests(model, fleet, options.seed); });
+}
+
+}  // namespace
+}  // namespace qfence
+
+int main(int argument_count, char** arguments) try {
+  CLI::App application("Measures the CPU time that one replica spends on the log.");
+  qfence::FleetOptions options{.utilization_after_loss = 0.8, .vm_count = 12'000};
+  int host_count = 1000;
+  std::size_t replica_count = 100;
+  application.add_option("--hosts", host_count)->check(CLI::Range(4, 2048));
+  application.add_option("--vms", options.vm_count)->check(CLI::Range(100, 100'000));
+  application.add_option("--replicas", replica_count)->check(CLI::Range(1, 1000));
+  application.add_option("--seed", options.seed);
+  CLI11_PARSE(application, argument_count, arguments);
+  options.hosts_per_rack = host_count / 4;
+  qfence::run_benchmark(options, replica_count);
+  return EXIT_SUCCESS;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "qfence-state-bench: %s\n", error.what());
+  return EXIT_FAILURE;
+}

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <span>
+
+#include "cluster/cluster_state.h"
+
+namespace qfence {
+
+// Starts loading the records that `commands` will read into the processor's cache, so that their
+// cache misses overlap. It changes nothing. See journal/cluster-apply-cost.md.
+void prefetch_records(const ClusterState& state,
+                      std::span<const cluster_pb::Command* const> commands);
+
+}  // namespace qfence

@@ -1,0 +1,66 @@
+// Version 0.1.0 (commit f79cca3) wrote the files in logs-0.1.0 from random requests and faults;
+// never regenerate them. Each is a sequence of length-delimited BytesValue messages: a snapshot,
+// the payloads of the following log entries, and the snapshot after them.
+
+#include <google/protobuf/util/delimited_message_util.h>
+#include <google/protobuf/wrappers.pb.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <span>
+
+#include "cluster/cluster_state.h"
+#include "cluster/snapshot.pb.h"
+#include "node/entry_codec.h"
+
+namespace qfence {
+namespace {
+
+std::vector<std::string> read_records(int file_number) {
+  std::ifstream file(fmt::format("{}/random-{}.bin", QFENCE_RELEASED_LOG_DIRECTORY, file_number));
+  google::protobuf::io::IstreamInputStream input(&file);
+  std::vector<std::string> records;
+  google::protobuf::BytesValue record;
+  while (google::protobuf::util::ParseDelimitedFromZeroCopyStream(&record, &input, nullptr)) {
+    records.push_back(record.value());
+  }
+  return records;
+}
+
+// Omits the wording of refusals, which may change between versions.
+std::string describe_snapshot(const std::string& bytes) {
+  cluster_pb::Snapshot snapshot;
+  EXPECT_TRUE(snapshot.ParseFromString(bytes));
+  for (cluster_pb::StoredAuditRecord& record : *snapshot.mutable_audit_records()) {
+    record.set_error(record.error().empty() ? "" : "refused");
+  }
+  for (cluster_pb::StoredOutcome& outcome : *snapshot.mutable_outcomes()) {
+    outcome.clear_error_message();
+  }
+  return snapshot.DebugString();
+}
+
+using ReleasedLogTest = testing::TestWithParam<int>;
+
+TEST_P(ReleasedLogTest, SnapshotsDecodeWithoutLoss) {
+  const std::vector<std::string> records = read_records(GetParam());
+  ASSERT_GT(records.size(), 100U);
+  for (const std::string& snapshot : {records.front(), records.back()}) {
+    EXPECT_TRUE(ClusterState::decode_snapshot(snapshot).value().encode_snapshot() == snapshot);
+  }
+}
+
+TEST_P(ReleasedLogTest, EntriesReplayToTheSameState) {
+  const std::vector<std::string> records = read_records(GetParam());
+  ASSERT_GT(records.size(), 100U);
+  ClusterState state = ClusterState::decode_snapshot(records.front()).value();
+  for (const std::string& payload : std::span(records).subspan(1, records.size() - 2)) {
+    state.apply(state.get_revision().get_next(), *decode_entry({.payload = payload}));
+  }
+  EXPECT_EQ(describe_snapshot(state.encode_snapshot()), describe_snapshot(records.back()));
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, ReleasedLogTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace qfence
