@@ -8,8 +8,24 @@
 namespace qfence {
 namespace {
 
-constexpr std::size_t kMaxConcurrentLaunches = 8;
 constexpr Duration kResendInterval = 2s;
+constexpr Duration kBaseReportDelay = 100ms;
+constexpr Duration kReportDelayPerHost = 500us;
+
+// Every host stores and applies each report, in competition with the placements and launches that
+// a recovery still has in progress. So the success of a recovered VM's launch is reported no sooner
+// than this long after its start, unless another start may be waiting for that report.
+Duration get_report_delay(const ClusterState& state, const InstanceReport& report) {
+  const cluster_pb::Settings& settings = state.get_settings();
+  const bool may_block_starts = settings.max_starts_per_host() != 0 ||
+                                settings.max_starts_per_cluster() != 0 ||
+                                state.get_rule_set().inherited_priorities.contains(report.vm);
+  if (report.phase != InstancePhase::kRunning || may_block_starts ||
+      state.find_vm(report.vm)->cause != VmCause::kHostFenced) {
+    return 0s;
+  }
+  return kBaseReportDelay + kReportDelayPerHost * std::ssize(state.get_hosts());
+}
 
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
                              const DesiredInstance& desired) {
@@ -53,6 +69,7 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
   remove_undesired_instances(state, host, output);
   std::vector<const Vm*> waiting_vms;
   std::size_t launch_count = 0;
+  MonotonicTime report_time = MonotonicTime::max();
   for (const VmId id : state.get_vm_ids(host.id)) {
     const std::optional<DesiredInstance> desired = state.get_desired_instance(host.id, id);
     Instance* instance = desired ? find_or_add_instance(id, desired->epoch) : nullptr;
@@ -61,6 +78,8 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
     }
     if (instance->report && state.is_report_needed(host.id, *instance->report)) {
       output.reports.push_back(make_report_command(host.id, host.incarnation, *instance->report));
+      report_time = std::min(
+          report_time, instance->first_command_time + get_report_delay(state, *instance->report));
       continue;
     }
     const bool is_launch = desired->goal == InstanceGoal::kRun && !instance->has_left_starting();
@@ -70,6 +89,10 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
     }
     launch_count += is_launch ? 1 : 0;
     drive_instance(state, host, *state.find_vm(id), *desired, *instance, now, output);
+  }
+  if (now < report_time) {
+    output.reports.clear();
+    output.next_wakeup = std::min(output.next_wakeup, report_time);
   }
 
   std::ranges::stable_sort(waiting_vms, std::greater(),

@@ -9,12 +9,15 @@
 
 namespace qfence {
 
+// On each host. A launch ends when its VM has opened its disk.
+inline constexpr std::size_t kMaxConcurrentLaunches = 8;
 // A launch that has not opened its disk within this time is killed and counts as a failed start.
 inline constexpr Duration kLaunchTimeout = 30s;
 
 struct AgentOutput {
   std::vector<InstanceCommand> instance_commands;
-  std::vector<cluster_pb::Command> reports;  // All that the committed state does not reflect yet.
+  // All that the committed state does not reflect yet, or none while all of them can be delayed.
+  std::vector<cluster_pb::Command> reports;
   MonotonicTime next_wakeup = MonotonicTime::max();
 };
 

@@ -16,8 +16,9 @@ using testing::StartsWith;
 // Hosts r1-h1, r1-h2, r2-h1 and r2-h2 with 8 GiB and 8 vCPUs each, and a lease of 8 s.
 class ClusterFixture : public testing::Test, protected ClusterModel {
  protected:
-  explicit ClusterFixture(int rack_count = 2, int hosts_per_rack = 2)
-      : ClusterModel(make_uniform_hosts(rack_count, hosts_per_rack, {8192, 8})) {}
+  explicit ClusterFixture(int rack_count = 2, int hosts_per_rack = 2,
+                          Resources capacity = {8192, 8})
+      : ClusterModel(make_uniform_hosts(rack_count, hosts_per_rack, capacity)) {}
 
   void TearDown() override {
     const Status status = get_state().check_invariants();

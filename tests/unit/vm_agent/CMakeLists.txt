@@ -1,0 +1,1 @@
+qfence_add_unit_test(vm_agent qfence_cluster_model qfence_node)

@@ -1,0 +1,97 @@
+#include "node/vm_agent.h"
+
+#include "unit/cluster/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// The agent of r2-h1, which recovers the VMs "1" to "10" of r1-h1. Each name is the VM's priority.
+class VmAgentTest : public ClusterFixture {
+ protected:
+  VmAgentTest() : ClusterFixture(/*rack_count=*/2, /*hosts_per_rack=*/1, {8192, 16}) {
+    for (int priority = 1; priority <= 10; ++priority) {
+      start_vm(std::to_string(priority), "r1-h1", 512, fmt::format("priority: {}", priority));
+    }
+  }
+
+  std::vector<std::string> start_recovery() {
+    fence_host("r1-h1");
+    run_planner();
+    return list_launches();
+  }
+
+  AgentOutput reconcile_instances() {
+    return agent.reconcile_instances(get_state(), get_host("r2-h1"), now);
+  }
+
+  std::vector<std::string> list_launches() {
+    std::vector<std::string> names;
+    for (const InstanceCommand& command : reconcile_instances().instance_commands) {
+      names.push_back(command.spec->name());
+    }
+    return names;
+  }
+
+  void report_phase(const std::string& name, InstancePhase phase) {
+    agent.handle_report({get_vm(name).id, get_vm(name).epoch, phase});
+  }
+
+  VmAgent agent;
+  MonotonicTime now{1h};
+};
+
+TEST_F(VmAgentTest, LaunchesEightVmsByPriorityAndReleasesASlotWhenADiskIsOpen) {
+  EXPECT_THAT(start_recovery(), ElementsAre("10", "9", "8", "7", "6", "5", "4", "3"));
+  report_phase("7", InstancePhase::kStarting);
+  EXPECT_THAT(list_launches(), IsEmpty());
+  report_phase("7", InstancePhase::kRunning);
+  EXPECT_THAT(list_launches(), ElementsAre("2"));
+}
+
+TEST_F(VmAgentTest, ReportsRecoveredVmsInOneDelayedBatch) {
+  start_recovery();
+  report_phase("10", InstancePhase::kRunning);
+  now += 10ms;
+  ASSERT_THAT(list_launches(), ElementsAre("2"));
+  report_phase("2", InstancePhase::kRunning);
+  const AgentOutput output = reconcile_instances();
+  EXPECT_THAT(output.reports, IsEmpty());
+  ASSERT_LT(output.next_wakeup, now + 100ms);
+  now = output.next_wakeup;
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(2));
+}
+
+TEST_F(VmAgentTest, ReportsAFailedLaunchAtOnce) {
+  start_recovery();
+  report_phase("10", InstancePhase::kStopped);
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+TEST_F(VmAgentTest, ReportsADependencyAtOnce) {
+  set_rule("name: 'order' kind: START_AFTER vms: '1' after: '10'");
+  start_recovery();
+  report_phase("10", InstancePhase::kRunning);
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+TEST_F(VmAgentTest, ReportsAtOnceUnderAStartThrottle) {
+  update_settings("max_starts_per_host: 1");
+  ASSERT_THAT(start_recovery(), ElementsAre("10"));
+  report_phase("10", InstancePhase::kRunning);
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+TEST_F(VmAgentTest, ReportsAnOperatorsStartAtOnce) {
+  add_vm("new", {512, 1}, 500, "r2-h1");
+  run_planner();
+  ASSERT_THAT(list_launches(), ElementsAre("new"));
+  report_phase("new", InstancePhase::kRunning);
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+}  // namespace
+}  // namespace qfence
