@@ -85,9 +85,9 @@ queued ones, and starts only the queued. Two additions were needed:
 
 - A heuristic need not find the same tight packing again once part of it has started. So if spreading fails, the
   planner waits for the remaining fences, for at most a quarter of the lease, and packs once.
-- In a lab run past the blackout limit, the checker found a VM of priority 500 started in room that a queued VM of
-  priority 700 fitted. The room was kept for unfenced VMs of still higher priority, and the small VM fitted beside it.
-  A VM now does not start on a host where a queued VM of higher priority would fit if no room were kept.
+- In a lab run past the blackout limit, the checker found a VM of priority 500 started in capacity that a queued VM of
+  priority 700 fitted. The capacity was kept for unfenced VMs of still higher priority, and the small VM fitted beside it.
+  A VM now does not start on a host where a queued VM of higher priority would fit if no capacity were kept.
 
 ## What the property tests found
 

@@ -44,9 +44,9 @@ left queued over 108 fleets at 95% to 99%, with the same recovery search:
 | **p = 4** | **0.005** | 2,114 | 11 |
 | p = 8 | 0.005 | 2,288 | 11 |
 
-## Room for large VMs
+## Capacity for large VMs
 
-| hosts that keep room for the largest VM | lowest priority | higher priorities | most starts on a host at 90% |
+| hosts that keep capacity for the largest VM | lowest priority | higher priorities | most starts on a host at 90% |
 |---|---|---|---|
 | none | 1,746 | 43 | not measured |
 | all that have it | 2,114 | 11 | 54 |

@@ -16,12 +16,11 @@ Analyzer::Analyzer(Scheduler& scheduler, const ApiLimits& limits)
       max_pending_count_(limits.max_pending_analyses),
       cpu_seconds_(kSpareCpuFraction, to_seconds(kSpareCpuBurst)) {}
 
-Status Analyzer::check_capacity(std::size_t extra_count) const {
-  if (pending_count_ + extra_count >= max_pending_count_) {
-    return make_error(
-        ErrorCode::kOverloaded,
-        "{} plans, dry runs or admission checks are pending on this host; retry later",
-        max_pending_count_);
+Status Analyzer::check_capacity() const {
+  if (pending_count_ >= max_pending_count_) {
+    return make_error(ErrorCode::kOverloaded,
+                      "{} plans, dry runs or headroom checks are pending on this host; retry later",
+                      max_pending_count_);
   }
   return {};
 }

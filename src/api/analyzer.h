@@ -26,8 +26,8 @@ class Analyzer {
   Analyzer(Scheduler& scheduler, const ApiLimits& limits);
 
   std::size_t get_pending_count() const { return pending_count_; }
-  // Fails with kOverloaded if too many analyses are pending, counting extra_count further ones.
-  Status check_capacity(std::size_t extra_count = 0) const;
+  // Fails with kOverloaded if too many analyses are pending.
+  Status check_capacity() const;
   // Whether analyses that a request can do without are within their share of CPU time.
   bool has_spare_time();
   // A host was revoked or fenced at `revision`. There is no spare time while its VMs start.

@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "cluster/request_log.h"
 #include "cluster/validation.h"
+#include "placement/admission.h"
 
 namespace qfence {
 namespace {
@@ -13,8 +14,6 @@ using cluster_pb::Command;
 // A cached headroom of up to this age may exempt a request for one VM from the warning check.
 // Requests refresh it at half this age, so under steady load none waits for it.
 constexpr Duration kMaxHeadroomAge = 10s;
-
-using Warning = std::optional<std::string>;
 
 Status validate_idempotency_key(const std::string& key) {
   if (sanitize_text(key, kMaxIdempotencyKeyBytes) != key) {
@@ -46,19 +45,12 @@ InventoryDifference compare_inventory(const ClusterState& state,
   return difference;
 }
 
-Result<Warning> check_headroom(const ClusterState& state, const HeadroomPointer& cached,
-                               const Command& command) {
-  if (!is_admission_check_needed(state, {}, command)) {
-    return std::nullopt;
-  }
-  const bool is_current = cached && cached->revision == state.get_revision();
-  return check_admission(state, is_current ? cached->headroom : compute_headroom(state), command);
-}
-
-Status simulate_command(const ClusterView& view, Command command) {
+Result<Warnings> simulate_command(const ClusterView& view, Command command) {
   ClusterState copy = view.get_state();
   QFENCE_RETURN_IF_ERROR(prepare_request(copy, view.get_health(), command));
-  return copy.apply_speculatively(command, view.get_cluster_time_ms()).status;
+  QFENCE_RETURN_IF_ERROR(copy.apply_speculatively(command, view.get_cluster_time_ms()).status);
+  QFENCE_RETURN_IF_ERROR(check_admission(view.get_state(), view.get_health(), command));
+  return list_request_warnings(view.get_state(), view.get_health(), command);
 }
 
 // Whether the whole cluster is taking more than 160 requests a second. A check would then add its
@@ -74,24 +66,6 @@ bool is_under_load(const ClusterState& state, Duration time_since_last_event) {
     return data.audit_records.find((data.audit_record_count - age) % kAuditCapacity)->wall_time_ms;
   };
   return get_time_ms(1) - get_time_ms(kRequestCount) < to_milliseconds(kWindow);
-}
-
-bool is_retry(const ClusterState& state, const ChangeRequest& request) {
-  cluster_pb::Entry entry;
-  entry.set_actor(request.actor);
-  entry.set_idempotency_key(request.idempotency_key);
-  *entry.add_commands() = request.command;
-  return find_earlier_outcome(state.get_data(), entry).has_value();
-}
-
-Result<Warning> check_request(const ClusterView& view, const HeadroomPointer& cached,
-                              const ChangeRequest& request, bool is_dry_run) {
-  if (is_dry_run) {
-    QFENCE_RETURN_IF_ERROR(simulate_command(view, request.command));
-  } else if (is_retry(view.get_state(), request)) {
-    return std::nullopt;  // It must get the first attempt's outcome, not a refusal.
-  }
-  return check_headroom(view.get_state(), cached, request.command);
 }
 
 bool is_refused_inventory(const Command& command, const Status& status) {
@@ -110,10 +84,8 @@ struct ChangeSubmitter::Change {
   Status status;
   int pending_step_count = 1;
 
-  void add_warning(const Result<Warning>& warning) {
-    if (warning && *warning) {
-      receipt.warnings.push_back(**warning);
-    }
+  void add_warnings(const Warnings& warnings) {
+    receipt.warnings.insert(receipt.warnings.end(), warnings.begin(), warnings.end());
   }
 };
 
@@ -130,12 +102,9 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
   if (const Status status = validate_idempotency_key(call->request.idempotency_key); !status) {
     complete_step(change, status);
   } else if (change->receipt.is_dry_run) {
-    check_then_commit(change);
-  } else if (state->get_settings().admission_control() &&
-             is_admission_check_needed(*state, {}, submitted)) {
-    enqueue_for_admission(change);
+    simulate_change(change);
   } else if (is_warning_check_needed(state, submitted)) {
-    commit_with_warning(change, state);
+    commit_with_warnings(change);
   } else {
     commit_change(change);
   }
@@ -143,11 +112,13 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
 
 bool ChangeSubmitter::is_warning_check_needed(const StatePointer& state, const Command& command) {
   Analyzer& analyzer = context_.analyzer;
-  if (!is_admission_check_needed(*state, {}, command) || !analyzer.check_capacity()) {
+  if (!can_reduce_headroom(*state, command) || !analyzer.check_capacity()) {
     return false;
   }
+  const auto& specs = command.apply_vms().vms();
   const bool is_frequent = command.has_enable_vm() || command.has_relocate_vm() ||
-                           command.has_migrate_vm() || command.apply_vms().vms_size() == 1;
+                           command.has_migrate_vm() ||
+                           (specs.size() == 1 && has_free_capacity(*state, specs[0]));
   if (!is_frequent) {
     return true;
   }
@@ -163,15 +134,17 @@ bool ChangeSubmitter::is_warning_check_needed(const StatePointer& state, const C
     analyzer.refresh_headroom(state, [] {});
   }
   return can_analyze &&
-         (age > kMaxHeadroomAge || is_admission_check_needed(*state, cached->headroom, command));
+         (age > kMaxHeadroomAge || !is_within_margin(*state, cached->headroom, command));
 }
 
 // The check runs during the commit, and delays only the response.
-void ChangeSubmitter::commit_with_warning(const ChangePointer& change, const StatePointer& state) {
+void ChangeSubmitter::commit_with_warnings(const ChangePointer& change) {
   ++change->pending_step_count;
-  context_.analyzer.run_analysis([this, change, state, cached = context_.analyzer.get_headroom()] {
-    return [this, change, warning = check_headroom(*state, cached, change->request.command)] {
-      change->add_warning(warning);
+  context_.analyzer.run_analysis([this, change, view = context_.make_view(false)] {
+    return [this, change,
+            warnings = list_request_warnings(view.get_state(), view.get_health(),
+                                             change->request.command)] {
+      change->add_warnings(warnings);
       complete_step(change, {});
     };
   });
@@ -187,46 +160,22 @@ void ChangeSubmitter::commit_change(const ChangePointer& change) {
       }));
 }
 
-void ChangeSubmitter::check_then_commit(const ChangePointer& change) {
-  context_.backend.submit_read(context_.bind_to_api_thread([this,
-                                                            change](const Status& read_status) {
-    if (const Status status = read_status ? context_.analyzer.check_capacity() : read_status;
-        !status) {
-      complete_step(change, status);
-      return;
-    }
-    const ClusterView view = context_.make_view(false);
-    const bool is_dry_run = change->receipt.is_dry_run;
-    change->receipt.revision = view.get_state().get_revision();
-    context_.analyzer.run_analysis([=, this, cached = context_.analyzer.get_headroom()] {
-      return [this, change, warning = check_request(view, cached, change->request, is_dry_run)] {
-        handle_check_result(change, warning);
-      };
-    });
-  }));
-}
-
-void ChangeSubmitter::handle_check_result(const ChangePointer& change,
-                                          const Result<Warning>& warning) {
-  change->add_warning(warning);
-  if (!warning) {
-    complete_step(change, tl::unexpected(warning.error()));
-  } else if (change->receipt.is_dry_run) {
-    complete_step(change, {});
-  } else {
-    commit_change(change);
-  }
-}
-
-void ChangeSubmitter::enqueue_for_admission(const ChangePointer& change) {
-  if (const Status status = context_.analyzer.check_capacity(admission_queue_.size()); !status) {
-    complete_step(change, status);
-    return;
-  }
-  admission_queue_.push_back(change);
-  if (admission_queue_.size() == 1) {
-    check_then_commit(change);
-  }
+void ChangeSubmitter::simulate_change(const ChangePointer& change) {
+  context_.backend.submit_read(
+      context_.bind_to_api_thread([this, change](const Status& read_status) {
+        if (const Status status = read_status ? context_.analyzer.check_capacity() : read_status;
+            !status) {
+          complete_step(change, status);
+          return;
+        }
+        const ClusterView view = context_.make_view(false);
+        change->receipt.revision = view.get_state().get_revision();
+        context_.analyzer.run_analysis([this, change, view] {
+          return [this, change, warnings = simulate_command(view, change->request.command)] {
+            complete_step(change, warnings.map(std::bind_front(&Change::add_warnings, change)));
+          };
+        });
+      }));
 }
 
 void ChangeSubmitter::send_response(const ChangePointer& change) {
@@ -247,15 +196,8 @@ void ChangeSubmitter::complete_step(const ChangePointer& change, const Status& s
   if (!status) {
     change->status = status;
   }
-  if (--change->pending_step_count > 0) {
-    return;
-  }
-  send_response(change);
-  if (!admission_queue_.empty() && admission_queue_.front() == change) {
-    admission_queue_.pop_front();
-    if (!admission_queue_.empty()) {
-      check_then_commit(admission_queue_.front());
-    }
+  if (--change->pending_step_count == 0) {
+    send_response(change);
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 
 #include "api/api_context.h"
@@ -8,7 +7,7 @@
 
 namespace qfence {
 
-// Takes an operator command through its dry run or admission check, submits it and responds.
+// Takes an operator command through its dry run, or submits it and collects its warnings.
 class ChangeSubmitter {
  public:
   explicit ChangeSubmitter(ApiContext& context) : context_(context) {}
@@ -22,19 +21,14 @@ class ChangeSubmitter {
   using ChangePointer = std::shared_ptr<Change>;
 
   bool is_warning_check_needed(const StatePointer& state, const cluster_pb::Command& command);
-  void commit_with_warning(const ChangePointer& change, const StatePointer& state);
+  void commit_with_warnings(const ChangePointer& change);
   void send_response(const ChangePointer& change);
   void commit_change(const ChangePointer& change);
-  // Checks the change against a linearizable read, then commits it unless it is a dry run.
-  void check_then_commit(const ChangePointer& change);
-  void handle_check_result(const ChangePointer& change,
-                           const Result<std::optional<std::string>>& warning);
-  void enqueue_for_admission(const ChangePointer& change);
+  // Checks the change against a linearizable read, and stores nothing.
+  void simulate_change(const ChangePointer& change);
   void complete_step(const ChangePointer& change, const Status& status);
 
   ApiContext& context_;
-  // With admission control, each change is checked against the outcome of the one before it.
-  std::deque<ChangePointer> admission_queue_;
 };
 
 }  // namespace qfence

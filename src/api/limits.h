@@ -17,7 +17,7 @@ struct ApiLimits {
   // While responses of this total size wait for their clients, large reads are refused.
   std::size_t max_unsent_bytes = std::size_t{64} << 20;
   std::size_t max_pending_requests = 1024;
-  std::size_t max_pending_analyses = 64;  // What-if plans, dry runs and admission checks.
+  std::size_t max_pending_analyses = 64;  // What-if plans, dry runs and headroom checks.
   std::size_t max_event_streams = 128;
   // For each token; requests without a valid token share one allowance. The burst is one second's.
   double requests_per_second = 10'000;

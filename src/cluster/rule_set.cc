@@ -129,6 +129,13 @@ void inherit_priority(const StateData& data, const ResolvedRule& rule, RuleSet& 
 
 }  // namespace
 
+const ResolvedRule* RuleSet::find_rule(const std::string& name) const {
+  const auto matches = std::ranges::equal_range(
+      rules, name, {},
+      [](const ResolvedRule& rule) -> const std::string& { return rule.definition.name(); });
+  return matches.empty() ? nullptr : &matches.front();
+}
+
 std::span<const std::uint32_t> RuleSet::get_rule_indexes(VmId vm) const {
   const auto entry = rule_indexes.find(vm);
   return entry != rule_indexes.end() ? entry->second : std::span<const std::uint32_t>();
@@ -138,6 +145,11 @@ std::span<const VmId> RuleSet::get_affinity_group(VmId vm) const {
   const auto entry = affinity_group_indexes.find(vm);
   return entry != affinity_group_indexes.end() ? affinity_groups[entry->second]
                                                : std::span<const VmId>();
+}
+
+VmId RuleSet::get_group_representative(VmId vm) const {
+  const std::span<const VmId> group = get_affinity_group(vm);
+  return group.empty() ? vm : group.front();
 }
 
 std::vector<VmId> RuleSet::list_colocated_vms(VmId vm) const {

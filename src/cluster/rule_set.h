@@ -29,9 +29,12 @@ struct RuleSet {
   // For each VM that others start after: the highest priority among it and its dependents.
   std::unordered_map<VmId, std::uint32_t> inherited_priorities;
 
+  const ResolvedRule* find_rule(const std::string& name) const;
   std::span<const std::uint32_t> get_rule_indexes(VmId vm) const;
   // Includes `vm` itself; empty if it has no AFFINITY rule.
   std::span<const VmId> get_affinity_group(VmId vm) const;
+  // The same VM for all members of an affinity group; otherwise `vm`.
+  VmId get_group_representative(VmId vm) const;
   // The affinity group of `vm`, or `vm` alone.
   std::vector<VmId> list_colocated_vms(VmId vm) const;
   // The VMs that `vm` directly starts after.

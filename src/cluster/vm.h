@@ -73,6 +73,10 @@ struct VmTransition {
   bool operator==(const VmTransition&) const = default;
 };
 
+inline Resources get_spec_size(const cluster_pb::VmSpec& spec) {
+  return {static_cast<std::int64_t>(spec.memory_mib()), spec.vcpus()};
+}
+
 // Times are cluster time unless named otherwise.
 struct Vm {
   VmId id;
@@ -112,9 +116,9 @@ struct Vm {
   const std::string& get_name() const { return spec->name(); }
   // The definition that the operator applied last.
   const cluster_pb::VmSpec& get_latest_spec() const { return pending_spec ? *pending_spec : *spec; }
-  Resources get_size() const {
-    return {static_cast<std::int64_t>(spec->memory_mib()), spec->vcpus()};
-  }
+  Resources get_size() const { return get_spec_size(*spec); }
+  // The size of the next instance that is launched.
+  Resources get_latest_size() const { return get_spec_size(get_latest_spec()); }
   // Whether the cluster tries to keep the VM running.
   bool is_active() const {
     return is_enabled && state != VmState::kStopped && state != VmState::kError;

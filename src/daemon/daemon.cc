@@ -228,6 +228,9 @@ void Daemon::apply_node_output() {
   if (output.write) {
     submit_write(std::move(*output.write));
   }
+  if (output.admission_check) {
+    start_admission_check(output.admission_check);
+  }
   if (output.have_credentials_changed) {
     keys_.update_members(node_.get_state());
   }
@@ -263,6 +266,14 @@ void Daemon::apply_node_output() {
   update_witness_status();
   status_log_.log_changes(backend_.get_published_view());
   heap_trimmer_.trim_if_idle(node_.get_state().get_revision(), now);
+}
+
+void Daemon::start_admission_check(std::shared_ptr<const AdmissionCheck> check) {
+  admission_worker_.post_task([this, check = std::move(check)] {
+    tasks_.post_task([this, term = check->term, verdict = check->compute_verdict()] {
+      node_.handle_admission_verdict(term, verdict);
+    });
+  });
 }
 
 void Daemon::submit_write(WriteBatch batch) {

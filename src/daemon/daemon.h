@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "api/api_server.h"
+#include "api/background_worker.h"
 #include "config/daemon_config.h"
 #include "daemon/event_log.h"
 #include "daemon/heap_trimmer.h"
@@ -43,6 +44,7 @@ class Daemon {
   void update_witness_status();
   void apply_node_output();
   void submit_write(WriteBatch batch);
+  void start_admission_check(std::shared_ptr<const AdmissionCheck> check);
   void flush_transport();
 
   const std::uint64_t boot_id_;
@@ -60,6 +62,7 @@ class Daemon {
   std::optional<DiskThread> disk_;  // Empty only during destruction.
   LeaseThread lease_;
   KeyManager keys_;
+  BackgroundWorker admission_worker_;
   bool is_writing_ = false;
 };
 

@@ -64,6 +64,7 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   }
   if (controller_) {
     run_controller({now, clock_.get_time_ms(now), wall_time_ms});
+    output.admission_check = controller_->get_request_queue().take_admission_check();
   }
   if (compact_log_if_due() || controller_) {
     process_raft_output(now, output);
@@ -254,6 +255,12 @@ void Node::handle_lease_report(std::shared_ptr<const LeaseReport> report) {
   report_ = std::move(report);
   if (report_->reached_voter_count >= report_->needed_voter_count || !controller_) {
     majority_time_ = report_->time;
+  }
+}
+
+void Node::handle_admission_verdict(Term term, Status verdict) {
+  if (controller_ && controller_->get_term() == term) {
+    controller_->get_request_queue().handle_admission_verdict(std::move(verdict));
   }
 }
 

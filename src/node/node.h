@@ -38,6 +38,8 @@ struct [[nodiscard]] NodeOutput {
   std::optional<WatchdogPolicy> watchdog_policy;
   std::vector<InstanceCommand> instance_commands;
   std::vector<RequestOutcome> outcomes;
+  // If set, compute its verdict on another thread, then call handle_admission_verdict.
+  std::shared_ptr<const AdmissionCheck> admission_check;
 
   LogIndex snapshot_revision;  // Set if a snapshot skipped the events through this revision.
   std::vector<ClusterEvent> events;
@@ -94,6 +96,7 @@ class Node {
   }
   // After a successful outcome, get_state() is linearizable for this read.
   void submit_read(RequestId id, MonotonicTime now) { requests_.submit_read(id, now); }
+  void handle_admission_verdict(Term term, Status verdict);
   Status accept_bare_majority(MonotonicTime now) { return raft_.accept_bare_majority(now); }
 
   // Clean shutdown of the host: moves its VMs and the leadership to other hosts.

@@ -13,6 +13,9 @@ namespace {
 constexpr std::uint64_t kMaxUncommittedEntryCount = 8192;
 // Another host can list a peer as silent one renewal interval before the leader does.
 constexpr std::int64_t kSilenceWaitMs = 1500;
+// A request that waits for its admission check is refused before its client's timeout.
+constexpr std::int64_t kMaxAdmissionWaitMs = 4000;
+constexpr std::size_t kMaxWaitingRequestCount = 256;
 
 }  // namespace
 
@@ -59,7 +62,12 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
     }
   } else if (!find_earlier_outcome(log.get_state().get_data(), entry)) {
     // Not for a retry, which must get its first outcome and not a refusal.
-    status = prepare_request(log.get_state(), health, *entry.mutable_commands(0));
+    const auto verdict = obtain_verdict(request, log.get_state(), health, times.cluster_time_ms);
+    if (!verdict) {
+      return false;
+    }
+    status = verdict->and_then(
+        [&] { return prepare_request(log.get_state(), health, *entry.mutable_commands(0)); });
     if (!status && entry.commands(0).has_confirm_powered_off() &&
         times.cluster_time_ms < request.arrival_cluster_time_ms + kSilenceWaitMs) {
       return false;
@@ -72,6 +80,40 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
     refuse_request(request, status.error());
   }
   return true;
+}
+
+std::optional<Status> RequestQueue::obtain_verdict(Request& request, const ClusterState& state,
+                                                   const HostHealth& health,
+                                                   std::int64_t cluster_time_ms) {
+  const cluster_pb::Command& command = request.proposal.entry().commands(0);
+  if (request.has_check_started) {
+    return request.verdict;
+  }
+  if (!is_admission_check_needed(state, command)) {
+    return Status();
+  }
+  const std::int64_t wait_ms = cluster_time_ms - request.arrival_cluster_time_ms;
+  if (wait_ms > kMaxAdmissionWaitMs || queue_.size() >= kMaxWaitingRequestCount) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "the leader's queue of admission checks exceeds {} requests or {} ms; retry later",
+        kMaxWaitingRequestCount, kMaxAdmissionWaitMs);
+  }
+  if (!std::exchange(is_check_running_, true)) {
+    request.has_check_started = true;
+    due_check_ =
+        std::make_shared<AdmissionCheck>(AdmissionCheck{raft_.get_term(), state, health, command});
+  }
+  return std::nullopt;
+}
+
+void RequestQueue::handle_admission_verdict(Status verdict) {
+  is_check_running_ = false;
+  // The request may have expired. Otherwise it precedes every other request that needs a check.
+  if (const auto request = std::ranges::find_if(queue_, &Request::has_check_started);
+      request != queue_.end()) {
+    request->verdict = std::move(verdict);
+  }
 }
 
 void RequestQueue::refuse_request(const Request& request, const Error& error) {

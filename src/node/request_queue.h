@@ -3,17 +3,22 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
+#include "node/admission_check.h"
 #include "node/leader_log.h"
 #include "node/node.pb.h"
-#include "placement/planner.h"
 
 namespace qfence {
 
 // The leader's side of operator requests: appends or refuses each of them once in this term.
+//
+// Invariant: between the start of a request's admission check and its entry, no other request that
+// needs a check is appended. So each verdict accounts for all earlier ones. Other requests, and the
+// controller's own entries, never wait for a check.
 class RequestQueue {
  public:
   RequestQueue(HostId self, const RaftNode& raft) : self_(self), raft_(raft) {}
@@ -24,6 +29,11 @@ class RequestQueue {
   std::vector<std::pair<HostId, node_pb::Refusal>> take_refusals() {
     return std::exchange(refusals_, {});
   }
+  // Null unless a check is due. The next one starts only after handle_admission_verdict().
+  std::shared_ptr<const AdmissionCheck> take_admission_check() {
+    return std::exchange(due_check_, {});
+  }
+  void handle_admission_verdict(Status verdict);
   // A queued request removes this host, which only another leader can do.
   bool needs_other_leader() const { return needs_other_leader_; }
 
@@ -33,11 +43,16 @@ class RequestQueue {
     HostId origin;
     node_pb::Proposal proposal;
     std::int64_t arrival_cluster_time_ms = 0;
+    bool has_check_started = false;
+    std::optional<Status> verdict;
   };
 
   // Returns false if the request must wait.
   bool process_request(Request& request, LeaderLog& log, const HostHealth& health,
                        const LeaderTimes& times);
+  // Empty while the request must wait for its check, or for that of another request.
+  std::optional<Status> obtain_verdict(Request& request, const ClusterState& state,
+                                       const HostHealth& health, std::int64_t cluster_time_ms);
   void refuse_request(const Request& request, const Error& error);
 
   HostId self_;
@@ -47,6 +62,8 @@ class RequestQueue {
   std::map<RequestKey, std::optional<node_pb::Refusal>> seen_requests_;
   std::deque<std::pair<std::int64_t, RequestKey>> expiries_;
   std::vector<std::pair<HostId, node_pb::Refusal>> refusals_;
+  std::shared_ptr<const AdmissionCheck> due_check_;
+  bool is_check_running_ = false;
   bool needs_other_leader_ = false;
 };
 

@@ -1,27 +1,56 @@
+#include "placement/admission.h"
+
 #include <algorithm>
 
+#include "cluster/rule_satisfiability.h"
+#include "placement/queue.h"
 #include "placement/speculation.h"
-#include "placement/what_if.h"
 
 namespace qfence {
 namespace {
 
 using cluster_pb::Command;
 
-// A request for one VM is not evaluated if this many VMs of its size fit in the margin. That keeps
-// a packing per host and rack out of the path of frequent requests while capacity is ample.
+// A request for one VM gets no warning check if this many VMs of its size fit in the margin. That
+// keeps a packing per host and rack out of the path of frequent requests while capacity is ample.
 constexpr std::int64_t kMarginFactor = 4;
 
-bool is_within_margin(const ClusterState& state, const Headroom& headroom,
-                      const std::string& name) {
-  const Vm* vm = state.find_vm(name);
-  if (vm == nullptr) {
-    return true;
+// The states without and with a command, once the planner has acted.
+struct Outcome {
+  ClusterState before;
+  ClusterState after;
+  std::vector<VmId> changed_vms;
+};
+
+// Null for an unknown VM, and for any command other than enable, relocate and migrate.
+const Vm* find_subject_vm(const ClusterState& state, const Command& command) {
+  switch (command.kind_case()) {
+    case Command::kEnableVm:
+      return state.find_vm(command.enable_vm().vm());
+    case Command::kRelocateVm:
+      return state.find_vm(command.relocate_vm().vm());
+    case Command::kMigrateVm:
+      return state.find_vm(command.migrate_vm().vm());
+    default:
+      return nullptr;
   }
-  const Resources size = vm->get_size();
-  return state.get_rule_set().get_rule_indexes(vm->id).empty() &&
-         Resources{kMarginFactor * size.memory_mib, kMarginFactor * size.vcpus}.fits_in(
-             headroom.margin);
+}
+
+// Empty if the command would be refused or change nothing.
+std::optional<Outcome> predict_outcome(const ClusterState& state, const HostHealth& health,
+                                       Command command) {
+  if (!can_reduce_headroom(state, command) || !prepare_request(state, health, command)) {
+    return std::nullopt;
+  }
+  Outcome outcome{state, state};
+  ApplyResult result = outcome.after.apply_speculatively(command, state.get_cluster_time_ms());
+  if (result.events.empty() && result.changed_vms.empty()) {
+    return std::nullopt;
+  }
+  outcome.changed_vms = std::move(result.changed_vms);
+  settle_placements(outcome.before, health);
+  settle_placements(outcome.after, health);
+  return outcome;
 }
 
 std::optional<std::string> describe_new_shortfall(std::string_view domain,
@@ -35,55 +64,129 @@ std::optional<std::string> describe_new_shortfall(std::string_view domain,
   return std::nullopt;
 }
 
-}  // namespace
-
-// With admission control, every request that can reduce the headroom is evaluated.
-bool is_admission_check_needed(const ClusterState& state, const Headroom& headroom,
-                               const Command& command) {
-  const auto is_critical = [&](const std::string& vm) {
-    return state.get_settings().admission_control() || !is_within_margin(state, headroom, vm);
-  };
-  switch (command.kind_case()) {
-    case Command::kEnableVm:
-      return is_critical(command.enable_vm().vm());
-    case Command::kRelocateVm:
-      return is_critical(command.relocate_vm().vm());
-    case Command::kMigrateVm:
-      return is_critical(command.migrate_vm().vm());
-    case Command::kApplyVms:
-    case Command::kSetRule:
-    case Command::kDrainHost:
-    case Command::kRetireHost:
-      return true;
-    default:
-      return false;
+std::optional<std::string> describe_lost_headroom(const Outcome& outcome) {
+  const Headroom after = compute_headroom(outcome.after);
+  if (after.host_shortfalls.empty() && after.rack_shortfalls.empty()) {
+    return std::nullopt;
   }
+  const Headroom before = compute_headroom(outcome.before);
+  const auto text = describe_new_shortfall("host", before.host_shortfalls, after.host_shortfalls);
+  return text ? text
+              : describe_new_shortfall("rack", before.rack_shortfalls, after.rack_shortfalls);
 }
 
-Result<std::optional<std::string>> check_admission(const ClusterState& state,
-                                                   const Headroom& current,
-                                                   const Command& command) {
-  if (!is_admission_check_needed(state, current, command)) {
+// A VM that is stopped, or runs with its previous size, would fail only at its next start.
+bool exceeds_every_host(const ClusterState& state, const Vm& vm) {
+  return std::ranges::none_of(state.get_hosts(), [size = vm.get_latest_size()](const Host& host) {
+    return size.fits_in(host.capacity);
+  });
+}
+
+std::optional<std::string> describe_unplaced_vms(const Outcome& outcome, const HostHealth& health) {
+  const ClusterState& state = outcome.after;
+  std::vector<VmId> ids = outcome.changed_vms;
+  std::erase_if(ids, [&](VmId id) {
+    const Vm* vm = state.find_vm(id);
+    return vm == nullptr || (vm->state != VmState::kQueued && !exceeds_every_host(state, *vm));
+  });
+  if (ids.empty()) {
     return std::nullopt;
   }
-  Command prepared = command;
-  QFENCE_RETURN_IF_ERROR(prepare_request(state, {}, prepared));
-  ClusterState outcome = state;
-  if (outcome.apply_speculatively(prepared, state.get_cluster_time_ms()).events.empty()) {
-    return std::nullopt;
+  const Vm& vm = *state.find_vm(ids.front());
+  const Resources size = vm.get_latest_size();
+  return fmt::format("{}VM {} {}",
+                     ids.size() > 1 ? fmt::format("{} VMs have no host; ", ids.size()) : "",
+                     vm.get_name(),
+                     exceeds_every_host(state, vm)
+                         ? fmt::format("fits no host, even an empty one: it needs memory_mib={} "
+                                       "and vcpus={}",
+                                       size.memory_mib, size.vcpus)
+                         : "stays queued: " + explain_vm_state(state, health, vm));
+}
+
+// The command's rules that differ from the stored ones.
+std::set<std::string> collect_changed_rule_names(const ClusterState& state,
+                                                 const Command& command) {
+  std::set<std::string> names;
+  const auto add_if_changed = [&](const cluster_pb::Rule& rule) {
+    const ResolvedRule* stored = state.get_rule_set().find_rule(rule.name());
+    if (stored == nullptr || stored->definition.SerializeAsString() != rule.SerializeAsString()) {
+      names.insert(rule.name());
+    }
+  };
+  std::ranges::for_each(command.apply_vms().rules(), add_if_changed);
+  if (command.has_set_rule()) {
+    add_if_changed(command.set_rule().rule());
   }
-  settle_placements(outcome, {});
-  const Headroom headroom = compute_headroom(outcome);
-  auto warning = describe_new_shortfall("host", current.host_shortfalls, headroom.host_shortfalls);
-  if (!warning) {
-    warning = describe_new_shortfall("rack", current.rack_shortfalls, headroom.rack_shortfalls);
+  return names;
+}
+
+Status check_rules(ClusterState state, const Command& command) {
+  const std::set<std::string> names = collect_changed_rule_names(state, command);
+  if (names.empty() || !state.apply_speculatively(command, state.get_cluster_time_ms()).status) {
+    return {};
   }
-  if (warning && state.get_settings().admission_control()) {
+  return check_rule_satisfiability(state, names);
+}
+
+}  // namespace
+
+bool can_reduce_headroom(const ClusterState& state, const Command& command) {
+  if (const Vm* vm = find_subject_vm(state, command)) {
+    return command.has_enable_vm() != vm->is_active();
+  }
+  return command.has_apply_vms() || command.has_set_rule() || command.has_drain_host() ||
+         command.has_retire_host();
+}
+
+bool is_within_margin(const ClusterState& state, const Headroom& headroom, const Command& command) {
+  const Vm* vm = find_subject_vm(state, command);
+  if (vm == nullptr || !state.get_rule_set().get_rule_indexes(vm->id).empty()) {
+    return false;
+  }
+  const Resources size = vm->get_latest_size();
+  return Resources{kMarginFactor * size.memory_mib, kMarginFactor * size.vcpus}.fits_in(
+      headroom.margin);
+}
+
+bool has_free_capacity(const ClusterState& state, const cluster_pb::VmSpec& spec) {
+  return std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+    return host.accepts_vms() && get_spec_size(spec).fits_in(host.get_free_resources());
+  });
+}
+
+bool is_admission_check_needed(const ClusterState& state, const Command& command) {
+  return command.has_set_rule() || !command.apply_vms().rules().empty() ||
+         (state.get_settings().admission_control() && can_reduce_headroom(state, command));
+}
+
+Warnings list_request_warnings(const ClusterState& state, const HostHealth& health,
+                               const Command& command) {
+  Warnings warnings;
+  if (const std::optional<Outcome> outcome = predict_outcome(state, health, command)) {
+    for (const auto& warning :
+         {describe_lost_headroom(*outcome), describe_unplaced_vms(*outcome, health)}) {
+      if (warning) {
+        warnings.push_back(*warning);
+      }
+    }
+  }
+  return warnings;
+}
+
+Status check_admission(const ClusterState& state, const HostHealth& health,
+                       const Command& command) {
+  QFENCE_RETURN_IF_ERROR(check_rules(state, command));
+  if (!state.get_settings().admission_control()) {
+    return {};
+  }
+  const std::optional<Outcome> outcome = predict_outcome(state, health, command);
+  if (const auto text = outcome ? describe_lost_headroom(*outcome) : std::nullopt) {
     return make_error(
         ErrorCode::kNoCapacity,
-        "refused by admission control: {}; add capacity or set admission_control=false", *warning);
+        "refused by admission control: {}; add capacity or set admission_control=false", *text);
   }
-  return warning;
+  return {};
 }
 
 }  // namespace qfence

@@ -16,12 +16,21 @@ double compute_unit_weight(std::int64_t demand, std::int64_t supply) {
   return static_cast<double>(demand) / available / available;
 }
 
+// A changed size takes effect at the next launch. Until then, a move reserves the current size.
+Resources get_needed_size(const Vm& vm, DemandKind kind) {
+  if (kind == DemandKind::kQueued || kind == DemandKind::kExpected) {
+    return vm.get_latest_size();
+  }
+  return vm.spec->live_migration() ? vm.get_size()
+                                   : get_componentwise_maximum(vm.get_size(), vm.get_latest_size());
+}
+
 }  // namespace
 
 PackingItem::PackingItem(const ClusterState& state, const Vm& first_vm, DemandKind demand_kind)
     : vm(&first_vm),
       kind(demand_kind),
-      size(first_vm.get_size()),
+      size(get_needed_size(first_vm, demand_kind)),
       order(get_service_order(state, first_vm)),
       has_rules(!state.get_rule_set().get_rule_indexes(first_vm.id).empty()),
       excluded_host(first_vm.host),

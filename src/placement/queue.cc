@@ -80,7 +80,7 @@ std::string explain_queued(const PlanContext& context, const Vm& vm) {
     return describe_missing_capacity(vm.get_size(), survey.most_free);
   }
   if (!survey.has_suitable_host) {
-    return fmt::format("every host with room is excluded by rule {}",
+    return fmt::format("every host with capacity is excluded by rule {}",
                        fmt::join(survey.blocking_rules, " or "));
   }
   return describe_dependency(context, vm)

@@ -55,16 +55,4 @@ Headroom compute_headroom(const ClusterState& state);
 // `domain` is "host" or "rack".
 std::string describe_shortfall(std::string_view domain, const HeadroomShortfall& shortfall);
 
-// O(1). If false, check_admission() returns no warning and no error.
-bool is_admission_check_needed(const ClusterState& state, const Headroom& headroom,
-                               const cluster_pb::Command& command);
-
-// For the API, before it submits `command`; `current` is the (possibly cached) headroom of `state`.
-// If the command would make the loss of a further host or rack unsurvivable, returns a warning, or
-// kNoCapacity when admission control is on. Returns no warning for a command that the state would
-// refuse.
-Result<std::optional<std::string>> check_admission(const ClusterState& state,
-                                                   const Headroom& current,
-                                                   const cluster_pb::Command& command);
-
 }  // namespace qfence

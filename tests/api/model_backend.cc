@@ -1,5 +1,7 @@
 #include "api/model_backend.h"
 
+#include "cluster/request_log.h"
+#include "placement/admission.h"
 #include "security/tokens.h"
 
 namespace qfence {
@@ -38,7 +40,11 @@ void ModelBackend::submit_change(ChangeRequest request, RevisionCallback done) {
     entry.set_actor(request.actor);
     entry.set_idempotency_key(request.idempotency_key);
     cluster_pb::Command& command = *entry.add_commands() = std::move(request.command);
-    return prepare_request(model.get_state(), model.get_health(), command).and_then([&] {
+    Status status = prepare_request(model.get_state(), model.get_health(), command);
+    if (status && !find_earlier_outcome(model.get_state().get_data(), entry)) {
+      status = check_admission(model.get_state(), model.get_health(), command);
+    }
+    return status.and_then([&] {
       ApplyResult result = model.apply_entry(std::move(entry));
       publish_events(std::move(result.events));
       return result.status.map([&] { return result.revision; });

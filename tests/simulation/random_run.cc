@@ -150,6 +150,11 @@ class RandomRun {
       environment_.network.add_fault({.hosts = senders, .peers = ~senders, .is_one_way = true});
     }
     settle_cluster(cluster_, lost_set, "the loss of a minority");
+    if (cluster_.get_state().get_settings().admission_control()) {
+      cluster_pb::Command command;  // The inventory may exceed the remaining headroom.
+      command.mutable_update_settings()->mutable_settings()->set_admission_control(false);
+      require_change(lost_set, command);
+    }
     require_change(lost_set, workload_.make_inventory_command());
     for (const Host& host : cluster_.get_state().get_hosts()) {
       QFENCE_REQUIRE(lost_set[host.id.get_value()] ||

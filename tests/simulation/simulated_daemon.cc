@@ -88,6 +88,12 @@ void SimulatedDaemon::run_node_step() {
     checked_index_ = node_->get_raft().get_commit_index();
   }
   record_events(output);
+  if (output.admission_check) {
+    node_thread_.post_task(environment_.random.draw_duration(1ms, 400ms),
+                           [this, check = output.admission_check] {
+                             node_->handle_admission_verdict(check->term, check->compute_verdict());
+                           });
+  }
   if (output.lease_view) {
     published_view_ = output.lease_view;
     lease_thread_.post_task(kThreadDelay, [] {});

@@ -72,6 +72,7 @@ cluster_pb::Command Workload::make_vm_command() {
                                                        : cluster_pb::Settings::ALL_TO_ALL);
     settings.set_preemption(random_.draw_percent(50));
     settings.set_max_starts_per_host(random_.draw_index(3));
+    settings.set_admission_control(random_.draw_percent(50));
   } else {
     cluster_pb::Rule& rule = *command.mutable_set_rule()->mutable_rule();
     rule.set_name(fmt::format("rule{}", random_.draw_index(3)));

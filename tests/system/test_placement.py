@@ -1,6 +1,7 @@
 """Shortage, rules, restart policy, drain and the what-if analysis, on real processes."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 from placement_helpers import (assert_no_leaked_reservation, list_vms_on, make_uneven_fleet,
                                make_vm_group, wait_for_hosts, wait_for_settled_vms)
@@ -101,6 +102,20 @@ def test_rules_hold_through_a_rack_failure(start_lab):
                                                  instances["worker-2"][1].open_ns)
 
 
+def test_rules_that_contradict_only_in_combination_are_refused(start_lab):
+    lab = start_lab(make_uneven_fleet())
+
+    def set_rule(target, *numbers):
+        return lab.send_request("PUT", f"/v1/rules/{target}", {
+            "kind": "rack_anti_affinity", "vms": [f"web-{number}" for number in numbers]})
+
+    assert [set_rule("first", 1, 2, 3).status, set_rule("second", 2, 3, 4).status] == [200, 200]
+    for target in ("third?dry_run=true", "third"):
+        error = set_rule(target, 1, 4).parse_body()["error"]
+        assert "rules first, second, third contradict each other" in error["message"]
+    assert len(lab.get_json("/v1/rules")["rules"]) == 2
+
+
 def test_crashing_vm_is_restarted_then_relocated_then_in_error(start_lab):
     lab = start_lab(make_small_fleet(rack_count=3) | {
         "vms": [make_vm_group("vm", 1, 1, max_restart=1, max_relocate=1)]})
@@ -147,3 +162,19 @@ def test_request_that_ends_the_headroom_is_refused_or_warned_of(start_lab):
     wait_until(lambda: not get_headroom()["rack"]["survivable"])
     assert get_headroom()["host"]["survivable"]
     assert get_headroom()["rack"]["shortfalls"][0]["memory_mib"] == 8192
+
+
+def test_concurrent_requests_through_all_hosts_cannot_end_the_headroom(start_lab):
+    lab = start_lab(make_small_fleet(rack_count=3, hosts_per_rack=2, admission_control=True) | {
+        "vms": [make_vm_group("vm", 5, 8)]})
+
+    def add_vm(index, via):
+        vm = {"name": f"extra-{index}", "memory_mib": 8192, "vcpus": 1}
+        return lab.send_request("POST", "/v1/vms", vm, via=via).status
+
+    with ThreadPoolExecutor(24) as executor:
+        statuses = list(executor.map(add_vm, range(24), 4 * list(lab.hosts)))
+    assert sorted(statuses) == 3 * [200] + 21 * [409]
+    assert len(wait_for_settled_vms(lab)) == 8
+    for rack in ("r1", "r2", "r3"):
+        assert json.loads(lab.run_cli("plan", "--fail", rack, "--json").stdout)["queued"] == []

@@ -174,6 +174,17 @@ TEST(ApiAdmissionTest, RetryReturnsTheFirstRevisionAlthoughTheRequestWouldNowBeR
   EXPECT_FALSE(api.backend.model.get_vm("vm-1").is_enabled);
 }
 
+TEST(ApiAdmissionTest, EveryAddedVmThatFitsNoHostGetsAWarning) {
+  ApiHarness api(kVmCountAtRackHeadroom);
+  api.cpu_time_step = 20ms;
+  for (int index = 0; index < 50; ++index) {
+    const Json vm = {
+        {"name", fmt::format("huge-{}", index)}, {"memory_mib", 1 << 20}, {"vcpus", 1}};
+    EXPECT_THAT(request_json(api, "POST /v1/vms", vm.dump())["warnings"].dump(),
+                HasSubstr("fits no host"));
+  }
+}
+
 TEST(ApiAdmissionTest, FrequentRequestsCauseFewAnalyses) {
   // At 1,000 requests/s the checks stop. At 100 requests/s their CPU time is limited.
   for (const auto& [interval, cost] : {std::pair(1ms, 0ms), std::pair(10ms, 20ms)}) {

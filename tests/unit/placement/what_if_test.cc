@@ -1,6 +1,7 @@
 #include "placement/what_if.h"
 
 #include "cluster_model/fleet.h"
+#include "placement/admission.h"
 #include "unit/cluster/cluster_fixture.h"
 
 namespace qfence {
@@ -17,8 +18,12 @@ class WhatIfTest : public ClusterFixture {
     }
   }
 
-  Result<std::optional<std::string>> check_request(const std::string& command) {
-    return check_admission(get_state(), compute_headroom(get_state()), parse_command(command));
+  Status check_request(const std::string& command) {
+    return check_admission(get_state(), {}, parse_command(command));
+  }
+
+  Warnings list_warnings(const std::string& command) {
+    return list_request_warnings(get_state(), {}, parse_command(command));
   }
 };
 
@@ -69,12 +74,54 @@ TEST_F(WhatIfTest, PredictionIncludesPreemptedVms) {
 
 TEST_F(WhatIfTest, RequestThatEndsTheHeadroomIsWarnedOfOrRefused) {
   const std::string add = "apply_vms { vms { name: 'extra' memory_mib: 1024 vcpus: 1 } }";
-  EXPECT_THAT(check_request(add)->value(), HasSubstr("the loss of rack r1"));
-  EXPECT_EQ(check_request("relocate_vm { vm: 'on-r1-h1' }").value(), std::nullopt);
+  EXPECT_THAT(list_warnings(add), testing::ElementsAre(HasSubstr("the loss of rack r1")));
+  EXPECT_EQ(list_warnings("relocate_vm { vm: 'on-r1-h1' }"), Warnings());
+  EXPECT_TRUE(check_request(add));
   update_settings("admission_control: true");
   EXPECT_EQ(check_request(add).error().code, ErrorCode::kNoCapacity);
   EXPECT_FALSE(check_request("drain_host { host: 'r2-h2' }"));
   EXPECT_TRUE(check_request("disable_vm { vm: 'on-r1-h1' }"));
+}
+
+TEST_F(WhatIfTest, AdmissionControlCountsTheNewSizeOfARunningVm) {
+  execute("disable_vm { vm: 'on-r3-h1' }");
+  settle();
+  start_vm("small", "r3-h1", 1024);
+  start_vm("neighbor", "r3-h1", 1024);
+  update_settings("admission_control: true");
+  EXPECT_TRUE(check_request("apply_vms { vms { name: 'small' memory_mib: 2048 vcpus: 1 } }"));
+  EXPECT_FALSE(check_request("apply_vms { vms { name: 'small' memory_mib: 9000 vcpus: 1 } }"));
+}
+
+TEST_F(WhatIfTest, RequestThatCannotReduceTheHeadroomNeedsNoCheck) {
+  update_settings("admission_control: true");
+  execute("disable_vm { vm: 'on-r3-h1' }");
+  const auto needs_check = [&](const std::string& command) {
+    return is_admission_check_needed(get_state(), parse_command(command));
+  };
+  EXPECT_TRUE(needs_check("enable_vm { vm: 'on-r3-h1' }"));
+  EXPECT_TRUE(needs_check("relocate_vm { vm: 'on-r1-h1' }"));
+  for (const char* command : {"enable_vm { vm: 'on-r1-h1' }", "enable_vm { vm: 'unknown' }",
+                              "relocate_vm { vm: 'on-r3-h1' }", "disable_vm { vm: 'on-r1-h1' }"}) {
+    EXPECT_FALSE(needs_check(command)) << command;
+  }
+}
+
+TEST_F(WhatIfTest, VmWithoutAHostIsWarnedOf) {
+  EXPECT_EQ(
+      list_warnings("apply_vms { vms { name: 'huge' memory_mib: 9000 vcpus: 1 enabled: false } }"),
+      Warnings{"VM huge fits no host, even an empty one: it needs memory_mib=9000 and vcpus=1"});
+  start_vm("a", "r2-h2", 1024);
+  start_vm("b", "r3-h2", 1024);
+  EXPECT_THAT(list_warnings("apply_vms { vms { name: 'large' memory_mib: 8192 vcpus: 1 } }"),
+              testing::ElementsAre(HasSubstr("VM large stays queued: no capacity")));
+}
+
+TEST_F(WhatIfTest, DrainKeepsAVmRunningWhoseNewSizeFitsNowhere) {
+  execute("apply_vms { vms { name: 'on-r1-h1' memory_mib: 9000 vcpus: 1 } }");
+  execute("drain_host { host: 'r1-h1' }");
+  settle();
+  EXPECT_EQ(locate_vm("on-r1-h1"), "r1-h1");
 }
 
 TEST(PredictionTest, MatchesTheActualRecoveryInAShortage) {

@@ -1,0 +1,59 @@
+#include "unit/node/running_cluster.h"
+
+namespace qfence {
+namespace {
+
+class AdmissionTest : public testing::Test, protected RunningCluster {
+ protected:
+  AdmissionTest() {
+    cluster_pb::Command command;
+    command.mutable_update_settings()->mutable_settings()->set_admission_control(true);
+    commit_change(HostId(1), command);
+  }
+
+  // Submits all of them at one instant.
+  std::vector<RequestId> add_vms(std::size_t count, const std::vector<HostId>& via) {
+    std::vector<RequestId> ids;
+    for (std::size_t index = 0; index < count; ++index) {
+      cluster_pb::Command command;
+      *command.mutable_apply_vms()->add_vms() = make_vm_spec(fmt::format("extra{}", index), 8192);
+      ids.push_back(submit_change(via[index % via.size()], command));
+    }
+    return ids;
+  }
+};
+
+TEST_F(AdmissionTest, ConcurrentRequestsKeepTheHeadroom) {
+  std::size_t refused_count = 0;
+  for (const RequestId id : add_vms(8, get_voters())) {
+    if (const Status status = wait_for_outcome(id); !status) {
+      EXPECT_EQ(status.error().code, ErrorCode::kNoCapacity);
+      ++refused_count;
+    }
+  }
+  advance_time(3s);
+  EXPECT_LT(refused_count, 8U);
+  EXPECT_EQ(get_state().count_vms(VmState::kRunning), 5 + 8 - refused_count);
+  EXPECT_TRUE(compute_headroom(get_state()).rack_shortfalls.empty());
+}
+
+TEST_F(AdmissionTest, BacklogIsRefusedWithoutAnUnknownOutcomeAndDelaysNoOtherRequest) {
+  const std::vector<RequestId> ids = add_vms(300, get_voters());
+  advance_time(10ms);
+  cluster_pb::Command command;
+  command.mutable_disable_vm()->set_vm("vm1");
+  const TrueTime start = get_time();
+  commit_change(find_follower(), command);
+  EXPECT_LT(get_time() - start, 200ms);
+
+  std::set<ErrorCode> codes;
+  for (const RequestId id : ids) {
+    if (const Status status = wait_for_outcome(id); !status) {
+      codes.insert(status.error().code);
+    }
+  }
+  EXPECT_EQ(codes, (std::set{ErrorCode::kNoCapacity, ErrorCode::kOverloaded}));
+}
+
+}  // namespace
+}  // namespace qfence
