@@ -241,10 +241,8 @@ void Daemon::apply_node_output() {
   event_log_.record_output(output);
   event_log_.flush_rows();
 
-  transport_.set_maintains_streams(backend_.get_published_view().node.raft.role ==
-                                   RaftRole::kLeader);
   for (const PeerMessage& message : output.messages) {
-    transport_.send_message(message.to, message.bytes, now);
+    transport_.send_message(message.to, message.bytes, message.maintains_stream, now);
   }
   flush_transport();
   if (runtime_) {

@@ -26,6 +26,7 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
              .retained_entry_count = options.snapshot_entry_count},
             stored, mark, now),
       router_(options.self, raft_, options.random_seed),
+      rack_router_(options.self, raft_, options.rack_relays, router_),
       requests_(options.random_seed | 1, raft_, clock_),
       agent_(options.self),
       view_builder_(raft_) {
@@ -35,21 +36,22 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
 Node::~Node() = default;
 
 void Node::handle_message(HostId from, std::string_view bytes, MonotonicTime now) {
-  std::optional<ReceivedEnvelope> received = router_.receive_message(from, bytes, now);
-  if (!received) {
-    return;
+  for (auto& [origin, envelope] : rack_router_.receive_message(from, bytes, now)) {
+    handle_envelope(origin, envelope, now);
   }
-  node_pb::Envelope& envelope = received->envelope;
+}
+
+void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, MonotonicTime now) {
   if (envelope.has_leader_time()) {
     clock_.observe_time(Term(envelope.leader_time().term()),
                         envelope.leader_time().cluster_time_ms(), now);
   }
   if (envelope.has_raft()) {
-    raft_.handle_message(received->origin, envelope.raft(), now);
+    raft_.handle_message(origin, envelope.raft(), now);
   } else if (envelope.has_refusal()) {
     requests_.handle_refusal(envelope.refusal());
   } else if (envelope.has_proposal() && controller_) {
-    controller_->handle_proposal(received->origin, std::move(*envelope.mutable_proposal()),
+    controller_->handle_proposal(origin, std::move(*envelope.mutable_proposal()),
                                  clock_.get_time_ms(now));
   }
 }
@@ -73,7 +75,7 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applied_, voters, now);
   output.lease_view = view_builder_.take_view(state_, agent_.get_watchdog_status());
-  output.messages = router_.take_messages();
+  output.messages = rack_router_.take_messages(now);
   return output;
 }
 
@@ -97,12 +99,11 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
   update_leadership(now, output);
   for (RaftMessage& message : raft_output.messages) {
     node_pb::Envelope envelope;
-    *envelope.mutable_raft() = std::move(message.message);
     if (controller_) {
       envelope.mutable_leader_time()->set_term(controller_->get_term().get_value());
       envelope.mutable_leader_time()->set_cluster_time_ms(clock_.get_time_ms(now));
     }
-    router_.send_envelope(message.to, std::move(envelope), now);
+    rack_router_.send_raft_message(std::move(message), std::move(envelope), now);
   }
 }
 
@@ -135,6 +136,9 @@ void Node::apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput&
       result.have_settings_changed) {
     view_builder_.handle_host_change();
   }
+  if (controller_ && result.has_membership_changed) {
+    rack_router_.group_followers(state_, now);
+  }
   output.has_state_changed = true;
   output.have_credentials_changed |= result.have_credentials_changed;
   if (output.events.empty()) {
@@ -149,10 +153,12 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
   output.are_events_from_leader |= controller_ || raft_.is_leader();
   if (controller_ && controller_->get_term() != raft_.get_term()) {
     controller_.reset();
+    rack_router_.end_leadership();
   }
   if (!controller_ && raft_.is_leader()) {
     controller_.emplace(options_.self, raft_, state_);
     clock_.observe_time(raft_.get_term(), controller_->get_last_cluster_time_ms(), now);
+    rack_router_.group_followers(state_, now);
     output.elected_term = raft_.get_term();
   }
   const std::pair leadership{raft_.get_term(), raft_.get_leader()};
@@ -190,7 +196,7 @@ void Node::send_proposal(node_pb::Proposal proposal, MonotonicTime now) {
   } else if (raft_.get_leader().is_set()) {
     node_pb::Envelope envelope;
     *envelope.mutable_proposal() = std::move(proposal);
-    router_.send_envelope(raft_.get_leader(), std::move(envelope), now);
+    rack_router_.send_envelope(raft_.get_leader(), std::move(envelope), now);
   }
 }
 
@@ -203,7 +209,7 @@ void Node::run_controller(const LeaderTimes& times) {
     }
     node_pb::Envelope envelope;
     *envelope.mutable_refusal() = std::move(refusal);
-    router_.send_envelope(origin, std::move(envelope), times.now);
+    rack_router_.send_envelope(origin, std::move(envelope), times.now);
   }
   transfer_leadership_if_unfit(times.now);
 }
@@ -282,7 +288,8 @@ bool Node::is_host_shutdown_complete() const {
 }
 
 MonotonicTime Node::get_next_wakeup() const {
-  return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(), requests_.get_next_wakeup(),
+  return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
+                   rack_router_.get_next_wakeup(), requests_.get_next_wakeup(),
                    is_synchronized() ? agent_.get_next_wakeup() : MonotonicTime::max(),
                    controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
 }

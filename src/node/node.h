@@ -13,8 +13,8 @@
 #include "node/host_agent.h"
 #include "node/lease_view_builder.h"
 #include "node/node_types.h"
+#include "node/rack_router.h"
 #include "node/request_tracker.h"
-#include "node/router.h"
 #include "raft/raft_node.h"
 
 namespace qfence {
@@ -24,6 +24,7 @@ struct NodeOptions {
   std::uint64_t random_seed = 0;  // Must differ in each run of a daemon.
   // The log is compacted after this many entries, or more in proportion to the size of the state.
   std::size_t snapshot_entry_count = 5000;
+  RackRelayOptions rack_relays;
 };
 
 // Effects of the inputs since the previous output. The caller logs `events` before it sends
@@ -116,6 +117,7 @@ class Node {
   const RaftNode& get_raft() const { return raft_; }
 
  private:
+  void handle_envelope(HostId origin, node_pb::Envelope& envelope, MonotonicTime now);
   void process_raft_output(MonotonicTime now, NodeOutput& output);
   void install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output);
   void apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput& output);
@@ -135,6 +137,7 @@ class Node {
   std::optional<LogIndex> synchronization_index_;
   ClusterClock clock_;
   Router router_;
+  RackRouter rack_router_;
   RequestTracker requests_;
   HostAgent agent_;
   LeaseViewBuilder view_builder_;

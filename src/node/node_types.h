@@ -13,6 +13,8 @@ namespace qfence {
 struct PeerMessage {
   HostId to;
   std::string bytes;
+  // Keep a stream to `to` open and working, so that a large message never waits for a handshake.
+  bool maintains_stream = false;
 };
 
 struct ChangeRequest {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "raft/raft_codec.h"
 
 namespace qfence {
 namespace {
@@ -17,32 +18,24 @@ constexpr Duration kProbeIntervalPerVoter = 2ms;
 // forth.
 constexpr std::uint32_t kMaxProbeHopCount = 2;
 
-bool expects_response(const node_pb::Envelope& envelope) {
-  return envelope.raft().append_request().needs_response() ||
-         envelope.raft().has_snapshot_request();
-}
-
 }  // namespace
 
 Router::Router(HostId self, const RaftNode& raft, std::uint64_t random_seed)
     : self_(self), raft_(raft), random_(random_seed) {}
 
-void Router::send_envelope(HostId to, node_pb::Envelope envelope, MonotonicTime now) {
-  if (expects_response(envelope)) {
+void Router::send_envelope(HostId to, node_pb::Envelope envelope, bool maintains_stream,
+                           MonotonicTime now) {
+  if (expects_response(envelope.raft())) {
     const MonotonicTime since = unanswered_since_.try_emplace(to, now).first->second;
     envelope.set_is_recipient_unheard(now - since > raft_.get_election_timeout());
   }
   // Elections use direct paths only, so that a leader starts with a majority of its own.
   const bool is_vote = envelope.raft().has_vote_request() || envelope.raft().has_vote_response();
-  transmit(to, is_vote ? HostId() : get_relay(to), envelope);
+  transmit(to, is_vote ? HostId() : get_relay(to), envelope, maintains_stream);
 }
 
-std::optional<ReceivedEnvelope> Router::receive_message(HostId from, std::string_view bytes,
-                                                        MonotonicTime now) {
-  node_pb::Envelope envelope;
-  if (!envelope.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return std::nullopt;
-  }
+std::optional<ReceivedEnvelope> Router::receive_envelope(HostId from, node_pb::Envelope envelope,
+                                                         MonotonicTime now) {
   if (const HostId destination(envelope.destination()); destination.is_set()) {
     QFENCE_PROBE("node_message_relayed");
     envelope.clear_destination();
@@ -60,7 +53,7 @@ std::optional<ReceivedEnvelope> Router::receive_message(HostId from, std::string
     unanswered_since_.erase(origin);
     set_relay(origin, relay);
   }
-  if (expects_response(envelope)) {
+  if (expects_response(envelope.raft())) {
     unheard_until_ = envelope.is_recipient_unheard()
                          ? now + 2 * (raft_.get_election_timeout() + kProbeInterval)
                          : now;
@@ -161,14 +154,15 @@ void Router::send_route_message(HostId to, HostId relay, node_pb::RouteMessage k
   transmit(to, relay, envelope);
 }
 
-void Router::transmit(HostId to, HostId relay, node_pb::Envelope& envelope) {
+void Router::transmit(HostId to, HostId relay, node_pb::Envelope& envelope, bool maintains_stream) {
   if (to == self_) {
     return;
   }
   if (relay.is_set()) {
     envelope.set_destination(to.get_value());
   }
-  messages_.push_back({relay.is_set() ? relay : to, envelope.SerializeAsString()});
+  messages_.push_back(
+      {relay.is_set() ? relay : to, envelope.SerializeAsString(), maintains_stream});
 }
 
 }  // namespace qfence

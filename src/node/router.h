@@ -2,7 +2,6 @@
 
 #include <optional>
 #include <random>
-#include <string_view>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -26,10 +25,13 @@ class Router {
  public:
   Router(HostId self, const RaftNode& raft, std::uint64_t random_seed);
 
-  void send_envelope(HostId to, node_pb::Envelope envelope, MonotonicTime now);
-  // Returns the envelope unless it is malformed, is for another host, or concerns only routing.
-  std::optional<ReceivedEnvelope> receive_message(HostId from, std::string_view bytes,
-                                                  MonotonicTime now);
+  void send_envelope(HostId to, node_pb::Envelope envelope, bool maintains_stream,
+                     MonotonicTime now);
+  // Returns the envelope unless it is for another host or concerns only routing.
+  std::optional<ReceivedEnvelope> receive_envelope(HostId from, node_pb::Envelope envelope,
+                                                   MonotonicTime now);
+  // `follower` has answered this leader through a rack relay.
+  void record_response(HostId follower) { unanswered_since_.erase(follower); }
   // A host without a majority searches no path: a relay would not restore its lease.
   void update_routes(bool reaches_majority, MonotonicTime now);
 
@@ -38,7 +40,8 @@ class Router {
   HostId get_relay(HostId peer) const;
 
  private:
-  void transmit(HostId to, HostId relay, node_pb::Envelope& envelope);
+  void transmit(HostId to, HostId relay, node_pb::Envelope& envelope,
+                bool maintains_stream = false);
   void send_route_message(HostId to, HostId relay, node_pb::RouteMessage kind);
   void handle_route_message(HostId origin, HostId relay, node_pb::Envelope& envelope,
                             MonotonicTime now);

@@ -120,6 +120,18 @@ HardState decode_hard_state(const raft_pb::HardState& encoded) {
           .trust = static_cast<DiskTrust>(encoded.trust())};
 }
 
+void insert_payload(const PayloadPointer& payload, raft_pb::Message& message) {
+  if (payload && message.has_snapshot_request()) {
+    message.mutable_snapshot_request()->set_chunk(*payload);
+  } else if (payload) {
+    message.mutable_append_request()->set_entry_list(*payload);
+  }
+}
+
+bool expects_response(const raft_pb::Message& message) {
+  return message.append_request().needs_response() || message.has_snapshot_request();
+}
+
 bool is_well_formed(const raft_pb::Message& message) {
   return message.term() < kMaxCounter && raft_pb::DiskTrust_IsValid(message.trust()) &&
          (!message.has_append_request() ||

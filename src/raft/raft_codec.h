@@ -1,7 +1,6 @@
 #pragma once
 
-#include "raft/raft.pb.h"
-#include "raft/stored_state.h"
+#include "raft/raft_io.h"
 
 namespace qfence {
 
@@ -18,6 +17,10 @@ std::optional<std::vector<LogEntryPointer>> decode_entries(const raft_pb::Append
 SnapshotPointer decode_snapshot(const raft_pb::SnapshotMetadata& encoded, std::string payload);
 HardState decode_hard_state(const raft_pb::HardState& encoded);
 
+// Completes a snapshot request, or else an append request. Does nothing if `payload` is null.
+void insert_payload(const PayloadPointer& payload, raft_pb::Message& message);
+// Whether a follower answers `message` at once.
+bool expects_response(const raft_pb::Message& message);
 // Whether `message` satisfies the invariants on which its handlers rely.
 bool is_well_formed(const raft_pb::Message& message);
 

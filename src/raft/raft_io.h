@@ -16,9 +16,14 @@ struct RaftOptions {
   std::size_t retained_entry_count = 5000;
 };
 
+using PayloadPointer = std::shared_ptr<const std::string>;
+
 struct RaftMessage {
   HostId to;
   raft_pb::Message message;
+  // Entries or a snapshot chunk, shared by the messages of one round. `message` lacks it until
+  // insert_payload is called.
+  PayloadPointer payload;
 };
 
 // The read is linearizable once the entry at `index` is applied.

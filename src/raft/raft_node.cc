@@ -187,6 +187,10 @@ Duration RaftNode::get_round_trip() const {
   return components_->context.round_trips.get_estimate();
 }
 
+Duration RaftNode::get_heartbeat_interval() const {
+  return components_->context.get_heartbeat_interval();
+}
+
 Duration RaftNode::get_election_timeout() const {
   return components_->context.get_election_timeout();
 }

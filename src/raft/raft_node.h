@@ -63,6 +63,7 @@ class RaftNode {
   bool has_skipped_recovery() const;
   // The median round trip between voters.
   Duration get_round_trip() const;
+  Duration get_heartbeat_interval() const;
   Duration get_election_timeout() const;
   RaftStatus get_status() const;  // O(voters) without a leader.
 

@@ -23,7 +23,7 @@ ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex fir
     index = index.get_next();
   } while (index <= log.get_last_index() &&
            log.count_bytes(first_index, index.get_next()) <= max_bytes);
-  return {index, list.SerializeAsString()};
+  return {index, std::make_shared<const std::string>(list.SerializeAsString())};
 }
 
 }  // namespace
@@ -149,12 +149,12 @@ void Replicator::send_heartbeat(ReplicationRound& round) {
 
 void Replicator::send_entries(ReplicationRound& round, LogIndex first_index) {
   ReplicationRound::EncodedEntries& encoded = round.encoded_entries[first_index];
-  if (encoded.entry_list.empty()) {
+  if (!encoded.entry_list) {
     encoded = encode_entries(context_.log, first_index, context_.options.max_message_bytes);
   }
   raft_pb::AppendRequest& request = send_append(round, first_index);
-  request.set_entry_list(encoded.entry_list);
-  round.sent_bytes += encoded.entry_list.size();
+  context_.outbox.back().payload = encoded.entry_list;
+  round.sent_bytes += encoded.entry_list->size();
   next_index_ = std::max(next_index_, encoded.end_index);
   if (encoded.end_index <= context_.log.get_last_index()) {
     request.set_needs_response(true);  // Opens the window without waiting for the follower's disk.
@@ -176,8 +176,13 @@ void Replicator::send_snapshot_chunk(ReplicationRound& round) {
   encode_snapshot_metadata(*transfer_.snapshot, *request.mutable_metadata());
   request.set_total_bytes(payload.size());
   request.set_offset(transfer_.offset);
-  request.set_chunk(payload.substr(transfer_.offset, context_.options.max_message_bytes));
-  round.sent_bytes += request.chunk().size();
+  PayloadPointer& chunk = round.chunks[{transfer_.snapshot->position.index, transfer_.offset}];
+  if (!chunk) {
+    chunk = std::make_shared<const std::string>(payload, transfer_.offset,
+                                                context_.options.max_message_bytes);
+  }
+  context_.outbox.back().payload = chunk;
+  round.sent_bytes += chunk->size();
 }
 
 raft_pb::AppendRequest& Replicator::send_append(const ReplicationRound& round,

@@ -10,7 +10,7 @@ namespace qfence {
 struct ReplicationRound {
   struct EncodedEntries {
     LogIndex end_index;
-    std::string entry_list;
+    PayloadPointer entry_list;
   };
 
   std::uint64_t number = 0;
@@ -20,6 +20,7 @@ struct ReplicationRound {
   HostId transfer_target;
   std::size_t sent_bytes = 0;                          // Entries and snapshot chunks so far.
   std::map<LogIndex, EncodedEntries> encoded_entries;  // By first index; most followers share one.
+  std::map<std::pair<LogIndex, std::size_t>, PayloadPointer> chunks;  // By snapshot and offset.
 };
 
 // A leader's view of one follower, and the flow control of the requests to it.

@@ -62,7 +62,7 @@ void PeerTransport::handle_datagram(const ReceivedDatagram& datagram, MonotonicT
   switch (header->kind) {
     case DatagramKind::kMessage:
       // The peer distrusts the stream, so responses take this path too.
-      if (!maintains_streams_) {
+      if (!peer.maintains_stream) {
         peer.fallback_end_time = std::max(peer.fallback_end_time, now + kContactTimeout);
       }
       deliver_message(datagram.from, datagram.boot_id, header->value, body);
@@ -84,12 +84,14 @@ void PeerTransport::handle_datagram(const ReceivedDatagram& datagram, MonotonicT
 
 std::vector<ReceivedMessage> PeerTransport::take_messages() { return std::exchange(messages_, {}); }
 
-void PeerTransport::send_message(HostId to, std::string_view bytes, MonotonicTime now) {
+void PeerTransport::send_message(HostId to, std::string_view bytes, bool maintains_stream,
+                                 MonotonicTime now) {
   Peer& peer = peers_[to];
+  peer.maintains_stream = maintains_stream;
   ++peer.last_sequence;
   const bool fits_datagram = options_.uses_datagram_fallback &&
                              sizeof(DatagramHeader) + bytes.size() <= kMaxDatagramPayloadBytes;
-  const bool needs_stream = !fits_datagram || maintains_streams_;
+  const bool needs_stream = !fits_datagram || maintains_stream;
   if (needs_stream) {
     peer.last_demand_time = now;
     schedule_timers(now + kStallTimeout);

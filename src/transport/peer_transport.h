@@ -40,9 +40,6 @@ class PeerTransport : private StreamObserver {
 
   Status listen_on_links(const std::vector<SocketAddress>& addresses);
   void set_keyring(KeyringPointer keyring, MonotonicTime now);
-  // For the leader: small messages also open streams and keep them working, so that a large message
-  // never waits for a handshake.
-  void set_maintains_streams(bool maintains_streams) { maintains_streams_ = maintains_streams; }
 
   // Call handle_events whenever it is readable.
   int get_poll_descriptor() const { return streams_.get_poll_descriptor(); }
@@ -50,8 +47,9 @@ class PeerTransport : private StreamObserver {
   void handle_datagram(const ReceivedDatagram& datagram, MonotonicTime now);
   std::vector<ReceivedMessage> take_messages();
 
-  // Drops the message if the queue for `to` is full.
-  void send_message(HostId to, std::string_view bytes, MonotonicTime now);
+  // Drops the message if the queue for `to` is full. With maintains_stream, a small message too
+  // opens a stream and keeps it working.
+  void send_message(HostId to, std::string_view bytes, bool maintains_stream, MonotonicTime now);
   // Writes queued messages to their sockets.
   PeerTransportOutput take_output(MonotonicTime now);
   MonotonicTime get_next_wakeup() const { return next_timer_time_; }
@@ -61,6 +59,7 @@ class PeerTransport : private StreamObserver {
   struct DatagramHeader;
   struct Peer {
     std::uint64_t last_sequence = 0;
+    bool maintains_stream = false;                  // As of the last message.
     std::optional<MonotonicTime> last_demand_time;  // Of the last message that called for a stream.
     std::optional<MonotonicTime> last_datagram_time;
     std::size_t last_datagram_link = 0;
@@ -100,7 +99,6 @@ class PeerTransport : private StreamObserver {
   void schedule_timers(MonotonicTime time);
 
   PeerTransportOptions options_;
-  bool maintains_streams_ = false;
   StreamPool streams_;
   HandshakeLimiter limiter_;
   FragmentRateLimiter fragment_limiter_;

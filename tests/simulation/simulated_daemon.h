@@ -12,6 +12,7 @@ namespace qfence {
 struct DaemonOptions {
   std::size_t snapshot_entry_count = 5000;
   Duration max_fsync_time = 5ms;
+  RackRelayOptions rack_relays;
 };
 
 // The production Node and LeaseEngine on two threads, and a state disk that loses unsynced writes.

@@ -225,7 +225,8 @@ void RaftCluster::start_write(HostId host, WriteBatch batch) {
   });
 }
 
-void RaftCluster::send_message(HostId from, const RaftMessage& message) {
+void RaftCluster::send_message(HostId from, RaftMessage message) {
+  insert_payload(message.payload, message.message);
   ++traffic_.message_count;
   traffic_.byte_count += message.message.ByteSizeLong();
   if (message.message.has_vote_request()) {

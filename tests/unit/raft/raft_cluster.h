@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "raft/raft_codec.h"
 #include "raft/raft_node.h"
 
 namespace qfence {
@@ -103,7 +104,7 @@ class RaftCluster {
   void schedule_wakeup(HostId host, MonotonicTime time);
   void process_output(HostId host);
   void start_write(HostId host, WriteBatch batch);
-  void send_message(HostId from, const RaftMessage& message);
+  void send_message(HostId from, RaftMessage message);
   void apply_entry(HostId host, const LogEntry& entry);
   void check_durability(HostId host, const LogEntry& entry);
   void check_property(bool holds, std::string_view description);

@@ -48,7 +48,7 @@ class PeerTransportTest : public testing::Test {
   }
 
   void send_message(HostId from, HostId to, const std::string& bytes) {
-    endpoints.at(from).transport->send_message(to, bytes, read_monotonic_time());
+    endpoints.at(from).transport->send_message(to, bytes, false, read_monotonic_time());
   }
 
   void poll_endpoint(HostId host, const Endpoint& endpoint) {
