@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "cluster/commands.h"
+#include "lease/timers.h"
 
 namespace qfence {
 namespace {
@@ -12,6 +13,10 @@ namespace {
 constexpr Duration kMaxReportAge = 1s;
 // Bounds the leader's share of time in the planner under a stream of requests.
 constexpr Duration kPlanIntervalPerItem = 25us;
+constexpr Duration kMinFenceLeadTime = 75ms;
+constexpr Duration kFenceLeadTimePerHost = 750us;
+// Fences that follow within this fraction of the lead time share one entry, plan and commit.
+constexpr int kFenceBatchDivisor = 20;
 
 // A host repeats a report until it commits. Appending the repetitions would lengthen the log
 // fastest when commits are slowest.
@@ -75,9 +80,10 @@ void Controller::append_entries(const ClusterState& applied,
       add_revocations(report->revocable);
       add_revocations(monitor_.get_unresponsive_hosts());
     }
-    if (add_fences(*report, times.cluster_time_ms)) {
-      plan_time_ = times.now;
-    }
+    fence_append_time_ = times.now;
+  }
+  if (times.now >= fence_append_time_ && add_fences(*report, times)) {
+    plan_time_ = times.now;
   }
   if (!commands_.empty()) {
     log_.append_commands(std::exchange(commands_, {}), times);
@@ -91,6 +97,13 @@ void Controller::append_entries(const ClusterState& applied,
   if (times.now >= plan_time_) {
     append_plan(times);
   }
+}
+
+MonotonicTime Controller::get_next_wakeup(const ClusterClock& clock) const {
+  const std::optional<std::int64_t> release_time_ms = log_.get_next_release_time_ms();
+  return std::min(
+      release_time_ms ? clock.to_local_time(*release_time_ms) : MonotonicTime::max(),
+      raft_.can_propose() ? std::min(plan_time_, fence_append_time_) : MonotonicTime::max());
 }
 
 const Host* Controller::find_incarnation(HostId id, Incarnation incarnation) const {
@@ -110,17 +123,38 @@ void Controller::add_revocations(const std::vector<RevocableIncarnation>& revoca
   }
 }
 
-bool Controller::add_fences(const LeaseReport& report, std::int64_t cluster_time_ms) {
-  const std::size_t initial_count = commands_.size();
-  for (const auto& [id, incarnation, fence_time] : report.fenceable) {
-    const Host* host = find_incarnation(id, incarnation);
-    if (fence_time <= report.time && host != nullptr && host->may_be_fenced(cluster_time_ms)) {
-      cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
-      fenced.set_host(id.get_value());
-      fenced.set_incarnation(incarnation.get_value());
+// Time to plan a recovery and store it on a majority. Requests wait behind it for as long.
+Duration Controller::get_fence_lead_time() const {
+  const auto host_count = static_cast<std::int64_t>(log_.get_state().get_hosts().size());
+  return std::min<Duration>(kFenceMargin, kMinFenceLeadTime + host_count * kFenceLeadTimePerHost +
+                                              raft_.get_round_trip());
+}
+
+// Fenced and the plan are appended during the fence margin, and commit at its end.
+bool Controller::add_fences(const LeaseReport& report, const LeaderTimes& times) {
+  std::vector<FenceableIncarnation> fences = report.fenceable;
+  std::erase_if(fences, [&](const FenceableIncarnation& fence) {
+    const Host* host = find_incarnation(fence.host, fence.incarnation);
+    return host == nullptr || !host->may_be_fenced(times.cluster_time_ms);
+  });
+  std::ranges::stable_sort(fences, {}, &FenceableIncarnation::fence_time);
+
+  const Duration lead_time = get_fence_lead_time();
+  bool has_added = false;
+  fence_append_time_ = MonotonicTime::max();
+  for (const auto& [id, incarnation, fence_time] : fences) {
+    const Duration batch_window = has_added ? lead_time / kFenceBatchDivisor : Duration();
+    if (fence_time > times.now + lead_time + batch_window) {
+      fence_append_time_ = fence_time - lead_time;
+      break;
     }
+    log_.delay_commits_until(times.to_cluster_time_ms(fence_time));
+    cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
+    fenced.set_host(id.get_value());
+    fenced.set_incarnation(incarnation.get_value());
+    has_added = true;
   }
-  return commands_.size() > initial_count;
+  return has_added;
 }
 
 // A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a
@@ -150,7 +184,7 @@ void Controller::append_joins(const LeaseReport& report, const LeaderTimes& time
 
 void Controller::append_plan(const LeaderTimes& times) {
   const ClusterState& state = log_.get_state();
-  Plan result = plan(state, monitor_.get_health(), times.cluster_time_ms);
+  Plan result = plan(state, monitor_.get_health(), log_.get_entry_time_ms(times));
   const bool has_changed_vms =
       !result.commands.empty() &&
       !log_.append_commands(std::move(result.commands), times).changed_vms.empty();

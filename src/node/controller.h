@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/cluster_clock.h"
 #include "node/leader_log.h"
 #include "node/progress_monitor.h"
 #include "node/request_queue.h"
@@ -24,11 +25,9 @@ class Controller {
                       const LeaderTimes& times);
 
   Term get_term() const { return term_; }
-  std::int64_t get_last_cluster_time_ms() const { return log_.get_state().get_cluster_time_ms(); }
+  LeaderLog& get_log() { return log_; }
   RequestQueue& get_request_queue() { return requests_; }
-  MonotonicTime get_next_wakeup() const {
-    return raft_.can_propose() ? plan_time_ : MonotonicTime::max();
-  }
+  MonotonicTime get_next_wakeup(const ClusterClock& clock) const;
 
  private:
   struct PendingJoin {
@@ -39,7 +38,8 @@ class Controller {
   const Host* find_incarnation(HostId host, Incarnation incarnation) const;
   void add_revocations(const std::vector<RevocableIncarnation>& revocable);
   // Returns whether it added any.
-  bool add_fences(const LeaseReport& report, std::int64_t cluster_time_ms);
+  bool add_fences(const LeaseReport& report, const LeaderTimes& times);
+  Duration get_fence_lead_time() const;
   void append_joins(const LeaseReport& report, const LeaderTimes& times);
   void append_plan(const LeaderTimes& times);
 
@@ -51,6 +51,7 @@ class Controller {
   std::shared_ptr<const LeaseReport> handled_report_;
   std::vector<cluster_pb::Command> commands_;  // For the next entry.
   std::map<HostId, PendingJoin> joins_;
+  MonotonicTime fence_append_time_ = MonotonicTime::max();
   MonotonicTime plan_time_;
   MonotonicTime earliest_plan_time_;
 };

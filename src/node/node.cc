@@ -58,6 +58,9 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
 
 NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   NodeOutput output;
+  if (controller_) {
+    controller_->get_log().release_commits(clock_.get_time_ms(now));
+  }
   process_raft_output(now, output);
   run_agent(now, output);
   const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count};
@@ -157,7 +160,7 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
   }
   if (!controller_ && raft_.is_leader()) {
     controller_.emplace(options_.self, raft_, state_);
-    clock_.observe_time(raft_.get_term(), controller_->get_last_cluster_time_ms(), now);
+    clock_.observe_time(raft_.get_term(), controller_->get_log().get_initial_time_ms(), now);
     rack_router_.group_followers(state_, now);
     output.elected_term = raft_.get_term();
   }
@@ -224,7 +227,8 @@ void Node::transfer_leadership_if_unfit(MonotonicTime now) {
     handover_interval_ = {};
     return;
   }
-  if (now < handover_time_ || !raft_.can_propose()) {
+  if (now < handover_time_ || !raft_.can_propose() ||
+      controller_->get_log().get_next_release_time_ms()) {
     return;
   }
   std::vector<HostId> targets;
@@ -291,7 +295,7 @@ MonotonicTime Node::get_next_wakeup() const {
   return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
                    rack_router_.get_next_wakeup(), requests_.get_next_wakeup(),
                    is_synchronized() ? agent_.get_next_wakeup() : MonotonicTime::max(),
-                   controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
+                   controller_ ? controller_->get_next_wakeup(clock_) : MonotonicTime::max()});
 }
 
 NodeStatus Node::get_status() const {

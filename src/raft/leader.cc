@@ -133,7 +133,8 @@ void Leader::check_quorum() {
 
 void Leader::advance_commit_index() {
   RaftLog& log = context_.log;
-  const LogIndex index = followers_.find_quorum_index();
+  const LogIndex quorum_index = followers_.find_quorum_index();
+  const LogIndex index = std::min(quorum_index, commit_limit_.value_or(quorum_index));
   // An entry of an earlier term can be on a majority and still be replaced (Raft paper, Figure 8).
   if (index > log.get_commit_index() &&
       (index >= first_index_ || QFENCE_MUTANT("raft_commit_old_term_by_count"))) {

@@ -20,6 +20,10 @@ class Leader {
   void handle_append_response(HostId from, const raft_pb::Message& message);
   void handle_read_request(HostId from, const raft_pb::RequestTag& tag);
   void handle_persisted() { responses_until_commit_check_ = 0; }
+  void set_commit_limit(std::optional<LogIndex> limit) {
+    commit_limit_ = limit;
+    responses_until_commit_check_ = 0;
+  }
   // Commits, answers reads, and sends a round if one is due.
   void run_timers();
   MonotonicTime get_next_wakeup() const;
@@ -50,6 +54,7 @@ class Leader {
   FollowerSet followers_;
   MonotonicTime election_time_;
   LogIndex first_index_;
+  std::optional<LogIndex> commit_limit_;
   bool has_quorum_ = true;
   bool needs_barrier_ = false;
   bool needs_round_ = false;

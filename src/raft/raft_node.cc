@@ -114,6 +114,12 @@ Result<LogIndex> RaftNode::propose_configuration(Configuration configuration, st
                                                                     std::move(payload));
 }
 
+void RaftNode::set_commit_limit(std::optional<LogIndex> limit) {
+  if (std::optional<Leader>& leader = components_->roles.get_leader_role()) {
+    leader->set_commit_limit(limit);
+  }
+}
+
 void RaftNode::request_read(RequestId id, MonotonicTime now) {
   components_->context.now = now;
   components_->reads.add_read(id);

@@ -33,6 +33,9 @@ class RaftNode {
   // voter differs or the leader itself is removed (transfer leadership first).
   Result<LogIndex> propose_configuration(Configuration configuration, std::string payload,
                                          MonotonicTime now);
+  // This leader replicates the entries after `limit`, but does not commit them. The limit ends with
+  // the term; a new leader commits nothing in the take_output that elects it.
+  void set_commit_limit(std::optional<LogIndex> limit);
   // Works on any host. Retried across leader changes until it yields a ReadResult or is cancelled.
   void request_read(RequestId id, MonotonicTime now);
   void cancel_read(RequestId id);

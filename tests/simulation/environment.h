@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "node/node_types.h"
 #include "simulation/network.h"
 #include "simulation/request_checker.h"
 #include "simulation/write_checker.h"
@@ -37,6 +38,7 @@ struct Environment {
   std::size_t hung_operation_percent = 0;                   // Of VM starts, stops and freezes.
   Duration min_hang_time = 1s;
   bool is_tracing = false;
+  std::function<void(HostId from, const PeerMessage&)> observe_message;  // Optional.
 };
 
 }  // namespace qfence

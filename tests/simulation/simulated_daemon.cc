@@ -100,6 +100,9 @@ void SimulatedDaemon::run_node_step() {
     lease_thread_.post_task(kThreadDelay, [] {});
   }
   for (PeerMessage& message : output.messages) {
+    if (environment_.observe_message) {
+      environment_.observe_message(host_, message);
+    }
     if (SimulatedDaemon* peer = environment_.daemons.at(message.to.get_value())) {
       environment_.network.send_packet(
           host_, message.to, [peer, from = host_, bytes = std::move(message.bytes)]() mutable {

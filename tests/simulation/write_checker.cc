@@ -3,6 +3,12 @@
 #include "simulation/violation.h"
 
 namespace qfence {
+namespace {
+
+// The fence margin, less the drift between two clocks during the longest simulated lease, 45 s.
+constexpr Duration kMinTrueMargin = 405ms;
+
+}  // namespace
 
 void WriteChecker::record_launch(const std::string& disk, Epoch epoch) {
   const bool is_new = launches_.emplace(disk, epoch).second;
@@ -37,10 +43,10 @@ void WriteChecker::record_deadline(HostId host, Incarnation incarnation, TrueTim
 }
 
 void WriteChecker::record_fence(HostId host, Incarnation incarnation) {
-  const Duration remaining = get_deadline(host, incarnation) - scheduler_.get_time();
-  QFENCE_REQUIRE(remaining < 0s,
-                 "P2: incarnation {} of host {} was fenced {} ms before its deadline", incarnation,
-                 host, to_milliseconds(remaining));
+  const Duration margin = scheduler_.get_time() - get_deadline(host, incarnation);
+  QFENCE_REQUIRE(margin > kMinTrueMargin,
+                 "P2: incarnation {} of host {} was fenced {} ms after its deadline", incarnation,
+                 host, to_milliseconds(margin));
   fences_.emplace(host, incarnation);
 }
 
