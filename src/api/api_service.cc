@@ -132,9 +132,11 @@ Result<const Route*> ApiService::match_route(RouteCall& call) const {
     call.name = segment;
     return true;
   };
+  // HttpConnection omits the body of a response to HEAD.
+  const std::string method = call.request.method == "HEAD" ? "GET" : call.request.method;
   for (std::size_t index = 0; index < routes_.size(); ++index) {
     call.name.clear();
-    if (routes_[index].method == call.request.method &&
+    if (routes_[index].method == method &&
         std::ranges::equal(route_segments_[index], target->segments, match_segment)) {
       return &routes_[index];
     }

@@ -202,21 +202,25 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     response_->keep_alive(is_keep_alive_);
     set_timeout(server_.limits.transfer_timeout);
     if (response.read_next_chunk) {
-      read_next_chunk_ = std::move(response.read_next_chunk);
       response_->chunked(true);
-      write_bytes((std::ostringstream() << response_->base()).str() + encode_chunk(response.body),
-                  &HttpConnection::wait_for_chunk);
-      return;
+    } else {
+      response_->content_length(response.body.size());
     }
-    response_->content_length(response.body.size());
-    if (parser_->get().method() != http::verb::head) {
+    const Step next_step =
+        is_keep_alive_ ? &HttpConnection::read_header : &HttpConnection::shut_down_tls;
+    if (parser_->get().method() == http::verb::head) {
+      write_bytes(encode_header(), next_step);
+    } else if (response.read_next_chunk) {
+      read_next_chunk_ = std::move(response.read_next_chunk);
+      write_bytes(encode_header() + encode_chunk(response.body), &HttpConnection::wait_for_chunk);
+    } else {
       server_.unsent_byte_count += response.body.size();
       response_->body() = std::move(response.body);
+      http::async_write(stream_, *response_, continue_with(next_step));
     }
-    http::async_write(stream_, *response_,
-                      continue_with(is_keep_alive_ ? &HttpConnection::read_header
-                                                   : &HttpConnection::shut_down_tls));
   }
+
+  std::string encode_header() const { return (std::ostringstream() << response_->base()).str(); }
 
   void write_bytes(std::string bytes, Step next_step) {
     output_ = std::move(bytes);

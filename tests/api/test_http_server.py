@@ -47,6 +47,21 @@ def test_client_that_sends_an_oversized_body_receives_the_error(start_model_api,
     assert (status, document["error"]["code"]) == (413, "too_large")
 
 
+@pytest.mark.parametrize("path, has_token, expected_status", [
+    ("/healthz", False, 200), ("/readyz", False, 200), ("/v1/vms", False, 401),
+    ("/v1/vms", True, 200), ("/v1/events?follow=true", True, 200),
+    ("/v1/vms/vm-1/disable", True, 404)])
+def test_head_is_answered_like_get_without_a_body(start_model_api, path, has_token,
+                                                  expected_status):
+    stream = start_model_api().open_connection().sock
+    stream.sendall(b"HEAD %b HTTP/1.1\r\n%b\r\nGET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n"
+                   % (path.encode(), AUTHORIZATION if has_token else b""))
+    first_header, second_header, second_body = stream.makefile("rb").read().split(b"\r\n\r\n")
+    assert first_header.startswith(b"HTTP/1.1 %d" % expected_status)
+    assert second_header.startswith(b"HTTP/1.1 200")
+    assert second_body == b"ok\n"
+
+
 def test_connection_is_reusable_after_a_refusal(start_model_api):
     api = start_model_api()
     connection = api.open_connection()
