@@ -1,71 +1,49 @@
 #include "storage/state_store.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
+#include "storage/state_files.h"
 #include "storage/state_tables.h"
-#include "system/files.h"
 
 namespace qfence {
 namespace {
 
-// The state holds credentials, so only the owner may read the file. SQLite gives the write-ahead
-// log the database's mode.
-Result<FileDescriptor> create_private_file(const std::filesystem::path& path) {
-  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (!file.is_open()) {
-    return make_errno_error("open " + path.string());
+// Exclusive locking avoids the shared-memory file. No page is read twice, so the cache is small.
+Result<std::unique_ptr<Database>> open_database(const std::filesystem::path& path) {
+  Result<std::unique_ptr<Database>> database = Database::open_file(path);
+  QFENCE_RETURN_IF_ERROR(database);
+  for (const char* sql :
+       {"PRAGMA locking_mode = EXCLUSIVE", "PRAGMA synchronous = FULL", "PRAGMA cache_size = 16"}) {
+    QFENCE_RETURN_IF_ERROR((*database)->execute_statement(sql));
   }
-  return file;
-}
-
-Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
-  // SQLite synchronizes the directory of the database, but not that directory's own entry.
-  QFENCE_RETURN_IF_ERROR(create_durable_directory(directory));
-  Result<FileDescriptor> lock = create_private_file(directory / "raft.lock");
-  if (lock && ::flock(lock->get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorCode::kConflict,
-                      "cannot lock state directory {}: another process is using it",
-                      directory.string());
-  }
-  return lock;
-}
-
-// The write-ahead log goes last: without it the database would look intact but stale, whereas
-// SQLite discards a write-ahead log that has no database.
-Status rename_corrupt_database(const std::filesystem::path& database_path) {
-  for (const char* suffix : {"", "-wal"}) {
-    const std::string source = database_path.string() + suffix;
-    const std::string target = database_path.string() + ".corrupt" + suffix;
-    if (::rename(source.c_str(), target.c_str()) != 0 && errno != ENOENT) {
-      return make_errno_error("rename " + source);
-    }
-  }
-  return {};
+  return database;
 }
 
 }  // namespace
 
-StateStore::StateStore(std::filesystem::path database_path, StoreIdentity identity,
+StateStore::StateStore(const std::filesystem::path& directory, const StoreIdentity& identity,
                        FileDescriptor lock)
-    : database_path_(std::move(database_path)),
-      identity_(std::move(identity)),
+    : database_path_(directory / "raft.db"),
+      log_path_(directory / "raft.log"),
+      owner_(fmt::format("host {} of cluster {}", identity.host, identity.cluster_id)),
       lock_(std::move(lock)) {}
 
-StateStore::~StateStore() = default;
+StateStore::~StateStore() {
+  if (log_ && write_checkpoint(BatchLogId())) {
+    ::unlink(log_path_.c_str());
+  }
+}
 
 Result<OpenedStateStore> StateStore::open_directory(const std::filesystem::path& directory,
                                                     const StoreIdentity& identity) {
-  Result<FileDescriptor> lock = lock_directory(directory);
+  Result<FileDescriptor> lock = lock_state_directory(directory);
   QFENCE_RETURN_IF_ERROR(lock);
-  OpenedStateStore opened{std::unique_ptr<StateStore>(
-      new StateStore(directory / "raft.db", identity, std::move(*lock)))};
+  OpenedStateStore opened{
+      std::unique_ptr<StateStore>(new StateStore(directory, identity, std::move(*lock)))};
   StateStore& store = *opened.store;
   Result<StoredState> state = store.read_state();
   if (!state && state.error().code == ErrorCode::kCorruptData) {
     opened.corruption = state.error().message;
-    store.database_.reset();
-    QFENCE_RETURN_IF_ERROR(rename_corrupt_database(store.database_path_));
+    store.changes_ = {};
+    QFENCE_RETURN_IF_ERROR(rename_corrupt_files(directory));
     state = store.read_state();
   }
   if (!state) {
@@ -85,46 +63,107 @@ Status StateStore::initialize_directory(const std::filesystem::path& directory,
                       "cannot initialize state directory {}: it already holds a cluster's state",
                       directory.string());
   }
-  return opened->store->write_batch({.hard_state = state.hard_state,
-                                     .snapshot = state.snapshot,
-                                     .first_index = state.snapshot->position.index.get_next(),
-                                     .entries = state.entries});
+  opened->store->record_batch({.hard_state = state.hard_state,
+                               .snapshot = state.snapshot,
+                               .first_index = state.snapshot->position.index.get_next(),
+                               .entries = state.entries});
+  return opened->store->write_checkpoint(BatchLogId());
 }
 
+// A retry is a checkpoint from memory, so it does not rely on data whose fsync has failed.
 Status StateStore::write_batch(const WriteBatch& batch) {
-  Status status =
-      connect_database().and_then([&] { return write_state_tables(*database_, batch); });
+  record_batch(batch);
+  Status status = log_ && log_->can_append(batch) ? log_->append_batch(batch) : restart_log();
   if (!status) {
+    log_.reset();
     database_.reset();
   }
   return status;
+}
+
+Result<StoredState> StateStore::read_state() {
+  // SQLite gives its write-ahead log the database's mode.
+  QFENCE_RETURN_IF_ERROR(open_private_file(database_path_));
+  for (const std::string& path :
+       {database_path_.string(), database_path_.string() + "-wal", log_path_.string()}) {
+    QFENCE_RETURN_IF_ERROR(flush_and_evict_file(path));
+  }
+  const Result<std::unique_ptr<Database>> database = open_database(database_path_);
+  QFENCE_RETURN_IF_ERROR(database);
+  const Result<bool> has_tables = has_state_tables(**database);
+  QFENCE_RETURN_IF_ERROR(has_tables);
+  if (!*has_tables) {
+    return StoredState();
+  }
+  QFENCE_RETURN_IF_ERROR(prepare_state_tables(**database, owner_));
+  Result<StoredState> state = read_state_tables(**database);
+  QFENCE_RETURN_IF_ERROR(state);
+  const Result<BatchLogId> log_id = read_batch_log_id(**database);
+  QFENCE_RETURN_IF_ERROR(log_id);
+  if (log_id->is_set()) {
+    QFENCE_RETURN_IF_ERROR(replay_log(*log_id, *state));
+  }
+  return state;
+}
+
+Status StateStore::replay_log(BatchLogId log_id, StoredState& state) {
+  const Result<std::vector<WriteBatch>> batches = read_batch_log(log_path_, log_id);
+  QFENCE_RETURN_IF_ERROR(batches);
+  const LogIndex snapshot_index = state.snapshot ? state.snapshot->position.index : LogIndex();
+  for (const WriteBatch& batch : *batches) {
+    const LogIndex last_index(snapshot_index.get_value() + state.entries.size());
+    if (batch.first_index <= snapshot_index || batch.first_index > last_index.get_next()) {
+      return make_error(
+          ErrorCode::kCorruptData,
+          "a batch with first_index={} does not continue snapshot_index={}, last_index={}",
+          batch.first_index, snapshot_index, last_index);
+    }
+    apply_write_batch(state, batch);
+    record_batch(batch);
+  }
+  return {};
+}
+
+void StateStore::record_batch(const WriteBatch& batch) {
+  apply_write_batch(changes_, batch);
+  end_index_ = LogIndex(batch.first_index.get_value() + batch.entries.size());
+}
+
+// The old records are overwritten only after the checkpoint, which names the new id, is durable.
+Status StateStore::restart_log() {
+  Result<BatchLogWriter> log = BatchLogWriter::open_file(log_path_);
+  QFENCE_RETURN_IF_ERROR(log);
+  QFENCE_RETURN_IF_ERROR(write_checkpoint(log->get_id()));
+  log_ = std::move(*log);
+  return {};
+}
+
+Status StateStore::write_checkpoint(BatchLogId next_log_id) {
+  QFENCE_RETURN_IF_ERROR(connect_database());
+  const WriteBatch batch{.hard_state = changes_.hard_state,
+                         .snapshot = changes_.snapshot,
+                         .first_index = LogIndex(end_index_.get_value() - changes_.entries.size()),
+                         .entries = changes_.entries};
+  QFENCE_RETURN_IF_ERROR(write_state_tables(*database_, batch, next_log_id));
+  changes_ = {.hard_state = batch.hard_state};
+  return {};
 }
 
 Status StateStore::connect_database() {
   if (database_) {
     return {};
   }
-  Result<std::unique_ptr<Database>> database = Database::open_file(database_path_);
+  Result<std::unique_ptr<Database>> database = open_database(database_path_);
   QFENCE_RETURN_IF_ERROR(database);
-  // Exclusive locking avoids the shared-memory file. A short write-ahead log is soon overwritten in
-  // place, which synchronizes no file metadata. The checkpoint makes durable what a killed process
-  // or a failed fsync left in the page cache only.
-  for (const char* sql :
-       {"PRAGMA locking_mode = EXCLUSIVE", "PRAGMA journal_mode = WAL", "PRAGMA synchronous = FULL",
-        "PRAGMA secure_delete = OFF", "PRAGMA wal_autocheckpoint = 250",
-        "PRAGMA journal_size_limit = 4194304", "PRAGMA wal_checkpoint(TRUNCATE)"}) {
+  // wal_checkpoint makes durable what a failed fsync left in the page cache only.
+  for (const char* sql : {"PRAGMA journal_mode = WAL", "PRAGMA secure_delete = OFF",
+                          "PRAGMA wal_autocheckpoint = 250", "PRAGMA journal_size_limit = 4194304",
+                          "PRAGMA wal_checkpoint(TRUNCATE)"}) {
     QFENCE_RETURN_IF_ERROR((*database)->execute_statement(sql));
   }
+  QFENCE_RETURN_IF_ERROR(prepare_state_tables(**database, owner_));
   database_ = std::move(*database);
   return {};
-}
-
-Result<StoredState> StateStore::read_state() {
-  QFENCE_RETURN_IF_ERROR(create_private_file(database_path_));
-  QFENCE_RETURN_IF_ERROR(connect_database());
-  QFENCE_RETURN_IF_ERROR(prepare_state_tables(
-      *database_, fmt::format("host {} of cluster {}", identity_.host, identity_.cluster_id)));
-  return read_state_tables(*database_);
 }
 
 }  // namespace qfence

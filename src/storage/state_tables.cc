@@ -1,13 +1,15 @@
 #include "storage/state_tables.h"
 
-#include <zlib.h>
-
+#include "base/integer_parser.h"
 #include "raft/raft_codec.h"
+#include "storage/record_encoding.h"
 
 namespace qfence {
 namespace {
 
-constexpr std::string_view kFormatVersion = "1";
+constexpr std::string_view kSelfContainedVersion = "1";
+// raft.log continues the database. A program that would ignore that file refuses this version.
+constexpr std::string_view kContinuedVersion = "1.1";
 
 // The keys of the table `records`.
 enum class RecordKey : std::uint64_t {
@@ -17,15 +19,8 @@ enum class RecordKey : std::uint64_t {
   kLastIndex = 3,
   kSnapshotMetadata = 4,  // Empty if there is no snapshot.
   kSnapshotPayload = 5,
+  kBatchLogId = 6,  // Required by kContinuedVersion only.
 };
-
-// Covers the key too, so that a row under another key is detected.
-std::uint64_t compute_checksum(std::uint64_t key, std::string_view data) {
-  const auto initial_value = static_cast<std::uint32_t>(key);
-  return data.empty()
-             ? initial_value
-             : crc32_z(initial_value, reinterpret_cast<const Bytef*>(data.data()), data.size());
-}
 
 // `row` has the columns data and checksum.
 bool has_valid_checksum(std::uint64_t key, const DatabaseRow& row) {
@@ -53,22 +48,13 @@ Result<std::string> read_record(Database& database, RecordKey record_key) {
   return data;
 }
 
-template <typename Message>
-Result<Message> parse_message(std::string_view data) {
-  Message message;
-  if (!message.ParseFromArray(data.data(), static_cast<int>(data.size()))) {
-    return make_error(ErrorCode::kCorruptData, "cannot decode a stored {}", message.GetTypeName());
-  }
-  return message;
-}
-
 Status create_tables(Database& database, std::string_view owner) {
   for (const char* sql :
        {"BEGIN", "CREATE TABLE records (key INTEGER PRIMARY KEY, checksum INTEGER, data BLOB)",
         "CREATE TABLE entries (log_index INTEGER PRIMARY KEY, checksum INTEGER, data BLOB)"}) {
     QFENCE_RETURN_IF_ERROR(database.execute_statement(sql));
   }
-  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion, kFormatVersion));
+  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion, kSelfContainedVersion));
   QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kOwner, owner));
   QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kLastIndex, "0"));
   for (const RecordKey key :
@@ -81,10 +67,10 @@ Status create_tables(Database& database, std::string_view owner) {
 Status check_format(Database& database, std::string_view owner) {
   const Result<std::string> version = read_record(database, RecordKey::kVersion);
   QFENCE_RETURN_IF_ERROR(version);
-  if (*version != kFormatVersion) {
+  if (*version != kSelfContainedVersion && *version != kContinuedVersion) {
     return make_error(ErrorCode::kConflict,
                       "it has format version {}, but this program reads version {}; upgrade qfence",
-                      *version, kFormatVersion);
+                      *version, kContinuedVersion);
   }
   const Result<std::string> stored_owner = read_record(database, RecordKey::kOwner);
   QFENCE_RETURN_IF_ERROR(stored_owner);
@@ -98,7 +84,7 @@ Status check_format(Database& database, std::string_view owner) {
 
 Result<SnapshotPointer> read_snapshot(Database& database) {
   const auto metadata = read_record(database, RecordKey::kSnapshotMetadata)
-                            .and_then(parse_message<raft_pb::SnapshotMetadata>);
+                            .and_then(parse_stored_message<raft_pb::SnapshotMetadata>);
   QFENCE_RETURN_IF_ERROR(metadata);
   if (!metadata->has_position()) {
     return nullptr;
@@ -117,7 +103,7 @@ Result<std::vector<LogEntryPointer>> read_entries(Database& database, LogIndex s
       return make_error(ErrorCode::kCorruptData, "entry {} is missing or has a wrong checksum",
                         index);
     }
-    const auto entry = parse_message<raft_pb::Entry>(row.get_blob(0));
+    const auto entry = parse_stored_message<raft_pb::Entry>(row.get_blob(0));
     QFENCE_RETURN_IF_ERROR(entry);
     entries.push_back(decode_entry(index, *entry));
     return {};
@@ -160,10 +146,15 @@ Status write_entries(Database& database, const WriteBatch& batch) {
 
 }  // namespace
 
+Result<bool> has_state_tables(Database& database) {
+  return database.query_integer("SELECT count(*) FROM sqlite_schema")
+      .map([](std::int64_t table_count) { return table_count != 0; });
+}
+
 Status prepare_state_tables(Database& database, std::string_view owner) {
-  const auto table_count = database.query_integer("SELECT count(*) FROM sqlite_schema");
-  QFENCE_RETURN_IF_ERROR(table_count);
-  return *table_count == 0 ? create_tables(database, owner) : check_format(database, owner);
+  const Result<bool> has_tables = has_state_tables(database);
+  QFENCE_RETURN_IF_ERROR(has_tables);
+  return *has_tables ? check_format(database, owner) : create_tables(database, owner);
 }
 
 Result<StoredState> read_state_tables(Database& database) {
@@ -176,8 +167,8 @@ Result<StoredState> read_state_tables(Database& database) {
   if (*problem_count != 0) {
     return make_error(ErrorCode::kCorruptData, "PRAGMA quick_check failed");
   }
-  const auto hard_state =
-      read_record(database, RecordKey::kHardState).and_then(parse_message<raft_pb::HardState>);
+  const auto hard_state = read_record(database, RecordKey::kHardState)
+                              .and_then(parse_stored_message<raft_pb::HardState>);
   QFENCE_RETURN_IF_ERROR(hard_state);
   const Result<SnapshotPointer> snapshot = read_snapshot(database);
   QFENCE_RETURN_IF_ERROR(snapshot);
@@ -186,8 +177,25 @@ Result<StoredState> read_state_tables(Database& database) {
   return StoredState{decode_hard_state(*hard_state), *snapshot, std::move(*entries)};
 }
 
-Status write_state_tables(Database& database, const WriteBatch& batch) {
+Result<BatchLogId> read_batch_log_id(Database& database) {
+  if (read_record(database, RecordKey::kVersion) == kSelfContainedVersion) {
+    return BatchLogId();
+  }
+  const Result<std::string> text = read_record(database, RecordKey::kBatchLogId);
+  QFENCE_RETURN_IF_ERROR(text);
+  const auto id = parse_unsigned(*text);
+  if (!id) {
+    return make_error(ErrorCode::kCorruptData, "the id of raft.log is not a decimal number");
+  }
+  return BatchLogId(*id);
+}
+
+Status write_state_tables(Database& database, const WriteBatch& batch, BatchLogId log_id) {
   QFENCE_RETURN_IF_ERROR(database.execute_statement("BEGIN"));
+  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion,
+                                      log_id.is_set() ? kContinuedVersion : kSelfContainedVersion));
+  QFENCE_RETURN_IF_ERROR(
+      write_record(database, RecordKey::kBatchLogId, fmt::to_string(log_id.get_value())));
   raft_pb::HardState hard_state;
   encode_hard_state(batch.hard_state, hard_state);
   QFENCE_RETURN_IF_ERROR(

@@ -49,6 +49,14 @@ Status write_all(int descriptor, std::string_view bytes) {
   return {};
 }
 
+Status synchronize_path(const std::filesystem::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open() || ::fsync(file.get()) != 0) {
+    return make_errno_error("synchronize " + path.string());
+  }
+  return {};
+}
+
 Status create_durable_directory(const std::filesystem::path& path) {
   if (path.empty() || ::access(path.c_str(), F_OK) == 0) {
     return {};
@@ -75,12 +83,7 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
     ::unlink(temporary_path.c_str());
     return error;
   }
-  const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
-  const FileDescriptor directory(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_open() || ::fsync(directory.get()) != 0) {
-    return make_errno_error("synchronize " + parent.string());
-  }
-  return {};
+  return synchronize_path(std::filesystem::absolute(path).parent_path());
 }
 
 }  // namespace qfence

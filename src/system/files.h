@@ -19,6 +19,9 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t max
 // Writes all of `bytes` to a blocking descriptor.
 Status write_all(int descriptor, std::string_view bytes);
 
+// Calls fsync on a file or a directory.
+Status synchronize_path(const std::filesystem::path& path);
+
 // Creates `path` and its missing ancestors so that they survive a power loss.
 Status create_durable_directory(const std::filesystem::path& path);
 

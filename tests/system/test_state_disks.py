@@ -140,6 +140,23 @@ def test_faulty_disks_of_leader_and_follower_fence_no_other_host(run_lab, mode):
     assert_enabled_vms_run(evidence)
 
 
+@pytest.mark.parametrize("disk", ["keep", "empty"])
+def test_daemon_starts_on_full_disk_and_counts_again_once_space_is_free(run_lab, disk):
+    evidence = run_lab(make_loaded_fleet(), duration_s=27, events=[
+        make_load(20),
+        make_event(1, "disk_fault", hosts=["r1"], mode="full", for_s=12),
+        make_event(2, "crash", hosts=["r1"], target="daemon"),
+        make_event(2.5, "restart", hosts=["r1"], disk=disk),
+        make_event(15, "crash", hosts=["r2", "r3"])])
+    assert evidence.get_fenced_hosts() == {"r2-h1", "r3-h1"}
+    has_answered = any(request["result"] == "ok" and request["via"] == "r1-h1"
+                       and 3 < evidence.get_offset_s(request["complete_ns"]) < 13
+                       for request in evidence.requests)
+    assert has_answered == (disk == "keep")  # An empty disk must recover before its host answers.
+    assert count_acknowledgements(evidence, 16, 27) > 0
+    assert_enabled_vms_run(evidence)
+
+
 @pytest.mark.parametrize("mode", ["stall", "full", "failing"])
 def test_faulty_disks_of_majority_acknowledge_nothing_until_repaired(run_lab, mode):
     evidence = run_lab(make_loaded_fleet(), duration_s=18, events=[

@@ -1,90 +1,7 @@
-#include "storage/state_store.h"
-
-#include <gmock/gmock.h>
-#include <sys/resource.h>
-
-#include <csignal>
-#include <fstream>
-
-#include "storage/database.h"
-#include "system/files.h"
-
-namespace {
-
-// While set, receives the path of each file that SQLite synchronizes, and returns the result.
-std::function<int(const std::filesystem::path&)> handle_synchronization;
-
-}  // namespace
-
-extern "C" int fdatasync(int descriptor) {
-  return handle_synchronization ? handle_synchronization(std::filesystem::read_symlink(
-                                      fmt::format("/proc/self/fd/{}", descriptor)))
-                                : 0;
-}
+#include "unit/storage/state_store_fixture.h"
 
 namespace qfence {
 namespace {
-
-namespace fs = std::filesystem;
-
-bool are_equal(const StoredState& left, const StoredState& right) {
-  const auto have_equal_targets = [](const auto& first, const auto& second) {
-    return first && second ? *first == *second : first == second;
-  };
-  return left.hard_state == right.hard_state && have_equal_targets(left.snapshot, right.snapshot) &&
-         std::ranges::equal(left.entries, right.entries, have_equal_targets);
-}
-
-class StateStoreTest : public testing::Test {
- protected:
-  void SetUp() override {
-    ASSERT_TRUE(StateStore::initialize_directory(directory, identity, expected));
-    reopen_and_compare();
-  }
-
-  void TearDown() override {
-    handle_synchronization = nullptr;
-    store.reset();
-    fs::remove_all(directory);
-  }
-
-  void reopen_and_compare() {
-    store.reset();
-    OpenedStateStore opened = StateStore::open_directory(directory, identity).value();
-    EXPECT_EQ(opened.corruption, "");
-    EXPECT_TRUE(are_equal(opened.state, expected));
-    store = std::move(opened.store);
-  }
-
-  WriteBatch make_batch(std::uint64_t first_index, std::uint64_t entry_count,
-                        std::size_t payload_bytes = 10) const {
-    const Term term = expected.hard_state.term.get_next();
-    WriteBatch batch{.hard_state = {term, HostId(2), LogIndex(1), ~0ULL, 9, DiskTrust::kVerified},
-                     .first_index = LogIndex(first_index)};
-    for (std::uint64_t index = first_index; index < first_index + entry_count; ++index) {
-      batch.entries.push_back(std::make_shared<const LogEntry>(
-          LogEntry{LogIndex(index), term, std::string(payload_bytes, static_cast<char>(index % 3)),
-                   index % 4 == 0 ? std::optional(configuration) : std::nullopt}));
-    }
-    return batch;
-  }
-
-  void write_batch(const WriteBatch& batch) {
-    ASSERT_TRUE(store->write_batch(batch));
-    apply_write_batch(expected, batch);
-  }
-
-  void modify_database(std::string_view sql) {
-    store.reset();
-    ASSERT_TRUE(Database::open_file(directory / "raft.db").value()->execute_statement(sql));
-  }
-
-  const fs::path directory = fs::path(testing::TempDir()) / fmt::format("state-{}", ::getpid());
-  const StoreIdentity identity{"alpha", HostId(1)};
-  const Configuration configuration{{HostId(1), HostId(2)}, 8000, 3};
-  StoredState expected = make_founding_state(configuration, "founding");
-  std::unique_ptr<StateStore> store;
-};
 
 TEST_F(StateStoreTest, StoresAppendsTruncationsAndSnapshots) {
   write_batch(make_batch(2, 10));
@@ -138,16 +55,47 @@ TEST_F(StateStoreTest, FailsWhileFsyncFailsAndThenAcceptsRetry) {
 
 TEST_F(StateStoreTest, FailsWhileFilesCannotGrowAndThenAcceptsRetry) {
   const WriteBatch batch = make_batch(2, 3, 100'000);
-  std::signal(SIGXFSZ, SIG_IGN);
-  rlimit original_limit{};
-  ::getrlimit(RLIMIT_FSIZE, &original_limit);
-  const rlimit small_limit{50'000, original_limit.rlim_max};
-  ::setrlimit(RLIMIT_FSIZE, &small_limit);
+  std::optional<FileSizeLimit> limit(50'000);
   const bool is_written = store->write_batch(batch) || store->write_batch(batch);
-  ::setrlimit(RLIMIT_FSIZE, &original_limit);
+  limit.reset();
   EXPECT_FALSE(is_written);
   write_batch(batch);
   reopen_and_compare();
+}
+
+TEST_F(StateStoreTest, OpensFullDiskAndWritesOnceSpaceIsFree) {
+  write_batch(make_batch(2, 3));
+  write_batch(make_batch(5, 3));
+  const FileContents after_crash = read_files();
+  store.reset();
+  for (const auto& [files, state] :
+       {std::pair{after_crash, expected}, {read_files(), expected}, {}}) {
+    replace_files(files);
+    expected = state;
+    const WriteBatch batch = make_snapshot_batch(7, 8);
+    std::optional<FileSizeLimit> limit(0);
+    reopen_and_compare();
+    const Status status = store->write_batch(batch);
+    limit.reset();
+    EXPECT_EQ(status.error().code, ErrorCode::kSystem);
+    write_batch(batch);
+    crash_and_compare();
+  }
+}
+
+// The files are those that commit f79cca3 left when it was killed after these batches.
+TEST_F(StateStoreTest, ContinuesDirectoryOfFormatVersion1) {
+  store.reset();
+  fs::copy(QFENCE_VERSION_1_DIRECTORY, directory,
+           fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  apply_write_batch(expected, make_batch(2, 10));
+  apply_write_batch(expected, make_snapshot_batch(5, 9));
+  apply_write_batch(expected, make_batch(10, 2));
+  reopen_and_compare();
+  ASSERT_EQ(expected.entries.size(), 6U);
+  write_batch(make_batch(12, 1));
+  write_batch(make_batch(11, 3));
+  crash_and_compare();
 }
 
 TEST_F(StateStoreTest, RefusesSecondUserAndSecondInitialization) {
