@@ -9,6 +9,9 @@ namespace {
 // carries all entries since the previous one. An idle leader sends kBurstRoundCount rounds at once.
 constexpr Duration kRequestCost = 50us;
 constexpr int kBurstRoundCount = 3;
+// A round also waits, at most this long, until a quorum has stored the previous one. Its entries
+// would only queue behind the followers' fsyncs, and it can then carry the new commit index too.
+constexpr Duration kMaxQuorumWaitPerVoter = 200us;
 constexpr std::size_t kMaxPendingReads = 100'000;
 
 }  // namespace
@@ -93,13 +96,13 @@ void Leader::run_timers() {
       (is_heartbeat || responses_until_read_check_ == 0)) {
     answer_reads();
   }
-  if (is_heartbeat || (needs_round_ && context_.now >= next_round_time_)) {
+  if (is_heartbeat || (needs_round_ && context_.now >= get_round_time())) {
     send_round(is_heartbeat);
   }
 }
 
 MonotonicTime Leader::get_next_wakeup() const {
-  return needs_round_ ? std::min(next_round_time_, next_heartbeat_time_) : next_heartbeat_time_;
+  return needs_round_ ? std::min(get_round_time(), next_heartbeat_time_) : next_heartbeat_time_;
 }
 
 // A restarted voter may have forgotten a vote. The barrier is appended after that restart, so the
@@ -140,6 +143,9 @@ void Leader::advance_commit_index() {
       (index >= first_index_ || QFENCE_MUTANT("raft_commit_old_term_by_count"))) {
     log.commit_through(index);
     needs_round_ = true;
+    quorum_wait_end_ = MonotonicTime::min();
+  } else if (quorum_index >= sent_index_) {
+    quorum_wait_end_ = MonotonicTime::min();
   }
   responses_until_commit_check_ =
       followers_.count_missing_responses([&](const Replicator& replicator) {
@@ -183,6 +189,9 @@ void Leader::send_round(bool is_heartbeat) {
   const Duration burst = kBurstRoundCount * std::ssize(context_.get_voters()) * kRequestCost;
   next_round_time_ = std::max(next_round_time_, context_.now - burst) +
                      (1 + std::ssize(context_.outbox) - queued_count) * kRequestCost;
+  if (std::exchange(sent_index_, context_.log.get_last_index()) < context_.log.get_last_index()) {
+    quorum_wait_end_ = context_.now + std::ssize(context_.get_voters()) * kMaxQuorumWaitPerVoter;
+  }
   if (is_heartbeat) {
     next_heartbeat_time_ = context_.now + context_.get_heartbeat_interval();
   }

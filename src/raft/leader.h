@@ -49,6 +49,7 @@ class Leader {
   void advance_commit_index();
   void answer_reads();
   void send_round(bool is_heartbeat);
+  MonotonicTime get_round_time() const { return std::max(next_round_time_, quorum_wait_end_); }
 
   RaftContext& context_;
   FollowerSet followers_;
@@ -61,6 +62,8 @@ class Leader {
   bool needs_read_round_ = false;
   MonotonicTime next_heartbeat_time_;
   MonotonicTime next_round_time_ = MonotonicTime::min();
+  LogIndex sent_index_;  // The last index at the latest round.
+  MonotonicTime quorum_wait_end_ = MonotonicTime::min();
   // These keep the O(voters) quorum computations from running for each response.
   std::size_t responses_until_commit_check_ = 0;
   std::size_t responses_until_read_check_ = 0;
