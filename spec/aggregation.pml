@@ -1,12 +1,14 @@
 /* Aggregated rounds: a collector forwards the holder's renewal and returns a tally. */
 
-#define MODEL_BUGS refusal_ignored, renewal_joins_open_round, answer_of_earlier_round
+#define MODEL_BUGS refusal_ignored, renewal_joins_open_round, answer_of_earlier_round, \
+                   age_of_oldest_renewal
 #include "lease_core.inc"
 
 #define BIT(voter) (1 << voter)
 
 byte renewal;        /* On its way to the collector. */
 byte round_renewal;  /* The one that the open round carries. */
+byte round_age;      /* The time since that renewal arrived; a round never claims more. */
 byte round_grants;   /* Bitmap of the voters that granted the open round. */
 byte tally_renewal;  /* The tally on its way to the holder. */
 byte tally_grants;
@@ -14,7 +16,9 @@ byte tally_grants;
 inline answer_round(voter) {
   round_renewal > 0 ->
   if
-  :: MAY_GRANT(voter) -> expiry[voter] = LEASE + MARGIN; round_grants = round_grants | BIT(voter)
+  :: MAY_GRANT(voter) ->
+     expiry[voter] = MAX(expiry[voter], LEASE - round_age + MARGIN);
+     round_grants = round_grants | BIT(voter)
   :: REFUSES(voter) && BUG == refusal_ignored -> round_grants = round_grants | BIT(voter)
   :: else
   fi
@@ -28,6 +32,7 @@ active proctype Collector() {
   do
   :: d_step {
        round_renewal = renewal;
+       round_age = (BUG == age_of_oldest_renewal -> round_age : 0);
        round_grants = (BUG == answer_of_earlier_round -> round_grants : 0)
      }
   :: d_step { round_renewal > 0 && BUG == renewal_joins_open_round -> round_renewal = renewal }
@@ -44,6 +49,7 @@ active proctype Holder() {
        advance_core_timers();
        COUNT_DOWN(renewal);
        COUNT_DOWN(round_renewal);
+       round_age = (round_renewal > 0 -> round_age + 1 : 0);
        COUNT_DOWN(tally_renewal);
        tally_grants = (tally_renewal > 0 -> tally_grants : 0)
      }

@@ -37,7 +37,9 @@ void measure_all_phases(const LeaseClusterOptions& options) {
   LeaseCluster cluster(options);
   fmt::print("{:44}{:>10}{:>10}{:>12}\n", "datagrams/s sent and received by one host", "mean",
              "busiest", "hosts lost");
-  measure_phase(cluster, "idle", 2s);
+  // The longest rotation of the collectors takes 16 s.
+  const auto idle_duration = options.renewal_mode == RenewalMode::kAggregated ? 16s : 2s;
+  measure_phase(cluster, "idle", idle_duration);
   cluster.black_out_hosts(cluster.get_all_hosts());
   measure_phase(cluster, "blackout of 6 s", 6s);
   cluster.degrade_network(1500ms, 0);
@@ -54,12 +56,12 @@ void measure_all_phases(const LeaseClusterOptions& options) {
   const std::vector<HostId> candidates = find_collector_candidates(cluster.get_view());
   cluster.crash_host(candidates[0]);
   cluster.crash_host(candidates[1]);
-  measure_phase(cluster, "crash of both active collectors", 9s);
+  measure_phase(cluster, "crash of two consecutive collectors", 9s);
   for (const HostId candidate : candidates) {
     cluster.crash_host(candidate);
   }
-  measure_phase(cluster, "crash of the four other candidates", 9s);
-  measure_phase(cluster, "idle after those crashes", 2s);
+  measure_phase(cluster, "crash of all other candidates", 9s);
+  measure_phase(cluster, "idle after those crashes", idle_duration);
   cluster.degrade_network(3s, 0);
   measure_phase(cluster, "one-way delay of 3 s", 9s);
 }

@@ -6,8 +6,14 @@
 #include "system/clock.h"
 
 namespace qfence {
+namespace {
 
 static_assert(kMaxLeaseDatagramBytes <= kMaxDatagramPayloadBytes);
+
+// A wakeup costs as much as several datagrams, so a burst of renewals is read at this interval.
+constexpr Duration kBurstReceiveInterval = 1ms;
+
+}  // namespace
 
 LeaseThread::LeaseThread(const KeyringPointer& keyring, std::uint64_t boot_id,
                          DatagramSockets sockets, std::optional<LeaseExtensionSender> watchdog,
@@ -53,6 +59,10 @@ void LeaseThread::run_loop() {
   }
   while (!is_stopping_) {
     send_outputs();
+    if (read_monotonic_time() < next_receive_time_) {
+      wait_until_readable({tasks_.get_descriptor()},
+                          std::min(next_receive_time_, engine_.get_next_wakeup()));
+    }
     wait_until_readable(descriptors, engine_.get_next_wakeup());
     receive_inputs();
   }
@@ -75,6 +85,10 @@ void LeaseThread::receive_inputs() {
   const MonotonicTime now = read_monotonic_time();
   for (const ReceivedDatagram& datagram : lease_datagrams) {
     engine_.handle_datagram(datagram.from, datagram.payload, now);
+  }
+  if (!lease_datagrams.empty()) {
+    const bool is_burst = now - std::exchange(lease_receive_time_, now) < 2 * kBurstReceiveInterval;
+    next_receive_time_ = is_burst ? wakeup_time + kBurstReceiveInterval : now;
   }
   if (!peer_datagrams.empty()) {
     callbacks_.handle_peer_datagrams(std::move(peer_datagrams));

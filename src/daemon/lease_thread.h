@@ -44,6 +44,8 @@ class LeaseThread {
   LeaseThreadCallbacks callbacks_;
   TaskQueue tasks_;
   std::atomic<LogIndex> applied_index_;
+  MonotonicTime lease_receive_time_;
+  MonotonicTime next_receive_time_;
   bool is_stopping_ = false;
   std::jthread thread_;
 };

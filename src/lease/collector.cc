@@ -11,14 +11,25 @@ namespace qfence {
 
 void RenewalCollector::handle_renewal(const RenewalRequest& request,
                                       const lease_pb::Renewal& renewal, MonotonicTime now) {
+  if (pending_.empty()) {
+    expected_renewal_count_ =
+        std::max(context_.view->committed.get_majority(),
+                 peers_.count_voters_heard_since(now - context_.timers.get_grant_period()));
+  }
   CollectedRenewal& pending = pending_[request.host];
   if (pending.sequence == 0 || renewal.run_id() != pending.run_id ||
       renewal.sequence() > pending.sequence) {
     pending = {request, renewal.run_id(), renewal.sequence()};
   }
+  newest_arrival_time_ = now;
+
+  // The renewals of one slot arrive together. Late ones and retries wait for the rate limit.
   const LeaseTimers& timers = context_.timers;
-  round_time_ = std::min(
-      round_time_, now + (renewal.is_urgent() ? timers.retry_interval : timers.round_interval));
+  const Duration window = timers.retry_interval / 4;
+  const Duration spacing =
+      renewal.is_urgent() ? timers.retry_interval : timers.round_interval - window;
+  const MonotonicTime ready_time = pending_.size() >= expected_renewal_count_ ? now : now + window;
+  round_time_ = std::min(round_time_, std::max(ready_time, previous_round_time_ + spacing));
 }
 
 void RenewalCollector::handle_round_grant(HostId voter, const lease_pb::RoundGrant& grant,
@@ -58,7 +69,7 @@ void RenewalCollector::handle_round_grant(HostId voter, const lease_pb::RoundGra
   const Duration delay =
       grant_count >= majority ? context_.timers.retry_interval / 8 : context_.timers.round_interval;
   round.is_complete |= grant_count > majority;
-  round.tally_time = std::min(round.tally_time, now + delay);
+  round.tally_time = std::min(round.tally_time, round.is_complete ? now : now + delay);
   tally_time_ = std::min(tally_time_, round.tally_time);
 }
 
@@ -74,8 +85,16 @@ void RenewalCollector::run_timers(MonotonicTime now) {
   }
 }
 
+// Rounds down, so that no grant expires before the deadline that it supports.
+std::uint32_t RenewalCollector::get_round_age_ms(MonotonicTime now) const {
+  const MonotonicTime start =
+      QFENCE_MUTANT("lease_age_since_previous_round") ? previous_round_time_ : newest_arrival_time_;
+  return static_cast<std::uint32_t>(std::min(now - start, context_.timers.lease) / 1ms);
+}
+
 // Starts as many independent rounds as the pending renewals need datagrams.
 void RenewalCollector::start_rounds(MonotonicTime now) {
+  std::vector<HostId> hosts;
   for (auto next = pending_.begin(); next != pending_.end();) {
     OpenRound& round = rounds_[++sequence_];
     round.start_time = now;
@@ -83,6 +102,7 @@ void RenewalCollector::start_rounds(MonotonicTime now) {
     lease_pb::Round& message = *datagram.mutable_round();
     message.set_run_id(context_.get_run_id());
     message.set_sequence(sequence_);
+    message.set_age_ms(get_round_age_ms(now));
     message.set_first_host(static_cast<std::uint32_t>(next->first.get_value()));
     for (std::size_t size = 0; next != pending_.end(); ++next) {
       const auto index = static_cast<int>(next->first.get_value() - message.first_host());
@@ -95,10 +115,15 @@ void RenewalCollector::start_rounds(MonotonicTime now) {
       message.mutable_renewal_codes()->Resize(index, 0);
       message.add_renewal_codes(code);
       round.renewals.push_back(next->second);
+      hosts.push_back(next->first);
     }
     context_.send_datagram(context_.all_voters, std::move(datagram));
   }
+  if (context_.view->leader.is_set() && !context_.is_leader()) {
+    peers_.send_health(context_.view->leader, hosts, now);
+  }
   pending_.clear();
+  previous_round_time_ = now;
   round_time_ = kDistantFuture;
 }
 
@@ -133,6 +158,7 @@ void RenewalCollector::send_tallies(const OpenRound& round, const VoterGroup& gr
       if (!renewal.is_refused) {
         *tally.mutable_grant()->mutable_terms() = group.terms;
       }
+      tally.set_is_health_forwarded(true);
       tally.set_first_word(static_cast<std::uint32_t>(first_word));
       tally.mutable_voter_bitmap()->Add(words.begin(), words.end());
       context_.send_datagram({renewal.request.host}, std::move(datagram));

@@ -5,6 +5,7 @@
 
 #include "lease/context.h"
 #include "lease/grantor.h"
+#include "lease/peer_health.h"
 
 namespace qfence {
 
@@ -15,7 +16,7 @@ namespace qfence {
 // renewal arrived here. To the holder and the voter, a collector is therefore only a network delay.
 class RenewalCollector {
  public:
-  explicit RenewalCollector(LeaseContext& context) : context_(context) {}
+  RenewalCollector(LeaseContext& context, PeerHealth& peers) : context_(context), peers_(peers) {}
 
   void handle_renewal(const RenewalRequest& request, const lease_pb::Renewal& renewal,
                       MonotonicTime now);
@@ -44,14 +45,19 @@ class RenewalCollector {
     bool is_complete = false;  // Further answers cannot help any holder.
   };
 
+  std::uint32_t get_round_age_ms(MonotonicTime now) const;
   void start_rounds(MonotonicTime now);
   void send_due_tallies(MonotonicTime now);
   void send_tallies(const OpenRound& round, const VoterGroup& group);
 
   LeaseContext& context_;
+  PeerHealth& peers_;
   std::map<HostId, CollectedRenewal> pending_;
   std::map<std::uint64_t, OpenRound> rounds_;  // By sequence.
   std::uint64_t sequence_ = 0;
+  std::size_t expected_renewal_count_ = 0;
+  MonotonicTime newest_arrival_time_;
+  MonotonicTime previous_round_time_ = kDistantPast;
   MonotonicTime round_time_ = kDistantFuture;
   MonotonicTime tally_time_ = kDistantFuture;  // The minimum over rounds_.
 };

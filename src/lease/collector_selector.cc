@@ -1,18 +1,16 @@
 #include "lease/collector_selector.h"
 
-#include <array>
-
 namespace qfence {
 namespace {
 
-constexpr std::size_t kActiveCollectorCount = 2;
+constexpr std::size_t kMaxCollectorsPerRenewal = 6;
+constexpr std::size_t kVotersPerCandidate = 8;
+// Each candidate keeps a datagram session with every host.
+constexpr std::size_t kMaxCandidateCount = 64;
 
 }  // namespace
 
 std::vector<HostId> find_collector_candidates(const LeaseView& view) {
-  // Positions in the voters sorted by rack, in twelfths. Consecutive candidates are far apart, so
-  // the loss of adjacent racks spares one of them.
-  constexpr std::array<std::ptrdiff_t, 6> kPositions{1, 7, 3, 9, 5, 11};
   std::vector<HostId> voters = view.committed.voters;
   std::ranges::stable_sort(voters, {},
                            [&](HostId voter) { return view.get_host(voter).rack_index; });
@@ -23,9 +21,12 @@ std::vector<HostId> find_collector_candidates(const LeaseView& view) {
     return (host.state == IncarnationState::kActive || !host.incarnation.is_set()) &&
            !is_chosen(voter);
   };
-  for (const std::ptrdiff_t position : kPositions) {
+  const std::size_t count =
+      std::clamp(voters.size() / kVotersPerCandidate, kMaxCollectorsPerRenewal, kMaxCandidateCount);
+  // Consecutive candidates are far apart, so the loss of adjacent racks spares one of them.
+  for (std::uint32_t step = 1; step <= count; ++step) {
     // A revoked or fenced candidate yields to its successor; the other candidates do not change.
-    const auto preferred = voters.begin() + std::ssize(voters) * position / 12;
+    const auto preferred = voters.begin() + get_sample_index(step, voters.size());
     const auto eligible = std::find_if(preferred, voters.end(), is_eligible);
     const HostId candidate = eligible == voters.end() ? *preferred : *eligible;
     if (!is_chosen(candidate)) {
@@ -35,27 +36,33 @@ std::vector<HostId> find_collector_candidates(const LeaseView& view) {
   return candidates;
 }
 
-void CollectorSelector::handle_view() { candidates_ = find_collector_candidates(*context_.view); }
-
-void CollectorSelector::record_majority_tally(HostId collector, MonotonicTime now) {
-  tally_times_[collector] = now;
+void CollectorSelector::handle_view() {
+  if (!context_.uses_aggregated_rounds()) {
+    return;
+  }
+  candidates_ = find_collector_candidates(*context_.view);
+  // An empty datagram opens the session, so that no renewal waits for a handshake.
+  std::vector<HostId> new_candidates = candidates_;
+  std::erase_if(new_candidates,
+                [&](HostId host) { return std::exchange(records_[host].is_greeted, true); });
+  context_.send_datagram(std::move(new_candidates), {});
 }
 
-bool CollectorSelector::is_responsive(HostId collector, MonotonicTime now) const {
-  return tally_times_.get_value(collector) > now - 4 * context_.timers.round_interval;
+void CollectorSelector::record_majority_tally(HostId collector, MonotonicTime now) {
+  records_[collector].has_unanswered_renewal = false;
+  tally_time_ = now;
 }
 
 bool CollectorSelector::has_responsive_collector(MonotonicTime now) const {
-  return std::ranges::any_of(candidates_, [&](HostId host) { return is_responsive(host, now); });
+  return now - tally_time_ < 4 * context_.timers.round_interval;
 }
 
-std::vector<HostId> CollectorSelector::select_collectors(bool is_overdue, MonotonicTime now) const {
+std::vector<HostId> CollectorSelector::select_collectors(bool is_overdue, MonotonicTime now) {
+  const std::size_t slot = context_.schedule.get_slot(context_.timers.round_interval, now);
   std::vector<HostId> collectors;
-  std::size_t responsive_count = 0;
-  for (const HostId candidate : candidates_) {
-    collectors.push_back(candidate);
-    responsive_count += is_responsive(candidate, now) ? 1 : 0;
-    if (responsive_count == kActiveCollectorCount && !is_overdue) {
+  while (collectors.size() < std::min(kMaxCollectorsPerRenewal, candidates_.size())) {
+    collectors.push_back(candidates_[(slot + collectors.size()) % candidates_.size()]);
+    if (!std::exchange(records_[collectors.back()].has_unanswered_renewal, true) && !is_overdue) {
       break;
     }
   }

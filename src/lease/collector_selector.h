@@ -6,26 +6,32 @@
 namespace qfence {
 
 // Chooses the collectors for this host's aggregated renewals. All hosts derive the same candidates
-// from the replicated state, so their renewals meet in the same rounds.
+// from the replicated state, and use the next one in each slot of the schedule. Their renewals
+// therefore meet in the same rounds, and the candidates share the cost.
 class CollectorSelector {
  public:
-  explicit CollectorSelector(const LeaseContext& context) : context_(context) {}
+  explicit CollectorSelector(LeaseContext& context) : context_(context) {}
 
   void handle_view();
   void record_majority_tally(HostId collector, MonotonicTime now);
-  // The candidates up to the second responsive one, or all of them if `is_overdue`.
-  std::vector<HostId> select_collectors(bool is_overdue, MonotonicTime now) const;
+  // This slot's candidate and its successors, up to the first that answered its previous renewal.
+  // If `is_overdue`, the maximum number of them.
+  std::vector<HostId> select_collectors(bool is_overdue, MonotonicTime now);
   bool has_responsive_collector(MonotonicTime now) const;
 
  private:
-  bool is_responsive(HostId collector, MonotonicTime now) const;
+  struct CandidateRecord {
+    bool is_greeted = false;
+    bool has_unanswered_renewal = false;
+  };
 
-  const LeaseContext& context_;
+  LeaseContext& context_;
   std::vector<HostId> candidates_;
-  HostTable<std::optional<MonotonicTime>> tally_times_;
+  HostTable<CandidateRecord> records_;
+  MonotonicTime tally_time_ = kDistantPast;
 };
 
-// Up to six voters in order of preference, spread evenly over the racks.
+// One voter in eight, and from 6 to 64 of them, spread evenly over the racks.
 std::vector<HostId> find_collector_candidates(const LeaseView& view);
 
 }  // namespace qfence

@@ -23,14 +23,23 @@ void LeaseContext::send_datagram(std::vector<HostId> recipients, lease_pb::Datag
   datagram.set_version(kLeaseProtocolVersion);
   const bool includes_self = std::erase(recipients, options.self) > 0;
   if (!recipients.empty()) {
-    std::string bytes = datagram.SerializeAsString();
-    QFENCE_CHECK(bytes.size() <= kMaxLeaseDatagramBytes, "lease datagram of type {} has {} bytes",
-                 static_cast<int>(datagram.body_case()), bytes.size());
-    outgoing.push_back({std::move(recipients), std::move(bytes)});
+    outgoing.push_back({std::move(recipients), datagram.SerializeAsString()});
   }
   if (includes_self) {
     loopback.push_back(std::move(datagram));
   }
+}
+
+// Adds the schedule's reading to each datagram; concatenated messages are parsed as one.
+std::vector<LeaseDatagram> LeaseContext::take_outgoing(MonotonicTime now) {
+  lease_pb::Datagram suffix;
+  suffix.set_schedule_reading_us(schedule.get_reading_us(now));
+  for (LeaseDatagram& datagram : outgoing) {
+    suffix.AppendToString(&datagram.bytes);
+    QFENCE_CHECK(datagram.bytes.size() <= kMaxLeaseDatagramBytes, "lease datagram has {} bytes",
+                 datagram.bytes.size());
+  }
+  return std::exchange(outgoing, {});
 }
 
 std::int32_t encode_milliseconds(Duration duration) {

@@ -55,7 +55,7 @@ bool LeaseGrantor::handle_renewal(const RenewalRequest& request, MonotonicTime n
   HostRecord& record = records_[request.host];
   update_usable_lease(record, request, now);
   if (context_.view->may_grant) {
-    record.grant_expiry = std::max(record.grant_expiry, now + context_.timers.lease);
+    record.grant_expiry = std::max(record.grant_expiry, now - request.age + context_.timers.lease);
   }
   return true;
 }
@@ -73,7 +73,8 @@ void LeaseGrantor::update_usable_lease(HostRecord& record, const RenewalRequest&
     // A majority may grant this very renewal, so the lease that its sender held is no upper bound.
     has_changed_ |= record.leased_renewal_time == kDistantPast;
     record.leased_renewal_time = now;
-    record.usable_until = std::max(record.usable_until, now + context_.timers.get_usable_lease());
+    record.usable_until =
+        std::max(record.usable_until, now - request.age + context_.timers.get_usable_lease());
     record.acquisition_deadline = kDistantPast;
   } else if (now - record.leased_renewal_time > context_.timers.silence_timeout / 2) {
     // The grants do not reach the host. The condition excludes a reordered earlier renewal.

@@ -10,6 +10,7 @@ struct RenewalRequest {
   HostId host;
   Incarnation incarnation;
   bool holds_lease = false;
+  Duration age{};  // A lower bound on the time since the host sent it.
 };
 
 struct ObservationSet {

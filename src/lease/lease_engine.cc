@@ -33,12 +33,15 @@ class LeaseEngine::Implementation {
   void set_applied_index(LogIndex applied_index) { context_.applied_index = applied_index; }
 
   void handle_datagram(HostId from, std::string_view bytes, MonotonicTime now) {
-    lease_pb::Datagram datagram;
+    // A report or a health reply has about 100 nested messages.
+    google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
+    auto& datagram = *google::protobuf::Arena::CreateMessage<lease_pb::Datagram>(&arena);
     if (has_voters() && from.is_set() && from.get_value() <= kMaxLeaseHostId &&
         bytes.size() <= kMaxLeaseDatagramBytes &&
         datagram.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
         datagram.version() == kLeaseProtocolVersion) {
       peers_.detect_stall(now);
+      context_.schedule.adopt_reading(datagram.schedule_reading_us(), now);
       sender_.record_peer_datagram(now);
       dispatch_datagram(from, datagram, now);
     }
@@ -64,7 +67,7 @@ class LeaseEngine::Implementation {
       collector_.run_timers(now);
       reporter_.run_timers(now);
     } while (!context_.loopback.empty());
-    output.datagrams = std::exchange(context_.outgoing, {});
+    output.datagrams = context_.take_outgoing(now);
     output.report = publisher_.take_report(has_sent_renewal, now);
     return output;
   }
@@ -170,6 +173,9 @@ class LeaseEngine::Implementation {
     if (const auto renewal = holder_.find_renewal(grant.run_id(), grant.sequence())) {
       const std::vector<HostId> voters = decode_voters(tally);
       sender_.record_tally(collector, voters.size(), now);
+      if (tally.is_health_forwarded()) {
+        sender_.record_health_sent_to_leader(now);
+      }
       for (const HostId voter : voters) {
         record_answer(voter, *renewal, grant.terms(), now);
       }
@@ -182,12 +188,13 @@ class LeaseEngine::Implementation {
     holder_.record_grant(voter, renewal, terms, now);
   }
 
+  std::vector<char> arena_block_ = std::vector<char>(16 * kMaxLeaseDatagramBytes);
   LeaseContext context_;
   VoterContact contact_{context_};
   PeerHealth peers_{context_};
   LeaseHolder holder_{context_};
   RenewalSender sender_{context_, holder_, contact_, peers_};
-  RenewalCollector collector_{context_};
+  RenewalCollector collector_{context_, peers_};
   LeaseGrantor grantor_{context_};
   VoterReporter reporter_{context_, grantor_};
   LeaseReportPublisher publisher_{context_, contact_, peers_, holder_, grantor_};

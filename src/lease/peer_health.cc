@@ -66,6 +66,9 @@ void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health,
   }
   peer.health_time = time;
   peer.health = health;
+  if (!health.GetReflection()->GetUnknownFields(health).empty()) {
+    peer.health.DiscardUnknownFields();  // They would make a relayed entry arbitrarily large.
+  }
   const bool awaits_incarnation =
       health.pending_join_token() != 0 &&
       health.pending_join_token() == context_.view->get_host(host).join_token &&
@@ -109,27 +112,35 @@ void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime
   context_.send_datagram(recipients, std::move(datagram));
 }
 
+bool PeerHealth::may_relay_health(HostId host, MonotonicTime now) const {
+  return has_recent_health(host, now) && peers_.get_value(host).health_time > backlog_end_time_;
+}
+
 void PeerHealth::handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now) {
-  std::vector<HostId> hosts;
-  for (const std::uint32_t host : query.hosts()) {
-    if (has_recent_health(HostId(host), now) &&
-        peers_.get_value(HostId(host)).health_time > backlog_end_time_) {
-      hosts.emplace_back(host);
+  std::vector<HostId> hosts(query.hosts().begin(), query.hosts().end());
+  std::erase_if(hosts, [&](HostId host) { return !may_relay_health(host, now); });
+  truncate_hosts(hosts, kMaxReplyEntries);
+  send_health(from, hosts, now);
+}
+
+void PeerHealth::send_health(HostId recipient, const std::vector<HostId>& hosts,
+                             MonotonicTime now) {
+  for (auto next = hosts.begin(); next != hosts.end();) {
+    lease_pb::Datagram datagram;
+    for (std::size_t size = 0; next != hosts.end() && size < kLeasePayloadBytes; ++next) {
+      if (may_relay_health(*next, now)) {
+        const Peer& peer = peers_.get_value(*next);
+        lease_pb::HealthReply::Entry& entry = *datagram.mutable_health_reply()->add_entries();
+        entry.set_host(static_cast<std::uint32_t>(next->get_value()));
+        entry.set_age_ms(encode_milliseconds(now - peer.health_time));
+        *entry.mutable_health() = peer.health;
+        size += entry.ByteSizeLong() + kFieldHeaderBytes;
+      }
+    }
+    if (datagram.has_health_reply()) {
+      context_.send_datagram({recipient}, std::move(datagram));
     }
   }
-  if (hosts.empty()) {
-    return;
-  }
-  truncate_hosts(hosts, kMaxReplyEntries);
-  lease_pb::Datagram datagram;
-  for (const HostId host : hosts) {
-    const Peer& peer = peers_.get_value(host);
-    lease_pb::HealthReply::Entry& entry = *datagram.mutable_health_reply()->add_entries();
-    entry.set_host(static_cast<std::uint32_t>(host.get_value()));
-    entry.set_age_ms(encode_milliseconds(now - peer.health_time));
-    *entry.mutable_health() = peer.health;
-  }
-  context_.send_datagram({from}, std::move(datagram));
 }
 
 void PeerHealth::handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now) {

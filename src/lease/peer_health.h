@@ -25,6 +25,8 @@ class PeerHealth {
   // Sends nothing if the health of every voter is recent.
   void send_query(const std::vector<HostId>& recipients, MonotonicTime now);
   void handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now);
+  // Omits the hosts whose health is not recent.
+  void send_health(HostId recipient, const std::vector<HostId>& hosts, MonotonicTime now);
   void handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now);
 
   // True if the host announced a usable lease within the last two renewal intervals.
@@ -52,6 +54,7 @@ class PeerHealth {
   bool is_silent(const Peer& peer, MonotonicTime now) const;
   void set_heard_time(Peer& peer, MonotonicTime time);
   bool has_recent_health(HostId host, MonotonicTime now) const;
+  bool may_relay_health(HostId host, MonotonicTime now) const;
   // Keeps a random run of at most `limit` hosts, so that repeated messages cover all of them.
   void truncate_hosts(std::vector<HostId>& hosts, std::size_t limit);
 

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "lease/host_table.h"
+
 namespace qfence {
 namespace {
 
 constexpr std::ptrdiff_t kMinimumSampleCount = 16;
-// 2^32 divided by the golden ratio: any run of steps samples the voter list evenly.
-constexpr std::uint32_t kPositionStep = 0x9e3779b9;
 
 }  // namespace
 
@@ -17,8 +17,7 @@ std::vector<HostId> ReachabilityProbe::select_voters(MonotonicTime now) {
   });
   std::vector<HostId> voters;
   for (std::size_t count = 0; count < kProbesPerRenewal; ++count) {
-    position_ += kPositionStep;
-    voters.push_back(context_.all_voters[(context_.all_voters.size() * position_) >> 32]);
+    voters.push_back(context_.all_voters[get_sample_index(++step_, context_.all_voters.size())]);
     samples_.push_back({voters.back(), now});
   }
   return voters;

@@ -13,7 +13,7 @@ constexpr std::size_t kProbesPerRenewal = 4;
 class ReachabilityProbe {
  public:
   explicit ReachabilityProbe(const LeaseContext& context)
-      : context_(context), position_(static_cast<std::uint32_t>(context.options.random_seed)) {}
+      : context_(context), step_(static_cast<std::uint32_t>(context.options.random_seed)) {}
 
   // Returns the voters to which the renewal sent at `now` also goes directly.
   std::vector<HostId> select_voters(MonotonicTime now);
@@ -30,7 +30,7 @@ class ReachabilityProbe {
   };
 
   const LeaseContext& context_;
-  std::uint32_t position_;       // In the voter list, as a fraction of 2^32.
+  std::uint32_t step_;
   std::vector<Sample> samples_;  // Of the last lease, oldest first.
 };
 

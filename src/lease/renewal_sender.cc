@@ -34,7 +34,7 @@ void RenewalSender::record_peer_datagram(MonotonicTime now) {
 
 void RenewalSender::record_extension(MonotonicTime now) {
   if (due_time_ > now) {
-    due_time_ = send_time_ + choose_interval(now);
+    due_time_ = choose_due_time(now);
   }
 }
 
@@ -62,6 +62,14 @@ Duration RenewalSender::choose_interval(MonotonicTime now) const {
   const std::optional<Duration> slack = holder_.get_slack(now);
   return slack ? std::clamp(*slack / 8, context_.timers.retry_interval, get_regular_interval())
                : get_regular_interval();
+}
+
+// Regular renewals of all hosts coincide, so a receiver handles many in one wakeup.
+MonotonicTime RenewalSender::choose_due_time(MonotonicTime now) const {
+  const Duration interval = choose_interval(now);
+  return interval == get_regular_interval()
+             ? context_.schedule.get_next_slot_time(interval, send_time_)
+             : send_time_ + interval;
 }
 
 MonotonicTime RenewalSender::get_overdue_time() const {
@@ -121,7 +129,7 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
     return {};
   }
   send_time_ = now;
-  due_time_ = now + choose_interval(now);
+  due_time_ = choose_due_time(now);
   has_announced_quorum_ = !lacks_quorum(now);
   has_announced_lease_ = holder_.holds_lease(now);
   has_requested_lease_ = should_request_lease(now);
@@ -150,18 +158,13 @@ std::vector<HostId> RenewalSender::select_all_to_all_recipients(MonotonicTime no
   return omit_surplus_voters(now);
 }
 
-// At a short lease a voter need not get every renewal, provided that those that do get it include
+// A voter need not get every renewal, provided that those that do get it include
 // a majority, and a reserve, of voters that granted recently. Under loss or delay, all get it.
 std::vector<HostId> RenewalSender::omit_surplus_voters(MonotonicTime now) {
   constexpr std::size_t kReserveVoterCount = 5;
-  const Duration grant_period =
-      2 * context_.timers.renewal_interval + context_.timers.retry_interval;
   std::vector<HostId> voters = context_.all_voters;
-  if (grant_period > context_.timers.contact_timeout) {
-    return voters;
-  }
   const auto has_granted = [&](HostId voter) {
-    return holder_.has_grant_since(voter, now - grant_period);
+    return holder_.has_grant_since(voter, now - context_.timers.get_grant_period());
   };
   std::size_t granting_count = std::ranges::count_if(voters, has_granted);
   const std::uint64_t omitted_parity = ++broadcast_count_ % 2;
@@ -202,7 +205,7 @@ std::vector<HostId> RenewalSender::select_direct_recipients(bool is_overdue, Mon
     return context_.all_voters;
   }
   std::vector<HostId> recipients = is_overdue ? probe_.select_voters(now) : std::vector<HostId>();
-  // Rounds carry no health. The leader needs it for placement, and this host for its own status.
+  // This host needs its own health for its status. The leader normally gets it from a collector.
   recipients.push_back(context_.options.self);
   if (context_.view->leader.is_set() &&
       now - leader_send_time_ >= context_.timers.renewal_interval) {

@@ -21,6 +21,7 @@ class RenewalSender {
   void record_extension(MonotonicTime now);
   void record_direct_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
   void record_tally(HostId collector, std::size_t voter_count, MonotonicTime now);
+  void record_health_sent_to_leader(MonotonicTime now) { leader_send_time_ = now; }
   // Sends a renewal if one is due, and returns its main recipients: the voters or the collectors.
   std::vector<HostId> send_due_renewal(MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
@@ -28,6 +29,7 @@ class RenewalSender {
  private:
   Duration get_regular_interval() const;
   Duration choose_interval(MonotonicTime now) const;
+  MonotonicTime choose_due_time(MonotonicTime now) const;
   MonotonicTime get_overdue_time() const;
   bool lacks_quorum(MonotonicTime now) const;
   bool should_request_lease(MonotonicTime now) const;

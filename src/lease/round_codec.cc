@@ -19,7 +19,8 @@ std::vector<RenewalRequest> decode_renewals(const lease_pb::Round& round) {
   requests.reserve(round.renewal_codes_size());
   for (const std::uint64_t code : round.renewal_codes()) {
     if (code != 0) {
-      requests.push_back({host, Incarnation((code - 1) / 2), (code - 1) % 2 == 1});
+      requests.push_back({host, Incarnation((code - 1) / 2), (code - 1) % 2 == 1,
+                          from_milliseconds(round.age_ms())});
     }
     host = host.get_next();
   }

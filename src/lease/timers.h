@@ -21,11 +21,13 @@ struct LeaseTimers {
   Duration stop_budget{};       // The watchdog stops the VMs this long before the deadline.
   Duration renewal_interval{};  // Between renewals while they are granted promptly.
   Duration retry_interval{};    // Between renewals when the lease is about to run out.
-  Duration round_interval{};    // Between aggregated renewals, and between a collector's rounds.
+  Duration round_interval{};    // Between aggregated renewals.
   Duration silence_timeout{};   // A host that was not heard for this long is silent.
   Duration contact_timeout{};   // A voter that did not answer for this long is not reached.
 
   Duration get_usable_lease() const { return lease - stop_budget; }
+  // A healthy voter grants at least one of a host's renewals in any period of this length.
+  Duration get_grant_period() const { return 2 * renewal_interval + retry_interval; }
 };
 
 // Precondition: validate_lease_ms accepts `lease`.

@@ -7,6 +7,15 @@ MonotonicTime VoterReporter::get_next_wakeup() const {
   return std::max(due_time_, send_time_ + context_.timers.retry_interval);
 }
 
+// The time that a report waits in the leader's socket is added to the expiries in it. All voters
+// report a change at once, so each repeats its report at a different phase of the schedule.
+MonotonicTime VoterReporter::get_repetition_time(MonotonicTime now) const {
+  const Duration interval = context_.timers.renewal_interval;
+  const auto self = static_cast<std::uint32_t>(context_.options.self.get_value());
+  const Duration phase = get_sample_index(self, interval / 1us) * 1us;
+  return context_.schedule.get_next_slot_time(interval, now + phase) - phase;
+}
+
 void VoterReporter::run_timers(MonotonicTime now) {
   if (grantor_.take_change_flag()) {
     due_time_ = now;
@@ -21,8 +30,7 @@ void VoterReporter::run_timers(MonotonicTime now) {
   }
   auto [observations, next_change] = grantor_.collect_observations(now);
   const bool is_empty = observations.empty();
-  due_time_ =
-      is_empty ? next_change : std::min(next_change, now + context_.timers.renewal_interval);
+  due_time_ = is_empty ? next_change : std::min(next_change, get_repetition_time(now));
   if (leader_.is_set() && !(is_empty && was_empty_)) {
     send_report(std::move(observations));
     send_time_ = now;
@@ -32,7 +40,6 @@ void VoterReporter::run_timers(MonotonicTime now) {
 
 // Splits the report into datagrams whose host ranges cover all host ids.
 void VoterReporter::send_report(std::vector<lease_pb::Observation> observations) {
-  constexpr std::size_t kFieldHeaderBytes = 2;
   ++sequence_;
   auto next = observations.begin();
   for (std::uint32_t first_host = 1; first_host <= kMaxLeaseHostId;) {

@@ -16,6 +16,7 @@ class VoterReporter {
   MonotonicTime get_next_wakeup() const;
 
  private:
+  MonotonicTime get_repetition_time(MonotonicTime now) const;
   void send_report(std::vector<lease_pb::Observation> observations);
 
   LeaseContext& context_;

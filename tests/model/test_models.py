@@ -23,7 +23,8 @@ VARIANTS = {
                    cold_start_is_reachable""",
     "pause": """resume_on_contact final_deadline_while_frozen no_freeze grant_after_revoke
                 resume_is_reachable""",
-    "aggregation": "refusal_ignored renewal_joins_open_round answer_of_earlier_round",
+    "aggregation": """refusal_ignored renewal_joins_open_round answer_of_earlier_round
+                      age_of_oldest_renewal""",
 }
 
 

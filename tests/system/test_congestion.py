@@ -109,7 +109,7 @@ def test_blackout_past_the_limit_fences_each_host_once(run_lab):
 
 
 def test_aggregated_rounds_tolerate_blackout_and_loss_of_collectors(run_lab):
-    # The two active collectors are in the first and the fourth of six racks.
+    # The first and the fourth of six racks each contain a collector.
     document = make_small_fleet(6, 2, 24, renewal_mode="aggregated")
     evidence = run_lab(document, duration_s=23, events=[
         make_event(1, "blackout", hosts=["all"], for_s=6),

@@ -230,6 +230,18 @@ TEST_F(LeaseEngineTest, ReportsAssumedLongestLeaseOnceRevocationIsDurable) {
   EXPECT_EQ(report.observations(0).remaining_ms(), 44000);
 }
 
+TEST_F(LeaseEngineTest, RoundCarriesTheAgeOfItsNewestRenewal) {
+  publish_view();
+  lease_pb::Datagram datagram;
+  datagram.mutable_renewal()->set_sequence(1);
+  datagram.mutable_renewal()->set_is_for_collector(true);
+  deliver_datagram({2}, datagram);
+  now += 20ms;
+  deliver_datagram({3}, datagram);
+  now += 100900us;
+  EXPECT_EQ(take_datagram(lease_pb::Datagram::kRound).round().age_ms(), 100U);
+}
+
 TEST_F(LeaseEngineTest, FencesAtMarginAfterEarliestExpiringMajority) {
   now += 20s;
   revoke_peer();

@@ -22,9 +22,7 @@ class LeaseToleranceTest : public testing::TestWithParam<std::tuple<RenewalMode,
   }
 
   void expect_fence_after_one_lease(const HostSet& hosts, Duration elapsed = 0s) {
-    const bool is_aggregated = get_options().renewal_mode == RenewalMode::kAggregated;
-    const Duration round = is_aggregated ? derive_lease_timers(get_lease()).round_interval : 0s;
-    cluster.advance_time(get_lease() + kFenceMargin + round + 10ms - elapsed);
+    cluster.advance_time(get_lease() + kFenceMargin + 10ms - elapsed);
     for (const HostId host : hosts) {
       EXPECT_TRUE(cluster.get_host(host).fence_time) << "host " << host.get_value();
     }
@@ -112,8 +110,12 @@ TEST_P(LeaseToleranceTest, FencesReceiveOnlyHostAfterOneLease) {
 }
 
 TEST_P(LeaseToleranceTest, MinorityThatKeepsGrantingDoesNotDelayTheFence) {
+  const HostSet minority{kLeader, HostId(4)};
+  ASSERT_THAT(find_collector_candidates(cluster.get_view()),
+              testing::Each(testing::Not(testing::AnyOfArray(minority))))
+      << "a collector would extend the minority to a majority";
   cluster.drop_datagrams(
-      [](HostId from, HostId to) { return from == kVictim && to != kLeader && to != HostId(3); });
+      [&](HostId from, HostId to) { return from == kVictim && !minority.contains(to); });
   cluster.advance_time(get_tolerated_blackout());
   cluster.crash_host(kVictim);
   expect_fence_after_one_lease({kVictim}, get_tolerated_blackout());
@@ -257,12 +259,41 @@ class AggregatedRoundsTest : public testing::Test {
 };
 
 TEST_F(AggregatedRoundsTest, TrafficStaysLinearDuringAndAfterBlackout) {
-  EXPECT_LT(measure_datagram_rate(2s), 80U);
+  EXPECT_LT(measure_datagram_rate(2s), 40U);
   cluster.black_out_hosts(cluster.get_all_hosts());
   EXPECT_LT(measure_datagram_rate(6s), 80U);
   cluster.heal_network();
   EXPECT_LT(measure_datagram_rate(4s), 160U);
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST_F(AggregatedRoundsTest, RotationBoundsTheTrafficOfEveryHostAfterDaemonRestarts) {
+  for (const HostId host : make_host_range(2, 20)) {
+    cluster.restart_daemon(host);
+    cluster.advance_time(37ms);
+  }
+  const Duration rotation = std::ssize(candidates) * derive_lease_timers(8s).round_interval;
+  cluster.advance_time(rotation);
+  std::map<HostId, std::uint64_t> initial_counts;
+  for (const HostId host : cluster.get_all_hosts()) {
+    initial_counts[host] = cluster.get_host(host).datagram_count;
+  }
+  cluster.advance_time(rotation);
+  // One round as the collector; in each round, four datagrams and the leader's health reports.
+  const std::uint64_t expected_maximum = 4 * initial_counts.size() + 8 * candidates.size();
+  for (const auto& [host, initial_count] : initial_counts) {
+    EXPECT_LE(cluster.get_host(host).datagram_count - initial_count, expected_maximum);
+  }
+}
+
+TEST_F(AggregatedRoundsTest, WaitInTheCollectorDoesNotDelayTheFence) {
+  const HostSet hosts = make_host_range(151, 200);
+  cluster.crash_host(kVictim);  // The collectors now wait for its renewal.
+  cluster.advance_time(1s);
+  cluster.drop_datagrams([&](HostId from, HostId) { return hosts.contains(from); });
+  cluster.advance_time(9s);
+  const LeaseCluster::Host& host = cluster.get_host(*hosts.begin());
+  EXPECT_LE(host.fence_time.value() - host.lease->deadline, kFenceMargin + 10ms);
 }
 
 TEST_F(AggregatedRoundsTest, SurvivorsRenewDirectlyAfterLossOfEveryCandidate) {
@@ -289,7 +320,7 @@ TEST(LargeLeaseClusterTest, SplitsRoundsAndReportsThatExceedOneDatagram) {
   for (const HostId host : crashed_hosts) {
     cluster.crash_host(host);
   }
-  cluster.advance_time(8800ms);
+  cluster.advance_time(8510ms);
   EXPECT_EQ(cluster.find_disturbed_hosts(), crashed_hosts);
   for (const HostId host : crashed_hosts) {
     EXPECT_TRUE(cluster.get_host(host).fence_time);
