@@ -36,7 +36,8 @@ def run_simulator(*arguments):
     return subprocess.run(command, capture_output=True, text=True, timeout=1800)
 
 
-@pytest.mark.parametrize("size_arguments", [("--count", 2000), ("--count", 2, "--hosts", 80)])
+@pytest.mark.parametrize("size_arguments", [
+    ("--count", 2000), ("--count", 100, "--hosts", 13), ("--count", 2, "--hosts", 80)])
 def test_fixed_seeds_keep_every_promise(size_arguments):
     result = run_simulator("--seed", 1, "--jobs", 4, *size_arguments)
     assert result.returncode == 0, result.stdout

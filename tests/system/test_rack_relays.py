@@ -1,0 +1,35 @@
+"""The log of a cluster that is large enough to have a relay in each rack."""
+
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.live import wait_until
+
+RACKS = ("r1", "r2", "r3", "r4")
+
+
+def list_followers(lab, rack):
+    """The last one is the rack's first relay."""
+    return [host for host in lab.resolve_selector(rack) if host != lab.get_leader()]
+
+
+def test_requests_survive_the_loss_of_every_relay(start_lab):
+    lab = start_lab(make_small_fleet(len(RACKS), 8, vm_count=40))
+    relays = [list_followers(lab, rack)[-1] for rack in RACKS]
+    lab.inject("crash", hosts=relays)
+    for rack in RACKS:
+        # This entry is too large for a datagram.
+        vms = [{"name": f"{rack}-{index * 7919}", "memory_mib": 1 + index, "vcpus": 1,
+                "enabled": False} for index in range(1000)]
+        via = list_followers(lab, rack)[0]
+        assert lab.send_request("POST", "/v1/vms/apply", {"vms": vms}, via=via).is_ok
+    wait_until(lambda: all(lab.get_hosts()[relay]["state"] == "fenced" for relay in relays))
+    assert lab.stop().get_fenced_hosts() == set(relays)
+
+
+def test_rack_with_empty_disks_catches_up(start_lab):
+    lab = start_lab(make_small_fleet(len(RACKS), 8, vm_count=40))
+    rack = next(rack for rack in RACKS if lab.get_leader() not in lab.resolve_selector(rack))
+    lab.inject("crash", hosts=[rack])
+    assert lab.inject("request", op="disable", vm="vm-1", via="leader")["result"] == "ok"
+    lab.inject("restart", hosts=[rack], disk="empty")
+    for host in lab.resolve_selector(rack):
+        assert not lab.get_vms(via=host)["vm-1"]["enabled"]
