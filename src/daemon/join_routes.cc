@@ -18,6 +18,21 @@ Result<cluster_pb::Command> make_add_host_command(const security_pb::Invitation&
   return command;
 }
 
+// A second voter is needed for every lease from its commit on, but its daemon starts only later.
+Status check_sole_voter_keeps_vms(const ClusterState& state) {
+  const Host& host = *state.get_hosts().begin();
+  const bool is_disarmed =
+      state.is_disarmed() && host.acknowledged_arm_generation == state.get_arm_generation();
+  if (state.get_hosts().size() > 1 || host.vm_ids->empty() || is_disarmed) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "{} is the only voter, and would stop its VMs if the second daemon started late; "
+      "run `qfence cluster disarm --wait` first, and `qfence cluster arm` once both daemons run",
+      host.get_name());
+}
+
 Status invite_host(const CredentialCall& call) {
   const auto request = decode_message_json<security_pb::InviteRequest>(call.get_body());
   QFENCE_RETURN_IF_ERROR(request);
@@ -27,6 +42,7 @@ Status invite_host(const CredentialCall& call) {
   const ApplyResult trial =
       trial_state.apply_speculatively(*add_host, trial_state.get_cluster_time_ms());
   QFENCE_RETURN_IF_ERROR(trial.status);
+  QFENCE_RETURN_IF_ERROR(check_sole_voter_keeps_vms(call.get_state()));
 
   cluster_pb::Command command;
   cluster_pb::CreateJoinToken& token = *command.mutable_create_join_token();
@@ -56,6 +72,7 @@ Status join_host(const CredentialCall& call) {
     return make_error(ErrorCode::kUnauthenticated,
                       "the join token is unknown, expired or used; run `qfence host add` again");
   }
+  QFENCE_RETURN_IF_ERROR(check_sole_voter_keeps_vms(call.get_state()));
   if (!request->commit()) {
     respond_with_members(call, std::move(response));
     return {};

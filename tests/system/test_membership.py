@@ -4,9 +4,11 @@ import shutil
 import socket
 import time
 import tomllib
+from contextlib import ExitStack
 
 import pytest
 
+from block_service import BlockService, run_program
 from qfence_lab.addresses import API_PORT
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -62,6 +64,40 @@ def test_cluster_grows_from_one_host_and_outlives_it(direct_cluster):
     direct_cluster.stop_hosts(1)
     direct_cluster.wait_for_hosts(2, 3)
     assert direct_cluster.list_names("vm", via=3) == ["db"]
+
+
+@pytest.fixture
+def sole_host_storage(direct_cluster, tmp_path):
+    """Starts h1 as the only voter, able to run stand-in VMs, and yields their BlockService."""
+    with ExitStack() as stack:
+        storage = BlockService(stack, tmp_path / "storage")
+        stack.enter_context(run_program("qfence-watchdog", "--stand-in", "--state-directory",
+                                        tmp_path, "--runtime-directory", tmp_path / "run"))
+        direct_cluster.initialize_hosts(1)
+        direct_cluster.start_hosts(1, arguments=[
+            "--storage", storage.address, "--set", 'hypervisor="simvm"',
+            "--set", f'watchdog_directory="{tmp_path}/run"',
+            "--set", "reserved_memory_mib=0", "--set", "reserved_cpus=0"])
+        direct_cluster.wait_for_hosts(1)
+        yield storage
+
+
+def test_second_voter_that_starts_late_stops_no_vm(direct_cluster, sole_host_storage):
+    token = direct_cluster.invite_host(2)
+    direct_cluster.get_json(*ADD_VM, "--wait")
+    result = direct_cluster.join_host(2, token)
+    assert result.returncode == 1 and "qfence cluster disarm --wait" in result.stderr
+
+    direct_cluster.get_json("cluster", "disarm", "--wait")
+    assert direct_cluster.join_host(2, token).returncode == 0
+    time.sleep(9)  # Longer than the lease.
+    direct_cluster.start_hosts(2)
+    direct_cluster.wait_for_hosts(1, 2)
+    direct_cluster.get_json("cluster", "arm", "--wait")
+    time.sleep(5)  # The leader delays a revocation for half a lease after it regains contact.
+    assert direct_cluster.get_json("host", "show", "h1")["host"]["state"] == "online"
+    assert len(sole_host_storage.read_rows(op="open")) == 1
+    assert not sole_host_storage.read_rows(op="close")
 
 
 def test_removed_host_is_ignored_even_after_its_name_is_reused(direct_cluster, tmp_path):
