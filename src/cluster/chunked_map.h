@@ -25,6 +25,15 @@ class ChunkedMap {
     return nullptr;
   }
 
+  // Calls visit(key, value) in an unspecified order.
+  void for_each_entry(const auto& visit) const {
+    for (const Bucket& bucket : buckets_) {
+      for (const auto& [key, value] : *bucket) {
+        visit(key, value);
+      }
+    }
+  }
+
   // Precondition: `key` is absent.
   void insert(std::string_view key, Value value) {
     buckets_.get_mutable(get_bucket_index(key)).get_mutable().emplace_back(key, std::move(value));

@@ -1,1 +1,1 @@
-qfence_add_library(hypervisor qfence_cluster_proto qfence_nbd qfence_watchdog_protocol)
+qfence_add_library(hypervisor qfence_cluster_proto qfence_libvirt_xml qfence_nbd qfence_watchdog_protocol)

@@ -10,6 +10,7 @@
 #include "hypervisor/storage_monitor.h"
 #include "hypervisor/watchdog_client.h"
 #include "system/clock.h"
+#include "system/files.h"
 
 namespace qfence {
 namespace {
@@ -23,6 +24,14 @@ template <typename Value>
 std::optional<Value> take_change(std::optional<Value>& published,
                                  const std::optional<Value>& value) {
   return std::exchange(published, value) == value ? std::nullopt : value;
+}
+
+// After a failed write the file is absent, so the launch fails instead of using an outdated list.
+void write_active_disks(const std::filesystem::path& path, const std::vector<ActiveDisk>& disks) {
+  if (!write_file_atomically(path, encode_active_disks(disks))) {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+  }
 }
 
 class WatchdogHostRuntime : public HostRuntime {
@@ -40,6 +49,9 @@ class WatchdogHostRuntime : public HostRuntime {
   void store_mark(const DurableMark& mark) override { mark_file_.write_mark(mark); }
   void send_policy(const WatchdogPolicy& policy) override { watchdog_.send_message(policy); }
   void send_command(const InstanceCommand& command) override {
+    if (!command.active_disks.empty()) {
+      write_active_disks(get_active_disks_path(options_), command.active_disks);
+    }
     watchdog_.send_message(make_instance_request(options_, command));
   }
   int get_poll_descriptor() const override { return poller_.get_descriptor(); }

@@ -1,9 +1,10 @@
 #include "libvirt_driver/domain_start.h"
 
-#include <array>
 #include <thread>
 
-#include "libvirt_driver/connection.h"
+#include "libvirt_driver/alias_checker.h"
+#include "libvirt_driver/domain_processes.h"
+#include "libvirt_driver/firmware_state.h"
 #include "system/clock.h"
 #include "system/files.h"
 
@@ -24,28 +25,38 @@ Result<LibvirtDomain> find_domain_with_retry(const LibvirtDriverOptions& options
   return domain;
 }
 
-// libvirt's API does not reveal the process id. The UUID on the command line rules out a stale
-// file.
-Result<Process> find_qemu_process(const LibvirtDriverOptions& options,
-                                  const LibvirtDomain& domain) {
-  constexpr std::size_t kMaxFileBytes = 1 << 20;
-  const std::filesystem::path path = options.pid_directory / (options.name + ".pid");
-  Process process(std::atoi(read_file(path, kMaxFileBytes).value_or("").c_str()));
-  const std::string command_line =
-      read_file(fmt::format("/proc/{}/cmdline", process.get_pid()), kMaxFileBytes).value_or("");
-  std::array<char, VIR_UUID_STRING_BUFLEN> uuid{};
-  if (!process.is_open() || virDomainGetUUIDString(domain.get(), uuid.data()) != 0 ||
-      command_line.find(uuid.data()) == std::string::npos) {
-    return make_error(ErrorCode::kNotFound,
-                      "{} does not name the domain's QEMU process; check libvirt_pid_directory",
-                      path.string());
-  }
-  return process;
+struct DomainProcesses {
+  Process qemu;
+  TpmEmulator tpm;  // Unset unless the domain has a persistent TPM.
+};
+
+Result<DomainProcesses> find_processes(const LibvirtDriverOptions& options,
+                                       const LibvirtDomain& domain, const std::string& live_xml) {
+  Result<Process> qemu = find_qemu_process(options, domain);
+  QFENCE_RETURN_IF_ERROR(qemu);
+  Result<TpmEmulator> tpm =
+      has_persistent_tpm(live_xml) ? find_tpm_emulator(options, domain) : TpmEmulator();
+  QFENCE_RETURN_IF_ERROR(tpm);
+  return DomainProcesses{std::move(*qemu), std::move(*tpm)};
 }
 
-Process attach_process(Process process, ControlChannel& control) {
-  control.call_watchdog(fmt::format("attach {}", process.get_pid()), "attached");
-  return process;
+Process attach_processes(DomainProcesses processes, ControlChannel& control) {
+  if (processes.tpm.process.is_open()) {
+    ControlChannel::send_line(fmt::format("helper {}", processes.tpm.process.get_pid()));
+  }
+  control.call_watchdog(fmt::format("attach {}", processes.qemu.get_pid()), "attached");
+  return std::move(processes.qemu);
+}
+
+Result<AliasChecker> load_alias_checker(const LibvirtDriverOptions& options) {
+  constexpr std::size_t kMaxFileBytes = std::size_t{1} << 30;
+  const std::filesystem::path& path = options.active_disks_path;
+  return (path.empty() ? Result<std::string>() : read_file(path, kMaxFileBytes))
+      .and_then(decode_active_disks)
+      .map([&](std::vector<ActiveDisk> disks) {
+        std::erase_if(disks, [&](const ActiveDisk& disk) { return disk.vm_name == options.name; });
+        return AliasChecker(std::move(disks));
+      });
 }
 
 Status check_size(const LibvirtDriverOptions& options, const std::string& live_xml) {
@@ -57,6 +68,19 @@ Status check_size(const LibvirtDriverOptions& options, const std::string& live_x
                       size.memory_kib, size.vcpus, options.memory_mib, options.vcpus);
   }
   return {};
+}
+
+// Only live_xml has the backing files that libvirt detected and the firmware that it selected.
+Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
+                                          const LibvirtDomain& domain, const std::string& live_xml,
+                                          const AliasChecker& alias_checker) {
+  QFENCE_RETURN_IF_ERROR(check_size(options, live_xml));
+  QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(live_xml));
+  Result<DomainProcesses> processes = find_processes(options, domain, live_xml);
+  QFENCE_RETURN_IF_ERROR(processes);
+  QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.state_directory,
+                                              options.storage_enforces_epochs));
+  return processes;
 }
 
 // Destroys a domain that an interrupted launch left, and refuses to replace any other.
@@ -99,21 +123,26 @@ Status remove_definition(const LibvirtDomain& domain) {
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                               const std::string& xml) {
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  const Result<AliasChecker> alias_checker = load_alias_checker(options);
+  QFENCE_RETURN_IF_ERROR(alias_checker);
+  // Even a paused QEMU can write an image's metadata.
+  QFENCE_RETURN_IF_ERROR(alias_checker->check_domain(xml));
   control.call_watchdog("create", "proceed");
   const Result<LibvirtDomain> domain = create_paused_domain(options.uri, xml);
   QFENCE_RETURN_IF_ERROR(domain);
-  Result<Process> process =
-      read_domain_xml(*domain)
-          .and_then([&](const std::string& live_xml) { return check_size(options, live_xml); })
-          .and_then([&] { return find_qemu_process(options, *domain); });
-  if (!process) {
+  Result<DomainProcesses> processes =
+      read_domain_xml(*domain).and_then([&](const std::string& live_xml) {
+        return check_live_domain(options, *domain, live_xml, *alias_checker);
+      });
+  if (!processes) {
     virDomainDestroy(domain->get());
-    return process;
+    return tl::unexpected(processes.error());
   }
-  return attach_process(std::move(*process), control);
+  return attach_processes(std::move(*processes), control);
 }
 
-Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
+Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                             const std::string& launch_xml) {
   const Result<LibvirtDomain> domain = find_domain_with_retry(options);
   QFENCE_RETURN_IF_ERROR(domain);
   if (virDomainIsActive(domain->get()) != 1) {
@@ -124,16 +153,22 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   QFENCE_RETURN_IF_ERROR(xml);
   QFENCE_RETURN_IF_ERROR(
       check_adopted_xml(*xml, options.owner.epoch, options.storage_enforces_epochs));
-  QFENCE_RETURN_IF_ERROR(check_size(options, *xml));
-  Result<Process> process = find_qemu_process(options, *domain);
-  QFENCE_RETURN_IF_ERROR(process);
+  if (has_persistent_tpm(launch_xml) && !has_persistent_tpm(*xml)) {
+    return make_error(ErrorCode::kConflict,
+                      "libvirt would delete the TPM state of the adopted domain when it stops; "
+                      "restart it with persistent_state='yes' in its TPM's <backend>");
+  }
+  const Result<AliasChecker> alias_checker = load_alias_checker(options);
+  QFENCE_RETURN_IF_ERROR(alias_checker);
+  Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml, *alias_checker);
+  QFENCE_RETURN_IF_ERROR(processes);
   QFENCE_RETURN_IF_ERROR(remove_definition(*domain));
   const std::string marker = fmt::format("<instance epoch='{}'/>", options.owner.epoch);
   if (virDomainSetMetadata(domain->get(), VIR_DOMAIN_METADATA_ELEMENT, marker.c_str(), "qfence",
                            kMetadataNamespace, VIR_DOMAIN_AFFECT_LIVE) != 0) {
     return make_libvirt_error("mark the domain as managed");
   }
-  return attach_process(std::move(*process), control);
+  return attach_processes(std::move(*processes), control);
 }
 
 Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
@@ -146,20 +181,21 @@ Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChann
   while (true) {
     // A line can only be "resume", which stays queued for the supervisor.
     const bool is_source_gone = control.wait_for_line(kPollInterval);
-    Result<Process> process =
+    Result<DomainProcesses> processes =
         (is_source_gone ? find_domain_with_retry(options) : find_domain(options.uri, options.name))
-            .and_then([&](const LibvirtDomain& domain) -> Result<Process> {
-              if (read_domain_xml(domain).map(get_managed_epoch) != options.owner.epoch) {
+            .and_then([&](const LibvirtDomain& domain) -> Result<DomainProcesses> {
+              const Result<std::string> xml = read_domain_xml(domain);
+              if (xml.map(get_managed_epoch) != options.owner.epoch) {
                 return make_error(ErrorCode::kConflict, "the domain has another epoch");
               }
-              return find_qemu_process(options, domain);
+              return find_processes(options, domain, *xml);
             });
-    if (process) {
-      return attach_process(std::move(*process), control);
+    if (processes) {
+      return attach_processes(std::move(*processes), control);
     }
     if (is_source_gone) {
       return make_error(ErrorCode::kNotFound, "the migration did not arrive: {}",
-                        process.error().message);
+                        processes.error().message);
     }
   }
 }

@@ -15,7 +15,8 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
                               const std::string& xml);
 
 // Takes over a running domain, and makes it transient. A refusal leaves the domain running.
-Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control);
+Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                             const std::string& launch_xml);
 
 // Reports "standby", and waits for the paused domain that the source's migration creates.
 Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control);

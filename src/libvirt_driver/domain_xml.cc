@@ -211,6 +211,11 @@ Result<std::string> prepare_launch_xml(const std::string& xml, const std::string
   QFENCE_RETURN_IF_ERROR(check_other_writers(document, storage_enforces_epochs));
   QFENCE_RETURN_IF_ERROR(ensure_stable_identity(document.child("domain"), vm_name));
   set_marker(document.child("domain"), owner.epoch);
+  // By default, libvirt deletes the TPM state of a transient domain when it stops.
+  for (const pugi::xpath_node& backend :
+       document.select_nodes("/domain/devices/tpm/backend[@type='emulator']")) {
+    set_default_attribute(backend.node(), "persistent_state", "yes");
+  }
   for (const pugi::xml_node disk : list_disks(document)) {
     QFENCE_RETURN_IF_ERROR(prepare_disk(disk, vm_name, owner, storage_enforces_epochs));
   }

@@ -14,6 +14,7 @@ struct LibvirtDriverOptions {
   std::filesystem::path lock_directory;
   // The remaining fields belong to the subcommand `run`.
   std::filesystem::path pid_directory;
+  std::filesystem::path active_disks_path;  // Empty if there is no disk to compare with.
   std::string name;
   DomainOwner owner;
   std::uint64_t memory_mib = 0;

@@ -178,7 +178,7 @@ Result<Process> start_domain(const LibvirtDriverOptions& options, ControlChannel
   const Result<std::string> launch_xml =
       prepare_launch_xml(xml, options.name, options.owner, options.storage_enforces_epochs);
   QFENCE_RETURN_IF_ERROR(launch_xml);
-  return options.is_adoption ? adopt_domain(options, control)
+  return options.is_adoption ? adopt_domain(options, control, *launch_xml)
                              : launch_domain(options, control, *launch_xml);
 }
 

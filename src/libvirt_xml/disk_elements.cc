@@ -19,6 +19,15 @@ bool is_writable(pugi::xml_node disk) {
   return !disk.child("readonly") && get_attribute(disk, "device") != "cdrom";
 }
 
+// With shareBacking, each domain writes only to its own overlay.
+bool is_shareable(pugi::xml_node disk) {
+  return disk.child("shareable") || get_attribute(disk.child("transient"), "shareBacking") == "yes";
+}
+
+std::string get_source_path(pugi::xml_node source) {
+  return get_attribute(source, source.attribute("dev") ? "dev" : "file");
+}
+
 bool is_nbd_disk(pugi::xml_node disk) {
   return get_attribute(disk.child("source"), "protocol") == "nbd";
 }

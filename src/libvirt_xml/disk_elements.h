@@ -16,6 +16,10 @@ std::string get_attribute(pugi::xml_node node, const char* name);
 
 std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document);
 bool is_writable(pugi::xml_node disk);
+// Whether other domains may use the source of a writable disk.
+bool is_shareable(pugi::xml_node disk);
+// Returns an empty string unless `source` is a file or a block device.
+std::string get_source_path(pugi::xml_node source);
 bool is_nbd_disk(pugi::xml_node disk);
 // Returns nullopt unless `disk` is an NBD export with an epoch.
 std::optional<nbd::ExportName> get_export_name(pugi::xml_node disk);

@@ -29,8 +29,7 @@ std::string identify_source(pugi::xml_node source) {
   if (source.attribute("volume")) {
     return "volume:" + get_attribute(source, "pool") + "/" + get_attribute(source, "volume");
   }
-  return std::filesystem::path(get_attribute(source, source.attribute("dev") ? "dev" : "file"))
-      .lexically_normal();
+  return std::filesystem::path(get_source_path(source)).lexically_normal();
 }
 
 }  // namespace
@@ -49,10 +48,7 @@ std::vector<WritableDisk> list_writable_disks(const std::string& xml, const std:
     if (is_block_service_disk(disk, storage_enforces_epochs)) {
       disks.push_back({"nbd:" + get_nbd_disk_name(disk, vm_name)});
     } else if (std::string identity = identify_source(disk.child("source")); !identity.empty()) {
-      // With shareBacking, each domain writes only to its own overlay.
-      const bool is_shareable = disk.child("shareable") ||
-                                get_attribute(disk.child("transient"), "shareBacking") == "yes";
-      disks.push_back({std::move(identity), is_shareable});
+      disks.push_back({std::move(identity), is_shareable(disk)});
     }
   }
   return disks;

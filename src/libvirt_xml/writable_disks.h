@@ -10,6 +10,7 @@ struct WritableDisk {
   std::string identity;  // A normalized path, or "PROTOCOL:NAME".
   bool is_shareable = false;
 
+  bool is_path() const { return identity.starts_with('/'); }
   auto operator<=>(const WritableDisk&) const = default;
 };
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/host_runtime.h"
+#include "libvirt_xml/active_disks.h"
 
 namespace qfence {
 
@@ -27,6 +28,8 @@ struct InstanceCommand {
   std::string target_host_name;
   Epoch target_epoch;
   std::uint32_t migration_bandwidth_mib_s = 0;  // 0 is unlimited.
+  // kRun of a libvirt VM on storage without epochs: the result of list_active_disks().
+  std::vector<ActiveDisk> active_disks;
 };
 
 }  // namespace qfence

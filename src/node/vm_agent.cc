@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "cluster/active_disk_list.h"
 #include "cluster/commands.h"
 
 namespace qfence {
@@ -30,6 +31,9 @@ Duration get_report_delay(const ClusterState& state, const InstanceReport& repor
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
                              const DesiredInstance& desired) {
   const Host* peer = state.find_host(desired.migration_peer);
+  const bool may_open_paths = desired.goal == InstanceGoal::kRun &&
+                              !vm.spec->libvirt_xml().empty() &&
+                              !vm.spec->storage_enforces_epochs();
   return {.vm = vm.id,
           .epoch = desired.epoch,
           .incarnation = host.incarnation,
@@ -39,7 +43,8 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .migration_address = desired.migration_address,
           .target_host_name = peer != nullptr ? peer->get_name() : "",
           .target_epoch = desired.migration_epoch,
-          .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s};
+          .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
+          .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>()};
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ void InstanceProcess::perform_action(const InstanceAction& action) {
 
 bool InstanceProcess::has_descriptor(int descriptor) const {
   return descriptor == child_.get_socket() || descriptor == child_.get_process().get_descriptor() ||
-         descriptor == guest_.get_descriptor();
+         descriptor == guest_.get_descriptor() || descriptor == helper_.get_descriptor();
 }
 
 std::vector<InstanceReport> InstanceProcess::collect_reports() {
@@ -63,12 +63,15 @@ std::vector<InstanceReport> InstanceProcess::collect_reports() {
   if (!has_child_exited) {
     return reports;
   }
-  if (guest_.is_open()) {
-    if (!guest_.has_exited()) {
+  for (const Process* process : {&guest_, &helper_}) {
+    if (!process->is_open()) {
+      continue;
+    }
+    if (!process->has_exited()) {
       send_signal(SIGKILL);
       return reports;
     }
-    directory_.remove_guest_record(guest_);
+    directory_.remove_guest_record(*process);
   }
   const std::string exit_status = child_.collect_exit_status();
   const bool needs_detail = error_.empty() && stop_cause_ != StopCause::kMigrated;
@@ -95,6 +98,9 @@ void InstanceProcess::send_signal(int signal_number) {
     guest_.enable_reset_on_exit();
   }
   get_vm_process().send_signal(signal_number);
+  if (helper_.is_open()) {
+    helper_.send_signal(signal_number);
+  }
   if (signal_number == SIGKILL && is_guest_ && !is_creating_guest_) {
     child_.get_process().send_signal(SIGKILL);
   }
@@ -119,39 +125,49 @@ std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line
   } else if (keyword == "create" && last_signal_ != SIGKILL) {
     is_creating_guest_ = true;
     send_line("proceed");
+  } else if (keyword == "helper" && is_guest_ && !helper_.is_open()) {
+    if (const Status status =
+            attach_process(std::atoi(argument.c_str()), helper_, helper_kill_pipe_);
+        !status) {
+      abort_launch(status.error());
+    }
   } else if (keyword == "attach" && is_guest_ && !guest_.is_open()) {
     is_creating_guest_ = false;
-    const Status status = attach_guest(std::atoi(argument.c_str()));
+    const Status status = attach_process(std::atoi(argument.c_str()), guest_, guest_kill_pipe_);
     if (status) {
       send_signal(last_signal_);
       send_line("attached");
     } else {
-      error_ = status.error().message;
-      child_.get_process().send_signal(SIGKILL);
+      abort_launch(status.error());
     }
   }
   return std::nullopt;
 }
 
-Status InstanceProcess::attach_guest(pid_t pid) {
-  const std::string operation = fmt::format("attach QEMU process {}", pid);
-  guest_ = Process(pid);
-  if (!guest_.is_open()) {
+void InstanceProcess::abort_launch(const Error& error) {
+  error_ = error.message;
+  child_.get_process().send_signal(SIGKILL);
+}
+
+Status InstanceProcess::attach_process(pid_t pid, Process& process, KillPipe& kill_pipe) {
+  const std::string operation = fmt::format("attach process {}", pid);
+  process = Process(pid);
+  if (!process.is_open()) {
     return make_errno_error(operation);
   }
-  poller_.add_descriptor(guest_.get_descriptor(), EPOLLIN | EPOLLET);
+  poller_.add_descriptor(process.get_descriptor(), EPOLLIN | EPOLLET);
   std::array<int, 2> pipe_ends{};
-  if (!guest_.send_signal(0) || ::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
+  if (!process.send_signal(0) || ::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
     return make_errno_error(operation);
   }
-  guest_kill_pipe_ = {FileDescriptor(pipe_ends[0]), FileDescriptor(pipe_ends[1])};
+  kill_pipe = {FileDescriptor(pipe_ends[0]), FileDescriptor(pipe_ends[1])};
   for (const int pipe_end : pipe_ends) {
     if (::fcntl(pipe_end, F_SETOWN, pid) != 0 || ::fcntl(pipe_end, F_SETSIG, SIGKILL) != 0 ||
         ::fcntl(pipe_end, F_SETFL, O_ASYNC) != 0) {
       return make_errno_error(operation);
     }
   }
-  return directory_.add_guest_record(guest_);
+  return directory_.add_guest_record(process);
 }
 
 }  // namespace qfence

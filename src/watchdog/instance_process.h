@@ -13,8 +13,8 @@
 
 namespace qfence {
 
-// The processes of one instance: a child, and for a guest the QEMU process that the child attaches.
-// docs/watchdog.md describes the lines that the child exchanges with the watchdog.
+// The processes of one instance: a child, and for a guest the QEMU process and the helper that the
+// child attaches. docs/watchdog.md describes the lines that the child exchanges with the watchdog.
 class InstanceProcess {
  public:
   // Adds its descriptors to `poller`. `directory` and `poller` must outlive this object.
@@ -29,11 +29,15 @@ class InstanceProcess {
   void repeat_signal() { send_signal(last_signal_); }
 
  private:
+  // The two ends of a pipe. When either closes, the kernel sends SIGKILL to one process.
+  using KillPipe = std::array<FileDescriptor, 2>;
+
   const Process& get_vm_process() const { return is_guest_ ? guest_ : child_.get_process(); }
   void send_line(const std::string& line) const;
   void send_signal(int signal_number);
   std::optional<InstanceReport> handle_line(std::string_view line);
-  Status attach_guest(pid_t pid);
+  Status attach_process(pid_t pid, Process& process, KillPipe& kill_pipe);
+  void abort_launch(const Error& error);
 
   VmId vm_;
   Epoch epoch_;
@@ -43,8 +47,9 @@ class InstanceProcess {
   EventPoller& poller_;
   bool is_creating_guest_ = false;
   Process guest_;
-  // The two ends of a pipe. When either closes, the kernel sends SIGKILL to guest_.
-  std::array<FileDescriptor, 2> guest_kill_pipe_;
+  KillPipe guest_kill_pipe_;
+  Process helper_;  // Writes the guest's state, as swtpm does.
+  KillPipe helper_kill_pipe_;
   int last_signal_ = 0;  // Also applies to a guest that is attached later.
   StopCause stop_cause_ = StopCause::kStartFailed;
   std::string error_;

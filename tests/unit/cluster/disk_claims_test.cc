@@ -1,3 +1,4 @@
+#include "cluster/active_disk_list.h"
 #include "unit/cluster/cluster_fixture.h"
 
 namespace qfence {
@@ -65,6 +66,18 @@ TEST_F(DiskClaimsTest, DiskMovesToAnotherVmOnlyAfterStopAndAboveItsEpoch) {
   EXPECT_THAT(get_refusal(make_command("a", kFile)), HasSubstr("VM b"));
   crash_vm("b");
   EXPECT_GT(get_vm("b").epoch, last_epoch);
+}
+
+TEST_F(DiskClaimsTest, ActiveDisksOmitPendingDefinitionsStoppedVmsAndNetworkDisks) {
+  execute(make_command("a", kFile));
+  execute(make_command("b", "<source protocol='nbd'/>"));
+  settle();
+  execute(make_command("a", "<source file='/srv/next.img'/>"));
+  EXPECT_THAT(list_active_disks(get_state()),
+              testing::ElementsAre(ActiveDisk{"a", {"/srv/a.img"}}));
+  execute("disable_vm { vm: 'a' }");
+  settle();
+  EXPECT_THAT(list_active_disks(get_state()), testing::IsEmpty());
 }
 
 TEST_F(DiskClaimsTest, RemovedVmKeepsItsDiskUntilItsStopIsConfirmed) {

@@ -163,6 +163,16 @@ TEST_F(WatchdogGuestTest, GuestIsKilledAfterItsDriverEnds) {
   EXPECT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
 }
 
+TEST_F(WatchdogGuestTest, StopIsReportedOnlyAfterExitOfHelper) {
+  write_guest_driver(
+      fmt::format("sleep 30 3>&- & echo helper $!; echo $! > helper.pid; {}", kAttachCommands));
+  start_host(60s);
+  const Process helper = find_process("helper.pid");
+  find_process().send_signal(SIGKILL);
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
+  EXPECT_TRUE(helper.has_exited());
+}
+
 TEST_F(WatchdogGuestTest, KillResetsStorageConnectionOfGuest) {
   const FileDescriptor listener = open_tcp_listener(*parse_ip_address("127.0.0.1")).value();
   write_guest_driver(fmt::format("exec 5<>/dev/tcp/127.0.0.1/{}; {}",

@@ -1,0 +1,21 @@
+#pragma once
+
+// UEFI variables and the state of an emulated TPM. libvirt has no cache mode for either, and by
+// default keeps both on the host's own disk.
+
+#include <filesystem>
+#include <string>
+
+#include "base/result.h"
+
+namespace qfence {
+
+// Whether libvirt keeps the TPM state when the transient domain `xml` stops.
+bool has_persistent_tpm(const std::string& xml);
+
+// Fails, naming the remedy, if a failover would lose that state, or if the page cache of a fenced
+// host could overwrite it. tpm_directory is empty for a domain without a persistent TPM.
+Status check_firmware_state(const std::string& live_xml, const std::filesystem::path& tpm_directory,
+                            bool storage_enforces_epochs);
+
+}  // namespace qfence
