@@ -73,9 +73,10 @@ void EventLog::record_lease_report(const LeaseReport& previous, const LeaseRepor
 }
 
 void EventLog::flush_rows() {
-  if (const Status status = write_all(file_.get(), std::exchange(rows_, {})); !status) {
+  if (const Status status = write_all(file_.get(), rows_); !status) {
     write_log(LogLevel::kWarning, "event_log rows were lost", {{"error", status.error().message}});
   }
+  rows_.clear();
 }
 
 void EventLog::record_event(const ClusterEvent& event) {
@@ -97,14 +98,21 @@ void EventLog::record_event(const ClusterEvent& event) {
     fields.push_back({"incarnation", event.incarnation.get_value()});
   }
   write_log(LogLevel::kInfo, "committed", fields);
-  add_row(event.host.empty() ? "cluster" : "host", std::move(fields));
+  add_row(event.host.empty() ? "cluster" : "host", fields);
 }
 
-void EventLog::add_row(std::string_view type, LogFields fields) {
-  if (file_.is_open()) {
-    const auto time_ns = static_cast<std::uint64_t>(read_clock(CLOCK_MONOTONIC).count());
-    fields.insert(fields.begin(), {{"time_ns", time_ns}, {"source", host_name_}, {"type", type}});
-    rows_.append(format_json_object(fields)).push_back('\n');
+void EventLog::add_row(std::string_view type, const LogFields& fields) {
+  constexpr std::size_t kMaxBufferedBytes = 60'000;
+  if (!file_.is_open()) {
+    return;
+  }
+  const auto time_ns = static_cast<std::uint64_t>(read_clock(CLOCK_MONOTONIC).count());
+  rows_.push_back('{');
+  append_json_members(rows_, {{{"time_ns", time_ns}, {"source", host_name_}, {"type", type}}});
+  append_json_members(rows_, fields);
+  rows_.append("}\n");
+  if (rows_.size() > kMaxBufferedBytes) {
+    flush_rows();
   }
 }
 

@@ -9,7 +9,7 @@
 
 namespace qfence {
 
-// Writes the event log of docs/configuration.md. Rows are buffered until flush_rows(). Host and
+// Writes the event log of docs/configuration.md. Rows may be buffered until flush_rows(). Host and
 // cluster events also go to the daemon's log, even if no file is open.
 class EventLog {
  public:
@@ -27,7 +27,7 @@ class EventLog {
 
  private:
   void record_event(const ClusterEvent& event);
-  void add_row(std::string_view type, LogFields fields);
+  void add_row(std::string_view type, const LogFields& fields);
 
   std::string host_name_;
   FileDescriptor file_;

@@ -3,11 +3,31 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <nlohmann/json.hpp>
+#include <algorithm>
 
 #include "json/json.h"
 
 namespace qfence {
+namespace {
+
+void append_json_value(std::string& output, std::uint64_t number) {
+  output.append(fmt::format_int(number).c_str());
+}
+
+// The leader writes two rows for each recovered VM before it announces their commit.
+void append_json_value(std::string& output, std::string_view text) {
+  const auto needs_escape = [](char character) {
+    return character < ' ' || character > '~' || character == '"' || character == '\\';
+  };
+  if (std::ranges::any_of(text, needs_escape)) {
+    output.append(quote_json_string(text));
+  } else {
+    output.push_back('"');
+    output.append(text).push_back('"');
+  }
+}
+
+}  // namespace
 
 void configure_log(const std::string& level) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("qfenced"));
@@ -27,12 +47,21 @@ void write_log(LogLevel level, std::string_view message, LogFields fields) {
   }
 }
 
-std::string format_json_object(const LogFields& fields) {
-  Json object;
+void append_json_members(std::string& output, std::span<const LogField> fields) {
   for (const LogField& field : fields) {
-    std::visit([&](auto value) { object[std::string(field.key)] = value; }, field.value);
+    if (!output.ends_with('{')) {
+      output.push_back(',');
+    }
+    append_json_value(output, field.key);
+    output.push_back(':');
+    std::visit([&](auto value) { append_json_value(output, value); }, field.value);
   }
-  return dump_json(object);
+}
+
+std::string format_json_object(const LogFields& fields) {
+  std::string object = "{";
+  append_json_members(object, fields);
+  return object + '}';
 }
 
 }  // namespace qfence

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -24,5 +25,7 @@ void write_log(LogLevel level, std::string_view message, LogFields fields = {});
 
 // Replaces invalid UTF-8.
 std::string format_json_object(const LogFields& fields);
+// Appends `fields` to the unclosed JSON object with which `output` ends.
+void append_json_members(std::string& output, std::span<const LogField> fields);
 
 }  // namespace qfence

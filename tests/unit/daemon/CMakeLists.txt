@@ -1,0 +1,1 @@
+qfence_add_unit_test(daemon qfence_daemon qfence_cluster_model)
