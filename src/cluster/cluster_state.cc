@@ -177,10 +177,9 @@ ApplyResult ClusterState::apply_speculatively(const Command& command,
 
 std::vector<const AuditRecord*> ClusterState::list_audit_records() const {
   std::vector<const AuditRecord*> records;
-  for (const AuditRecord& record : data_.audit_records) {
+  for (const AuditRecord& record : view_ring(data_.audit_records, data_.audit_record_count)) {
     records.push_back(&record);
   }
-  std::ranges::rotate(records, std::ranges::min_element(records, {}, &AuditRecord::revision));
   return records;
 }
 

@@ -1,3 +1,5 @@
+#include <google/protobuf/io/coded_stream.h>
+
 #include <utility>
 
 #include "cluster/record_codec.h"
@@ -11,6 +13,32 @@ namespace {
 using cluster_pb::Snapshot;
 
 constexpr std::uint32_t kSnapshotFormatVersion = 1;
+// More than a typical record needs, because unused capacity is not resident.
+constexpr std::size_t kReservedBytesPerRecord = 512;
+
+// Appends one element of a repeated field to the encoded message `bytes`.
+void append_field(int field_number, const google::protobuf::MessageLite& element,
+                  std::string& bytes) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr int kLengthDelimitedWireType = 2;
+  std::array<std::uint8_t, 16> prefix{};
+  std::uint8_t* end = CodedOutputStream::WriteTagToArray(
+      (field_number << 3) | kLengthDelimitedWireType, prefix.data());
+  end = CodedOutputStream::WriteVarint64ToArray(element.ByteSizeLong(), end);
+  bytes.append(prefix.data(), end);
+  element.AppendToString(&bytes);
+}
+
+// Holds one record at a time as a message: all of them would take several times their encoded size.
+template <typename Stored>
+void append_records(int field_number, const auto& records, std::string& bytes) {
+  Stored stored;
+  for (const auto& record : records) {
+    stored.Clear();
+    encode_record(record, stored);
+    append_field(field_number, stored, bytes);
+  }
+}
 
 void encode_scalars(const StateData& data, Snapshot& snapshot) {
   snapshot.set_revision(data.revision.get_value());
@@ -129,31 +157,27 @@ Result<ClusterState> decode_state(std::string_view bytes) {
 }  // namespace
 
 std::string ClusterState::encode_snapshot() const {
-  cluster_pb::Snapshot snapshot;
-  snapshot.set_format_version(kSnapshotFormatVersion);
-  encode_scalars(data_, snapshot);
-  encode_record(*data_.metadata, *snapshot.mutable_metadata());
-  for (const Host& host : data_.hosts) {
-    encode_record(host, *snapshot.add_hosts());
-  }
-  cluster_pb::StoredVm stored;
-  for (const Vm& vm : data_.vms) {
-    stored.Clear();
-    encode_record(vm, stored);
-    snapshot.add_vms(stored.SerializeAsString());
-  }
+  Snapshot header;
+  header.set_format_version(kSnapshotFormatVersion);
+  encode_scalars(data_, header);
+  encode_record(*data_.metadata, *header.mutable_metadata());
+  std::string bytes = header.SerializeAsString();
+  bytes.reserve(kReservedBytesPerRecord *
+                (data_.hosts.size() + data_.vms.size() + data_.audit_records.size() +
+                 data_.idempotency_records.size()));
+
+  append_records<cluster_pb::StoredHost>(Snapshot::kHostsFieldNumber, data_.hosts, bytes);
+  append_records<cluster_pb::StoredVm>(Snapshot::kVmsFieldNumber, data_.vms, bytes);
   for (const ResolvedRule& rule : data_.rule_set->rules) {
-    *snapshot.add_rules() = rule.definition;
+    append_field(Snapshot::kRulesFieldNumber, rule.definition, bytes);
   }
-  for (const AuditRecord* record : list_audit_records()) {
-    encode_record(*record, *snapshot.add_audit_records());
-  }
-  const std::uint64_t end = data_.idempotency_record_count;
-  for (std::uint64_t number = end - data_.idempotency_records.size(); number < end; ++number) {
-    encode_record(*data_.idempotency_records.find(number % kIdempotencyCapacity),
-                  *snapshot.add_outcomes());
-  }
-  return snapshot.SerializeAsString();
+  append_records<cluster_pb::StoredAuditRecord>(
+      Snapshot::kAuditRecordsFieldNumber, view_ring(data_.audit_records, data_.audit_record_count),
+      bytes);
+  append_records<cluster_pb::StoredOutcome>(
+      Snapshot::kOutcomesFieldNumber,
+      view_ring(data_.idempotency_records, data_.idempotency_record_count), bytes);
+  return bytes;
 }
 
 Result<ClusterState> ClusterState::decode_snapshot(std::string_view bytes) {

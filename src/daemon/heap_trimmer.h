@@ -2,6 +2,8 @@
 
 #include <malloc.h>
 
+#include <utility>
+
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -12,20 +14,19 @@ namespace qfence {
 class HeapTrimmer {
  public:
   void trim_if_idle(LogIndex revision, MonotonicTime now) {
-    constexpr Duration kInterval = 3s;
-    if (now < next_check_time_) {
-      return;
-    }
-    if (revision == last_revision_) {
+    constexpr Duration kIdleDelay = 3s;
+    constexpr Duration kRepeatInterval = 30s;  // Reads of the API free memory too.
+    if (std::exchange(last_revision_, revision) != revision) {
+      trim_time_ = now + kIdleDelay;
+    } else if (now >= trim_time_) {
       ::malloc_trim(0);
+      trim_time_ = now + kRepeatInterval;
     }
-    last_revision_ = revision;
-    next_check_time_ = now + kInterval;
   }
 
  private:
   LogIndex last_revision_;
-  MonotonicTime next_check_time_;
+  MonotonicTime trim_time_;
 };
 
 // By default this threshold grows to twice the largest freed block, and malloc_trim does not shrink

@@ -69,6 +69,7 @@ void Controller::append_entries(const ClusterState& applied,
   if (!raft_.can_propose()) {
     return;
   }
+  log_.share_records_if_idle(applied, times.cluster_time_ms);
   const LogIndex initial_index = raft_.get_last_index();
   if (std::exchange(handled_report_, report) != report) {
     const HostHealth previous_health = monitor_.get_health();

@@ -28,6 +28,14 @@ LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied)
   }
 }
 
+void LeaderLog::share_records_if_idle(const ClusterState& applied, std::int64_t cluster_time_ms) {
+  constexpr std::int64_t kIdleDelayMs = 1000;
+  if (applied.get_revision() == state_.get_revision() &&
+      cluster_time_ms >= state_.get_cluster_time_ms() + kIdleDelayMs) {
+    state_ = applied;
+  }
+}
+
 Configuration LeaderLog::predict_configuration(cluster_pb::Entry entry,
                                                const LeaderTimes& times) const {
   ClusterState changed_state = state_;

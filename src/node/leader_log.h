@@ -37,6 +37,8 @@ class LeaderLog {
   LeaderLog(RaftNode& raft, ClusterState applied);
 
   const ClusterState& get_state() const { return state_; }
+  // While the log is idle, the two states are equal. This then releases the duplicate records.
+  void share_records_if_idle(const ClusterState& applied, std::int64_t cluster_time_ms);
   // Precondition: raft.can_propose(), and can_change_configuration() for a configuration command.
   // Fails, and appends nothing, if Raft refuses the resulting voters.
   Status append_request(cluster_pb::Entry& entry, const LeaderTimes& times);
