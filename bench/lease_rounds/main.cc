@@ -66,6 +66,49 @@ void measure_all_phases(const LeaseClusterOptions& options) {
   measure_phase(cluster, "one-way delay of 3 s", 9s);
 }
 
+using Fault = std::function<void(LeaseCluster&, Duration magnitude)>;
+
+bool is_tolerated(const LeaseClusterOptions& options, const Fault& apply_fault,
+                  Duration magnitude) {
+  constexpr int kPhaseCount = 5;
+  const Duration interval = derive_lease_timers(options.lease).renewal_interval;
+  for (int phase = 0; phase < kPhaseCount; ++phase) {
+    LeaseCluster cluster(options);
+    cluster.advance_time(interval * phase / kPhaseCount);
+    apply_fault(cluster, magnitude);
+    cluster.advance_time(options.lease);
+    if (!cluster.find_disturbed_hosts().empty()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Bisects for the largest magnitude at which no host loses its lease.
+void measure_limit(const LeaseClusterOptions& options, std::string_view name,
+                   const Fault& apply_fault) {
+  Duration limit{};
+  for (Duration step = options.lease / 2; step > options.lease / 512; step /= 2) {
+    limit += is_tolerated(options, apply_fault, limit + step) ? step : 0s;
+  }
+  fmt::print("{:44}{:10} ms\n", name, to_milliseconds(limit));
+  std::fflush(stdout);
+}
+
+void measure_all_limits(const LeaseClusterOptions& options) {
+  measure_limit(options, "longest blackout", [](LeaseCluster& cluster, Duration duration) {
+    cluster.black_out_hosts(cluster.get_all_hosts());
+    cluster.advance_time(duration);
+    cluster.heal_network();
+  });
+  for (const int loss_percent : {0, 30}) {
+    measure_limit(options, fmt::format("longest one-way delay at {}% loss", loss_percent),
+                  [&](LeaseCluster& cluster, Duration delay) {
+                    cluster.degrade_network(delay, loss_percent / 100.0);
+                  });
+  }
+}
+
 }  // namespace
 }  // namespace qfence
 
@@ -75,8 +118,19 @@ int main(int argc, char** argv) try {
   application.add_option("--hosts", options.host_count)->check(CLI::Range(16, 2000));
   application.add_flag_callback("--aggregated",
                                 [&] { options.renewal_mode = qfence::RenewalMode::kAggregated; });
+  int limit_lease_ms = 0;
+  application
+      .add_option("--limits", limit_lease_ms,
+                  "Instead find the tolerated blackout and delay at this lease_ms")
+      ->check(CLI::Range(qfence::to_milliseconds(qfence::kMinimumLease),
+                         qfence::to_milliseconds(qfence::kMaximumLease)));
   CLI11_PARSE(application, argc, argv);
-  qfence::measure_all_phases(options);
+  if (limit_lease_ms == 0) {
+    qfence::measure_all_phases(options);
+  } else {
+    options.lease = qfence::from_milliseconds(limit_lease_ms);
+    qfence::measure_all_limits(options);
+  }
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 2;
