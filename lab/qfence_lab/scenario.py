@@ -10,6 +10,9 @@ WITNESS_NAME = "witness"
 LEADER_SELECTORS = ("leader", "leader-rack", "leader-quarter")
 DEFAULT_LEASE_MS = 45_000
 VMS_PER_SHARD = 1_000
+# A shard serves a recovery's opens on one core, so the first shards are smaller.
+SMALL_SHARD_COUNT = 8
+VMS_PER_SMALL_SHARD = 400
 
 
 @dataclass(frozen=True)
@@ -69,7 +72,9 @@ class Scenario:
 
     @property
     def shard_count(self) -> int:
-        return int(self.storage.get("shard_count", min(1 + len(self.vms) // VMS_PER_SHARD, 64)))
+        default_count = max(1 + len(self.vms) // VMS_PER_SHARD,
+                            min(len(self.vms) // VMS_PER_SMALL_SHARD, SMALL_SHARD_COUNT))
+        return int(self.storage.get("shard_count", min(default_count, 64)))
 
     @cached_property
     def hosts(self) -> list[HostSpec]:
