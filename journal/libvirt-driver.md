@@ -35,3 +35,6 @@ that must not restart:
   memory on a newer disk would corrupt it, so the VM restarts.
 - The target was cut off from the cluster but not from the source. The transfer completed, and the target
   was then fenced with the VM.
+
+QEMU guests first had three of the nine combinations of victim and fault. The other six passed at their
+first run, each at all five steps, in 34 to 36 s. With fewer than 16 cores, only the transfer is tested.

@@ -57,6 +57,25 @@ libvirtd, NBD's error values, flush and FUA, and SQLite's settings.
 - On SIGTERM the block service does not wait for a flush in progress, which NBD recommends.
 - A socket that QEMU opens for a reconnection gets its zero linger only when the watchdog kills QEMU, not when
   QEMU crashes. On storage without epochs, only `io_drain_ms` covers that.
-- UEFI variables and TPM state pass through the host's page cache.
+- UEFI variables and TPM state pass through the host's page cache; see [unsafe defaults](unsafe-defaults.md).
 - A source continues its transfer until the target's stop is committed. If the target is cut off from the
   cluster but not from the source, the transfer can complete, and the VM restarts after the fence.
+
+## A second model's review of the test changes in 6e67dc4
+
+That commit made two test setups tolerate a loaded machine. A model that wrote neither the code nor
+that commit compared the tests before and after it.
+
+| change | verdict |
+|---|---|
+| The libvirt migration faults use a 16 s lease instead of 8 s. | Weaker in one respect. The assertions are the same, and the pause is still 1.5 leases. But the stop budget grew from 1 s to 2 s, so P2 gave the kill of a cut-off guest twice the time. The partition cases now require the last write 1 s before the deadline, which restores the limit. |
+| Their setup waits for the target's driver before it holds a step. | Stricter: a slow target could previously turn a later step into the first. |
+| The device test's guest renews until its VM runs, for 10 s at most instead of 3 s. | As strict in practice. The deadline moves by the launch time, which was two polls of 50 ms in each of six runs. The tests that no VM starts now observe for longer. |
+
+The review also found two gaps that predate the commit:
+
+- `ipmi_freeze_then_kill` never froze the watchdog, because the guest looked for `freeze` only at the
+  start of the fault's name. It does now, and passes.
+- The freeze and kill cases reset the guest 8.4 to 9.0 s before the deadline, against a limit of 0.5 s.
+  They show that the device fires, not when. Only `hung_stop` (3.5 s) depends on the time of the last
+  keepalive, and no emulated device fires as late as twice its timeout. This is unchanged.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.limits import count_cores
@@ -141,6 +142,16 @@ def list_expected_successors(step, victim, action):
     return [[], ["restarted"]] if action == "partition" and step != "requested" else [[]]
 
 
+def assert_stops_within_shortest_budget(evidence, hosts, lease_s):
+    """The stop budget is an eighth of the lease, so P2 alone is weaker at a longer lease."""
+    extra_budget_ns = (lease_s - min(LEASE_S.values())) * NS_PER_S // 8
+    for instances in evidence.instances.values():
+        for instance in instances:
+            if instance.host in hosts:
+                deadline_ns = evidence.leases[instance.host][-1].deadline_ns
+                assert instance.last_activity_ns < deadline_ns - extra_budget_ns
+
+
 def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
     """Each step has its own source and target, and the fault hits all of them at once."""
     document = make_document(hypervisor, 2 * len(steps) + 3, lease_ms=1000 * LEASE_S[hypervisor])
@@ -171,6 +182,8 @@ def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
                description="the end of every abandoned source and target")
     evidence = lab.stop()
     assert evidence.get_fenced_hosts() == set(victims)
+    if action == "partition":
+        assert_stops_within_shortest_budget(evidence, victims, LEASE_S[hypervisor])
     for migration, step in zip(migrations, steps):
         expected_successors = list_expected_successors(step, victim, action)
         assert list_successors(evidence, migration) in expected_successors, step
@@ -182,8 +195,8 @@ def test_fault_at_each_step_of_stand_in_migration(start_lab, victim, action):
     run_migrations_with_fault(start_lab, "simvm", STEPS, victim, action)
 
 
-@pytest.mark.parametrize("victim, action",
-                         [("source", "crash"), ("target", "partition"), ("leader", "pause")])
+@pytest.mark.parametrize("action", ["crash", "pause", "partition"])
+@pytest.mark.parametrize("victim", ["source", "target", "leader"])
 def test_fault_at_each_step_of_libvirt_migration(start_lab, victim, action):
     steps = STEPS if count_cores() >= 16 else ["transferring"]
     run_migrations_with_fault(start_lab, "libvirt", steps, victim, action)

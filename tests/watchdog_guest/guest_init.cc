@@ -125,7 +125,7 @@ void run_fault(std::string_view fault) {
   host.start_watchdog(fault == "slow_device" ? 30 : 1);
   host.request_vm();
   host.print_progress(kLease, InstancePhase::kRunning);
-  if (fault.starts_with("freeze")) {
+  if (fault.find("freeze") != std::string_view::npos) {
     host.signal_watchdog(SIGSTOP);
     host.print_progress(500ms);
   }
