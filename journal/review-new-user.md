@@ -22,6 +22,8 @@ minutes, nearly all of it the build. Other work shared those cores, at a load av
 | `cluster restore` did not name a bad backup file, and exited with 1. | It names the file, and exits with 2. | `test_restore_names_a_file_that_is_no_backup` |
 | No filter listed the hosts that `status` calls silent. `vm start` and `vm stop` were unknown. | `host list --silent`, and two aliases. | `test_cli.py` |
 | `./run test` installed a Prometheus server to get `promtool`. | The tests unpack that one file. | |
+| `events --vm` and `--host` printed nothing for an unknown name. | A warning; not an error, because the name may be that of a removed VM. | `test_events_warn_about_an_unknown_name` |
+| `cluster rotate-keys` took 25 s for 61 hosts, and printed nothing. | It prints each step, and its host every 2 s. | `test_membership.py` |
 | The deployment guide ran `doctor` on hosts that had no client configuration. | It installs a read-only one. | |
 
 Collecting every inventory error in the state machine was rejected: a refusal's text is replicated
@@ -38,7 +40,5 @@ with its idempotency key, of which 32,768 are kept. With bisection, `vm apply` r
 
 - `vm add` of a VM larger than every host succeeds without a warning. `--wait`, `status` and
   `vm explain` give the reason.
-- `events --vm` and `--host` print nothing for an unknown name, which may be that of a removed VM.
-- `cluster rotate-keys` took 25 s for 61 hosts, and prints no progress.
 - `HEAD /healthz` returns 404; only `GET` is served.
 - The deployment guide's `scp` and `systemctl` steps were read, not run.
