@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kNegotiationTimeout = 30s;
 constexpr int kKeepaliveIdleSeconds = 60;
-constexpr int kAcceptBatchSize = 64;
+// The whole backlog: a connection that overflows it waits 1 s for the retransmission of its SYN.
+constexpr int kAcceptBatchSize = SOMAXCONN;
 
 }  // namespace
 
