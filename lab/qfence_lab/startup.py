@@ -36,15 +36,11 @@ async def start_cluster(cluster: Cluster, report: Callable[[str], None]) -> None
             host.shares_session = True
     await cluster.power_on(members)
     await _wait_for_status(cluster, lambda status: _describe_missing_hosts(cluster, status))
-    await _wait_for_hosts(cluster, None, "has reported its lease to the leader",
-                          lambda host: host["witness"] or host["lease_slack_ms"] is not None)
+    await _wait_for_lease_reports(cluster)
     report(f"all hosts are online; registering {len(scenario.vms)} VMs")
     await _register_vms(cluster)
     for host in members:
         await _send_until_ok(cluster, "GET", "/readyz", address=host.api_address)
-    # The CLI asks the first host.
-    await _wait_for_hosts(cluster, members[0].api_address, f"is heard by {members[0].name}",
-                          lambda host: not host["silent"])
     if "stale_state" in cluster.features:
         for host in members:
             await host.save_state()
@@ -105,15 +101,15 @@ def _describe_missing_hosts(cluster: Cluster, status: Table) -> str | None:
     return None if is_complete else f"not every host is online: {counts}"
 
 
-async def _wait_for_hosts(cluster: Cluster, address: str | None, expectation: str,
-                          is_expected: Callable[[Table], bool]) -> None:
-    """A daemon's view of its peers lags by up to one renewal interval."""
+async def _wait_for_lease_reports(cluster: Cluster) -> None:
+    """The leader's view of its peers lags by up to one renewal interval."""
     deadline_s = time.monotonic() + STAGE_TIMEOUT_S
     while True:
-        exchange = await _send_until_ok(cluster, "GET", "/v1/hosts?stale=true", address=address)
-        if all(map(is_expected, exchange.parse_body()["hosts"])):
+        exchange = await _send_until_ok(cluster, "GET", "/v1/hosts?stale=true")
+        if all(host["witness"] or host["lease_slack_ms"] is not None
+               for host in exchange.parse_body()["hosts"]):
             return
-        await _wait_before_retry(cluster, deadline_s, f"not every host {expectation}")
+        await _wait_before_retry(cluster, deadline_s, "not every host has reported its lease")
 
 
 async def _wait_for_status(cluster: Cluster,
