@@ -22,8 +22,7 @@ VMs, nbdkit would add 12,000 threads to the VMs' 12,000 and the daemons' 6,000, 
 32,768. A single thread also gives the log a total order and makes check-then-write atomic with no
 lock; the plugin has neither property.
 
-The price is our own NBD negotiation, which is tested against QEMU and fio and fuzzed, and that a read
-which misses the page cache stalls its shard.
+The price is our own NBD negotiation, which is tested against QEMU and fio and fuzzed.
 
 In a profile of the steady state, 69% of the server's time is in `send`, half of that waking the
 client, and 11% is in `pwrite`. Mapping the images instead of calling `pwrite` could therefore gain

@@ -49,7 +49,7 @@ def list_exceeded_limits(scenario: Scenario, directory: Path) -> list[str]:
 
 def _list_demands(scenario: Scenario, directory: Path) -> Iterator[tuple[str, str, float, float]]:
     host_count, vm_count = len(scenario.voters), _count_runnable_vms(scenario)
-    task_count = TASKS_PER_HOST * host_count + vm_count + 4 * scenario.shard_count + 20
+    task_count = TASKS_PER_HOST * host_count + vm_count + 10 * scenario.shard_count + 20
     machine_task_count = int(Path("/proc/loadavg").read_text().split()[3].split("/")[1])
     tasks = "processes and threads"
     for name in ("pid_max", "threads-max"):

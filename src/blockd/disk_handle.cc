@@ -32,8 +32,17 @@ void DiskHandle::open_export(const nbd::ExportName& name, OpenCompletion complet
   }));
 }
 
-std::uint32_t DiskHandle::read_range(std::uint64_t offset, std::span<char> buffer) {
-  return image_->read_range(offset, buffer);
+void DiskHandle::read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) {
+  const auto data = std::make_shared<std::string>(length, '\0');
+  if (image_->read_cached_range(offset, *data)) {
+    completion(nbd::kSuccess, *data);
+    return;
+  }
+  store_.submit_read(
+      [image = image_, offset, data] { return image->read_range(offset, *data); },
+      bind_to_lifetime([data, completion = std::move(completion)](const Status& status) {
+        completion(status ? nbd::kSuccess : nbd::kErrorIo, *data);
+      }));
 }
 
 // Invariant: data of an epoch is stored only after that epoch is durable. Otherwise a crash of this
@@ -97,14 +106,6 @@ std::uint32_t DiskHandle::apply_write(std::uint64_t offset, std::string_view dat
       is_permitted ? image_->write_range(offset, data) : nbd::kErrorPermission;
   log_.append_row("write", name_, error == nbd::kSuccess, offset, data);
   return error;
-}
-
-Callback DiskHandle::bind_to_lifetime(Callback callback) const {
-  return [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)] {
-    if (!lifetime.expired()) {
-      callback();
-    }
-  };
 }
 
 }  // namespace qfence::blockd

@@ -21,7 +21,7 @@ class DiskHandle final : public ExportBackend {
 
   Result<std::uint64_t> query_export(const nbd::ExportName& name) override;
   void open_export(const nbd::ExportName& name, OpenCompletion completion) override;
-  std::uint32_t read_range(std::uint64_t offset, std::span<char> buffer) override;
+  void read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) override;
   void write_range(std::uint64_t offset, std::string_view data, IoCompletion completion) override;
   void flush_data(IoCompletion completion) override;
 
@@ -31,7 +31,14 @@ class DiskHandle final : public ExportBackend {
   void raise_epoch_if_newer();
   std::uint32_t apply_write(std::uint64_t offset, std::string_view data);
   // The result does nothing once this handle is destroyed.
-  Callback bind_to_lifetime(Callback callback) const;
+  auto bind_to_lifetime(auto callback) const {
+    return [lifetime = std::weak_ptr(lifetime_),
+            callback = std::move(callback)](const auto&... arguments) {
+      if (!lifetime.expired()) {
+        callback(arguments...);
+      }
+    };
+  }
 
   DiskStore& store_;
   WriterLog& log_;

@@ -1,6 +1,7 @@
 #include "blockd/disk_image.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 
 #include "nbd/protocol.h"
 #include "system/files.h"
@@ -20,10 +21,20 @@ Result<std::shared_ptr<DiskImage>> DiskImage::open_image(const std::filesystem::
   return image;
 }
 
-std::uint32_t DiskImage::read_range(std::uint64_t offset, std::span<char> buffer) const {
+bool DiskImage::read_cached_range(std::uint64_t offset, std::span<char> buffer) const {
+  const iovec segment{buffer.data(), buffer.size()};
+  return std::cmp_equal(::preadv2(file_.get(), &segment, 1, static_cast<off_t>(offset), RWF_NOWAIT),
+                        buffer.size());
+}
+
+Status DiskImage::read_range(std::uint64_t offset, std::span<char> buffer) const {
   const ssize_t byte_count =
       ::pread(file_.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
-  return std::cmp_equal(byte_count, buffer.size()) ? nbd::kSuccess : nbd::kErrorIo;
+  if (std::cmp_not_equal(byte_count, buffer.size())) {
+    return make_error(ErrorCode::kSystem, "cannot read {} bytes at offset {}", buffer.size(),
+                      offset);
+  }
+  return {};
 }
 
 std::uint32_t DiskImage::write_range(std::uint64_t offset, std::string_view data) const {

@@ -19,8 +19,12 @@ class DiskImage {
                                                        std::uint64_t default_size);
 
   std::uint64_t get_size() const { return size_; }
-  // Both return an NBD error value. Precondition: the range lies within the image.
-  std::uint32_t read_range(std::uint64_t offset, std::span<char> buffer) const;
+
+  // Precondition of the reads and writes: the range lies within the image.
+  // Returns false, without waiting for the device, unless the whole range is in the page cache.
+  bool read_cached_range(std::uint64_t offset, std::span<char> buffer) const;
+  Status read_range(std::uint64_t offset, std::span<char> buffer) const;
+  // Returns an NBD error value.
   std::uint32_t write_range(std::uint64_t offset, std::string_view data) const;
   Status flush_data() const;
 

@@ -81,12 +81,14 @@ void DiskStore::flush_disk(Disk& disk, Callback callback) {
 }
 
 std::vector<int> DiskStore::get_descriptors() const {
-  return {commit_worker_.get_descriptor(), flush_workers_.get_descriptor()};
+  return {commit_worker_.get_descriptor(), flush_workers_.get_descriptor(),
+          read_workers_.get_descriptor()};
 }
 
 Status DiskStore::run_completions() {
   commit_worker_.run_completions();
   flush_workers_.run_completions();
+  read_workers_.run_completions();
   return commit_status_;
 }
 

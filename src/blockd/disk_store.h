@@ -28,7 +28,7 @@ struct Disk {
 };
 
 // The service's directory: images and their owners. Only the event loop's thread may call it.
-// Owners and data are synchronized by separate threads, so an open never queues behind a flush.
+// Owners, flushes and uncached reads have separate threads, so none queues behind another kind.
 class DiskStore {
  public:
   DiskStore(std::filesystem::path directory, std::uint64_t default_disk_size);
@@ -49,6 +49,10 @@ class DiskStore {
   // Runs `callback` when all earlier writes are durable or disk.has_flush_failed is set.
   // Precondition: the image is open.
   void flush_disk(Disk& disk, Callback callback);
+  // Runs `read` on another thread.
+  void submit_read(std::function<Status()> read, std::function<void(const Status&)> completion) {
+    read_workers_.submit_job(std::move(read), std::move(completion));
+  }
 
   // Call run_completions when one of these is readable.
   std::vector<int> get_descriptors() const;
@@ -75,6 +79,7 @@ class DiskStore {
 
   WorkerPool commit_worker_{1};
   WorkerPool flush_workers_{4};
+  WorkerPool read_workers_{4};
 };
 
 }  // namespace qfence::blockd

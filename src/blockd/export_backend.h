@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <span>
 #include <string_view>
 
 #include "base/result.h"
@@ -16,6 +15,8 @@ class ExportBackend {
  public:
   using OpenCompletion = std::function<void(const Result<std::uint64_t>& export_size)>;
   using IoCompletion = std::function<void(std::uint32_t nbd_error)>;
+  // `data` is valid only during the call, and only without an error.
+  using ReadCompletion = std::function<void(std::uint32_t nbd_error, std::string_view data)>;
 
   virtual ~ExportBackend() = default;
 
@@ -24,7 +25,8 @@ class ExportBackend {
   virtual void open_export(const nbd::ExportName& name, OpenCompletion completion) = 0;
 
   // Preconditions: an open has succeeded, and the range lies within the export.
-  virtual std::uint32_t read_range(std::uint64_t offset, std::span<char> buffer) = 0;
+  virtual void read_range(std::uint64_t offset, std::uint32_t length,
+                          ReadCompletion completion) = 0;
   // `data` is valid only during the call.
   virtual void write_range(std::uint64_t offset, std::string_view data,
                            IoCompletion completion) = 0;

@@ -248,15 +248,16 @@ std::uint32_t NbdSession::validate_request(const nbd::Request& request) const {
 }
 
 void NbdSession::execute_read(const nbd::Request& request) {
-  const std::size_t reply_offset = output_.size();
-  append_reply(request.cookie, nbd::kSuccess);
-  output_.resize(output_.size() + request.length);
-  const std::uint32_t error =
-      backend_.read_range(request.offset, std::span(output_).last(request.length));
-  if (error != nbd::kSuccess) {
-    output_.resize(reply_offset);
-    append_reply(request.cookie, error);
-  }
+  is_waiting_ = true;
+  const auto finish_read = [this, cookie = request.cookie](std::uint32_t error,
+                                                           std::string_view data) {
+    append_reply(cookie, error);
+    if (error == nbd::kSuccess) {
+      output_ += data;
+    }
+    finish_operation();
+  };
+  backend_.read_range(request.offset, request.length, finish_read);
 }
 
 void NbdSession::execute_write(const nbd::Request& request, std::string_view data) {

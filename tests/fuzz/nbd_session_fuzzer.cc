@@ -18,8 +18,8 @@ class CheckingBackend final : public ExportBackend {
     is_open_ = true;
     completion(query_export(name));
   }
-  std::uint32_t read_range(std::uint64_t offset, std::span<char> buffer) override {
-    return check_range(offset, buffer.size());
+  void read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) override {
+    completion(check_range(offset, length), std::string(length, '\0'));
   }
   void write_range(std::uint64_t offset, std::string_view data, IoCompletion completion) override {
     completion(check_range(offset, data.size()));

@@ -2,6 +2,7 @@
 
 import csv
 import errno
+import os
 import random
 import resource
 import subprocess
@@ -192,6 +193,26 @@ def test_client_that_does_not_read_blocks_no_other_and_loses_no_reply(service):
     for _ in range(100):
         assert slow.receive_error() == 0 and receive_exactly(slow.connection, len(data)) == data
     assert slow.connection.recv(1) == b""
+
+
+def test_uncached_reads_keep_the_order_of_requests(service):
+    data = random.Random(1).randbytes(1 << 20)
+    client = service.open_export("db/epoch=1/host=a")
+    assert client.write_data(data) == 0 and client.execute_request(nbd.FLUSH) == 0
+    with (service.directory / "disks/db.img").open("rb") as image:
+        os.posix_fadvise(image.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    client.send_request(nbd.READ, 0, len(data))
+    client.send_request(nbd.WRITE, len(data) - 3, 3, b"new")
+    assert client.receive_error() == 0 and receive_exactly(client.connection, len(data)) == data
+    assert client.receive_error() == 0
+    assert client.read_data(len(data)) == data[:-3] + b"new"
+
+
+def test_failed_read_has_no_data_and_keeps_the_connection(service):
+    client = service.open_export("db/epoch=1/host=a")
+    os.truncate(service.directory / "disks/db.img", 512)
+    assert client.execute_request(nbd.READ, 0, 1024) == errno.EIO
+    assert client.read_data(512) == bytes(512)
 
 
 def test_refuses_to_listen_beyond_loopback_without_access_control(tmp_path):

@@ -34,6 +34,16 @@ class DiskHandleTest : public testing::Test {
     ASSERT_TRUE(*is_open);
   }
 
+  std::optional<char> read_first_byte(DiskHandle& handle) {
+    std::optional<char> byte;
+    handle.read_range(0, 1, [&](std::uint32_t error, std::string_view data) {
+      EXPECT_EQ(error, nbd::kSuccess);
+      byte = data.front();
+    });
+    run_until_set(byte);
+    return byte;
+  }
+
   std::filesystem::path directory = create_directory();
   DiskStore store{directory, 4096};
   WriterLog log;
@@ -63,9 +73,7 @@ TEST_F(DiskHandleTest, RejectsStandbyWriteThatIsSupersededDuringItsCommit) {
   open_handle(second, "db/epoch=3/host=b");
 
   EXPECT_EQ(write_error, nbd::kErrorPermission);
-  char byte = 1;
-  EXPECT_EQ(second.read_range(0, {&byte, 1}), nbd::kSuccess);
-  EXPECT_EQ(byte, 0);
+  EXPECT_EQ(read_first_byte(second), 0);
 }
 
 TEST_F(DiskHandleTest, DropsWaitingWriteOfClosedClient) {
@@ -76,9 +84,7 @@ TEST_F(DiskHandleTest, DropsWaitingWriteOfClosedClient) {
         0, "x", [](std::uint32_t) { ADD_FAILURE() << "the completion ran after the close"; });
   }
   open_handle(first, "db/epoch=2/host=a");
-  char byte = 1;
-  EXPECT_EQ(first.read_range(0, {&byte, 1}), nbd::kSuccess);
-  EXPECT_EQ(byte, 0);
+  EXPECT_EQ(read_first_byte(first), 0);
 }
 
 }  // namespace
