@@ -55,17 +55,32 @@ Result<Warnings> simulate_command(const ClusterView& view, Command command) {
 
 // Whether the whole cluster is taking more than 160 requests a second. A check would then add its
 // 10 ms or more to the latency of many of them.
-bool is_under_load(const ClusterState& state, Duration time_since_last_event) {
+bool is_under_load(const ApiContext& context, const ClusterState& state) {
   constexpr std::size_t kRequestCount = 16;
   constexpr Duration kWindow = 100ms;
   const StateData& data = state.get_data();
-  if (data.audit_record_count < kRequestCount || time_since_last_event > 1s) {
+  if (data.audit_record_count < kRequestCount ||
+      context.scheduler.get_time() - context.last_event_time > 1s) {
     return false;
   }
   const auto get_time_ms = [&](std::size_t age) {
     return data.audit_records.find((data.audit_record_count - age) % kAuditCapacity)->wall_time_ms;
   };
   return get_time_ms(1) - get_time_ms(kRequestCount) < to_milliseconds(kWindow);
+}
+
+// Whether `command` changes a single VM, and so may go without a warning check.
+bool is_frequent_command(const ClusterState& state, const Command& command) {
+  const auto& specs = command.apply_vms().vms();
+  return command.has_enable_vm() || command.has_relocate_vm() || command.has_migrate_vm() ||
+         (specs.size() == 1 && has_free_capacity(state, specs[0]));
+}
+
+Duration get_headroom_age(const ApiContext& context) {
+  const HeadroomPointer cached = context.analyzer.get_headroom();
+  return cached && cached->revision >= context.events.get_inventory_revision()
+             ? context.scheduler.get_time() - cached->time
+             : Duration::max();
 }
 
 bool is_refused_inventory(const Command& command, const Status& status) {
@@ -83,6 +98,7 @@ struct ChangeSubmitter::Change {
   ChangeReceipt receipt;
   Status status;
   int pending_step_count = 1;
+  bool is_check_optional = false;
 
   void add_warnings(const Warnings& warnings) {
     receipt.warnings.insert(receipt.warnings.end(), warnings.begin(), warnings.end());
@@ -98,47 +114,32 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
   }
   const auto change = std::make_shared<Change>(Change{
       call, {std::move(command), call->actor, call->request.idempotency_key}, std::move(receipt)});
-  const Command& submitted = change->request.command;
   if (const Status status = validate_idempotency_key(call->request.idempotency_key); !status) {
     complete_step(change, status);
   } else if (change->receipt.is_dry_run) {
     simulate_change(change);
-  } else if (is_warning_check_needed(state, submitted)) {
-    commit_with_warnings(change);
   } else {
+    start_check_if_needed(change, *state);
     commit_change(change);
   }
 }
 
-bool ChangeSubmitter::is_warning_check_needed(const StatePointer& state, const Command& command) {
-  Analyzer& analyzer = context_.analyzer;
-  if (!can_reduce_headroom(*state, command) || !analyzer.check_capacity()) {
-    return false;
-  }
-  const auto& specs = command.apply_vms().vms();
-  const bool is_frequent = command.has_enable_vm() || command.has_relocate_vm() ||
-                           command.has_migrate_vm() ||
-                           (specs.size() == 1 && has_free_capacity(*state, specs[0]));
-  if (!is_frequent) {
-    return true;
-  }
-  if (is_under_load(*state, context_.scheduler.get_time() - context_.last_event_time)) {
-    return false;
-  }
-  const HeadroomPointer cached = analyzer.get_headroom();
-  const Duration age = cached && cached->revision >= context_.events.get_inventory_revision()
-                           ? context_.scheduler.get_time() - cached->time
-                           : Duration::max();
-  const bool can_analyze = analyzer.has_spare_time() && analyzer.get_pending_count() <= 1;
-  if (age > kMaxHeadroomAge / 2) {
-    analyzer.refresh_headroom(state, [] {});
-  }
-  return can_analyze &&
-         (age > kMaxHeadroomAge || !is_within_margin(*state, cached->headroom, command));
-}
-
 // The check runs during the commit, and delays only the response.
-void ChangeSubmitter::commit_with_warnings(const ChangePointer& change) {
+void ChangeSubmitter::start_check_if_needed(const ChangePointer& change,
+                                            const ClusterState& state) {
+  Analyzer& analyzer = context_.analyzer;
+  const Command& command = change->request.command;
+  if (!can_reduce_headroom(state, command) || !analyzer.check_capacity()) {
+    return;
+  }
+  change->is_check_optional = is_frequent_command(state, command);
+  if (change->is_check_optional &&
+      (is_under_load(context_, state) || !analyzer.has_spare_time() ||
+       analyzer.get_pending_count() > 1 ||
+       (get_headroom_age(context_) <= kMaxHeadroomAge &&
+        is_within_margin(state, analyzer.get_headroom()->headroom, command)))) {
+    return;
+  }
   ++change->pending_step_count;
   context_.analyzer.run_analysis([this, change, view = context_.make_view(false)] {
     return [this, change,
@@ -148,13 +149,29 @@ void ChangeSubmitter::commit_with_warnings(const ChangePointer& change) {
       complete_step(change, {});
     };
   });
-  commit_change(change);
+}
+
+// Load that began with this request shows only once it is committed. The refresh follows the check,
+// which would otherwise wait for it.
+void ChangeSubmitter::review_optional_check(Change& change) {
+  const StatePointer state = context_.backend.get_local_state();
+  if (is_under_load(context_, *state)) {
+    change.pending_step_count = 1;  // The commit alone; the result of the check is ignored.
+  } else if (get_headroom_age(context_) > kMaxHeadroomAge / 2) {
+    context_.analyzer.refresh_headroom(state, [] {});
+  }
 }
 
 void ChangeSubmitter::commit_change(const ChangePointer& change) {
   context_.backend.submit_change(
       change->request,
       context_.bind_to_api_thread([this, change](const Result<LogIndex>& revision) {
+        if (revision) {
+          context_.last_event_time = context_.scheduler.get_time();
+        }
+        if (change->is_check_optional) {
+          review_optional_check(*change);
+        }
         complete_step(change,
                       revision.map([&](LogIndex index) { change->receipt.revision = index; }));
       }));

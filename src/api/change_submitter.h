@@ -20,8 +20,8 @@ class ChangeSubmitter {
   struct Change;
   using ChangePointer = std::shared_ptr<Change>;
 
-  bool is_warning_check_needed(const StatePointer& state, const cluster_pb::Command& command);
-  void commit_with_warnings(const ChangePointer& change);
+  void start_check_if_needed(const ChangePointer& change, const ClusterState& state);
+  void review_optional_check(Change& change);
   void send_response(const ChangePointer& change);
   void commit_change(const ChangePointer& change);
   // Checks the change against a linearizable read, and stores nothing.
