@@ -56,7 +56,7 @@ void RackPaths::add_group(std::vector<HostId> members,
     Path& path = paths_[member] = previous_paths.try_emplace(member, new_path).first->second;
     path.group_index = groups_.size();
   }
-  groups_.push_back({.members = std::move(members), .working_time = now});
+  groups_.push_back({.members = std::move(members), .working_time = now, .sample_time = now});
 }
 
 PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now) {
@@ -81,7 +81,7 @@ PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now)
     return {.relay = relay};
   }
   if (message.payload && message.payload->size() >= kMinTrialPayloadBytes &&
-      now < path.return_time + kTrialDuration && raft_.get_round_trip() < get_response_timeout()) {
+      now < path.return_time + kTrialDuration && raft_.get_round_trip() < get_detour_limit()) {
     return {.relay = relay};
   }
   if (!is_heard(path, now)) {
@@ -109,6 +109,11 @@ void RackPaths::confirm_path(HostId follower, MonotonicTime send_time, Monotonic
     return;
   }
   Path& path = found->second;
+  Group& group = groups_[path.group_index];
+  if (follower == group.members[group.relay_index] && send_time > group.sample_time) {
+    group.sample_time = send_time;
+    group.round_trip = now - send_time;
+  }
   const bool is_prompt = send_time >= now - get_response_timeout();
   if (!path.is_working) {
     path.is_working = is_prompt && path.failure_time <= now - path.hold_down;
@@ -117,8 +122,18 @@ void RackPaths::confirm_path(HostId follower, MonotonicTime send_time, Monotonic
   }
 }
 
+// A delay on the leader's own link affects direct paths as much, and relays then relieve that link.
+void RackPaths::update_direct_round_trip() {
+  std::vector<Duration> round_trips(groups_.size());
+  std::ranges::transform(groups_, round_trips.begin(), &Group::round_trip);
+  const auto median = round_trips.begin() + (std::ssize(round_trips) - 1) / 2;
+  std::ranges::nth_element(round_trips, median);
+  direct_round_trip_ = *median;
+}
+
 void RackPaths::review_relay(Group& group, MonotonicTime now) {
-  group.review_time = now + get_response_timeout();
+  group.review_time = now + get_detour_limit();
+  update_direct_round_trip();
   const auto is_member_heard = [&](HostId member) { return is_heard(paths_.at(member), now); };
   const auto heard_count = std::ranges::count_if(group.members, is_member_heard);
   const auto working_count = std::ranges::count_if(
@@ -127,14 +142,14 @@ void RackPaths::review_relay(Group& group, MonotonicTime now) {
     group.working_time = now;
   }
   if (heard_count == 0 || (is_member_heard(group.members[group.relay_index]) &&
-                           now - group.working_time < kRelayTimeout)) {
+                           now - group.working_time < kRelayTimeout + 2 * direct_round_trip_)) {
     return;
   }
   QFENCE_PROBE("node_rack_relay_replaced");
   do {
     group.relay_index = (group.relay_index + 1) % group.members.size();
   } while (!is_member_heard(group.members[group.relay_index]));
-  group.working_time = now;
+  group.working_time = group.sample_time = now;
 }
 
 // Each failure loses messages, so a path that fails repeatedly stays unused for longer.
@@ -152,6 +167,6 @@ bool RackPaths::is_heard(const Path& path, MonotonicTime now) const {
 }
 
 // Shorter than a heartbeat interval, so a dead relay loses one heartbeat and causes no election.
-Duration RackPaths::get_response_timeout() const { return raft_.get_heartbeat_interval() * 9 / 10; }
+Duration RackPaths::get_detour_limit() const { return raft_.get_heartbeat_interval() * 9 / 10; }
 
 }  // namespace qfence

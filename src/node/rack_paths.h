@@ -22,7 +22,7 @@ struct PathChoice {
 };
 
 // The leader's choice of each rack's relay, and of the path to each follower. A follower is reached
-// through the relay only while that path answers promptly, so any fault restores the direct path.
+// through the relay only while that path answers about as promptly as a direct one.
 class RackPaths {
  public:
   RackPaths(HostId self, const RaftNode& raft, const RackRelayOptions& options)
@@ -42,6 +42,8 @@ class RackPaths {
     std::size_t relay_index = 0;
     MonotonicTime working_time;  // When most paths last worked, or the relay was chosen.
     MonotonicTime review_time;
+    Duration round_trip{};      // To the relay itself.
+    MonotonicTime sample_time;  // Only a request sent after this time updates round_trip.
   };
   struct Path {
     std::size_t group_index = 0;
@@ -55,15 +57,18 @@ class RackPaths {
 
   void add_group(std::vector<HostId> members, std::unordered_map<HostId, Path>& previous_paths,
                  MonotonicTime now);
+  void update_direct_round_trip();
   void review_relay(Group& group, MonotonicTime now);
   static void fail_path(Path& path, MonotonicTime now);
   bool is_heard(const Path& path, MonotonicTime now) const;
-  Duration get_response_timeout() const;
+  Duration get_detour_limit() const;
+  Duration get_response_timeout() const { return direct_round_trip_ + get_detour_limit(); }
 
   HostId self_;
   const RaftNode& raft_;
   RackRelayOptions options_;
   std::vector<Group> groups_;
+  Duration direct_round_trip_{};  // The median over the relays.
   std::unordered_map<HostId, Path> paths_;
 };
 

@@ -89,6 +89,21 @@ TEST_F(RackRelayTest, DelayedRelayIsReplaced) {
   EXPECT_EQ(list_leader_recipients().size(), kRackCount + 1);
 }
 
+TEST_F(RackRelayTest, DelayedLeaderKeepsUsingRelays) {
+  cluster.get_environment().network.add_fault(
+      {.hosts = make_host_set({leader}), .loss_percent = 0, .delay = 300ms});
+  cluster.advance_time(3s);
+  ASSERT_EQ(cluster.find_leader(), leader);
+  EXPECT_EQ(list_leader_recipients().size(), kRackCount);
+}
+
+TEST_F(RackRelayTest, DelayOnEveryLinkIsNotPaidTwice) {
+  cluster.get_environment().network.add_fault(
+      {.hosts = ~HostSet(), .loss_percent = 0, .delay = 300ms});
+  cluster.advance_time(10s);
+  EXPECT_LE(measure_request(leader), 700ms);
+}
+
 TEST_F(RackRelayTest, HostThatCannotReachItsRelayUsesTheDirectPathUntilItCan) {
   const HostId host = list_rack_hosts(relays.front()).front();
   for (const auto& [from, to] : {std::pair{host, relays.front()}, {relays.front(), host}}) {
