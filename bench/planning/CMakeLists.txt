@@ -11,8 +11,8 @@ function(add_packing_test name)
            COMMAND qfence-planning-bench packing --seed 1001 --fleets 4 ${ARGN})
 endfunction()
 
-# Every cell of the table in docs/placement.md that reaches 99.5% of the bound.
+# Every cell of the table in docs/placement.md.
 add_packing_test(one_scarce --scarce 1)
 add_packing_test(both_scarce_up_to_95 --scarce 2 --full 90 95)
 add_packing_test(both_scarce_97 --scarce 2 --full 97)
-add_packing_test(both_scarce_99 --scarce 2 --full 99 --irregular false)
+add_packing_test(both_scarce_99 --scarce 2 --full 99)

@@ -111,6 +111,9 @@ void measure_planning_time(const ExperimentOptions& options) {
       cluster.settle();
       measure_plan(table, fmt::format("plan with the lasting queue at {}% full", percent), cluster);
     }
+    ClusterModel irregular = start_fleet(options.make_fleet(index, 0.99, true, true));
+    irregular.fence_rack("r1");
+    measure_plan(table, "plan at 99% of both, irregular sizes", irregular);
     ClusterModel cluster = start_fleet(options.make_fleet(index, 0.9));
     measure_queries(table, cluster);
     measure_first_fence(table, cluster);

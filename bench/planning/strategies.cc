@@ -19,7 +19,7 @@ void start_by_best_fit(ClusterModel& cluster) {
     items.emplace_back(state, *state.find_vm(id), DemandKind::kQueued);
   }
   Packing packing(state, collect_usable_hosts(context), items);
-  fit_items_tightly(packing, items.size());
+  fit_items_tightly(packing, packing.list_item_indexes());
   for (const PackingItem& item : packing.get_items()) {
     if (item.is_placed()) {
       context.add_action(cluster_pb::PlanAction::START, *item.vm,

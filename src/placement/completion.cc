@@ -50,8 +50,10 @@ bool admit_unplaced_item(Packing& packing, OverloadSearch& search, std::size_t i
   return true;
 }
 
-// Returns whether the search rearranged an admitted item.
-bool admit_items(Packing& packing, std::int64_t work_budget) {
+}  // namespace
+
+bool admit_items(Packing& packing, std::span<const std::size_t> item_indexes,
+                 std::int64_t work_budget) {
   const std::vector<PackingItem>& items = packing.get_items();
   OverloadSearch search(packing, work_budget);
   for (std::size_t index = 0; index < items.size(); ++index) {
@@ -61,7 +63,7 @@ bool admit_items(Packing& packing, std::int64_t work_budget) {
   }
   bool has_rearranged = false;
   bool may_rules_block = true;
-  for (std::size_t index = 0; index < items.size(); ++index) {
+  for (const std::size_t index : item_indexes) {
     if (!items[index].is_placed()) {
       if (items[index].has_rules && std::exchange(may_rules_block, false)) {
         unassign_items_with_rules(packing, index);
@@ -74,13 +76,12 @@ bool admit_items(Packing& packing, std::int64_t work_budget) {
   return has_rearranged;
 }
 
-}  // namespace
-
 void complete_in_service_order(Packing& packing, std::int64_t work_budget) {
   // A rearrangement can free capacity for an item that was rejected before it, so a pass that moves
   // no admitted item must come last.
-  if (admit_items(packing, work_budget)) {
-    admit_items(packing, 0);
+  const std::vector<std::size_t> indexes = packing.list_item_indexes();
+  if (admit_items(packing, indexes, work_budget)) {
+    admit_items(packing, indexes, 0);
   }
 }
 

@@ -12,6 +12,11 @@ namespace qfence {
 // removed.
 void complete_in_service_order(Packing& packing, std::int64_t work_budget);
 
+// One pass of complete_in_service_order() over the ascending `item_indexes`, which must include
+// every placed item that is not pinned. Returns whether the search rearranged an item.
+bool admit_items(Packing& packing, std::span<const std::size_t> item_indexes,
+                 std::int64_t work_budget);
+
 // An item can be unplaced only because capacity is kept for the VMs of an expected fence. This
 // unassigns the queued items of lower priority on the hosts where it would fit, so that none starts
 // before it.

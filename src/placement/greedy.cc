@@ -91,6 +91,9 @@ class Spreader {
     HostCost best_cost = kInfiniteCost;
     const std::size_t candidate_limit = std::clamp(kComparisonBudget / packing_.get_items().size(),
                                                    kMinCandidateCount, kMaxCandidateCount);
+    // Hosts only fill up, so no host suits this item better than the previous one of its size.
+    const int lowest_penalty =
+        !item.is_constrained() && item.size == previous_size_ ? previous_penalty_ : 0;
     std::size_t candidate_count = 0;
     for (std::size_t step = 0; step < hosts.size() && candidate_count < candidate_limit; ++step) {
       const std::size_t index =
@@ -112,7 +115,11 @@ class Spreader {
         best_cost = cost;
         best_index = index;
       }
-      candidate_count += best_cost.first == 0 ? 1 : 0;
+      candidate_count += best_cost.first == lowest_penalty ? 1 : 0;
+    }
+    if (!item.is_constrained()) {
+      previous_size_ = item.size;
+      previous_penalty_ = best_cost.first;
     }
     return best_index;
   }
@@ -127,6 +134,8 @@ class Spreader {
   std::vector<Resources> reserved_capacities_;
   Resources total_capacity_{1, 1};
   std::size_t cursor_ = 0;
+  Resources previous_size_;
+  int previous_penalty_ = 0;
 };
 
 // Lowest for the host on which `size` strands the least scarce capacity. Next, for the host whose
@@ -153,7 +162,8 @@ bool spread_items(Packing& packing) {
     return true;
   }
   Spreader spreader(packing);
-  for (const std::size_t item_index : packing.list_unplaced_by_weight(packing.get_items().size())) {
+  for (const std::size_t item_index :
+       packing.list_unplaced_by_weight(packing.list_item_indexes())) {
     const std::size_t host_index = spreader.choose_host(packing.get_items()[item_index]);
     if (host_index == kNoHost) {
       return false;
@@ -163,8 +173,8 @@ bool spread_items(Packing& packing) {
   return true;
 }
 
-void fit_items_tightly(Packing& packing, std::size_t item_count) {
-  for (const std::size_t item_index : packing.list_unplaced_by_weight(item_count)) {
+void fit_items_tightly(Packing& packing, std::span<const std::size_t> item_indexes) {
+  for (const std::size_t item_index : packing.list_unplaced_by_weight(item_indexes)) {
     const std::size_t host_index = find_best_fit(packing, packing.get_items()[item_index]);
     if (host_index != kNoHost) {
       packing.assign_item(item_index, host_index);

@@ -10,8 +10,8 @@ namespace qfence {
 // can. Returns false as soon as an item does not fit.
 bool spread_items(Packing& packing);
 
-// Places as many of the first `item_count` items as fit, by best fit.
-void fit_items_tightly(Packing& packing, std::size_t item_count);
+// Places as many of the items at `item_indexes` as fit, by best fit.
+void fit_items_tightly(Packing& packing, std::span<const std::size_t> item_indexes);
 
 // The permitted host on which the item strands the least capacity and best matches the proportions
 // of the free resources, or kNoHost. If `available` is not empty, it replaces the free resources.

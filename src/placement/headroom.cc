@@ -67,7 +67,6 @@ class LossEvaluator {
       for (const Vm* vm : final_vms_[host.get_value()]) {
         if (vm->spec->ha()) {
           problem.items.emplace_back(state_, *vm, DemandKind::kQueued).order.queued_since_ms = 0;
-          problem.items.back().excluded_host = {};
         }
         if (!state_.get_rule_set().get_rule_indexes(vm->id).empty()) {
           problem.assumptions.departing_vms.insert(vm->id);

@@ -36,6 +36,7 @@ OverloadSearch::OverloadSearch(Packing& packing, std::int64_t work_budget)
     for (const std::size_t index : host.item_indexes) {
       unclaimed += packing.get_items()[index].size;
     }
+    unclaimed_value_ += packing.get_scarcity().compute_value(unclaimed);
   }
   unpinned_ = unclaimed_;
   for (const PackingItem& item : packing.get_items()) {
@@ -57,6 +58,7 @@ std::vector<OverloadSearch::ItemClass>::iterator OverloadSearch::find_class(
 void OverloadSearch::admit_item(std::size_t item_index) {
   const PackingItem& item = packing_.get_items()[item_index];
   unclaimed_[item.host_index] -= item.size;
+  unclaimed_value_ -= packing_.get_scarcity().compute_value(item.size);
   if (item.is_pinned) {
     unpinned_[item.host_index] -= item.size;
   } else if (const auto item_class = find_class(item_index);
@@ -75,6 +77,7 @@ void OverloadSearch::move_item(std::size_t item_index, std::size_t host_index) {
       classes_[item.host_index].erase(item_class);
     }
     unclaimed_[item.host_index] += item.size;
+    unclaimed_value_ += packing_.get_scarcity().compute_value(item.size);
     packing_.unassign_item(item_index);
   }
   if (host_index != kNoHost) {
@@ -88,7 +91,8 @@ void OverloadSearch::move_reversibly(std::size_t item_index, std::size_t host_in
   move_item(item_index, host_index);
 }
 
-double OverloadSearch::compute_cost(std::size_t host_index, const Resources& unclaimed) const {
+inline double OverloadSearch::compute_cost(std::size_t host_index,
+                                           const Resources& unclaimed) const {
   const Resources overload = get_componentwise_maximum(Resources{} - unclaimed, {});
   return static_cast<double>(overload.memory_mib) * prices_[host_index].memory +
          static_cast<double>(overload.vcpus) * prices_[host_index].vcpu -
@@ -188,7 +192,8 @@ bool OverloadSearch::remove_overload(std::size_t first_host_index, int step_coun
 bool OverloadSearch::insert_item(std::size_t item_index) {
   const PackingItem& item = packing_.get_items()[item_index];
   const auto is_smaller = [&](const Resources& size) { return size.fits_in(item.size); };
-  if (work_budget_ <= 0 || std::ranges::any_of(rejected_sizes_, is_smaller) ||
+  if (work_budget_ <= 0 || packing_.get_scarcity().compute_value(item.size) > unclaimed_value_ ||
+      std::ranges::any_of(rejected_sizes_, is_smaller) ||
       !item.size.fits_in(std::accumulate(unclaimed_.begin(), unclaimed_.end(), Resources{}))) {
     return false;
   }

@@ -61,6 +61,8 @@ class OverloadSearch {
   Packing& packing_;
   std::int64_t work_budget_;
   double mean_weight_ = 0;  // Of all items.
+  // The hosts' values minus those of the admitted items. No rearrangement frees more.
+  double unclaimed_value_ = Scarcity::kValueTolerance;
   // Indexed by host.
   std::vector<Resources> unclaimed_;
   std::vector<Resources> unpinned_;  // What no pinned item uses.

@@ -1,7 +1,6 @@
 #include "placement/packer.h"
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <set>
 #include <span>
@@ -9,28 +8,12 @@
 #include <utility>
 
 #include "base/instrumentation.h"
-#include "placement/completion.h"
 #include "placement/greedy.h"
 #include "placement/initial_hosts.h"
+#include "placement/tight_packing.h"
 
 namespace qfence {
 namespace {
-
-// The local search's budget, in evaluated moves. It bounds the time for which a plan occupies the
-// node's thread. Only an item that can result in a command earns budget.
-constexpr std::int64_t kWorkPerItem = 50'000;
-constexpr std::int64_t kMaxWork = 2'000'000;
-
-struct Weighting {
-  double vcpu_factor = 1;
-  bool uses_scarcity = true;  // The relaxation misleads if items are nearly as large as hosts.
-};
-
-// An incomplete packing is repeated with these weightings if it has a fragmented rank, or at most
-// kSmallPairCount pairs of an item and a host.
-constexpr std::array<Weighting, 4> kAlternativeWeightings = {
-    {{1.0 / 32, false}, {32, false}, {1.0 / 3, true}, {3, true}}};
-constexpr std::int64_t kSmallPairCount = 5'000;
 
 // Merges the members of each affinity group into their most urgent one, except for `split_vms`.
 std::vector<PackingItem> group_items(const ClusterState& state, std::vector<PackingItem> items,
@@ -65,90 +48,10 @@ std::vector<PackingHost> exclude_quarantined_hosts(std::vector<PackingHost> host
   return hosts;
 }
 
-// The length of the longest prefix of the items that the free capacity could hold if items were
-// divisible. An item that is larger than every host's free resources needs none.
-std::size_t count_items_within_total_capacity(const Packing& packing) {
-  const Scarcity& scarcity = packing.get_scarcity();
-  Resources available = packing.sum_free_resources();
-  double available_value = Scarcity::kValueTolerance;
-  for (const PackingHost& host : packing.get_hosts()) {
-    available_value += scarcity.compute_value(host.free);
-  }
-  std::size_t item_count = 0;
-  for (const PackingItem& item : packing.get_items()) {
-    if (!item.is_placed() && packing.has_capacity_for(item.size)) {
-      available -= item.size;
-      available_value -= scarcity.compute_value(item.size);
-    }
-    if (available_value < 0 || !Resources{}.fits_in(available)) {
-      break;
-    }
-    ++item_count;
-  }
-  return item_count;
-}
-
-// Unpins the items that hold capacity at the expense of an earlier rank. Returns whether there was
-// one.
-bool unpin_outranked_items(Packing& packing) {
-  const std::vector<PackingItem>& items = packing.get_items();
-  const auto first_unplaced = std::ranges::find_if_not(items, &PackingItem::is_placed);
-  bool has_unpinned = false;
-  for (auto item = first_unplaced; item != items.end(); ++item) {
-    if (item->is_pinned && item->get_rank() > first_unplaced->get_rank()) {
-      const std::size_t host_index = item->host_index;
-      packing.unassign_item(item - items.begin());
-      packing.assign_item(item - items.begin(), host_index);
-      has_unpinned = true;
-    }
-  }
-  return has_unpinned;
-}
-
 bool spread_all_items(Packing& packing) {
   pin_to_initial_hosts(packing);
   return packing.sum_unplaced_sizes().fits_in(packing.sum_free_resources()) &&
          spread_items(packing);
-}
-
-struct TightPacking {
-  Packing packing;
-  // Fragmentation left an item unplaced although the capacity suffices for a later rank.
-  bool has_fragmented_rank = false;
-};
-
-TightPacking pack_tightly(const Packing& empty, const Weighting& weighting,
-                          std::int64_t work_budget) {
-  Packing packing = empty;
-  packing.reweigh_items(weighting.vcpu_factor,
-                        weighting.uses_scarcity ? empty.estimate_scarcity() : Scarcity());
-  pin_to_initial_hosts(packing);
-  const auto feasible_items =
-      std::span(packing.get_items()).first(count_items_within_total_capacity(packing));
-  fit_items_tightly(packing, feasible_items.size());
-  complete_in_service_order(packing, work_budget);
-  if (unpin_outranked_items(packing)) {
-    complete_in_service_order(packing, 0);
-  }
-  const bool has_fragmented_rank =
-      std::ranges::any_of(feasible_items, [&](const PackingItem& item) {
-        return !item.is_placed() && item.get_rank() < feasible_items.back().get_rank() &&
-               empty.has_capacity_for(item.size);
-      });
-  return {std::move(packing), has_fragmented_rank};
-}
-
-// The number of unplaced items of each rank, in service order. Lexicographically less is better.
-std::vector<std::size_t> count_unplaced_by_rank(const Packing& packing) {
-  const std::vector<PackingItem>& items = packing.get_items();
-  std::vector<std::size_t> counts;
-  for (std::size_t index = 0; index < items.size(); ++index) {
-    if (index == 0 || items[index].get_rank() != items[index - 1].get_rank()) {
-      counts.push_back(0);
-    }
-    counts.back() += items[index].is_placed() ? 0 : 1;
-  }
-  return counts;
 }
 
 Packing pack_items(const Packing& empty) {
@@ -156,25 +59,7 @@ Packing pack_items(const Packing& empty) {
     return spread;
   }
   QFENCE_PROBE("tight_packing");
-  const auto actionable_count = std::ranges::count_if(
-      empty.get_items(),
-      [](const PackingItem& item) { return item.kind != DemandKind::kExpected; });
-  const std::int64_t work_budget = std::min(kWorkPerItem * actionable_count, kMaxWork);
-  const std::size_t pair_count = empty.get_items().size() * empty.get_hosts().size();
-  TightPacking best = pack_tightly(empty, {}, work_budget);
-  for (const Weighting& weighting : kAlternativeWeightings) {
-    const std::int64_t max_pair_count =
-        best.has_fragmented_rank ? work_budget : std::min(work_budget, kSmallPairCount);
-    if (std::cmp_greater(pair_count, max_pair_count) ||
-        std::ranges::all_of(best.packing.get_items(), &PackingItem::is_placed)) {
-      break;
-    }
-    TightPacking alternative = pack_tightly(empty, weighting, work_budget);
-    if (count_unplaced_by_rank(alternative.packing) < count_unplaced_by_rank(best.packing)) {
-      best = std::move(alternative);
-    }
-  }
-  return std::move(best.packing);
+  return pack_tightly(empty);
 }
 
 bool has_urgent_unplaced_item(const Packing& packing) {
@@ -200,8 +85,7 @@ Packing pack_groups(const ClusterState& state, const PackingProblem& problem,
 bool split_unplaced_groups(const Packing& packing, std::set<VmId>& split_vms) {
   const std::size_t previous_count = split_vms.size();
   for (const PackingItem& item : packing.get_items()) {
-    const bool is_stopped = item.kind == DemandKind::kQueued || item.kind == DemandKind::kExpected;
-    if (is_stopped && !item.is_placed() && !item.companions.empty()) {
+    if (is_for_stopped_vm(item.kind) && !item.is_placed() && !item.companions.empty()) {
       QFENCE_PROBE("affinity_group_split");
       item.visit_vms([&](const Vm& vm) { split_vms.insert(vm.id); });
     }

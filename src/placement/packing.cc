@@ -1,6 +1,7 @@
 #include "placement/packing.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace qfence {
@@ -18,7 +19,7 @@ double compute_unit_weight(std::int64_t demand, std::int64_t supply) {
 
 // A changed size takes effect at the next launch. Until then, a move reserves the current size.
 Resources get_needed_size(const Vm& vm, DemandKind kind) {
-  if (kind == DemandKind::kQueued || kind == DemandKind::kExpected) {
+  if (is_for_stopped_vm(kind)) {
     return vm.get_latest_size();
   }
   return vm.spec->live_migration() ? vm.get_size()
@@ -33,7 +34,7 @@ PackingItem::PackingItem(const ClusterState& state, const Vm& first_vm, DemandKi
       size(get_needed_size(first_vm, demand_kind)),
       order(get_service_order(state, first_vm)),
       has_rules(!state.get_rule_set().get_rule_indexes(first_vm.id).empty()),
-      excluded_host(first_vm.host),
+      excluded_host(is_for_stopped_vm(demand_kind) ? HostId() : first_vm.host),
       avoided_host(first_vm.avoids_previous_host ? first_vm.previous_host : HostId()) {}
 
 Packing::Packing(const ClusterState& state, std::vector<PackingHost> hosts,
@@ -46,6 +47,10 @@ Packing::Packing(const ClusterState& state, std::vector<PackingHost> hosts,
   const Resources supply = sum_free_resources();
   memory_weight_ = compute_unit_weight(demand.memory_mib, supply.memory_mib);
   vcpu_weight_ = compute_unit_weight(demand.vcpus, supply.vcpus);
+  smallest_size_ = demand;
+  for (const PackingItem& item : items_) {
+    smallest_size_ = get_componentwise_minimum(smallest_size_, item.size);
+  }
 }
 
 void Packing::assign_item(std::size_t item_index, std::size_t host_index) {
@@ -70,19 +75,16 @@ void Packing::unassign_item(std::size_t item_index) {
   }
 }
 
-Scarcity Packing::estimate_scarcity() const {
-  std::vector<Resources> supply(hosts_.size());
-  std::ranges::transform(hosts_, supply.begin(), &PackingHost::free);
-  std::vector<std::vector<Resources>> demand;
-  for (std::size_t index = 0; index < items_.size(); ++index) {
-    if (index == 0 || items_[index].get_rank() != items_[index - 1].get_rank()) {
-      demand.emplace_back();
-    }
-    if (has_capacity_for(items_[index].size)) {
-      demand.back().push_back(items_[index].size);
-    }
+void Packing::round_down_free_resources() {
+  Resources divisor;
+  for (const PackingItem& item : items_) {
+    divisor = {std::gcd(divisor.memory_mib, item.size.memory_mib),
+               std::gcd(divisor.vcpus, item.size.vcpus)};
   }
-  return {supply, demand};
+  divisor = get_componentwise_maximum(divisor, {1, 1});
+  for (PackingHost& host : hosts_) {
+    host.free -= {host.free.memory_mib % divisor.memory_mib, host.free.vcpus % divisor.vcpus};
+  }
 }
 
 void Packing::reweigh_items(double vcpu_factor, Scarcity scarcity) {
@@ -104,9 +106,16 @@ void Packing::pin_item(std::size_t item_index, std::size_t host_index) {
   items_[item_index].is_pinned = true;
 }
 
-std::vector<std::size_t> Packing::list_unplaced_by_weight(std::size_t item_count) const {
+std::vector<std::size_t> Packing::list_item_indexes() const {
+  std::vector<std::size_t> indexes(items_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
+}
+
+std::vector<std::size_t> Packing::list_unplaced_by_weight(
+    std::span<const std::size_t> item_indexes) const {
   std::vector<std::pair<double, std::size_t>> entries;
-  for (std::size_t index = 0; index < item_count; ++index) {
+  for (const std::size_t index : item_indexes) {
     if (!items_[index].is_placed()) {
       entries.emplace_back(-compute_weight(items_[index].size), index);
     }

@@ -34,6 +34,10 @@ enum class DemandKind : std::uint8_t {
   kVoluntary,   // A drain or a changed rule. It gets only the capacity that the others leave.
 };
 
+inline bool is_for_stopped_vm(DemandKind kind) {
+  return kind == DemandKind::kQueued || kind == DemandKind::kExpected;
+}
+
 // One VM, or the members of an affinity group that need a host together.
 struct PackingItem {
   PackingItem(const ClusterState& state, const Vm& first_vm, DemandKind demand_kind);
@@ -52,6 +56,11 @@ struct PackingItem {
   bool is_pinned = false;  // Placed by initial_hosts; no later step moves it.
 
   bool is_placed() const { return host_index != kNoHost; }
+  // Whether anything but its size distinguishes the hosts for it.
+  bool is_constrained() const {
+    return has_rules || is_pinned || needs_stable_storage || excluded_host.is_set() ||
+           avoided_host.is_set();
+  }
   // Items of one rank have an equal claim to capacity.
   auto get_rank() const {
     return std::tuple(kind == DemandKind::kVoluntary, order.negated_priority,
@@ -77,7 +86,8 @@ class Packing {
   void assign_item(std::size_t item_index, std::size_t host_index);
   void unassign_item(std::size_t item_index);
   // Precondition of both: no item is placed.
-  Scarcity estimate_scarcity() const;
+  // Drops what exceeds a multiple of the greatest common divisor of the items' sizes.
+  void round_down_free_resources();
   // Multiplies the weight of vCPUs by `vcpu_factor`, and orders the items of each rank by ascending
   // value under `scarcity`, then by weight.
   void reweigh_items(double vcpu_factor, Scarcity scarcity);
@@ -94,8 +104,14 @@ class Packing {
     return static_cast<double>(amount.memory_mib) * memory_weight_ +
            static_cast<double>(amount.vcpus) * vcpu_weight_;
   }
-  // The unplaced ones among the first `item_count` items, heaviest first.
-  std::vector<std::size_t> list_unplaced_by_weight(std::size_t item_count) const;
+  std::vector<std::size_t> list_item_indexes() const;
+  // The unplaced ones among `item_indexes`, heaviest first.
+  std::vector<std::size_t> list_unplaced_by_weight(std::span<const std::size_t> item_indexes) const;
+  // The least memory and the fewest vCPUs of any item.
+  const Resources& get_smallest_size() const { return smallest_size_; }
+  Resources get_usable_part(const Resources& free) const {
+    return smallest_size_.fits_in(free) ? free : Resources{};
+  }
   bool has_capacity_for(const Resources& size) const;
   Resources sum_free_resources() const;
   Resources sum_unplaced_sizes() const;
@@ -106,6 +122,7 @@ class Packing {
   std::vector<PackingItem> items_;
   PlacementAssumptions assumptions_;
   Scarcity scarcity_;
+  Resources smallest_size_;
   double memory_weight_ = 0;
   double vcpu_weight_ = 0;
 };

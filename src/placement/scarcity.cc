@@ -1,124 +1,86 @@
 #include "placement/scarcity.h"
 
 #include <cmath>
-#include <utility>
+#include <numeric>
 
 namespace qfence {
 namespace {
 
-constexpr std::size_t kQuantileCount = 32;
-constexpr int kIterationCount = 40;
-constexpr double kInitialStepSize = 12;
-constexpr double kStepSizeFactor = 1.05;
-// A constraint with a smaller share of the hosts' value is dropped, to keep compute_value() fast.
-// It is below 1 / (kQuantileCount + 2), so at least one constraint remains.
-constexpr double kMinValueShare = 0.025;
+double get_ratio(int index) { return std::bit_cast<float>(index << kDroppedMantissaBits); }
 
-// Quantiles of the VMs' ratios, with each VM counted by its memory, and both extremes.
-std::vector<double> choose_ratios(std::span<const std::vector<Resources>> demand) {
-  std::vector<std::pair<double, double>> entries;  // (ratio, memory)
-  double total_memory = 0;
-  for (const std::vector<Resources>& sizes : demand) {
-    for (const Resources& size : sizes) {
-      const auto memory = static_cast<double>(size.memory_mib);
-      entries.emplace_back(memory / static_cast<double>(size.vcpus), memory);
-      total_memory += memory;
-    }
-  }
-  std::ranges::sort(entries);
-  std::vector<double> ratios;
-  double skipped_memory = total_memory;
-  for (const auto& [ratio, memory] : entries) {
-    skipped_memory += memory;
-    if (skipped_memory * kQuantileCount >= total_memory || ratio == entries.back().first) {
-      ratios.push_back(ratio);
-      skipped_memory = 0;
-    }
-  }
-  ratios.erase(std::unique(ratios.begin(), ratios.end()), ratios.end());
-  return ratios;
+double compute_usage(const Resources& amount, double ratio) {
+  return std::min(static_cast<double>(amount.memory_mib),
+                  ratio * static_cast<double>(amount.vcpus));
+}
+
+double compute_barrier_term(double slack) {
+  constexpr double kMinSlack = 1e-3;
+  const double square = std::max(slack, kMinSlack) * std::max(slack, kMinSlack);
+  return 1 / (square * square);
 }
 
 }  // namespace
 
-double Scarcity::Constraint::sum_usages(std::span<const Resources> amounts) const {
-  double total = 0;
-  for (const Resources& amount : amounts) {
-    total += compute_usage(amount);
+Scarcity::Scarcity(int first_ratio_index, std::span<const double> weights)
+    : first_ratio_index_(first_ratio_index), prices_(weights.size() + 1) {
+  for (std::size_t index = 0; index < weights.size(); ++index) {
+    const double ratio = get_ratio(first_ratio_index + static_cast<int>(index));
+    prices_[index + 1].vcpu = prices_[index].vcpu + weights[index] * ratio;
   }
-  return total;
+  for (std::size_t index = weights.size(); index > 0; --index) {
+    prices_[index - 1].memory = prices_[index].memory + weights[index - 1];
+  }
 }
 
-Scarcity::Scarcity(std::span<const Resources> supply,
-                   std::span<const std::vector<Resources>> demand) {
-  for (const double ratio : choose_ratios(demand)) {
-    Constraint& constraint = constraints_.emplace_back(Constraint{.mib_per_vcpu = ratio});
-    constraint.slack = constraint.sum_usages(supply);
-    constraint.supply = std::max(constraint.slack, 1.0);
-    constraint.weight = 1 / constraint.supply;
+Relaxation::Relaxation(std::span<const Resources> supply, std::span<const Resources> sizes) {
+  const auto [lowest, highest] = std::ranges::minmax(sizes, {}, get_ratio_index);
+  first_ratio_index_ = get_ratio_index(lowest);
+  for (int index = first_ratio_index_; index <= get_ratio_index(highest) + 1; ++index) {
+    ratios_.push_back(get_ratio(index));
   }
-  const std::vector<Resources> marginal_sizes = subtract_feasible_ranks(demand);
-  double step_size = kInitialStepSize;
-  for (int iteration = 0; iteration < kIterationCount; ++iteration) {
-    adjust_weights(select_feasible_sizes(marginal_sizes), step_size);
-    step_size *= kStepSizeFactor;
+  slacks_.resize(ratios_.size());
+  for (const Resources& free : supply) {
+    add_slack(free);
   }
-  std::erase_if(constraints_, [](const Constraint& constraint) {
-    return constraint.weight * constraint.supply < kMinValueShare;
+  supplies_ = slacks_;
+}
+
+void Relaxation::change_slacks(const Resources& amount, double factor) {
+  std::ranges::transform(slacks_, ratios_, slacks_.begin(), [&](double slack, double ratio) {
+    return slack + factor * compute_usage(amount, ratio);
   });
 }
 
-// Returns the sizes of the first rank that does not fit entirely, if any.
-std::vector<Resources> Scarcity::subtract_feasible_ranks(
-    std::span<const std::vector<Resources>> demand) {
-  for (const std::vector<Resources>& sizes : demand) {
-    if (std::ranges::any_of(constraints_, [&](const Constraint& constraint) {
-          return constraint.sum_usages(sizes) > constraint.slack;
-        })) {
-      return sizes;
-    }
-    for (Constraint& constraint : constraints_) {
-      constraint.slack -= constraint.sum_usages(sizes);
+std::size_t Relaxation::subtract_up_to(const Resources& size, std::size_t count) {
+  auto factor = static_cast<double>(count);
+  for (std::size_t index = 0; index < slacks_.size() && factor > 0; ++index) {
+    if (const double usage = compute_usage(size, ratios_[index]); factor * usage > slacks_[index]) {
+      factor = std::floor(slacks_[index] / usage);
     }
   }
-  return {};
+  if (factor <= 0) {
+    return 0;
+  }
+  change_slacks(size, -factor);
+  return static_cast<std::size_t>(factor);
 }
 
-// The largest subset of `sizes` that satisfies the weighted sum of the constraints.
-std::vector<Resources> Scarcity::select_feasible_sizes(std::span<const Resources> sizes) const {
-  std::vector<std::pair<double, Resources>> entries;
-  entries.reserve(sizes.size());
-  for (const Resources& size : sizes) {
-    entries.emplace_back(compute_value(size), size);
-  }
-  std::ranges::sort(entries);
-  double available = 0;
-  for (const Constraint& constraint : constraints_) {
-    available += constraint.weight * constraint.slack;
-  }
-  std::vector<Resources> selected_sizes;
-  for (const auto& [value, size] : entries) {
-    available -= value;
-    if (available >= 0) {
-      selected_sizes.push_back(size);
-    }
-  }
-  return selected_sizes;
+double Relaxation::compute_barrier(double softness_mib) const {
+  return std::accumulate(slacks_.begin(), slacks_.end(), 0.0, [&](double sum, double slack) {
+    return sum + compute_barrier_term(slack + softness_mib);
+  });
 }
 
-// One multiplicative-weights step: a constraint loses weight by its slack after `selected_sizes`.
-// Afterwards, the values of all hosts sum to 1.
-void Scarcity::adjust_weights(std::span<const Resources> selected_sizes, double step_size) {
-  double total_value = 0;
-  for (Constraint& constraint : constraints_) {
-    const double change =
-        step_size * (constraint.sum_usages(selected_sizes) - constraint.slack) / constraint.supply;
-    constraint.weight *= change > 0 ? 1 + change : 1 / (1 - change);
-    total_value += constraint.weight * constraint.supply;
+Scarcity Relaxation::estimate_scarcity(double softness_mib) const {
+  const double offset = get_deficit_mib() + softness_mib;
+  std::vector<double> weights(slacks_.size());
+  std::ranges::transform(slacks_, weights.begin(),
+                         [&](double slack) { return compute_barrier_term(slack + offset); });
+  const double total = std::inner_product(weights.begin(), weights.end(), supplies_.begin(), 0.0);
+  for (double& weight : weights) {
+    weight /= total > 0 ? total : 1;
   }
-  for (Constraint& constraint : constraints_) {
-    constraint.weight /= total_value;
-  }
+  return {first_ratio_index_, weights};
 }
 
 }  // namespace qfence

@@ -12,11 +12,16 @@ constexpr Resources kBalancedVm{4000, 1};
 constexpr Resources kVcpuHeavyVm{2000, 2};
 
 // The totals suffice, but only 60 of the 100 balanced VMs fit beside the earlier ranks.
-Scarcity make_scarcity() {
-  return {std::vector{kMemoryRichHost, kVcpuRichHost},
-          std::vector{std::vector(10, kMemoryHeavyVm), std::vector(10, kVcpuHeavyVm),
-                      std::vector(100, kBalancedVm)}};
+Relaxation make_relaxation() {
+  Relaxation relaxation(std::vector{kMemoryRichHost, kVcpuRichHost},
+                        std::vector{kMemoryHeavyVm, kVcpuHeavyVm});
+  EXPECT_EQ(relaxation.subtract_up_to(kMemoryHeavyVm, 10), 10U);
+  EXPECT_EQ(relaxation.subtract_up_to(kVcpuHeavyVm, 10), 10U);
+  EXPECT_EQ(relaxation.subtract_up_to(kBalancedVm, 100), 60U);
+  return relaxation;
 }
+
+Scarcity make_scarcity() { return make_relaxation().estimate_scarcity(100); }
 
 double compute_lost_value(const Resources& host, const Resources& vm) {
   const Scarcity scarcity = make_scarcity();
@@ -38,9 +43,7 @@ TEST(ScarcityTest, HostValueCountsVmsOfBindingRatio) {
   EXPECT_EQ(scarcity.compute_value({800'000, 0}), 0);
 }
 
-TEST(ScarcityTest, ValueIsZeroWithoutDemand) {
-  EXPECT_EQ(Scarcity(std::vector{kMemoryRichHost}, {}).compute_value(kBalancedVm), 0);
-}
+TEST(ScarcityTest, DefaultValueIsZero) { EXPECT_EQ(Scarcity().compute_value(kBalancedVm), 0); }
 
 }  // namespace
 }  // namespace qfence
