@@ -127,6 +127,8 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
   const auto& conditions = summary.host_counts_by_condition;
   const std::pair<std::string_view, std::size_t> counts[] = {
       {"VMs in the error state", view.get_state().count_vms(VmState::kError)},
+      {"VMs whose host violates a hard rule",
+       view.get_state().get_data().misplaced_vm_ids.list_ids().size()},
       {"witnesses that are silent", summary.silent_witness_count},
       {"hosts that cannot reach storage", conditions.at("storage_failed")},
       {"hosts with a link down", conditions.at("link_down")},

@@ -95,6 +95,7 @@ Json encode_shortfall(const HeadroomShortfall& shortfall) {
                         {"vm_count", shortfall.queued_vm_count},
                         {"memory_mib", shortfall.missing.memory_mib},
                         {"vcpus", shortfall.missing.vcpus},
+                        {"blocking_rules", shortfall.blocking_rules},
                         {"loses_quorum", !shortfall.has_quorum}};
 }
 

@@ -147,9 +147,11 @@ std::string describe_headroom(const Json& headroom, const char* domain) {
                             : "",
       worst.at("loses_quorum")
           ? "no quorum would remain"
-          : fmt::format("no capacity for {} ({}, {})", format_count(worst.at("vm_count"), "VM"),
-                        format_memory(worst.at("memory_mib")),
-                        format_count(worst.at("vcpus"), "vCPU")));
+          : fmt::format(
+                "no {} for {} ({}, {})",
+                worst.value("blocking_rules", Json()).empty() ? "capacity" : "permitted host",
+                format_count(worst.at("vm_count"), "VM"), format_memory(worst.at("memory_mib")),
+                format_count(worst.at("vcpus"), "vCPU")));
 }
 
 Column make_load_column(std::string title, const std::string& key,

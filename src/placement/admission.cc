@@ -57,7 +57,10 @@ std::optional<std::string> describe_new_shortfall(std::string_view domain,
                                                   const std::vector<HeadroomShortfall>& before,
                                                   const std::vector<HeadroomShortfall>& after) {
   for (const HeadroomShortfall& shortfall : after) {
-    if (std::ranges::find(before, shortfall.name, &HeadroomShortfall::name) == before.end()) {
+    const auto previous = std::ranges::find(before, shortfall.name, &HeadroomShortfall::name);
+    // A VM that a rule binds to this domain must not end the protection of the other VMs.
+    if (previous == before.end() || (previous->has_quorum && !previous->lacks_capacity &&
+                                     (shortfall.lacks_capacity || !shortfall.has_quorum))) {
       return "after this request, " + describe_shortfall(domain, shortfall);
     }
   }
@@ -82,26 +85,34 @@ bool exceeds_every_host(const ClusterState& state, const Vm& vm) {
   });
 }
 
+bool lacks_host(const ClusterState& state, const Vm& vm) {
+  return vm.state == VmState::kQueued || (vm.is_misplaced && !vm.target_host.is_set()) ||
+         exceeds_every_host(state, vm);
+}
+
+std::string describe_missing_host(const ClusterState& state, const HostHealth& health,
+                                  const Vm& vm) {
+  if (const Resources size = vm.get_latest_size(); exceeds_every_host(state, vm)) {
+    return fmt::format("VM {} fits no host, even an empty one: it needs memory_mib={} and vcpus={}",
+                       vm.get_name(), size.memory_mib, size.vcpus);
+  }
+  return fmt::format("VM {} {}: {}", vm.get_name(),
+                     vm.state == VmState::kQueued ? "stays queued" : "cannot move",
+                     explain_vm_state(state, health, vm));
+}
+
 std::optional<std::string> describe_unplaced_vms(const Outcome& outcome, const HostHealth& health) {
   const ClusterState& state = outcome.after;
   std::vector<VmId> ids = outcome.changed_vms;
   std::erase_if(ids, [&](VmId id) {
     const Vm* vm = state.find_vm(id);
-    return vm == nullptr || (vm->state != VmState::kQueued && !exceeds_every_host(state, *vm));
+    return vm == nullptr || !lacks_host(state, *vm);
   });
   if (ids.empty()) {
     return std::nullopt;
   }
-  const Vm& vm = *state.find_vm(ids.front());
-  const Resources size = vm.get_latest_size();
-  return fmt::format("{}VM {} {}",
-                     ids.size() > 1 ? fmt::format("{} VMs have no host; ", ids.size()) : "",
-                     vm.get_name(),
-                     exceeds_every_host(state, vm)
-                         ? fmt::format("fits no host, even an empty one: it needs memory_mib={} "
-                                       "and vcpus={}",
-                                       size.memory_mib, size.vcpus)
-                         : "stays queued: " + explain_vm_state(state, health, vm));
+  const std::string text = describe_missing_host(state, health, *state.find_vm(ids.front()));
+  return ids.size() > 1 ? fmt::format("{} VMs have no suitable host; {}", ids.size(), text) : text;
 }
 
 // The command's rules that differ from the stored ones.

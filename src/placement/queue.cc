@@ -8,6 +8,7 @@
 #include "cluster/constraints.h"
 #include "placement/plan_context.h"
 #include "placement/service_order.h"
+#include "placement/start_gate.h"
 
 namespace qfence {
 namespace {
@@ -108,17 +109,25 @@ std::string explain_waiting(const PlanContext& context, const Vm& vm) {
     return fmt::format("back-off of {} ms after repeated failures",
                        vm.backoff_end_ms - vm.queued_since_ms);
   }
-  const cluster_pb::Settings& settings = context.state.get_settings();
-  if (settings.max_starts_per_host() + settings.max_starts_per_cluster() > 0) {
-    return "a start throttle applies";
+  for (const VmId id : context.state.get_rule_set().list_dependencies(vm.id)) {
+    if (const Vm& dependency = *context.state.find_vm(id);
+        context.now_ms < get_boot_end_ms(context.state, dependency)) {
+      return fmt::format("it starts after VM {}, which is still booting", dependency.get_name());
+    }
   }
-  return context.state.get_rule_set().list_dependencies(vm.id).empty()
-             ? "it is about to start"
-             : "a VM that it starts after is still booting";
+  const cluster_pb::Settings& settings = context.state.get_settings();
+  return settings.max_starts_per_host() + settings.max_starts_per_cluster() > 0
+             ? "a start throttle applies"
+             : "it is about to start";
 }
 
 std::string describe_latest_cause(const Vm& vm) {
   return describe_reason({.vm = vm.get_name(), .cause = vm.cause, .detail = *vm.failure_detail});
+}
+
+std::string describe_exclusion(const ClusterState& state, const Vm& vm, const Host& host) {
+  const cluster_pb::Rule* rule = RuleFilter(state, vm).find_violated_rule(host);
+  return rule != nullptr ? "excluded by rule " + rule->name() : "excluded by a rule";
 }
 
 std::string explain_instance(const PlanContext& context, const Vm& vm) {
@@ -133,7 +142,8 @@ std::string explain_instance(const PlanContext& context, const Vm& vm) {
   if (vm.is_movable() && (vm.is_misplaced || !host.accepts_vms())) {
     return fmt::format("host {} is {}; the VM moves once a destination is available",
                        host.get_name(),
-                       vm.is_misplaced ? "excluded by a rule" : describe_unavailability(host));
+                       vm.is_misplaced ? describe_exclusion(context.state, vm, host)
+                                       : describe_unavailability(host));
   }
   return describe_latest_cause(vm);
 }

@@ -18,6 +18,10 @@ std::int64_t get_throttle_end_ms(const ClusterState& state, const Vm& vm) {
 
 }  // namespace
 
+std::int64_t get_boot_end_ms(const ClusterState& state, const Vm& vm) {
+  return vm.state_since_ms + std::max(state.get_settings().boot_window_ms(), vm.spec->boot_ms());
+}
+
 bool StartGate::admit_start(const Vm& vm, const Host& host) {
   if (!context_.has_reached(get_earliest_start_ms(context_.state, vm)) ||
       !have_dependencies_booted(vm)) {
@@ -46,10 +50,9 @@ bool StartGate::have_dependencies_booted(const Vm& vm) {
 }
 
 bool StartGate::is_booting(const Vm& vm) {
-  const std::int64_t boot_ms =
-      std::max(context_.state.get_settings().boot_window_ms(), vm.spec->boot_ms());
   return vm.state == VmState::kStarting ||
-         (vm.state == VmState::kRunning && !context_.has_reached(vm.state_since_ms + boot_ms));
+         (vm.state == VmState::kRunning &&
+          !context_.has_reached(get_boot_end_ms(context_.state, vm)));
 }
 
 bool StartGate::is_throttled(const Host& host) {

@@ -7,6 +7,9 @@
 
 namespace qfence {
 
+// The cluster time until which a running VM counts as booting.
+std::int64_t get_boot_end_ms(const ClusterState& state, const Vm& vm);
+
 // Decides whether a VM that has a host may start now: back-off, I/O drain, dependencies, throttles.
 class StartGate {
  public:

@@ -3,7 +3,7 @@
 // Failure analysis with the real planner. Nothing here changes the state.
 
 #include <cstddef>
-#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -38,6 +38,9 @@ struct HeadroomShortfall {
   std::size_t queued_vm_count = 0;
   Resources missing;
   bool has_quorum = true;
+  // The first few rules that keep a VM queued although a host has capacity.
+  std::set<std::string> blocking_rules;
+  bool lacks_capacity = false;  // A VM would be queued that no rule blocks.
 };
 
 // The loss of any one host (or rack) is survivable exactly if its list is empty.

@@ -22,8 +22,10 @@ function createHeadroomStatistic(domain, { headroom, fences }) {
   if (!worst) {
     return createStatistic(label, 'Survivable', 'good', 'every HA VM would fit');
   }
+  const cause = worst.blocking_rules.length > 0
+    ? `${formatResources(worst)} queued; see rule ${worst.blocking_rules[0]}` : `lacks ${formatResources(worst)}`;
   return createStatistic(label, 'At risk', 'warning',
-    `${worst.name}: ${worst.loses_quorum ? 'no majority left' : `lacks ${formatResources(worst)}`}`);
+    `${worst.name}: ${worst.loses_quorum ? 'no majority left' : cause}`);
 }
 
 function createStatistics(status) {

@@ -44,6 +44,45 @@ TEST_F(WhatIfTest, HeadroomRespectsHardRules) {
   EXPECT_EQ(headroom.host_shortfalls[0].name, "r2-h1");
 }
 
+TEST_F(WhatIfTest, HeadroomCountsAVmWhoseDependencyIsNotRecovered) {
+  execute("apply_vms { vms { name: 'on-r1-h1' memory_mib: 8192 vcpus: 1 ha: false } }");
+  set_rule("name: 'order' kind: START_AFTER vms: 'on-r1-h2' after: 'on-r1-h1'");
+  const Headroom headroom = compute_headroom(get_state());
+  EXPECT_TRUE(headroom.host_shortfalls.empty());
+  ASSERT_EQ(headroom.rack_shortfalls.size(), 1U);
+  EXPECT_THAT(describe_shortfall("rack", headroom.rack_shortfalls[0]),
+              HasSubstr("blocking rules: order"));
+  EXPECT_EQ(predict_failure(get_state(), {}, {"r1"})->missing, headroom.rack_shortfalls[0].missing);
+}
+
+TEST_F(WhatIfTest, AdmissionControlProtectsARackWhoseLossARuleAlreadyMakesUnsurvivable) {
+  execute("disable_vm { vm: 'on-r1-h2' }");
+  settle();
+  for (const std::string host : {"r1-h2", "r2-h2", "r3-h2"}) {
+    start_vm("replica-" + host, host, 1024);
+  }
+  set_rule(
+      "name: 'apart' kind: RACK_ANTI_AFFINITY vms: ['replica-r1-h2', 'replica-r2-h2', "
+      "'replica-r3-h2']");
+  for (const char* host : {"r1-h1", "r2-h1", "r3-h1"}) {
+    execute(fmt::format(
+        "apply_vms {{ vms {{ name: 'on-{}' memory_mib: 8192 vcpus: 1 ha: false }} }}", host));
+  }
+  start_vm("first", "r1-h2", 4096);
+  start_vm("second", "r2-h2", 4096);
+  update_settings("admission_control: true");
+  EXPECT_EQ(compute_headroom(get_state()).rack_shortfalls.size(), 3U);
+  EXPECT_TRUE(check_request("apply_vms { vms { name: 'small' memory_mib: 1024 vcpus: 1 } }"));
+  EXPECT_FALSE(check_request("apply_vms { vms { name: 'third' memory_mib: 4096 vcpus: 1 } }"));
+}
+
+TEST_F(WhatIfTest, RuleThatARunningVmCannotSatisfyIsWarnedOf) {
+  EXPECT_THAT(
+      list_warnings(
+          "set_rule { rule { name: 'pin' kind: REQUIRED_LOCATION vms: 'on-r2-h1' racks: 'r1' } }"),
+      testing::Contains(HasSubstr("cannot move: host r2-h1 is excluded by rule pin")));
+}
+
 TEST_F(WhatIfTest, PredictionReportsLostQuorumAndUnknownNames) {
   EXPECT_TRUE(predict_failure(get_state(), {}, {"r1"})->has_quorum);
   EXPECT_FALSE(predict_failure(get_state(), {}, {"r1", "r2-h2"})->has_quorum);
@@ -122,6 +161,21 @@ TEST_F(WhatIfTest, DrainKeepsAVmRunningWhoseNewSizeFitsNowhere) {
   execute("drain_host { host: 'r1-h1' }");
   settle();
   EXPECT_EQ(locate_vm("on-r1-h1"), "r1-h1");
+}
+
+TEST(PredictionTest, AgreesWithTheHeadroomOfEveryHostAsTheClusterFills) {
+  ClusterModel cluster(make_uniform_hosts(4, 3, {8192, 8}));
+  for (int index = 0; index < 30; ++index) {
+    cluster.add_vm(fmt::format("vm-{}", index), {1024L * (1 + index % 5), 1 + index % 3});
+    cluster.settle();
+    const Headroom headroom = compute_headroom(cluster.get_state());
+    for (const Host& host : cluster.get_state().get_hosts()) {
+      EXPECT_EQ(std::ranges::count(headroom.host_shortfalls, host.get_name(),
+                                   &HeadroomShortfall::name) > 0,
+                predict_failure(cluster.get_state(), {}, {host.get_name()})->queued_vm_count > 0);
+    }
+  }
+  EXPECT_FALSE(compute_headroom(cluster.get_state()).host_shortfalls.empty());
 }
 
 TEST(PredictionTest, MatchesTheActualRecoveryInAShortage) {
