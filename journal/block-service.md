@@ -66,3 +66,28 @@ requests when epoll reports the reset.
 libnbd would add 5 CPU-seconds to a recovery of 800 VMs, and the benchmark would measure the dynamic
 loader. The VM could save two round trips by sending its option and first read before the server's
 replies, but no real NBD client does, so it does not.
+
+## Reads that miss the page cache
+
+Stand-in VMs read only cached data, which hid a stall: the event loop waited for each uncached read, and
+real guests that boot after a recovery read little else. The loop now tries `RWF_NOWAIT` and hands a miss
+to one of four threads. A file system without that flag sends every read there.
+
+| 16 fio clients read cold images at random; three alternating runs | one open and write, p50, ms | reads/s |
+|---|---|---|
+| On the event loop | 12.8, 12.5, 14.8 | 7,600, 8,100, 6,600 |
+| Misses on other threads | 3.4, 3.3, 3.7 | 13,900, 12,900, 13,200 |
+
+## Many simultaneous opens
+
+Ten client processes held the connections, each writing every 2.5 s, then opened disks again under a new
+epoch all at once. Of 40,000 disks, the last of 10,000 reopened ones was written after 261 ms with 41
+shards and 272 ms with 5 (one run each). Launching that many processes takes longer.
+
+With 9,000 opens on one shard, the listen backlog of 4,096 overflowed, and those clients waited 1 s to
+retransmit their SYN. Accepting the whole backlog at once reduces that, at the cost of the median.
+
+| accepted at once; three alternating runs | overflows | p50, ms | last write, ms |
+|---|---|---|---|
+| 64 | 3,618, 3,751, 3,750 | 686, 603, 537 | 1,489, 1,424, 1,508 |
+| 4,096 (chosen) | 1,465, 1,592, 1,475 | 908, 820, 862 | 1,206, 1,249, 1,246 |
