@@ -93,7 +93,9 @@ void PeerTransport::send_message(HostId to, std::string_view bytes, bool maintai
                              sizeof(DatagramHeader) + bytes.size() <= kMaxDatagramPayloadBytes;
   const bool needs_stream = !fits_datagram || maintains_stream;
   if (needs_stream) {
-    peer.last_demand_time = now;
+    if (!std::exchange(peer.last_demand_time, now)) {
+      demanded_peers_.push_back(to);
+    }
     schedule_timers(now + kStallTimeout);
   }
   const PeerStream* stream = streams_.find_stream(to);
@@ -122,9 +124,11 @@ PeerTransportOutput PeerTransport::take_output(MonotonicTime now) {
   if (now >= next_timer_time_) {
     next_timer_time_ = streams_.run_timers(now);
     int probed_count = 0;
-    for (auto& [host, peer] : peers_) {
+    std::erase_if(demanded_peers_, [&](HostId host) {
+      Peer& peer = peers_.at(host);
       probed_count += run_peer_timers(host, peer, now) ? 1 : 0;
-    }
+      return !peer.last_demand_time;
+    });
     probed_count_ = probed_count;
     next_timer_time_ = std::max(next_timer_time_, now + kTimerResolution);
   }

@@ -104,6 +104,7 @@ class PeerTransport : private StreamObserver {
   FragmentRateLimiter fragment_limiter_;
   int probed_count_ = 0;
   std::unordered_map<HostId, Peer> peers_;
+  std::vector<HostId> demanded_peers_;  // Those with a last_demand_time; no other has timers.
   std::vector<ReceivedMessage> messages_;
   PeerTransportOutput output_;
   MonotonicTime next_timer_time_;

@@ -93,6 +93,7 @@ void StreamPool::close_stream(int descriptor, std::string_view reason, Monotonic
   // Otherwise the kernel would keep retransmitting obsolete messages.
   enable_reset_on_close(descriptor);
   remove_pending_handshake(stream);
+  unacknowledged_.erase(descriptor);
   std::erase(established_[stream.get_peer()], descriptor);
   observer_.handle_closed_stream(stream, reason, now);
 }
@@ -132,20 +133,32 @@ void StreamPool::flush_streams(MonotonicTime now) {
 }
 
 MonotonicTime StreamPool::run_timers(MonotonicTime now) {
-  MonotonicTime next_time = now + kIdleTimeout / 10;
-  for (auto iterator = entries_.begin(); iterator != entries_.end();) {
-    PeerStream& stream = iterator++->second.stream;
+  if (now >= idle_check_time_) {
+    close_idle_streams(now);
+    idle_check_time_ = now + kIdleTimeout / 10;
+  }
+  MonotonicTime next_time = idle_check_time_;
+  std::erase_if(unacknowledged_, [&](int descriptor) {
+    PeerStream& stream = entries_.at(descriptor).stream;
     const std::optional<MonotonicTime> since = stream.get_unacknowledged_since();
-    if (now - stream.get_last_receive_time() >= kIdleTimeout) {
-      close_stream(stream.get_descriptor(), "it was idle", now);
-    } else if (since && *since + kAcknowledgementDelay <= now) {
+    if (since && *since + kAcknowledgementDelay <= now) {
       stream.queue_acknowledgement();
-      unflushed_.push_back(stream.get_descriptor());
+      unflushed_.push_back(descriptor);
     } else if (since) {
       next_time = std::min(next_time, *since + kAcknowledgementDelay);
     }
-  }
+    return !stream.get_unacknowledged_since();
+  });
   return next_time;
+}
+
+void StreamPool::close_idle_streams(MonotonicTime now) {
+  for (auto iterator = entries_.begin(); iterator != entries_.end();) {
+    const PeerStream& stream = iterator++->second.stream;
+    if (now - stream.get_last_receive_time() >= kIdleTimeout) {
+      close_stream(stream.get_descriptor(), "it was idle", now);
+    }
+  }
 }
 
 void StreamPool::add_stream(FileDescriptor socket, HostId peer, MonotonicTime now) {
@@ -209,7 +222,11 @@ void StreamPool::receive_messages(Entry& entry, MonotonicTime now) {
   const auto handle_message = [&](std::uint64_t sequence, std::string_view bytes) {
     observer_.handle_stream_message(entry.stream, sequence, bytes);
   };
-  finish_operation(entry, entry.stream.receive_messages(handle_message, now), now);
+  const Status status = entry.stream.receive_messages(handle_message, now);
+  if (entry.stream.get_unacknowledged_since()) {
+    unacknowledged_.insert(entry.stream.get_descriptor());
+  }
+  finish_operation(entry, status, now);
 }
 
 void StreamPool::finish_operation(Entry& entry, const Status& status, MonotonicTime now) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <map>
 #include <memory>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -58,6 +58,7 @@ class StreamPool {
   };
 
   void handle_event(int descriptor, MonotonicTime now);
+  void close_idle_streams(MonotonicTime now);
   void add_stream(FileDescriptor socket, HostId peer, MonotonicTime now);
   void accept_streams(int listener, MonotonicTime now);
   void continue_handshakes(MonotonicTime now);
@@ -82,6 +83,8 @@ class StreamPool {
   std::vector<int> accepted_handshakes_;                      // Oldest first.
   std::unordered_map<HostId, std::vector<int>> established_;  // Oldest first.
   std::vector<int> unflushed_;
+  std::set<int> unacknowledged_;  // Includes each stream that owes its peer an acknowledgement.
+  MonotonicTime idle_check_time_;
 };
 
 }  // namespace qfence
