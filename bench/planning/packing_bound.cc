@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <numeric>
 #include <vector>
 
 #include "base/check.h"
@@ -67,7 +68,9 @@ int compute_class_bound(const ClusterState& state, std::uint32_t priority,
   IntegerProgram program;
   std::map<Resources, LinearSum> unhosted_counts;
   std::map<std::uint32_t, LinearSum> negated_class_counts;
+  std::int64_t memory_divisor = 0;  // No set of VMs can use the remainder of a host's memory.
   for (const auto& [size, counts] : demand) {
+    memory_divisor = std::gcd(memory_divisor, size.memory_mib);
     for (const auto& [class_priority, count] : counts) {
       const int column = program.add_variable(count, class_priority == priority);
       unhosted_counts[size].add_term(column, 1);
@@ -87,7 +90,8 @@ int compute_class_bound(const ClusterState& state, std::uint32_t priority,
         vcpus.add_term(column, size.vcpus);
       }
     }
-    program.limit_sum(memory, free.memory_mib);
+    program.limit_sum(
+        memory, free.memory_mib - free.memory_mib % std::max<std::int64_t>(memory_divisor, 1));
     program.limit_sum(vcpus, free.vcpus);
   }
   for (const auto& [size, unhosted_count] : unhosted_counts) {
