@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "placement/selection.h"
+
 namespace qfence {
 namespace {
 
@@ -14,6 +16,9 @@ constexpr std::size_t kMinCandidateCount = 16;
 constexpr std::size_t kComparisonBudget = 160'000;
 // One more concurrent start on a host counts like this much more utilization.
 constexpr double kUtilizationPerStart = 0.005;
+// So does stranding as much capacity as the item needs. The cap limits the imbalance of the load.
+constexpr double kUtilizationPerStrandedItem = 10;
+constexpr double kMaxStrandingUtilization = 0.15;
 
 constexpr double kFullnessBias = 3;
 // Stranding 1% of an item's weight costs as much as the largest difference in proportions.
@@ -74,12 +79,24 @@ std::vector<Resources> choose_reserved_capacities(const Packing& packing) {
   return reserved_capacities;
 }
 
+bool has_never_run(const PackingItem& item) { return !item.vm->epoch.is_set(); }
+
+bool has_mixed_hosts(const Packing& packing) {
+  const std::vector<PackingHost>& hosts = packing.get_hosts();
+  return std::ranges::adjacent_find(hosts, std::not_equal_to(), &PackingHost::capacity) !=
+         hosts.end();
+}
+
 class Spreader {
  public:
   explicit Spreader(const Packing& packing)
       : packing_(packing), reserved_capacities_(choose_reserved_capacities(packing)) {
     for (const PackingHost& host : packing.get_hosts()) {
       total_capacity_ += host.capacity;
+    }
+    if (std::ranges::any_of(packing.get_items(), has_never_run) && has_mixed_hosts(packing)) {
+      predicted_scarcity_ = predict_scarcity(packing);
+      avoids_stranding_ = true;
     }
   }
 
@@ -110,7 +127,8 @@ class Spreader {
       }
       const auto start_count = static_cast<double>(host.start_count + host.item_indexes.size());
       const HostCost cost{penalty, compute_load(remaining, host.capacity, memory_share) +
-                                       kUtilizationPerStart * start_count};
+                                       kUtilizationPerStart * start_count +
+                                       compute_stranding_cost(item, host.free)};
       if (cost < best_cost && filter.permits_host(host)) {
         best_cost = cost;
         best_index = index;
@@ -125,6 +143,16 @@ class Spreader {
   }
 
  private:
+  // A recovery spreads its starts instead, because they determine its duration.
+  double compute_stranding_cost(const PackingItem& item, const Resources& free) const {
+    if (!avoids_stranding_ || !has_never_run(item)) {
+      return 0;
+    }
+    const double lost_share = predicted_scarcity_.compute_lost_value(free, item.size) /
+                              predicted_scarcity_.compute_value(item.size);
+    return std::min(kUtilizationPerStrandedItem * (lost_share - 1), kMaxStrandingUtilization);
+  }
+
   double compute_memory_share(const Resources& size) const {
     const double memory_fraction = divide(size.memory_mib, total_capacity_.memory_mib);
     return memory_fraction / (memory_fraction + divide(size.vcpus, total_capacity_.vcpus));
@@ -133,6 +161,8 @@ class Spreader {
   const Packing& packing_;
   std::vector<Resources> reserved_capacities_;
   Resources total_capacity_{1, 1};
+  Scarcity predicted_scarcity_;
+  bool avoids_stranding_ = false;
   std::size_t cursor_ = 0;
   Resources previous_size_;
   int previous_penalty_ = 0;
@@ -150,8 +180,7 @@ double compute_mismatch(const Packing& packing, const Resources& free, const Res
       square(memory * item_memory + vcpus * item_vcpus) /
       ((square(memory) + square(vcpus)) * (square(item_memory) + square(item_vcpus)) *
        (1 + kFullnessBias * (memory + vcpus)));
-  const Scarcity& scarcity = packing.get_scarcity();
-  const double lost_value = scarcity.compute_value(free) - scarcity.compute_value(free - size);
+  const double lost_value = packing.get_scarcity().compute_lost_value(free, size);
   return kStrandingFactor * lost_value / (item_memory + item_vcpus) - similarity;
 }
 

@@ -1,6 +1,7 @@
 #include "placement/scarcity.h"
 
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 namespace qfence {
@@ -63,6 +64,20 @@ std::size_t Relaxation::subtract_up_to(const Resources& size, std::size_t count)
   }
   change_slacks(size, -factor);
   return static_cast<std::size_t>(factor);
+}
+
+void Relaxation::subtract_largest_multiple(std::span<const Resources> amounts) {
+  Relaxation remainder = *this;
+  for (const Resources& amount : amounts) {
+    remainder.subtract_slack(amount);
+  }
+  double factor = std::numeric_limits<double>::max();
+  for (std::size_t index = 0; index < slacks_.size(); ++index) {
+    factor = std::min(factor, slacks_[index] / (slacks_[index] - remainder.slacks_[index]));
+  }
+  std::ranges::transform(
+      slacks_, remainder.slacks_, slacks_.begin(),
+      [&](double slack, double remaining) { return slack - factor * (slack - remaining); });
 }
 
 double Relaxation::compute_barrier(double softness_mib) const {

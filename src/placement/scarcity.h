@@ -43,6 +43,9 @@ class Scarcity {
     return prices.memory * static_cast<double>(amount.memory_mib) +
            prices.vcpu * static_cast<double>(amount.vcpus);
   }
+  double compute_lost_value(const Resources& free, const Resources& size) const {
+    return compute_value(free) - compute_value(free - size);
+  }
 
  private:
   struct Prices {
@@ -64,6 +67,9 @@ class Relaxation {
   void subtract_slack(const Resources& amount) { change_slacks(amount, -1); }
   // Subtracts `size` at most `count` times, while no slack becomes negative. Returns how often.
   std::size_t subtract_up_to(const Resources& size, std::size_t count);
+  // Subtracts the largest multiple of `amounts`, also a fractional one, that leaves no slack
+  // negative.
+  void subtract_largest_multiple(std::span<const Resources> amounts);
 
   // A barrier function, which rises steeply as a slack approaches -softness_mib.
   double compute_barrier(double softness_mib) const;

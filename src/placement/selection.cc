@@ -8,6 +8,15 @@ namespace {
 
 // In multiples of the smallest item's memory. The first makes all weights about equal.
 constexpr std::array<double, 4> kSoftnessSchedule = {1e6, 20, 4, 1};
+constexpr double kPredictionSoftness = 0.03;  // A share of the free memory.
+
+std::vector<Resources> list_supply(const Packing& packing) {
+  std::vector<Resources> supply(packing.get_hosts().size());
+  std::ranges::transform(packing.get_hosts(), supply.begin(), [&](const PackingHost& host) {
+    return packing.get_usable_part(host.free);
+  });
+  return supply;
+}
 
 // Consecutive items of one size.
 struct SizeRun {
@@ -64,13 +73,9 @@ std::vector<SizeRun> subtract_feasible_ranks(const Packing& packing, Relaxation&
 }  // namespace
 
 Relaxation make_relaxation(const Packing& packing) {
-  std::vector<Resources> supply(packing.get_hosts().size());
-  std::ranges::transform(packing.get_hosts(), supply.begin(), [&](const PackingHost& host) {
-    return packing.get_usable_part(host.free);
-  });
   std::vector<Resources> sizes(packing.get_items().size());
   std::ranges::transform(packing.get_items(), sizes.begin(), &PackingItem::size);
-  return {supply, sizes};
+  return {list_supply(packing), sizes};
 }
 
 // The weights decide which items of the marginal rank are smallest, and those decide which
@@ -88,6 +93,18 @@ Scarcity estimate_scarcity(const Packing& packing) {
     scarcity = remainder.estimate_scarcity(softness * unit_mib);
   }
   return scarcity;
+}
+
+Scarcity predict_scarcity(const Packing& packing) {
+  std::vector<Resources> amounts;
+  for (const auto& [size, count] : *packing.get_state().get_data().vm_counts_by_size) {
+    const auto factor = static_cast<std::int64_t>(count);
+    amounts.push_back({factor * size.memory_mib, factor * size.vcpus});
+  }
+  Relaxation relaxation(list_supply(packing), amounts);
+  relaxation.subtract_largest_multiple(amounts);
+  return relaxation.estimate_scarcity(kPredictionSoftness *
+                                      static_cast<double>(packing.sum_free_resources().memory_mib));
 }
 
 Selection select_items(const Packing& packing, const std::set<VmId>& excluded_vms) {

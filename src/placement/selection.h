@@ -20,6 +20,10 @@ Relaxation make_relaxation(const Packing& packing);
 // Finds the binding constraints. Precondition: `packing` has an item, and none is placed.
 Scarcity estimate_scarcity(const Packing& packing);
 
+// The constraints that would become binding if more VMs like the cluster's present ones filled the
+// hosts. Precondition: the cluster has a VM.
+Scarcity predict_scarcity(const Packing& packing);
+
 // Takes each unplaced item, in order, that the relaxation can hold beside the earlier ones.
 // Precondition: `packing` has an item.
 Selection select_items(const Packing& packing, const std::set<VmId>& excluded_vms);

@@ -24,8 +24,7 @@ Relaxation make_relaxation() {
 Scarcity make_scarcity() { return make_relaxation().estimate_scarcity(100); }
 
 double compute_lost_value(const Resources& host, const Resources& vm) {
-  const Scarcity scarcity = make_scarcity();
-  return scarcity.compute_value(host) - scarcity.compute_value(host - vm);
+  return make_scarcity().compute_lost_value(host, vm);
 }
 
 TEST(ScarcityTest, AssignmentLosesLeastValueOnHostWithSurplusOfDominantResource) {

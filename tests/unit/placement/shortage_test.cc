@@ -1,3 +1,4 @@
+#include "cluster_model/fleet.h"
 #include "unit/cluster/cluster_fixture.h"
 
 namespace qfence {
@@ -114,6 +115,20 @@ TEST_F(ShortageTest, SpreadingKeepsCapacityForTheLargestVm) {
   fence_host("r1-h1");
   settle();
   EXPECT_EQ(get_vm("large").state, VmState::kRunning);
+}
+
+TEST(SpreadingTest, FirstPlacementLeavesUsableCapacityOnMixedHosts) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    ClusterModel cluster = start_fleet(generate_fleet({.seed = seed,
+                                                       .utilization_after_loss = 0.97,
+                                                       .has_irregular_sizes = true,
+                                                       .are_both_resources_scarce = true}));
+    cluster.fence_rack("r1");
+    cluster.settle();
+    EXPECT_LE(cluster.get_state().count_vms(VmState::kQueued),
+              cluster.get_state().get_vms().size() / 100)
+        << "seed=" << seed;
+  }
 }
 
 TEST_F(ShortageTest, FindsAnExactFitThatGreedyPackingMisses) {
