@@ -3,7 +3,6 @@
 namespace qfence {
 namespace {
 
-constexpr std::size_t kMaxCollectorsPerRenewal = 6;
 constexpr std::size_t kVotersPerCandidate = 8;
 // Each candidate keeps a datagram session with every host.
 constexpr std::size_t kMaxCandidateCount = 64;
@@ -57,12 +56,18 @@ bool CollectorSelector::has_responsive_collector(MonotonicTime now) const {
   return now - tally_time_ < 4 * context_.timers.round_interval;
 }
 
-std::vector<HostId> CollectorSelector::select_collectors(bool is_overdue, MonotonicTime now) {
-  const std::size_t slot = context_.schedule.get_slot(context_.timers.round_interval, now);
+std::vector<HostId> CollectorSelector::list_candidates(std::size_t count, MonotonicTime now) const {
+  std::size_t slot = context_.schedule.get_slot(context_.timers.round_interval, now);
+  std::vector<HostId> candidates(std::min(count, candidates_.size()));
+  std::ranges::generate(candidates, [&] { return candidates_[slot++ % candidates_.size()]; });
+  return candidates;
+}
+
+std::vector<HostId> CollectorSelector::select_collectors(MonotonicTime now) {
   std::vector<HostId> collectors;
-  while (collectors.size() < std::min(kMaxCollectorsPerRenewal, candidates_.size())) {
-    collectors.push_back(candidates_[(slot + collectors.size()) % candidates_.size()]);
-    if (!std::exchange(records_[collectors.back()].has_unanswered_renewal, true) && !is_overdue) {
+  for (const HostId candidate : list_candidates(kMaxCollectorsPerRenewal, now)) {
+    collectors.push_back(candidate);
+    if (!std::exchange(records_[candidate].has_unanswered_renewal, true)) {
       break;
     }
   }

@@ -5,6 +5,8 @@
 
 namespace qfence {
 
+constexpr std::size_t kMaxCollectorsPerRenewal = 6;
+
 // Chooses the collectors for this host's aggregated renewals. All hosts derive the same candidates
 // from the replicated state, and use the next one in each slot of the schedule. Their renewals
 // therefore meet in the same rounds, and the candidates share the cost.
@@ -15,8 +17,9 @@ class CollectorSelector {
   void handle_view();
   void record_majority_tally(HostId collector, MonotonicTime now);
   // This slot's candidate and its successors, up to the first that answered its previous renewal.
-  // If `is_overdue`, the maximum number of them.
-  std::vector<HostId> select_collectors(bool is_overdue, MonotonicTime now);
+  std::vector<HostId> select_collectors(MonotonicTime now);
+  // This slot's candidate and its successors, `count` in all or fewer.
+  std::vector<HostId> list_candidates(std::size_t count, MonotonicTime now) const;
   bool has_responsive_collector(MonotonicTime now) const;
 
  private:

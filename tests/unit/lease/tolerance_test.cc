@@ -263,7 +263,7 @@ TEST_F(AggregatedRoundsTest, TrafficStaysLinearDuringAndAfterBlackout) {
   cluster.black_out_hosts(cluster.get_all_hosts());
   EXPECT_LT(measure_datagram_rate(6s), 80U);
   cluster.heal_network();
-  EXPECT_LT(measure_datagram_rate(4s), 160U);
+  EXPECT_LT(measure_datagram_rate(4s), 60U);
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
 }
 
@@ -284,6 +284,22 @@ TEST_F(AggregatedRoundsTest, RotationBoundsTheTrafficOfEveryHostAfterDaemonResta
   for (const auto& [host, initial_count] : initial_counts) {
     EXPECT_LE(cluster.get_host(host).datagram_count - initial_count, expected_maximum);
   }
+}
+
+TEST_F(AggregatedRoundsTest, ToleratesBlackoutRightAfterTheLossOfAQuarter) {
+  const HostSet crashed_hosts = make_host_range(101, 150);
+  for (const HostId host : crashed_hosts) {
+    cluster.crash_host(host);
+  }
+  cluster.change_view([](LeaseView& view) { view.is_disarmed = true; });  // They stay candidates.
+  for (int phase = 0; phase < 10; ++phase) {
+    cluster.advance_time(700ms + phase * 130ms);
+    cluster.black_out_hosts(cluster.get_all_hosts());
+    cluster.advance_time(6s);
+    cluster.heal_network();
+  }
+  cluster.advance_time(1s);
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
 }
 
 TEST_F(AggregatedRoundsTest, WaitInTheCollectorDoesNotDelayTheFence) {
