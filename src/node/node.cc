@@ -23,7 +23,8 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
     : options_(options),
       raft_({.self = options.self,
              .random_seed = options.random_seed,
-             .retained_entry_count = options.snapshot_entry_count},
+             .retained_entry_count = options.snapshot_entry_count,
+             .pacing = options.pacing},
             stored, mark, now),
       router_(options.self, raft_, options.random_seed),
       rack_router_(options.self, raft_, options.rack_relays, router_),
@@ -78,6 +79,9 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applied_, voters, now);
   output.lease_view = view_builder_.take_view(state_, agent_.get_watchdog_status());
+  if (view_builder_.awaits_durability()) {
+    raft_.end_write_delay();
+  }
   output.messages = rack_router_.take_messages(now);
   return output;
 }

@@ -25,6 +25,7 @@ struct NodeOptions {
   // The log is compacted after this many entries, or more in proportion to the size of the state.
   std::size_t snapshot_entry_count = 5000;
   RackRelayOptions rack_relays;
+  PacingOptions pacing;
 };
 
 // Effects of the inputs since the previous output. The caller logs `events` before it sends

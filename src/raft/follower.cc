@@ -11,13 +11,16 @@ void Follower::handle_request(const raft_pb::Message& message) {
     newest_tag_ = message.tag();
   }
   const bool is_append = message.has_append_request();
+  const raft_pb::LeaderState& leader =
+      is_append ? message.append_request().leader() : message.snapshot_request().leader();
+  if (leader.write_delay_us() == 0 || !context_.log.has_unwritten_changes()) {
+    context_.entry_write_time = context_.now + leader.write_delay_us() * 1us;
+  }
   if (is_append) {
     append_entries(message.append_request());
   } else {
     receive_snapshot_chunk(message.snapshot_request());
   }
-  const raft_pb::LeaderState& leader =
-      is_append ? message.append_request().leader() : message.snapshot_request().leader();
   context_.log.commit_through(std::min(LogIndex(leader.commit_index()), received_index_));
   if (leader.recovery_index() != 0 && (leader.recovery_boot_id() == context_.hard_state.boot_id ||
                                        QFENCE_MUTANT("raft_ignore_boot_id"))) {

@@ -9,9 +9,7 @@ namespace {
 // carries all entries since the previous one. An idle leader sends kBurstRoundCount rounds at once.
 constexpr Duration kRequestCost = 50us;
 constexpr int kBurstRoundCount = 3;
-// A round also waits, at most this long, until a quorum has stored the previous one. Its entries
-// would only queue behind the followers' fsyncs, and it can then carry the new commit index too.
-constexpr Duration kMaxQuorumWaitPerVoter = 200us;
+constexpr std::size_t kVotersPerReserveWriter = 16;
 constexpr std::size_t kMaxPendingReads = 100'000;
 
 }  // namespace
@@ -142,11 +140,9 @@ void Leader::advance_commit_index() {
   if (index > log.get_commit_index() &&
       (index >= first_index_ || QFENCE_MUTANT("raft_commit_old_term_by_count"))) {
     log.commit_through(index);
-    needs_round_ = true;
-    quorum_wait_end_ = MonotonicTime::min();
-  } else if (quorum_index >= sent_index_) {
-    quorum_wait_end_ = MonotonicTime::min();
+    needs_round_ = has_unsent_commit_ = true;
   }
+  is_sent_index_on_quorum_ = quorum_index >= sent_index_;
   responses_until_commit_check_ =
       followers_.count_missing_responses([&](const Replicator& replicator) {
         return replicator.get_durable_index() > log.get_commit_index();
@@ -170,15 +166,39 @@ void Leader::answer_reads() {
   }
 }
 
+MonotonicTime Leader::get_round_time() const {
+  return is_sent_index_on_quorum_ || has_unsent_commit_
+             ? next_round_time_
+             : std::max(next_round_time_, quorum_wait_end_);
+}
+
+// While rounds follow each other closely, a majority and a reserve store each one at once, and the
+// other voters store several together. If that quorum is late, all voters write at once again.
+std::size_t Leader::count_prompt_writers() const {
+  if (context_.now >= quorum_wait_end_ || commit_limit_ || is_transferring()) {
+    return SIZE_MAX;
+  }
+  const std::size_t voter_count = context_.get_voters().size();
+  return voter_count / 2 + std::max(context_.options.pacing.min_reserve_writer_count,
+                                    voter_count / kVotersPerReserveWriter);
+}
+
 void Leader::send_round(bool is_heartbeat) {
+  const bool sends_entries = sent_index_ < context_.log.get_last_index() &&
+                             (is_sent_index_on_quorum_ || context_.now >= quorum_wait_end_);
+  if (sends_entries) {
+    sent_index_ = context_.log.get_last_index();
+  }
   ReplicationRound round{.number = ++context_.last_round,
                          .is_heartbeat = is_heartbeat,
                          .confirms_reads = std::exchange(needs_read_round_, false),
                          .has_quorum = has_quorum_,
-                         .transfer_target = is_transferring() ? transfer_target_ : HostId()};
+                         .transfer_target = is_transferring() ? transfer_target_ : HostId(),
+                         .last_index = sent_index_,
+                         .prompt_writer_count = count_prompt_writers()};
   const std::int64_t queued_count = std::ssize(context_.outbox);
   context_.outbox.reserve(queued_count + context_.get_voters().size());
-  needs_round_ = false;
+  needs_round_ = has_unsent_commit_ = false;
   for (auto& [follower, replicator] : followers_.get_replicators()) {
     LogIndex& acknowledged_index = context_.acknowledged_indexes[follower];
     acknowledged_index = std::max(acknowledged_index, std::min(replicator.get_durable_index(),
@@ -189,8 +209,10 @@ void Leader::send_round(bool is_heartbeat) {
   const Duration burst = kBurstRoundCount * std::ssize(context_.get_voters()) * kRequestCost;
   next_round_time_ = std::max(next_round_time_, context_.now - burst) +
                      (1 + std::ssize(context_.outbox) - queued_count) * kRequestCost;
-  if (std::exchange(sent_index_, context_.log.get_last_index()) < context_.log.get_last_index()) {
-    quorum_wait_end_ = context_.now + std::ssize(context_.get_voters()) * kMaxQuorumWaitPerVoter;
+  if (sends_entries) {
+    is_sent_index_on_quorum_ = false;
+    needs_round_ |= round.prompt_writer_count == 0;
+    quorum_wait_end_ = context_.now + context_.get_max_quorum_wait();
   }
   if (is_heartbeat) {
     next_heartbeat_time_ = context_.now + context_.get_heartbeat_interval();

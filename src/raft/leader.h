@@ -49,7 +49,8 @@ class Leader {
   void advance_commit_index();
   void answer_reads();
   void send_round(bool is_heartbeat);
-  MonotonicTime get_round_time() const { return std::max(next_round_time_, quorum_wait_end_); }
+  MonotonicTime get_round_time() const;
+  std::size_t count_prompt_writers() const;
 
   RaftContext& context_;
   FollowerSet followers_;
@@ -62,7 +63,9 @@ class Leader {
   bool needs_read_round_ = false;
   MonotonicTime next_heartbeat_time_;
   MonotonicTime next_round_time_ = MonotonicTime::min();
-  LogIndex sent_index_;  // The last index at the latest round.
+  LogIndex sent_index_;  // The last index of the latest round.
+  bool is_sent_index_on_quorum_ = true;
+  bool has_unsent_commit_ = false;
   MonotonicTime quorum_wait_end_ = MonotonicTime::min();
   // These keep the O(voters) quorum computations from running for each response.
   std::size_t responses_until_commit_check_ = 0;

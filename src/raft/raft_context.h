@@ -35,6 +35,9 @@ struct RaftContext {
 
   // Also the retransmission interval. It does not depend on the round trip: requests are pipelined.
   Duration get_heartbeat_interval() const { return 250ms + std::ssize(get_voters()) * 250us; }
+  Duration get_max_quorum_wait() const {
+    return std::ssize(get_voters()) * options.pacing.quorum_wait_per_voter;
+  }
   Duration get_election_timeout() const {
     return 500ms + 2 * get_heartbeat_interval() + 2 * round_trips.get_estimate() +
            backoff.get_level() * std::ssize(get_voters()) * 2ms;
@@ -56,6 +59,7 @@ struct RaftContext {
   RaftLog log;
   HardState hard_state;  // commit_index and write_sequence are those of the newest batch.
   HardState durable_hard_state;
+  MonotonicTime entry_write_time = MonotonicTime::min();  // New entries wait until then.
   PeerRoundTripEstimator round_trips;
   ElectionBackoff backoff;
   // Numbers requests. It starts at a random value, since a boot id can outlast a daemon.

@@ -7,6 +7,14 @@
 
 namespace qfence {
 
+struct PacingOptions {
+  // New entries wait, at most this long, until a quorum has stored the previous ones. They would
+  // only queue behind the followers' fsyncs, and their round then carries the commit index too.
+  Duration quorum_wait_per_voter = 200us;
+  // Under load, at least this many voters beyond a majority store each round at once.
+  std::size_t min_reserve_writer_count = 6;
+};
+
 struct RaftOptions {
   HostId self;
   std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: boot ids derive from it.
@@ -14,6 +22,7 @@ struct RaftOptions {
   std::size_t max_message_bytes = std::size_t{512} * 1024;
   // Entries kept in memory before the snapshot, for followers that lag slightly.
   std::size_t retained_entry_count = 5000;
+  PacingOptions pacing;
 };
 
 using PayloadPointer = std::shared_ptr<const std::string>;

@@ -34,6 +34,16 @@ tl::unexpected<Error> make_not_leader_error(HostId self) {
 struct RaftNode::Components {
   explicit Components(RaftContext initial_context) : context(std::move(initial_context)) {}
 
+  MonotonicTime get_write_time() const {
+    if (outstanding_hard_state) {
+      return MonotonicTime::max();
+    }
+    if (context.hard_state != context.durable_hard_state) {
+      return context.now;
+    }
+    return context.log.has_unwritten_changes() ? context.entry_write_time : MonotonicTime::max();
+  }
+
   RaftContext context;
   ReadRequester reads{context};
   RoleCoordinator roles{context, reads};
@@ -70,15 +80,17 @@ void RaftNode::handle_persisted(std::uint64_t sequence, MonotonicTime now) {
   }
 }
 
+void RaftNode::end_write_delay() { components_->context.entry_write_time = MonotonicTime::min(); }
+
 RaftOutput RaftNode::take_output(MonotonicTime now) {
   RaftContext& context = components_->context;
   context.now = now;
   components_->roles.run_timers();
   RaftOutput output{.messages = std::exchange(context.outbox, {}),
                     .reads = components_->reads.take_results()};
-  if (!components_->outstanding_hard_state &&
-      (context.log.has_unwritten_changes() || context.hard_state != context.durable_hard_state)) {
+  if (now >= components_->get_write_time()) {
     output.write = make_write_batch(context);
+    end_write_delay();
     components_->outstanding_hard_state = context.hard_state;
   }
   context.log.deliver_committed(output);
@@ -87,8 +99,8 @@ RaftOutput RaftNode::take_output(MonotonicTime now) {
 
 MonotonicTime RaftNode::get_next_wakeup() const {
   const MonotonicTime now = components_->context.now;
-  return std::clamp(components_->roles.get_next_wakeup(), now + kMinWakeupDelay,
-                    now + kMaxWakeupDelay);
+  return std::clamp(std::min(components_->roles.get_next_wakeup(), components_->get_write_time()),
+                    now + kMinWakeupDelay, now + kMaxWakeupDelay);
 }
 
 Result<LogIndex> RaftNode::propose(std::string payload, MonotonicTime now) {

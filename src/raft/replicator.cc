@@ -13,6 +13,8 @@ constexpr std::size_t kMaxRepeatedBytes = std::size_t{32} * 1024;
 constexpr std::size_t kMaxRoundBytes = std::size_t{8} * 1024 * 1024;
 // A follower that lacks at most this much is exempt from kMaxRoundBytes: commits wait for it.
 constexpr std::size_t kMaxExemptBytes = std::size_t{64} * 1024;
+// A follower that leaves this many batches unacknowledged is replaced as a prompt writer.
+constexpr std::size_t kSlowWriterBatchCount = 2;
 
 ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex first_index,
                                                 std::size_t max_bytes) {
@@ -49,7 +51,10 @@ void Replicator::handle_response(const raft_pb::Message& message) {
     handle_new_boot(message.boot_id());
   }
   contact_time_ = context_.now;
-  durable_index_ = std::max(durable_index_, LogIndex(response.durable_index()));
+  if (LogIndex(response.durable_index()) > durable_index_) {
+    durable_index_ = LogIndex(response.durable_index());
+    unanswered_batch_count_ = 0;
+  }
   // A restarted daemon keeps its boot id, but loses the entries that were not durable.
   received_index_ =
       std::max(durable_index_, is_newest ? LogIndex(response.received_index()) : received_index_);
@@ -122,15 +127,37 @@ void Replicator::send_request(ReplicationRound& round) {
       round.sent_bytes < kMaxRoundBytes ||
       (!needs_snapshot() &&
        log.count_bytes(next_index_, log.get_last_index().get_next()) <= kMaxExemptBytes);
-  if (is_within_budget && can_send_data()) {
+  const bool had_write_delay = write_delay_ > 0s;
+  choose_write_delay(round);
+  if (is_within_budget && can_send_data() &&
+      (needs_snapshot() || next_index_ <= round.last_index)) {
+    unanswered_batch_count_ += write_delay_ == 0s ? 1 : 0;
     needs_snapshot() ? send_snapshot_chunk(round) : send_entries(round, next_index_);
   } else if (round.is_heartbeat) {
     send_heartbeat(round);
-  } else if (round.confirms_reads || round.transfer_target == follower_ || lacks_commit_index()) {
+  } else if (round.confirms_reads || round.transfer_target == follower_ || lacks_commit_index() ||
+             (had_write_delay && write_delay_ == 0s)) {
     send_append(round, next_index_);
   }
   if (round.is_heartbeat) {
     next_index_at_heartbeat_ = next_index_;
+  }
+}
+
+// The delay is pseudo-random, so that the postponed writes do not coincide.
+void Replicator::choose_write_delay(ReplicationRound& round) {
+  write_delay_ = {};
+  if (trust_ != DiskTrust::kVerified) {
+    return;
+  }
+  if (round.prompt_writer_count == 0) {
+    QFENCE_PROBE("raft_write_postponed");
+    const Duration min_delay = 2 * context_.get_max_quorum_wait();
+    write_delay_ =
+        min_delay + Duration(scramble_bits(round.number ^ scramble_bits(follower_.get_value())) %
+                             (2 * min_delay.count()));
+  } else if (unanswered_batch_count_ < kSlowWriterBatchCount) {
+    --round.prompt_writer_count;
   }
 }
 
@@ -203,6 +230,7 @@ void Replicator::encode_leader_state(const ReplicationRound& round, raft_pb::Lea
   sent_commit_index_ = context_.log.get_commit_index();
   state.set_commit_index(sent_commit_index_.get_value());
   state.set_has_quorum(round.has_quorum);
+  state.set_write_delay_us(write_delay_ / 1us);
   state.set_round_trip_us(context_.round_trips.get_estimate() / 1us);
   if (recovery_index_.is_set() && trust_ != DiskTrust::kVerified) {
     state.set_recovery_boot_id(*boot_id_);

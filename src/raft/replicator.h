@@ -18,6 +18,9 @@ struct ReplicationRound {
   bool confirms_reads = false;
   bool has_quorum = false;
   HostId transfer_target;
+  LogIndex last_index;  // A follower that has this entry gets no later one.
+  // How many more followers must write at once, before the others may postpone their writes.
+  std::size_t prompt_writer_count = SIZE_MAX;
   std::size_t sent_bytes = 0;                          // Entries and snapshot chunks so far.
   std::map<LogIndex, EncodedEntries> encoded_entries;  // By first index; most followers share one.
   std::map<std::pair<LogIndex, std::size_t>, PayloadPointer> chunks;  // By snapshot and offset.
@@ -65,6 +68,7 @@ class Replicator {
   bool needs_snapshot() const { return window_index_ <= context_.log.get_base_index(); }
   bool can_send_data() const;
   bool lacks_commit_index() const;
+  void choose_write_delay(ReplicationRound& round);
   void send_entries(ReplicationRound& round, LogIndex first_index);
   void send_snapshot_chunk(ReplicationRound& round);
   void send_heartbeat(ReplicationRound& round);
@@ -91,6 +95,9 @@ class Replicator {
   // Responses to rounds up to this one predate the latest rewind or chunk, and cause no resend.
   std::uint64_t superseded_round_ = 0;
   SnapshotTransfer transfer_;
+  Duration write_delay_{};  // That of the latest request.
+  // Batches sent without a write delay since durable_index_ last advanced.
+  std::size_t unanswered_batch_count_ = 0;
 };
 
 }  // namespace qfence

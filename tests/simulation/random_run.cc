@@ -34,10 +34,11 @@ SimulationOptions draw_options(std::uint64_t seed) {
           .lease = random.draw_element<Duration>({3s, 8s, 8s, 8s, 45s}),
           .pauses_on_lease_loss = random.draw_percent(25),
           .uses_aggregated_rounds = random.draw_percent(30),
-          .daemon = {.snapshot_entry_count = random.draw_element<std::size_t>({4, 30, 5000}),
-                     .max_fsync_time = random.draw_element<Duration>({2ms, 20ms, 200ms}),
-                     .rack_relays =
-                         random.draw_percent(50) ? RackRelayOptions{0, 1} : RackRelayOptions()}};
+          .daemon = {
+              .snapshot_entry_count = random.draw_element<std::size_t>({4, 30, 5000}),
+              .max_fsync_time = random.draw_element<Duration>({2ms, 20ms, 200ms}),
+              .rack_relays = random.draw_percent(50) ? RackRelayOptions{0, 1} : RackRelayOptions(),
+              .pacing = random.draw_percent(50) ? PacingOptions{5ms, 0} : PacingOptions()}};
 }
 
 class RandomRun {

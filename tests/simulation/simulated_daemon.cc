@@ -23,9 +23,9 @@ SimulatedDaemon::SimulatedDaemon(Environment& environment, HostId host,
 
 void SimulatedDaemon::start_process() {
   Random& random = environment_.random;
-  node_.emplace(
-      NodeOptions{host_, random.draw_bits(), options_.snapshot_entry_count, options_.rack_relays},
-      disk_, watchdog_.get_mark(), get_now());
+  node_.emplace(NodeOptions{host_, random.draw_bits(), options_.snapshot_entry_count,
+                            options_.rack_relays, options_.pacing},
+                disk_, watchdog_.get_mark(), get_now());
   lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits()}, get_now());
   checked_index_ = {};
   for (SimulatedThread* thread : {&node_thread_, &lease_thread_, &disk_thread_}) {

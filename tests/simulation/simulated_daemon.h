@@ -13,6 +13,7 @@ struct DaemonOptions {
   std::size_t snapshot_entry_count = 5000;
   Duration max_fsync_time = 5ms;
   RackRelayOptions rack_relays;
+  PacingOptions pacing;
 };
 
 // The production Node and LeaseEngine on two threads, and a state disk that loses unsynced writes.

@@ -18,7 +18,8 @@ class RandomFaultRun {
                  .seed = seed,
                  .compaction_interval = seed % 2 == 0 ? 7U : 1000U,
                  .node = {.max_message_bytes = seed % 5 == 0 ? 40U : 4000U,
-                          .retained_entry_count = seed % 4}},
+                          .retained_entry_count = seed % 4,
+                          .pacing = seed % 7 < 3 ? PacingOptions{10ms, 0} : PacingOptions()}},
         cluster_(options_),
         hosts_(cluster_.list_voters()) {}
 
