@@ -34,7 +34,9 @@ struct RaftContext {
   QuorumTally make_tally() const { return {get_voters().size(), accepts_bare_majority()}; }
 
   // Also the retransmission interval. It does not depend on the round trip: requests are pipelined.
-  Duration get_heartbeat_interval() const { return 250ms + std::ssize(get_voters()) * 250us; }
+  Duration get_heartbeat_interval() const {
+    return std::min(250ms + std::ssize(get_voters()) * 1ms, 750ms);
+  }
   Duration get_max_quorum_wait() const {
     return std::ssize(get_voters()) * options.pacing.quorum_wait_per_voter;
   }
