@@ -78,6 +78,55 @@ rose from 121 to 146 of 160, and the higher classes gained 4 VMs. The remaining 
 bound fell because three more large VMs of the third class run. Among the tuning seeds, 1 to 4 gave 533/536 with both
 resources 97% full (before the last change), so cells near the limit depend on the seeds.
 
+## Filling each host exactly
+
+**Problem.** On seeds 1 to 60, with both resources 99% full and irregular sizes, the lowest class got 5,125 of a bound of
+5,217, in 13 ms on average (maximum 31). The loss had two parts: stranded capacity, and holes smaller than any VM on hosts
+that hold only two or three large ones. No shift or swap closes such a hole. 100 times the budget reached only 5,170.
+
+The replacement places the large VMs first, and then solves a knapsack problem for each host. Times in this section are
+CPU times on a heavily loaded machine.
+
+| design | VMs short of the bound |
+|---|---|
+| **Seeds 1 to 60.** Best fit and the overload search | 92 |
+| One knapsack for each host, with the constraints reweighted after each host; the best of 16 settings | 213 |
+| Sharper weights (the fourth power of the slack, not the second); the best of 18 settings | 88 |
+| The overload search inserts the leftovers; the best of 20 settings | 69 |
+| A quota for each size and host, so that the last hosts have a choice of sizes; the best of 12, and dropped | 81 |
+| **Seeds 1 to 120.** Instead, empty and refill a few hosts at a time, and rearrange the large VMs under a barrier function | 297 |
+| A barrier that is 20 times softer for the large VMs | 36 |
+| Final: large VMs by best fit, a second selection, and no multiplicative weights | 17 of 10,954 |
+
+- We expected reweighting after each host to be best. But once the memory-rich hosts are full, every higher ratio has no
+  slack, waste in those constraints is unavoidable, and the search accepts real waste along with it.
+- Taking the largest VMs first leaves only VMs of 2 GiB for the last hosts. The repair cures that; the quota did not.
+- Large VMs need the soft barrier because a few of them can make a slack constraint binding: in one fleet the binding ratio
+  moved from 4 to 2.5 GiB for each vCPU, and 20 VMs were lost.
+- A large VM that is selected but fits nowhere leaves its capacity unplanned. Selecting again without it cut the gap at 97%
+  full from 24 to 5.
+- With sizes in powers of two, the prototype was worse than the old search (a gap of 81 against 52), because the relaxation counted
+  memory that no VM can use. Free capacity is now rounded down to the sizes' greatest common divisor.
+- Skipping an insertion when the hosts' remaining value is too small was wrong, since a rearrangement recovers stranded
+  value. The valid test subtracts the admitted VMs' values from the initial ones.
+- A fallback to best fit after a bad filling changed 1 of 240 fleets at 105% and 115% full for the better, so we left it out.
+
+Seeds 50001 to 50050 were not used for tuning. With the same fleets and the same bound, both resources scarce:
+
+| sizes, full | before | after |
+|---|---|---|
+| irregular, 97% | 6,992/7,008, and one VM of the third class short | 6,945/6,947 |
+| irregular, 99% | 3,761/3,801 | 3,796/3,801 |
+| powers of two, 99% | 4,225/4,258 | 4,230/4,258 |
+
+**Is the bound tight?** For irregular sizes, yes: with 33 times the budget the filling came within 9 of 10,954. For powers
+of two it was not, because CBC's cuts missed some unusable remainders. After rounding the hosts' memory down in the integer
+program, the bound of seeds 1 to 120 fell from 11,171 to 11,131, against 11,127 placed.
+
+**Where it is not better.** At 115% full with irregular sizes it beats the old search on 44 of 80 fleets and loses on 11,
+once by 22 VMs of the second class. With memory sizes that are arbitrary numbers of MiB and one resource 99% full, it wins on
+2 of 30 fleets and loses on 5, by one or two VMs. Commit f79cca3 has the old search.
+
 ## Fences that arrive one by one
 
 A rack's leases expire at different times. The planner packs the VMs of silent and revoked hosts together with the

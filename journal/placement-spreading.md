@@ -58,3 +58,29 @@ small VM until it is full, and then the next one does. A host launches 8 VMs at 
 the recovery. A fixed set of protected hosts keeps most of the gain and halves the worst start count.
 
 The parameters were chosen on seeds 1 to 18. The result table uses other seeds.
+
+## Matching new VMs to hosts
+
+Once the recovery was nearly optimal, its dumps showed the larger loss: memory-rich hosts with 400 GiB and 2 vCPUs free
+before the failure. The comparison with a solver cannot see that, because both start from the same state.
+
+A VM's first placement now also counts the capacity that it strands. The value function comes from the relaxation, with
+the cluster's present VMs scaled up until they fill the hosts. Means over seeds 1 to 16 (1 to 24 in the first row), with
+both resources 99% full:
+
+| stranding cost | queued, irregular sizes | queued, powers of two | most VMs on a host at 60% full |
+|---|---|---|---|
+| none | 99 | 98 | 64 |
+| 10 times the stranded share | 9 | 60 | 77 |
+| **that, at most 0.15** | 16 | 43 | 76 |
+| that, at most 0.3 | 20 | 75 | 76 |
+| 30 times, scaled by the cluster's load to the fourth power | 35 | 62 | 66 |
+
+The cap bounds the imbalance of a lightly loaded cluster. Identical hosts queued nothing either way, so they skip the
+cost. On the result table's seeds, the planner's queue at 99% fell from 9.9 to 3.7, and its fullest host has 76 VMs.
+
+## Time at 40,000 VMs
+
+A recovery at 90% full spent 68% of its time in spreading. The scan stopped after 16 hosts without a penalty, so it visited
+all 750 once only reserved capacity was left. It now remembers the lowest penalty of the previous VM of that size. That
+alone cut the plan from 50 to 18 ms (best of five runs, mean of four fleets).
