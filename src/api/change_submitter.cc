@@ -14,6 +14,7 @@ using cluster_pb::Command;
 // A cached headroom of up to this age may exempt a request for one VM from the warning check.
 // Requests refresh it at half this age, so under steady load none waits for it.
 constexpr Duration kMaxHeadroomAge = 10s;
+constexpr int kLargeInventoryVmCount = 1000;
 
 Status validate_idempotency_key(const std::string& key) {
   if (sanitize_text(key, kMaxIdempotencyKeyBytes) != key) {
@@ -118,6 +119,10 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
     complete_step(change, status);
   } else if (change->receipt.is_dry_run) {
     simulate_change(change);
+  } else if (change->request.command.apply_vms().vms_size() >= kLargeInventoryVmCount &&
+             context_.analyzer.get_pending_count() <= 1) {
+    // Each of the two steps takes several times the memory of the new VMs.
+    run_check(change, [this, change] { commit_change(change); });
   } else {
     start_check_if_needed(change, *state);
     commit_change(change);
@@ -141,14 +146,19 @@ void ChangeSubmitter::start_check_if_needed(const ChangePointer& change,
     return;
   }
   ++change->pending_step_count;
-  context_.analyzer.run_analysis([this, change, view = context_.make_view(false)] {
-    return [this, change,
-            warnings = list_request_warnings(view.get_state(), view.get_health(),
-                                             change->request.command)] {
-      change->add_warnings(warnings);
-      complete_step(change, {});
-    };
-  });
+  run_check(change, [this, change] { complete_step(change, {}); });
+}
+
+void ChangeSubmitter::run_check(const ChangePointer& change, Task done) {
+  context_.analyzer.run_analysis(
+      [change, done = std::move(done), view = context_.make_view(false)] {
+        return [change, done,
+                warnings = list_request_warnings(view.get_state(), view.get_health(),
+                                                 change->request.command)] {
+          change->add_warnings(warnings);
+          done();
+        };
+      });
 }
 
 // Load that began with this request shows only once it is committed. The refresh follows the check,

@@ -167,11 +167,10 @@ ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry) 
   return result;
 }
 
-ApplyResult ClusterState::apply_speculatively(const Command& command,
-                                              std::int64_t cluster_time_ms) {
+ApplyResult ClusterState::apply_speculatively(Command command, std::int64_t cluster_time_ms) {
   cluster_pb::Entry entry;
   entry.set_cluster_time_ms(cluster_time_ms);
-  *entry.add_commands() = command;
+  *entry.add_commands() = std::move(command);
   return apply(data_.revision.get_next(), entry);
 }
 

@@ -56,7 +56,7 @@ class ClusterState {
   // Accepts any content of `entry`. A dry run is apply() on a copy.
   ApplyResult apply(LogIndex index, const cluster_pb::Entry& entry);
   // Applies an entry that holds only `command`, at the next revision. For use on a copy.
-  ApplyResult apply_speculatively(const cluster_pb::Command& command, std::int64_t cluster_time_ms);
+  ApplyResult apply_speculatively(cluster_pb::Command command, std::int64_t cluster_time_ms);
 
   // Equal states give equal bytes.
   std::string encode_snapshot() const;

@@ -55,7 +55,8 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
 }
 
 Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& command) {
-  const NameSet selectors = collect_selectors(state);
+  const bool has_selectors = std::ranges::any_of(command.vms(), &VmSpec::initial_hosts_size);
+  const NameSet selectors = has_selectors ? collect_selectors(state) : NameSet();
   const std::uint64_t last_vm_id = state.get_data().last_vm_id.get_value() + command.vms_size();
   QFENCE_RETURN_IF_ERROR(validate_range("number of VMs ever added", last_vm_id, 0, kMaxId));
   NameSet names;
@@ -137,6 +138,7 @@ Status create_vm(Transaction& transaction, const VmSpec& spec) {
 }
 
 Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  transaction.get_result().events.reserve(command.vms_size());
   for (const VmSpec& spec : command.vms()) {
     const Vm* existing = transaction.get_state().find_vm(spec.name());
     QFENCE_RETURN_IF_ERROR(check_disk_claims(transaction.get_state(),

@@ -43,11 +43,12 @@ std::optional<Outcome> predict_outcome(const ClusterState& state, const HostHeal
     return std::nullopt;
   }
   Outcome outcome{state, state};
-  ApplyResult result = outcome.after.apply_speculatively(command, state.get_cluster_time_ms());
+  ApplyResult result =
+      outcome.after.apply_speculatively(std::move(command), state.get_cluster_time_ms());
   if (result.events.empty() && result.changed_vms.empty()) {
     return std::nullopt;
   }
-  outcome.changed_vms = std::move(result.changed_vms);
+  outcome.changed_vms = std::exchange(result, {}).changed_vms;  // Also frees the events.
   settle_placements(outcome.before, health);
   settle_placements(outcome.after, health);
   return outcome;

@@ -204,6 +204,23 @@ TEST(ApiAdmissionTest, EveryAddedVmThatFitsNoHostGetsAWarning) {
   }
 }
 
+TEST(ApiAdmissionTest, LargeInventoryIsCheckedBeforeItsCommit) {
+  ApiHarness api;
+  Json inventory;
+  for (int index = 0; index < 1000; ++index) {
+    inventory["vms"].push_back(
+        {{"name", fmt::format("new-{}", index)}, {"memory_mib", 1024}, {"vcpus", 1}});
+  }
+  api.is_background_paused = true;
+  const auto response = api.start_request("POST /v1/vms/apply", inventory.dump());
+  EXPECT_EQ(api.backend.model.get_state().find_vm("new-0"), nullptr);
+
+  api.is_background_paused = false;
+  api.advance_time({});
+  EXPECT_NE(api.backend.model.get_state().find_vm("new-0"), nullptr);
+  EXPECT_THAT(response->value().body, HasSubstr("stays queued"));
+}
+
 TEST(ApiAdmissionTest, FrequentRequestsCauseFewAnalyses) {
   // At 1,000 requests/s the checks stop. At 100 requests/s their CPU time is limited.
   for (const auto& [interval, cost] : {std::pair(1ms, 0ms), std::pair(10ms, 20ms)}) {
