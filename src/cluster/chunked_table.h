@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/cache_lines.h"
 #include "cluster/copy_on_write.h"
 
 namespace qfence {
@@ -61,10 +62,17 @@ class ChunkedTable {
     if (index / kBranchSpan >= root_->size()) {
       return nullptr;
     }
-    const Branch& branch = *(*root_)[index / kBranchSpan];
-    const std::optional<Value>& slot =
-        (*branch[index / kLeafSize % kBranchSize])[index % kLeafSize];
+    const std::optional<Value>& slot = get_leaf(index)[index % kLeafSize];
     return slot ? &*slot : nullptr;
+  }
+
+  // Unlike find(), it does not wait for the value's memory.
+  void prefetch_value(std::size_t index) const {
+    if (index < end_index_) {
+      const Leaf& leaf = get_leaf(index);
+      prefetch_bytes(&leaf, 0);  // Usually the cache line of its reference count.
+      prefetch_bytes(&leaf[index % kLeafSize], sizeof(Value));
+    }
   }
 
   // Inserts Value{} if `index` is absent.
@@ -96,6 +104,10 @@ class ChunkedTable {
   static constexpr std::size_t kBranchSpan = kLeafSize * kBranchSize;
   using Leaf = std::array<std::optional<Value>, kLeafSize>;
   using Branch = std::array<CopyOnWrite<Leaf>, kBranchSize>;
+
+  const Leaf& get_leaf(std::size_t index) const {
+    return *(*(*root_)[index / kBranchSpan])[index / kLeafSize % kBranchSize];
+  }
 
   CopyOnWrite<Leaf>& get_mutable_leaf(std::size_t index) {
     auto& branches = root_.get_mutable();

@@ -3,50 +3,25 @@
 namespace qfence {
 namespace {
 
-constexpr std::size_t kCacheLineBytes = 64;
-
-void prefetch_bytes(const void* address, std::size_t byte_count) {
-  const char* bytes = static_cast<const char*>(address);
-  for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset);
-  }
-  __builtin_prefetch(bytes + byte_count);
-  // GCC deletes calls to a function whose only effects are prefetches.
-  asm volatile("");
-}
-
+// Omits the indexes that have no record.
 template <typename Record>
-void prefetch_and_collect(const Record* record, std::vector<const Record*>& records) {
-  if (record != nullptr) {
-    prefetch_bytes(record, sizeof(Record));
-    records.push_back(record);
+std::vector<const Record*> load_records(const ChunkedTable<Record>& table,
+                                        const std::vector<std::size_t>& indexes) {
+  for (const std::size_t index : indexes) {
+    table.prefetch_value(index);
   }
-}
-
-}  // namespace
-
-// Each loop follows one more level of pointers, and its iterations are independent.
-void prefetch_records(const ClusterState& state,
-                      std::span<const cluster_pb::Command* const> commands) {
-  std::vector<const Host*> hosts;
-  std::vector<const Vm*> vms;
-  hosts.reserve(commands.size());
-  vms.reserve(commands.size());
-  const auto add_records = [&](const auto& command) {
-    prefetch_and_collect(state.find_host(HostId(command.host())), hosts);
-    prefetch_and_collect(state.find_vm(VmId(command.vm())), vms);
-  };
-  for (const cluster_pb::Command* command : commands) {
-    if (command->has_plan_action()) {
-      add_records(command->plan_action());
-    } else if (command->has_report_instance()) {
-      add_records(command->report_instance());
-    } else if (command->has_fenced()) {
-      for (const VmId id : state.get_vm_ids(HostId(command->fenced().host()))) {
-        prefetch_and_collect(state.find_vm(id), vms);
-      }
+  std::vector<const Record*> records;
+  records.reserve(indexes.size());
+  for (const std::size_t index : indexes) {
+    if (const Record* record = table.find(index)) {
+      records.push_back(record);
     }
   }
+  return records;
+}
+
+// Each loop follows one more level of pointers, and its iterations are independent.
+void prefetch_members(const std::vector<const Host*>& hosts, const std::vector<const Vm*>& vms) {
   for (const Host* host : hosts) {
     prefetch_bytes(host->spec.get(), sizeof(*host->spec));
     __builtin_prefetch(&*host->vm_ids);
@@ -62,6 +37,32 @@ void prefetch_records(const ClusterState& state,
   for (const Vm* vm : vms) {
     prefetch_bytes(&vm->get_name(), sizeof(std::string));
   }
+}
+
+}  // namespace
+
+void prefetch_records(const ClusterState& state,
+                      std::span<const cluster_pb::Command* const> commands) {
+  std::vector<std::size_t> host_indexes;
+  std::vector<std::size_t> vm_indexes;
+  host_indexes.reserve(commands.size());
+  vm_indexes.reserve(commands.size());
+  const auto add_indexes = [&](const auto& command) {
+    host_indexes.push_back(command.host());
+    vm_indexes.push_back(command.vm());
+  };
+  for (const cluster_pb::Command* command : commands) {
+    if (command->has_plan_action()) {
+      add_indexes(command->plan_action());
+    } else if (command->has_report_instance()) {
+      add_indexes(command->report_instance());
+    } else if (command->has_fenced()) {
+      std::ranges::transform(state.get_vm_ids(HostId(command->fenced().host())),
+                             std::back_inserter(vm_indexes), &VmId::get_value);
+    }
+  }
+  prefetch_members(load_records(state.get_hosts(), host_indexes),
+                   load_records(state.get_vms(), vm_indexes));
 }
 
 }  // namespace qfence

@@ -42,10 +42,9 @@ void HostAgent::handle_storage_health(bool is_reachable) {
 }
 
 void HostAgent::handle_applied_entry(const ClusterState& state, const ApplyResult& result) {
+  const std::vector<VmId>& local_vms = state.get_vm_ids(self_);
   const auto is_local = [&](VmId id) {
-    const Vm* vm = state.find_vm(id);
-    return (vm != nullptr && (vm->host == self_ || vm->target_host == self_)) ||
-           vm_agent_.has_instance(id);
+    return std::ranges::binary_search(local_vms, id) || vm_agent_.has_instance(id);
   };
   if (result.have_settings_changed || result.has_membership_changed ||
       std::ranges::binary_search(result.changed_hosts, self_) ||
