@@ -25,6 +25,40 @@ The first version kept its six candidates until the configuration changed. After
 
 The CPU figures are single runs on a shared, loaded machine. A false fence costs more than a fraction of a core, so all-to-all is the default while its cost stays near 1%: up to 100 voters.
 
-## Left open
+## The collectors' load
 
-A collector's load grows with the cluster: 2.2% of a core at 250 hosts and the default lease, and four times the datagrams at 1,000. Rotating the role would level it, but all hosts would have to switch at about the same time, or two sets of collectors would run. It was not built.
+With two fixed collectors, 1,000 hosts and an 8 s lease, each collector's lease thread used 22% of a core. The leader's used 9%, because every host also sent it its health. Three quarters of that was the kernel and a tenth the cryptography, about 13 us for each datagram, so only fewer datagrams could help.
+
+| Option | Network crossings | Datagrams of the busiest host in a round | Result |
+|---|---|---|---|
+| Two levels, with a collector in each rack | 6 | about 260 | Rejected on paper: 1.5 s of delay takes 9 s of the 7 s of slack. |
+| An 8 by 8 grid of collectors, by holders and voters | 4 | about 530 | Rejected on paper: it quadruples the traffic of every other host. |
+| One collector, the next of 64 in each round | 4 | 66 on average | Chosen. |
+
+Rotation needs hosts that agree on the round. Each datagram carries the reading of a shared schedule, and a host adopts any later one. A delayed datagram is never later, so congestion cannot disturb it. One collector suffices: a renewal no longer waits a round for its collector, which pays for the round that a dead collector costs.
+
+| Lease thread, median / busiest host | Before | After |
+|---|---|---|
+| 1,000 hosts, 8 s lease, aggregated | 0.34% / 21.9% | 0.23% / 0.64% |
+| 80 hosts, 8 s lease, all-to-all: the schedule, and reading a burst once a millisecond | 0.43% / 0.72%, 94 wakeups/s | 0.30% / 0.42%, 26 wakeups/s |
+| 80 hosts, 45 s lease: in addition, surplus voters are now omitted at this lease too | 0.32% / 0.38% | 0.18% / 0.25% |
+
+These are single runs, at a load average of 400 to 1,000 before and 50 to 350 after. The threshold stays at 100 voters, now for a cost of 0.3%. A cluster of 16 hosts that mixed this version with the previous one passed a blackout and a rack's crash in both modes.
+
+## The delay of the fence
+
+A voter counted its grant from the round, up to 250 ms after the holder's send time. Letting the holder add that wait to its deadline would have improved the benchmark's figure and no VM's downtime. Instead the round states the wait, and the voter deducts it. One value for each host would double the round, so it states only that of the newest renewal; on the shared schedule, the renewals of a round are about equally old.
+
+The time that a report waits in the leader's socket is added to its expiries, so voters now repeat their reports at different phases. That change was not measured alone.
+
+| | Before | After, on a loaded machine |
+|---|---|---|
+| 250 hosts, overhead from the last renewal (with faster commits and launches too) | 1.04 s | 0.58 and 0.59 s |
+| 250 hosts, fence margin and proof | not recorded | 500 and 512 ms |
+| 1,000 hosts, fence margin and proof | 731 ms | 544 ms |
+
+The rest is probably the collector's 1,000 sends. A fault between a round and its tallies still leaves grants that outlast the deadline by one round. No voter can know that the tally was lost.
+
+## The end of a blackout
+
+On a loaded machine, a 6 s blackout of 1,000 hosts fenced three of them. Every retry went to six collectors and four probes, and the first renewals took up to 0.6 s. Dropping the probes and half the collectors for the last 2 s of slack was wrong: a model review showed that a host could then no longer bypass collectors that did not return. Probes now stop only when they could not lead to a bypass in time, and three collectors are used only while the host hears nobody.

@@ -32,3 +32,13 @@ The first membership model had 22 million states and took 67 s and 2.7 GB. Commi
 
 - After the fence of a host that heard only its own rack, 26 of 78 VMs stayed in `starting`. The cause was inferred from the code, not from that run's logs: such a host rejoins through a relay and, being empty, receives recovered VMs that it has no lease to start. Renewals now say whether their sender reaches a majority, and the planner skips those that do not.
 - The holder used the watchdog's initial 5 s stop budget for its first lease, so healthy hosts showed a near miss for two minutes. Reading that code showed a worse fault: after a change from 45 s to 3 s, the old budget would stop the VMs before any new deadline passed the old one. The watchdog now adopts a smaller budget at once.
+
+## A join over a slow link
+
+The promise campaign revoked a rebooted host that learned of its join after 8.5 s, under 1.2 s of delay and 10% loss. Its allowance of 1.25 leases shrinks with the lease, but the log's delivery time does not. A longer allowance for everyone would delay the fence of a host that dies right after it joins. The host therefore announces its join token, and then that it awaits its first lease, and the leader waits while that host also reaches a majority. The token distinguishes it from a host that has rebooted again.
+
+The first version failed its own test with aggregated rounds: the voters' retractions arrived after the leader's wait had ended. The wait now includes one round trip.
+
+## Silence after a start
+
+A restarted daemon built its first report before it had replayed its log, when no host seemed to have joined, and so listed all of them as silent for one renewal interval. The status, the planner and the guard of `confirm-off` all read that flag. Silence now counts from the daemon's start at the earliest, and the return of a silent host is reported within 50 ms.

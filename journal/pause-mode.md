@@ -24,3 +24,19 @@ on if the VMs' disks are on the block service in `enforce` mode.
 
 We freeze with a signal rather than through libvirt, because libvirtd may hang, and rather than with the
 cgroup freezer, which needs privileges that the lab does not have.
+
+## A host that can only send
+
+A frozen host kept requesting grants until it was revoked, so its fence took two leases: about 91 s at
+the default lease. That met P3, but left 29 s for a guest's boot.
+
+| option | fence at the default lease | result |
+|---|---|---|
+| The frozen host announces a final deadline | 45.5 s | Unsafe, since it may resume: `final_deadline_while_frozen` in `spec/pause.pml`. |
+| It releases the grants that it never received | 45.5 s | Not built. A voter must order the release against later renewals, and rounds carry no sequence number for each host. |
+| It stops requesting grants after hearing no majority for half of its usable lease | 65.5 s | Chosen. It changes no safety rule. |
+
+Stopping any earlier would lower the tolerated delay, because a host cannot tell a delay from a cut
+until the first datagram arrives. Even so it has a price, which a model review found: after a blackout
+of 60% of the tolerated length and then a round trip of the other 40%, nearly every host freezes
+briefly, and none did before. The times are calculated; a test in virtual time bounds the last.

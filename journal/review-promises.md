@@ -65,7 +65,8 @@ The local runs are `./run promises campaign --seed 2`, under Zipf load.
 
 - **A join under loss can be revoked.** A rebooted host with 1.2 s of delay and 10% loss learned its new
   incarnation after 8.5 s, and was revoked just before its first lease. It ran no VM, and joined again.
-  The checker reports this as `no-cascade`, and was left as strict.
+  The checker reports this as `no-cascade`, and was left as strict. It has since been
+  [fixed](lease-protocol.md#a-join-over-a-slow-link).
 - **Storage reports under delay.** In the 1,000-host run, 1 s of delay on six machines made seven hosts
   of the leader's machine report lost storage, and 254 running VMs were moved. The one host that was
   sampled kept writing. The delay probably also reached the storage probe; this was not confirmed.

@@ -8,6 +8,7 @@ namespace qfence {
 namespace {
 
 constexpr std::ptrdiff_t kMinimumSampleCount = 16;
+constexpr int kTallyTimeoutInRounds = 4;
 
 }  // namespace
 
@@ -31,16 +32,21 @@ void ReachabilityProbe::record_answer(HostId voter, MonotonicTime send_time, Mon
   }
 }
 
+bool ReachabilityProbe::may_conclude_within(Duration duration) const {
+  return duration > kTallyTimeoutInRounds * context_.timers.round_interval ||
+         std::ranges::any_of(samples_, &Sample::is_answered);
+}
+
 bool ReachabilityProbe::suggests_direct_renewal(MonotonicTime now) const {
   // Probes before the first answered one fell into an outage; those after the last are in transit.
-  const auto is_answered = [](const Sample& sample) { return sample.round_trip.has_value(); };
+  const auto is_answered = std::mem_fn(&Sample::is_answered);
   const auto first = std::find_if(samples_.begin(), samples_.end(), is_answered);
   const auto end = std::find_if(samples_.rbegin(), samples_.rend(), is_answered).base();
   if (end - first < kMinimumSampleCount) {
     return false;
   }
   const Duration tally_timeout =
-      *std::prev(end)->round_trip * 5 / 2 + 4 * context_.timers.round_interval;
+      *std::prev(end)->round_trip * 5 / 2 + kTallyTimeoutInRounds * context_.timers.round_interval;
   // The threshold is 40%, so that sampling error does not exclude a bare majority.
   return now - first->send_time > tally_timeout &&
          std::count_if(first, end, is_answered) * 5 >= (end - first) * 2;

@@ -182,19 +182,15 @@ std::vector<HostId> RenewalSender::omit_surplus_voters(MonotonicTime now) {
 std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram datagram,
                                                            MonotonicTime now) {
   const bool is_overdue = now >= get_overdue_time();
-  // All hosts retry fastest just before a long blackout ends. Each of those retries goes to fewer
-  // hosts, so that the first rounds after it are not delayed by redundant ones.
-  const bool is_expiring = holder_.get_slack(now) && choose_interval(now) < get_regular_interval();
-  std::vector<HostId> direct_recipients = select_direct_recipients(is_overdue, now);
-  if (is_overdue && !is_expiring && !bypasses_collectors_) {
-    std::ranges::copy(probe_.select_voters(now), std::back_inserter(direct_recipients));
-  }
-  context_.send_datagram(std::move(direct_recipients), datagram);
+  context_.send_datagram(select_direct_recipients(is_overdue, now), datagram);
 
+  // All hosts retry fastest just before a long blackout ends. Those retries go to fewer collectors,
+  // so that the first rounds after it are not delayed by redundant ones.
+  const bool is_expiring = holder_.get_slack(now) && choose_interval(now) < get_regular_interval();
+  const bool has_heard_peer = std::exchange(has_heard_peer_, false);
+  const std::size_t count = kMaxCollectorsPerRenewal / (is_expiring && !has_heard_peer ? 2 : 1);
   std::vector<HostId> collectors =
-      is_overdue
-          ? collectors_.list_candidates(kMaxCollectorsPerRenewal / (is_expiring ? 2 : 1), now)
-          : collectors_.select_collectors(now);
+      is_overdue ? collectors_.list_candidates(count, now) : collectors_.select_collectors(now);
   datagram.mutable_renewal()->set_is_for_collector(true);
   datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) || is_expiring);
   context_.send_datagram(collectors, std::move(datagram));
@@ -213,8 +209,12 @@ std::vector<HostId> RenewalSender::select_direct_recipients(bool is_overdue, Mon
     QFENCE_PROBE("lease_collectors_bypassed");
     return context_.all_voters;
   }
+  std::vector<HostId> recipients;
+  if (is_overdue && probe_.may_conclude_within(holder_.get_slack(now).value_or(Duration::max()))) {
+    recipients = probe_.select_voters(now);
+  }
   // This host needs its own health for its status. The leader normally gets it from a collector.
-  std::vector<HostId> recipients{context_.options.self};
+  recipients.push_back(context_.options.self);
   if (context_.view->leader.is_set() &&
       now - leader_send_time_ >= context_.timers.renewal_interval) {
     leader_send_time_ = now;

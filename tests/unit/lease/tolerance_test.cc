@@ -180,7 +180,7 @@ TEST_P(LeaseToleranceTest, FencesFrozenSendOnlyHostWithinOneAndAHalfLeases) {
   EXPECT_EQ(paused.find_disturbed_hosts(), HostSet{kVictim});
 }
 
-TEST_P(LeaseToleranceTest, PauseModeToleratesTheSameBlackoutAndDelay) {
+TEST_P(LeaseToleranceTest, PauseModeToleratesBlackoutAndDelaySeparately) {
   LeaseClusterOptions options = get_options();
   options.pauses_on_lease_loss = true;
   LeaseCluster paused(options);
@@ -317,6 +317,14 @@ TEST_F(AggregatedRoundsTest, SurvivorsRenewDirectlyAfterLossOfEveryCandidate) {
   cluster.advance_time(12s);
   EXPECT_EQ(cluster.find_disturbed_hosts(), candidates);
   EXPECT_LT(measure_datagram_rate(2s), 80U) << "other hosts replace the fenced candidates";
+}
+
+TEST_F(AggregatedRoundsTest, SurvivorsRenewDirectlyIfNoCandidateReturnsFromBlackout) {
+  cluster.black_out_hosts(cluster.get_all_hosts());
+  cluster.advance_time(5s);
+  cluster.black_out_hosts(candidates);
+  cluster.advance_time(4s);
+  EXPECT_EQ(cluster.find_disturbed_hosts(), candidates);
 }
 
 TEST_F(AggregatedRoundsTest, HostWithBareMajorityAndNoCollectorKeepsItsLease) {
