@@ -1,0 +1,32 @@
+# Committing a fence at the end of its margin
+
+**Problem.** After the fence margin the leader planned, sent the placements, waited for a majority of fsyncs and sent the
+commit index. That took 26 to 42 ms of a budget of about 80 ms at 80 hosts, and 150 to 250 ms at 1,000. Yet the end of
+the margin is known a second in advance.
+
+| Option | Verdict |
+|---|---|
+| Commit `Fenced` early, and let each destination wait out the rest of the margin | Rejected. `Fenced` also admits a rejoin, resumes a migration and frees a disk name, so each of them would need the wait. |
+| Commit early, and let each host delay the apply | Rejected. It saves the last message, but safety would depend on every host's estimate of the leader's clock, also across restarts. |
+| Replicate early, and delay the commit | Chosen. Followers are unchanged, and "committed after the margin" stays literally true. |
+
+The entry is stamped with the future time, so the I/O drain time and back-offs still count from the end of the margin.
+A new leader would continue the cluster time from that stamp and commit at once; `commit_delay_ms` lets it continue
+from the time of the append instead.
+
+`eb6144e` against `8c23f49`, alternately, 80 hosts on an otherwise idle machine:
+
+| | before | after |
+|---|---|---|
+| Commit stage, p99, ms | 41, 31, 26, 42 | 8, 8, 8, 8 |
+| End of the margin to the last VM, ms | 85, 70, 68, 90 | 56, 64, 60, 66 |
+
+The total gains less than the stage, because the launches now start closer together and share the cores. Most of the
+remaining 8 ms is deliberate: fences within 7 ms of each other share one entry and one plan.
+
+**Cost.** Operator requests wait behind a delayed entry: 135 ms at 80 hosts and 500 ms at 1,000, once for each failure.
+That is why the lead time grows with the cluster instead of always being the whole margin.
+
+The simulator checked only that a fence follows the deadline, which an ignored delay would still satisfy. It now requires
+the margin less the clock drift. Our first limit, 440 ms, failed 8 of 3,000 seeds because we had miscalculated it: two
+clocks drift 90 ms apart in a 45 s lease.
