@@ -47,12 +47,7 @@ machine was heavily loaded.
 
 At 81 voters a log format of our own would gain nothing. At 1,000 voters on one disk the fsyncs, not the leader, set the
 request latency, and SQLite costs 1.6 to 3 times the floor. Real hosts each have a disk, so we kept SQLite.
-
-## Not built: relaying through racks
-
-The leader sends 78 MiB/s at 1,000 voters and 500/s, and 1 GiB when 250 hosts need a 4 MiB snapshot (0.65 s, 271 ms busy).
-A 10 Gbit/s link carries both. At 1 Gbit/s, or at 10,000 voters, the leader's link is the first limit, and a relay in each
-rack is the remedy.
+That conclusion looked at medians only; `commit-latency.md` reverses it.
 
 ## A bug in the flow control
 

@@ -87,7 +87,7 @@ void measure_rounds(std::string_view name, WriterFactory make_writer, const Opti
     barrier.arrive_and_wait();
     barrier.arrive_and_wait();
     std::ranges::sort(end_times);
-    duration_ms = (end_times[options.store_count / 2] - round_start_time) / 1.0ms;
+    duration_ms = 1000 * to_seconds(end_times[options.store_count / 2] - round_start_time);
   }
   const Duration cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_time;
   std::ranges::sort(majority_ms);
