@@ -284,6 +284,9 @@ bool Node::is_synchronized() const {
 }
 
 bool Node::is_host_shutdown_complete() const {
+  if (!agent_.is_shutting_down()) {
+    return false;
+  }
   const Host* self = state_.find_host(options_.self);
   const bool has_left = self == nullptr || self->state != HostState::kOnline ||
                         agent_.get_watchdog_status().phase == WatchdogPhase::kUnbound ||
@@ -292,7 +295,7 @@ bool Node::is_host_shutdown_complete() const {
     return host.id != options_.self && host.state == HostState::kOnline && !host.is_leaving &&
            !host.spec->is_witness();
   });
-  return agent_.is_shutting_down() && has_left && !(raft_.is_leader() && has_successor);
+  return has_left && !(raft_.is_leader() && has_successor);
 }
 
 MonotonicTime Node::get_next_wakeup() const {

@@ -15,7 +15,8 @@ constexpr std::size_t kMaxGroupSize = 48;  // A larger rack has several relays.
 constexpr Duration kRelayTimeout = 2s;
 // A follower that returns catches up through its relay before a probe could confirm that path.
 constexpr Duration kTrialDuration = 1500ms;
-constexpr std::size_t kMinTrialPayloadBytes = 1024;
+constexpr std::size_t kMinLargePayloadBytes = 1024;
+constexpr Duration kMaxOverloadDelay = 2s;
 // A direct path gets a stream only after this time, because 1,000 handshakes would overload a
 // leader whose paths failed from overload.
 constexpr Duration kStreamDelay = 5s;
@@ -26,6 +27,7 @@ constexpr Duration kMaxHoldDown = 15s;
 void RackPaths::group_followers(const ClusterState& state, MonotonicTime now) {
   std::unordered_map<HostId, Path> previous_paths = std::exchange(paths_, {});
   groups_.clear();
+  direct_count_ = 0;
   if (state.get_hosts().size() < options_.min_voter_count) {
     return;
   }
@@ -52,7 +54,7 @@ void RackPaths::group_followers(const ClusterState& state, MonotonicTime now) {
 void RackPaths::add_group(std::vector<HostId> members,
                           std::unordered_map<HostId, Path>& previous_paths, MonotonicTime now) {
   for (const HostId member : members) {
-    const Path new_path{.contact_time = now, .return_time = now};
+    const Path new_path{.contact_time = now, .return_time = now, .usable_time = now};
     Path& path = paths_[member] = previous_paths.try_emplace(member, new_path).first->second;
     path.group_index = groups_.size();
   }
@@ -71,6 +73,8 @@ PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now)
   }
   if (path.unconfirmed_since && now - *path.unconfirmed_since > get_response_timeout()) {
     fail_path(path, now);
+    ++group.direct_count;
+    ++direct_count_;
   }
 
   const HostId relay = group.members[group.relay_index];
@@ -80,24 +84,26 @@ PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now)
     }
     return {.relay = relay};
   }
-  if (message.payload && message.payload->size() >= kMinTrialPayloadBytes &&
-      now < path.return_time + kTrialDuration && raft_.get_round_trip() < get_detour_limit()) {
+  const bool is_on_trial =
+      now < path.return_time + kTrialDuration && raft_.get_round_trip() < get_detour_limit();
+  const bool is_overloaded = direct_count_ > options_.max_direct_count;
+  const bool is_recently_usable = now < path.usable_time + kStreamDelay;
+  if (message.payload && message.payload->size() >= kMinLargePayloadBytes &&
+      (is_on_trial || (is_overloaded && is_recently_usable))) {
     return {.relay = relay};
   }
   if (!is_heard(path, now)) {
     return {.maintains_stream = false};
   }
-  const MonotonicTime direct_since =
-      std::max(path.return_time, path.failure_time.value_or(path.return_time));
   return {.probed_relay = expects_response(message.message) ? relay : HostId(),
-          .maintains_stream = now - direct_since > kStreamDelay};
+          .maintains_stream = !is_recently_usable};
 }
 
 void RackPaths::record_contact(HostId follower, MonotonicTime now) {
   if (const auto found = paths_.find(follower); found != paths_.end()) {
     Path& path = found->second;
     if (!is_heard(path, now)) {
-      path.return_time = now;
+      path.return_time = path.usable_time = now;
     }
     path.contact_time = now;
   }
@@ -113,6 +119,10 @@ void RackPaths::confirm_path(HostId follower, MonotonicTime send_time, Monotonic
   if (follower == group.members[group.relay_index] && send_time > group.sample_time) {
     group.sample_time = send_time;
     group.round_trip = now - send_time;
+  }
+  if (direct_count_ > options_.max_direct_count &&
+      send_time >= now - get_response_timeout() - kMaxOverloadDelay) {
+    path.usable_time = now;
   }
   const bool is_prompt = send_time >= now - get_response_timeout();
   if (!path.is_working) {
@@ -138,6 +148,9 @@ void RackPaths::review_relay(Group& group, MonotonicTime now) {
   const auto heard_count = std::ranges::count_if(group.members, is_member_heard);
   const auto working_count = std::ranges::count_if(
       group.members, [&](HostId member) { return paths_.at(member).is_working; });
+  direct_count_ -=
+      std::exchange(group.direct_count, std::max(heard_count, working_count) - working_count);
+  direct_count_ += group.direct_count;
   if (2 * working_count >= heard_count) {
     group.working_time = now;
   }
@@ -157,7 +170,7 @@ void RackPaths::fail_path(Path& path, MonotonicTime now) {
   QFENCE_PROBE("node_rack_path_failed");
   const bool is_repeated = path.failure_time > now - 2 * kMaxHoldDown;
   path.hold_down = is_repeated ? std::min(kMaxHoldDown, 2 * path.hold_down + 500ms) : Duration();
-  path.failure_time = now;
+  path.failure_time = path.usable_time = now;
   path.is_working = false;
   path.unconfirmed_since.reset();
 }

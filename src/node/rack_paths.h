@@ -9,10 +9,12 @@
 
 namespace qfence {
 
-// A cluster or a rack below these sizes gets its messages directly.
 struct RackRelayOptions {
+  // A cluster or a rack below these sizes gets its messages directly.
   std::size_t min_voter_count = 32;
   std::size_t min_rack_size = 4;
+  // If more paths than this are slow, the cause is overload, which direct copies would worsen.
+  std::size_t max_direct_count = 96;
 };
 
 struct PathChoice {
@@ -40,7 +42,8 @@ class RackPaths {
   struct Group {
     std::vector<HostId> members;
     std::size_t relay_index = 0;
-    MonotonicTime working_time;  // When most paths last worked, or the relay was chosen.
+    std::size_t direct_count = 0;  // Members that answer, but not promptly through the relay.
+    MonotonicTime working_time;    // When most paths last worked, or the relay was chosen.
     MonotonicTime review_time;
     Duration round_trip{};      // To the relay itself.
     MonotonicTime sample_time;  // Only a request sent after this time updates round_trip.
@@ -51,6 +54,7 @@ class RackPaths {
     std::optional<MonotonicTime> unconfirmed_since;
     MonotonicTime contact_time;
     MonotonicTime return_time;  // The first contact after a silence.
+    MonotonicTime usable_time;  // When the path last failed, answered late, or was untested.
     std::optional<MonotonicTime> failure_time;
     Duration hold_down{};  // The path stays unused this long after failure_time.
   };
@@ -68,6 +72,7 @@ class RackPaths {
   const RaftNode& raft_;
   RackRelayOptions options_;
   std::vector<Group> groups_;
+  std::size_t direct_count_ = 0;  // The sum over groups_.
   Duration direct_round_trip_{};  // The median over the relays.
   std::unordered_map<HostId, Path> paths_;
 };

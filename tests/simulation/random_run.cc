@@ -37,7 +37,9 @@ SimulationOptions draw_options(std::uint64_t seed) {
           .daemon = {
               .snapshot_entry_count = random.draw_element<std::size_t>({4, 30, 5000}),
               .max_fsync_time = random.draw_element<Duration>({2ms, 20ms, 200ms}),
-              .rack_relays = random.draw_percent(50) ? RackRelayOptions{0, 1} : RackRelayOptions(),
+              .rack_relays = random.draw_percent(50)
+                                 ? RackRelayOptions{0, 1, random.draw_element<std::size_t>({2, 96})}
+                                 : RackRelayOptions(),
               .pacing = random.draw_percent(50) ? PacingOptions{5ms, 0} : PacingOptions()}};
 }
 

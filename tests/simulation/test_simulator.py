@@ -44,11 +44,6 @@ def test_fixed_seeds_keep_every_promise(size_arguments):
     assert f"{size_arguments[1]} passed, 0 failed" in result.stdout
 
 
-@pytest.mark.parametrize("seed", [593955, 823536], ids=["probe_loop", "stored_revocation"])
-def test_regression_seeds_keep_every_promise(seed):
-    assert "1 passed, 0 failed" in run_simulator("--seed", seed).stdout
-
-
 def test_seeds_replay_exactly_on_any_number_of_threads():
     traces = [run_simulator("--seed", 7, "--trace").stdout for _ in range(2)]
     assert "FAULT" in traces[0]

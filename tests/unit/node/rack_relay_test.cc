@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <ranges>
+#include <set>
 
 #include "unit/node/running_cluster.h"
 
@@ -152,6 +153,30 @@ TEST_F(RackRelayTest, RackWithEmptyDisksGetsTheLogThroughItsRelay) {
     recipient_count += byte_counts[host] > 1024 ? 1 : 0;
   }
   EXPECT_EQ(recipient_count, 1U);
+}
+
+TEST(RackRelayOverloadTest, LargeEntriesUseSlowRelaysIfMostPathsAreSlow) {
+  RunningCluster cluster({.host_count = kHostCount,
+                          .lease = 45s,
+                          .daemon = {.rack_relays = {.max_direct_count = 12}}});
+  const HostId leader = cluster.find_leader();
+  cluster.get_environment().network.add_fault(
+      {.hosts = ~HostSet(), .loss_percent = 0, .delay = 300ms});
+  cluster.advance_time(10s);
+
+  std::set<HostId> stream_peers;
+  cluster.get_environment().observe_message = [&](HostId from, const PeerMessage& message) {
+    if (from == leader && (message.maintains_stream || message.bytes.size() > 1200)) {
+      stream_peers.insert(message.to);
+    }
+  };
+  cluster_pb::Command command;
+  for (std::uint64_t index = 0; index < 500; ++index) {
+    *command.mutable_apply_vms()->add_vms() =
+        make_vm_spec(fmt::format("large{}", index * index * 7919), 100'000 + index);
+  }
+  cluster.commit_change(leader, command);
+  EXPECT_LE(stream_peers.size(), 2 * kRackCount) << "each relay is replaced at most once";
 }
 
 }  // namespace
