@@ -1,5 +1,7 @@
 #include "api/change_submitter.h"
 
+#include <malloc.h>
+
 #include "api/inventory_errors.h"
 #include "base/text.h"
 #include "cluster/request_log.h"
@@ -121,8 +123,11 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
     simulate_change(change);
   } else if (change->request.command.apply_vms().vms_size() >= kLargeInventoryVmCount &&
              context_.analyzer.get_pending_count() <= 1) {
-    // Each of the two steps takes several times the memory of the new VMs.
-    run_check(change, [this, change] { commit_change(change); });
+    // Each step takes several times the memory of the new VMs, and in a different malloc arena.
+    run_check(change, [this, change] {
+      ::malloc_trim(0);
+      commit_change(change);
+    });
   } else {
     start_check_if_needed(change, *state);
     commit_change(change);
