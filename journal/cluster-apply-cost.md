@@ -3,8 +3,10 @@
 **Problem.** Every replica applies three updates for each recovered VM: the fence, the start and the report. With
 1,000 replicas on one machine, that saturates the CPUs.
 
+## First attempt
+
 We decoded a snapshot of 1,000 hosts and 40,000 VMs, and applied the recovery of 9,614 VMs with each stage divided into
-1, 20 or 200 entries. A copy of the state was kept after each entry, as the daemon keeps one for the API thread. The
+1, 20 or 200 entries. A copy of the state was kept after each entry, as the daemon then kept one for the API thread. The
 machine was shared and heavily loaded, and repeated runs differed by up to a factor of 1.8.
 
 | CPU milliseconds for all three stages | 1 entry | 20 entries | 200 entries |
@@ -23,4 +25,42 @@ another. Also prefetching each VM's definition and history, and reserving the ev
 first series. We kept none of these changes.
 
 Fewer copies do help, by 2 to 3 times when a stage has many entries. That needs the daemon to copy the state only when
-the API reads it, which is not implemented.
+the API reads it.
+
+## Second attempt
+
+The first benchmark was wrong: it applied the log to one replica with warm caches. `qfence-state-bench` (`./run build
+qfence-state-bench`) alternates between 100 replicas of 1,000 hosts and 12,000 VMs. The floor is about a microsecond
+for each command: a few cache misses in sequence.
+
+CPU milliseconds for one replica to decode and apply, as median (range) of three alternating runs on a heavily loaded
+machine. Each row includes those above it.
+
+| | recovery of 2,912 VMs | 5,000 requests and their 4,815 commands |
+|---|---|---|
+| a copy of the state after each step | 45.7 (39.7 to 47.3) | 54 (46 to 65) |
+| no copy | 18.0 (14.7 to 18.4) | 32 (29 to 33) |
+| fewer allocations and pointers | 6.7 (6.1 to 9.5) | 20 (19 to 23) |
+| prefetch through `find()` | 5.7 (4.4 to 6.6) | 25 (25 to 26) |
+| prefetch without reading the slot | 3.4 (3.1 to 3.5) | 22 (20 to 27) |
+
+With 40,000 VMs, the recovery went from 195 to 17 ms (one run each).
+
+- **No copy.** The API copies the state when it needs it, under a mutex that the node thread holds during
+  `Node::take_output`. The price is that a request to the leader can wait for one run of the planner, even a stale read.
+  Keeping the last copy for such readers would have brought the duplication back.
+- **Fewer allocations**, measured only together: entries decode into an arena, a VM's history is one buffer of varints,
+  audit records are plain structures, names and idempotency keys have an open-addressing index, and the events are
+  reserved at once.
+- **Prefetching** handles 32 commands at a time, one level of pointers after the other. The first version gained
+  little. The profile of real daemons showed why: 80% of `find()` was the load of `std::optional`'s flag, so each lookup
+  waited for the miss that it was meant to hide. Prefetching does nothing for requests, whose entries hold one command.
+
+In a lab of 1,000 hosts, before the last row, a daemon's node thread used 16 ms on average in the five seconds around
+a recovery, 40% of it in the kernel, and took about 400 page faults. The sample included the hosts that were cut off.
+
+**Wrong guess.** We expected the events, which followers rarely serve, to matter. Building and buffering them is about
+a twentieth of that profile, so they stay as they were.
+
+**Not reached.** A request with its commands costs about 4 microseconds, 2.5 times less than before. No function
+dominates it.

@@ -9,8 +9,9 @@ path. Applying the fences of 800 VMs costs 1.7 ms of CPU and their starts 1.5 ms
 The what-if plan, dry runs and the rollback of a refused `vm apply` are the same code on a copy. We did not build the
 alternatives.
 
-A chunk is marked when it is first shared, and is never written again. Testing `use_count() == 1` would save some
-duplication, but that load does not order a reader's last access before the writer's next one.
+At first a chunk was marked when it was shared, and never written again, because `std::shared_ptr::use_count()` does not
+order a reader's last access before the writer's next one. An intrusive count with an acquire load does, and
+[saves most of the duplication](cluster-apply-cost.md).
 
 ## Decisions that safety forced
 

@@ -1,0 +1,36 @@
+# Memory of the daemon and the watchdog
+
+**Problem.** The target is 32 MiB at 80 hosts with 3,200 VMs, and 96 MiB at 1,000 hosts with 40,000. The lab measures
+peak RSS, which includes registering all VMs in one request. At 80 hosts that was 27.8 MiB on the median host and 39.9
+on the busiest. All figures here are from a shared, loaded machine.
+
+**Where it went.** We expected the state, but it takes under 2 MiB at 80 hosts. `smaps` showed 20 MiB of program and
+library files on every host. On the busiest host, heaptrack showed the new VMs twice, and the planner twice: the
+API predicted the request's warnings while the leader applied and planned it.
+
+| Change | Gain |
+|---|---|
+| Watchdog: static C++ runtime and fmt | 1.7 MiB |
+| Daemon: static protobuf, without unused sections | 1.4 MiB together with packed relocations, which we did not keep |
+| Also static SQLite, zstd, libsodium, pugixml and zlib | 0.3 MiB more; not kept, because their updates would need a rebuild |
+| Event log: write every 60 KB | A buffer of 29 MiB on the leader, with 40,000 VMs |
+| A large inventory is checked before its commit, not during it | Busiest host: 33.3 to 32.8 MiB at 80 hosts; 172 to 145 at 8 hosts with 40,000 VMs |
+| `malloc_trim` between those two steps | 32.8 to 29.5 MiB; 145 to 119 |
+| Snapshots are encoded one record at a time | Not measured alone |
+| An idle leader shares the records of its two states | Not measured alone; the second state takes 22 MiB with 40,000 VMs |
+
+**Wrong guess.** We expected the order of the two steps to suffice. They run on different threads, so the second could
+not reuse the malloc arena that the first had emptied. We did not try a single arena, because the lease thread would
+then share its lock with the planner.
+
+Snapshots are not compressed, because a host that is not yet upgraded could not install one.
+
+| Result, daemon plus watchdog, MiB | median host, peak | busiest host, peak | busiest host, idle afterwards |
+|---|---|---|---|
+| 80 hosts, 3,200 VMs (3 runs) | 24.8 | 29.3 to 29.5 | 25 |
+| 8 hosts, 40,000 VMs, most of them waiting for a start throttle | 72 | 119 | 47 |
+
+**Not reached.** A leader that receives 40,000 VMs in one request exceeds 96 MiB while it handles it: it holds the
+request several times, two states, and 27 MiB in the planner. Nor do these figures describe a cluster that has served
+many requests, which also holds log entries, a snapshot and up to 32,768 idempotency records, or one of libvirt
+guests, whose XML every host stores uncompressed.
