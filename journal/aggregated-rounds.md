@@ -62,3 +62,7 @@ The rest is probably the collector's 1,000 sends. A fault between a round and it
 ## The end of a blackout
 
 On a loaded machine, a 6 s blackout of 1,000 hosts fenced three of them. Every retry went to six collectors and four probes, and the first renewals took up to 0.6 s. Dropping the probes and half the collectors for the last 2 s of slack was wrong: a model review showed that a host could then no longer bypass collectors that did not return. Probes now stop only when they could not lead to a bypass in time, and three collectors are used only while the host hears nobody.
+
+With the discarded version, at a load average above 500, the third of four blackouts ended in a collapse. Watchdogs were late enough to reset their hosts, and the checker reported writes that were applied after their host's deadline, by 0.5 s in those that we read. The daemons averaged 5.5 cores and sent no more than usual, so other work probably starved the lab; that was not proven.
+
+The final version lost no lease in four blackouts at a load average of about 100. On a quiet machine, the two releases ran alternately with nine blackouts each, and neither lost one. The last host renewed 251 ms (216 to 368) after the end, against 320 ms (249 to 464) before the rotation.
