@@ -27,7 +27,9 @@ class TaskSet:
         return task
 
     async def stop(self, timeout_s: float | None = 0) -> None:
-        """Waits up to `timeout_s` for the tasks, then cancels the rest."""
+        """Waits up to `timeout_s` for the tasks, then cancels the rest. None cancels no task."""
+        while timeout_s is None and self._tasks:  # More can start during the wait.
+            await asyncio.wait(self._tasks)
         if self._tasks:
             await asyncio.wait(self._tasks, timeout=timeout_s)
         for task in self._tasks:
