@@ -18,6 +18,7 @@ from qfence_lab.toml_files import format_toml
 from .checker import check_directory
 from .directed_scenarios import make_directed_scenarios
 from .random_scenarios import make_random_scenarios
+from .scale_scenarios import make_scale_scenarios
 
 LARGE_SCENARIO_PREFIXES = ("full-", "random-")
 CORES_PER_SMALL_LAB = 5
@@ -76,9 +77,9 @@ def run_interface_tests():
 
 def run_campaign(output_directory, seed, patterns, keeps_evidence):
     """Returns whether every run whose name matches one of `patterns` passed."""
+    scenarios = make_random_scenarios(seed) | make_directed_scenarios() | make_scale_scenarios()
     runs = {name: partial(run_scenario, document | {"seed": seed}, output_directory / name,
-                          keeps_evidence)
-            for name, document in (make_random_scenarios(seed) | make_directed_scenarios()).items()}
+                          keeps_evidence) for name, document in scenarios.items()}
     runs["lab-interface"] = run_interface_tests
     names = [name for name in runs if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
     if not names:

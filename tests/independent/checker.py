@@ -3,7 +3,8 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from . import capacity, conditions, fencing, file_format, operator_requests, recovery
+from . import (admission, capacity, conditions, elections, fencing, file_format, operator_requests,
+               recovery)
 from .evidence import MILLISECOND_NS, Evidence
 from .timeline import Timeline
 
@@ -15,7 +16,7 @@ CHECKS = {
                conditions.check_fault_effects),
     "P1": (fencing.check_single_writer,),
     "P2": (fencing.check_writes_under_lease, fencing.check_starts_after_deadline,
-           fencing.check_fences_after_deadline),
+           fencing.check_fences_after_margin),
     "P3": (capacity.check_instance_capacity, capacity.check_assigned_capacity,
            recovery.check_recovery_time, capacity.check_queue),
     "P4": (operator_requests.check_revision_order, operator_requests.check_single_history,
@@ -25,6 +26,8 @@ CHECKS = {
     "liveness": (recovery.check_fence_delay, recovery.check_destinations,
                  recovery.check_final_states, recovery.check_final_hosts,
                  operator_requests.check_majority_requests),
+    "elections": (elections.check_election_causes,),
+    "admission": (admission.check_rack_headroom,),
 }
 MAX_PRINTED_VIOLATIONS = 5
 

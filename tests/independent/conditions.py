@@ -7,7 +7,9 @@ from .evidence import SECOND_NS
 
 NETWORK_ACTIONS = ("partition", "blackout", "degrade", "saturate")
 FAULT_ACTIONS = (*NETWORK_ACTIONS, "crash", "pause", "kill_vm")
-MODELED_ACTIONS = (*FAULT_ACTIONS, "restart", "heal", "request", "load", "end")
+MODELED_ACTIONS = (*FAULT_ACTIONS, "restart", "heal", "request", "load", "set", "end")
+MODELED_SETTINGS = {"admission_control", "renewal_mode"}
+COMMON_KEYS = {"event_index", "at_s", "action", "via", "begin_ns", "applied_ns"}
 NO_END_ROW = {"begin_ns": math.inf, "applied_ns": math.inf}
 # A write that was sent before its process stopped may be applied this much later.
 IN_FLIGHT_NS = SECOND_NS // 2
@@ -43,6 +45,8 @@ def list_injected_conditions(evidence):
         later_rows = evidence.faults[index + 1:]
         if row["action"] not in MODELED_ACTIONS:
             raise ValueError(f"action={row['action']} is not one of {MODELED_ACTIONS}")
+        if row["action"] == "set" and row.keys() - COMMON_KEYS - MODELED_SETTINGS:
+            raise ValueError(f"{row} changes a setting other than {sorted(MODELED_SETTINGS)}")
         if row["action"] == "crash":
             for host in row["hosts"]:
                 ends = (end for end in later_rows

@@ -85,6 +85,8 @@ class Evidence:
         self.faults = read_json_lines(directory / "faults.jsonl")
         self.host_events = read_json_lines(directory / "hosts.jsonl")
         self.requests = read_json_lines(directory / "requests.jsonl")
+        operations_path = directory / "operations.jsonl"
+        self.operations = read_json_lines(operations_path) if operations_path.exists() else []
         self.acknowledged = sorted((row for row in self.requests if row["result"] == "ok"),
                                    key=lambda row: row["revision"])
         self.instances = read_instances(directory / "writes.csv")
@@ -103,7 +105,7 @@ class Evidence:
         self.events_by_host = group_rows(self.host_events, lambda row: row["host"])
         self.placements_by_vm = group_rows(self.placements, lambda row: row.vm)
         self.requests_by_vm = group_rows(self.requests, lambda row: row["vm"])
-        self._deadlines_ns = {(row.host, row.incarnation): row.deadline_ns for row in self.leases}
+        self.deadlines_ns = {(row.host, row.incarnation): row.deadline_ns for row in self.leases}
 
     def find_lease(self, host, time_ns):
         """Returns the last lease row of `host` at or before `time_ns`, or None."""
@@ -114,7 +116,7 @@ class Evidence:
     def get_deadline_ns(self, instance):
         """Returns the last deadline of the incarnation that started `instance`, or 0."""
         lease = self.find_lease(instance.host, instance.open_ns + self.tolerance_ns)
-        return self._deadlines_ns[lease.host, lease.incarnation] if lease else 0
+        return self.deadlines_ns[lease.host, lease.incarnation] if lease else 0
 
     def find_stop_order(self, instance):
         """Returns the committed change that told the host to stop `instance`, or None."""

@@ -7,6 +7,12 @@ from .evidence import SECOND_NS
 LEASE_END_EVENTS = ("lease_lost", "reset", "revoked", "fenced")
 # A host reports lost storage, and its return, within this time.
 STORAGE_REPORT_NS = 10 * SECOND_NS
+FENCE_MARGIN_NS = SECOND_NS // 2
+
+
+def get_margin_end_ns(evidence, deadline_ns):
+    """Subtracts what two clocks may drift apart during one lease, at 0.1% each."""
+    return deadline_ns + FENCE_MARGIN_NS - evidence.lease_ns // 500 - evidence.tolerance_ns
 
 
 def check_single_writer(evidence, _):
@@ -37,11 +43,11 @@ def check_writes_under_lease(evidence, _):
 
 
 def check_starts_after_deadline(evidence, timeline):
-    """Before the deadline, only a stop that the old host could confirm permits a move."""
+    """Until the margin ends, only a stop that the old host could confirm permits a move."""
     for instances in evidence.instances_by_vm.values():
         for old, new in pairwise(instances):
             deadline_ns = evidence.get_deadline_ns(old)
-            if old.host == new.host or new.open_ns + evidence.tolerance_ns > deadline_ns:
+            if old.host == new.host or new.open_ns > get_margin_end_ns(evidence, deadline_ns):
                 continue
             was_stopped = (evidence.find_stop_order(old) or evidence.was_killed(old)
                            or timeline.was_storage_cut(old.host, old.open_ns, new.open_ns))
@@ -52,14 +58,14 @@ def check_starts_after_deadline(evidence, timeline):
                        f"had its deadline at {evidence.format_time(deadline_ns)}")
 
 
-def check_fences_after_deadline(evidence, _):
+def check_fences_after_margin(evidence, _):
+    """A fence follows every deadline of its incarnation, also one that was granted afterwards."""
     for row in evidence.host_events:
         if row["event"] == "fenced":
-            lease = evidence.find_lease(row["host"], row["time_ns"] - evidence.tolerance_ns)
-            if (lease and row.get("incarnation", lease.incarnation) == lease.incarnation
-                    and row["time_ns"] + evidence.tolerance_ns < lease.deadline_ns):
-                yield (f"{row['host']} was fenced at {evidence.format_time(row['time_ns'])}, "
-                       f"before its deadline at {evidence.format_time(lease.deadline_ns)}")
+            deadline_ns = evidence.deadlines_ns.get((row["host"], row["incarnation"]), 0)
+            if row["time_ns"] < get_margin_end_ns(evidence, deadline_ns):
+                yield (f"{row['host']} was fenced at {evidence.format_time(row['time_ns'])}, less "
+                       f"than the margin after its deadline at {evidence.format_time(deadline_ns)}")
 
 
 def check_fence_causes(evidence, timeline):

@@ -130,8 +130,11 @@ def check_majority_requests(evidence, timeline):
     """A stable majority acknowledges each enable and disable."""
     changes_ns = [time_ns for condition in timeline.conditions
                   for time_ns in condition.get_outer_interval()]
+    has_admission_control = any(row.get("admission_control") for row in evidence.faults)
     for request in evidence.requests:
-        if request["result"] == "ok" or request["op"] == "relocate":
+        if request["result"] == "ok" or request["op"] == "relocate" or (
+                has_admission_control and request["op"] == "enable"
+                and request["error"] == "no_capacity"):
             continue
         begin_ns, end_ns = request["invoke_ns"] - AVAILABILITY_NS, request["complete_ns"]
         if (end_ns < evidence.end_ns - 2 * SECOND_NS

@@ -13,6 +13,7 @@ SCOPE_WEIGHTS = {
     "leaders": {"host": 6, "hosts": 1, "leader": 3},
     "racks": {"host": 20, "hosts": 2, "leader": 2, "rack": 1, "leader-rack": 1},
     "majorities": {"host": 30, "hosts": 4, "leader": 4, "rack": 2, "half": 1, "all": 1},
+    "relays": {"host": 3, "relay": 8, "relays": 2, "leader": 1},
 }
 
 
@@ -23,6 +24,10 @@ class FaultGenerator:
         self._lease_s = document["cluster"].get("lease_ms", 45000) / 1000
         self._hosts = [f"{table['rack']}-h{index + 1}"
                        for table in document["hosts"] for index in range(table["count"])]
+        # Each rack's first relay, and its successor.
+        self._relays, self._next_relays = (
+            [f"{table['rack']}-h{table['count'] - rank}" for table in document["hosts"]]
+            for rank in range(2))
         self._vms = [f"{table['name']}-{index + 1}"
                      for table in document["vms"] for index in range(table["count"])]
 
@@ -35,6 +40,18 @@ class FaultGenerator:
         # Harmless, near the deadline, or past the deadline.
         lease_fractions = self._random.choice([(0.05, 0.6), (0.7, 1.15), (1.2, 1.6)])
         for_s = round(self._lease_s * self._random.uniform(*lease_fractions), 2)
+        return self._draw_fault(at_s, action, hosts, for_s)
+
+    def draw_margin_events(self, at_s):
+        """Returns a host's failure, and a short fault near the end of its fence margin."""
+        choose, uniform = self._random.choice, self._random.uniform
+        failure = make_event(at_s, "partition", hosts=[choose(self._hosts)],
+                             one_way=choose([False, True]), for_s=1.5 * self._lease_s)
+        return [failure, *self._draw_fault(
+            at_s + self._lease_s + uniform(0, 0.4), choose(["crash", "pause", "blackout"]),
+            choose([["leader"], ["leader"], self._relays]), round(uniform(0.2, 2.5), 2))]
+
+    def _draw_fault(self, at_s, action, hosts, for_s):
         arguments = self._draw_arguments(action) | ({} if action == "crash" else {"for_s": for_s})
         events = [make_event(at_s, action, hosts=hosts, **arguments)]
         if action in ("crash", "pause"):
@@ -56,6 +73,8 @@ class FaultGenerator:
     def _draw_selectors(self):
         scope = self._draw_key(self._scope_weights)
         population, count = {"host": (self._hosts, 1), "hosts": (self._hosts, 3),
+                             "relay": (self._relays + self._next_relays, 1),
+                             "relays": (self._relays, len(RACKS)),
                              "rack": (RACKS, 1), "half": (RACKS, 2)}.get(scope, ([scope], 1))
         return self._random.sample(population, count)
 
@@ -75,15 +94,16 @@ class FaultGenerator:
         return {}
 
 
-def make_random_scenario(profile, seed, fault_count=130, fault_period_s=110, **fleet_options):
+def make_random_scenario(profile, seed, fault_count=130, fault_period_s=110, rate_per_s=100,
+                         draw_events=FaultGenerator.draw_events, **fleet_options):
     document = make_fleet(**fleet_options)
     lease_s = document["cluster"].get("lease_ms", 45000) / 1000
     generator = FaultGenerator(document, profile, seed)
     heal_s = fault_period_s + 1.6 * lease_s + 2
-    events = [make_event(0, "load", rate_per_s=100, zipf=1.1, for_s=heal_s + 5,
+    events = [make_event(0, "load", rate_per_s=rate_per_s, zipf=1.1, for_s=heal_s + 5,
                          mix={"enable": 2, "disable": 1, "relocate": 2})]
     for index in range(fault_count):
-        events += generator.draw_events(1 + index * fault_period_s / fault_count)
+        events += draw_events(generator, 1 + index * fault_period_s / fault_count)
     events += [make_event(heal_s, "heal"), make_event(heal_s, "restart", hosts=["all"])]
     return document | {"seed": seed, "duration_s": heal_s + lease_s + 17,
                        "events": sorted(events, key=lambda event: event["at_s"])}
@@ -97,4 +117,9 @@ def make_random_scenarios(seed):
             profile, seed, 25, 70, hosts_per_rack=3, vms_per_host=10)
     defaults = make_random_scenario("leaders", seed, 40, 60, lease_ms=None, witness=None)
     del defaults["cluster"], defaults["storage"]
-    return scenarios | {"random-default-settings": defaults}
+    return scenarios | {
+        "random-margins": make_random_scenario("relays", seed, 28,
+                                               draw_events=FaultGenerator.draw_margin_events),
+        "random-aggregated": make_random_scenario("racks", seed + 1, renewal_mode="aggregated"),
+        "random-heavy-load": make_random_scenario("majorities", seed + 1, 30, 40, rate_per_s=1500),
+        "random-default-settings": defaults}

@@ -12,6 +12,7 @@ from .checker import check_directory
 from .directed_scenarios import make_load, make_scenario, make_shortage_fleet
 from .evidence import MILLISECOND_NS, SECOND_NS, Evidence, read_json_lines
 from .random_scenarios import make_random_scenario
+from .scale_scenarios import make_admission_scenario
 
 CUT_HOST = "r1-h1"
 HEALTHY_HOST = "r2-h1"
@@ -36,6 +37,13 @@ def edit_file(path):
             writer = csv.DictWriter(file, reader.fieldnames, lineterminator="\n")
             writer.writeheader()
             writer.writerows(sorted(rows, key=lambda row: int(row["time_ns"])))
+
+
+def find_violations(directory, clock_tolerance_ms=0):
+    """Omits elections, which a stall of the test machine for one second also causes."""
+    violations = check_directory(directory, clock_tolerance_ms).violations
+    violations.pop("elections", None)
+    return violations
 
 
 def find_failover(evidence):
@@ -70,9 +78,21 @@ def write_after_deadline(directory, evidence):
     move_write_row(directory, old, "write", evidence.get_deadline_ns(old) + MILLISECOND_NS)
 
 
-def start_before_deadline(directory, evidence):
+def start_within_margin(directory, evidence):
     old, new = find_failover(evidence)
-    move_write_row(directory, new, "open", evidence.get_deadline_ns(old) - 1)
+    move_write_row(directory, new, "open", evidence.get_deadline_ns(old) + 470 * MILLISECOND_NS)
+
+
+def fence_within_margin(directory, evidence):
+    with edit_file(directory / "hosts.jsonl") as rows:
+        row = next(row for row in rows if row["event"] == "fenced")
+        row["time_ns"] = evidence.deadlines_ns[row["host"], 1] + 470 * MILLISECOND_NS
+
+
+def add_election(directory, evidence):
+    with edit_file(directory / "hosts.jsonl") as rows:
+        rows.append({"time_ns": evidence.end_ns - 1, "host": HEALTHY_HOST, "event": "elected",
+                     "reason": "term 99"})
 
 
 def shrink_host(directory, evidence):
@@ -135,14 +155,16 @@ def test_accepts_random_faults(tmp_path):
                                     hosts_per_rack=3, vms_per_host=5)
     assert run_lab(scenario, tmp_path)[0] == 0
     report = check_directory(tmp_path)
-    assert report.is_settled and report.counts["faults"] == 8 and not report.violations, report
+    assert report.is_settled and report.counts["faults"] == 8, report
+    assert not find_violations(tmp_path)
 
 
 FALSIFICATIONS = (
     (add_second_writer, "P1", "opened the disk"),
     (reuse_epoch, "P1", "without a higher epoch"),
     (write_after_deadline, "P2", "after the deadline"),
-    (start_before_deadline, "P2", "without a confirmed stop"),
+    (start_within_margin, "P2", "without a confirmed stop"),
+    (fence_within_margin, "P2", "less than the margin"),
     (shrink_host, "P3", "overcommits"),
     (extend_run, "P3", "did not write"),
     (edit_recovered_vm(state="queued", host=None, reason="full"), "P3", "although it fits"),
@@ -153,6 +175,7 @@ FALSIFICATIONS = (
     (hide_partition, "no-cascade", "no fault explains lease_lost"),
     (hide_lost_lease, "no-cascade", "no fault explains the end"),
     (edit_recovered_vm(state="starting"), "liveness", "in state starting"),
+    (add_election, "elections", "replaced the leader"),
     (drop_request_key, "format", "lacks the key to"),
 )
 
@@ -161,7 +184,7 @@ def test_rejects_falsified_evidence(tmp_path):
     recorded = tmp_path / "recorded"
     scenario = make_scenario(make_load(6), make_event(1, "partition", hosts=["r1"]))
     assert run_lab(scenario, recorded)[0] == 0
-    assert not check_directory(recorded).violations
+    assert not find_violations(recorded)
     evidence = Evidence(recorded)
     for index, (falsify, category, expected_text) in enumerate(FALSIFICATIONS):
         directory = shutil.copytree(recorded, tmp_path / str(index),
@@ -169,15 +192,23 @@ def test_rejects_falsified_evidence(tmp_path):
         falsify(directory, evidence)
         messages = check_directory(directory).violations.get(category, [])
         assert any(expected_text in message for message in messages), (expected_text, messages)
-        if falsify in (write_after_deadline, start_before_deadline):
-            assert not check_directory(directory, clock_tolerance_ms=20).violations
+        if falsify in (write_after_deadline, start_within_margin, fence_within_margin):
+            assert not find_violations(directory, clock_tolerance_ms=20)
 
 
 def test_rejects_priority_inversion(tmp_path):
     scenario = make_scenario(make_event(0, "crash", hosts=["r1"]), fleet=make_shortage_fleet())
     assert run_lab(scenario, tmp_path)[0] == 0
-    assert not check_directory(tmp_path).violations
+    assert not find_violations(tmp_path)
     with edit_file(tmp_path / "inventory.json") as inventory:
         for vm in inventory["vms"]:
             vm["priority"] = 1000 - vm["priority"]
     assert "to lower priorities" in check_directory(tmp_path).violations["P3"][0]
+
+
+def test_rejects_admission_beyond_headroom(tmp_path):
+    assert run_lab(make_admission_scenario(load_s=4, settle_s=6), tmp_path)[0] == 0
+    assert not find_violations(tmp_path)
+    with edit_file(tmp_path / "inventory.json") as inventory:
+        inventory["hosts"][0]["memory_mib"] -= inventory["vms"][0]["memory_mib"]
+    assert "only 63 survive" in find_violations(tmp_path)["admission"][0]

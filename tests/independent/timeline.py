@@ -81,6 +81,11 @@ class Timeline:
         return all(segment.running >> self._indexes[host] & 1
                    for segment in select_segments(self._worst_case, begin_ns, end_ns))
 
+    def is_delayed(self, host, begin_ns, end_ns):
+        """Whether at some instant each majority of `host` had a congested link."""
+        return any(self._indexes[host] in segment.delays_ns
+                   for segment in select_segments(self._worst_case, begin_ns, end_ns))
+
     def get_max_delay_ns(self, begin_ns, end_ns):
         return max((delay_ns for segment in select_segments(self._worst_case, begin_ns, end_ns)
                     for delay_ns in segment.delays_ns.values()), default=0)

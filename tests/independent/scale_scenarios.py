@@ -1,0 +1,119 @@
+"""Scenarios for rack relays, delayed commits, combined writes, collectors and admission control."""
+
+from qfence_lab.fleet import make_event, make_small_fleet
+
+from .directed_scenarios import make_load, make_request, make_scenario
+
+RACKS = ["r1", "r2", "r3", "r4"]
+HOSTS_PER_RACK = 8  # With the witness, 33 voters: rack relays need 32.
+HEAVY_RATE_PER_S = 1500  # Rounds follow each other closely, so some voters combine their writes.
+SHORT_FAULTS = {"crash": ("crash", {"target": "daemon"}), "pause": ("pause", {"target": "daemon"}),
+                "cut": ("blackout", {}), "mute": ("partition", {"one_way": True})}
+
+
+def make_relay_fleet(**cluster):
+    return make_small_fleet(len(RACKS), HOSTS_PER_RACK, 128, witness=True, **cluster)
+
+
+def list_relays(rank=0):
+    """Returns each rack's relay after `rank` replacements."""
+    return [f"{rack}-h{HOSTS_PER_RACK - rank}" for rack in RACKS]
+
+
+def make_short_fault(at_s, kind, hosts, for_s):
+    action, arguments = SHORT_FAULTS[kind]
+    if action == "crash":
+        return [make_event(at_s, action, hosts=hosts, **arguments),
+                make_event(at_s + for_s, "restart", hosts=["all"])]
+    return [make_event(at_s, action, hosts=hosts, for_s=for_s, **arguments)]
+
+
+def make_relay_scenarios():
+    for kind in SHORT_FAULTS:
+        yield f"relay-{kind}", make_scenario(make_load(30, rate_per_s=100), *(
+            event for rank in range(4)
+            for event in make_short_fault(2 + 3 * rank, kind, list_relays(rank), 5)),
+            fleet=make_relay_fleet())
+    for name, peers in (("rack", RACKS[:1]), ("leader", ["leader"])):
+        yield f"relay-cut-from-{name}", make_scenario(
+            make_load(25, rate_per_s=100),
+            make_event(1, "partition", hosts=list_relays(), peers=peers, for_s=20),
+            make_event(2, "crash", hosts=["r2-h1", "r3-h1"]), fleet=make_relay_fleet())
+    # The remaining voters are a bare majority, so each commit needs every host behind the relay.
+    yield "relay-lost-in-bare-majority", make_scenario(
+        make_load(25, rate_per_s=100),
+        make_event(1, "crash", hosts=["r1", *(f"r2-h{index + 1}" for index in range(7))]),
+        make_event(13, "crash", hosts=list_relays()[-1:]), fleet=make_relay_fleet())
+
+
+def make_margin_scenarios():
+    """Eight hosts fail in turn. A second fault falls at another offset into each fence margin."""
+    for victim, hosts in (("leader", ["leader"]), ("relays", list_relays())):
+        for kind in SHORT_FAULTS:
+            # The delay lengthens the time for which Fenced is appended but not committed.
+            events = [make_load(50, rate_per_s=50),
+                      make_event(0, "degrade", hosts=["all"], delay_ms=50, for_s=50)]
+            for index in range(8):
+                at_s = 1 + 5.06 * index
+                events += [make_event(at_s, "blackout", for_s=12,
+                                      hosts=[f"{RACKS[index % 4]}-h{index // 4 + 1}"]),
+                           *make_short_fault(at_s + 7.9 + 0.06 * index, kind, hosts,
+                                             for_s=(0.6, 2)[index % 2])]
+            yield f"margin-{kind}-{victim}", make_scenario(*events, fleet=make_relay_fleet())
+
+
+def make_power_loss_scenarios():
+    load = make_load(24, rate_per_s=HEAVY_RATE_PER_S, zipf=0.5)
+    yield "power-loss-all-under-load", make_scenario(load, *(
+        event for at_s in (3, 11, 19) for event in (
+            make_event(at_s, "crash", hosts=["all"]),
+            make_event(at_s + 1, "restart", hosts=["all"]))), fleet=make_relay_fleet(), settle_s=25)
+    # Only a bare majority returns at first. It must hold every acknowledged request.
+    yield "power-loss-daemons-under-load", make_scenario(load, *(
+        event for index, racks in enumerate((RACKS[:2], RACKS[2:], RACKS[1:3])) for event in (
+            make_event(3 + 9 * index, "crash", hosts=["all"], target="daemon"),
+            make_event(3.2 + 9 * index, "restart", hosts=[*racks, "witness"]),
+            make_event(6.2 + 9 * index, "restart", hosts=["all"]))), fleet=make_relay_fleet())
+    yield "power-loss-rack-under-load", make_scenario(
+        load, make_event(3, "crash", hosts=["leader-rack"]),
+        make_event(11.2, "crash", hosts=["leader"]), make_event(15, "restart", hosts=["all"]),
+        fleet=make_relay_fleet(), settle_s=25)
+
+
+def make_aggregated_scenarios():
+    """The tolerated faults, while a failed rack takes collectors with it."""
+    for name, action, arguments in (
+            ("blackout", "blackout", {"hosts": ["all"], "for_s": 6}),
+            ("pause", "pause", {"hosts": ["r2", "r3"], "target": "daemon", "for_s": 5}),
+            ("delay", "degrade", {"hosts": ["all"], "delay_ms": 1500, "for_s": 20}),
+            ("partial-partition", "partition", {"hosts": ["r2"], "peers": ["r3"], "for_s": 20})):
+        yield f"aggregated-{name}", make_scenario(
+            make_load(20), make_event(2, "partition", hosts=["r1"], for_s=25),
+            make_event(2, action, **arguments), fleet=make_relay_fleet(renewal_mode="aggregated"))
+    yield "aggregated-mode-changes", make_scenario(
+        make_load(30), make_event(2, "partition", hosts=["r1"], for_s=12),
+        make_event(20.2, "blackout", hosts=["all"], for_s=6),
+        *(make_event(2 * index, "set", renewal_mode=("aggregated", "all_to_all")[index % 2],
+                     via="r2") for index in range(11)), fleet=make_relay_fleet())
+
+
+def make_admission_scenario(*faults, load_s=20, **options):
+    """Two racks have capacity for 64 of the 80 VMs, and the load tries to enable 72."""
+    return make_scenario(
+        *(make_request(0, "disable", f"vm-{index + 1}", "r1") for index in range(30)),
+        make_event(3, "set", admission_control=True),
+        make_event(4, "load", rate_per_s=100, zipf=0.01, for_s=load_s,
+                   mix={"enable": 9, "disable": 1, "relocate": 1}),
+        *faults, fleet=make_small_fleet(3, 2, 80), **options)
+
+
+def make_admission_scenarios():
+    for kind in SHORT_FAULTS:
+        yield f"admission-{kind}-leader", make_admission_scenario(*(
+            event for index in range(4)
+            for event in make_short_fault(7 + 4 * index, kind, ["leader"], 1.5)))
+
+
+def make_scale_scenarios():
+    return dict([*make_margin_scenarios(), *make_relay_scenarios(), *make_power_loss_scenarios(),
+                 *make_aggregated_scenarios(), *make_admission_scenarios()])
