@@ -115,6 +115,9 @@ def make_random_scenarios(seed):
     for profile in SCOPE_WEIGHTS:
         scenarios[f"small-random-{profile}"] = make_random_scenario(
             profile, seed, 25, 70, hosts_per_rack=3, vms_per_host=10)
+        # The smallest cluster that has rack relays.
+        scenarios[f"medium-random-{profile}"] = make_random_scenario(
+            profile, seed, 50, 70, hosts_per_rack=8, vms_per_host=10, renewal_mode="aggregated")
     defaults = make_random_scenario("leaders", seed, 40, 60, lease_ms=None, witness=None)
     del defaults["cluster"], defaults["storage"]
     return scenarios | {
