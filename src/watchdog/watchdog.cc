@@ -223,14 +223,18 @@ class MainLoop {
   bool has_failed_launch_ = false;  // The core holds a report that no output has carried yet.
 };
 
-// Neither memory pressure nor busy guests may delay the main thread. Children inherit neither.
-Status enter_real_time_mode() {
-  if (::mlockall(MCL_CURRENT) != 0 || ::mlockall(MCL_FUTURE | MCL_ONFAULT) != 0) {
-    return make_errno_error("lock memory, which --device requires");
-  }
+// Busy guests must not delay the main thread. Children do not inherit its priority.
+Status set_real_time_priority() {
   const sched_param parameters{.sched_priority = ::sched_get_priority_max(SCHED_RR)};
   if (::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &parameters) != 0) {
     return make_errno_error("set real-time priority, which --device requires");
+  }
+  return {};
+}
+
+Status lock_memory() {
+  if (::mlockall(MCL_CURRENT) != 0 || ::mlockall(MCL_FUTURE | MCL_ONFAULT) != 0) {
+    return make_errno_error("lock memory, which --device requires");
   }
   return {};
 }
@@ -243,8 +247,12 @@ Status run_watchdog(const WatchdogOptions& options) {
   // This precedes the opening of the device, which would cancel a pending reset.
   const Result<RuntimeDirectory> directory = RuntimeDirectory::acquire(options.runtime_directory);
   QFENCE_RETURN_IF_ERROR(directory);
+  // The stand-in timer ends the VMs only once this thread is scheduled to exit, so it benefits too.
+  // It does not require the privilege, because the lab runs without root.
+  const Status priority_status = set_real_time_priority();
   if (!options.device.empty()) {
-    QFENCE_RETURN_IF_ERROR(enter_real_time_mode());
+    QFENCE_RETURN_IF_ERROR(priority_status);
+    QFENCE_RETURN_IF_ERROR(lock_memory());
   }
   FileDescriptor signals = open_signal_descriptor({SIGINT, SIGTERM});
   // The loss of a terminal or of a log reader must not reset the host.

@@ -1,7 +1,18 @@
 """Faults that only the host's own watchdog or storage probe can notice."""
 
+import os
+import subprocess
+
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_event, make_small_fleet
+
+
+def test_stand_in_watchdog_preempts_its_vms_if_permitted(start_lab):
+    is_permitted = subprocess.run(["chrt", "--rr", "99", "true"]).returncode == 0
+    expected_policy = os.SCHED_RR | os.SCHED_RESET_ON_FORK if is_permitted else os.SCHED_OTHER
+    watchdog = start_lab(make_small_fleet()).hosts["r1-h1"].watchdog
+    assert os.sched_getscheduler(watchdog.pid) == expected_policy
+    assert {os.sched_getscheduler(pid) for pid in watchdog.list_children()} == {os.SCHED_OTHER}
 
 
 def test_frozen_watchdog_is_tolerated_within_lease_and_stops_renewals(run_lab):
