@@ -70,6 +70,14 @@ alternating runs each) that took the writes for each commit from 82 to 53, the p
 18.7 ms, and the p99 from 37 and 52 ms to 35 ms. The price: a committed entry reaches the last 40% of the disks up to
 0.1 s later, or 1.2 s at 1,000 voters. My first comparison showed no gain, because the leader never encoded the delay.
 
+Both changes together with a longer heartbeat interval, at 1,000 hosts and 500/s (quiet, alternating runs). I did not
+separate their shares at that size. The first half second of the load is now the slowest.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| d0ce979: `raft.log`, rack relays and the change to warnings | 341, 357, 335 | 509, 604, 510 |
+| 990aae0 | 139, 136, 128 | 245, 245, 239 |
+
 ## Warnings at the start of a burst
 
 A host skips the headroom check under load, but sees load only in committed requests. The first requests of a burst
