@@ -27,7 +27,7 @@ StateStore::StateStore(const std::filesystem::path& directory, const StoreIdenti
       lock_(std::move(lock)) {}
 
 StateStore::~StateStore() {
-  if (log_ && write_checkpoint(BatchLogId())) {
+  if ((log_ || has_replayed_log_) && write_checkpoint(BatchLogId())) {
     ::unlink(log_path_.c_str());
   }
 }
@@ -73,6 +73,7 @@ Status StateStore::initialize_directory(const std::filesystem::path& directory,
 // A retry is a checkpoint from memory, so it does not rely on data whose fsync has failed.
 Status StateStore::write_batch(const WriteBatch& batch) {
   record_batch(batch);
+  has_replayed_log_ = false;
   Status status = log_ && log_->can_append(batch) ? log_->append_batch(batch) : restart_log();
   if (!status) {
     log_.reset();
@@ -121,6 +122,10 @@ Status StateStore::replay_log(BatchLogId log_id, StoredState& state) {
     apply_write_batch(state, batch);
     record_batch(batch);
   }
+  // A checkpoint needs both, even if the log has no batch.
+  changes_.hard_state = state.hard_state;
+  end_index_ = LogIndex(snapshot_index.get_value() + state.entries.size() + 1);
+  has_replayed_log_ = true;
   return {};
 }
 

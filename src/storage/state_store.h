@@ -59,6 +59,7 @@ class StateStore {
   std::optional<BatchLogWriter> log_;
   StoredState changes_;  // The latest hard state, and the snapshot and entries that raft.db lacks.
   LogIndex end_index_;   // The index after the last entry.
+  bool has_replayed_log_ = false;  // Until the first write.
 };
 
 struct OpenedStateStore {

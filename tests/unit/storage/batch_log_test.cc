@@ -59,6 +59,17 @@ TEST_F(BatchLogTest, CleanShutdownLeavesFormatVersion1) {
   reopen_and_compare();
 }
 
+TEST_F(BatchLogTest, CleanShutdownWithoutWritesRemovesTheLogOfACrash) {
+  for (const std::uint64_t batch_count : {0, 3}) {
+    for (std::uint64_t index = 6; index < 6 + batch_count; ++index) {
+      write_batch(make_batch(index, 1));
+    }
+    crash_and_compare();
+    reopen_and_compare();
+    EXPECT_FALSE(fs::exists(directory / "raft.log"));
+  }
+}
+
 TEST_F(BatchLogTest, TornRecordOverOldRecordYieldsPreviousState) {
   write_batch(make_batch(6, 1));
   write_batch(make_snapshot_batch(4, 5));
