@@ -30,7 +30,7 @@ class Exchange:
     path: str
     request_body: Table | None = None
     headers: dict[str, str] | None = None
-    is_sent: bool = False
+    sent_ns: int | None = None
     status: int = 0
     content: bytes = b""
     failure: str = "the lab stopped"
@@ -48,9 +48,9 @@ class Exchange:
         if self.is_ok:
             return {"result": "ok", "revision": body.get("revision")}
         error = body.get("error", {})
-        is_refused = not self.is_sent or error.get("outcome") == "refused"
+        is_refused = not self.sent_ns or error.get("outcome") == "refused"
         return {"result": "refused" if is_refused else "unknown", "revision": None,
-                "error": error.get("code", "no_response" if self.is_sent else "not_sent"),
+                "error": error.get("code", "no_response" if self.sent_ns else "not_sent"),
                 "message": error.get("message", self.failure)}
 
 
@@ -168,7 +168,7 @@ class HttpClient:
                    **(exchange.headers or {})}
         header_text = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         request = f"{exchange.method} {exchange.path} HTTP/1.1\r\n{header_text}\r\n{body}"
-        exchange.is_sent = True
+        exchange.sent_ns = time.monotonic_ns()
         pool = self._pools[address]
         pool.busy_count += 1
         try:

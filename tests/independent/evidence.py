@@ -84,7 +84,9 @@ class Evidence:
         self.vms = {vm["name"]: vm for vm in inventory["vms"]}
         self.faults = read_json_lines(directory / "faults.jsonl")
         self.host_events = read_json_lines(directory / "hosts.jsonl")
-        self.requests = read_json_lines(directory / "requests.jsonl")
+        # The cluster cannot act on a request while it waits for a connection in the client.
+        self.requests = [row | {"invoke_ns": row.get("sent_ns") or row["invoke_ns"]}
+                         for row in read_json_lines(directory / "requests.jsonl")]
         operations_path = directory / "operations.jsonl"
         self.operations = read_json_lines(operations_path) if operations_path.exists() else []
         self.acknowledged = sorted((row for row in self.requests if row["result"] == "ok"),
