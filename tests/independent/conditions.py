@@ -7,9 +7,10 @@ from .evidence import SECOND_NS
 
 NETWORK_ACTIONS = ("partition", "blackout", "degrade", "saturate")
 FAULT_ACTIONS = (*NETWORK_ACTIONS, "crash", "pause", "kill_vm")
-MODELED_ACTIONS = (*FAULT_ACTIONS, "restart", "heal", "request", "load", "set", "end")
+MODELED_ACTIONS = (*FAULT_ACTIONS, "restart", "heal", "request", "load", "set", "disk_fault", "end")
 MODELED_SETTINGS = {"admission_control", "renewal_mode"}
 COMMON_KEYS = {"event_index", "at_s", "action", "via", "begin_ns", "applied_ns"}
+MAX_FSYNC_DELAY_MS = 500  # A disk_fault up to this delay excuses nothing.
 NO_END_ROW = {"begin_ns": math.inf, "applied_ns": math.inf}
 # A write that was sent before its process stopped may be applied this much later.
 IN_FLIGHT_NS = SECOND_NS // 2
@@ -40,13 +41,20 @@ class Condition:
         return self.row["applied_ns"], self.end_row["begin_ns"]
 
 
+def validate_action(row):
+    if row["action"] not in MODELED_ACTIONS:
+        raise ValueError(f"action={row['action']} is not one of {MODELED_ACTIONS}")
+    if row["action"] == "set" and row.keys() - COMMON_KEYS - MODELED_SETTINGS:
+        raise ValueError(f"{row} changes a setting other than {sorted(MODELED_SETTINGS)}")
+    if row["action"] == "disk_fault" and (
+            row["mode"] != "stall" or row["delay_ms"] > MAX_FSYNC_DELAY_MS):
+        raise ValueError(f"{row} is not a stall with delay_ms <= {MAX_FSYNC_DELAY_MS}")
+
+
 def list_injected_conditions(evidence):
     for index, row in enumerate(evidence.faults):
         later_rows = evidence.faults[index + 1:]
-        if row["action"] not in MODELED_ACTIONS:
-            raise ValueError(f"action={row['action']} is not one of {MODELED_ACTIONS}")
-        if row["action"] == "set" and row.keys() - COMMON_KEYS - MODELED_SETTINGS:
-            raise ValueError(f"{row} changes a setting other than {sorted(MODELED_SETTINGS)}")
+        validate_action(row)
         if row["action"] == "crash":
             for host in row["hosts"]:
                 ends = (end for end in later_rows

@@ -125,4 +125,7 @@ def make_random_scenarios(seed):
                                                draw_events=FaultGenerator.draw_margin_events),
         "random-aggregated": make_random_scenario("racks", seed + 1, renewal_mode="aggregated"),
         "random-heavy-load": make_random_scenario("majorities", seed + 1, 30, 40, rate_per_s=1500),
+        # Each rack has two relays, and renewal is aggregated by default.
+        "large-random-racks": make_random_scenario("racks", seed, 80, 70, hosts_per_rack=50,
+                                                   vms_per_host=10),
         "random-default-settings": defaults}

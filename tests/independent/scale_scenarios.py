@@ -62,16 +62,23 @@ def make_margin_scenarios():
             yield f"margin-{kind}-{victim}", make_scenario(*events, fleet=make_relay_fleet())
 
 
+def make_power_loss(at_s, target):
+    """SIGKILL keeps the page cache, so a stalled fsync first holds the newest entries in memory."""
+    return [make_event(at_s - 0.3, "disk_fault", hosts=["all"], mode="stall", delay_ms=500,
+                       for_s=0.4),
+            make_event(at_s, "crash", hosts=["all"], target=target)]
+
+
 def make_power_loss_scenarios():
     load = make_load(24, rate_per_s=HEAVY_RATE_PER_S, zipf=0.5)
     yield "power-loss-all-under-load", make_scenario(load, *(
         event for at_s in (3, 11, 19) for event in (
-            make_event(at_s, "crash", hosts=["all"]),
-            make_event(at_s + 1, "restart", hosts=["all"]))), fleet=make_relay_fleet(), settle_s=25)
+            *make_power_loss(at_s, "host"), make_event(at_s + 1, "restart", hosts=["all"]))),
+        fleet=make_relay_fleet(), settle_s=25)
     # Only a bare majority returns at first. It must hold every acknowledged request.
     yield "power-loss-daemons-under-load", make_scenario(load, *(
         event for index, racks in enumerate((RACKS[:2], RACKS[2:], RACKS[1:3])) for event in (
-            make_event(3 + 9 * index, "crash", hosts=["all"], target="daemon"),
+            *make_power_loss(3 + 9 * index, "daemon"),
             make_event(3.2 + 9 * index, "restart", hosts=[*racks, "witness"]),
             make_event(6.2 + 9 * index, "restart", hosts=["all"]))), fleet=make_relay_fleet())
     yield "power-loss-rack-under-load", make_scenario(
