@@ -9,6 +9,19 @@ leader's rack cut off. It ran about 150 commands, with valid input and with typi
 and no compiler cache. It chose 12 hosts and 480 VMs, and said so. It took 21 min 12 s and 26.5 CPU
 minutes, nearly all of it the build. Other work shared those cores, at a load average of about 130.
 
+A second model ran the demo (20 s) and the whole of `./run test` at f79cca3, unprivileged and on 2 cores,
+after a build on other cores. The tests took 56 minutes and 23 CPU minutes, with one pytest worker. Every
+unit test and 490 of the 492 others passed. Labs of up to 1,000 hosts used the other cores and the same
+disk, whose stalls are the probable cause of both failures; its latency was not recorded.
+
+| test | evidence |
+|---|---|
+| `test_rejects_falsified_evidence` | `Revoke` was proposed on time, and its commit took 7.5 s, while the VMs' unsynchronized writes never paused for more than 24 ms. The run ended during the restarts. |
+| `test_hosts_with_lost_state_recover_and_count_again[stale]` | The lab took 4.4 s to power off a host. Two more hosts therefore crashed 0.5 s after the restart instead of 4.5 s, and no majority of recovered voters remained. |
+
+Neither test was changed. A small machine now gets three workers, and runs one lab of its largest size
+at a time.
+
 ## Fixed
 
 | finding | fix | test |
@@ -40,5 +53,4 @@ with its idempotency key, of which 32,768 are kept. With bisection, `vm apply` r
 
 - `vm add` of a VM larger than every host succeeds without a warning. `--wait`, `status` and
   `vm explain` give the reason.
-- `HEAD /healthz` returns 404; only `GET` is served.
 - The deployment guide's `scp` and `systemctl` steps were read, not run.
