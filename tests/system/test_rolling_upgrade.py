@@ -13,6 +13,7 @@ from direct_cluster import open_direct_cluster
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
+MAX_ELECTION_COUNT = 60
 CURRENT = os.environ["QFENCE_BIN_DIRECTORY"]
 PREVIOUS = os.environ.get("QFENCE_PREVIOUS_BIN_DIRECTORY", CURRENT)
 requires_previous_release = pytest.mark.skipif(
@@ -56,10 +57,14 @@ class MixedCluster:
             self.start_daemon(host)
 
     def elect_leader(self, is_upgraded):
-        while ((leader := self.lab.get_leader()) in self.upgraded_hosts) != is_upgraded:
+        for _ in range(MAX_ELECTION_COUNT):
+            leader = self.lab.get_leader()
+            if (leader in self.upgraded_hosts) == is_upgraded:
+                return
             self.stop_daemon(leader)
             wait_until(lambda: self.lab.get_leader() != leader)
             self.start_daemon(leader)
+        pytest.fail(f"no host with is_upgraded={is_upgraded} won in {MAX_ELECTION_COUNT} elections")
 
     def crash_follower_and_recover(self):
         victim = next(host for host in self.list_live_hosts() if host != self.lab.get_leader())

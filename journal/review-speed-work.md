@@ -1,0 +1,64 @@
+# Model review: the speed work after f79cca3
+
+A model that had not written the code read the changes to the log store, Raft, the node, the lease, the replicated state
+and the block service, and ran the experiments below on a shared and heavily loaded machine. It did not review the
+packing heuristics.
+
+## Faults
+
+| fault | found by | fix |
+|---|---|---|
+| A follower at f79cca3 took a rack relay for the leader, because it does not know `bundle_origin`. Its reports were lost, and it was revoked while healthy. | Reading, then real daemons with downgraded followers. Plain upgrades passed: there only large entries in the 1.5 s after a first contact take that path. | A relayed envelope also sets `origin`. |
+| Aggregated renewal sent no probes near the end of a lease. If no collector candidate returned from a blackout, the survivors never renewed directly. | The comparison below: hosts were lost in 14 of 14 runs, and in none at f79cca3. | Probes stop only when they cannot conclude in time. One host in one of those runs is still lost. |
+| In pause mode, the first renewals after a blackout of more than half the usable lease are only heartbeats. A blackout of 60% of the limit, followed by a round trip of 40%, froze nearly all hosts, and none at f79cca3. | The same comparison. | None. It is the cost of fencing a send-only host sooner, and the manual states it. |
+| A daemon that started after a crash, wrote nothing and exited cleanly left `raft.log`, so f79cca3 kept refusing the directory. | Writing down the downgrade procedure. | The exit is a checkpoint then too. |
+
+## Experiments
+
+| question | method | result |
+|---|---|---|
+| Does the lease tolerate less than before? | 19 combinations of loss, delay, partial partitions, crashes and blackouts, for 104 engines in virtual time, compiled against both versions; both modes, 8 s and 45 s leases. | The two lease faults above. |
+| Can a reader that releases its copy of the state free a record that `apply` still reads? | `CopyOnWrite` changed to duplicate and free each node at its first modification in each entry, under AddressSanitizer. | No report in the cluster, placement and node tests, or in 300 simulator seeds. |
+| Are there data races? | `./run sanitize thread`, and an instrumented lab with admission control, 100 requests a second and 24 polling readers. Both ran at 01824f2, and the lab again at 557dc9e. | No report. |
+| Can `Fenced` commit early? | `delayed_fence_test.cc`: a leader restart, a handover, a new voter or a recovery barrier between the append and the commit. The simulator requires only 405 ms of the margin, which hides a small cluster's delay of 80 ms. | The margin holds. All four tests fail without the delay. |
+| Does a rolling upgrade work? | `test_rolling_upgrade.py`: 32 hosts under load, both renewal modes, a host failure under a leader of each version. Once with 224 hosts, 92 of them old, under a new leader. | Only crashed hosts were fenced. |
+| Do old files open whole? | State directories after a power loss, an epoch file and a backup, all written by f79cca3. | Yes. |
+
+With 208 hosts, half of them upgraded, old hosts won 28 elections in a row, because their election timeout is shorter.
+That run timed out without a new leader, so the 224-host run paused the old daemons for the election.
+
+## Read without a finding
+
+- **`raft.log`**, against `ext4_sync_file` and `POSIX_FADV_DONTNEED` in the source of older Linux releases, and a
+  description of SQLite's powersafe overwrite. `fdatasync` covers a grown file, and nothing uses `fallocate`. A retry is
+  a checkpoint from memory. A record shares a sector with its predecessor, which assumes powersafe overwrite.
+- **Asynchronous reads**, against the ordering, simple reply and termination sections of NBD's `proto.md`. A connection
+  has one request in progress, so replies keep their order and `NBD_CMD_DISC` follows all earlier requests.
+- **Postponed writes.** A voter acknowledges, votes and reports a revocation only from durable state.
+- **The packing bound** is still an upper bound. Every set of VMs uses a multiple of the greatest common divisor of
+  their memory sizes, so rounding a host's memory down to it excludes no integer solution.
+
+## Left as it is
+
+These come from reading, and were not reproduced.
+
+- A leader at f79cca3 ignores commit delays, and a leader's clock can jump ahead by one delay if it knows of a commit
+  that its predecessor did not. Either shortens the margin only if an election completes within one delay of the append,
+  at most about 0.5 s. The election timeout is at least 1 s, and a handover waits for delayed entries.
+- An admission check passes a request that would be refused anyway. If an unchecked request removes the cause of that
+  refusal during the check, such as a VM with the same disk, the first one is applied without a verdict on its headroom.
+- With more than 96 old followers, a new leader sends large entries to relays that may discard them, for up to 5 s after
+  its election.
+
+## Changed tests
+
+| change | verdict |
+|---|---|
+| Simulator and independent checker: a fence must follow the margin, not only the deadline | Stricter. |
+| Lease tolerance: shorter fence times and lower datagram limits | Stricter. |
+| Migration faults with QEMU, and packing cells | More cases. |
+| `MinorityThatKeepsGrantingDoesNotDelayTheFence` uses host 4 instead of host 3 | As strict: it now asserts that its minority has no collector. |
+| Two pinned simulator seeds replaced by directed tests | As strict. New random options had already changed what those seeds run. |
+| The simulator turns admission control off before its last inventory | As strict: it was never on before. |
+| `ValueIsZeroWithoutDemand` became `DefaultValueIsZero` | Weaker, but the constructor that it tested no longer exists. |
+| The lab no longer waits until its first host hears every peer | Stricter. |
