@@ -62,3 +62,4 @@ These come from reading, and were not reproduced.
 | The simulator turns admission control off before its last inventory | As strict: it was never on before. |
 | `ValueIsZeroWithoutDemand` became `DefaultValueIsZero` | Weaker, but the constructor that it tested no longer exists. |
 | The lab no longer waits until its first host hears every peer | Stricter. |
+| The independent checker times a request from its first byte, not from its wait for a connection | Stricter for order and for acknowledgements in a minority. The limit on a refusal no longer includes the TLS handshake. |
