@@ -30,7 +30,8 @@ class Exchange:
     path: str
     request_body: Table | None = None
     headers: dict[str, str] | None = None
-    sent_ns: int | None = None
+    dispatch_ns: int | None = None  # It has got an idle connection, or begins to connect.
+    is_sent: bool = False
     status: int = 0
     content: bytes = b""
     failure: str = "the lab stopped"
@@ -48,9 +49,9 @@ class Exchange:
         if self.is_ok:
             return {"result": "ok", "revision": body.get("revision")}
         error = body.get("error", {})
-        is_refused = not self.sent_ns or error.get("outcome") == "refused"
+        is_refused = not self.is_sent or error.get("outcome") == "refused"
         return {"result": "refused" if is_refused else "unknown", "revision": None,
-                "error": error.get("code", "no_response" if self.sent_ns else "not_sent"),
+                "error": error.get("code", "no_response" if self.is_sent else "not_sent"),
                 "message": error.get("message", self.failure)}
 
 
@@ -114,7 +115,8 @@ class HttpClient:
         """Fills in and returns `exchange`, which is also accurate after a cancellation."""
         try:
             async with asyncio.timeout(timeout_s):
-                await self._exchange(address, await self._acquire_connection(address), exchange)
+                connection = await self._acquire_connection(address, exchange)
+                await self._exchange(address, connection, exchange)
         except OSError as error:
             exchange.failure = str(error) or f"no response within {timeout_s} s"
         return exchange
@@ -128,7 +130,7 @@ class HttpClient:
             while pool.idle:
                 pool.idle.pop().transport.abort()
 
-    async def _acquire_connection(self, address: str) -> _Connection:
+    async def _acquire_connection(self, address: str, exchange: Exchange) -> _Connection:
         if connection := self._take_idle_connection(address):
             return connection
         pool = self._pools[address]
@@ -137,6 +139,7 @@ class HttpClient:
                 delay_s = self._next_handshake_s - time.monotonic()
                 if delay_s <= 0 or not pool.busy_count:
                     self._next_handshake_s = time.monotonic() + HANDSHAKE_INTERVAL_S
+                    exchange.dispatch_ns = time.monotonic_ns()
                     return await self._connect(address)
                 pool.release_event.clear()
                 with suppress(TimeoutError):
@@ -168,7 +171,8 @@ class HttpClient:
                    **(exchange.headers or {})}
         header_text = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         request = f"{exchange.method} {exchange.path} HTTP/1.1\r\n{header_text}\r\n{body}"
-        exchange.sent_ns = time.monotonic_ns()
+        exchange.dispatch_ns = exchange.dispatch_ns or time.monotonic_ns()
+        exchange.is_sent = True
         pool = self._pools[address]
         pool.busy_count += 1
         try:

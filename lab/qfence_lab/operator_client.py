@@ -18,7 +18,7 @@ async def send_recorded(client: HttpClient, address: str, exchange: Exchange, lo
         await client.send_request(address, exchange)
     finally:
         row = {"invoke_ns": invoke_ns, "complete_ns": time.monotonic_ns(), **fields,
-               "sent_ns": exchange.sent_ns, **exchange.get_outcome()}
+               "dispatch_ns": exchange.dispatch_ns, **exchange.get_outcome()}
         append_row(log_path, row)
     return row
 

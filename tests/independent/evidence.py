@@ -85,7 +85,7 @@ class Evidence:
         self.faults = read_json_lines(directory / "faults.jsonl")
         self.host_events = read_json_lines(directory / "hosts.jsonl")
         # The cluster cannot act on a request while it waits for a connection in the client.
-        self.requests = [row | {"invoke_ns": row.get("sent_ns") or row["invoke_ns"]}
+        self.requests = [row | {"invoke_ns": row.get("dispatch_ns") or row["invoke_ns"]}
                          for row in read_json_lines(directory / "requests.jsonl")]
         operations_path = directory / "operations.jsonl"
         self.operations = read_json_lines(operations_path) if operations_path.exists() else []
