@@ -77,7 +77,11 @@ void RenewalCollector::run_timers(MonotonicTime now) {
   if (now >= tally_time_) {
     send_due_tallies(now);
   }
-  if (now >= round_time_) {
+  // Every voter would grant a stale renewal of a dead host, and so postpone its fence.
+  if (peers_.may_be_backlog(now)) {
+    pending_.clear();
+    round_time_ = kDistantFuture;
+  } else if (now >= round_time_) {
     start_rounds(now);
   }
   while (!rounds_.empty() && now - rounds_.begin()->second.start_time > context_.timers.lease) {

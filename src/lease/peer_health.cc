@@ -50,7 +50,7 @@ void PeerHealth::detect_stall(MonotonicTime now) {
 
 void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime time) {
   Peer& peer = peers_[host];
-  peer.was_heard |= time > backlog_end_time_;
+  peer.was_heard |= !may_be_backlog(time);
   if (time >= peer.heard_time) {
     set_heard_time(peer, time);
     peer.holds_lease = holds_lease;
@@ -113,7 +113,7 @@ void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime
 }
 
 bool PeerHealth::may_relay_health(HostId host, MonotonicTime now) const {
-  return has_recent_health(host, now) && peers_.get_value(host).health_time > backlog_end_time_;
+  return has_recent_health(host, now) && !may_be_backlog(peers_.get_value(host).health_time);
 }
 
 void PeerHealth::handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now) {

@@ -17,6 +17,8 @@ class PeerHealth {
   void handle_view(const LeaseView& previous, MonotonicTime now);
   // Call before each datagram and each output. A gap between two calls is a stall of this host.
   void detect_stall(MonotonicTime now);
+  // True if a datagram that is read at `time` may be as old as the last stall.
+  bool may_be_backlog(MonotonicTime time) const { return time <= backlog_end_time_; }
   // `time` is when the host was heard first-hand, here or by the voter that relayed it.
   void record_health(HostId host, const lease_pb::HostHealth& health, MonotonicTime time);
   // For a renewal in an aggregated round, which carries no other health.
@@ -63,7 +65,6 @@ class PeerHealth {
   HostTable<Peer> peers_;
   std::uint64_t return_count_ = 0;
   MonotonicTime activity_time_ = kDistantFuture;
-  // A datagram read until then may have waited in the socket for the whole of the last stall.
   MonotonicTime backlog_end_time_ = kDistantPast;
 };
 

@@ -68,6 +68,31 @@ TEST(LeaseSystemTest, StaleRenewalsAtResumedVotersDoNotRevokeHostInToleratedBlac
   EXPECT_EQ(cluster.get_writers(host).back().host, leader);
 }
 
+TEST(LeaseSystemTest, StaleRenewalAtResumedCollectorDoesNotDelayTheFence) {
+  RunningCluster cluster({.lease = 45s, .uses_aggregated_rounds = true});
+  const HostId dead_host = cluster.find_follower(0);
+  cluster.get_host(cluster.find_follower(1)).get_daemon().pause_process(35s);
+  cluster.advance_time(5s);
+  cluster.get_host(dead_host).cut_power();
+  cluster.advance_time(46s);
+  EXPECT_EQ(cluster.get_host_record(dead_host).state, HostState::kFenced);
+  EXPECT_EQ(cluster.list_interrupted_hosts(), std::vector{dead_host});
+}
+
+TEST(LeaseSystemTest, PauseOfAllCollectorsIsToleratedLikeABlackout) {
+  for (const auto& [lease, pause] : {std::pair{8s, 6s}, std::pair{45s, 38s}}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      RunningCluster cluster({.seed = seed, .lease = lease, .uses_aggregated_rounds = true});
+      cluster.advance_time(seed * 37ms);
+      for (const HostId host : cluster.get_voters()) {
+        cluster.get_host(host).get_daemon().pause_process(pause);
+      }
+      cluster.advance_time(2 * lease);
+      EXPECT_TRUE(cluster.list_interrupted_hosts().empty()) << "seed " << seed;
+    }
+  }
+}
+
 TEST(LeaseSystemTest, HostThatDiesWhileItsJoinAwaitsTheFenceStaysFenced) {
   RunningCluster cluster({.lease = 4s});
   const HostId host = cluster.find_follower();
