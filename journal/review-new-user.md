@@ -20,7 +20,7 @@ disk, whose stalls are the probable cause of both failures; its latency was not 
 | `test_hosts_with_lost_state_recover_and_count_again[stale]` | The lab took 4.4 s to power off a host. Two more hosts therefore crashed 0.5 s after the restart instead of 4.5 s, and no majority of recovered voters remained. |
 
 Neither test was changed. A small machine now gets three workers, and runs one lab of its largest size
-at a time.
+at a time. With that, at 01824f2, the unit tests and all 522 others passed in 29 minutes.
 
 ## Fixed
 

@@ -41,7 +41,9 @@ class MachineClient:
         scenario = self._scenario
         loads = [event.arguments for event in scenario.events if event.action == "load"]
         pool = LoadPool(self._directory / "cluster", self._directory)
-        await pool.reserve_workers(sum(load["rate_per_s"] for load in loads))
+        rate_per_s = sum(load["rate_per_s"] for load in loads)
+        await pool.reserve_workers(rate_per_s)
+        await pool.connect_workers(list(self._addresses.values()), rate_per_s)
         start_ns = time.monotonic_ns()
         for index, load in enumerate(loads):
             await pool.start_load(load | {
