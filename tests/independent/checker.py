@@ -23,9 +23,9 @@ CHECKS = {
            operator_requests.check_enabled_flags, operator_requests.check_relocations),
     "P5": (operator_requests.check_minority_requests, operator_requests.check_minority_progress),
     "no-cascade": (fencing.check_fence_causes, fencing.check_stop_causes, fencing.check_exits),
-    "liveness": (recovery.check_fence_delay, recovery.check_destinations,
-                 recovery.check_final_states, recovery.check_final_hosts,
-                 operator_requests.check_majority_requests),
+    "liveness": (recovery.check_fence_delay, recovery.check_undisturbed_fences,
+                 recovery.check_destinations, recovery.check_final_states,
+                 recovery.check_final_hosts, operator_requests.check_majority_requests),
     "elections": (elections.check_election_causes,),
     "admission": (admission.check_rack_headroom,),
 }

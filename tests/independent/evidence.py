@@ -115,6 +115,11 @@ class Evidence:
         index = bisect_right(leases, time_ns, key=lambda lease: lease.time_ns)
         return leases[index - 1] if index else None
 
+    def find_leader(self, time_ns):
+        """Returns the last host that was elected before `time_ns`, or None."""
+        return next((row["host"] for row in reversed(self.host_events)
+                     if row["event"] == "elected" and row["time_ns"] < time_ns), None)
+
     def get_deadline_ns(self, instance):
         """Returns the last deadline of the incarnation that started `instance`, or 0."""
         lease = self.find_lease(instance.host, instance.open_ns + self.tolerance_ns)

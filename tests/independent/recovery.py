@@ -8,6 +8,7 @@ from .timeline import SETTLE_NS
 
 RECOVERY_LIMIT_NS = 120 * SECOND_NS
 PLANNING_NS = SECOND_NS  # A shorter time in the queue is no sign of a shortage.
+FENCE_DELAY_NS = 3 * SECOND_NS  # The margin, and the longest stall that a collector cannot detect.
 WRITE_DELAY_NS = 3 * SECOND_NS  # Permitted in addition to a VM's write_interval_ms.
 
 
@@ -46,6 +47,26 @@ def check_fence_delay(evidence, timeline):
                     for row in evidence.events_by_host[host]):
                 yield (f"{host} was not fenced between its deadline at "
                        f"{evidence.format_time(deadline_ns)} and {evidence.format_time(limit_ns)}")
+
+
+def check_undisturbed_fences(evidence, timeline):
+    """If the leader and a majority stay connected, a crashed host is fenced after one lease."""
+    for crash in timeline.conditions:
+        if crash.action != "crash" or crash.target != "host":
+            continue
+        host, begin_ns = crash.hosts[0], crash.row["applied_ns"]
+        lease = evidence.find_lease(host, begin_ns)
+        limit_ns = begin_ns + evidence.lease_ns + FENCE_DELAY_NS
+        limit_ns += 8 * timeline.get_max_delay_ns(begin_ns, limit_ns)
+        leader = evidence.find_leader(begin_ns)
+        stable_voters = [voter for voter in evidence.voters
+                         if timeline.must_reach_majority([voter], begin_ns, limit_ns)]
+        if (lease and limit_ns < evidence.end_ns and leader in stable_voters
+                and 2 * len(stable_voters) > len(evidence.voters) and not any(
+                    row["event"] == "fenced" and row["incarnation"] == lease.incarnation
+                    and row["time_ns"] < limit_ns for row in evidence.events_by_host[host])):
+            yield (f"{host} crashed at {evidence.format_time(begin_ns)}, but the leader {leader} "
+                   f"had not fenced it by {evidence.format_time(limit_ns)}")
 
 
 def check_destinations(evidence, timeline):
@@ -97,9 +118,7 @@ def check_final_states(evidence, timeline):
 
 
 def check_final_hosts(evidence, timeline):
-    leaders = [row["host"] for row in evidence.host_events
-               if row["event"] == "elected" and row["time_ns"] < evidence.end_ns]
-    if timeline.is_settled() and leaders[-1:] == ["witness"]:
+    if timeline.is_settled() and evidence.find_leader(evidence.end_ns) == "witness":
         yield "the witness stays leader"
     for host in list_healthy_hosts(evidence, timeline) if timeline.is_settled() else []:
         lease = evidence.find_lease(host, evidence.end_ns)

@@ -97,6 +97,9 @@ def make_aggregated_scenarios():
         yield f"aggregated-{name}", make_scenario(
             make_load(20), make_event(2, "partition", hosts=["r1"], for_s=25),
             make_event(2, action, **arguments), fleet=make_relay_fleet(renewal_mode="aggregated"))
+    yield "aggregated-stale-renewals", make_scenario(
+        make_load(20), make_event(1, "pause", hosts=["r3"], target="daemon", for_s=6),
+        make_event(3, "crash", hosts=["r4-h1"]), fleet=make_relay_fleet(renewal_mode="aggregated"))
     yield "aggregated-mode-changes", make_scenario(
         make_load(30), make_event(2, "partition", hosts=["r1"], for_s=12),
         make_event(20.2, "blackout", hosts=["all"], for_s=6),

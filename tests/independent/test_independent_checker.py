@@ -196,7 +196,7 @@ def test_rejects_falsified_evidence(tmp_path):
             assert not find_violations(directory, clock_tolerance_ms=20)
 
 
-def test_rejects_priority_inversion(tmp_path):
+def test_rejects_priority_inversion_and_late_fence(tmp_path):
     scenario = make_scenario(make_event(0, "crash", hosts=["r1"]), fleet=make_shortage_fleet())
     assert run_lab(scenario, tmp_path)[0] == 0
     assert not find_violations(tmp_path)
@@ -204,6 +204,13 @@ def test_rejects_priority_inversion(tmp_path):
         for vm in inventory["vms"]:
             vm["priority"] = 1000 - vm["priority"]
     assert "to lower priorities" in check_directory(tmp_path).violations["P3"][0]
+    with edit_file(tmp_path / "hosts.jsonl") as rows:
+        for row in rows:
+            if row["event"] == "elected":
+                row["host"] = HEALTHY_HOST
+            elif row["event"] == "fenced":
+                row["time_ns"] += 4 * SECOND_NS
+    assert any("had not fenced" in message for message in find_violations(tmp_path)["liveness"])
 
 
 def test_rejects_admission_beyond_headroom(tmp_path):
