@@ -30,7 +30,7 @@ class Exchange:
     path: str
     request_body: Table | None = None
     headers: dict[str, str] | None = None
-    dispatch_ns: int | None = None  # It has got an idle connection, or begins to connect.
+    dispatch_ns: int | None = None  # When it acquired an idle connection or began to connect.
     is_sent: bool = False
     status: int = 0
     content: bytes = b""

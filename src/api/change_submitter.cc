@@ -168,7 +168,7 @@ void ChangeSubmitter::run_check(const ChangePointer& change, Task done) {
 
 // Load that began with this request shows only once it is committed. The refresh follows the check,
 // which would otherwise wait for it.
-void ChangeSubmitter::review_optional_check(Change& change) {
+void ChangeSubmitter::reevaluate_optional_check(Change& change) {
   const StatePointer state = context_.backend.get_local_state();
   if (is_under_load(context_, *state)) {
     change.pending_step_count = 1;  // The commit alone; the result of the check is ignored.
@@ -185,7 +185,7 @@ void ChangeSubmitter::commit_change(const ChangePointer& change) {
           context_.last_event_time = context_.scheduler.get_time();
         }
         if (change->is_check_optional) {
-          review_optional_check(*change);
+          reevaluate_optional_check(*change);
         }
         complete_step(change,
                       revision.map([&](LogIndex index) { change->receipt.revision = index; }));

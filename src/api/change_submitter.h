@@ -23,7 +23,7 @@ class ChangeSubmitter {
   void start_check_if_needed(const ChangePointer& change, const ClusterState& state);
   // Adds the warnings to `change`, then calls `done`.
   void run_check(const ChangePointer& change, Task done);
-  void review_optional_check(Change& change);
+  void reevaluate_optional_check(Change& change);
   void send_response(const ChangePointer& change);
   void commit_change(const ChangePointer& change);
   // Checks the change against a linearizable read, and stores nothing.

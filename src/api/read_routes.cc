@@ -126,8 +126,8 @@ Result<HttpResponse> list_audit_records(const ClusterView& view, const RouteCall
   const auto records = view.get_state().list_audit_records();
   Page<AuditRecord> page(call.query);
   for (const AuditRecord* record : std::views::reverse(records)) {
-    page.add_match(~record->revision.get_value(),
-                   *record);  // The complement ascends from the newest record.
+    // The complement ascends from the newest record.
+    page.add_match(~record->revision.get_value(), *record);
   }
   return render_audit_trail(view, page);
 }

@@ -34,11 +34,6 @@ class ChunkedMap {
     }
   }
 
-  // Precondition: `key` is absent.
-  void insert(std::string_view key, Value value) {
-    buckets_.get_mutable(get_bucket_index(key)).get_mutable().emplace_back(key, std::move(value));
-  }
-
   // Inserts a default value if `key` is absent.
   Value& get_mutable(std::string_view key) {
     auto& entries = buckets_.get_mutable(get_bucket_index(key)).get_mutable();

@@ -40,7 +40,7 @@ std::vector<VmId> list_peers(const RuleSet& rule_set, const ResolvedRule& rule, 
 RuleFilter::RuleFilter(const ClusterState& state, const Vm& vm,
                        const PlacementAssumptions& assumptions) {
   const RuleSet& rule_set = state.get_rule_set();
-  if (rule_set.get_rule_indexes(vm.id).empty()) {
+  if (!rule_set.has_rules(vm.id)) {
     return;
   }
   for (const VmId member : rule_set.list_colocated_vms(vm.id)) {

@@ -105,9 +105,7 @@ bool erase_name(google::protobuf::RepeatedPtrField<std::string>& names, const st
 void reconcile_after_moves(Transaction& transaction) {
   const ClusterState& state = transaction.get_state();
   const std::vector<VmId>& changed_vms = transaction.get_result().changed_vms;
-  const auto has_rules = [&](VmId id) {
-    return !state.get_rule_set().get_rule_indexes(id).empty();
-  };
+  const auto has_rules = [&](VmId id) { return state.get_rule_set().has_rules(id); };
   if (std::ranges::none_of(changed_vms, has_rules)) {
     return;
   }

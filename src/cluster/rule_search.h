@@ -10,6 +10,9 @@
 
 namespace qfence {
 
+// The cost of an insertion into a tree, relative to the comparison of two locations.
+inline constexpr std::int64_t kStepsPerInsertion = 10;
+
 struct Location {
   std::size_t rack_index = 0;
   HostId host;  // Unset if one of the rack's hosts is free, whichever the other groups take.

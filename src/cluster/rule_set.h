@@ -31,6 +31,7 @@ struct RuleSet {
 
   const ResolvedRule* find_rule(const std::string& name) const;
   std::span<const std::uint32_t> get_rule_indexes(VmId vm) const;
+  bool has_rules(VmId vm) const { return !get_rule_indexes(vm).empty(); }
   // Includes `vm` itself; empty if it has no AFFINITY rule.
   std::span<const VmId> get_affinity_group(VmId vm) const;
   // The same VM for all members of an affinity group; otherwise `vm`.

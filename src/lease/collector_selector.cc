@@ -1,5 +1,7 @@
 #include "lease/collector_selector.h"
 
+#include "lease/sampling.h"
+
 namespace qfence {
 namespace {
 
@@ -42,8 +44,9 @@ void CollectorSelector::handle_view() {
   candidates_ = find_collector_candidates(*context_.view);
   // An empty datagram opens the session, so that no renewal waits for a handshake.
   std::vector<HostId> new_candidates = candidates_;
-  std::erase_if(new_candidates,
-                [&](HostId host) { return std::exchange(records_[host].is_greeted, true); });
+  std::erase_if(new_candidates, [&](HostId host) {
+    return std::exchange(records_[host].is_session_requested, true);
+  });
   context_.send_datagram(std::move(new_candidates), {});
 }
 

@@ -24,7 +24,7 @@ class CollectorSelector {
 
  private:
   struct CandidateRecord {
-    bool is_greeted = false;
+    bool is_session_requested = false;
     bool has_unanswered_renewal = false;
   };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lease/host_table.h"
+#include "lease/sampling.h"
 
 namespace qfence {
 namespace {

@@ -1,5 +1,7 @@
 #include "lease/voter_reporter.h"
 
+#include "lease/sampling.h"
+
 namespace qfence {
 
 MonotonicTime VoterReporter::get_next_wakeup() const {

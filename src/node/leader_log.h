@@ -30,7 +30,7 @@ Configuration make_configuration(const ClusterState& state);
 // only if all earlier ones do, so a decision based on this state needs no wait for a commit.
 //
 // An entry may be stamped with a future cluster time. It is replicated at once, but no leader
-// commits it before that time, so only the commit index has to be sent when the time comes.
+// commits it before that time, so only the commit index has to be sent at that time.
 class LeaderLog {
  public:
   // `applied` is the state at raft.get_commit_index().
@@ -52,7 +52,7 @@ class LeaderLog {
   std::int64_t get_entry_time_ms(const LeaderTimes& times) const;
   // Entries that are appended from now on commit at cluster_time_ms or later.
   void delay_commits_until(std::int64_t cluster_time_ms);
-  // Lets the entries commit whose time has come.
+  // Allows the delayed entries that are stamped cluster_time_ms or earlier to commit.
   void release_commits(std::int64_t cluster_time_ms);
   std::optional<std::int64_t> get_next_release_time_ms() const;
 

@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kMaxGroupSize = 48;  // A larger rack has several relays.
 constexpr Duration kRelayTimeout = 2s;
 // A follower that returns catches up through its relay before a probe could confirm that path.
-constexpr Duration kTrialDuration = 1500ms;
+constexpr Duration kReturnGracePeriod = 1500ms;
 constexpr std::size_t kMinLargePayloadBytes = 1024;
 constexpr Duration kMaxOverloadDelay = 2s;
 // A direct path gets a stream only after this time, because 1,000 handshakes would overload a
@@ -68,8 +68,8 @@ PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now)
   }
   Path& path = found->second;
   Group& group = groups_[path.group_index];
-  if (now >= group.review_time) {
-    review_relay(group, now);
+  if (now >= group.next_check_time) {
+    check_relay(group, now);
   }
   if (path.unconfirmed_since && now - *path.unconfirmed_since > get_response_timeout()) {
     fail_path(path, now);
@@ -84,12 +84,12 @@ PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now)
     }
     return {.relay = relay};
   }
-  const bool is_on_trial =
-      now < path.return_time + kTrialDuration && raft_.get_round_trip() < get_detour_limit();
+  const bool is_in_grace_period =
+      now < path.return_time + kReturnGracePeriod && raft_.get_round_trip() < get_max_relay_delay();
   const bool is_overloaded = direct_count_ > options_.max_direct_count;
   const bool is_recently_usable = now < path.usable_time + kStreamDelay;
   if (message.payload && message.payload->size() >= kMinLargePayloadBytes &&
-      (is_on_trial || (is_overloaded && is_recently_usable))) {
+      (is_in_grace_period || (is_overloaded && is_recently_usable))) {
     return {.relay = relay};
   }
   if (!is_heard(path, now)) {
@@ -124,10 +124,10 @@ void RackPaths::confirm_path(HostId follower, MonotonicTime send_time, Monotonic
       send_time >= now - get_response_timeout() - kMaxOverloadDelay) {
     path.usable_time = now;
   }
-  const bool is_prompt = send_time >= now - get_response_timeout();
+  const bool is_within_timeout = send_time >= now - get_response_timeout();
   if (!path.is_working) {
-    path.is_working = is_prompt && path.failure_time <= now - path.hold_down;
-  } else if (path.unconfirmed_since && send_time >= *path.unconfirmed_since && is_prompt) {
+    path.is_working = is_within_timeout && path.failure_time <= now - path.hold_down;
+  } else if (path.unconfirmed_since && send_time >= *path.unconfirmed_since && is_within_timeout) {
     path.unconfirmed_since.reset();
   }
 }
@@ -141,8 +141,8 @@ void RackPaths::update_direct_round_trip() {
   direct_round_trip_ = *median;
 }
 
-void RackPaths::review_relay(Group& group, MonotonicTime now) {
-  group.review_time = now + get_detour_limit();
+void RackPaths::check_relay(Group& group, MonotonicTime now) {
+  group.next_check_time = now + get_max_relay_delay();
   update_direct_round_trip();
   const auto is_member_heard = [&](HostId member) { return is_heard(paths_.at(member), now); };
   const auto heard_count = std::ranges::count_if(group.members, is_member_heard);
@@ -180,6 +180,6 @@ bool RackPaths::is_heard(const Path& path, MonotonicTime now) const {
 }
 
 // Shorter than a heartbeat interval, so a dead relay loses one heartbeat and causes no election.
-Duration RackPaths::get_detour_limit() const { return raft_.get_heartbeat_interval() * 9 / 10; }
+Duration RackPaths::get_max_relay_delay() const { return raft_.get_heartbeat_interval() * 9 / 10; }
 
 }  // namespace qfence

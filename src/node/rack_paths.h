@@ -44,7 +44,7 @@ class RackPaths {
     std::size_t relay_index = 0;
     std::size_t direct_count = 0;  // Members that answer, but not promptly through the relay.
     MonotonicTime working_time;    // When most paths last worked, or the relay was chosen.
-    MonotonicTime review_time;
+    MonotonicTime next_check_time;
     Duration round_trip{};      // To the relay itself.
     MonotonicTime sample_time;  // Only a request sent after this time updates round_trip.
   };
@@ -62,11 +62,11 @@ class RackPaths {
   void add_group(std::vector<HostId> members, std::unordered_map<HostId, Path>& previous_paths,
                  MonotonicTime now);
   void update_direct_round_trip();
-  void review_relay(Group& group, MonotonicTime now);
+  void check_relay(Group& group, MonotonicTime now);
   static void fail_path(Path& path, MonotonicTime now);
   bool is_heard(const Path& path, MonotonicTime now) const;
-  Duration get_detour_limit() const;
-  Duration get_response_timeout() const { return direct_round_trip_ + get_detour_limit(); }
+  Duration get_max_relay_delay() const;
+  Duration get_response_timeout() const { return direct_round_trip_ + get_max_relay_delay(); }
 
   HostId self_;
   const RaftNode& raft_;

@@ -153,7 +153,7 @@ bool can_reduce_headroom(const ClusterState& state, const Command& command) {
 
 bool is_within_margin(const ClusterState& state, const Headroom& headroom, const Command& command) {
   const Vm* vm = find_subject_vm(state, command);
-  if (vm == nullptr || !state.get_rule_set().get_rule_indexes(vm->id).empty()) {
+  if (vm == nullptr || state.get_rule_set().has_rules(vm->id)) {
     return false;
   }
   const Resources size = vm->get_latest_size();

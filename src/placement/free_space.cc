@@ -19,7 +19,7 @@ bool FreeSpaceIndex::can_host(const Vm& vm) const {
   if (!has_capacity(size)) {
     return false;
   }
-  if (state_.get_rule_set().get_rule_indexes(vm.id).empty()) {
+  if (!state_.get_rule_set().has_rules(vm.id)) {
     return true;
   }
   const RuleFilter filter(state_, vm);

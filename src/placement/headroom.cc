@@ -69,10 +69,10 @@ class LossEvaluator {
         host.free -= vm->get_size();
       }
       if (largest_size.fits_in(host.free)) {
-        ample_capacities_.push_back(host.free);
+        sufficient_capacities_.push_back(host.free);
       }
     }
-    std::ranges::stable_sort(ample_capacities_, std::greater(), compute_volume);
+    std::ranges::stable_sort(sufficient_capacities_, std::greater(), compute_volume);
   }
 
   // Adds to `shortfalls` if the loss is not survivable.
@@ -97,9 +97,9 @@ class LossEvaluator {
                         HeadroomShortfall& shortfall) const {
     // If each item can have a host to itself, no packing is needed.
     if (const std::size_t host_count = problem.items.size() + failed_hosts.size();
-        host_count < ample_capacities_.size() &&
+        host_count < sufficient_capacities_.size() &&
         std::ranges::none_of(problem.items, &PackingItem::has_rules)) {
-      return ample_capacities_[host_count];
+      return sufficient_capacities_[host_count];
     }
     std::ranges::copy_if(hosts_, std::back_inserter(problem.hosts), [&](const PackingHost& host) {
       return !failed_hosts.contains(host.record->id);
@@ -142,7 +142,7 @@ class LossEvaluator {
         } else if (vm->spec->ha()) {
           problem.items.emplace_back(state_, *vm, DemandKind::kQueued).order.queued_since_ms = 0;
         }
-        if (!state_.get_rule_set().get_rule_indexes(vm->id).empty()) {
+        if (state_.get_rule_set().has_rules(vm->id)) {
           problem.assumptions.departing_vms.insert(vm->id);
         }
       }
@@ -154,7 +154,7 @@ class LossEvaluator {
   std::vector<std::vector<const Vm*>> final_vms_;  // By host id.
   std::vector<PackingHost> hosts_;
   // The free resources of the hosts that any one VM fits on, largest first.
-  std::vector<Resources> ample_capacities_;
+  std::vector<Resources> sufficient_capacities_;
   Resources margin_{kMaxMemoryMib, kMaxVcpus};
 };
 

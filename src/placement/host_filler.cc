@@ -13,7 +13,7 @@
 namespace qfence {
 namespace {
 
-constexpr double kSoftness = 0.3;  // In multiples of the smallest item's memory.
+constexpr double kSmoothing = 0.3;  // In multiples of the smallest item's memory.
 // One repair step draws this many hosts in proportion to their waste, and as many uniformly.
 constexpr int kDrawCount = 3;
 
@@ -39,7 +39,7 @@ class HostFiller {
       ++counts[packing.get_items()[index].size];
     }
     for (const auto& [size, count] : counts) {
-      leftovers_.push_back({size, scarcity_.compute_value(size), count});
+      unplaced_classes_.push_back({size, scarcity_.compute_value(size), count});
     }
   }
 
@@ -54,7 +54,7 @@ class HostFiller {
   }
 
   void repair_fillings(const RepairRound& round, std::int64_t node_budget) {
-    for (double value = round.dropped_share * sum_leftover_values();
+    for (double value = round.dropped_share * sum_unplaced_values();
          value > Scarcity::kValueTolerance && !item_indexes_.empty();) {
       QFENCE_PROBE("selected_item_dropped");
       value -= drop_last_item();
@@ -62,7 +62,7 @@ class HostFiller {
     const std::int64_t max_node_count =
         solver_.get_node_count() +
         static_cast<std::int64_t>(round.budget_share * static_cast<double>(node_budget));
-    for (double value = sum_leftover_values();
+    for (double value = sum_unplaced_values();
          value > 0 && solver_.get_node_count() < max_node_count;) {
       value = refill_hosts(draw_hosts(), value);
     }
@@ -70,7 +70,7 @@ class HostFiller {
 
   // Of the items of one size, the last ones in service order are left over.
   void assign_items(Packing& packing) const {
-    std::vector<std::vector<std::size_t>> hosts_by_class(leftovers_.size());
+    std::vector<std::vector<std::size_t>> hosts_by_class(unplaced_classes_.size());
     for (std::size_t host_index = 0; host_index < fillings_.size(); ++host_index) {
       for (const std::size_t class_index : fillings_[host_index].class_indexes) {
         hosts_by_class[class_index].push_back(host_index);
@@ -86,25 +86,25 @@ class HostFiller {
 
  private:
   std::size_t find_class(std::size_t item_index) const {
-    return std::ranges::lower_bound(leftovers_, packing_.get_items()[item_index].size,
+    return std::ranges::lower_bound(unplaced_classes_, packing_.get_items()[item_index].size,
                                     std::greater(), &SizeClass::size) -
-           leftovers_.begin();
+           unplaced_classes_.begin();
   }
 
-  double sum_leftover_values() const {
-    return std::accumulate(leftovers_.begin(), leftovers_.end(), 0.0,
-                           [](double sum, const SizeClass& leftover) {
-                             return sum + leftover.count * leftover.value;
+  double sum_unplaced_values() const {
+    return std::accumulate(unplaced_classes_.begin(), unplaced_classes_.end(), 0.0,
+                           [](double sum, const SizeClass& size_class) {
+                             return sum + size_class.count * size_class.value;
                            });
   }
 
   // Returns the previous filling.
   Filling replace_filling(std::size_t host_index, Filling filling) {
     for (const std::size_t class_index : fillings_[host_index].class_indexes) {
-      ++leftovers_[class_index].count;
+      ++unplaced_classes_[class_index].count;
     }
     for (const std::size_t class_index : filling.class_indexes) {
-      --leftovers_[class_index].count;
+      --unplaced_classes_[class_index].count;
     }
     return std::exchange(fillings_[host_index], std::move(filling));
   }
@@ -113,7 +113,7 @@ class HostFiller {
     for (const std::size_t index : host_indexes) {
       replace_filling(index,
                       solver_.fill_host(packing_.get_usable_part(packing_.get_hosts()[index].free),
-                                        leftovers_));
+                                        unplaced_classes_));
     }
   }
 
@@ -138,47 +138,47 @@ class HostFiller {
     return indexes;
   }
 
-  // Keeps the new fillings unless they leave more than `leftover_value`. Returns what is left.
-  double refill_hosts(std::span<const std::size_t> host_indexes, double leftover_value) {
+  // Keeps the new fillings unless they leave more than `unplaced_value`. Returns what is left.
+  double refill_hosts(std::span<const std::size_t> host_indexes, double unplaced_value) {
     std::vector<Filling> previous_fillings;
     for (const std::size_t index : host_indexes) {
       previous_fillings.push_back(replace_filling(index, {}));
     }
     fill_empty_hosts(host_indexes);
-    if (const double value = sum_leftover_values();
-        value <= leftover_value + Scarcity::kValueTolerance) {
+    if (const double value = sum_unplaced_values();
+        value <= unplaced_value + Scarcity::kValueTolerance) {
       return value;
     }
     for (std::size_t position = 0; position < host_indexes.size(); ++position) {
       replace_filling(host_indexes[position], std::move(previous_fillings[position]));
     }
-    return leftover_value;
+    return unplaced_value;
   }
 
   // Returns its value.
   double drop_last_item() {
     const std::size_t class_index = find_class(item_indexes_.back());
     item_indexes_.pop_back();
-    SizeClass& leftover = leftovers_[class_index];
-    for (auto filling = fillings_.begin(); leftover.count == 0; ++filling) {
+    SizeClass& size_class = unplaced_classes_[class_index];
+    for (auto filling = fillings_.begin(); size_class.count == 0; ++filling) {
       if (const auto item = std::ranges::find(filling->class_indexes, class_index);
           item != filling->class_indexes.end()) {
         filling->class_indexes.erase(item);
-        filling->waste += leftover.value;
-        ++leftover.count;
+        filling->waste += size_class.value;
+        ++size_class.count;
       }
     }
-    --leftover.count;
-    return leftover.value;
+    --size_class.count;
+    return size_class.value;
   }
 
   const Packing& packing_;
   Scarcity scarcity_;
   KnapsackSolver solver_;
   std::vector<std::size_t> item_indexes_;
-  std::vector<SizeClass> leftovers_;  // Counts the items that are in no filling.
-  std::vector<Filling> fillings_;     // Indexed by host.
-  std::minstd_rand random_;           // The standard defines its sequence.
+  std::vector<SizeClass> unplaced_classes_;  // Counts the items that are in no filling.
+  std::vector<Filling> fillings_;            // Indexed by host.
+  std::minstd_rand random_;                  // The standard defines its sequence.
 };
 
 }  // namespace
@@ -190,9 +190,9 @@ void fill_hosts(Packing& packing, const Selection& selection, std::int64_t node_
   if (indexes.empty()) {
     return;
   }
-  const double softness_mib =
-      kSoftness * static_cast<double>(packing.get_smallest_size().memory_mib);
-  HostFiller filler(packing, selection.relaxation.estimate_scarcity(softness_mib),
+  const double smoothing_mib =
+      kSmoothing * static_cast<double>(packing.get_smallest_size().memory_mib);
+  HostFiller filler(packing, selection.relaxation.estimate_scarcity(smoothing_mib),
                     std::move(indexes));
   filler.fill_all_hosts();
   for (const RepairRound& round : kRepairRounds) {

@@ -14,7 +14,7 @@ constexpr double kMinGain = 0.2;  // Of an exchange, relative to the smallest it
 constexpr int kMaxPassCount = 4;
 constexpr std::size_t kDestinationCount = 64;  // Examined for one item in one pass.
 // In multiples of the smallest item's memory. One large item can make a slack constraint binding.
-constexpr double kSoftness = 20;
+constexpr double kSmoothing = 20;
 
 // Shifts and swaps placed items while that lowers the relaxation's barrier.
 class Rearranger {
@@ -23,8 +23,8 @@ class Rearranger {
   Rearranger(Packing& packing, Relaxation relaxation)
       : packing_(packing),
         relaxation_(std::move(relaxation)),
-        softness_mib_(kSoftness * static_cast<double>(packing.get_smallest_size().memory_mib)),
-        scarcity_(relaxation_.estimate_scarcity(softness_mib_)) {}
+        smoothing_mib_(kSmoothing * static_cast<double>(packing.get_smallest_size().memory_mib)),
+        scarcity_(relaxation_.estimate_scarcity(smoothing_mib_)) {}
 
   // Returns whether the item moved.
   bool improve_item(std::size_t item_index) {
@@ -95,12 +95,12 @@ class Rearranger {
     };
     change_free(source, exchange.moved);
     change_free(exchange.destination, Resources{} - exchange.moved);
-    const double offset_mib = softness_mib_ + relaxation_.get_deficit_mib();
+    const double offset_mib = smoothing_mib_ + relaxation_.get_deficit_mib();
     if (changed.compute_barrier(offset_mib) >= relaxation_.compute_barrier(offset_mib)) {
       return false;
     }
     relaxation_ = std::move(changed);
-    scarcity_ = relaxation_.estimate_scarcity(softness_mib_);
+    scarcity_ = relaxation_.estimate_scarcity(smoothing_mib_);
     return true;
   }
 
@@ -111,7 +111,7 @@ class Rearranger {
 
   Packing& packing_;
   Relaxation relaxation_;
-  double softness_mib_;
+  double smoothing_mib_;
   Scarcity scarcity_;
   std::size_t host_cursor_ = 0;
 };

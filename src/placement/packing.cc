@@ -33,7 +33,7 @@ PackingItem::PackingItem(const ClusterState& state, const Vm& first_vm, DemandKi
       kind(demand_kind),
       size(get_needed_size(first_vm, demand_kind)),
       order(get_service_order(state, first_vm)),
-      has_rules(!state.get_rule_set().get_rule_indexes(first_vm.id).empty()),
+      has_rules(state.get_rule_set().has_rules(first_vm.id)),
       excluded_host(is_for_stopped_vm(demand_kind) ? HostId() : first_vm.host),
       avoided_host(first_vm.avoids_previous_host ? first_vm.previous_host : HostId()) {}
 

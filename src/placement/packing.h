@@ -104,6 +104,9 @@ class Packing {
     return static_cast<double>(amount.memory_mib) * memory_weight_ +
            static_cast<double>(amount.vcpus) * vcpu_weight_;
   }
+  bool is_first_of_rank(std::size_t item_index) const {
+    return item_index == 0 || items_[item_index].get_rank() != items_[item_index - 1].get_rank();
+  }
   std::vector<std::size_t> list_item_indexes() const;
   // The unplaced ones among `item_indexes`, heaviest first.
   std::vector<std::size_t> list_unplaced_by_weight(std::span<const std::size_t> item_indexes) const;

@@ -80,14 +80,14 @@ void Relaxation::subtract_largest_multiple(std::span<const Resources> amounts) {
       [&](double slack, double remaining) { return slack - factor * (slack - remaining); });
 }
 
-double Relaxation::compute_barrier(double softness_mib) const {
+double Relaxation::compute_barrier(double smoothing_mib) const {
   return std::accumulate(slacks_.begin(), slacks_.end(), 0.0, [&](double sum, double slack) {
-    return sum + compute_barrier_term(slack + softness_mib);
+    return sum + compute_barrier_term(slack + smoothing_mib);
   });
 }
 
-Scarcity Relaxation::estimate_scarcity(double softness_mib) const {
-  const double offset = get_deficit_mib() + softness_mib;
+Scarcity Relaxation::estimate_scarcity(double smoothing_mib) const {
+  const double offset = get_deficit_mib() + smoothing_mib;
   std::vector<double> weights(slacks_.size());
   std::ranges::transform(slacks_, weights.begin(),
                          [&](double slack) { return compute_barrier_term(slack + offset); });

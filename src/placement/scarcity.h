@@ -71,10 +71,10 @@ class Relaxation {
   // negative.
   void subtract_largest_multiple(std::span<const Resources> amounts);
 
-  // A barrier function, which rises steeply as a slack approaches -softness_mib.
-  double compute_barrier(double softness_mib) const;
-  // A constraint with `softness_mib` more slack than the tightest has 1/16 of its weight.
-  Scarcity estimate_scarcity(double softness_mib) const;
+  // A barrier function, which rises steeply as a slack approaches -smoothing_mib.
+  double compute_barrier(double smoothing_mib) const;
+  // A constraint with `smoothing_mib` more slack than the tightest has 1/16 of its weight.
+  Scarcity estimate_scarcity(double smoothing_mib) const;
   // How far the smallest slack is below 0.
   double get_deficit_mib() const { return std::max(0.0, -std::ranges::min(slacks_)); }
 

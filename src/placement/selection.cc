@@ -7,8 +7,8 @@ namespace qfence {
 namespace {
 
 // In multiples of the smallest item's memory. The first makes all weights about equal.
-constexpr std::array<double, 4> kSoftnessSchedule = {1e6, 20, 4, 1};
-constexpr double kPredictionSoftness = 0.03;  // A share of the free memory.
+constexpr std::array<double, 4> kSmoothingSchedule = {1e6, 20, 4, 1};
+constexpr double kPredictionSmoothing = 0.03;  // A share of the free memory.
 
 std::vector<Resources> list_supply(const Packing& packing) {
   std::vector<Resources> supply(packing.get_hosts().size());
@@ -31,7 +31,7 @@ std::vector<std::vector<SizeRun>> collect_runs(const Packing& packing,
   std::vector<std::vector<SizeRun>> ranks;
   for (std::size_t index = 0; index < items.size(); ++index) {
     const PackingItem& item = items[index];
-    if (index == 0 || item.get_rank() != items[index - 1].get_rank()) {
+    if (packing.is_first_of_rank(index)) {
       ranks.emplace_back();
     }
     if (item.is_placed() || excluded_vms.contains(item.order.vm)) {
@@ -85,12 +85,12 @@ Scarcity estimate_scarcity(const Packing& packing) {
   std::vector<SizeRun> marginal_runs = subtract_feasible_ranks(packing, relaxation);
   const auto unit_mib = static_cast<double>(packing.get_smallest_size().memory_mib);
   Scarcity scarcity;
-  for (const double softness : kSoftnessSchedule) {
+  for (const double smoothing : kSmoothingSchedule) {
     std::ranges::stable_sort(marginal_runs, {},
                              [&](const SizeRun& run) { return scarcity.compute_value(run.size); });
     Relaxation remainder = relaxation;
     subtract_runs(marginal_runs, remainder);
-    scarcity = remainder.estimate_scarcity(softness * unit_mib);
+    scarcity = remainder.estimate_scarcity(smoothing * unit_mib);
   }
   return scarcity;
 }
@@ -103,7 +103,7 @@ Scarcity predict_scarcity(const Packing& packing) {
   }
   Relaxation relaxation(list_supply(packing), amounts);
   relaxation.subtract_largest_multiple(amounts);
-  return relaxation.estimate_scarcity(kPredictionSoftness *
+  return relaxation.estimate_scarcity(kPredictionSmoothing *
                                       static_cast<double>(packing.sum_free_resources().memory_mib));
 }
 

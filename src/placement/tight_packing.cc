@@ -111,7 +111,7 @@ std::vector<std::size_t> count_unplaced_by_rank(const Packing& packing) {
   const std::vector<PackingItem>& items = packing.get_items();
   std::vector<std::size_t> counts;
   for (std::size_t index = 0; index < items.size(); ++index) {
-    if (index == 0 || items[index].get_rank() != items[index - 1].get_rank()) {
+    if (packing.is_first_of_rank(index)) {
       counts.push_back(0);
     }
     counts.back() += items[index].is_placed() ? 0 : 1;

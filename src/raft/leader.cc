@@ -174,7 +174,7 @@ MonotonicTime Leader::get_round_time() const {
 
 // While rounds follow each other closely, a majority and a reserve store each one at once, and the
 // other voters store several together. If that quorum is late, all voters write at once again.
-std::size_t Leader::count_prompt_writers() const {
+std::size_t Leader::count_immediate_writers() const {
   if (context_.now >= quorum_wait_end_ || commit_limit_ || is_transferring()) {
     return SIZE_MAX;
   }
@@ -195,7 +195,7 @@ void Leader::send_round(bool is_heartbeat) {
                          .has_quorum = has_quorum_,
                          .transfer_target = is_transferring() ? transfer_target_ : HostId(),
                          .last_index = sent_index_,
-                         .prompt_writer_count = count_prompt_writers()};
+                         .immediate_writer_count = count_immediate_writers()};
   const std::int64_t queued_count = std::ssize(context_.outbox);
   context_.outbox.reserve(queued_count + context_.get_voters().size());
   needs_round_ = has_unsent_commit_ = false;
@@ -211,7 +211,7 @@ void Leader::send_round(bool is_heartbeat) {
                      (1 + std::ssize(context_.outbox) - queued_count) * kRequestCost;
   if (sends_entries) {
     is_sent_index_on_quorum_ = false;
-    needs_round_ |= round.prompt_writer_count == 0;
+    needs_round_ |= round.immediate_writer_count == 0;
     quorum_wait_end_ = context_.now + context_.get_max_quorum_wait();
   }
   if (is_heartbeat) {

@@ -50,7 +50,7 @@ class Leader {
   void answer_reads();
   void send_round(bool is_heartbeat);
   MonotonicTime get_round_time() const;
-  std::size_t count_prompt_writers() const;
+  std::size_t count_immediate_writers() const;
 
   RaftContext& context_;
   FollowerSet followers_;

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxRepeatedBytes = std::size_t{32} * 1024;
 constexpr std::size_t kMaxRoundBytes = std::size_t{8} * 1024 * 1024;
 // A follower that lacks at most this much is exempt from kMaxRoundBytes: commits wait for it.
 constexpr std::size_t kMaxExemptBytes = std::size_t{64} * 1024;
-// A follower that leaves this many batches unacknowledged is replaced as a prompt writer.
+// A follower that leaves this many batches unacknowledged is replaced as an immediate writer.
 constexpr std::size_t kSlowWriterBatchCount = 2;
 
 ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex first_index,
@@ -150,14 +150,14 @@ void Replicator::choose_write_delay(ReplicationRound& round) {
   if (trust_ != DiskTrust::kVerified) {
     return;
   }
-  if (round.prompt_writer_count == 0) {
+  if (round.immediate_writer_count == 0) {
     QFENCE_PROBE("raft_write_postponed");
     const Duration min_delay = 2 * context_.get_max_quorum_wait();
     write_delay_ =
         min_delay + Duration(scramble_bits(round.number ^ scramble_bits(follower_.get_value())) %
                              (2 * min_delay.count()));
   } else if (unanswered_batch_count_ < kSlowWriterBatchCount) {
-    --round.prompt_writer_count;
+    --round.immediate_writer_count;
   }
 }
 

@@ -20,7 +20,7 @@ struct ReplicationRound {
   HostId transfer_target;
   LogIndex last_index;  // A follower that has this entry gets no later one.
   // How many more followers must write at once, before the others may postpone their writes.
-  std::size_t prompt_writer_count = SIZE_MAX;
+  std::size_t immediate_writer_count = SIZE_MAX;
   std::size_t sent_bytes = 0;                          // Entries and snapshot chunks so far.
   std::map<LogIndex, EncodedEntries> encoded_entries;  // By first index; most followers share one.
   std::map<std::pair<LogIndex, std::size_t>, PayloadPointer> chunks;  // By snapshot and offset.

@@ -5,8 +5,8 @@
 #include "storage/record_encoding.h"
 #include "storage/state_files.h"
 #include "storage/storage.pb.h"
+#include "system/binary_header.h"
 #include "system/files.h"
-#include "transport/wire.h"
 
 namespace qfence {
 namespace {
