@@ -51,3 +51,33 @@ warnings have no comma before "and N more".
 | Random ids come from libsodium, `std::random_device` and `getrandom` | Each is one library call, and the watchdog and `qfence-simvm` do not link libsodium. |
 | Two mappings between protobuf and JSON | The key routes call protobuf's standard mapping; the public API has its own format. |
 | `raft`, `lease` and `api` each compute a majority as `count / 2 + 1` | One expression, over three different voter sets. |
+
+## The changes since 0.1.0
+
+A model that wrote none of them read every added line of `git diff f79cca3 -- src lab`, and the manual.
+The tests and benchmarks went only through the clone detector. It reported 16 pairs, all alike only in
+shape. The core still does no I/O: the admission check leaves the node as data, and the daemon runs it.
+
+| Finding | Change |
+|---|---|
+| `storage` included `transport` for the header codec of `raft.log` | `system/binary_header.h` |
+| `rule_satisfiability.cc` both built the problems and searched for cliques | `cluster/rule_cliques.cc` |
+| `lease/host_table.h` held an unrelated sampling sequence | `lease/sampling.h` |
+| Whether a VM has rules: 6 copies | `RuleSet::has_rules` |
+| Whether an item begins a rank: 2 copies | `Packing::is_first_of_rank` |
+| `ChunkedMap::insert` had no caller | Removed |
+| Everyday words, such as "greeted", "on trial", "detour", "prompt writer" and "softness" | Renamed |
+
+The simulator's trace of seed 7 and its totals for 500 seeds were identical before and after.
+
+In the manual, `fence_proposed` lacked its new meaning, and `RequestQueue` and the list of disks in use
+were missing. Five of the log's six benchmark rows were run again, and gave the documented virtual
+times. The CLI's timings, the tolerance plot and the recoveries during congestion were not measured
+again; they now name their version. No relative link or anchor was broken.
+
+| Left as it is | Reason |
+|---|---|
+| `ChunkedMap` beside `HashIndex` | A disk claim has no table record that could hold its key. |
+| `fdatasync` in `storage`, beside `synchronize_path` | Each is one call on a descriptor that is already open. |
+| The admission thread uses `api/background_worker.h`, so it is also named `api-analysis` | The dependency points the right way, and the name affects only profiles. |
+| `node/node.cc` has 315 lines | It composes the node; the choice of a successor could become a class. |
