@@ -139,12 +139,13 @@ class Process:
         await asyncio.shield(self._group_reaper)
         return status
 
-    def measure_usage(self) -> tuple[float, float] | None:
-        """Returns the CPU time in seconds and the peak RSS in MiB, if the process is alive."""
+    def measure_usage(self) -> tuple[float, float, float] | None:
+        """Returns (cpu_s, peak_rss_mib, rss_mib), if the process is alive."""
         status = read_proc_file(self.pid, "status") if self.is_running else ""
-        if peak := re.search(r"VmHWM:\s+(\d+)", status):
+        if rss_kib := re.search(r"VmHWM:\s+(\d+) kB\nVmRSS:\s+(\d+)", status):
             # The clock id that clock_getcpuclockid(3) returns on Linux.
-            return time.clock_gettime(~self.pid << 3 | 2), int(peak[1]) / 1024
+            cpu_s = time.clock_gettime(~self.pid << 3 | 2)
+            return cpu_s, int(rss_kib[1]) / 1024, int(rss_kib[2]) / 1024
         return None
 
     def describe_exit(self) -> str:

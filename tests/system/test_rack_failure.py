@@ -32,7 +32,8 @@ def assert_evidence_format(evidence):
             (evidence.final["vms"], "name enabled state host epoch reason")]:
         assert rows and all(row.keys() >= set(keys.split()) for row in rows)
     assert 0 <= evidence.end_ns - evidence.final["time_ns"] <= 2 * NS_PER_S
-    assert all(usage["peak_rss_mib"] > 0 for usage in evidence.summary["daemons"].values())
+    assert all(usage["peak_rss_mib"] > 0 and usage["final_rss_mib"] > 0
+               for usage in evidence.summary["daemons"].values())
     last_rows = {row.vm: row for row in sorted(evidence.placements, key=lambda row: row.revision)}
     for name, vm in evidence.final_vms.items():
         assert (last_rows[name].state, last_rows[name].host) == (vm["state"], vm["host"] or "")
