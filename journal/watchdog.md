@@ -67,3 +67,21 @@ device, and that blocks early in a boot. Everything that can block now precedes 
   names its cluster and host id when it connects, and a change makes the watchdog forget the old ones.
 - Sending the durable Raft mark as a message would leave an old mark in a frozen watchdog, and wake it
   at each `fsync`. The mark is a file in the runtime directory, which each new watchdog removes.
+
+## The stand-in on a starved machine
+
+An overloaded lab of 1,000 hosts violated P2: watchdogs were not scheduled for 1.5 s while their VMs wrote. The timer's
+SIGKILL reaches the VMs only once the watchdog runs its exit. A device has no such dependency.
+
+To reproduce it, 250 hosts with 3,000 VMs on 8 cores all lost their leases at once. Each figure is one run.
+
+| Watchdog | Late writers, with 38 busy loops | Hosts reset, without them | Median time to verify the stop, without them, ms |
+|---|---|---|---|
+| Normal priority | 499, 202, 127 | 24, 70 and 101 in 3 of 8 runs | 173 to 702 |
+| Real-time priority | 0, 0, 0 | 102 in 1 of 3 runs | 476 to 723 |
+| Also no 5 ms poll while it stops VMs | 0, 0, 0 | 57 and 69 in 2 of 8 runs | 231 to 712 |
+| Also normal priority once the kills are sent (kept) | 0, 0, 0 | none in 5 runs | 176 to 359 |
+
+Real-time priority alone was a mistake that only a large run showed: 1,000 polling watchdogs preempted the exits that
+they waited for, and 609 of them reported a reset on an idle machine, against none before (one run each). The kept
+version was not run at that size. With the busy loops nearly every host resets in each version, which is safe.

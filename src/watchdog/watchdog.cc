@@ -52,6 +52,20 @@ std::uint64_t generate_seed() {
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
+// Busy guests must not delay the main thread. Children do not inherit its priority.
+Status set_real_time_priority() {
+  const sched_param parameters{.sched_priority = ::sched_get_priority_max(SCHED_RR)};
+  if (::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &parameters) != 0) {
+    return make_errno_error("set real-time priority, which --device requires");
+  }
+  return {};
+}
+
+void set_normal_priority() {
+  const sched_param parameters{};
+  ::sched_setscheduler(0, SCHED_OTHER, &parameters);
+}
+
 // Connects WatchdogCore to the clients, the VM processes and the reset timer.
 class MainLoop {
  public:
@@ -80,7 +94,7 @@ class MainLoop {
         recorder_.record_imminent_reset();
       }
       for (const epoll_event& event :
-           poller_.wait_for_events(is_verifying ? kStopPollInterval : get_timeout())) {
+           poller_.wait_for_events(is_verifying ? get_poll_interval(*reset_time) : get_timeout())) {
         handle_descriptor(event.data.fd);
       }
       if (core_.get_status().phase == WatchdogPhase::kFrozen) {
@@ -95,6 +109,15 @@ class MainLoop {
   }
 
  private:
+  // An exit is an event, so only a freeze needs frequent polls, which take CPU from exiting VMs.
+  Duration get_poll_interval(MonotonicTime reset_time) const {
+    if (core_.get_status().phase != WatchdogPhase::kStopping) {
+      return kStopPollInterval;
+    }
+    return std::clamp((reset_time - read_monotonic_time()) / 4, kStopPollInterval,
+                      ResetTimer::kUpdateInterval);
+  }
+
   Duration get_timeout() const {
     if (has_failed_launch_) {
       return 0s;
@@ -152,6 +175,16 @@ class MainLoop {
     }
   }
 
+  // Killed VMs write nothing more. On a machine that many stand-in hosts share, real-time watchdogs
+  // would only delay the exits that they wait for.
+  void update_stand_in_priority(WatchdogPhase phase) const {
+    if (info_.device.empty() && phase == WatchdogPhase::kStopping) {
+      set_normal_priority();
+    } else if (info_.device.empty() && phase == WatchdogPhase::kLeased) {
+      std::ignore = set_real_time_priority();
+    }
+  }
+
   void detect_suspend() {
     if (read_min_suspended_time() > suspended_time_ + kSuspendThreshold) {
       suspended_time_ = read_max_suspended_time();
@@ -171,6 +204,7 @@ class MainLoop {
       perform_action(action);
     }
     if (output.status) {
+      update_stand_in_priority(output.status->phase);
       recorder_.record_status(*output.status, is_shutting_down_);
       clients_.publish_message(*output.status);
     }
@@ -222,15 +256,6 @@ class MainLoop {
   bool is_shutting_down_ = false;
   bool has_failed_launch_ = false;  // The core holds a report that no output has carried yet.
 };
-
-// Busy guests must not delay the main thread. Children do not inherit its priority.
-Status set_real_time_priority() {
-  const sched_param parameters{.sched_priority = ::sched_get_priority_max(SCHED_RR)};
-  if (::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &parameters) != 0) {
-    return make_errno_error("set real-time priority, which --device requires");
-  }
-  return {};
-}
 
 Status lock_memory() {
   if (::mlockall(MCL_CURRENT) != 0 || ::mlockall(MCL_FUTURE | MCL_ONFAULT) != 0) {
