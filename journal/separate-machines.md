@@ -30,3 +30,15 @@ launches then came at a steady 1,500 a second. Both point to the leader's outgoi
 is one tunnel process, but we did not prove it. The second run was as fast as the best later
 case and preceded the change by which entries were compressed, so these runs show no gain from compression. Relaying
 through racks is the next thing to build for this size.
+
+## With rack relays
+
+| Run | What happened | Consequence |
+|---|---|---|
+| 1,000 hosts at 3098d04 | Overhead p99 1.25 and 1.59 s. A delayed leader fenced nobody, which confirms the fixes above, but most requests timed out. 15% of calm requests took 300 to 600 ms. | `rack-relays.md`; responses no longer wait for a warning check under load. |
+| 1,000 hosts at e083aba | `docs/performance.md`. The client opened its 1,000 connections during the load, so the first requests waited up to 3 s; from the send, the p99 was 171 ms. | The client connects first, as in the lab. |
+| 1,000 hosts at 092f5ca | `docs/performance.md`. We applied the leader's delay after the load had ended, so it shows nothing. | |
+| 80 hosts at 092f5ca | `docs/performance.md`. The third fault's delay was between two racks only, unlike in the earlier run with a p99 of 21 s, so the two are not comparable. | |
+
+240 empty disks need about 12 s for the snapshot of 40,000 VMs. The limit of 8 MiB for each round counts every
+follower's copy, although a rack now shares one. We did not raise it, because it also bounds a relay's memory.
