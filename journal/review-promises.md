@@ -84,3 +84,55 @@ The local runs are `./run promises campaign --seed 2`, under Zipf load.
 | The restore test renames incarnation 1 of the old cluster to 0 | Correct, and stricter: otherwise the new cluster's leases would cover the old VMs. No time changes. |
 | fdd3d0a: the simulator restores no stale disk beyond the tolerance | Accepted: it matches the limit that replication.md already stated, and 300 seeds still restore 69 stale disks. The excluded case is real. In seed 916288, one stale disk of four voters, older than a host's removal, lost an acknowledged request. |
 | fdd3d0a: the override needs a majority of the newest configuration | Accepted: it changes only when the simulator expects progress, and no safety check. |
+
+## Second review: after rack relays and delayed commits
+
+Another model, which had written none of qfence, took over the checker and the campaign. It fixed the
+product and lab faults below itself. `docs/safety.md` now lists the promises.
+
+### What the checker missed
+
+We built real daemons with deliberate bugs, to see whether a passed campaign says anything about the new
+mechanisms.
+
+| Deliberate bug | Before | Now |
+|---|---|---|
+| The commit delay is ignored | P2 demanded only the deadline. | P2 includes the margin, and `relay-cut-from-rack` fails with a fence after 405 ms. `margin-cut-leader` still passes, because its 50 ms of delay hide the difference. |
+| A follower acknowledges before its fsync | Killing all daemons at 1,500 requests/s passed, also with 50 ms for each fsync: SIGKILL keeps the page cache. | All disks stall 0.3 s before the kill. P1, P2 and P4 fail. |
+| Admission is skipped while another check runs | Not checked. | `admission-cut-leader` fails with 65 VMs for 64 slots. |
+
+The checker now also demands a cause for each election, and a prompt fence under a stable leader. In
+one run of `random-margins`, 7 of 28 faults fell into the last 135 ms of a margin, when `Fenced` is
+appended but not committed. The shortest margin that we measured was 500.7 ms.
+
+### Findings
+
+Seven of 195 exploratory runs failed, and the lab's own checker passed all seven. Three were our own
+mistake: a refusal by admission control counted as unavailability. None had a second writer or a lost
+request.
+
+| Evidence | Root cause | Fix |
+|---|---|---|
+| With aggregated renewal, three dead hosts were fenced 5.3 s late, and one of them received a VM. | A collector resumed from a pause and forwarded the renewals in its socket as new. Every voter granted them. | It discards what it reads just after a stall. A unit test and `aggregated-stale-renewals` failed before that. |
+| A new leader placed a VM on a host that had been paused for 6 s. | A restarted collector had no datagram session with that voter, and held its rounds until a partition ended. In a directed run the dead host then looked alive for 2.4 s; without the restart it stayed silent. | **None.** The 15 s of holding cover a handshake under delay, and a shorter limit needs the handshake's round trip. The VM ran 1.5 s later, after the fence. The campaign can fail on this. |
+| A restarted host never returned. | The lab's `restart` cancelled a reset that began during it. | It waits for those too; with a test. |
+| At 1,500 requests/s, 127 refusals of a minority took over 3 s. | In a repeat, they waited up to 4.1 s for a connection in the client, and at most 1.2 s in the daemon. | Requests are timed from `dispatch_ns`. The limit is unchanged. Another model checked this, and had us include the request's own handshake. |
+
+### Results
+
+The local runs are `./run promises campaign --seed 11`, with up to four large labs at once on 32 cores.
+
+| Commit | Run | Result |
+|---|---|---|
+| 26f478a | 80 hosts, 3,200 VMs, audit mode, eight runs: 866 faults, 137 replaced disks, 930 fences, 141,433 acknowledged requests, 8.9 million writes | Everything held. The longest outage was 70 s. |
+| 26f478a | The same fleet at default settings: 40 faults, 16 fences | Everything held. The longest outage was 71 s. |
+| ba9343d | The whole campaign, one watchdog change earlier: 125 runs, 1,705 faults, up to 200 hosts | Everything held. |
+| 092f5ca | 80 separate machines with real power loss, also of all hosts: 5 faults, 140 fences; clock tolerance 100 ms | Everything held. |
+| e083aba | 1,000 hosts and 40,000 VMs on separate machines: 4 faults, 480 fences | P1 to P5 held, and the delayed leader caused no fence and no VM stop. `liveness` failed: 240 empty disks needed up to 11 s for the snapshot, and refused 30 requests after the checker's limit. |
+| 092f5ca | The same fleet: 3 faults within the run, 480 fences | P1 and P3 to P5 held. **P2 reported three relocations**; see below. The delay was applied after the run's end, so `format` failed and the final states were not checked. `liveness` reported two requests whose client timeout ended 80 ms after their dispatch. |
+
+In those three relocations, the old instance's stop was committed first, but the block service saw its
+connection close 8 to 23 ms after the new instance had opened the disk. All three left one machine while
+9,600 VMs were starting, so its resets were probably delayed; we could not confirm that. No write was
+late. But a write could be delayed like a reset, and no margin follows a verified stop. Assumption A3
+did not say so, and now does. Storage that enforces epochs is not affected. We left the checker as strict.
