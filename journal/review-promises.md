@@ -114,7 +114,7 @@ request.
 | Evidence | Root cause | Fix |
 |---|---|---|
 | With aggregated renewal, three dead hosts were fenced 5.3 s late, and one of them received a VM. | A collector resumed from a pause and forwarded the renewals in its socket as new. Every voter granted them. | It discards what it reads just after a stall. A unit test and `aggregated-stale-renewals` failed before that. |
-| A new leader placed a VM on a host that had been paused for 6 s. | A restarted collector had no datagram session with that voter, and held its rounds until a partition ended. In a directed run the dead host then looked alive for 2.4 s; without the restart it stayed silent. | **None.** The 15 s of holding cover a handshake under delay, and a shorter limit needs the handshake's round trip. The VM ran 1.5 s later, after the fence. The campaign can fail on this. |
+| A new leader placed a VM on a host that had been paused for 6 s. | A restarted collector had no datagram session with that voter, and held its rounds until a partition ended. In a directed run the dead host then looked alive for 2.4 s; without the restart it stayed silent. | **None.** The 15 s of holding cover a handshake under delay, and a shorter limit needs the handshake's round trip. The VM was reassigned 1.5 s later, after the fence. The campaign can fail on this. |
 | A restarted host never returned. | The lab's `restart` cancelled a reset that began during it. | It waits for those too; with a test. |
 | At 1,500 requests/s, 127 refusals of a minority took over 3 s. | In a repeat, they waited up to 4.1 s for a connection in the client, and at most 1.2 s in the daemon. | Requests are timed from `dispatch_ns`. The limit is unchanged. Another model checked this, and had us include the request's own handshake. |
 
