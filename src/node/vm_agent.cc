@@ -5,6 +5,8 @@
 #include "base/instrumentation.h"
 #include "cluster/active_disk_list.h"
 #include "cluster/commands.h"
+#include "cluster/vm_lifecycle.h"
+#include "lease/timers.h"
 
 namespace qfence {
 namespace {
@@ -28,12 +30,17 @@ Duration get_report_delay(const ClusterState& state, const InstanceReport& repor
   return kBaseReportDelay + kReportDelayPerHost * std::ssize(state.get_hosts());
 }
 
+// A guest that was killed or crashed can leave writes in the network, which only epochs would stop.
+// A migration's source has flushed its writes.
+bool may_have_writes_in_flight(const Vm& vm, const InstanceReport& report) {
+  return report.phase == InstancePhase::kStopped && report.stop_cause != StopCause::kMigrated &&
+         needs_io_drain(*vm.spec);
+}
+
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
                              const DesiredInstance& desired) {
   const Host* peer = state.find_host(desired.migration_peer);
-  const bool may_open_paths = desired.goal == InstanceGoal::kRun &&
-                              !vm.spec->libvirt_xml().empty() &&
-                              !vm.spec->storage_enforces_epochs();
+  const bool may_open_paths = desired.goal == InstanceGoal::kRun && needs_io_drain(*vm.spec);
   return {.vm = vm.id,
           .epoch = desired.epoch,
           .incarnation = host.incarnation,
@@ -82,6 +89,13 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
       continue;
     }
     if (instance->report && state.is_report_needed(host.id, *instance->report)) {
+      if (may_have_writes_in_flight(*state.find_vm(id), *instance->report)) {
+        instance->stop_report_time = std::min(instance->stop_report_time, now + kFenceMargin);
+        if (now < instance->stop_report_time) {
+          output.next_wakeup = std::min(output.next_wakeup, instance->stop_report_time);
+          continue;
+        }
+      }
       output.reports.push_back(make_report_command(host.id, host.incarnation, *instance->report));
       report_time = std::min(
           report_time, instance->first_command_time + get_report_delay(state, *instance->report));

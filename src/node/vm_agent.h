@@ -37,6 +37,7 @@ class VmAgent {
     std::optional<std::pair<InstanceGoal, Epoch>> commanded;  // With the migration target's epoch.
     MonotonicTime first_command_time;
     MonotonicTime resend_time;
+    MonotonicTime stop_report_time = MonotonicTime::max();
     bool has_launch_timed_out = false;
 
     bool has_left_starting() const { return report && report->phase != InstancePhase::kStarting; }

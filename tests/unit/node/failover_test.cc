@@ -36,6 +36,22 @@ TEST(FailoverTest, RecoversWithinTwoMinutesIfTheDestinationsMainLoopHangs) {
   EXPECT_EQ(find_unsettled_vm(cluster), "");
 }
 
+TEST(FailoverTest, GuestWithoutStorageEpochsRestartsOneFenceMarginAfterItsStop) {
+  RunningCluster cluster;
+  cluster_pb::Command command;
+  cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() = make_vm_spec("guest", 1024);
+  spec.set_libvirt_xml("<domain/>");
+  spec.add_initial_hosts(make_host_spec(HostId(1)).name());
+  cluster.commit_change(HostId(1), command);
+  cluster.advance_time(2s);
+  cluster.commit_change(HostId(1), make_relocate_command("guest", HostId(2)));
+  cluster.advance_time(3s);
+
+  const std::vector<WriterRecord> writers = cluster.get_environment().writes.get_writers("guest");
+  ASSERT_EQ(writers.size(), 2U);
+  EXPECT_GE(writers[1].first_write_time - writers[0].last_write_time, 499ms);
+}
+
 TEST(FailoverTest, HungStopNeverCountsAsStopped) {
   RunningCluster cluster;
   const HostId source = cluster.find_follower();
