@@ -23,3 +23,20 @@ compare.
 
 The whole test suite was not green on this commit: the tests of later features were arriving at the
 same time, and the simulator had found a follower that stopped replicating after a quick restart.
+
+## Alternating runs against `ba9343d`
+
+Each turn ran `./run bench recovery` and `./run bench requests` at 80 hosts. Steal is the time that the
+machine's virtual CPUs waited for the hypervisor, in a turn of 58 to 88 s. Other times are in ms.
+
+| version | steal, s | overhead p99 | margin to last VM | launch floor | p99 at 500/s | p99 at 5,000/s | unanswered of 50,000 |
+|---|---|---|---|---|---|---|---|
+| baseline | 46 | 358 | 116 | 42 | 485 | 1,438 | 0 |
+| `ba9343d` | 820 | 455 | 66 | 272 | 1,729 | 3,302 | 4,054 |
+| baseline | 396 | 473 | 303 | 60 | 470 | 5,991 | 21,195 |
+| `ba9343d` | 338 | 212 | 137 | 123 | 78 | 853 | 0 |
+| baseline | 546 | 673 | 256 | 137 | 1,093 | 6,488 | 23,508 |
+| `ba9343d` | 459 | 620 | 633 | 165 | 141 | 4,632 | 12,762 |
+
+The launch floor involves no cluster and varied sixfold, so these runs mostly measure the steal. In the
+last one a fence proof came 538 ms after the margin; the cause was not isolated.

@@ -1,6 +1,7 @@
 # 1,000 hosts on 32 cores, and tuning attempts at 80
 
-Unless noted, each figure is from an otherwise idle machine with 32 AMD EPYC cores.
+Unless noted, each figure is from an otherwise idle machine with 32 AMD EPYC cores. All sections but the
+last predate the rack relays.
 
 ## The problem
 
@@ -24,7 +25,7 @@ priority here. That leaves the share of the proxies and shards as the likely cau
 than 8 hosts for each core share a session, because a small lab would otherwise lose CPU to any other
 busy session.
 
-The target of 2 s is still missed. A profile of the 12 s after the cut shows node threads at 14 to 16% of
+The target of 2 s was still missed. A profile of the 12 s after the cut shows node threads at 14 to 16% of
 the machine, lease threads at 15 to 17%, and idle time down to 7 to 14% in the seconds after the fence.
 The node threads' top entries are `malloc` and the copy-on-write tables: each of 750 followers applies
 three transitions of 3,000 VMs, and publishes a copy of its state after each batch, which makes the next
@@ -74,5 +75,24 @@ p99 overhead fell from 500 to 397 ms for the same reason, which is an effect of 
 The three runs at 5,000 requests/s had a p99 of 90, 932 and 102 ms. In the turn with the slow one, the
 machine's virtual CPUs waited 120 s in total for their host, against 13 s in the first.
 
-The other figures of docs/performance.md are from 905ac99 and d49d0db, a few correctness fixes earlier;
+The other figures of that version were from 905ac99 and d49d0db, a few correctness fixes earlier;
 one 1,000-host recovery is from 677369f without the leader's priority.
+
+## With rack relays and rotating collectors
+
+At `ba9343d`, 1,000 hosts. `rack-relays.md`, `cluster-apply-cost.md`, `launch-path.md`, `commit-latency.md`
+and `memory.md` have each change alone.
+
+| | `f90dd95` | `ba9343d` |
+|---|---|---|
+| Overhead p99, s | 2.65, 2.20, 2.20 | 2.63, 1.30, 1.20 |
+| Requests at 500/s, p99 | 6.0 s, 5% unanswered | 263 ms, all answered |
+| Busiest idle host, CPU and peak RSS | 13%, 173 MiB | 1.15%, 53 MiB |
+| Planning for 40,000 VMs | 64 ms | 16 ms |
+
+The slow recovery spent 2.15 s in fan-out and the launch queue, and its lab took 51 s to start instead
+of 35. The three runs together had 227 s of CPU steal in 251 s. It was not recorded for each run, so steal
+is only the likely cause.
+
+A later run of the 1,000-host blackout, beside an 80-host delay run, gave no result because the machine
+was lost. The cause is unknown. The 1,000-host delay and the 80-host blackout ran at the same time.
