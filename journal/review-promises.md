@@ -134,5 +134,6 @@ The local runs are `./run promises campaign --seed 11`, with up to four large la
 In those three relocations, the old instance's stop was committed first, but the block service saw its
 connection close 8 to 23 ms after the new instance had opened the disk. All three left one machine while
 9,600 VMs were starting, so its resets were probably delayed; we could not confirm that. No write was
-late. But a write could be delayed like a reset, and no margin follows a verified stop. Assumption A3
-did not say so, and now does. Storage that enforces epochs is not affected. We left the checker as strict.
+late. But a write could be delayed like a reset, and no margin followed a verified stop. Since a4e91aa, which
+follows the runs above, a guest without storage epochs waits one fence margin there. Stand-in VMs do not, so the
+finding can recur with them. Storage that enforces epochs is not affected. We left the checker as strict.
