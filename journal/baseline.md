@@ -40,3 +40,13 @@ machine's virtual CPUs waited for the hypervisor, in a turn of 58 to 88 s. Other
 
 The launch floor involves no cluster and varied sixfold, so these runs mostly measure the steal. In the
 last one a fence proof came 538 ms after the margin; the cause was not isolated.
+
+The same benchmarks at `c1ee84a`, on a fresh machine and without the baseline:
+
+| steal, s | overhead p99 | margin to last VM | launch floor | p99 at 500/s | p99 at 5,000/s | unanswered |
+|---|---|---|---|---|---|---|
+| 12 | 173 | 68 | 41 | 17 | 40 | 0 |
+| 10 | 203 | 59 | 41 | 19 | 41 | 0 |
+| 9 | 253 | 64 | 43 | 19 | 39 | 0 |
+
+All three faults came 0.3 to 0.4 s after a renewal, which lowers the plain overhead by that much.

@@ -96,3 +96,5 @@ is only the likely cause.
 
 A later run of the 1,000-host blackout, beside an 80-host delay run, gave no result because the machine
 was lost. The cause is unknown. The 1,000-host delay and the 80-host blackout ran at the same time.
+Alone on a fresh machine, at `c1ee84a`, both blackouts fenced no host, and a fourth recovery had a p99
+overhead of 1.14 s.
