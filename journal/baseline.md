@@ -50,3 +50,5 @@ The same benchmarks at `c1ee84a`, on a fresh machine and without the baseline:
 | 9 | 253 | 64 | 43 | 19 | 39 | 0 |
 
 All three faults came 0.3 to 0.4 s after a renewal, which lowers the plain overhead by that much.
+Three runs of the same code on another machine gave a p99 overhead of 451, 466 and 528 ms, 72, 64 and 61 ms
+after the margin, and a request p99 of 25.4, 18.3 and 19.3 ms at 500/s and 81, 64 and 51 ms at 5,000/s.
