@@ -80,6 +80,12 @@ void InstanceTable::handle_frozen(VmId vm, Epoch epoch) {
   }
 }
 
+void InstanceTable::handle_exit(VmId vm, Epoch epoch) {
+  if (const auto position = instances_.find({vm, epoch}); position != instances_.end()) {
+    position->second.state = State::kExited;
+  }
+}
+
 void InstanceTable::start_pending_operations() {
   VmId previous_vm;
   for (auto& [key, instance] : instances_) {
@@ -190,7 +196,8 @@ void InstanceTable::thaw_all() {
 
 bool InstanceTable::are_all_frozen() const {
   return std::ranges::all_of(instances_, [](const auto& entry) {
-    return entry.second.state == State::kFrozen || entry.second.state == State::kPending;
+    const State state = entry.second.state;
+    return state == State::kFrozen || state == State::kPending || state == State::kExited;
   });
 }
 

@@ -52,6 +52,7 @@ class InstanceTable {
   void handle_request(const InstanceRequest& request);
   void handle_report(const InstanceReport& report);
   void handle_frozen(VmId vm, Epoch epoch);
+  void handle_exit(VmId vm, Epoch epoch);
 
   // Emits the launches, transfers and resumptions that are due. Precondition: the lease is usable.
   void start_pending_operations();
@@ -67,7 +68,7 @@ class InstanceTable {
   std::vector<InstanceReport> take_reports() { return std::exchange(reports_, {}); }
 
  private:
-  enum class State { kPending, kActive, kFreezing, kFrozen, kKilled };
+  enum class State { kPending, kActive, kFreezing, kFrozen, kKilled, kExited };
   struct Instance {
     InstanceRequest request;
     InstanceReport report;

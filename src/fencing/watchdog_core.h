@@ -55,6 +55,8 @@ class WatchdogCore {
   // What the process did. For kStopped the core replaces the cause if it asked for the stop.
   void handle_report(const InstanceReport& report) { instances_.handle_report(report); }
   void handle_frozen(VmId vm, Epoch epoch) { instances_.handle_frozen(vm, epoch); }
+  // The instance sends nothing more, but its kStopped report waits for writes in the network.
+  void handle_exit(VmId vm, Epoch epoch) { instances_.handle_exit(vm, epoch); }
 
   WatchdogOutput take_output(MonotonicTime now);
   std::optional<MonotonicTime> get_next_wakeup() const;

@@ -3,16 +3,24 @@
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <cstdlib>
 #include <string_view>
 #include <tuple>
 #include <utility>
+
+#include "system/descriptor_passing.h"
 
 namespace qfence::simvm {
 
 void print_event(const std::string& line) {
   const std::string terminated_line = line + "\n";
   std::ignore = ::write(STDOUT_FILENO, terminated_line.data(), terminated_line.size());
+}
+
+bool share_storage_socket(int socket) {
+  std::string line = "storage\n";
+  return DescriptorMessage(line).send_packet(STDOUT_FILENO, socket) || errno == ENOTSOCK;
 }
 
 void exit_with_error(ExitStatus status, const std::string& message) {

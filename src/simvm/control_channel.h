@@ -10,6 +10,8 @@ namespace qfence::simvm {
 enum class ExitStatus { kBadOption = 2, kLostData = 3, kOpenRefused = 4, kMigrationFailed = 5 };
 
 void print_event(const std::string& line);
+// Gives the parent a copy of `socket`, if standard output is a socket. Returns false on a failure.
+bool share_storage_socket(int socket);
 [[noreturn]] void exit_with_error(ExitStatus status, const std::string& message);
 
 // The words of one input line; never empty.

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "nbd/protocol.h"
+#include "simvm/control_channel.h"
 
 namespace qfence::simvm {
 
@@ -13,7 +14,8 @@ Reply NbdClient::open_export(const SocketAddress& server, std::string_view expor
   // Otherwise the kernel would deliver a killed VM's buffered write whenever the path heals.
   enable_reset_on_close(socket_.get());
   Reply reply;
-  if (::connect(socket_.get(), &server.generic, server.get_length()) == 0) {
+  if (::connect(socket_.get(), &server.generic, server.get_length()) == 0 &&
+      share_storage_socket(socket_.get())) {
     reply = negotiate_export(export_name);
   }
   if (reply.outcome != Outcome::kAccepted) {

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/text.h"
+#include "system/clock.h"
 #include "system/files.h"
 #include "watchdog_protocol/packet_socket.h"
 
@@ -48,36 +49,51 @@ void InstanceProcess::perform_action(const InstanceAction& action) {
 
 bool InstanceProcess::has_descriptor(int descriptor) const {
   return descriptor == child_.get_socket() || descriptor == child_.get_process().get_descriptor() ||
-         descriptor == guest_.get_descriptor() || descriptor == helper_.get_descriptor();
+         descriptor == guest_.get_descriptor() || descriptor == helper_.get_descriptor() ||
+         descriptor == storage_.get_socket();
 }
 
 std::vector<InstanceReport> InstanceProcess::collect_reports() {
   // Sampled first, so that every line of an exited child is read below.
   const bool has_child_exited = child_.get_process().has_exited();
-  std::vector<InstanceReport> reports;
-  for (std::string line; !(line = receive_packet(child_.get_socket()).value_or("")).empty();) {
-    if (const auto report = handle_line(line.substr(0, line.find('\n')))) {
-      reports.push_back(*report);
-    }
-  }
-  if (!has_child_exited) {
+  std::vector<InstanceReport> reports = read_lines();
+  if (!has_child_exited || !stop_attached_processes() ||
+      !storage_.continue_drain(read_monotonic_time())) {
     return reports;
-  }
-  for (const Process* process : {&guest_, &helper_}) {
-    if (!process->is_open()) {
-      continue;
-    }
-    if (!process->has_exited()) {
-      send_signal(SIGKILL);
-      return reports;
-    }
-    directory_.remove_guest_record(*process);
   }
   const std::string exit_status = child_.collect_exit_status();
   const bool needs_detail = error_.empty() && stop_cause_ != StopCause::kMigrated;
   reports.push_back(
       {vm_, epoch_, InstancePhase::kStopped, stop_cause_, needs_detail ? exit_status : error_});
   return reports;
+}
+
+std::vector<InstanceReport> InstanceProcess::read_lines() {
+  std::vector<InstanceReport> reports;
+  while (true) {
+    FileDescriptor attachment;
+    const std::string line = receive_packet(child_.get_socket(), attachment).value_or("");
+    if (line.empty()) {
+      return reports;
+    }
+    if (const auto report = handle_line(line.substr(0, line.find('\n')), std::move(attachment))) {
+      reports.push_back(*report);
+    }
+  }
+}
+
+bool InstanceProcess::stop_attached_processes() {
+  for (const Process* process : {&guest_, &helper_}) {
+    if (!process->is_open()) {
+      continue;
+    }
+    if (!process->has_exited()) {
+      send_signal(SIGKILL);
+      return false;
+    }
+    directory_.remove_guest_record(*process);
+  }
+  return true;
 }
 
 bool InstanceProcess::is_frozen() const {
@@ -106,7 +122,8 @@ void InstanceProcess::send_signal(int signal_number) {
   }
 }
 
-std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line) {
+std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line,
+                                                           FileDescriptor attachment) {
   const std::string_view keyword = line.substr(0, line.find(' '));
   const std::string argument =
       sanitize_text(line.substr(std::min(keyword.size() + 1, line.size())));
@@ -120,6 +137,8 @@ std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line
   }
   if (keyword == "migrated") {
     stop_cause_ = StopCause::kMigrated;
+  } else if (keyword == "storage") {
+    storage_.adopt_socket(std::move(attachment));
   } else if (keyword == "error") {
     error_ = argument;
   } else if (keyword == "create" && last_signal_ != SIGKILL) {

@@ -10,6 +10,7 @@
 #include "system/event_poller.h"
 #include "watchdog/child_process.h"
 #include "watchdog/runtime_directory.h"
+#include "watchdog/storage_connection.h"
 
 namespace qfence {
 
@@ -23,10 +24,12 @@ class InstanceProcess {
 
   void perform_action(const InstanceAction& action);
   bool has_descriptor(int descriptor) const;
-  // Call it when a descriptor is readable. A kStopped report is verified, and is the last one.
+  // Call it when a descriptor is readable, and at the wakeup time of get_storage(). A kStopped
+  // report is verified, and is the last one.
   std::vector<InstanceReport> collect_reports();
   bool is_frozen() const;
   void repeat_signal() { send_signal(last_signal_); }
+  StorageConnection& get_storage() { return storage_; }
 
  private:
   // The two ends of a pipe. When either closes, the kernel sends SIGKILL to one process.
@@ -35,7 +38,10 @@ class InstanceProcess {
   const Process& get_vm_process() const { return is_guest_ ? guest_ : child_.get_process(); }
   void send_line(const std::string& line) const;
   void send_signal(int signal_number);
-  std::optional<InstanceReport> handle_line(std::string_view line);
+  std::vector<InstanceReport> read_lines();
+  // Kills the attached processes. Returns true once they have exited.
+  bool stop_attached_processes();
+  std::optional<InstanceReport> handle_line(std::string_view line, FileDescriptor attachment);
   Status attach_process(pid_t pid, Process& process, KillPipe& kill_pipe);
   void abort_launch(const Error& error);
 
@@ -45,6 +51,7 @@ class InstanceProcess {
   ChildProcess child_;
   const RuntimeDirectory& directory_;
   EventPoller& poller_;
+  StorageConnection storage_{poller_};
   bool is_creating_guest_ = false;
   Process guest_;
   KillPipe guest_kill_pipe_;

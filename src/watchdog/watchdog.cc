@@ -17,6 +17,7 @@
 #include "watchdog/instance_process.h"
 #include "watchdog/recorder.h"
 #include "watchdog/reset_timer.h"
+#include "watchdog/suspend_detector.h"
 #include "watchdog_protocol/packet_socket.h"
 
 namespace qfence {
@@ -25,19 +26,6 @@ namespace {
 constexpr int kReservedDescriptorCount = 2048;
 constexpr Duration kStopPollInterval = 5ms;
 constexpr Duration kResetWarningTime = 100ms;
-constexpr Duration kSuspendThreshold = 10ms;
-
-// Both functions bound the total time spent in suspend. A stall between the two readings only
-// loosens the bound.
-Duration read_min_suspended_time() {
-  const Duration boot_time = read_clock(CLOCK_BOOTTIME);
-  return boot_time - read_clock(CLOCK_MONOTONIC);
-}
-
-Duration read_max_suspended_time() {
-  const Duration monotonic_time = read_clock(CLOCK_MONOTONIC);
-  return read_clock(CLOCK_BOOTTIME) - monotonic_time;
-}
 
 WatchdogInfo make_info(const WatchdogOptions& options, const ResetTimer& timer) {
   if (options.device.empty()) {
@@ -93,22 +81,24 @@ class MainLoop {
       if (is_verifying && *reset_time - read_monotonic_time() < kResetWarningTime) {
         recorder_.record_imminent_reset();
       }
-      for (const epoll_event& event :
-           poller_.wait_for_events(is_verifying ? get_poll_interval(*reset_time) : get_timeout())) {
-        handle_descriptor(event.data.fd);
-      }
+      handle_events(is_verifying ? get_poll_interval(*reset_time) : get_timeout());
+      continue_due_drains();
       if (core_.get_status().phase == WatchdogPhase::kFrozen) {
         verify_frozen_instances();
       }
       if (is_shutting_down_) {
         core_.abandon_incarnation("the watchdog was shut down", read_monotonic_time());
       }
-      detect_suspend();
+      if (suspend_detector_.detect_suspend()) {
+        core_.handle_suspend(read_monotonic_time());
+      }
       reset_time = apply_output();
     }
   }
 
  private:
+  using Instances = std::map<std::pair<VmId, Epoch>, InstanceProcess>;
+
   // An exit is an event, so only a freeze needs frequent polls, which take CPU from exiting VMs.
   Duration get_poll_interval(MonotonicTime reset_time) const {
     if (core_.get_status().phase != WatchdogPhase::kStopping) {
@@ -127,6 +117,16 @@ class MainLoop {
     return std::min(core_.get_next_wakeup().value_or(update_time), update_time) - now;
   }
 
+  void handle_events(Duration timeout) {
+    const MonotonicTime now = read_monotonic_time();
+    for (auto& [key, instance] : instances_) {
+      timeout = std::min(timeout, instance.get_storage().get_wakeup_time() - now);
+    }
+    for (const epoll_event& event : poller_.wait_for_events(timeout)) {
+      handle_descriptor(event.data.fd);
+    }
+  }
+
   void handle_descriptor(int descriptor) {
     is_shutting_down_ |= descriptor == signals_.get();
     for (const WatchdogMessage& message : clients_.receive_messages(descriptor)) {
@@ -134,13 +134,25 @@ class MainLoop {
     }
     const auto position = std::ranges::find_if(
         instances_, [&](const auto& entry) { return entry.second.has_descriptor(descriptor); });
-    if (position == instances_.end()) {
-      return;
+    if (position != instances_.end()) {
+      collect_reports(position);
     }
+  }
+
+  void collect_reports(Instances::iterator position) {
     for (const InstanceReport& report : position->second.collect_reports()) {
       core_.handle_report(report);
       if (report.phase == InstancePhase::kStopped) {
         instances_.erase(position);
+      }
+    }
+  }
+
+  void continue_due_drains() {
+    const MonotonicTime now = read_monotonic_time();
+    for (auto next = instances_.begin(); next != instances_.end();) {
+      if (const auto position = next++; now >= position->second.get_storage().get_wakeup_time()) {
+        collect_reports(position);
       }
     }
   }
@@ -167,7 +179,10 @@ class MainLoop {
 
   void verify_frozen_instances() {
     for (auto& [key, instance] : instances_) {
-      if (instance.is_frozen()) {
+      if (instance.get_storage().is_draining()) {
+        instance.get_storage().abort_connection(read_monotonic_time());
+        core_.handle_exit(key.first, key.second);
+      } else if (instance.is_frozen()) {
         core_.handle_frozen(key.first, key.second);
       } else {
         instance.repeat_signal();  // Another process may have sent SIGCONT.
@@ -185,13 +200,6 @@ class MainLoop {
     }
   }
 
-  void detect_suspend() {
-    if (read_min_suspended_time() > suspended_time_ + kSuspendThreshold) {
-      suspended_time_ = read_max_suspended_time();
-      core_.handle_suspend(read_monotonic_time());
-    }
-  }
-
   // Returns the reset time that is now in force.
   std::optional<MonotonicTime> apply_output() {
     has_failed_launch_ = false;
@@ -202,6 +210,11 @@ class MainLoop {
     timer_.set_reset_time(output.reset_time);
     for (const InstanceAction& action : output.actions) {
       perform_action(action);
+    }
+    if (core_.get_status().phase == WatchdogPhase::kStopping) {
+      for (auto& [key, instance] : instances_) {
+        instance.get_storage().abandon_connection(read_monotonic_time());
+      }
     }
     if (output.status) {
       update_stand_in_priority(output.status->phase);
@@ -251,8 +264,8 @@ class MainLoop {
   EventPoller poller_;
   ClientConnections clients_;
   FileDescriptor signals_;
-  std::map<std::pair<VmId, Epoch>, InstanceProcess> instances_;
-  Duration suspended_time_ = read_max_suspended_time();
+  Instances instances_;
+  SuspendDetector suspend_detector_;
   bool is_shutting_down_ = false;
   bool has_failed_launch_ = false;  // The core holds a report that no output has carried yet.
 };

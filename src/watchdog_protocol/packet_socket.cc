@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include "system/descriptor_passing.h"
 #include "system/files.h"
 
 namespace qfence {
@@ -45,12 +46,17 @@ bool send_packet(int socket, std::string_view packet) {
 }
 
 std::optional<std::string> receive_packet(int socket) {
+  FileDescriptor attachment;
+  return receive_packet(socket, attachment);
+}
+
+std::optional<std::string> receive_packet(int socket, FileDescriptor& attachment) {
   const ssize_t size = ::recv(socket, nullptr, 0, MSG_DONTWAIT | MSG_PEEK | MSG_TRUNC);
   if (size < 0) {
     return std::nullopt;
   }
   std::string packet(size, '\0');
-  if (::recv(socket, packet.data(), packet.size(), MSG_DONTWAIT) < 0) {
+  if (!DescriptorMessage(packet).receive_packet(socket, attachment)) {
     return std::nullopt;
   }
   return packet;

@@ -19,5 +19,7 @@ Result<FileDescriptor> connect_to_watchdog(const std::filesystem::path& runtime_
 bool send_packet(int socket, std::string_view packet);
 // Returns nullopt if no packet is queued, and an empty string once the peer is gone.
 std::optional<std::string> receive_packet(int socket);
+// Also takes the descriptor that is attached to the packet, if there is one.
+std::optional<std::string> receive_packet(int socket, FileDescriptor& attachment);
 
 }  // namespace qfence

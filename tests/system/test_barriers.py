@@ -36,3 +36,18 @@ def test_epochs_reject_write_held_in_network_until_after_recovery(run_lab):
     assert pairs
     for old, new in pairs:
         assert old.rejected_times_ns[0] > new.write_times_ns[0]
+
+
+def test_restart_on_a_live_cluster_waits_for_writes_delayed_in_the_network(run_lab):
+    evidence = run_lab(make_small_fleet(), duration_s=9, storage={"mode": "audit"}, events=[
+        make_event(0, "hold_writes", hosts=["all"], for_s=3),
+        make_event(1, "request", op="relocate", vm="vm-1", via="leader"),
+        make_event(1, "kill_vm", vms=["vm-2"]),
+        make_event(1, "request", op="disable", vm="vm-3", via="leader"),
+        make_event(1.5, "request", op="enable", vm="vm-3", via="leader")])
+    release_ns = evidence.get_faults("end")[0]["begin_ns"]
+    for vm in ("vm-1", "vm-2", "vm-3"):
+        old, new = evidence.instances[vm]
+        assignment_ns = min(row.time_ns for row in evidence.placements
+                            if row.vm == vm and row.epoch == new.epoch)
+        assert release_ns < old.write_times_ns[-1] <= old.close_ns < assignment_ns

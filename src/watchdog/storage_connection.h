@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/time.h"
+#include "system/event_poller.h"
+
+namespace qfence {
+
+// The watchdog's copy of a stand-in VM's connection to the block service. The exit of the VM
+// recalls no write that is in the network. The service reads a connection in order, so its answer
+// to a FIN proves that no such write remains.
+class StorageConnection {
+ public:
+  static constexpr Duration kDrainTimeout = 3s;
+
+  // `poller` must outlive this object.
+  explicit StorageConnection(EventPoller& poller) : poller_(poller) {}
+
+  // `socket` is closed if the watchdog had no descriptor left; the drain is then aborted.
+  void adopt_socket(FileDescriptor socket);
+  // Returns true once no write can reach the storage. Call it again when get_socket() is readable,
+  // and at get_wakeup_time(). Precondition: the VM has exited.
+  bool continue_drain(MonotonicTime now);
+  // Drops unsent data and resets the connection. The drain then ends after the fence margin.
+  void abort_connection(MonotonicTime now);
+  // The same without the margin, for an incarnation whose VMs restart only after its fence.
+  void abandon_connection(MonotonicTime now);
+
+  int get_socket() const { return socket_.get(); }
+  MonotonicTime get_wakeup_time() const { return is_draining_ ? end_time_ : MonotonicTime::max(); }
+  bool is_draining() const { return is_draining_; }
+
+ private:
+  void close_socket(MonotonicTime end_time);
+
+  EventPoller& poller_;
+  FileDescriptor socket_;
+  bool is_connected_ = false;
+  bool is_draining_ = false;
+  MonotonicTime end_time_;  // Of the wait for the service if is_connected_, else of the drain.
+};
+
+}  // namespace qfence
