@@ -14,8 +14,8 @@ inline constexpr std::size_t kMaxPacketBytes = 1352;
 
 // The consumer of a datagram. The numeric values are on the wire.
 enum class DatagramChannel : std::uint8_t {
-  kHello = 0,  // Asks the protocol of the receiver for a kHelloReply.
-  kHelloReply = 1,
+  kHello = 0,       // Asks the protocol of the receiver for a kHelloReply.
+  kHelloReply = 1,  // Its payload is the counter of the packet that it answers.
   kLease = 2,
   kPeer = 3,
 };

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t kTagBytes = crypto_aead_xchacha20poly1305_ietf_ABYTES;
 constexpr std::size_t kMaxPendingCount = 8;
-constexpr Duration kMaxPendingAge = 15s;
+constexpr Duration kMaxUnconfirmedAge = 250ms;
 constexpr Duration kGreetingInterval = 250ms;
 constexpr Duration kMaxGreetingBacklog = 2s;
 constexpr Duration kIdlePeerTimeout = 30s;
@@ -88,8 +88,8 @@ void DatagramProtocol::send_datagram(HostId to, DatagramChannel channel, std::st
   if (peer->pending.size() == kMaxPendingCount) {
     peer->pending.erase(peer->pending.begin());
   }
-  peer->pending.push_back({channel, std::string(payload), now});
   seal_packet(to, DatagramChannel::kHello, 0, "");
+  peer->pending.push_back({channel, std::string(payload), now, peer->send_counter});
 }
 
 std::optional<ReceivedDatagram> DatagramProtocol::handle_packet(std::size_t link,
@@ -107,14 +107,18 @@ std::optional<ReceivedDatagram> DatagramProtocol::handle_packet(std::size_t link
   // A reply is never answered, so two hosts cannot exchange replies forever.
   if ((!has_session && header->channel != DatagramChannel::kHelloReply) ||
       (is_accepted && header->channel == DatagramChannel::kHello)) {
-    seal_packet(from, DatagramChannel::kHelloReply, header->challenge, "");
+    seal_packet(from, DatagramChannel::kHelloReply, header->challenge,
+                encode_header(header->nonce.counter));
   }
   if (is_accepted) {
     peer.last_receive_time = now;
     for (Link& other_link : peer.links) {
       other_link.missed_count = std::min(other_link.missed_count + 1, kLinkDownMissedCount);
     }
-    send_pending_datagrams(from, now);
+    // The replies of version 0.2.0 and earlier are empty.
+    const bool is_reply = header->channel == DatagramChannel::kHelloReply;
+    send_pending_datagrams(from, is_reply ? decode_header<WireUint64>(*payload) : std::nullopt,
+                           now);
   }
   if (Link& status = peer.links[link];
       has_session && header->nonce.counter > status.highest_counter) {
@@ -245,9 +249,14 @@ bool DatagramProtocol::accept_counter(Peer& peer, const Header& header) {
   return true;
 }
 
-void DatagramProtocol::send_pending_datagrams(HostId to, MonotonicTime now) {
+// A datagram that was queued with or after the answered hello has waited at most one round trip.
+// An earlier one may have waited for a whole partition, and is lost like any other of that time.
+void DatagramProtocol::send_pending_datagrams(HostId to,
+                                              std::optional<std::uint64_t> answered_counter,
+                                              MonotonicTime now) {
   for (const PendingDatagram& datagram : std::exchange(find_peer(to)->pending, {})) {
-    if (now - datagram.time <= kMaxPendingAge) {
+    if ((answered_counter && datagram.hello_counter >= *answered_counter) ||
+        now - datagram.time <= kMaxUnconfirmedAge) {
       send_datagram(to, datagram.channel, datagram.payload, now);
     }
   }

@@ -56,6 +56,7 @@ class DatagramProtocol {
     DatagramChannel channel;
     std::string payload;
     MonotonicTime time;
+    std::uint64_t hello_counter = 0;  // Of the hello that was sent at `time`.
   };
   struct Peer {
     bool is_member = false;
@@ -78,7 +79,8 @@ class DatagramProtocol {
                    std::string_view payload);
   std::optional<std::string> open_packet(const Header& header, std::string_view bytes);
   bool accept_counter(Peer& peer, const Header& header);
-  void send_pending_datagrams(HostId to, MonotonicTime now);
+  void send_pending_datagrams(HostId to, std::optional<std::uint64_t> answered_counter,
+                              MonotonicTime now);
 
   KeyringPointer keyring_;
   std::uint64_t boot_id_;

@@ -77,6 +77,25 @@ TEST_F(DatagramProtocolTest, DeliversTheFirstDatagramOnceAndEncrypted) {
   }
 }
 
+TEST_F(DatagramProtocolTest, DiscardsDatagramsThatWereQueuedDuringAPartition) {
+  for (const HostId first_sender : {kFirstHost, kSecondHost}) {
+    restart_host(kFirstHost);
+    restart_host(kSecondHost);
+    send_payload(kFirstHost, "stale");
+    delivered_count = packets.size();
+    now += 1s;
+    EXPECT_THAT(transmit_payload(first_sender, "current"), ElementsAre("current"));
+  }
+}
+
+TEST_F(DatagramProtocolTest, DeliversDatagramsThatWereQueuedDuringASlowHandshake) {
+  send_payload(kFirstHost, "a");
+  now += 1s;
+  send_payload(kFirstHost, "b");
+  now += 10s;
+  EXPECT_THAT(deliver_packets(), ElementsAre("a", "b"));
+}
+
 TEST_F(DatagramProtocolTest, RefusesAReplayAfterEitherSideRestarts) {
   for (const HostId restarted_host : {kSecondHost, kFirstHost}) {
     ASSERT_THAT(transmit_payload(kFirstHost, "a"), ElementsAre("a"));
