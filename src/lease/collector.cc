@@ -19,7 +19,7 @@ void RenewalCollector::handle_renewal(const RenewalRequest& request,
   CollectedRenewal& pending = pending_[request.host];
   if (pending.sequence == 0 || renewal.run_id() != pending.run_id ||
       renewal.sequence() > pending.sequence) {
-    pending = {request, renewal.run_id(), renewal.sequence()};
+    pending = {request, renewal.run_id(), renewal.sequence(), !request.incarnation.is_set()};
   }
   newest_arrival_time_ = now;
 
@@ -98,6 +98,7 @@ std::uint32_t RenewalCollector::get_round_age_ms(MonotonicTime now) const {
 
 // Starts as many independent rounds as the pending renewals need datagrams.
 void RenewalCollector::start_rounds(MonotonicTime now) {
+  constexpr std::size_t kMaxOffsetBytes = 2;
   std::vector<HostId> hosts;
   for (auto next = pending_.begin(); next != pending_.end();) {
     OpenRound& round = rounds_[++sequence_];
@@ -111,13 +112,17 @@ void RenewalCollector::start_rounds(MonotonicTime now) {
     for (std::size_t size = 0; next != pending_.end(); ++next) {
       const auto index = static_cast<int>(next->first.get_value() - message.first_host());
       const std::uint64_t code = encode_renewal(next->second.request);
-      size += index - message.renewal_codes_size() +
+      const bool is_stale = peers_.is_stale(next->first, now);
+      size += index - message.renewal_codes_size() + (is_stale ? kMaxOffsetBytes : 0) +
               google::protobuf::io::CodedOutputStream::VarintSize64(code);
       if (size > kLeasePayloadBytes) {
         break;
       }
       message.mutable_renewal_codes()->Resize(index, 0);
       message.add_renewal_codes(code);
+      if (is_stale) {
+        message.add_stale_offsets(index);
+      }
       round.renewals.push_back(next->second);
       hosts.push_back(next->first);
     }

@@ -29,7 +29,7 @@ class RenewalCollector {
     RenewalRequest request;
     std::uint64_t run_id = 0;
     std::uint64_t sequence = 0;
-    bool is_refused = false;
+    bool is_refused = false;  // Also if `request` asks the voters for no lease.
   };
   using TermsKey = std::tuple<std::uint32_t, std::uint64_t, std::uint64_t>;
   struct VoterGroup {

@@ -9,6 +9,13 @@ constexpr std::size_t kVotersPerCandidate = 8;
 // Each candidate keeps a datagram session with every host.
 constexpr std::size_t kMaxCandidateCount = 64;
 
+// The leader is the busiest host already.
+bool is_available(const LeaseView& view, HostId voter) {
+  const LeaseHostView host = view.get_host(voter);
+  return (host.state == IncarnationState::kActive || !host.incarnation.is_set()) &&
+         voter != view.leader;
+}
+
 }  // namespace
 
 std::vector<HostId> find_collector_candidates(const LeaseView& view) {
@@ -18,15 +25,13 @@ std::vector<HostId> find_collector_candidates(const LeaseView& view) {
   std::vector<HostId> candidates;
   const auto is_chosen = [&](HostId voter) { return std::ranges::count(candidates, voter) > 0; };
   const auto is_eligible = [&](HostId voter) {
-    const LeaseHostView host = view.get_host(voter);
-    return (host.state == IncarnationState::kActive || !host.incarnation.is_set()) &&
-           !is_chosen(voter);
+    return is_available(view, voter) && !is_chosen(voter);
   };
   const std::size_t count =
       std::clamp(voters.size() / kVotersPerCandidate, kMaxCollectorsPerRenewal, kMaxCandidateCount);
   // Consecutive candidates are far apart, so the loss of adjacent racks spares one of them.
   for (std::uint32_t step = 1; step <= count; ++step) {
-    // A revoked or fenced candidate yields to its successor; the other candidates do not change.
+    // An unavailable candidate yields to its successor; the other candidates do not change.
     const auto preferred = voters.begin() + get_sample_index(step, voters.size());
     const auto eligible = std::find_if(preferred, voters.end(), is_eligible);
     const HostId candidate = eligible == voters.end() ? *preferred : *eligible;
@@ -42,6 +47,10 @@ void CollectorSelector::handle_view() {
     return;
   }
   candidates_ = find_collector_candidates(*context_.view);
+  reserves_ = context_.view->committed.voters;
+  std::erase_if(reserves_, [&](HostId voter) {
+    return !is_available(*context_.view, voter) || std::ranges::count(candidates_, voter) > 0;
+  });
   // An empty datagram opens the session, so that no renewal waits for a handshake.
   std::vector<HostId> new_candidates = candidates_;
   std::erase_if(new_candidates, [&](HostId host) {
@@ -52,10 +61,12 @@ void CollectorSelector::handle_view() {
 
 void CollectorSelector::record_majority_tally(HostId collector, MonotonicTime now) {
   records_[collector].has_unanswered_renewal = false;
-  tally_time_ = now;
+  if (!std::ranges::binary_search(reserves_, collector)) {
+    tally_time_ = now;
+  }
 }
 
-bool CollectorSelector::has_responsive_collector(MonotonicTime now) const {
+bool CollectorSelector::has_responsive_candidate(MonotonicTime now) const {
   return now - tally_time_ < 4 * context_.timers.round_interval;
 }
 
@@ -64,6 +75,14 @@ std::vector<HostId> CollectorSelector::list_candidates(std::size_t count, Monoto
   std::vector<HostId> candidates(std::min(count, candidates_.size()));
   std::ranges::generate(candidates, [&] { return candidates_[slot++ % candidates_.size()]; });
   return candidates;
+}
+
+std::optional<HostId> CollectorSelector::find_reserve(MonotonicTime now) const {
+  if (reserves_.empty()) {
+    return std::nullopt;
+  }
+  const std::int64_t slot = context_.schedule.get_slot(context_.timers.round_interval, now);
+  return reserves_[get_sample_index(static_cast<std::uint32_t>(slot), reserves_.size())];
 }
 
 std::vector<HostId> CollectorSelector::select_collectors(MonotonicTime now) {

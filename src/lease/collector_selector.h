@@ -20,7 +20,9 @@ class CollectorSelector {
   std::vector<HostId> select_collectors(MonotonicTime now);
   // This slot's candidate and its successors, `count` in all or fewer.
   std::vector<HostId> list_candidates(std::size_t count, MonotonicTime now) const;
-  bool has_responsive_collector(MonotonicTime now) const;
+  // The voter that collects in this slot if no candidate works.
+  std::optional<HostId> find_reserve(MonotonicTime now) const;
+  bool has_responsive_candidate(MonotonicTime now) const;
 
  private:
   struct CandidateRecord {
@@ -30,11 +32,12 @@ class CollectorSelector {
 
   LeaseContext& context_;
   std::vector<HostId> candidates_;
+  std::vector<HostId> reserves_;  // The available voters that are not candidates, in order.
   HostTable<CandidateRecord> records_;
   MonotonicTime tally_time_ = kDistantPast;
 };
 
-// One voter in eight, and from 6 to 64 of them, spread evenly over the racks.
+// One voter in eight, and from 6 to 64 of them, spread evenly over the racks. Avoids the leader.
 std::vector<HostId> find_collector_candidates(const LeaseView& view);
 
 }  // namespace qfence

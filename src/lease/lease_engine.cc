@@ -92,13 +92,14 @@ class LeaseEngine::Implementation {
   }
 
   void dispatch_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now) {
+    const Duration delay = context_.schedule.estimate_delay(datagram.schedule_reading_us(), now);
     switch (datagram.body_case()) {
       case lease_pb::Datagram::kRenewal:
-        return handle_renewal(from, datagram.renewal(), now);
+        return handle_renewal(from, datagram.renewal(), now, delay);
       case lease_pb::Datagram::kGrant:
         return handle_grant(from, datagram.grant(), now);
       case lease_pb::Datagram::kRound:
-        return handle_round(from, datagram.round(), now);
+        return handle_round(from, datagram.round(), now, delay);
       case lease_pb::Datagram::kRoundGrant:
         return collector_.handle_round_grant(from, datagram.round_grant(), now);
       case lease_pb::Datagram::kTally:
@@ -108,39 +109,52 @@ class LeaseEngine::Implementation {
       case lease_pb::Datagram::kHealthQuery:
         return peers_.handle_query(from, datagram.health_query(), now);
       case lease_pb::Datagram::kHealthReply:
-        return peers_.handle_reply(datagram.health_reply(), now);
+        return peers_.handle_reply(datagram.health_reply(), now, delay);
       case lease_pb::Datagram::BODY_NOT_SET:
         return;
     }
   }
 
-  void handle_renewal(HostId from, const lease_pb::Renewal& renewal, MonotonicTime now) {
+  // A frozen host never abandons its incarnation, so each grant that it cannot receive postpones
+  // its fence. It cannot distinguish that from a blackout, but a host that heard it throughout can.
+  bool is_send_only(HostId host, const lease_pb::Renewal& renewal) const {
+    const bool is_own_grant = host == context_.options.self && !renewal.is_for_collector();
+    return renewal.may_be_send_only() && !is_own_grant &&
+           peers_.get_contact_duration(host) >= context_.timers.get_send_only_timeout();
+  }
+
+  void handle_renewal(HostId from, const lease_pb::Renewal& renewal, MonotonicTime now,
+                      Duration delay) {
     const Duration abandoned_remaining = from_milliseconds(renewal.abandoned_remaining_ms());
     if (renewal.incarnation() > kMaxEncodedIncarnation || abandoned_remaining > kMaximumLease) {
       return;
     }
-    peers_.record_health(from, renewal.health(), now);
+    peers_.record_health(from, renewal.health(), now, delay);
     if (renewal.abandoned_incarnation() != 0) {
       grantor_.handle_abandonment(from, Incarnation(renewal.abandoned_incarnation()),
                                   now + abandoned_remaining);
     }
-    const RenewalRequest request{from, Incarnation(renewal.incarnation()),
-                                 renewal.health().holds_lease()};
+    const RenewalRequest request{
+        from, Incarnation(is_send_only(from, renewal) ? 0 : renewal.incarnation()),
+        renewal.health().holds_lease()};
     if (renewal.is_for_collector()) {
-      collector_.handle_renewal(request, renewal, now);
+      if (!renewal.is_for_reserve() || !sender_.has_responsive_candidate(now)) {
+        collector_.handle_renewal(request, renewal, now);
+      }
       return;
     }
     lease_pb::Datagram answer;
     lease_pb::Grant& grant = *answer.mutable_grant();
     grant.set_run_id(renewal.run_id());
     grant.set_sequence(renewal.sequence());
-    if (grantor_.handle_renewal(request, now)) {
+    if (request.incarnation.is_set() && grantor_.handle_renewal(request, now)) {
       *grant.mutable_terms() = grantor_.get_terms();
     }
     context_.send_datagram({from}, std::move(answer));
   }
 
-  void handle_round(HostId collector, const lease_pb::Round& round, MonotonicTime now) {
+  void handle_round(HostId collector, const lease_pb::Round& round, MonotonicTime now,
+                    Duration delay) {
     const std::vector<RenewalRequest> requests = decode_renewals(round);
     if (requests.empty()) {
       return;
@@ -152,9 +166,12 @@ class LeaseEngine::Implementation {
     *grant.mutable_terms() = grantor_.get_terms();
     std::uint32_t previous_host = round.first_host();
     for (const RenewalRequest& request : requests) {
-      peers_.record_heartbeat(request.host, request.holds_lease, now);
+      const auto host = static_cast<std::uint32_t>(request.host.get_value());
+      const bool is_stale =
+          std::ranges::binary_search(round.stale_offsets(), host - round.first_host());
+      peers_.record_heartbeat(request.host, request.holds_lease, now,
+                              is_stale ? context_.timers.lease : delay);
       if (!grantor_.handle_renewal(request, now)) {
-        const auto host = static_cast<std::uint32_t>(request.host.get_value());
         grant.add_refused_offsets(host - std::exchange(previous_host, host));
       }
     }

@@ -22,21 +22,27 @@ void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
         view.get_host(host).incarnation != previous.get_host(host).incarnation) {
       Peer& peer = peers_[host];
       peer.holds_lease = claims_lease(host, now);
-      peer.was_heard &= now - peer.heard_time < context_.timers.silence_timeout;
+      peer.was_heard &= !is_stale(host, now);
       peer.join_time = now;
-      set_heard_time(peer, now);
+      peer.heard_time = now;
+      raise_alive_time(peer, now, now);
     }
   }
 }
 
 // This run must have had time to hear the host. The view is no evidence, because it may be stale.
 bool PeerHealth::is_silent(const Peer& peer, MonotonicTime now) const {
-  return now - std::max(peer.heard_time, context_.start_time) >= context_.timers.silence_timeout;
+  return now - std::max(peer.alive_time, context_.start_time) >= context_.timers.silence_timeout;
 }
 
-void PeerHealth::set_heard_time(Peer& peer, MonotonicTime time) {
-  return_count_ += is_silent(peer, time) ? 1 : 0;
-  peer.heard_time = time;
+bool PeerHealth::is_stale(HostId host, MonotonicTime now) const {
+  return now - peers_.get_value(host).alive_time >= context_.timers.silence_timeout;
+}
+
+void PeerHealth::raise_alive_time(Peer& peer, MonotonicTime alive_time, MonotonicTime now) {
+  const bool was_silent = is_silent(peer, now);
+  peer.alive_time = std::max(peer.alive_time, alive_time);
+  return_count_ += was_silent && !is_silent(peer, now) ? 1 : 0;
 }
 
 void PeerHealth::detect_stall(MonotonicTime now) {
@@ -48,18 +54,24 @@ void PeerHealth::detect_stall(MonotonicTime now) {
   }
 }
 
-void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime time) {
+void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime time,
+                                  Duration delay) {
   Peer& peer = peers_[host];
-  peer.was_heard |= !may_be_backlog(time);
+  peer.contact.record_arrival(time, context_.timers.silence_timeout);
+  // A burst of delayed renewals after a gap proves only that the host was alive when it sent them.
+  // The correction decreases while renewals keep arriving, so that a slow path is not silence.
+  const Duration correction = std::min(delay, context_.timers.lease) - peer.contact.get_duration();
+  raise_alive_time(peer, time - std::max<Duration>(correction, 0s), time);
+  peer.was_heard |= !may_be_backlog(time) && !is_stale(host, time);
   if (time >= peer.heard_time) {
-    set_heard_time(peer, time);
+    peer.heard_time = time;
     peer.holds_lease = holds_lease;
   }
 }
 
-void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health,
-                               MonotonicTime time) {
-  record_heartbeat(host, health.holds_lease(), time);
+void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health, MonotonicTime time,
+                               Duration delay) {
+  record_heartbeat(host, health.holds_lease(), time, delay);
   Peer& peer = peers_[host];
   if (time < peer.health_time) {
     return;
@@ -113,7 +125,8 @@ void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime
 }
 
 bool PeerHealth::may_relay_health(HostId host, MonotonicTime now) const {
-  return has_recent_health(host, now) && !may_be_backlog(peers_.get_value(host).health_time);
+  return has_recent_health(host, now) && !is_stale(host, now) &&
+         !may_be_backlog(peers_.get_value(host).health_time);
 }
 
 void PeerHealth::handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now) {
@@ -143,11 +156,13 @@ void PeerHealth::send_health(HostId recipient, const std::vector<HostId>& hosts,
   }
 }
 
-void PeerHealth::handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now) {
+void PeerHealth::handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now,
+                              Duration delay) {
   QFENCE_PROBE("lease_health_relayed");
   for (const lease_pb::HealthReply::Entry& entry : reply.entries()) {
     if (entry.host() < context_.view->hosts.size()) {
-      record_health(HostId(entry.host()), entry.health(), now - from_milliseconds(entry.age_ms()));
+      record_health(HostId(entry.host()), entry.health(), now - from_milliseconds(entry.age_ms()),
+                    delay);
     }
   }
 }

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "lease/contact_period.h"
 #include "lease/context.h"
 #include "lease/host_table.h"
 
@@ -19,17 +20,24 @@ class PeerHealth {
   void detect_stall(MonotonicTime now);
   // True if a datagram that is read at `time` may be as old as the last stall.
   bool may_be_backlog(MonotonicTime time) const { return time <= backlog_end_time_; }
-  // `time` is when the host was heard first-hand, here or by the voter that relayed it.
-  void record_health(HostId host, const lease_pb::HostHealth& health, MonotonicTime time);
+  // `time` is when the host was heard first-hand, here or by the voter that relayed it, and
+  // `delay` the estimated time in transit.
+  void record_health(HostId host, const lease_pb::HostHealth& health, MonotonicTime time,
+                     Duration delay);
   // For a renewal in an aggregated round, which carries no other health.
-  void record_heartbeat(HostId host, bool holds_lease, MonotonicTime time);
+  void record_heartbeat(HostId host, bool holds_lease, MonotonicTime time, Duration delay);
+  // True unless the host is known to have been alive within the last silence_timeout.
+  bool is_stale(HostId host, MonotonicTime now) const;
+  Duration get_contact_duration(HostId host) const {
+    return peers_.get_value(host).contact.get_duration();
+  }
 
   // Sends nothing if the health of every voter is recent.
   void send_query(const std::vector<HostId>& recipients, MonotonicTime now);
   void handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now);
   // Omits the hosts whose health is not recent.
   void send_health(HostId recipient, const std::vector<HostId>& hosts, MonotonicTime now);
-  void handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now);
+  void handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now, Duration delay);
 
   // True if the host announced a usable lease within the last two renewal intervals.
   bool claims_lease(HostId host, MonotonicTime now) const;
@@ -45,7 +53,9 @@ class PeerHealth {
  private:
   struct Peer {
     MonotonicTime heard_time = kDistantPast;
-    bool was_heard = false;  // False if heard_time is only assumed.
+    MonotonicTime alive_time = kDistantPast;  // heard_time, corrected for the delay.
+    ContactPeriod contact;
+    bool was_heard = false;  // False if alive_time is only assumed.
     bool holds_lease = false;
     lease_pb::HostHealth health;
     MonotonicTime health_time = kDistantPast;
@@ -54,7 +64,7 @@ class PeerHealth {
   };
 
   bool is_silent(const Peer& peer, MonotonicTime now) const;
-  void set_heard_time(Peer& peer, MonotonicTime time);
+  void raise_alive_time(Peer& peer, MonotonicTime alive_time, MonotonicTime now);
   bool has_recent_health(HostId host, MonotonicTime now) const;
   bool may_relay_health(HostId host, MonotonicTime now) const;
   // Keeps a random run of at most `limit` hosts, so that repeated messages cover all of them.

@@ -9,7 +9,7 @@ namespace qfence {
 
 // A clock that all hosts share, so that they renew at the same moments and agree on the collector.
 // It starts at zero, and advances to any later reading that a peer sends. Delay therefore never
-// moves it. Only the cost of renewal depends on it: no deadline or expiry is measured with it.
+// moves it. Safety does not depend on it: no deadline or expiry is measured with it.
 class RenewalSchedule {
  public:
   explicit RenewalSchedule(MonotonicTime start_time) : origin_(start_time) {}
@@ -20,6 +20,15 @@ class RenewalSchedule {
     if (reading_us < kMaxReadingUs) {
       origin_ = std::min(origin_, now - static_cast<std::int64_t>(reading_us) * 1us);
     }
+  }
+
+  // The time since a peer took `reading_us`. Too long if that peer had not adopted this host's
+  // schedule yet. Version 0.1.0 sends no reading.
+  Duration estimate_delay(std::uint64_t reading_us, MonotonicTime now) const {
+    const std::uint64_t own_reading_us = get_reading_us(now);
+    return reading_us == 0 || reading_us > own_reading_us
+               ? 0us
+               : static_cast<std::int64_t>(own_reading_us - reading_us) * 1us;
   }
 
   // The number of whole intervals before `time`.

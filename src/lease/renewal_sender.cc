@@ -92,13 +92,12 @@ bool RenewalSender::lacks_quorum(MonotonicTime now) const {
          !contact_.get_contact_start(now);
 }
 
-// A frozen host never abandons its incarnation, so each grant that it requests and cannot receive
-// postpones its fence. No delay that a lease survives hides a majority for half of that lease.
-bool RenewalSender::should_request_lease(MonotonicTime now) const {
-  const MonotonicTime oldest_time = now - context_.timers.get_usable_lease() / 2;
-  return !context_.view->pauses_on_lease_loss ||
-         std::max(contact_.get_progress_time(), context_.start_time) >= oldest_time ||
-         peers_.count_voters_heard_since(oldest_time) >= context_.view->committed.get_majority();
+// Only in pause mode does a send-only host postpone its own fence, by requesting grants.
+bool RenewalSender::may_be_send_only(MonotonicTime now) const {
+  const MonotonicTime oldest_time = now - context_.timers.get_send_only_timeout();
+  return context_.view->pauses_on_lease_loss &&
+         std::max(contact_.get_progress_time(), context_.start_time) < oldest_time &&
+         peers_.count_voters_heard_since(oldest_time) < context_.view->committed.get_majority();
 }
 
 void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now) {
@@ -124,7 +123,7 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   // A recovery is announced at once: until then, voters suspect the host and it gets no VMs.
   const bool has_recovered = (!has_announced_lease_ && holder_.holds_lease(now)) ||
                              (!has_announced_quorum_ && !lacks_quorum(now)) ||
-                             (!has_requested_lease_ && should_request_lease(now));
+                             (has_announced_send_only_ && !may_be_send_only(now));
   if (now < get_next_wakeup() && !has_recovered) {
     return {};
   }
@@ -132,10 +131,12 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   due_time_ = choose_due_time(now);
   has_announced_quorum_ = !lacks_quorum(now);
   has_announced_lease_ = holder_.holds_lease(now);
-  has_requested_lease_ = should_request_lease(now);
+  has_announced_send_only_ = may_be_send_only(now);
 
   lease_pb::Datagram datagram;
-  *datagram.mutable_renewal() = holder_.start_renewal(has_requested_lease_, now);
+  *datagram.mutable_renewal() =
+      holder_.start_renewal(has_announced_lease_ || !has_announced_send_only_, now);
+  datagram.mutable_renewal()->set_may_be_send_only(has_announced_send_only_);
   fill_health(*datagram.mutable_renewal()->mutable_health(), now);
   if (context_.uses_aggregated_rounds()) {
     return send_aggregated_renewal(std::move(datagram), now);
@@ -193,15 +194,19 @@ std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram da
       is_overdue ? collectors_.list_candidates(count, now) : collectors_.select_collectors(now);
   datagram.mutable_renewal()->set_is_for_collector(true);
   datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) || is_expiring);
-  context_.send_datagram(collectors, std::move(datagram));
+  context_.send_datagram(collectors, datagram);
+  // After a long blackout there is no time to detect that no candidate has returned.
+  if (const std::optional<HostId> reserve = collectors_.find_reserve(now); reserve && is_overdue) {
+    datagram.mutable_renewal()->set_is_for_reserve(true);
+    context_.send_datagram({*reserve}, std::move(datagram));
+  }
   return collectors;
 }
 
 std::vector<HostId> RenewalSender::select_direct_recipients(bool is_overdue, MonotonicTime now) {
   // The bypass starts on the probes' evidence, and lasts while it works and no collector does.
-  bypasses_collectors_ = is_overdue
-                             ? probe_.suggests_direct_renewal(now)
-                             : bypasses_collectors_ && !collectors_.has_responsive_collector(now);
+  bypasses_collectors_ = is_overdue ? probe_.suggests_direct_renewal(now)
+                                    : bypasses_collectors_ && !has_responsive_candidate(now);
   if (bypasses_collectors_ || !is_overdue) {
     probe_.clear_samples();
   }

@@ -25,6 +25,9 @@ class RenewalSender {
   // Sends a renewal if one is due, and returns its main recipients: the voters or the collectors.
   std::vector<HostId> send_due_renewal(MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
+  bool has_responsive_candidate(MonotonicTime now) const {
+    return collectors_.has_responsive_candidate(now);
+  }
 
  private:
   Duration get_regular_interval() const;
@@ -32,7 +35,7 @@ class RenewalSender {
   MonotonicTime choose_due_time(MonotonicTime now) const;
   MonotonicTime get_overdue_time() const;
   bool lacks_quorum(MonotonicTime now) const;
-  bool should_request_lease(MonotonicTime now) const;
+  bool may_be_send_only(MonotonicTime now) const;
   void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
   std::vector<HostId> select_all_to_all_recipients(MonotonicTime now);
   std::vector<HostId> omit_surplus_voters(MonotonicTime now);
@@ -56,7 +59,7 @@ class RenewalSender {
   bool is_broadcast_deferred_ = false;
   bool has_announced_lease_ = false;
   bool has_announced_quorum_ = false;
-  bool has_requested_lease_ = true;
+  bool has_announced_send_only_ = false;
   bool bypasses_collectors_ = false;
 };
 

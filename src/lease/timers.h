@@ -26,6 +26,8 @@ struct LeaseTimers {
   Duration contact_timeout{};   // A voter that did not answer for this long is not reached.
 
   Duration get_usable_lease() const { return lease - stop_budget; }
+  // No delay that a lease survives hides a majority for this long.
+  Duration get_send_only_timeout() const { return get_usable_lease() / 2; }
   // A healthy voter grants at least one of a host's renewals in any period of this length.
   Duration get_grant_period() const { return 2 * renewal_interval + retry_interval; }
 };

@@ -242,6 +242,32 @@ TEST_F(LeaseEngineTest, RoundCarriesTheAgeOfItsNewestRenewal) {
   EXPECT_EQ(take_datagram(lease_pb::Datagram::kRound).round().age_ms(), 100U);
 }
 
+TEST_F(LeaseEngineTest, AnswersToSendOnlyHostCarryNoTerms) {
+  view.watchdog = {};
+  view.committed = view.latest = make_configuration(1, {1});
+  publish_view();
+  for (int count = 0; count < 8; ++count, now += 500ms) {
+    request_peer_lease(1);
+  }
+  lease_pb::Datagram datagram;
+  datagram.mutable_renewal()->set_incarnation(1);
+  for (const bool is_send_only : {true, false}) {
+    datagram.mutable_renewal()->set_may_be_send_only(is_send_only);
+    datagram.mutable_renewal()->set_is_for_collector(false);
+    deliver_datagram({3}, datagram);
+    EXPECT_NE(take_datagram(lease_pb::Datagram::kGrant).grant().has_terms(), is_send_only);
+
+    datagram.mutable_renewal()->set_is_for_collector(true);
+    deliver_datagram({3}, datagram);
+    lease_pb::Datagram answer;
+    for (int count = 0; count < 5 && !answer.has_tally(); ++count, now += 100ms) {
+      answer = take_datagram(lease_pb::Datagram::kTally);
+    }
+    ASSERT_TRUE(answer.has_tally());
+    EXPECT_NE(answer.tally().grant().has_terms(), is_send_only);
+  }
+}
+
 TEST_F(LeaseEngineTest, FencesAtMarginAfterEarliestExpiringMajority) {
   now += 20s;
   revoke_peer();

@@ -175,7 +175,8 @@ void LeaseCluster::send_datagram(HostId from, LeaseDatagram datagram) {
   for (const HostId to : datagram.recipients) {
     if (!(is_dropped_ && is_dropped_(from, to)) &&
         !std::bernoulli_distribution(loss_fraction_)(random_)) {
-      events_.push({now_ + delay_, to, from, bytes});
+      const Duration extra_delay = get_extra_delay_ ? get_extra_delay_(from, to) : 0s;
+      events_.push({now_ + delay_ + extra_delay, to, from, bytes});
     }
   }
 }

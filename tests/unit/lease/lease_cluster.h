@@ -52,6 +52,10 @@ class LeaseCluster {
   void partition_hosts(const HostSet& hosts);
   void heal_network() { is_dropped_ = nullptr; }
   void degrade_network(Duration delay, double loss_fraction);
+  // Adds to the delay of degrade_network.
+  void delay_datagrams(std::function<Duration(HostId from, HostId to)> get_extra_delay) {
+    get_extra_delay_ = std::move(get_extra_delay);
+  }
   void crash_host(HostId host) { hosts_[host.get_value()].engine.reset(); }
   void restart_daemon(HostId host);
   void set_watchdog_status(HostId host, const WatchdogStatus& status);
@@ -81,6 +85,7 @@ class LeaseCluster {
   std::vector<Host> hosts_;
   std::priority_queue<Event> events_;
   std::function<bool(HostId, HostId)> is_dropped_;
+  std::function<Duration(HostId, HostId)> get_extra_delay_;
   Duration delay_ = 1ms;
   double loss_fraction_ = 0;
 };

@@ -198,6 +198,38 @@ TEST_P(LeaseToleranceTest, PauseModeToleratesBlackoutAndDelaySeparately) {
   EXPECT_THAT(paused.find_disturbed_hosts(), IsEmpty());
 }
 
+TEST_P(LeaseToleranceTest, PauseModeToleratesBlackoutFollowedByDelay) {
+  LeaseClusterOptions options = get_options();
+  options.pauses_on_lease_loss = true;
+  const int hop_count = options.renewal_mode == RenewalMode::kAggregated ? 4 : 2;
+  for (int blackout_percent = 10; blackout_percent < 100; blackout_percent += 10) {
+    LeaseCluster paused(options);
+    const Duration blackout = get_tolerated_blackout() * blackout_percent / 100;
+    paused.black_out_hosts(paused.get_all_hosts());
+    paused.advance_time(blackout);
+    paused.heal_network();
+    paused.degrade_network((get_tolerated_blackout() - blackout) / hop_count, 0);
+    paused.advance_time(2 * get_lease());
+    EXPECT_THAT(paused.find_disturbed_hosts(), IsEmpty())
+        << "blackout_percent=" << blackout_percent;
+  }
+}
+
+// No voter can know that its grant was lost, so the fence follows the last granted renewal.
+TEST_P(LeaseToleranceTest, LostGrantsPostponeTheFenceByOneIntervalButNotBeyondOneLease) {
+  const LeaseTimers timers = derive_lease_timers(get_lease());
+  const bool is_aggregated = get_options().renewal_mode == RenewalMode::kAggregated;
+  const Duration interval = is_aggregated ? timers.round_interval : timers.renewal_interval;
+  const LeaseCluster::Host& victim = cluster.get_host(kVictim);
+  cluster.drop_datagrams([](HostId, HostId to) { return to == kVictim; });
+  cluster.advance_time(10ms);
+  const MonotonicTime next_renewal_time = victim.lease->deadline - get_lease() + interval;
+  cluster.advance_time(next_renewal_time + 500us - cluster.get_time());
+  cluster.partition_hosts({kVictim});
+  expect_fence_after_one_lease({kVictim});
+  EXPECT_GE(victim.fence_time.value() - victim.lease->deadline, kFenceMargin + interval);
+}
+
 TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
   cluster.change_view([](LeaseView& view) { view.is_disarmed = true; });
   cluster.crash_host(kVictim);
@@ -302,6 +334,15 @@ TEST_F(AggregatedRoundsTest, ToleratesBlackoutRightAfterTheLossOfAQuarter) {
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
 }
 
+TEST_F(AggregatedRoundsTest, CandidateThatBecomesLeaderStopsCollecting) {
+  const HostId leader = candidate_list.front();
+  cluster.change_view([&](LeaseView& view) { view.leader = leader; });
+  cluster.advance_time(1s);
+  const std::uint64_t initial_count = cluster.get_host(leader).datagram_count;
+  cluster.advance_time(std::ssize(candidates) * derive_lease_timers(8s).round_interval);
+  EXPECT_LE(cluster.get_host(leader).datagram_count - initial_count, 8 * candidates.size());
+}
+
 TEST_F(AggregatedRoundsTest, WaitInTheCollectorDoesNotDelayTheFence) {
   const HostSet hosts = make_host_range(151, 200);
   cluster.crash_host(kVictim);  // The collectors now wait for its renewal.
@@ -312,14 +353,14 @@ TEST_F(AggregatedRoundsTest, WaitInTheCollectorDoesNotDelayTheFence) {
   EXPECT_LE(host.fence_time.value() - host.lease->deadline, kFenceMargin + 10ms);
 }
 
-TEST_F(AggregatedRoundsTest, SurvivorsRenewDirectlyAfterLossOfEveryCandidate) {
+TEST_F(AggregatedRoundsTest, SurvivorsRenewAfterLossOfEveryCandidate) {
   cluster.black_out_hosts(candidates);
   cluster.advance_time(12s);
   EXPECT_EQ(cluster.find_disturbed_hosts(), candidates);
   EXPECT_LT(measure_datagram_rate(2s), 80U) << "other hosts replace the fenced candidates";
 }
 
-TEST_F(AggregatedRoundsTest, SurvivorsRenewDirectlyIfNoCandidateReturnsFromBlackout) {
+TEST_F(AggregatedRoundsTest, SurvivorsRenewIfNoCandidateReturnsFromBlackout) {
   cluster.black_out_hosts(cluster.get_all_hosts());
   cluster.advance_time(5s);
   cluster.black_out_hosts(candidates);
@@ -336,6 +377,25 @@ TEST_F(AggregatedRoundsTest, HostWithBareMajorityAndNoCollectorKeepsItsLease) {
       [&](HostId from, HostId to) { return from == kVictim && unreachable.contains(to); });
   cluster.advance_time(30s);
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST(ReserveCollectorTest, ToleratesFullBlackoutFromWhichNoCandidateReturns) {
+  for (const auto& [lease, blackout] : {std::pair(8s, 6s), {45s, 36s}, {45s, 38s}}) {
+    for (std::uint64_t phase = 0; phase < 5; ++phase) {
+      LeaseCluster cluster({.host_count = 101 + 7 * phase,
+                            .lease = lease,
+                            .renewal_mode = RenewalMode::kAutomatic,
+                            .seed = phase});
+      const std::vector<HostId> candidates = find_collector_candidates(cluster.get_view());
+      cluster.advance_time(static_cast<int>(phase) * 690ms);
+      cluster.black_out_hosts(cluster.get_all_hosts());
+      cluster.advance_time(blackout);
+      cluster.black_out_hosts({candidates.begin(), candidates.end()});
+      cluster.advance_time(lease / 2);
+      EXPECT_THAT(cluster.find_disturbed_hosts(), testing::UnorderedElementsAreArray(candidates))
+          << "blackout_s=" << blackout.count() << " phase=" << phase;
+    }
+  }
 }
 
 TEST(LargeLeaseClusterTest, SplitsRoundsAndReportsThatExceedOneDatagram) {

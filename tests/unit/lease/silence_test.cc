@@ -1,0 +1,71 @@
+// Which delayed datagrams end the silence of a host.
+
+#include <gmock/gmock.h>
+
+#include "unit/lease/lease_cluster.h"
+
+namespace qfence {
+namespace {
+
+constexpr HostId kLeader(1);
+constexpr HostId kVictim(12);
+
+class SilenceTest : public testing::TestWithParam<RenewalMode> {
+ protected:
+  SilenceTest() {
+    cluster.change_view([](LeaseView& view) { view.is_disarmed = true; });
+  }
+
+  // Holds the selected datagrams of the victim's last second until 5 s after its crash.
+  void crash_victim_with_held_datagrams(const std::function<bool(HostId, HostId)>& is_held) {
+    const MonotonicTime release_time = cluster.get_time() + 6s;
+    cluster.delay_datagrams([&](HostId from, HostId to) {
+      return is_held(from, to) ? release_time - cluster.get_time() : 0s;
+    });
+    cluster.advance_time(1s);
+    cluster.delay_datagrams(nullptr);
+    cluster.crash_host(kVictim);
+    cluster.advance_time(3s);
+  }
+
+  void expect_victim_silence(bool is_silent, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      ASSERT_EQ(cluster.get_host(kLeader).report->hosts[kVictim.get_value()].is_silent, is_silent)
+          << "elapsed_ms=" << to_milliseconds(elapsed);
+      cluster.advance_time(20ms);
+    }
+  }
+
+  LeaseCluster cluster{{.host_count = 12, .renewal_mode = GetParam()}};
+};
+
+INSTANTIATE_TEST_SUITE_P(Modes, SilenceTest,
+                         testing::Values(RenewalMode::kAllToAll, RenewalMode::kAggregated));
+
+TEST_P(SilenceTest, CrashedHostStaysSilentWhenDatagramsToTheLeaderArriveLate) {
+  crash_victim_with_held_datagrams([](HostId, HostId to) { return to == kLeader; });
+  expect_victim_silence(true, 5s);
+}
+
+TEST_P(SilenceTest, CrashedHostStaysSilentWhenItsRenewalsArriveLate) {
+  crash_victim_with_held_datagrams([](HostId from, HostId) { return from == kVictim; });
+  expect_victim_silence(true, 5s);
+}
+
+TEST_P(SilenceTest, HostWithConstantDelayAboveTheSilenceTimeoutIsNotSilent) {
+  cluster.delay_datagrams([](HostId from, HostId) { return from == kVictim ? 3s : 0s; });
+  cluster.advance_time(6s);
+  expect_victim_silence(false, 20s);
+  EXPECT_THAT(cluster.find_disturbed_hosts(), testing::IsEmpty());
+}
+
+TEST_P(SilenceTest, RestartedHostIsNotSilentAlthoughItsScheduleStartsAtZero) {
+  cluster.crash_host(kVictim);
+  cluster.advance_time(4s);
+  cluster.restart_daemon(kVictim);
+  cluster.advance_time(600ms);
+  expect_victim_silence(false, 3s);
+}
+
+}  // namespace
+}  // namespace qfence
