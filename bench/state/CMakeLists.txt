@@ -1,5 +1,6 @@
 find_package(CLI11 REQUIRED)
 
 add_executable(qfence-state-bench main.cc)
-target_link_libraries(qfence-state-bench PRIVATE qfence_cluster_model qfence_node CLI11::CLI11)
+target_link_libraries(qfence-state-bench PRIVATE qfence_api qfence_cluster_model qfence_node
+                                                 CLI11::CLI11)
 add_test(NAME state_replicas_agree COMMAND qfence-state-bench --hosts 20 --vms 400 --replicas 2)

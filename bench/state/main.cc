@@ -1,7 +1,8 @@
 // Measures what decoding and applying the log costs one replica. The replicas alternate, so that
-// each finds the caches cold, as a daemon does.
+// each finds the caches cold, as a daemon does. A recovery also finds the heap trimmed.
 
 #include <malloc.h>
+#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
@@ -9,6 +10,7 @@
 #include <random>
 #include <span>
 
+#include "api/event_buffer.h"
 #include "base/check.h"
 #include "cluster_model/fleet.h"
 #include "node/entry_codec.h"
@@ -25,13 +27,30 @@ double measure_heap_bytes() {
   return static_cast<double>(usage.uordblks + usage.hblkhd);
 }
 
+struct Cost {
+  double cpu_ms = 0;
+  double page_fault_count = 0;
+};
+
+Cost read_process_cost() {
+  struct rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return {1e3 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
+          static_cast<double>(usage.ru_minflt)};
+}
+
+struct Replica {
+  ClusterState state;
+  EventBuffer events;
+};
+
 class ReplicaSet {
  public:
   ReplicaSet(const ClusterState& state, std::size_t replica_count) {
     const std::string snapshot = state.encode_snapshot();
     const double initial_bytes = measure_heap_bytes();
     while (replicas_.size() < replica_count) {
-      replicas_.push_back(ClusterState::decode_snapshot(snapshot).value());
+      replicas_.push_back({ClusterState::decode_snapshot(snapshot).value()});
     }
     fmt::print("{:<10} {:8.0f} KiB in memory, {} KiB as a snapshot\n", "state",
                (measure_heap_bytes() - initial_bytes) / 1024 / static_cast<double>(replica_count),
@@ -50,30 +69,38 @@ class ReplicaSet {
     change_leader(leader);
     leader.set_entry_observer({});
 
-    const std::clock_t start_time = std::clock();
+    Cost total;
     for (std::span remaining(entries); !remaining.empty();) {
       const std::size_t entry_count = std::min(kEntriesPerWakeup, remaining.size());
-      apply_entries(remaining.first(entry_count));
+      for (Replica& replica : replicas_) {
+        if (entries.size() <= kEntriesPerWakeup) {
+          ::malloc_trim(0);
+        }
+        apply_entries(replica, remaining.first(entry_count), total);
+      }
       remaining = remaining.subspan(entry_count);
     }
-    const double cpu_ms = 1e3 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC /
-                          static_cast<double>(replicas_.size());
-    fmt::print("{:<10} {:8.2f} ms for {} commands, {:.2f} us each\n", name, cpu_ms, command_count,
+    const auto replica_count = static_cast<double>(replicas_.size());
+    const double cpu_ms = total.cpu_ms / replica_count;
+    fmt::print("{:<10} {:8.2f} ms and {:4.0f} page faults for {} commands, {:.2f} us each\n", name,
+               cpu_ms, total.page_fault_count / replica_count, command_count,
                1e3 * cpu_ms / command_count);
-    QFENCE_CHECK(replicas_.back().encode_snapshot() == leader.get_state().encode_snapshot(),
+    QFENCE_CHECK(replicas_.back().state.encode_snapshot() == leader.get_state().encode_snapshot(),
                  "a replica differs from the leader after stage {}", name);
   }
 
  private:
-  void apply_entries(std::span<const LogEntry> entries) {
-    for (ClusterState& replica : replicas_) {
-      for (const LogEntry& entry : entries) {
-        replica.apply(entry.index, *decode_entry(entry));
-      }
+  static void apply_entries(Replica& replica, std::span<const LogEntry> entries, Cost& total) {
+    const Cost start = read_process_cost();
+    for (const LogEntry& entry : entries) {
+      replica.events.append_events(replica.state.apply(entry.index, *decode_entry(entry)).events);
     }
+    const Cost end = read_process_cost();
+    total.cpu_ms += end.cpu_ms - start.cpu_ms;
+    total.page_fault_count += end.page_fault_count - start.page_fault_count;
   }
 
-  std::vector<ClusterState> replicas_;
+  std::vector<Replica> replicas_;
 };
 
 void fence_first_rack(ClusterModel& leader) {

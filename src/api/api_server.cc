@@ -53,7 +53,7 @@ Result<std::uint16_t> ApiServer::start(const std::string& ip_address, std::uint1
 
 void ApiServer::stop() { threads_->stop(); }
 
-void ApiServer::publish_events(std::vector<ClusterEvent> events) {
+void ApiServer::publish_events(EventList events) {
   threads_->service->publish_events(std::move(events));
 }
 

@@ -30,7 +30,7 @@ class ApiServer {
   void stop();
 
   // Takes NodeOutput::events, on every host, after the state that they describe is published.
-  void publish_events(std::vector<ClusterEvent> events);
+  void publish_events(EventList events);
   // Reports that a snapshot replaced the events up to `revision`. Call it before publish_events.
   void publish_snapshot(LogIndex revision);
 

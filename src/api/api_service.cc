@@ -50,16 +50,13 @@ void ApiService::add_route(Route route) {
   routes_.push_back(std::move(route));
 }
 
-void ApiService::publish_events(std::vector<ClusterEvent> events) {
+void ApiService::publish_events(EventList events) {
   defer_update([this, events = std::move(events)]() mutable { record_events(std::move(events)); });
 }
 
-void ApiService::record_events(std::vector<ClusterEvent> events) {
-  for (const ClusterEvent& event : events) {
-    if (event.kind == ClusterEventKind::kHostRevoked ||
-        event.kind == ClusterEventKind::kHostFenced) {
-      context_.analyzer.handle_host_failure(event.revision);
-    }
+void ApiService::record_events(EventList events) {
+  if (events.get_failure_revision().is_set()) {
+    context_.analyzer.handle_host_failure(events.get_failure_revision());
   }
   context_.last_event_time = context_.scheduler.get_time();
   context_.events.append_events(std::move(events));

@@ -21,7 +21,7 @@ class ApiService : public HttpHandler {
   void add_route(Route route);
   const std::vector<Route>& get_routes() const { return routes_; }
   // These two are thread-safe.
-  void publish_events(std::vector<ClusterEvent> events);
+  void publish_events(EventList events);
   void publish_snapshot(LogIndex revision);
 
   Result<std::size_t> admit_request(const HttpRequest& request) override;
@@ -32,7 +32,7 @@ class ApiService : public HttpHandler {
   // not wake that thread.
   void defer_update(Task update);
   void run_deferred_updates();
-  void record_events(std::vector<ClusterEvent> events);
+  void record_events(EventList events);
   // Authenticates call.request and fills in the call's name, actor and query.
   Result<const Route*> resolve_route(RouteCall& call) const;
   Result<const Route*> match_route(RouteCall& call) const;

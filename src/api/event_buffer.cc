@@ -4,32 +4,32 @@
 
 namespace qfence {
 
-void EventBuffer::append_events(std::vector<ClusterEvent> events) {
-  for (ClusterEvent& event : events) {
-    if (event.vm.empty() || event.cause == VmCause::kAdded) {
-      inventory_revision_ = event.revision;
-    }
-    events_.push_back(std::move(event));
-    if (events_.size() > kCapacity) {
-      gap_.revision = events_.front().revision;
-      gap_.wall_time_ms = events_.front().wall_time_ms;
-      events_.pop_front();
-    }
+void EventBuffer::append_events(EventList events) {
+  events_.append_events(std::move(events));
+  inventory_revision_ = std::max(inventory_revision_, events_.get_inventory_revision());
+  if (events_.size() > kCapacity) {
+    const ClusterEvent last_removed = events_.remove_prefix(events_.size() - kCapacity);
+    gap_.revision = last_removed.revision;
+    gap_.wall_time_ms = last_removed.wall_time_ms;
   }
 }
 
 void EventBuffer::record_snapshot(LogIndex revision, std::int64_t wall_time_ms) {
-  events_.clear();
+  events_ = {};
   gap_.revision = inventory_revision_ = revision;
   gap_.wall_time_ms = wall_time_ms;
 }
 
 EventBatch EventBuffer::read_events(LogIndex after) const {
-  const auto first = std::ranges::upper_bound(events_, after, {}, &ClusterEvent::revision);
-  return {
-      .events = {first, events_.end()},
-      .revision = first == events_.end() ? std::max(after, gap_.revision) : events_.back().revision,
-      .gap = gap_.revision > after ? std::optional(gap_) : std::nullopt};
+  EventBatch batch{.revision = std::max(after, gap_.revision),
+                   .gap = gap_.revision > after ? std::optional(gap_) : std::nullopt};
+  events_.for_each_event(
+      [&](const ClusterEvent& event) {
+        batch.events.push_back(event);
+        batch.revision = event.revision;
+      },
+      after);
+  return batch;
 }
 
 }  // namespace qfence

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <optional>
 #include <vector>
 
-#include "cluster/event.h"
+#include "cluster/event_list.h"
 
 namespace qfence {
 
@@ -22,7 +21,7 @@ class EventBuffer {
   static constexpr std::size_t kCapacity = 8192;
 
   // Precondition: `events` holds all events of each of its revisions.
-  void append_events(std::vector<ClusterEvent> events);
+  void append_events(EventList events);
   // The state jumped to `revision` without the events in between.
   void record_snapshot(LogIndex revision, std::int64_t wall_time_ms);
   EventBatch read_events(LogIndex after) const;
@@ -30,7 +29,7 @@ class EventBuffer {
   LogIndex get_inventory_revision() const { return inventory_revision_; }
 
  private:
-  std::deque<ClusterEvent> events_;
+  EventList events_;
   ClusterEvent gap_{.detail = "this host lacks events up to this revision"};
   LogIndex inventory_revision_;
 };

@@ -111,7 +111,6 @@ void reserve_results(Transaction& transaction, const cluster_pb::Entry& entry) {
       event_count += transaction.get_state().get_vm_ids(HostId(command.fenced().host())).size();
     }
   }
-  transaction.get_result().events.reserve(event_count);
   transaction.get_result().changed_vms.reserve(event_count);
 }
 

@@ -9,7 +9,7 @@
 #include "base/host_runtime.h"
 #include "base/result.h"
 #include "cluster/cluster.pb.h"
-#include "cluster/event.h"
+#include "cluster/event_list.h"
 #include "cluster/state_data.h"
 
 namespace qfence {
@@ -19,7 +19,7 @@ struct ApplyResult {
   // rule or setting; the entry's other commands still apply.
   Status status;
   LogIndex revision;  // The entry's index, or the original one for a repeated idempotency key.
-  std::vector<ClusterEvent> events;
+  EventList events;
   std::vector<VmId> changed_vms;          // Ascending, without duplicates; includes deleted VMs.
   std::vector<HostId> changed_hosts;      // Likewise. Excludes changes of reserved and vm_ids.
   bool has_membership_changed = false;    // A host was added or removed.

@@ -32,18 +32,21 @@ enum class ClusterEventKind : std::uint8_t {
 };
 
 // One committed change. Every replica produces the same events in the same order.
-struct ClusterEvent {
+template <typename Text>
+struct BasicClusterEvent {
   ClusterEventKind kind = ClusterEventKind::kVmChanged;
   LogIndex revision;
   std::int64_t wall_time_ms = 0;
-  std::string host;         // A name; empty for a cluster event and for a VM without a host.
+  Text host;                // A name; empty for a cluster event and for a VM without a host.
   Incarnation incarnation;  // Host events only.
-  std::string vm;           // A name. This field and the next three are for VM events only.
+  Text vm;                  // A name. This field and the next three are for VM events only.
   VmState state = VmState::kStopped;
   VmCause cause = VmCause::kAdded;
   Epoch epoch;
-  std::string detail;
+  Text detail;
 };
+using ClusterEvent = BasicClusterEvent<std::string>;
+using ClusterEventView = BasicClusterEvent<std::string_view>;
 
 // "vm_changed", "joined", "revoked", "fenced", "cluster_disarmed" and so on.
 std::string_view get_event_name(ClusterEventKind kind);

@@ -138,7 +138,6 @@ Status create_vm(Transaction& transaction, const VmSpec& spec) {
 }
 
 Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
-  transaction.get_result().events.reserve(command.vms_size());
   for (const VmSpec& spec : command.vms()) {
     const Vm* existing = transaction.get_state().find_vm(spec.name());
     QFENCE_RETURN_IF_ERROR(check_disk_claims(transaction.get_state(),

@@ -73,31 +73,31 @@ Host& Transaction::get_mutable_host(HostId id) {
   return data_.hosts.get_mutable(id.get_value());
 }
 
-ClusterEvent& Transaction::emit_event(ClusterEventKind kind, std::string detail) {
-  ClusterEvent& event = result_.events.emplace_back();
-  event.kind = kind;
-  event.revision = data_.revision;
-  event.wall_time_ms = data_.wall_time_ms;
-  event.detail = std::move(detail);
-  return event;
+void Transaction::emit_event(ClusterEventKind kind, std::string_view detail) {
+  append_event({.kind = kind, .detail = detail});
 }
 
-void Transaction::emit_host_event(ClusterEventKind kind, HostId id, std::string detail) {
+void Transaction::emit_host_event(ClusterEventKind kind, HostId id, std::string_view detail) {
   const Host& host = *state_.find_host(id);
-  ClusterEvent& event = emit_event(kind, std::move(detail));
-  event.host = host.get_name();
-  event.incarnation = host.incarnation;
+  append_event(
+      {.kind = kind, .host = host.get_name(), .incarnation = host.incarnation, .detail = detail});
 }
 
 void Transaction::emit_vm_event(ClusterEventKind kind, const Vm& vm) {
-  ClusterEvent& event = emit_event(kind, *vm.failure_detail);
-  if (const Host* host = state_.find_host(vm.get_assigned_host())) {
-    event.host = host->get_name();
-  }
-  event.vm = vm.get_name();
-  event.state = vm.state;
-  event.cause = vm.cause;
-  event.epoch = vm.epoch;
+  const Host* host = state_.find_host(vm.get_assigned_host());
+  append_event({.kind = kind,
+                .host = host != nullptr ? std::string_view(host->get_name()) : "",
+                .vm = vm.get_name(),
+                .state = vm.state,
+                .cause = vm.cause,
+                .epoch = vm.epoch,
+                .detail = *vm.failure_detail});
+}
+
+void Transaction::append_event(ClusterEventView event) {
+  event.revision = data_.revision;
+  event.wall_time_ms = data_.wall_time_ms;
+  result_.events.append_event(event);
 }
 
 void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {

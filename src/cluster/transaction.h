@@ -33,8 +33,8 @@ class Transaction {
   // Inserts a stopped VM. The caller's first update_vm() emits its first event.
   VmId insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec);
   Host& get_mutable_host(HostId id);
-  void emit_host_event(ClusterEventKind kind, HostId id, std::string detail = {});
-  ClusterEvent& emit_event(ClusterEventKind kind, std::string detail = {});
+  void emit_host_event(ClusterEventKind kind, HostId id, std::string_view detail = {});
+  void emit_event(ClusterEventKind kind, std::string_view detail = {});
 
  private:
   struct Assignment {
@@ -53,6 +53,7 @@ class Transaction {
   void raise_disk_floors(const Vm& vm);
   void record_transition(Vm& vm);
   void emit_vm_event(ClusterEventKind kind, const Vm& vm);
+  void append_event(ClusterEventView event);
   void delete_vm(const Vm& vm);
 
   const ClusterState& state_;

@@ -1,70 +1,35 @@
 #include "cluster/vm_history.h"
 
-#include <google/protobuf/io/coded_stream.h>
-
-#include <array>
-
+#include "cluster/packed_fields.h"
 #include "cluster/vm.h"
 
 namespace qfence {
 namespace {
 
-using google::protobuf::io::CodedInputStream;
-using google::protobuf::io::CodedOutputStream;
-
-constexpr std::size_t kFieldCount = 5;
-constexpr std::size_t kMaxVarintBytes = 10;
 constexpr std::size_t kTypicalTransitionBytes = 15;
-using TransitionFields = std::array<std::uint64_t, kFieldCount>;
 
-void write_transition(const VmTransition& transition, std::string& bytes) {
-  const TransitionFields fields = {transition.revision.get_value(),
-                                   static_cast<std::uint64_t>(transition.wall_time_ms),
-                                   transition.host.get_value(), transition.epoch.get_value(),
-                                   static_cast<std::uint64_t>(transition.cause) * kVmStateCount +
-                                       static_cast<std::uint64_t>(transition.state)};
-  std::array<std::uint8_t, kFieldCount * kMaxVarintBytes> buffer{};
-  std::uint8_t* end = buffer.data();
-  for (const std::uint64_t field : fields) {
-    end = CodedOutputStream::WriteVarint64ToArray(field, end);
-  }
-  bytes.append(reinterpret_cast<const char*>(buffer.data()), end - buffer.data());
-}
-
-VmTransition read_transition(CodedInputStream& input) {
-  TransitionFields fields{};
-  for (std::uint64_t& field : fields) {
-    input.ReadVarint64(&field);
-  }
-  const auto [revision, wall_time_ms, host, epoch, cause_and_state] = fields;
-  return {LogIndex(revision),
-          static_cast<std::int64_t>(wall_time_ms),
-          HostId(host),
-          Epoch(epoch),
-          static_cast<VmState>(cause_and_state % kVmStateCount),
-          static_cast<VmCause>(cause_and_state / kVmStateCount)};
-}
-
-// Precondition: `bytes` is not empty.
-CodedInputStream open_transitions(const std::string& bytes) {
-  return CodedInputStream(reinterpret_cast<const std::uint8_t*>(&bytes[1]),
-                          static_cast<int>(bytes.size() - 1));
+VmTransition unpack_transition(std::string_view& bytes) {
+  VmTransition transition;
+  unpack_fields(bytes, transition.revision, transition.wall_time_ms, transition.host,
+                transition.epoch, transition.state, transition.cause);
+  return transition;
 }
 
 }  // namespace
 
 void VmHistory::append_transition(const VmTransition& transition) {
-  bytes_.reserve(1 + kCapacity * kTypicalTransitionBytes);
   if (bytes_.empty()) {
     bytes_.push_back(1);
   } else if (bytes_[0] < char{kCapacity}) {
     ++bytes_[0];
   } else {
-    CodedInputStream input = open_transitions(bytes_);
-    read_transition(input);
-    bytes_.erase(1, input.CurrentPosition());
+    std::string_view remaining = std::string_view(bytes_).substr(1);
+    unpack_transition(remaining);
+    bytes_.erase(1, bytes_.size() - 1 - remaining.size());
   }
-  write_transition(transition, bytes_);
+  bytes_.reserve(1 + kCapacity * kTypicalTransitionBytes);
+  pack_fields(bytes_, transition.revision, transition.wall_time_ms, transition.host,
+              transition.epoch, transition.state, transition.cause);
 }
 
 std::vector<VmTransition> VmHistory::list_transitions() const {
@@ -72,9 +37,9 @@ std::vector<VmTransition> VmHistory::list_transitions() const {
     return {};
   }
   std::vector<VmTransition> transitions(bytes_[0]);
-  CodedInputStream input = open_transitions(bytes_);
+  std::string_view remaining = std::string_view(bytes_).substr(1);
   for (VmTransition& transition : transitions) {
-    transition = read_transition(input);
+    transition = unpack_transition(remaining);
   }
   return transitions;
 }

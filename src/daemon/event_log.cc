@@ -29,9 +29,7 @@ void EventLog::record_output(const NodeOutput& output) {
                      {"reason", fmt::format("term {}", *output.elected_term)}});
   }
   if (output.are_events_from_leader) {
-    for (const ClusterEvent& event : output.events) {
-      record_event(event);
-    }
+    output.events.for_each_event(std::bind_front(&EventLog::record_event, this));
   }
   for (const InstanceCommand& command : output.instance_commands) {
     if (command.goal == InstanceGoal::kRun) {

@@ -124,7 +124,7 @@ void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOut
   clock_.observe_time(applied_.term, state_.get_cluster_time_ms(), now);
   requests_.handle_installed_snapshot();
   output.snapshot_revision = applied_.index;
-  output.events.clear();
+  output.events = {};
   agent_.handle_leader_change();
   view_builder_.handle_host_change();
   output.has_state_changed = true;
@@ -148,12 +148,7 @@ void Node::apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput&
   }
   output.has_state_changed = true;
   output.have_credentials_changed |= result.have_credentials_changed;
-  if (output.events.empty()) {
-    output.events = std::move(result.events);
-  } else {
-    output.events.insert(output.events.end(), std::make_move_iterator(result.events.begin()),
-                         std::make_move_iterator(result.events.end()));
-  }
+  output.events.append_events(std::move(result.events));
 }
 
 void Node::update_leadership(MonotonicTime now, NodeOutput& output) {

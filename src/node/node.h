@@ -44,7 +44,7 @@ struct [[nodiscard]] NodeOutput {
   std::shared_ptr<const AdmissionCheck> admission_check;
 
   LogIndex snapshot_revision;  // Set if a snapshot skipped the events through this revision.
-  std::vector<ClusterEvent> events;
+  EventList events;
   bool are_events_from_leader = false;  // This host committed them, so it writes the event log.
   std::optional<Term> elected_term;     // Set if this host became the leader.
   bool has_state_changed = false;       // Also give the new revision to the lease engine.

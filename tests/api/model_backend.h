@@ -27,7 +27,7 @@ class ModelBackend : public ApiBackend {
   void silence_rack(std::string_view rack);
 
   ClusterModel model;
-  std::function<void(std::vector<ClusterEvent>)> publish_events;
+  std::function<void(EventList)> publish_events;
 
  private:
   std::shared_ptr<const LeaseReport> make_lease_report();

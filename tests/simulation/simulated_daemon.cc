@@ -125,7 +125,7 @@ void SimulatedDaemon::record_events(const NodeOutput& output) {
   if (output.elected_term) {
     environment_.trace_event("host {} is elected in term {}", host_, *output.elected_term);
   }
-  for (const ClusterEvent& event : output.events) {
+  output.events.for_each_event([&](const ClusterEvent& event) {
     if (output.are_events_from_leader) {
       environment_.trace_event("revision {}: {} host={} incarnation={} vm={} state={} epoch={} {}",
                                event.revision, get_event_name(event.kind), event.host,
@@ -138,7 +138,7 @@ void SimulatedDaemon::record_events(const NodeOutput& output) {
     if (host != nullptr) {
       environment_.writes.record_fence(host->id, event.incarnation);
     }
-  }
+  });
   for (const RequestOutcome& outcome : output.outcomes) {
     environment_.trace_event("request {}: {}", outcome.id,
                              outcome.status ? "ok" : outcome.status.error().message);

@@ -187,8 +187,11 @@ TEST(ApiEventTest, StreamSendsEachEventOnceAndReportsAGap) {
   api.advance_time(2s);
   EXPECT_EQ(stream.read_next_chunk(), "\n");
 
-  api.service.publish_events(
-      std::vector(EventBuffer::kCapacity + 1, ClusterEvent{.revision = LogIndex(6), .vm = "b"}));
+  EventList events;
+  while (events.size() <= EventBuffer::kCapacity) {
+    events.append_event({.revision = LogIndex(6), .vm = "b"});
+  }
+  api.service.publish_events(events);
   api.advance_time(50ms);
   const std::string lines = *stream.read_next_chunk();
   EXPECT_EQ(Json::parse(lines.substr(0, lines.find('\n')))["event"], "gap");

@@ -9,7 +9,7 @@
 namespace qfence {
 namespace {
 
-std::vector<nlohmann::json> write_and_parse_rows(std::vector<ClusterEvent> events) {
+std::vector<nlohmann::json> write_and_parse_rows(EventList events) {
   const FileDescriptor file(::memfd_create("events", 0));
   const std::string path = fmt::format("/proc/self/fd/{}", file.get());
   EventLog log("h1");
@@ -26,9 +26,9 @@ std::vector<nlohmann::json> write_and_parse_rows(std::vector<ClusterEvent> event
 }
 
 TEST(EventLogTest, WritesEachRowOfALargeOutputOnceAndInOrder) {
-  std::vector<ClusterEvent> events(5000, {.vm = "db"});
-  for (std::size_t index = 0; index < events.size(); ++index) {
-    events[index].epoch = Epoch(UINT64_MAX - index);
+  EventList events;
+  for (std::size_t index = 0; index < 5000; ++index) {
+    events.append_event({.vm = "db", .epoch = Epoch(UINT64_MAX - index)});
   }
   const std::vector<nlohmann::json> rows = write_and_parse_rows(events);
   ASSERT_EQ(rows.size(), events.size());
