@@ -150,7 +150,9 @@ class LeaseEngine::Implementation {
     if (request.incarnation.is_set() && grantor_.handle_renewal(request, now)) {
       *grant.mutable_terms() = grantor_.get_terms();
     }
-    context_.send_datagram({from}, std::move(answer));
+    if (HostId(renewal.surplus_voter()) != context_.options.self) {
+      context_.send_datagram({from}, std::move(answer));
+    }
   }
 
   void handle_round(HostId collector, const lease_pb::Round& round, MonotonicTime now,

@@ -141,14 +141,15 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   if (context_.uses_aggregated_rounds()) {
     return send_aggregated_renewal(std::move(datagram), now);
   }
-  std::vector<HostId> voters = select_all_to_all_recipients(now);
+  std::vector<HostId> voters = select_all_to_all_recipients(*datagram.mutable_renewal(), now);
   context_.send_datagram(voters, std::move(datagram));
   return voters;
 }
 
 // While this host hears nobody, retries go to a few voters only, and the first datagram that it
 // receives triggers the broadcast. A blackout then does not end in a backlog of retries.
-std::vector<HostId> RenewalSender::select_all_to_all_recipients(MonotonicTime now) {
+std::vector<HostId> RenewalSender::select_all_to_all_recipients(lease_pb::Renewal& renewal,
+                                                                MonotonicTime now) {
   const bool has_heard_peer = std::exchange(has_heard_peer_, false);
   is_broadcast_deferred_ = !has_heard_peer && context_.all_voters.size() > 2 * kProbesPerRenewal &&
                            now - broadcast_time_ < context_.timers.renewal_interval;
@@ -156,27 +157,36 @@ std::vector<HostId> RenewalSender::select_all_to_all_recipients(MonotonicTime no
     return probe_.select_voters(now);
   }
   broadcast_time_ = now;
-  return omit_surplus_voters(now);
+  return omit_surplus_voters(renewal, now);
 }
 
-// A voter need not get every renewal, provided that those that do get it include
-// a majority, and a reserve, of voters that granted recently. Under loss or delay, all get it.
-std::vector<HostId> RenewalSender::omit_surplus_voters(MonotonicTime now) {
+// A voter need not answer every renewal, provided that those that do include
+// a majority, and a reserve, of voters that granted recently. Under loss or delay, all answer.
+std::vector<HostId> RenewalSender::omit_surplus_voters(lease_pb::Renewal& renewal,
+                                                       MonotonicTime now) {
   constexpr std::size_t kReserveVoterCount = 5;
   std::vector<HostId> voters = context_.all_voters;
+  // The last voters are never omitted, so each host has its own order.
+  std::ranges::rotate(voters, std::ranges::upper_bound(voters, context_.options.self));
   const auto has_granted = [&](HostId voter) {
     return holder_.has_grant_since(voter, now - context_.timers.get_grant_period());
   };
   std::size_t granting_count = std::ranges::count_if(voters, has_granted);
   const std::uint64_t omitted_parity = ++broadcast_count_ % 2;
-  std::erase_if(voters, [&](HostId voter) {
+  const auto try_omit_voter = [&](HostId voter) {
     const bool is_omitted =
         granting_count > context_.view->committed.get_majority() + kReserveVoterCount &&
         voter.get_value() % 2 == omitted_parity && has_granted(voter) &&
-        voter != context_.options.self && voter != context_.view->leader;
+        voter != context_.options.self;
     granting_count -= is_omitted ? 1 : 0;
     return is_omitted;
-  });
+  };
+  // The leader needs the health in every renewal, so only its answer is omitted.
+  const HostId leader = context_.view->leader;
+  if (try_omit_voter(leader)) {
+    renewal.set_surplus_voter(static_cast<std::uint32_t>(leader.get_value()));
+  }
+  std::erase_if(voters, [&](HostId voter) { return voter != leader && try_omit_voter(voter); });
   return voters;
 }
 

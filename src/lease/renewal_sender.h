@@ -37,8 +37,8 @@ class RenewalSender {
   bool lacks_quorum(MonotonicTime now) const;
   bool may_be_send_only(MonotonicTime now) const;
   void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
-  std::vector<HostId> select_all_to_all_recipients(MonotonicTime now);
-  std::vector<HostId> omit_surplus_voters(MonotonicTime now);
+  std::vector<HostId> select_all_to_all_recipients(lease_pb::Renewal& renewal, MonotonicTime now);
+  std::vector<HostId> omit_surplus_voters(lease_pb::Renewal& renewal, MonotonicTime now);
   std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
   std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, MonotonicTime now);
 

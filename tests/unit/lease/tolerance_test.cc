@@ -259,6 +259,15 @@ TEST(AllToAllTest, OmitsSurplusVotersAndStillToleratesBlackoutsWithRackDown) {
   EXPECT_EQ(cluster.find_disturbed_hosts(), make_host_range(61, 80));
 }
 
+TEST(AllToAllTest, OmissionsReduceTheTrafficOfEveryVoterAndOfTheLeader) {
+  LeaseCluster cluster({.host_count = 80});
+  for (const HostId host : {kLeader, HostId(2), HostId(40), HostId(80)}) {
+    const std::uint64_t initial_count = cluster.get_host(host).datagram_count;
+    cluster.advance_time(1s);
+    EXPECT_LE(cluster.get_host(host).datagram_count - initial_count, host == kLeader ? 420U : 370U);
+  }
+}
+
 TEST(AllToAllTest, BlackoutDoesNotMultiplyTheSendRate) {
   LeaseCluster cluster({.host_count = 80});
   cluster.black_out_hosts(cluster.get_all_hosts());
