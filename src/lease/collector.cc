@@ -121,6 +121,7 @@ void RenewalCollector::start_rounds(MonotonicTime now) {
       message.mutable_renewal_codes()->Resize(index, 0);
       message.add_renewal_codes(code);
       if (is_stale) {
+        QFENCE_PROBE("lease_stale_renewal_collected");
         message.add_stale_offsets(index);
       }
       round.renewals.push_back(next->second);

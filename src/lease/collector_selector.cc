@@ -20,8 +20,10 @@ bool is_available(const LeaseView& view, HostId voter) {
 
 std::vector<HostId> find_collector_candidates(const LeaseView& view) {
   std::vector<HostId> voters = view.committed.voters;
-  std::ranges::stable_sort(voters, {},
-                           [&](HostId voter) { return view.get_host(voter).rack_index; });
+  const auto get_rack_index = [&](HostId voter) { return view.get_host(voter).rack_index; };
+  if (!std::ranges::is_sorted(voters, {}, get_rack_index)) {
+    std::ranges::stable_sort(voters, {}, get_rack_index);
+  }
   std::vector<HostId> candidates;
   const auto is_chosen = [&](HostId voter) { return std::ranges::count(candidates, voter) > 0; };
   const auto is_eligible = [&](HostId voter) {
@@ -47,10 +49,12 @@ void CollectorSelector::handle_view() {
     return;
   }
   candidates_ = find_collector_candidates(*context_.view);
-  reserves_ = context_.view->committed.voters;
-  std::erase_if(reserves_, [&](HostId voter) {
-    return !is_available(*context_.view, voter) || std::ranges::count(candidates_, voter) > 0;
-  });
+  std::vector<HostId> sorted_candidates = candidates_;
+  std::ranges::sort(sorted_candidates);
+  reserves_.clear();
+  std::ranges::set_difference(context_.view->committed.voters, sorted_candidates,
+                              std::back_inserter(reserves_));
+  std::erase_if(reserves_, [&](HostId voter) { return !is_available(*context_.view, voter); });
   // An empty datagram opens the session, so that no renewal waits for a handshake.
   std::vector<HostId> new_candidates = candidates_;
   std::erase_if(new_candidates, [&](HostId host) {

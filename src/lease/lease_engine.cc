@@ -1,5 +1,6 @@
 #include "lease/lease_engine.h"
 
+#include "base/instrumentation.h"
 #include "lease/collector.h"
 #include "lease/renewal_sender.h"
 #include "lease/report_publisher.h"
@@ -138,7 +139,9 @@ class LeaseEngine::Implementation {
         from, Incarnation(is_send_only(from, renewal) ? 0 : renewal.incarnation()),
         renewal.health().holds_lease()};
     if (renewal.is_for_collector()) {
-      if (!renewal.is_for_reserve() || !sender_.has_responsive_candidate(now)) {
+      if (renewal.is_for_reserve() && sender_.has_responsive_candidate(now)) {
+        QFENCE_PROBE("lease_reserve_declined");
+      } else {
         collector_.handle_renewal(request, renewal, now);
       }
       return;

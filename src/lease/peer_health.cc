@@ -23,7 +23,7 @@ void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
       Peer& peer = peers_[host];
       peer.holds_lease = claims_lease(host, now);
       peer.was_heard &= !is_stale(host, now);
-      peer.join_time = now;
+      announcements_[host].join_time = now;
       peer.heard_time = now;
       raise_alive_time(peer, now, now);
     }
@@ -72,30 +72,32 @@ void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime t
 void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health, MonotonicTime time,
                                Duration delay) {
   record_heartbeat(host, health.holds_lease(), time, delay);
-  Peer& peer = peers_[host];
-  if (time < peer.health_time) {
+  Announcement& announcement = announcements_[host];
+  if (time < announcement.health_time) {
     return;
   }
-  peer.health_time = time;
-  peer.health = health;
+  announcement.health_time = time;
+  announcement.health = health;
+  peers_[host].has_health = true;
+  // Unknown fields would make a relayed entry arbitrarily large.
   if (!health.GetReflection()->GetUnknownFields(health).empty()) {
-    peer.health.DiscardUnknownFields();  // They would make a relayed entry arbitrarily large.
+    announcement.health.DiscardUnknownFields();
   }
   const bool awaits_incarnation =
       health.pending_join_token() != 0 &&
       health.pending_join_token() == context_.view->get_host(host).join_token &&
-      time - peer.join_time < kJoinTimeout;
+      time - announcement.join_time < kJoinTimeout;
   if ((awaits_incarnation || health.awaits_first_lease()) && !health.lacks_quorum()) {
-    peer.joining_announcement_time = time;
+    announcement.joining_announcement_time = time;
   }
 }
 
 bool PeerHealth::was_joining_since(HostId host, MonotonicTime time) const {
-  return peers_.get_value(host).joining_announcement_time > time;
+  return announcements_.get_value(host).joining_announcement_time > time;
 }
 
 bool PeerHealth::has_recent_health(HostId host, MonotonicTime now) const {
-  return now - peers_.get_value(host).health_time < 2 * context_.timers.renewal_interval;
+  return now - announcements_.get_value(host).health_time < 2 * context_.timers.renewal_interval;
 }
 
 void PeerHealth::truncate_hosts(std::vector<HostId>& hosts, std::size_t limit) {
@@ -126,7 +128,7 @@ void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime
 
 bool PeerHealth::may_relay_health(HostId host, MonotonicTime now) const {
   return has_recent_health(host, now) && !is_stale(host, now) &&
-         !may_be_backlog(peers_.get_value(host).health_time);
+         !may_be_backlog(announcements_.get_value(host).health_time);
 }
 
 void PeerHealth::handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now) {
@@ -142,11 +144,11 @@ void PeerHealth::send_health(HostId recipient, const std::vector<HostId>& hosts,
     lease_pb::Datagram datagram;
     for (std::size_t size = 0; next != hosts.end() && size < kLeasePayloadBytes; ++next) {
       if (may_relay_health(*next, now)) {
-        const Peer& peer = peers_.get_value(*next);
+        const Announcement& announcement = announcements_.get_value(*next);
         lease_pb::HealthReply::Entry& entry = *datagram.mutable_health_reply()->add_entries();
         entry.set_host(static_cast<std::uint32_t>(next->get_value()));
-        entry.set_age_ms(encode_milliseconds(now - peer.health_time));
-        *entry.mutable_health() = peer.health;
+        entry.set_age_ms(encode_milliseconds(now - announcement.health_time));
+        *entry.mutable_health() = announcement.health;
         size += entry.ByteSizeLong() + kFieldHeaderBytes;
       }
     }
@@ -180,18 +182,20 @@ std::size_t PeerHealth::count_voters_heard_since(MonotonicTime time) const {
 
 LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) const {
   const Peer& peer = peers_.get_value(host);
-  const Duration timeout = context_.timers.silence_timeout;
+  LeaseHostReport report{.is_silent = is_silent(peer, now), .is_presumed_alive = !peer.was_heard};
+  if (!peer.has_health) {
+    return report;
+  }
+  const Announcement& announcement = announcements_.get_value(host);
+  const lease_pb::HostHealth& health = announcement.health;
+  const Duration age_when_heard = peer.heard_time - announcement.health_time;
+  report.lacks_quorum = health.lacks_quorum() && age_when_heard < context_.timers.silence_timeout;
   // Relayed health is up to three intervals old.
-  const bool is_health_current = now - peer.health_time < 4 * context_.timers.renewal_interval;
-  LeaseHostReport report{
-      .is_silent = is_silent(peer, now),
-      .is_presumed_alive = !peer.was_heard,
-      .lacks_quorum = peer.health.lacks_quorum() && peer.heard_time - peer.health_time < timeout,
-      .renews_promptly = peer.health.renews_promptly() && is_health_current,
-      .applied_index = LogIndex(peer.health.applied_index()),
-  };
-  if (peer.health.has_smallest_slack_ms() && peer.heard_time - peer.health_time < kSlackWindow) {
-    report.smallest_slack = from_milliseconds(peer.health.smallest_slack_ms());
+  report.renews_promptly = health.renews_promptly() &&
+                           now - announcement.health_time < 4 * context_.timers.renewal_interval;
+  report.applied_index = LogIndex(health.applied_index());
+  if (health.has_smallest_slack_ms() && age_when_heard < kSlackWindow) {
+    report.smallest_slack = from_milliseconds(health.smallest_slack_ms());
   }
   return report;
 }

@@ -57,6 +57,10 @@ class PeerHealth {
     ContactPeriod contact;
     bool was_heard = false;  // False if alive_time is only assumed.
     bool holds_lease = false;
+    bool has_health = false;
+  };
+  // Apart from Peer, because each aggregated round updates every Peer and none of these.
+  struct Announcement {
     lease_pb::HostHealth health;
     MonotonicTime health_time = kDistantPast;
     MonotonicTime join_time = kDistantPast;  // When a view first showed its incarnation.
@@ -73,6 +77,7 @@ class PeerHealth {
   LeaseContext& context_;
   std::minstd_rand random_;
   HostTable<Peer> peers_;
+  HostTable<Announcement> announcements_;
   std::uint64_t return_count_ = 0;
   MonotonicTime activity_time_ = kDistantFuture;
   MonotonicTime backlog_end_time_ = kDistantPast;
