@@ -190,23 +190,40 @@ std::vector<HostId> RenewalSender::omit_surplus_voters(lease_pb::Renewal& renewa
   return voters;
 }
 
+// Such a host only waits for the end of its outage, and has no lease that a slow retry could lose.
+bool RenewalSender::is_isolated_without_lease(MonotonicTime now) const {
+  return !contact_.get_contact_start(now) && !holder_.get_slack(now) && !holder_.is_acquiring(now);
+}
+
+bool RenewalSender::is_lease_expiring(MonotonicTime now) const {
+  return holder_.get_slack(now) && choose_interval(now) < get_regular_interval();
+}
+
+std::size_t RenewalSender::choose_overdue_collector_count(MonotonicTime now) const {
+  constexpr std::size_t kIsolatedCollectorCount = 2;
+  if (is_isolated_without_lease(now)) {
+    return kIsolatedCollectorCount;
+  }
+  // All hosts retry fastest just before a long blackout ends. Those retries go to fewer collectors,
+  // so that the first rounds after it are not delayed by redundant ones.
+  return kMaxCollectorsPerRenewal / (is_lease_expiring(now) && !has_heard_peer_ ? 2 : 1);
+}
+
 std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram datagram,
                                                            MonotonicTime now) {
   const bool is_overdue = now >= get_overdue_time();
   context_.send_datagram(select_direct_recipients(is_overdue, now), datagram);
 
-  // All hosts retry fastest just before a long blackout ends. Those retries go to fewer collectors,
-  // so that the first rounds after it are not delayed by redundant ones.
-  const bool is_expiring = holder_.get_slack(now) && choose_interval(now) < get_regular_interval();
-  const bool has_heard_peer = std::exchange(has_heard_peer_, false);
-  const std::size_t count = kMaxCollectorsPerRenewal / (is_expiring && !has_heard_peer ? 2 : 1);
   std::vector<HostId> collectors =
-      is_overdue ? collectors_.list_candidates(count, now) : collectors_.select_collectors(now);
+      is_overdue ? collectors_.list_candidates(choose_overdue_collector_count(now), now)
+                 : collectors_.select_collectors(now);
+  has_heard_peer_ = false;
   datagram.mutable_renewal()->set_is_for_collector(true);
-  datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) || is_expiring);
+  datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) || is_lease_expiring(now));
   context_.send_datagram(collectors, datagram);
   // After a long blackout there is no time to detect that no candidate has returned.
-  if (const std::optional<HostId> reserve = collectors_.find_reserve(now); reserve && is_overdue) {
+  if (const std::optional<HostId> reserve = collectors_.find_reserve(now);
+      reserve && is_overdue && !is_isolated_without_lease(now)) {
     datagram.mutable_renewal()->set_is_for_reserve(true);
     context_.send_datagram({*reserve}, std::move(datagram));
   }

@@ -36,6 +36,9 @@ class RenewalSender {
   MonotonicTime get_overdue_time() const;
   bool lacks_quorum(MonotonicTime now) const;
   bool may_be_send_only(MonotonicTime now) const;
+  bool is_isolated_without_lease(MonotonicTime now) const;
+  bool is_lease_expiring(MonotonicTime now) const;
+  std::size_t choose_overdue_collector_count(MonotonicTime now) const;
   void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
   std::vector<HostId> select_all_to_all_recipients(lease_pb::Renewal& renewal, MonotonicTime now);
   std::vector<HostId> omit_surplus_voters(lease_pb::Renewal& renewal, MonotonicTime now);

@@ -352,6 +352,18 @@ TEST_F(AggregatedRoundsTest, CandidateThatBecomesLeaderStopsCollecting) {
   EXPECT_LE(cluster.get_host(leader).datagram_count - initial_count, 8 * candidates.size());
 }
 
+TEST_F(AggregatedRoundsTest, FencedQuarterAddsLittleTrafficAndRegainsQuorumAfterThePartition) {
+  const HostSet minority = make_host_range(151, 200);
+  cluster.partition_hosts(minority);
+  cluster.advance_time(8s);
+  EXPECT_LT(measure_datagram_rate(6s), 48U);
+  cluster.heal_network();
+  cluster.advance_time(600ms);
+  for (const HostId host : minority) {
+    EXPECT_GT(cluster.get_host(host).report->reached_voter_count, 100U);
+  }
+}
+
 TEST_F(AggregatedRoundsTest, WaitInTheCollectorDoesNotDelayTheFence) {
   const HostSet hosts = make_host_range(151, 200);
   cluster.crash_host(kVictim);  // The collectors now wait for its renewal.
