@@ -9,6 +9,7 @@
 #include <ctime>
 #include <random>
 #include <span>
+#include <thread>
 
 #include "api/event_buffer.h"
 #include "base/check.h"
@@ -46,7 +47,8 @@ struct Replica {
 
 class ReplicaSet {
  public:
-  ReplicaSet(const ClusterState& state, std::size_t replica_count) {
+  ReplicaSet(const ClusterState& state, std::size_t replica_count, bool is_shared)
+      : is_shared_(is_shared) {
     const std::string snapshot = state.encode_snapshot();
     const double initial_bytes = measure_heap_bytes();
     while (replicas_.size() < replica_count) {
@@ -90,9 +92,10 @@ class ReplicaSet {
   }
 
  private:
-  static void apply_entries(Replica& replica, std::span<const LogEntry> entries, Cost& total) {
+  void apply_entries(Replica& replica, std::span<const LogEntry> entries, Cost& total) const {
     const Cost start = read_process_cost();
-    for (const LogEntry& entry : entries) {
+    for (const auto copy = is_shared_ ? std::optional(replica.state) : std::nullopt;
+         const LogEntry& entry : entries) {
       replica.events.append_events(replica.state.apply(entry.index, *decode_entry(entry)).events);
     }
     const Cost end = read_process_cost();
@@ -100,6 +103,7 @@ class ReplicaSet {
     total.page_fault_count += end.page_fault_count - start.page_fault_count;
   }
 
+  bool is_shared_;
   std::vector<Replica> replicas_;
 };
 
@@ -137,10 +141,10 @@ void submit_requests(ClusterModel& leader, const Fleet& fleet, std::uint64_t see
   }
 }
 
-void run_benchmark(const FleetOptions& options, std::size_t replica_count) {
+void run_benchmark(const FleetOptions& options, std::size_t replica_count, bool is_shared) {
   const Fleet fleet = generate_fleet(options);
   ClusterModel leader = start_fleet(fleet);
-  ReplicaSet replicas(leader.get_state(), replica_count);
+  ReplicaSet replicas(leader.get_state(), replica_count, is_shared);
   replicas.measure_stage("fences", leader, fence_first_rack);
   replicas.measure_stage("placements", leader, &ClusterModel::run_planner);
   replicas.measure_stage("reports", leader, &ClusterModel::run_agents);
@@ -156,13 +160,17 @@ int main(int argument_count, char** arguments) try {
   qfence::FleetOptions options{.utilization_after_loss = 0.8, .vm_count = 12'000};
   int host_count = 1000;
   std::size_t replica_count = 100;
+  bool is_shared = false;
   application.add_option("--hosts", host_count)->check(CLI::Range(4, 2048));
   application.add_option("--vms", options.vm_count)->check(CLI::Range(100, 100'000));
   application.add_option("--replicas", replica_count)->check(CLI::Range(1, 1000));
   application.add_option("--seed", options.seed);
+  application.add_flag("--shared", is_shared, "Keep a copy of the state during each step");
   CLI11_PARSE(application, argument_count, arguments);
+  // libstdc++ and malloc omit atomic operations until the process has created a thread.
+  std::thread([] {}).join();
   options.hosts_per_rack = host_count / 4;
-  qfence::run_benchmark(options, replica_count);
+  qfence::run_benchmark(options, replica_count, is_shared);
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "qfence-state-bench: %s\n", error.what());

@@ -61,15 +61,15 @@ Result<Warnings> simulate_command(const ClusterView& view, Command command) {
 bool is_under_load(const ApiContext& context, const ClusterState& state) {
   constexpr std::size_t kRequestCount = 16;
   constexpr Duration kWindow = 100ms;
-  const StateData& data = state.get_data();
-  if (data.audit_record_count < kRequestCount ||
+  const auto& records = state.get_data().audit_records;
+  if (records.size() < kRequestCount ||
       context.scheduler.get_time() - context.last_event_time > 1s) {
     return false;
   }
   const auto get_time_ms = [&](std::size_t age) {
-    return data.audit_records.find((data.audit_record_count - age) % kAuditCapacity)->wall_time_ms;
+    return records.read_record(records.get_slot(age)).wall_time_ms;
   };
-  return get_time_ms(1) - get_time_ms(kRequestCount) < to_milliseconds(kWindow);
+  return get_time_ms(0) - get_time_ms(kRequestCount - 1) < to_milliseconds(kWindow);
 }
 
 // Whether `command` changes a single VM, and so may go without a warning check.

@@ -125,9 +125,9 @@ Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) 
 Result<HttpResponse> list_audit_records(const ClusterView& view, const RouteCall& call) {
   const auto records = view.get_state().list_audit_records();
   Page<AuditRecord> page(call.query);
-  for (const AuditRecord* record : std::views::reverse(records)) {
+  for (const AuditRecord& record : std::views::reverse(records)) {
     // The complement ascends from the newest record.
-    page.add_match(~record->revision.get_value(), *record);
+    page.add_match(~record.revision.get_value(), record);
   }
   return render_audit_trail(view, page);
 }

@@ -79,12 +79,13 @@ Json encode_history_entry(const HistoryEntry& entry) {
 }
 
 std::string format_audit_record(const AuditRecord& record) {
-  return dump_json(
-      Fields{{"revision", record.revision.get_value()},
-             {"time_ms", record.wall_time_ms},
-             {"actor", record.actor},
-             {"action", record.operation + (record.subject.empty() ? "" : " ") + record.subject},
-             {"error", encode_text(record.error)}});
+  return dump_json(Fields{
+      {"revision", record.revision.get_value()},
+      {"time_ms", record.wall_time_ms},
+      {"actor", record.actor},
+      {"action",
+       fmt::format("{}{}{}", record.operation, record.subject.empty() ? "" : " ", record.subject)},
+      {"error", encode_text(std::string(record.error))}});
 }
 
 // Serializes one element at a time: a tree of 40,000 VMs would take several times the memory of its

@@ -4,15 +4,13 @@
 #include <array>
 #include <cstddef>
 #include <iterator>
-#include <optional>
 #include <vector>
 
-#include "cluster/cache_lines.h"
 #include "cluster/copy_on_write.h"
 
 namespace qfence {
 
-// A sparse array. A copy costs O(1), and a modification duplicates only the chunks on its path.
+// A sparse array. A copy costs O(1), and a modification duplicates only the value and its branch.
 // A modification invalidates pointers to const values; a copy invalidates mutable references.
 template <typename Value>
 class ChunkedTable {
@@ -59,60 +57,47 @@ class ChunkedTable {
   bool empty() const { return size_ == 0; }
 
   const Value* find(std::size_t index) const {
-    if (index / kBranchSpan >= root_->size()) {
-      return nullptr;
-    }
-    const std::optional<Value>& slot = get_leaf(index)[index % kLeafSize];
-    return slot ? &*slot : nullptr;
-  }
-
-  // Unlike find(), it does not wait for the value's memory.
-  void prefetch_value(std::size_t index) const {
-    if (index < end_index_) {
-      const Leaf& leaf = get_leaf(index);
-      prefetch_bytes(&leaf, 0);  // Usually the cache line of its reference count.
-      prefetch_bytes(&leaf[index % kLeafSize], sizeof(Value));
-    }
+    return index < end_index_ ? (*(*root_)[index / kBranchSize])[index % kBranchSize].find_value()
+                              : nullptr;
   }
 
   // Inserts Value{} if `index` is absent.
   Value& get_mutable(std::size_t index) {
-    std::optional<Value>& slot = get_mutable_leaf(index).get_mutable()[index % kLeafSize];
-    if (!slot) {
-      slot = Value{};
+    CopyOnWrite<Value>& slot = get_mutable_slot(index);
+    if (slot.find_value() == nullptr) {
       ++size_;
-      end_index_ = std::max(end_index_, index + 1);
     }
-    return *slot;
+    return slot.get_mutable();
   }
 
   void erase(std::size_t index) {
     if (find(index) == nullptr) {
       return;
     }
-    CopyOnWrite<Leaf>& leaf = get_mutable_leaf(index);
-    leaf.get_mutable()[index % kLeafSize].reset();
+    get_mutable_slot(index) = {};
     --size_;
-    if (std::ranges::none_of(*leaf, [](const auto& slot) { return slot.has_value(); })) {
-      leaf = {};
+    CopyOnWrite<Branch>& branch = root_.get_mutable()[index / kBranchSize];
+    if (std::ranges::none_of(*branch, &CopyOnWrite<Value>::find_value)) {
+      branch = {};
     }
   }
 
  private:
-  static constexpr std::size_t kLeafSize = 4;
   static constexpr std::size_t kBranchSize = 64;
-  static constexpr std::size_t kBranchSpan = kLeafSize * kBranchSize;
-  using Leaf = std::array<std::optional<Value>, kLeafSize>;
-  using Branch = std::array<CopyOnWrite<Leaf>, kBranchSize>;
+  using Branch = std::array<CopyOnWrite<Value>, kBranchSize>;
 
-  const Leaf& get_leaf(std::size_t index) const {
-    return *(*(*root_)[index / kBranchSpan])[index / kLeafSize % kBranchSize];
-  }
-
-  CopyOnWrite<Leaf>& get_mutable_leaf(std::size_t index) {
+  CopyOnWrite<Value>& get_mutable_slot(std::size_t index) {
     auto& branches = root_.get_mutable();
-    branches.resize(std::max(branches.size(), index / kBranchSpan + 1));
-    return branches[index / kBranchSpan].get_mutable()[index / kLeafSize % kBranchSize];
+    if (index >= end_index_) {
+      end_index_ = index + 1;
+      branches.resize(index / kBranchSize + 1);
+    }
+    CopyOnWrite<Branch>& branch = branches[index / kBranchSize];
+    // The copy's atomic increments would wait for one cache miss after the other.
+    if (branch.is_shared()) [[unlikely]] {
+      std::ranges::for_each(*branch, &CopyOnWrite<Value>::prefetch_reference_count);
+    }
+    return branch.get_mutable()[index % kBranchSize];
   }
 
   CopyOnWrite<std::vector<CopyOnWrite<Branch>>> root_;

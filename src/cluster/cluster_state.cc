@@ -103,17 +103,6 @@ Status apply_request(Transaction& transaction, const cluster_pb::Entry& entry) {
   return status;
 }
 
-// A vector that grows touches twice as much memory, and each new page costs a page fault.
-void reserve_results(Transaction& transaction, const cluster_pb::Entry& entry) {
-  std::size_t event_count = entry.commands_size();
-  for (const Command& command : entry.commands()) {
-    if (command.has_fenced()) {
-      event_count += transaction.get_state().get_vm_ids(HostId(command.fenced().host())).size();
-    }
-  }
-  transaction.get_result().changed_vms.reserve(event_count);
-}
-
 Status apply_internal_commands(Transaction& transaction, const cluster_pb::Entry& entry) {
   if (std::ranges::any_of(entry.commands(), is_operator_command)) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -121,7 +110,6 @@ Status apply_internal_commands(Transaction& transaction, const cluster_pb::Entry
   }
   Status first_error;
   const std::span commands(entry.commands().data(), entry.commands_size());
-  reserve_results(transaction, entry);
   for (std::size_t index = 0; index < commands.size(); ++index) {
     if (index % kPrefetchCommandCount == 0) {
       prefetch_records(
@@ -140,6 +128,20 @@ template <typename Id>
 void sort_and_deduplicate(std::vector<Id>& ids) {
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+}
+
+// A bitmap sorts the thousands of VMs of a recovery in linear time.
+void sort_changed_vms(std::vector<VmId>& ids) {
+  constexpr std::size_t kMinBitmapIdCount = 256;
+  if (ids.size() < kMinBitmapIdCount) {
+    sort_and_deduplicate(ids);
+    return;
+  }
+  VmIdSet id_set;
+  for (const VmId id : ids) {
+    id_set.set_membership(id, true);
+  }
+  ids = id_set.list_ids();
 }
 
 }  // namespace
@@ -161,7 +163,7 @@ ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry) 
   result.status =
       is_request ? apply_request(transaction, entry) : apply_internal_commands(transaction, entry);
   reconcile_after_moves(transaction);
-  sort_and_deduplicate(result.changed_vms);
+  sort_changed_vms(result.changed_vms);
   sort_and_deduplicate(result.changed_hosts);
   return result;
 }
@@ -173,11 +175,9 @@ ApplyResult ClusterState::apply_speculatively(Command command, std::int64_t clus
   return apply(data_.revision.get_next(), entry);
 }
 
-std::vector<const AuditRecord*> ClusterState::list_audit_records() const {
-  std::vector<const AuditRecord*> records;
-  for (const AuditRecord& record : view_ring(data_.audit_records, data_.audit_record_count)) {
-    records.push_back(&record);
-  }
+std::vector<AuditRecord> ClusterState::list_audit_records() const {
+  std::vector<AuditRecord> records(data_.audit_records.size());
+  std::ranges::copy(data_.audit_records.view_records(), records.begin());
   return records;
 }
 

@@ -89,8 +89,8 @@ class ClusterState {
   const std::vector<cluster_pb::JoinToken>& get_join_tokens() const {
     return data_.metadata->join_tokens;
   }
-  // The latest operator requests, oldest first.
-  std::vector<const AuditRecord*> list_audit_records() const;
+  // The latest operator requests, oldest first. apply() invalidates their texts.
+  std::vector<AuditRecord> list_audit_records() const;
 
   // Ranges in id order, with size(). The hosts include the witness.
   const ChunkedTable<Host>& get_hosts() const { return data_.hosts; }

@@ -73,7 +73,6 @@ Result<ClusterState> make_founding_state(const cluster_pb::Founding& founding,
   // The audit trail starts with the first request to the running cluster.
   data = state.get_data();
   data.audit_records = {};
-  data.audit_record_count = 0;
   return ClusterState(std::move(data));
 }
 

@@ -117,7 +117,7 @@ Status change_vm(Transaction& transaction, const Vm& existing, const VmSpec& spe
   const bool is_toggled = spec.has_enabled() && spec.enabled() != existing.is_enabled;
   const std::shared_ptr<const VmSpec> stored = make_stored_spec(spec);
   if (stored->SerializeAsString() != existing.get_latest_spec().SerializeAsString()) {
-    transaction.update_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
+    transaction.redefine_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
   }
   if (is_toggled && spec.enabled()) {
     return activate_vm(transaction, id, VmCause::kEnabled);

@@ -7,13 +7,11 @@ namespace {
 template <typename Record>
 std::vector<const Record*> load_records(const ChunkedTable<Record>& table,
                                         const std::vector<std::size_t>& indexes) {
-  for (const std::size_t index : indexes) {
-    table.prefetch_value(index);
-  }
   std::vector<const Record*> records;
   records.reserve(indexes.size());
   for (const std::size_t index : indexes) {
     if (const Record* record = table.find(index)) {
+      prefetch_bytes(record, sizeof(Record));
       records.push_back(record);
     }
   }

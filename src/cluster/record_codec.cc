@@ -250,10 +250,10 @@ Result<ClusterMetadata> decode_record(const cluster_pb::StoredMetadata& stored) 
 void encode_record(const AuditRecord& record, cluster_pb::StoredAuditRecord& stored) {
   stored.set_revision(record.revision.get_value());
   stored.set_wall_time_ms(record.wall_time_ms);
-  stored.set_actor(record.actor);
-  stored.set_operation(record.operation);
-  stored.set_subject(record.subject);
-  stored.set_error(record.error);
+  stored.set_actor(std::string(record.actor));
+  stored.set_operation(std::string(record.operation));
+  stored.set_subject(std::string(record.subject));
+  stored.set_error(std::string(record.error));
 }
 
 AuditRecord decode_record(const cluster_pb::StoredAuditRecord& stored) {
@@ -262,22 +262,16 @@ AuditRecord decode_record(const cluster_pb::StoredAuditRecord& stored) {
 }
 
 void encode_record(const IdempotencyRecord& record, cluster_pb::StoredOutcome& stored) {
-  stored.set_scoped_key(record.scoped_key);
+  stored.set_scoped_key(std::string(record.scoped_key));
   stored.set_command_hash(record.command_hash);
   stored.set_revision(record.revision.get_value());
-  if (!record.status) {
-    stored.set_error_code(static_cast<std::uint32_t>(record.status.error().code));
-    stored.set_error_message(record.status.error().message);
-  }
+  stored.set_error_code(record.error_code);
+  stored.set_error_message(std::string(record.error_message));
 }
 
 IdempotencyRecord decode_record(const cluster_pb::StoredOutcome& stored) {
-  IdempotencyRecord record{stored.scoped_key(), stored.command_hash(), LogIndex(stored.revision())};
-  if (stored.error_code() != 0) {
-    record.status =
-        make_error(static_cast<ErrorCode>(stored.error_code()), "{}", stored.error_message());
-  }
-  return record;
+  return {stored.scoped_key(), stored.command_hash(), LogIndex(stored.revision()),
+          stored.error_code(), stored.error_message()};
 }
 
 }  // namespace qfence

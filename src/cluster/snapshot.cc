@@ -144,7 +144,7 @@ Result<ClusterState> decode_state(std::string_view bytes) {
     QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
   }
   for (const cluster_pb::StoredAuditRecord& stored : snapshot.audit_records()) {
-    append_audit_record(data, decode_record(stored));
+    data.audit_records.append_record(decode_record(stored));
   }
   for (const cluster_pb::StoredOutcome& stored : snapshot.outcomes()) {
     append_idempotency_record(data, decode_record(stored));
@@ -171,12 +171,10 @@ std::string ClusterState::encode_snapshot() const {
   for (const ResolvedRule& rule : data_.rule_set->rules) {
     append_field(Snapshot::kRulesFieldNumber, rule.definition, bytes);
   }
-  append_records<cluster_pb::StoredAuditRecord>(
-      Snapshot::kAuditRecordsFieldNumber, view_ring(data_.audit_records, data_.audit_record_count),
-      bytes);
-  append_records<cluster_pb::StoredOutcome>(
-      Snapshot::kOutcomesFieldNumber,
-      view_ring(data_.idempotency_records, data_.idempotency_record_count), bytes);
+  append_records<cluster_pb::StoredAuditRecord>(Snapshot::kAuditRecordsFieldNumber,
+                                                data_.audit_records.view_records(), bytes);
+  append_records<cluster_pb::StoredOutcome>(Snapshot::kOutcomesFieldNumber,
+                                            data_.idempotency_records.view_records(), bytes);
   return bytes;
 }
 

@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -12,6 +11,7 @@
 #include "cluster/disk_claims.h"
 #include "cluster/hash_index.h"
 #include "cluster/host.h"
+#include "cluster/record_ring.h"
 #include "cluster/rule_set.h"
 #include "cluster/vm.h"
 #include "cluster/vm_id_set.h"
@@ -33,31 +33,40 @@ struct ClusterMetadata {
   std::vector<std::string> removed_credentials;
 };
 
+inline constexpr std::size_t kAuditCapacity = 4096;
+inline constexpr std::size_t kIdempotencyCapacity = 32'768;
+
 struct AuditRecord {
   LogIndex revision;
   std::int64_t wall_time_ms = 0;
-  std::string actor;
-  std::string operation;  // The field name in Command, such as "enable_vm".
-  std::string subject;    // What the operation named. Never a secret.
-  std::string error;      // Empty if the request was accepted.
+  std::string_view actor;
+  std::string_view operation;  // The field name in Command, such as "enable_vm".
+  std::string_view subject;    // What the operation named. Never a secret.
+  std::string_view error;      // Empty if the request was accepted.
+
+  auto tie_fields() { return std::tie(revision, wall_time_ms, actor, operation, subject, error); }
 };
 
 // The outcome of a request that had an idempotency key.
 struct IdempotencyRecord {
-  std::string scoped_key;
+  std::string_view scoped_key;
   std::uint64_t command_hash = 0;
   LogIndex revision;
-  Status status;
+  std::uint32_t error_code = 0;  // An ErrorCode, or 0 if the request was accepted.
+  std::string_view error_message;
+
+  auto tie_fields() {
+    return std::tie(scoped_key, command_hash, revision, error_code, error_message);
+  }
 };
 
-// Returns the record of `table` for which get_key returns `key`, or nullptr.
-template <typename Record, typename KeyGetter>
+// Returns the record of `table` that has `name`, or nullptr.
+template <typename Record>
 const Record* find_record(const ChunkedTable<Record>& table, const HashIndex& hash_index,
-                          std::string_view key, KeyGetter get_key) {
-  const std::optional<std::size_t> index =
-      hash_index.find(key, [&](std::size_t candidate) -> const std::string& {
-        return std::invoke(get_key, table.find(candidate));
-      });
+                          std::string_view name) {
+  const std::optional<std::size_t> index = hash_index.find(
+      name,
+      [&](std::size_t candidate) -> std::string_view { return table.find(candidate)->get_name(); });
   return index ? table.find(*index) : nullptr;
 }
 
@@ -83,29 +92,22 @@ struct StateData {
   std::int64_t failure_window_end_ms = 0;
   std::int64_t failure_window_start_ms = 0;
 
-  // Ring buffers: record n is at index n % capacity.
-  ChunkedTable<AuditRecord> audit_records;
-  std::uint64_t audit_record_count = 0;
-  ChunkedTable<IdempotencyRecord> idempotency_records;
-  std::uint64_t idempotency_record_count = 0;
+  RecordRing<AuditRecord, kAuditCapacity> audit_records;
+  RecordRing<IdempotencyRecord, kIdempotencyCapacity> idempotency_records;
 
   // Indexes, derived from the fields above.
   HashIndex host_ids;
   HashIndex vm_ids;
   DiskClaims disk_claims;
-  HashIndex idempotency_indexes;
+  HashIndex idempotency_slots;
   std::array<VmIdSet, kVmStateCount> vm_ids_by_state;
   std::array<std::size_t, kVmStateCount> vm_counts{};
   VmIdSet misplaced_vm_ids;
   CopyOnWrite<std::map<Resources, std::size_t>> vm_counts_by_size;
 
   // Each returns nullptr for an unknown name.
-  const Host* find_host(std::string_view name) const {
-    return find_record(hosts, host_ids, name, &Host::get_name);
-  }
-  const Vm* find_vm(std::string_view name) const {
-    return find_record(vms, vm_ids, name, &Vm::get_name);
-  }
+  const Host* find_host(std::string_view name) const { return find_record(hosts, host_ids, name); }
+  const Vm* find_vm(std::string_view name) const { return find_record(vms, vm_ids, name); }
 };
 
 }  // namespace qfence

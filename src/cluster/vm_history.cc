@@ -6,7 +6,9 @@
 namespace qfence {
 namespace {
 
-constexpr std::size_t kTypicalTransitionBytes = 15;
+constexpr std::size_t kTypicalTransitionBytes = 16;
+// A start or a recovery appends three transitions.
+constexpr std::size_t kSpareBytes = 3 * kTypicalTransitionBytes;
 
 VmTransition unpack_transition(std::string_view& bytes) {
   VmTransition transition;
@@ -16,6 +18,11 @@ VmTransition unpack_transition(std::string_view& bytes) {
 }
 
 }  // namespace
+
+VmHistory::VmHistory(const VmHistory& other) {
+  bytes_.reserve(other.bytes_.size() + kSpareBytes);
+  bytes_ = other.bytes_;
+}
 
 void VmHistory::append_transition(const VmTransition& transition) {
   if (bytes_.empty()) {
@@ -27,7 +34,9 @@ void VmHistory::append_transition(const VmTransition& transition) {
     unpack_transition(remaining);
     bytes_.erase(1, bytes_.size() - 1 - remaining.size());
   }
-  bytes_.reserve(1 + kCapacity * kTypicalTransitionBytes);
+  if (bytes_.capacity() < bytes_.size() + kTypicalTransitionBytes) {
+    *this = VmHistory(*this);  // std::string would double its capacity.
+  }
   pack_fields(bytes_, transition.revision, transition.wall_time_ms, transition.host,
               transition.epoch, transition.state, transition.cause);
 }

@@ -139,7 +139,8 @@ TEST(ApiAdmissionTest, ResponseDoesNotWaitForItsCheckIfTheCommitRevealsLoad) {
     ApiHarness api(16);
     const std::size_t preceding_count = reveals_load ? 15 : 14;
     for (int number = 1;
-         api.backend.model.get_state().get_data().audit_record_count < preceding_count; ++number) {
+         api.backend.model.get_state().get_data().audit_records.size() < preceding_count;
+         ++number) {
       request_json(api, fmt::format("POST /v1/vms/vm-{}/disable", number));
     }
     api.backend.model.settle();

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "cluster/hash_index.h"
+#include "cluster/state_data.h"
 #include "cluster/vm.h"
 
 namespace qfence {
@@ -75,6 +76,21 @@ TEST(VmHistoryTest, KeepsTheLatestTransitionsWithValuesOfAnyLength) {
       expected.erase(expected.begin());
     }
     ASSERT_EQ(history.list_transitions(), expected);
+  }
+}
+
+TEST(RecordRingTest, KeepsTheLatestRecordsAndLeavesCopiesUnchanged) {
+  constexpr std::size_t kCapacity = 64;
+  RecordRing<AuditRecord, kCapacity> ring;
+  for (std::size_t count = 0; count < 5 * kCapacity; ++count) {
+    const auto copy = ring;
+    ring.append_record({.revision = LogIndex(count), .subject = std::string(count, 'x')});
+    std::size_t number = count - std::min(count, kCapacity);
+    for (const AuditRecord& record : copy.view_records()) {
+      ASSERT_EQ(record.revision, LogIndex(number));
+      ASSERT_EQ(record.subject, std::string(number++, 'x'));
+    }
+    ASSERT_EQ(number, count);
   }
 }
 

@@ -38,7 +38,7 @@ TEST_F(StateTest, RequestRecordsAreBoundedAndSurviveASnapshot) {
   const ClusterState decoded = ClusterState::decode_snapshot(snapshot).value();
   EXPECT_TRUE(decoded.encode_snapshot() == snapshot);
   ASSERT_EQ(decoded.list_audit_records().size(), kAuditCapacity);
-  EXPECT_EQ(decoded.list_audit_records().back()->revision, last_revision);
+  EXPECT_EQ(decoded.list_audit_records().back().revision, last_revision);
   EXPECT_LT(submit(command, "1").revision, last_revision);
   EXPECT_GT(submit(command, "0").revision, last_revision);
 }
@@ -48,9 +48,9 @@ TEST_F(StateTest, AuditTrailNamesActorAndSubjectButNoSecret) {
   EXPECT_THAT(get_refusal("remove_api_token { name: 'ops' }"), HasSubstr("last admin token"));
   const auto records = get_state().list_audit_records();
   ASSERT_EQ(records.size(), 2U);
-  EXPECT_THAT(*records[0], testing::FieldsAre(testing::_, testing::_, "operator",
-                                              "create_api_token", "ops", ""));
-  EXPECT_THAT(records[1]->error, HasSubstr("last admin token"));
+  EXPECT_THAT(records[0], testing::FieldsAre(testing::_, testing::_, "operator", "create_api_token",
+                                             "ops", ""));
+  EXPECT_THAT(records[1].error, HasSubstr("last admin token"));
 }
 
 TEST_F(StateTest, RefusesUnsafeSettings) {
