@@ -18,6 +18,7 @@ class Sample:
     def __init__(self, directory, end_s=20):
         self.directory = directory
         self.end_s = end_s
+        self.hosts = list(HOSTS)
         self.vms = {}
         self.final_vms = {}
         self.final_revision = 1000
@@ -64,7 +65,7 @@ class Sample:
         self._write_json("inventory.json", [{
             "lease_ms": 8000, "start_ns": START_NS, "end_ns": to_ns(self.end_s), "witness": False,
             "hosts": [{"name": name, "rack": name, "memory_mib": 2048, "vcpus": 8}
-                      for name in HOSTS],
+                      for name in self.hosts],
             "vms": list(self.vms.values())}])
         self._write_json("final.json", [{
             "time_ns": to_ns(self.end_s - 0.1), "revision": self.final_revision,

@@ -4,9 +4,11 @@ import subprocess
 import sys
 
 import pytest
-from sample_evidence import make_failover_sample, make_healthy_sample, to_ns
+from sample_evidence import Sample, make_failover_sample, make_healthy_sample, to_ns
 
+from qfence_lab.checker.connectivity import Connectivity
 from qfence_lab.errors import LabError
+from qfence_lab.evidence import Evidence
 from qfence_lab.runner import check_evidence
 
 
@@ -210,6 +212,17 @@ def test_p5_allows_late_commit_for_one_lease_after_a_delay(tmp_path):
     assert not any("no majority was connected" in line for line in sample.list_violations())
     sample.add_placement(10, "vm-1", "h1", "running")
     assert_violation(sample, "P5", "no majority was connected")
+
+
+def test_quorum_ends_with_the_reset_of_half_of_a_thousand_hosts(tmp_path):
+    sample = Sample(tmp_path)
+    sample.hosts = [f"h{number}" for number in range(1, 1001)]
+    for number in range(1, 701):
+        sample.add_host_event(number / 1000, f"h{number}", "powered_off")
+    sample.write_files()
+    connectivity = Connectivity(Evidence(tmp_path))
+    assert [loss.start_ns for loss in connectivity.quorum_losses] == [to_ns(0.5)]
+    assert [interval.start_ns for interval in connectivity.isolations["h7"]] == [to_ns(0.007)]
 
 
 def test_check_command_exits_with_1_after_violation(tmp_path):

@@ -101,9 +101,10 @@ class _PlacementReplay:
                 yield from self._check_priority(row, candidates)
 
     def check_idle_queue(self, time_ns: int) -> Iterator[str]:
-        if not self._is_unconstrained:
-            return
         since_ns = time_ns - QUEUE_GRACE_NS - self._history.longest_lease_ns
+        # While any host is failing, the planner keeps capacity for its VMs.
+        if not self._is_unconstrained or self._was_any_host_failing(since_ns, time_ns):
+            return
         for name in self._list_queued_classes(since_ns):
             for host in self._evidence.hosts:
                 if (self._last_release_ns[host] <= since_ns
@@ -157,14 +158,14 @@ class _PlacementReplay:
                    and request["result"] != "refused" and request["invoke_ns"] < row.time_ns
                    for request in self._evidence.requests)
 
+    def _was_any_host_failing(self, first_ns: int, last_ns: int) -> bool:
+        return any(first_ns - 2 * self._history.longest_lease_ns <= time_ns <= last_ns
+                   for intervals in self._history.connectivity.isolations.values()
+                   for interval in intervals for time_ns in (interval.begin_ns, interval.end_ns))
+
     def _was_healthy(self, host: str, first_ns: int, last_ns: int) -> bool:
         lease = self._history.find_final_lease(host, first_ns)
-        # While any host is failing, the planner keeps capacity for its VMs.
-        is_any_host_failing = any(
-            first_ns - 2 * self._history.longest_lease_ns <= time_ns <= last_ns
-            for intervals in self._history.connectivity.isolations.values()
-            for interval in intervals for time_ns in (interval.begin_ns, interval.end_ns))
-        return (lease is not None and not is_any_host_failing
+        return (lease is not None
                 and lease.deadline_ns > last_ns + self._history.longest_lease_ns // 2
                 and not self._history.connectivity.find_isolation(host, last_ns, last_ns))
 

@@ -57,7 +57,8 @@ class Connectivity:
         self._links = frozenset(range(evidence.inventory.get("link_count", 1)))
         self.isolations: dict[str, list[Interval]] = defaultdict(list)
         self.quorum_losses: list[Interval] = []
-        self._cuts = [*self._list_network_cuts(), *self._list_process_cuts()]
+        self._network_cuts = list(self._list_network_cuts())
+        self._outages = self._find_daemon_outages()
         self._compute_intervals()
 
     def was_always_isolated(self, host: str, first_ns: int, last_ns: int) -> bool:
@@ -67,21 +68,31 @@ class Connectivity:
 
     def find_possible_majority(self, first_ns: int, last_ns: int) -> set[str]:
         """Considers only the cuts that were in force during the whole range."""
-        cuts = [cut for cut in self._cuts if cut.interval.covers(first_ns, last_ns)]
-        return self._find_majority(cuts, Interval(first_ns, first_ns, last_ns))
+        return self._find_majority(self._list_cuts(first_ns, last_ns),
+                                   Interval(first_ns, first_ns, last_ns))
 
     def find_isolation(self, host: str, first_ns: int, last_ns: int) -> Interval | None:
         return next((interval for interval in self.isolations[host]
                      if interval.covers(first_ns, last_ns)), None)
 
+    def _list_cuts(self, first_ns: int, last_ns: int) -> list[Cut]:
+        """All daemon outages form one blackout: _find_majority is cubic in the number of cuts."""
+        interval = Interval(first_ns, first_ns, last_ns)
+        down = frozenset(host for outage, hosts in self._outages.items()
+                         if outage.covers(first_ns, last_ns) for host in hosts)
+        return [*(cut for cut in self._network_cuts if cut.interval.covers(first_ns, last_ns)),
+                Cut(interval, down, self._voters, self._links),
+                Cut(interval, self._voters, down, self._links)]
+
     def _compute_intervals(self) -> None:
-        times = sorted({time_ns for cut in self._cuts for time_ns in cut.interval[1:]})
+        faults = [*(cut.interval for cut in self._network_cuts), *self._outages]
+        times = sorted({time_ns for fault in faults for time_ns in fault[1:]})
         for start_ns, end_ns in zip(times, times[1:]):
-            active = [cut for cut in self._cuts if cut.interval.covers(start_ns, start_ns)]
-            begin_ns = min((cut.interval.begin_ns for cut in active
-                            if cut.interval.start_ns == start_ns), default=start_ns)
+            begin_ns = min((fault.begin_ns for fault in faults
+                            if fault.start_ns == start_ns < fault.end_ns), default=start_ns)
             interval = Interval(begin_ns, start_ns, end_ns)
-            isolated = self._voters - self._find_majority(active, interval)
+            cuts = self._list_cuts(start_ns, start_ns)
+            isolated = self._voters - self._find_majority(cuts, interval)
             for host in isolated:
                 _append_interval(self.isolations[host], interval)
             if isolated == self._voters:
@@ -102,8 +113,8 @@ class Connectivity:
             if not fault.get("one_way"):
                 yield Cut(interval, peers, hosts, links)
 
-    def _list_process_cuts(self) -> Iterable[Cut]:
-        """A daemon that is dead or paused is equivalent to a blackout of its host."""
+    def _find_daemon_outages(self) -> dict[Interval, set[str]]:
+        """Returns the hosts whose daemons were dead or paused in each interval."""
         outages: dict[Interval, set[str]] = defaultdict(set)
         for fault in self._evidence.get_faults("pause"):
             if fault.get("target") != "watchdog":
@@ -118,9 +129,7 @@ class Connectivity:
                    for row in self._evidence.get_host_events("powered_off")]
         for host, begin_ns, applied_ns in deaths:
             outages[Interval(begin_ns, applied_ns, self._find_restart(host, applied_ns))].add(host)
-        for interval, hosts in outages.items():
-            yield Cut(interval, frozenset(hosts), self._voters, self._links)
-            yield Cut(interval, self._voters, frozenset(hosts), self._links)
+        return outages
 
     @cached_property
     def _restarts(self) -> dict[str, list[Table]]:
