@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -105,6 +106,10 @@ enum class StopCause {
   kMigrated = 4,
   kLeaseLost = 5,  // Killed or not admitted for lack of a lease; not a failure of the VM.
 };
+
+// The detail of a guest that shut down on request, and so has completed its I/O. It is not a
+// StopCause, because an older daemon could not decode one.
+constexpr std::string_view kCleanShutdownDetail = "the guest shut down";
 
 struct InstanceReport {
   VmId vm;

@@ -67,7 +67,9 @@ void InstanceTable::handle_report(const InstanceReport& report) {
   }
   if (instance.stop_cause != StopCause::kNone) {
     instance.report.stop_cause = instance.stop_cause;
-    instance.report.detail.clear();
+    if (report.detail != kCleanShutdownDetail) {
+      instance.report.detail.clear();
+    }
   }
   record_stop(instance.report);
   instances_.erase(position);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "cluster/vm_lifecycle.h"
 #include "lease/timers.h"
 #include "node/vm_agent.h"
 
@@ -133,9 +134,11 @@ void ProgressMonitor::find_unresponsive_hosts(const ClusterState& state) {
     const auto& [host, vm_id, epoch, goal] = key;
     const Vm& vm = *state.find_vm(vm_id);
     const bool is_stop = goal == InstanceGoal::kStop;
+    const Duration drain_time =
+        from_milliseconds(needs_io_drain(*vm.spec) ? state.get_settings().io_drain_ms() : 0);
     // A host that applies the log is working on the operation, and gets the operation's own time.
     const Duration operation_time =
-        is_stop ? from_milliseconds(vm.spec->shutdown_timeout_ms()) : kLaunchTimeout;
+        drain_time + (is_stop ? from_milliseconds(vm.spec->shutdown_timeout_ms()) : kLaunchTimeout);
     const Duration timeout =
         kResponseTimeout + (health_.lagging_hosts.contains(host) ? Duration() : operation_time);
     if (waiting_time >= kResponseTimeout / 2) {

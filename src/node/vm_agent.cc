@@ -30,11 +30,19 @@ Duration get_report_delay(const ClusterState& state, const InstanceReport& repor
   return kBaseReportDelay + kReportDelayPerHost * std::ssize(state.get_hosts());
 }
 
-// A guest that was killed or crashed can leave writes in the network, which only epochs would stop.
-// A migration's source has flushed its writes.
-bool may_have_writes_in_flight(const Vm& vm, const InstanceReport& report) {
-  return report.phase == InstancePhase::kStopped && report.stop_cause != StopCause::kMigrated &&
-         needs_io_drain(*vm.spec);
+// QEMU's exit recalls no write that is in the network, and only epochs would stop one. A guest that
+// was killed or crashed can have as much I/O outstanding as one on a fenced host, so it waits as
+// long. A migration's source has flushed its writes, and its paused target has issued none.
+Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& report) {
+  const Vm& vm = *state.find_vm(report.vm);
+  if (report.stop_cause == StopCause::kMigrated || !needs_io_drain(*vm.spec)) {
+    return 0s;
+  }
+  const bool has_outstanding_io = report.epoch == vm.epoch &&
+                                  report.stop_cause != StopCause::kStartFailed &&
+                                  report.detail != kCleanShutdownDetail;
+  return kFenceMargin +
+         from_milliseconds(has_outstanding_io ? state.get_settings().io_drain_ms() : 0);
 }
 
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
@@ -89,8 +97,9 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
       continue;
     }
     if (instance->report && state.is_report_needed(host.id, *instance->report)) {
-      if (may_have_writes_in_flight(*state.find_vm(id), *instance->report)) {
-        instance->stop_report_time = std::min(instance->stop_report_time, now + kFenceMargin);
+      if (instance->report->phase == InstancePhase::kStopped) {
+        instance->stop_report_time = std::min(
+            instance->stop_report_time, now + get_stop_report_delay(state, *instance->report));
         if (now < instance->stop_report_time) {
           output.next_wakeup = std::min(output.next_wakeup, instance->stop_report_time);
           continue;

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "system/clock.h"
 #include "system/files.h"
+#include "system/signals.h"
 #include "watchdog_protocol/packet_socket.h"
 
 namespace qfence {
@@ -62,9 +63,9 @@ std::vector<InstanceReport> InstanceProcess::collect_reports() {
     return reports;
   }
   const std::string exit_status = child_.collect_exit_status();
-  const bool needs_detail = error_.empty() && stop_cause_ != StopCause::kMigrated;
-  reports.push_back(
-      {vm_, epoch_, InstancePhase::kStopped, stop_cause_, needs_detail ? exit_status : error_});
+  const bool needs_detail = stop_detail_.empty() && stop_cause_ != StopCause::kMigrated;
+  reports.push_back({vm_, epoch_, InstancePhase::kStopped, stop_cause_,
+                     needs_detail ? exit_status : stop_detail_});
   return reports;
 }
 
@@ -139,8 +140,10 @@ std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line
     stop_cause_ = StopCause::kMigrated;
   } else if (keyword == "storage") {
     storage_.adopt_socket(std::move(attachment));
+  } else if (keyword == "halted") {
+    stop_detail_ = kCleanShutdownDetail;
   } else if (keyword == "error") {
-    error_ = argument;
+    stop_detail_ = argument;
   } else if (keyword == "create" && last_signal_ != SIGKILL) {
     is_creating_guest_ = true;
     send_line("proceed");
@@ -164,7 +167,7 @@ std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line
 }
 
 void InstanceProcess::abort_launch(const Error& error) {
-  error_ = error.message;
+  stop_detail_ = error.message;
   child_.get_process().send_signal(SIGKILL);
 }
 
@@ -181,8 +184,7 @@ Status InstanceProcess::attach_process(pid_t pid, Process& process, KillPipe& ki
   }
   kill_pipe = {FileDescriptor(pipe_ends[0]), FileDescriptor(pipe_ends[1])};
   for (const int pipe_end : pipe_ends) {
-    if (::fcntl(pipe_end, F_SETOWN, pid) != 0 || ::fcntl(pipe_end, F_SETSIG, SIGKILL) != 0 ||
-        ::fcntl(pipe_end, F_SETFL, O_ASYNC) != 0) {
+    if (!enable_kill_on_event(pipe_end, pid)) {
       return make_errno_error(operation);
     }
   }

@@ -59,7 +59,7 @@ class InstanceProcess {
   KillPipe helper_kill_pipe_;
   int last_signal_ = 0;  // Also applies to a guest that is attached later.
   StopCause stop_cause_ = StopCause::kStartFailed;
-  std::string error_;
+  std::string stop_detail_;
 };
 
 }  // namespace qfence

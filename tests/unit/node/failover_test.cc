@@ -36,20 +36,23 @@ TEST(FailoverTest, RecoversWithinTwoMinutesIfTheDestinationsMainLoopHangs) {
   EXPECT_EQ(find_unsettled_vm(cluster), "");
 }
 
-TEST(FailoverTest, GuestWithoutStorageEpochsRestartsOneFenceMarginAfterItsStop) {
+TEST(FailoverTest, KilledGuestWithoutStorageEpochsRestartsAfterMarginAndDrainTime) {
   RunningCluster cluster;
   cluster_pb::Command command;
+  // Longer than a host may otherwise take to confirm a stop.
+  command.mutable_update_settings()->mutable_settings()->set_io_drain_ms(60'000);
+  cluster.commit_change(HostId(1), command);
   cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() = make_vm_spec("guest", 1024);
   spec.set_libvirt_xml("<domain/>");
   spec.add_initial_hosts(make_host_spec(HostId(1)).name());
   cluster.commit_change(HostId(1), command);
   cluster.advance_time(2s);
   cluster.commit_change(HostId(1), make_relocate_command("guest", HostId(2)));
-  cluster.advance_time(3s);
+  cluster.advance_time(63s);
 
   const std::vector<WriterRecord> writers = cluster.get_environment().writes.get_writers("guest");
   ASSERT_EQ(writers.size(), 2U);
-  EXPECT_GE(writers[1].first_write_time - writers[0].last_write_time, 499ms);
+  EXPECT_GE(writers[1].first_write_time - writers[0].last_write_time, 60'499ms);
 }
 
 TEST(FailoverTest, HungStopNeverCountsAsStopped) {

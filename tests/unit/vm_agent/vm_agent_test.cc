@@ -65,6 +65,24 @@ TEST_F(VmAgentTest, ReportsRecoveredVmsInOneDelayedBatch) {
   EXPECT_THAT(reconcile_instances().reports, SizeIs(2));
 }
 
+TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItShutDownOrNeverRan) {
+  start_vm("guest", "r2-h1", 512, "libvirt_xml: '<domain/>'");
+  const auto measure_report_delay = [&](StopCause cause, std::string_view detail) {
+    agent = {};
+    const Vm& vm = get_vm("guest");
+    agent.handle_report({vm.id, vm.epoch, InstancePhase::kStopped, cause, std::string(detail)});
+    const AgentOutput output = reconcile_instances();
+    EXPECT_THAT(output.reports, IsEmpty());
+    const MonotonicTime exit_time = std::exchange(now, output.next_wakeup);
+    EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+    return now - exit_time;
+  };
+  EXPECT_EQ(measure_report_delay(StopCause::kCrashed, "QEMU exited"), 10'500ms);
+  EXPECT_EQ(measure_report_delay(StopCause::kRequested, ""), 10'500ms);
+  EXPECT_EQ(measure_report_delay(StopCause::kRequested, kCleanShutdownDetail), 500ms);
+  EXPECT_EQ(measure_report_delay(StopCause::kStartFailed, "no such disk"), 500ms);
+}
+
 TEST_F(VmAgentTest, ReportsAFailedLaunchAtOnce) {
   start_recovery();
   report_phase("10", InstancePhase::kStopped);
