@@ -4,6 +4,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/time.h>
 #include <unistd.h>
 
@@ -81,6 +82,16 @@ bool inject_sync_fault(int descriptor) {
   return inject_error(control->sync_error, descriptor);
 }
 
+// The watchdog's GroupKillTimer is a socket with O_ASYNC.
+void disable_socket_signals() {
+  constexpr int kMaxDescriptorCount = 65536;
+  for (int descriptor = 0; descriptor < kMaxDescriptorCount; ++descriptor) {
+    if (struct stat status{}; fstat(descriptor, &status) == 0 && S_ISSOCK(status.st_mode)) {
+      fcntl(descriptor, F_SETFL, fcntl(descriptor, F_GETFL) & ~O_ASYNC);
+    }
+  }
+}
+
 }  // namespace
 
 // The C library declares these functions with reserved parameter names.
@@ -135,12 +146,13 @@ time_t time(time_t* result) noexcept {
   return now.tv_sec;
 }
 
-// Only the watchdog uses a POSIX timer. Sabotage disarms it and stops the watchdog.
+// Only the watchdog uses a POSIX timer. Sabotage disarms both of its timers and stops it.
 int timer_settime(timer_t timer, int flags, const itimerspec* value, itimerspec* old) noexcept {
   const auto original = find_original<timer_settime>("timer_settime");
   while (control->is_fencing_sabotaged != 0) {
     const itimerspec disarmed{};
     original(timer, 0, &disarmed, nullptr);
+    disable_socket_signals();
     raise(SIGSTOP);
   }
   return original(timer, flags, value, old);

@@ -22,6 +22,7 @@ class WatchdogRecorder {
   void record_status(const WatchdogStatus& status, bool is_shutting_down);
   // Writes at most one row for each status.
   void record_imminent_reset();
+  void record_timer_fallback(const std::string& reason) { append_event("timer_fallback", reason); }
 
  private:
   void record_phase(const WatchdogStatus& status, bool is_shutting_down);

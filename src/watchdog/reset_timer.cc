@@ -12,27 +12,38 @@
 #include "system/clock.h"
 #include "system/file_descriptor.h"
 #include "system/files.h"
+#include "watchdog/group_kill_timer.h"
 
 namespace qfence {
 namespace {
 
+// GroupKillTimer kills the VMs even if this process gets no CPU. A POSIX timer backs it up: that
+// one also counts a suspend and needs no network, but the VMs die only once this process runs its
+// exit.
 class StandInTimer : public ResetTimer {
  public:
-  explicit StandInTimer(timer_t timer) : timer_(timer) {}
+  StandInTimer(timer_t timer, std::function<void(const std::string&)> report_warning)
+      : timer_(timer), report_warning_(std::move(report_warning)) {}
 
   // No timer runs on CLOCK_MONOTONIC_RAW, and NTP can slow CLOCK_BOOTTIME by just over 10%. So the
   // timer covers 89% of the remaining time, and each update brings it closer to reset_time.
   // CLOCK_BOOTTIME is read first and the expiry is absolute, so a stall here cannot delay it.
   void set_reset_time(std::optional<MonotonicTime> reset_time) override {
-    itimerspec setting{};
+    Duration expiry{};
+    Duration remaining{};
     if (reset_time) {
       const Duration boot_time = read_clock(CLOCK_BOOTTIME);
-      const Duration remaining = std::max(*reset_time - read_monotonic_time(), 0ns);
-      const Duration expiry = boot_time + remaining / 100 * 89;
-      setting.it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()};
+      remaining = std::max(*reset_time - read_monotonic_time(), 0ns);
+      expiry = boot_time + remaining / 100 * 89;
     }
+    const itimerspec setting{.it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()}};
     const int result = ::timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr);
     QFENCE_CHECK(result == 0, "timer_settime failed: errno={}", errno);
+    // Setting group_timer_ takes a new connection, so it may stay slightly early.
+    const Duration tolerance = std::min<Duration>(remaining / 32, 250ms);
+    if (expiry < group_expiry_ || expiry > group_expiry_ + tolerance) {
+      set_group_expiry(expiry);
+    }
   }
 
   // The time that the kernel needs to deliver SIGKILL to the watchdog, and then to its VMs.
@@ -40,7 +51,28 @@ class StandInTimer : public ResetTimer {
   void stop_timer() override { set_reset_time(std::nullopt); }
 
  private:
+  // A failure is retried at the next update. If it persists, the previous expiry is cancelled,
+  // because it would reset a healthy host.
+  void set_group_expiry(Duration expiry) {
+    constexpr int kMaxFailureCount = 5;
+    if (expiry == 0s) {
+      group_timer_.cancel_expiry();
+    } else if (const Status status = group_timer_.set_expiry(expiry); !status) {
+      if (++failure_count_ == kMaxFailureCount) {
+        group_timer_.cancel_expiry();
+        report_warning_(status.error().message);
+      }
+      return;
+    }
+    group_expiry_ = expiry;
+    failure_count_ = 0;
+  }
+
   timer_t timer_;
+  std::function<void(const std::string&)> report_warning_;
+  GroupKillTimer group_timer_;
+  Duration group_expiry_{};  // 0 while the timer is off.
+  std::int64_t failure_count_ = 0;
 };
 
 Status check_device(const std::string& path, const watchdog_info& info) {
@@ -114,7 +146,11 @@ class DeviceTimer : public ResetTimer {
 
 }  // namespace
 
-Result<std::unique_ptr<ResetTimer>> create_stand_in_timer() {
+Result<std::unique_ptr<ResetTimer>> create_stand_in_timer(
+    std::function<void(const std::string&)> report_warning) {
+  if (::getpgrp() != ::getpid() && ::setpgid(0, 0) != 0) {
+    return make_errno_error("create a process group");
+  }
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = SIGKILL;
@@ -122,7 +158,7 @@ Result<std::unique_ptr<ResetTimer>> create_stand_in_timer() {
   if (::timer_create(CLOCK_BOOTTIME, &event, &timer) != 0) {
     return make_errno_error("create the stand-in timer");
   }
-  return std::make_unique<StandInTimer>(timer);
+  return std::make_unique<StandInTimer>(timer, std::move(report_warning));
 }
 
 Result<std::unique_ptr<ResetTimer>> open_device_timer(const std::filesystem::path& path,

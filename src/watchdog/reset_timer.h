@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -23,8 +24,10 @@ class ResetTimer {
   virtual void stop_timer() = 0;
 };
 
-// A POSIX timer that sends SIGKILL to this process. The kernel then kills its VMs.
-Result<std::unique_ptr<ResetTimer>> create_stand_in_timer();
+// Makes this process the leader of a process group, to which the timer sends SIGKILL.
+// Calls report_warning with the reason if the timer can signal only this process.
+Result<std::unique_ptr<ResetTimer>> create_stand_in_timer(
+    std::function<void(const std::string&)> report_warning);
 
 // Opens a Linux watchdog device, which starts it and cancels a pending reset.
 Result<std::unique_ptr<ResetTimer>> open_device_timer(const std::filesystem::path& path,

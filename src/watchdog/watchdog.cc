@@ -285,8 +285,7 @@ Status run_watchdog(const WatchdogOptions& options) {
   // This precedes the opening of the device, which would cancel a pending reset.
   const Result<RuntimeDirectory> directory = RuntimeDirectory::acquire(options.runtime_directory);
   QFENCE_RETURN_IF_ERROR(directory);
-  // The stand-in timer ends the VMs only once this thread is scheduled to exit, so it benefits too.
-  // It does not require the privilege, because the lab runs without root.
+  // With the stand-in timer the priority only avoids resets, so the lab can run without root.
   const Status priority_status = set_real_time_priority();
   if (!options.device.empty()) {
     QFENCE_RETURN_IF_ERROR(priority_status);
@@ -294,7 +293,7 @@ Status run_watchdog(const WatchdogOptions& options) {
   }
   FileDescriptor signals = open_signal_descriptor({SIGINT, SIGTERM});
   // The loss of a terminal or of a log reader must not reset the host.
-  block_signals({SIGHUP, SIGPIPE});
+  block_signals({SIGHUP, SIGPIPE, SIGTTOU});
   const auto recorder = WatchdogRecorder::create(options);
   QFENCE_RETURN_IF_ERROR(recorder);
   // Both can block, the seed early in a boot, so they too precede the opening of the device.
@@ -303,7 +302,8 @@ Status run_watchdog(const WatchdogOptions& options) {
   Result<FileDescriptor> listener = open_watchdog_listener(options.runtime_directory);
   QFENCE_RETURN_IF_ERROR(listener);
   const auto timer = options.device.empty()
-                         ? create_stand_in_timer()
+                         ? create_stand_in_timer(std::bind_front(
+                               &WatchdogRecorder::record_timer_fallback, recorder->get()))
                          : open_device_timer(options.device, options.device_timeout_s);
   QFENCE_RETURN_IF_ERROR(timer);
 

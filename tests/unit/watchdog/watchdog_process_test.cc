@@ -36,6 +36,18 @@ TEST_F(WatchdogProcessTest, KernelKillsVmsOfFrozenWatchdogBeforeDeadline) {
   EXPECT_THAT(status.last_fence_reason, HasSubstr("its watchdog died or froze"));
 }
 
+TEST_F(WatchdogProcessTest, KernelKillsVmsWithoutHelpOfWatchdogExit) {
+  // The watchdog's exit sends this VM no signal, as if the watchdog never got the CPU to exit.
+  write_driver("exec setpriv --pdeathsig clear sleep 30");
+  start_host(2s);
+  const Process vm = find_process();
+  const MonotonicTime deadline = extend_lease(5s);
+  EXPECT_FALSE(vm.wait_for_exit(1s));
+  watchdog->get_process().send_signal(SIGSTOP);
+  EXPECT_FALSE(vm.wait_for_exit(2s));
+  EXPECT_TRUE(vm.wait_for_exit(deadline - read_monotonic_time()));
+}
+
 TEST_F(WatchdogProcessTest, LaunchInFlightSurvivesDaemonAndIsNotRepeated) {
   write_driver(
       "echo >> launches; until [ -e open ]; do sleep 0.01; done; echo running; exec sleep 600");
@@ -171,6 +183,15 @@ TEST_F(WatchdogGuestTest, StopIsReportedOnlyAfterExitOfHelper) {
   find_process().send_signal(SIGKILL);
   ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
   EXPECT_TRUE(helper.has_exited());
+}
+
+TEST_F(WatchdogGuestTest, ReportsCleanShutdown) {
+  write_guest_driver(fmt::format("{}; grep -q shutdown; echo halted; exit", kAttachCommands));
+  start_host(60s);
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kRunning));
+  send_command(InstanceGoal::kStop);
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
+  EXPECT_EQ(reports[1].detail, kCleanShutdownDetail);
 }
 
 TEST_F(WatchdogGuestTest, KillResetsStorageConnectionOfGuest) {
