@@ -66,3 +66,19 @@ On a loaded machine, a 6 s blackout of 1,000 hosts fenced three of them. Every r
 With the discarded version, at a load average above 500, the third of four blackouts ended in a collapse. Watchdogs were late enough to reset their hosts, and the checker reported writes that were applied after their host's deadline, by 0.5 s in those that we read. The daemons averaged 5.5 cores and sent no more than usual, so other work probably starved the lab; that was not proven.
 
 The final version lost no lease in four blackouts at a load average of about 100. On a quiet machine, the two releases ran alternately with nine blackouts each, and neither lost one. The last host renewed 251 ms (216 to 368) after the end, against 320 ms (249 to 464) before the rotation.
+
+## A blackout from which no candidate returns
+
+One run had lost one host after a 36 s blackout. A sweep in virtual time, over ten sizes from 101 to 164 hosts, showed a larger gap: healthy hosts lost their lease in 8 of 10 runs after 36 s, and in all after 38 s, or after 6 s at an 8 s lease. The bypass needs four rounds of evidence, and only two or three remain.
+
+A faster bypass was rejected on paper: tallies that are merely slow would trigger a million direct renewals. Instead, an overdue host also sends to a reserve collector, which rotates over all other voters. The regression test, with five of those sizes, loses no healthy host.
+
+The first version let every reserve collect. A test then failed, because a host that reached only two voters kept its lease through one of them. A reserve now collects only if no candidate works for it either.
+
+| Datagrams/s of the mean host, 1,000 hosts in virtual time | Before | With reserves |
+|---|---|---|
+| 6 s blackout | 67 | 77 |
+| 1.5 s delay | 334 | 390 |
+| All candidates crash | 9,046 | 65 |
+
+A cut-off host that had lost its lease still used six collectors in each round. With two and no reserve, the mean of 200 hosts with a fenced quarter fell from 55 to 41 datagrams/s.

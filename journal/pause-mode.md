@@ -40,3 +40,11 @@ Stopping any earlier would lower the tolerated delay, because a host cannot tell
 until the first datagram arrives. Even so it has a price, which a model review found: after a blackout
 of 60% of the tolerated length and then a round trip of the other 40%, nearly every host freezes
 briefly, and none did before. The times are calculated; a test in virtual time bounds the last.
+
+That price was avoidable. The host cannot tell a blackout from a one-way cut, but a voter can: it hears
+the host throughout the cut, and not at all during the blackout. The host now only marks its renewals
+until it freezes, and a voter or collector that has heard it throughout withholds the grant. To the models
+in `spec/`, that is a lost renewal. In virtual time with all-to-all renewal, blackouts of 60% to 90%
+followed by delay froze hosts before this change, and none from 10% to 90% does after it. The bound for
+a send-only host is unchanged, except that voters of 0.2.0 ignore the mark: while they are a majority,
+an upgraded send-only host takes a calculated 85.5 s.

@@ -31,3 +31,16 @@ The larger part was an artifact of the lab: renewals waited in the proxy behind 
 Leases held, with 28 s of slack, and `Revoke` committed after 55 s. The placements of 800 VMs exceed one datagram, however, and TCP delivered them only when the loss ended: 139 s of downtime, which violates the 2-minute promise.
 
 The transport now sends a message of up to 64 KiB as fragments once a stream has been stalled for 2 s while the peer still answers datagrams. Each fragment is sent three times. The log repeats unacknowledged entries anyway, so fragments need no acknowledgements. Because this traffic has no congestion control, it is capped at 4 MB/s for each host. The downtime fell to 83 s, which is the 40 s until suspicion plus about nine network crossings.
+
+## The busiest host at an 8 s lease
+
+At 80 hosts and a load average of 40, the lease thread used 0.37% of a core on the median host and 0.51% on the leader. Of its samples, 63% were in the kernel, 10% in the cryptography, and about 1% in the derivation of XChaCha20's subkey, so caching that was not worth a change. The cost is about 10 us for each datagram.
+
+| Option | Result |
+|---|---|
+| Each host omits surplus voters in its own order, and the leader answers every second renewal | Chosen. The highest ids were never omitted, and handled 496 datagrams/s like the leader. The leader now handles 417, and the mean stays at 360. |
+| Read nothing for 1, 3 or 10 ms after a broadcast | 0.40%, 0.39% and 0.35% against 0.39%, with the variants drawn by host in one run. Wakeups fell from 21 to 13 a second at 10 ms, so they no longer dominate. Rejected: a later receive time postpones every fence. |
+| Omit the leader like any voter | Rejected on paper: it would hear a host half as often, and count it as silent under a smaller delay. |
+| Aggregated rounds while the network is healthy | Rejected on paper: a host that reaches only a collector would keep its lease in small clusters too, and followers would lose the other hosts' health. |
+
+In three alternating runs each on a shared machine, daemon plus watchdog of the busiest host used 0.95%, 0.87% and 1.04% before, and 0.84%, 0.90% and 0.95% after. The median rose from 0.47% to 0.50%. The ranges overlap, and the second build includes unrelated changes.
