@@ -82,3 +82,15 @@ The first version let every reserve collect. A test then failed, because a host 
 | All candidates crash | 9,046 | 65 |
 
 A cut-off host that had lost its lease still used six collectors in each round. With two and no reserve, the mean of 200 hosts with a fenced quarter fell from 55 to 41 datagrams/s.
+
+## After a mass fence
+
+A 10 s blackout at an 8 s lease fences all 1,000 hosts. Their joins commit in several steps, and each step replaced candidates. Every replacement costs 1,000 handshakes, and hosts with different views renewed through different collectors. A fenced host can collect as well as any other, so it is now replaced only once it is also silent.
+
+| One lab run each | 0.2.0 | With this change and the two above |
+|---|---|---|
+| Median time to a grant, in the worst second of the first 15 s after the blackout | 2.2 s | 0.12 s |
+| Healthy hosts fenced after their join | 9 | 0 |
+| Datagrams delivered | 2.9 million | 1.0 million |
+
+Other labs started during the first run, which then lost about 820 more leases, so the comparison may overstate the gain.

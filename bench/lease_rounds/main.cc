@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "lease/collector_selector.h"
+#include "lease/host_table.h"
 #include "unit/lease/lease_cluster.h"
 
 namespace qfence {
@@ -53,7 +53,7 @@ void measure_all_phases(const LeaseClusterOptions& options) {
   });
   measure_phase(cluster, "each quarter cut from one other", 9s);
 
-  const std::vector<HostId> candidates = find_collector_candidates(cluster.get_view());
+  const std::vector<HostId> candidates = cluster.find_candidates();
   cluster.crash_host(candidates[0]);
   cluster.crash_host(candidates[1]);
   measure_phase(cluster, "crash of two consecutive collectors", 9s);

@@ -9,16 +9,10 @@ constexpr std::size_t kVotersPerCandidate = 8;
 // Each candidate keeps a datagram session with every host.
 constexpr std::size_t kMaxCandidateCount = 64;
 
-// The leader is the busiest host already.
-bool is_available(const LeaseView& view, HostId voter) {
-  const LeaseHostView host = view.get_host(voter);
-  return (host.state == IncarnationState::kActive || !host.incarnation.is_set()) &&
-         voter != view.leader;
-}
-
 }  // namespace
 
-std::vector<HostId> find_collector_candidates(const LeaseView& view) {
+std::vector<HostId> find_collector_candidates(const LeaseView& view,
+                                              const std::function<bool(HostId)>& is_available) {
   std::vector<HostId> voters = view.committed.voters;
   const auto get_rack_index = [&](HostId voter) { return view.get_host(voter).rack_index; };
   if (!std::ranges::is_sorted(voters, {}, get_rack_index)) {
@@ -26,9 +20,7 @@ std::vector<HostId> find_collector_candidates(const LeaseView& view) {
   }
   std::vector<HostId> candidates;
   const auto is_chosen = [&](HostId voter) { return std::ranges::count(candidates, voter) > 0; };
-  const auto is_eligible = [&](HostId voter) {
-    return is_available(view, voter) && !is_chosen(voter);
-  };
+  const auto is_eligible = [&](HostId voter) { return is_available(voter) && !is_chosen(voter); };
   const std::size_t count =
       std::clamp(voters.size() / kVotersPerCandidate, kMaxCollectorsPerRenewal, kMaxCandidateCount);
   // Consecutive candidates are far apart, so the loss of adjacent racks spares one of them.
@@ -44,17 +36,21 @@ std::vector<HostId> find_collector_candidates(const LeaseView& view) {
   return candidates;
 }
 
-void CollectorSelector::handle_view() {
-  if (!context_.uses_aggregated_rounds()) {
+// The leader is the busiest host already. A fenced host that is still heard can collect: replacing
+// it would cost every host a handshake at each step of a mass fence and of the joins that follow.
+bool CollectorSelector::is_available(HostId voter, MonotonicTime now) const {
+  const LeaseHostView host = context_.view->get_host(voter);
+  const bool is_revoked = host.state != IncarnationState::kActive && host.incarnation.is_set();
+  return voter != context_.view->leader && !(is_revoked && peers_.is_stale(voter, now));
+}
+
+void CollectorSelector::update_candidates(MonotonicTime now) {
+  if (now < update_time_ || !context_.uses_aggregated_rounds()) {
     return;
   }
-  candidates_ = find_collector_candidates(*context_.view);
-  std::vector<HostId> sorted_candidates = candidates_;
-  std::ranges::sort(sorted_candidates);
-  reserves_.clear();
-  std::ranges::set_difference(context_.view->committed.voters, sorted_candidates,
-                              std::back_inserter(reserves_));
-  std::erase_if(reserves_, [&](HostId voter) { return !is_available(*context_.view, voter); });
+  update_time_ = context_.schedule.get_next_slot_time(context_.timers.silence_timeout, now);
+  candidates_ = find_collector_candidates(*context_.view,
+                                          [&](HostId voter) { return is_available(voter, now); });
   // An empty datagram opens the session, so that no renewal waits for a handshake.
   std::vector<HostId> new_candidates = candidates_;
   std::erase_if(new_candidates, [&](HostId host) {
@@ -65,7 +61,7 @@ void CollectorSelector::handle_view() {
 
 void CollectorSelector::record_majority_tally(HostId collector, MonotonicTime now) {
   records_[collector].has_unanswered_renewal = false;
-  if (!std::ranges::binary_search(reserves_, collector)) {
+  if (is_candidate(collector)) {
     tally_time_ = now;
   }
 }
@@ -82,11 +78,17 @@ std::vector<HostId> CollectorSelector::list_candidates(std::size_t count, Monoto
 }
 
 std::optional<HostId> CollectorSelector::find_reserve(MonotonicTime now) const {
-  if (reserves_.empty()) {
-    return std::nullopt;
-  }
+  // Hosts that disagree on the availability of other voters still choose the same reserve.
+  const std::vector<HostId>& voters = context_.view->committed.voters;
   const std::int64_t slot = context_.schedule.get_slot(context_.timers.round_interval, now);
-  return reserves_[get_sample_index(static_cast<std::uint32_t>(slot), reserves_.size())];
+  const std::size_t first_index = get_sample_index(static_cast<std::uint32_t>(slot), voters.size());
+  for (std::size_t offset = 0; offset < voters.size(); ++offset) {
+    const HostId voter = voters[(first_index + offset) % voters.size()];
+    if (is_available(voter, now) && !is_candidate(voter)) {
+      return voter;
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<HostId> CollectorSelector::select_collectors(MonotonicTime now) {

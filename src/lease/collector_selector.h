@@ -2,6 +2,7 @@
 
 #include "lease/context.h"
 #include "lease/host_table.h"
+#include "lease/peer_health.h"
 
 namespace qfence {
 
@@ -12,9 +13,12 @@ constexpr std::size_t kMaxCollectorsPerRenewal = 6;
 // therefore meet in the same rounds, and the candidates share the cost.
 class CollectorSelector {
  public:
-  explicit CollectorSelector(LeaseContext& context) : context_(context) {}
+  CollectorSelector(LeaseContext& context, const PeerHealth& peers)
+      : context_(context), peers_(peers) {}
 
-  void handle_view();
+  void handle_view() { update_time_ = kDistantPast; }
+  // Call before each output. Derives the candidates after a view, and once in each silence_timeout.
+  void update_candidates(MonotonicTime now);
   void record_majority_tally(HostId collector, MonotonicTime now);
   // This slot's candidate and its successors, up to the first that answered its previous renewal.
   std::vector<HostId> select_collectors(MonotonicTime now);
@@ -30,14 +34,19 @@ class CollectorSelector {
     bool has_unanswered_renewal = false;
   };
 
+  bool is_available(HostId voter, MonotonicTime now) const;
+  bool is_candidate(HostId voter) const { return std::ranges::count(candidates_, voter) > 0; }
+
   LeaseContext& context_;
+  const PeerHealth& peers_;
   std::vector<HostId> candidates_;
-  std::vector<HostId> reserves_;  // The available voters that are not candidates, in order.
+  MonotonicTime update_time_ = kDistantPast;
   HostTable<CandidateRecord> records_;
   MonotonicTime tally_time_ = kDistantPast;
 };
 
-// One voter in eight, and from 6 to 64 of them, spread evenly over the racks. Avoids the leader.
-std::vector<HostId> find_collector_candidates(const LeaseView& view);
+// One voter in eight, and from 6 to 64 of them, spread evenly over the racks.
+std::vector<HostId> find_collector_candidates(const LeaseView& view,
+                                              const std::function<bool(HostId)>& is_available);
 
 }  // namespace qfence

@@ -10,7 +10,7 @@ RenewalSender::RenewalSender(LeaseContext& context, LeaseHolder& holder,
       holder_(holder),
       contact_(contact),
       peers_(peers),
-      collectors_(context),
+      collectors_(context, peers),
       probe_(context) {}
 
 void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
@@ -120,6 +120,7 @@ void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now)
 }
 
 std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
+  collectors_.update_candidates(now);
   // A recovery is announced at once: until then, voters suspect the host and it gets no VMs.
   const bool has_recovered = (!has_announced_lease_ && holder_.holds_lease(now)) ||
                              (!has_announced_quorum_ && !lacks_quorum(now)) ||

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "lease/collector_selector.h"
 
 namespace qfence {
 
@@ -46,6 +47,10 @@ HostSet LeaseCluster::find_disturbed_hosts() const {
   std::erase_if(
       hosts, [&](HostId id) { return !get_host(id).has_lost_lease && !get_host(id).revoke_time; });
   return hosts;
+}
+
+std::vector<HostId> LeaseCluster::find_candidates() const {
+  return find_collector_candidates(view_, [&](HostId voter) { return voter != view_.leader; });
 }
 
 void LeaseCluster::drop_datagrams(std::function<bool(HostId, HostId)> is_dropped) {

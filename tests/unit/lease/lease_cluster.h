@@ -43,9 +43,10 @@ class LeaseCluster {
   MonotonicTime get_time() const { return now_; }
   const Host& get_host(HostId host) const { return hosts_[host.get_value()]; }
   HostSet get_all_hosts() const { return make_host_range(1, options_.host_count); }
-  const LeaseView& get_view() const { return view_; }
   // The hosts that lost their lease or were revoked.
   HostSet find_disturbed_hosts() const;
+  // The collector candidates while no host is revoked.
+  std::vector<HostId> find_candidates() const;
 
   void drop_datagrams(std::function<bool(HostId from, HostId to)> is_dropped);
   void black_out_hosts(const HostSet& hosts);

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "lease/collector_selector.h"
 #include "unit/lease/lease_cluster.h"
 
 namespace qfence {
@@ -111,8 +110,7 @@ TEST_P(LeaseToleranceTest, FencesReceiveOnlyHostAfterOneLease) {
 
 TEST_P(LeaseToleranceTest, MinorityThatKeepsGrantingDoesNotDelayTheFence) {
   const HostSet minority{kLeader, HostId(4)};
-  ASSERT_THAT(find_collector_candidates(cluster.get_view()),
-              testing::Each(testing::Not(testing::AnyOfArray(minority))))
+  ASSERT_THAT(cluster.find_candidates(), testing::Each(testing::Not(testing::AnyOfArray(minority))))
       << "a collector would extend the minority to a majority";
   cluster.drop_datagrams(
       [&](HostId from, HostId to) { return from == kVictim && !minority.contains(to); });
@@ -295,7 +293,7 @@ class AggregatedRoundsTest : public testing::Test {
   }
 
   LeaseCluster cluster{{.host_count = 200, .renewal_mode = RenewalMode::kAutomatic}};
-  std::vector<HostId> candidate_list = find_collector_candidates(cluster.get_view());
+  std::vector<HostId> candidate_list = cluster.find_candidates();
   HostSet candidates{candidate_list.begin(), candidate_list.end()};
 };
 
@@ -364,6 +362,21 @@ TEST_F(AggregatedRoundsTest, FencedQuarterAddsLittleTrafficAndRegainsQuorumAfter
   }
 }
 
+TEST_F(AggregatedRoundsTest, FencedCandidateIsReplacedOnlyOnceItIsSilent) {
+  const HostId candidate = candidate_list.front();
+  const auto count_successor_datagrams = [&] {
+    const std::uint64_t initial_count = cluster.get_host(candidate.get_next()).datagram_count;
+    cluster.advance_time(std::ssize(candidates) * derive_lease_timers(8s).round_interval);
+    return cluster.get_host(candidate.get_next()).datagram_count - initial_count;
+  };
+  cluster.change_view(
+      [&](LeaseView& view) { view.hosts[candidate.get_value()].state = IncarnationState::kNone; });
+  EXPECT_LT(count_successor_datagrams(), 200U);
+  cluster.crash_host(candidate);
+  cluster.advance_time(4500ms);
+  EXPECT_GT(count_successor_datagrams(), 800U);
+}
+
 TEST_F(AggregatedRoundsTest, WaitInTheCollectorDoesNotDelayTheFence) {
   const HostSet hosts = make_host_range(151, 200);
   cluster.crash_host(kVictim);  // The collectors now wait for its renewal.
@@ -407,7 +420,7 @@ TEST(ReserveCollectorTest, ToleratesFullBlackoutFromWhichNoCandidateReturns) {
                             .lease = lease,
                             .renewal_mode = RenewalMode::kAutomatic,
                             .seed = phase});
-      const std::vector<HostId> candidates = find_collector_candidates(cluster.get_view());
+      const std::vector<HostId> candidates = cluster.find_candidates();
       cluster.advance_time(static_cast<int>(phase) * 690ms);
       cluster.black_out_hosts(cluster.get_all_hosts());
       cluster.advance_time(blackout);
