@@ -113,6 +113,9 @@ void ApiService::handle_request(HttpRequest request, Responder respond) {
   // The token is checked again, because it may have been removed while the body arrived.
   if (const Result<const Route*> route = resolve_route(*call)) {
     (*route)->handle(call);
+    if ((*route)->accepts_bulk_body) {
+      std::string().swap(call->request.body);
+    }
   } else {
     call->respond(tl::unexpected(route.error()));
   }

@@ -12,9 +12,9 @@ namespace {
 
 using IndexByName = std::unordered_map<std::string_view, std::size_t>;
 
-Status parse_vm(const Json& vms, std::size_t index, IndexByName& indexes,
+Status parse_vm(const Json& element, std::size_t index, IndexByName& indexes,
                 cluster_pb::VmSpec& spec) {
-  QFENCE_RETURN_IF_ERROR(convert_from_json(vms[index], spec));
+  QFENCE_RETURN_IF_ERROR(convert_from_json(element, spec));
   QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
   if (const auto [first, is_new] = indexes.emplace(spec.name(), index); !is_new) {
     return make_error(ErrorCode::kInvalidArgument, "VM {} is already defined by vms[{}]",
@@ -34,25 +34,25 @@ Status parse_body(std::string_view body, google::protobuf::Message& message) {
 }
 
 Result<ParsedInventory> parse_inventory_body(std::string_view body) {
-  Result<Json> document = parse_json(body);
-  QFENCE_RETURN_IF_ERROR(document);
-  Json vms = Json::array();
-  if (const auto field = document->find("vms"); field != document->end() && field->is_array()) {
-    vms.swap(*field);
-  }
-  if (vms.size() > kMaxVmCount) {
-    return make_error(ErrorCode::kTooLarge, "vms has {} elements; the limit is {}", vms.size(),
-                      kMaxVmCount);
-  }
   ParsedInventory inventory;
-  QFENCE_RETURN_IF_ERROR(convert_from_json(*document, inventory.command));
   IndexByName indexes;
-  for (std::size_t index = 0; index < vms.size(); ++index) {
-    if (const Status status = parse_vm(vms, index, indexes, *inventory.command.add_vms());
+  std::size_t vm_count = 0;
+  const Result<Json> document = parse_json_elements(body, "vms", [&](const Json& element) {
+    const std::size_t index = vm_count++;
+    if (index >= kMaxVmCount) {
+      return;
+    }
+    if (const Status status = parse_vm(element, index, indexes, *inventory.command.add_vms());
         !status) {
       inventory.invalid_vms.push_back({index, status.error().message});
     }
+  });
+  QFENCE_RETURN_IF_ERROR(document);
+  if (vm_count > kMaxVmCount) {
+    return make_error(ErrorCode::kTooLarge, "vms has {} elements; the limit is {}", vm_count,
+                      kMaxVmCount);
   }
+  QFENCE_RETURN_IF_ERROR(convert_from_json(*document, inventory.command));
   return inventory;
 }
 

@@ -100,6 +100,8 @@ HttpResponse render_page(const ClusterView& view, const char* name, const Page<I
   std::string& body = response.body;
   const std::string suffix = body.substr(body.rfind(']'));
   body.resize(body.size() - suffix.size());
+  constexpr std::size_t kReservedBytesPerItem = 400;  // Unused capacity is not resident.
+  body.reserve(body.size() + kReservedBytesPerItem * page.get_items().size());
   for (const char* separator = ""; const Item* item : page.get_items()) {
     body.append(std::exchange(separator, ",")).append(format_item(*item));
   }

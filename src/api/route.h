@@ -30,7 +30,8 @@ struct Route {
   Access access = Access::kAdmin;
   std::function<void(const RouteCallPointer&)> handle;
   std::vector<std::string> query_parameters;  // Any other one is refused.
-  bool accepts_bulk_body = false;             // Up to ApiLimits::max_bulk_body_bytes.
+  // Up to ApiLimits::max_bulk_body_bytes. Such a body is freed when `handle` returns.
+  bool accepts_bulk_body = false;
 };
 
 }  // namespace qfence

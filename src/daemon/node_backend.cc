@@ -11,7 +11,8 @@ NodeBackend::NodeBackend(HostId self, Node& node, TaskQueue& node_tasks)
 
 void NodeBackend::submit_change(ChangeRequest request, RevisionCallback done) {
   node_tasks_.post_task([this, request = std::move(request), done = std::move(done)]() mutable {
-    node_.submit_change(register_callback(std::move(done)), request, read_monotonic_time());
+    node_.submit_change(register_callback(std::move(done)), std::move(request),
+                        read_monotonic_time());
   });
 }
 

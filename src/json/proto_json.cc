@@ -155,7 +155,8 @@ Status make_unknown_field_error(const Descriptor& descriptor, std::string_view k
 Json convert_to_json(const Message& message) {
   std::vector<const FieldDescriptor*> fields;
   message.GetReflection()->ListFields(message, &fields);
-  Json object = Json::object();
+  Json::object_t object;
+  object.reserve(fields.size());
   for (const FieldDescriptor* field : fields) {
     if (has_json_form(*field)) {
       object[field->name()] = field->is_repeated() ? read_repeated_field(message, *field)

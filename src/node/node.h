@@ -93,8 +93,8 @@ class Node {
   void set_detected_capacity(Resources capacity) { agent_.set_detected_capacity(capacity); }
 
   // Each request gets exactly one RequestOutcome, within at most 60 s.
-  void submit_change(RequestId id, const ChangeRequest& request, MonotonicTime now) {
-    requests_.submit_change(id, request, now);
+  void submit_change(RequestId id, ChangeRequest request, MonotonicTime now) {
+    requests_.submit_change(id, std::move(request), now);
   }
   // After a successful outcome, get_state() is linearizable for this read.
   void submit_read(RequestId id, MonotonicTime now) { requests_.submit_read(id, now); }

@@ -21,9 +21,7 @@ constexpr std::size_t kMaxWaitingRequestCount = 256;
 
 void RequestQueue::add_request(HostId origin, node_pb::Proposal proposal,
                                std::int64_t cluster_time_ms) {
-  for (; !expiries_.empty() && expiries_.front().first < cluster_time_ms; expiries_.pop_front()) {
-    seen_requests_.erase(expiries_.front().second);
-  }
+  remove_expired_requests(cluster_time_ms);
   const RequestKey key{proposal.entry().origin_boot(), proposal.entry().request_id()};
   const auto [seen, is_new] = seen_requests_.try_emplace(key);
   if (is_new || QFENCE_MUTANT("node_duplicate_request_appended")) {
@@ -34,8 +32,15 @@ void RequestQueue::add_request(HostId origin, node_pb::Proposal proposal,
   }
 }
 
+void RequestQueue::remove_expired_requests(std::int64_t cluster_time_ms) {
+  for (; !expiries_.empty() && expiries_.front().first < cluster_time_ms; expiries_.pop_front()) {
+    seen_requests_.erase(expiries_.front().second);
+  }
+}
+
 void RequestQueue::append_requests(LeaderLog& log, const HostHealth& health,
                                    const LeaderTimes& times) {
+  remove_expired_requests(times.cluster_time_ms);
   needs_other_leader_ = false;
   for (Request& request : std::exchange(queue_, {})) {
     if (times.cluster_time_ms <= request.proposal.expiry_cluster_time_ms() &&
@@ -123,7 +128,8 @@ void RequestQueue::refuse_request(const Request& request, const Error& error) {
   refusal.set_request_id(request.proposal.entry().request_id());
   refusal.set_error_code(static_cast<std::uint32_t>(error.code));
   refusal.set_message(error.message);
-  seen_requests_.at({refusal.origin_boot(), refusal.request_id()}) = refusal;
+  seen_requests_.at({refusal.origin_boot(), refusal.request_id()}) =
+      std::make_unique<node_pb::Refusal>(refusal);
   refusals_.emplace_back(request.origin, std::move(refusal));
 }
 

@@ -47,6 +47,7 @@ class RequestQueue {
     std::optional<Status> verdict;
   };
 
+  void remove_expired_requests(std::int64_t cluster_time_ms);
   // Returns false if the request must wait.
   bool process_request(Request& request, LeaderLog& log, const HostHealth& health,
                        const LeaderTimes& times);
@@ -59,7 +60,7 @@ class RequestQueue {
   const RaftNode& raft_;
   std::vector<Request> queue_;
   // Each request of this term until it expires, and its refusal if there was one.
-  std::map<RequestKey, std::optional<node_pb::Refusal>> seen_requests_;
+  std::map<RequestKey, std::unique_ptr<const node_pb::Refusal>> seen_requests_;
   std::deque<std::pair<std::int64_t, RequestKey>> expiries_;
   std::vector<std::pair<HostId, node_pb::Refusal>> refusals_;
   std::shared_ptr<const AdmissionCheck> due_check_;

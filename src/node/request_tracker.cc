@@ -20,7 +20,7 @@ constexpr Duration kMajorityTimeout = 1s;
 RequestTracker::RequestTracker(std::uint64_t boot_id, RaftNode& raft, const ClusterClock& clock)
     : boot_id_(boot_id), raft_(raft), clock_(clock) {}
 
-void RequestTracker::submit_change(RequestId id, const ChangeRequest& request, MonotonicTime now) {
+void RequestTracker::submit_change(RequestId id, ChangeRequest request, MonotonicTime now) {
   if (!is_operator_command(request.command)) {
     outcomes_.push_back(
         {id, make_error(ErrorCode::kInvalidArgument, "command '{}' is not an operator command",
@@ -33,7 +33,7 @@ void RequestTracker::submit_change(RequestId id, const ChangeRequest& request, M
   entry.set_request_id(id.get_value());
   entry.set_actor(request.actor);
   entry.set_idempotency_key(request.idempotency_key);
-  *entry.add_commands() = request.command;
+  *entry.add_commands() = std::move(request.command);
   add_request(id, {.submit_time = now, .proposal = std::move(proposal)});
 }
 

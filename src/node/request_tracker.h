@@ -29,7 +29,7 @@ class RequestTracker {
  public:
   RequestTracker(std::uint64_t boot_id, RaftNode& raft, const ClusterClock& clock);
 
-  void submit_change(RequestId id, const ChangeRequest& request, MonotonicTime now);
+  void submit_change(RequestId id, ChangeRequest request, MonotonicTime now);
   void submit_read(RequestId id, MonotonicTime now);
 
   void handle_applied_entry(const cluster_pb::Entry& entry, const ApplyResult& result);

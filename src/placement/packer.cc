@@ -54,12 +54,17 @@ bool spread_all_items(Packing& packing) {
          spread_items(packing);
 }
 
-Packing pack_items(const Packing& empty) {
-  if (Packing spread = empty; spread_all_items(spread)) {
+// Builds the empty packing again if spreading fails, so that the usual case holds only one.
+Packing pack_items(const ClusterState& state, const PackingProblem& problem,
+                   const std::vector<PackingHost>& hosts, const std::set<VmId>& split_vms) {
+  const auto make_empty_packing = [&] {
+    return Packing(state, hosts, group_items(state, problem.items, split_vms), problem.assumptions);
+  };
+  if (Packing spread = make_empty_packing(); spread_all_items(spread)) {
     return spread;
   }
   QFENCE_PROBE("tight_packing");
-  return pack_tightly(empty);
+  return pack_tightly(make_empty_packing());
 }
 
 bool has_urgent_unplaced_item(const Packing& packing) {
@@ -71,12 +76,10 @@ bool has_urgent_unplaced_item(const Packing& packing) {
 
 Packing pack_groups(const ClusterState& state, const PackingProblem& problem,
                     const std::set<VmId>& split_vms) {
-  const std::vector<PackingItem> items = group_items(state, problem.items, split_vms);
-  Packing packing =
-      pack_items({state, exclude_quarantined_hosts(problem.hosts), items, problem.assumptions});
+  Packing packing = pack_items(state, problem, exclude_quarantined_hosts(problem.hosts), split_vms);
   if (packing.get_hosts().size() < problem.hosts.size() && has_urgent_unplaced_item(packing)) {
     QFENCE_PROBE("quarantined_hosts_considered");
-    return pack_items({state, problem.hosts, items, problem.assumptions});
+    return pack_items(state, problem, problem.hosts, split_vms);
   }
   return packing;
 }

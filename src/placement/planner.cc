@@ -55,6 +55,7 @@ PackingProblem build_problem(const PlanContext& context,
     std::ranges::copy_if(items, std::back_inserter(problem.items),
                          [&](const PackingItem& item) { return free_space.can_host(*item.vm); });
   };
+  problem.items.reserve(moving_items.size() + state.count_vms(VmState::kQueued));
   add_fitting_items(moving_items);
   for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
     const Vm& vm = *state.find_vm(id);
