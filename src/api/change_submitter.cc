@@ -97,13 +97,15 @@ bool is_refused_inventory(const Command& command, const Status& status) {
 
 struct ChangeSubmitter::Change {
   RouteCallPointer call;
-  ChangeRequest request;  // Never modified, because the background thread reads it.
+  ChangeRequest request;  // Not modified while the background thread reads it.
   ChangeReceipt receipt;
   Status status;
   int pending_step_count = 1;
   bool is_check_optional = false;
+  std::string encoded_inventory;  // Replaces the command of a large inventory during its commit.
 
   void add_warnings(const Warnings& warnings) {
+    receipt.is_check_skipped = false;
     receipt.warnings.insert(receipt.warnings.end(), warnings.begin(), warnings.end());
   }
 };
@@ -125,12 +127,13 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
              context_.analyzer.get_pending_count() <= 1) {
     // Each step takes several times the memory of the new VMs, and in a different malloc arena.
     run_check(change, [this, change] {
+      change->encoded_inventory = change->request.command.SerializeAsString();
       ::malloc_trim(0);
-      commit_change(change);
+      commit_change(change, std::exchange(change->request, {}));
     });
   } else {
     start_check_if_needed(change, *state);
-    commit_change(change);
+    commit_change(change, change->request);
   }
 }
 
@@ -139,15 +142,20 @@ void ChangeSubmitter::start_check_if_needed(const ChangePointer& change,
                                             const ClusterState& state) {
   Analyzer& analyzer = context_.analyzer;
   const Command& command = change->request.command;
-  if (!can_reduce_headroom(state, command) || !analyzer.check_capacity()) {
+  if (!can_reduce_headroom(state, command)) {
     return;
   }
-  change->is_check_optional = is_frequent_command(state, command);
-  if (change->is_check_optional &&
-      (is_under_load(context_, state) || !analyzer.has_spare_time() ||
-       analyzer.get_pending_count() > 1 ||
-       (get_headroom_age(context_) <= kMaxHeadroomAge &&
-        is_within_margin(state, analyzer.get_headroom()->headroom, command)))) {
+  change->is_check_optional =
+      !change->call->request.prefers_headroom_check && is_frequent_command(state, command);
+  if (change->is_check_optional && !is_under_load(context_, state) &&
+      get_headroom_age(context_) <= kMaxHeadroomAge &&
+      is_within_margin(state, analyzer.get_headroom()->headroom, command)) {
+    return;
+  }
+  change->receipt.is_check_skipped = true;  // Until the check has ended.
+  if (!analyzer.check_capacity() ||
+      (change->is_check_optional && (is_under_load(context_, state) || !analyzer.has_spare_time() ||
+                                     analyzer.get_pending_count() > 1))) {
     return;
   }
   ++change->pending_step_count;
@@ -177,12 +185,14 @@ void ChangeSubmitter::reevaluate_optional_check(Change& change) {
   }
 }
 
-void ChangeSubmitter::commit_change(const ChangePointer& change) {
+void ChangeSubmitter::commit_change(const ChangePointer& change, ChangeRequest request) {
   context_.backend.submit_change(
-      change->request,
+      std::move(request),
       context_.bind_to_api_thread([this, change](const Result<LogIndex>& revision) {
         if (revision) {
           context_.last_event_time = context_.scheduler.get_time();
+        } else if (!change->encoded_inventory.empty()) {
+          change->request.command.ParseFromString(change->encoded_inventory);
         }
         if (change->is_check_optional) {
           reevaluate_optional_check(*change);

@@ -25,7 +25,7 @@ class ChangeSubmitter {
   void run_check(const ChangePointer& change, Task done);
   void reevaluate_optional_check(Change& change);
   void send_response(const ChangePointer& change);
-  void commit_change(const ChangePointer& change);
+  void commit_change(const ChangePointer& change, ChangeRequest request);
   // Checks the change against a linearizable read, and stores nothing.
   void simulate_change(const ChangePointer& change);
   void complete_step(const ChangePointer& change, const Status& status);

@@ -118,11 +118,13 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void admit_request() {
     const auto& header = parser_->get();
-    request_ = {.method = header.method_string(),
-                .target = header.target(),
-                .authorization = header[http::field::authorization],
-                .idempotency_key = header["Idempotency-Key"],
-                .client_address = client_address_};
+    request_ = {
+        .method = header.method_string(),
+        .target = header.target(),
+        .authorization = header[http::field::authorization],
+        .idempotency_key = header["Idempotency-Key"],
+        .client_address = client_address_,
+        .prefers_headroom_check = http::token_list(header["Prefer"]).exists("check-headroom")};
     is_keep_alive_ = header.keep_alive();
     admission_ = server_.handler.admit_request(request_);
     // A refused request's small body is read and dropped, which saves the client a new handshake.

@@ -19,6 +19,7 @@ struct HttpRequest {
   std::string idempotency_key;  // Value of the Idempotency-Key header.
   std::string client_address;
   std::string body;
+  bool prefers_headroom_check = false;  // The header "Prefer: check-headroom".
 };
 
 struct HttpResponse {

@@ -71,6 +71,9 @@ HttpResponse make_error_response(const Error& error) { return make_error_respons
 
 HttpResponse make_change_response(const ChangeReceipt& receipt) {
   Json document = {{"revision", receipt.revision.get_value()}, {"warnings", receipt.warnings}};
+  if (receipt.is_check_skipped) {
+    document["headroom_check_skipped"] = true;
+  }
   if (receipt.is_dry_run) {
     document["dry_run"] = true;
   }

@@ -29,6 +29,7 @@ struct ChangeReceipt {
   LogIndex revision;
   std::vector<std::string> warnings;
   bool is_dry_run = false;
+  bool is_check_skipped = false;  // `warnings` may lack one about the headroom.
   std::optional<InventoryDifference> difference;
   std::string token;  // The secret of a new API token.
 };

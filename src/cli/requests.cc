@@ -160,6 +160,9 @@ Status execute_change(Invocation& invocation, const Change& change) {
   for (const Json& warning : response->at("warnings")) {
     print_notice("warning: " + format_value(warning));
   }
+  if (response->contains("headroom_check_skipped")) {
+    print_notice("warning: the host was too busy to check the headroom; see `qfence status`");
+  }
   if (change.probe && invocation.has_argument("--wait") && !is_dry_run) {
     QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, change.probe));
   }

@@ -87,6 +87,9 @@ class Attempt {
       add_header("Content-Type: application/json");
       add_header("Expect:");
     }
+    if (request_.is_change()) {
+      add_header("Prefer: check-headroom");
+    }
     if (!request_.idempotency_key.empty()) {
       add_header("Idempotency-Key: " + request_.idempotency_key);
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/rule_satisfiability.h"
+#include "placement/headroom_loss.h"
 #include "placement/queue.h"
 #include "placement/speculation.h"
 
@@ -52,31 +53,6 @@ std::optional<Outcome> predict_outcome(const ClusterState& state, const HostHeal
   settle_placements(outcome.before, health);
   settle_placements(outcome.after, health);
   return outcome;
-}
-
-std::optional<std::string> describe_new_shortfall(std::string_view domain,
-                                                  const std::vector<HeadroomShortfall>& before,
-                                                  const std::vector<HeadroomShortfall>& after) {
-  for (const HeadroomShortfall& shortfall : after) {
-    const auto previous = std::ranges::find(before, shortfall.name, &HeadroomShortfall::name);
-    // A VM that a rule binds to this domain must not end the protection of the other VMs.
-    if (previous == before.end() || (previous->has_quorum && !previous->lacks_capacity &&
-                                     (shortfall.lacks_capacity || !shortfall.has_quorum))) {
-      return "after this request, " + describe_shortfall(domain, shortfall);
-    }
-  }
-  return std::nullopt;
-}
-
-std::optional<std::string> describe_lost_headroom(const Outcome& outcome) {
-  const Headroom after = compute_headroom(outcome.after);
-  if (after.host_shortfalls.empty() && after.rack_shortfalls.empty()) {
-    return std::nullopt;
-  }
-  const Headroom before = compute_headroom(outcome.before);
-  const auto text = describe_new_shortfall("host", before.host_shortfalls, after.host_shortfalls);
-  return text ? text
-              : describe_new_shortfall("rack", before.rack_shortfalls, after.rack_shortfalls);
 }
 
 // A VM that is stopped, or runs with its previous size, would fail only at its next start.
@@ -176,8 +152,8 @@ Warnings list_request_warnings(const ClusterState& state, const HostHealth& heal
                                const Command& command) {
   Warnings warnings;
   if (const std::optional<Outcome> outcome = predict_outcome(state, health, command)) {
-    for (const auto& warning :
-         {describe_lost_headroom(*outcome), describe_unplaced_vms(*outcome, health)}) {
+    for (const auto& warning : {describe_lost_headroom(outcome->before, outcome->after),
+                                describe_unplaced_vms(*outcome, health)}) {
       if (warning) {
         warnings.push_back(*warning);
       }
@@ -193,7 +169,8 @@ Status check_admission(const ClusterState& state, const HostHealth& health,
     return {};
   }
   const std::optional<Outcome> outcome = predict_outcome(state, health, command);
-  if (const auto text = outcome ? describe_lost_headroom(*outcome) : std::nullopt) {
+  if (const auto text =
+          outcome ? describe_lost_headroom(outcome->before, outcome->after) : std::nullopt) {
     return make_error(
         ErrorCode::kNoCapacity,
         "refused by admission control: {}; add capacity or set admission_control=false", *text);

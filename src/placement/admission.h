@@ -24,12 +24,12 @@ bool is_admission_check_needed(const ClusterState& state, const cluster_pb::Comm
 // Both functions below can cost as much as compute_headroom(); call them off the node's thread.
 // They have nothing to report about a command that the state would refuse.
 
-// Reports that the command would make the loss of a further host or rack unsurvivable, or leave one
-// of its VMs without a host.
+// Reports that the command would create or enlarge a shortfall of the headroom, or leave one of its
+// VMs without a host.
 Warnings list_request_warnings(const ClusterState& state, const HostHealth& health,
                                const cluster_pb::Command& command);
 // Returns kConflict for rules that contradict each other in combination. With admission control,
-// returns kNoCapacity if the command would make the loss of a further host or rack unsurvivable.
+// returns kNoCapacity if the command would create or enlarge a shortfall.
 Status check_admission(const ClusterState& state, const HostHealth& health,
                        const cluster_pb::Command& command);
 

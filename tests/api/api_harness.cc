@@ -15,7 +15,8 @@ ApiHarness::PendingResponse ApiHarness::start_request(const std::string& request
   HttpRequest request{.method = request_line.substr(0, method_length),
                       .target = request_line.substr(method_length + 1),
                       .authorization = token.empty() ? "" : "Bearer " + token,
-                      .idempotency_key = idempotency_key};
+                      .idempotency_key = idempotency_key,
+                      .prefers_headroom_check = prefers_headroom_check};
   auto pending = std::make_shared<std::optional<HttpResponse>>();
   if (const auto admission = service.admit_request(request)) {
     request.body = body;

@@ -13,7 +13,7 @@ export async function sendRequest(method, path, body) {
   try {
     const response = await fetch(`v1/${path}`, {
       method,
-      headers: { Authorization: `Bearer ${encodeURI(getToken())}` },
+      headers: { Authorization: `Bearer ${encodeURI(getToken())}`, Prefer: 'check-headroom' },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS),
     });

@@ -154,6 +154,20 @@ TEST(ApiAdmissionTest, ResponseDoesNotWaitForItsCheckIfTheCommitRevealsLoad) {
   }
 }
 
+TEST(ApiAdmissionTest, CheckUnderLoadRunsIfPreferredAndIsOtherwiseReportedAsSkipped) {
+  for (const bool is_preferred : {false, true}) {
+    ApiHarness api(kVmCountAtRackHeadroom);
+    for (int count = 0; count < 20; ++count) {
+      EXPECT_FALSE(
+          request_json(api, "POST /v1/vms/vm-1/enable").contains("headroom_check_skipped"));
+    }
+    api.prefers_headroom_check = is_preferred;
+    const Json response = request_json(api, "POST /v1/vms", kExtraVm);
+    EXPECT_EQ(response.contains("headroom_check_skipped"), !is_preferred);
+    EXPECT_EQ(response["warnings"].size(), is_preferred ? 1U : 0U);
+  }
+}
+
 TEST(ApiAdmissionTest, OnlyTheRequestThatEndsTheHeadroomGetsAWarning) {
   ApiHarness api(kVmCountAtRackHeadroom);
   request_json(api, "POST /v1/vms/vm-1/disable");
@@ -220,6 +234,17 @@ TEST(ApiAdmissionTest, LargeInventoryIsCheckedBeforeItsCommit) {
   api.advance_time({});
   EXPECT_NE(api.backend.model.get_state().find_vm("new-0"), nullptr);
   EXPECT_THAT(response->value().body, HasSubstr("stays queued"));
+}
+
+TEST(ApiAdmissionTest, RefusalOfALargeInventoryNamesTheElement) {
+  ApiHarness api;
+  Json inventory;
+  for (int index = 0; index < 1000; ++index) {
+    inventory["vms"].push_back({{"name", std::to_string(index)}, {"memory_mib", 1}, {"vcpus", 1}});
+  }
+  inventory["vms"][700]["initial_hosts"] = {"unknown"};
+  const Json response = Json::parse(api.send_request("POST /v1/vms/apply", inventory.dump()).body);
+  EXPECT_EQ(response.at("error").at("details").at(0).at("index"), 700);
 }
 
 TEST(ApiAdmissionTest, FrequentRequestsCauseFewAnalyses) {

@@ -122,6 +122,42 @@ TEST_F(WhatIfTest, RequestThatEndsTheHeadroomIsWarnedOfOrRefused) {
   EXPECT_TRUE(check_request("disable_vm { vm: 'on-r1-h1' }"));
 }
 
+TEST_F(WhatIfTest, RequestThatEnlargesAShortfallIsWarnedOfOrRefused) {
+  start_vm("excess", "r2-h2", 8192);
+  update_settings("admission_control: true");
+  for (const char* command : {"apply_vms { vms { name: 'extra' memory_mib: 1024 vcpus: 1 } }",
+                              "drain_host { host: 'r3-h2' }"}) {
+    EXPECT_THAT(list_warnings(command), testing::ElementsAre(HasSubstr("the loss of"))) << command;
+    EXPECT_FALSE(check_request(command)) << command;
+  }
+}
+
+TEST_F(WhatIfTest, ShortfallDoesNotPreventMovingOrShrinkingAVm) {
+  start_vm("excess", "r2-h2", 1024);
+  update_settings("admission_control: true");
+  for (const char* command :
+       {"relocate_vm { vm: 'excess' to: 'r3-h2' }",
+        "apply_vms { vms { name: 'excess' memory_mib: 512 vcpus: 1 } }",
+        "apply_vms { vms { name: 'excess' memory_mib: 1024 vcpus: 1 priority: 900 } }"}) {
+    EXPECT_TRUE(check_request(command)) << command;
+  }
+}
+
+TEST_F(WhatIfTest, VmMayUseCapacityThatTheQueuedVmsOfAShortfallCannot) {
+  start_vm("excess", "r2-h2", 1024);
+  update_settings("admission_control: true");
+  EXPECT_TRUE(check_request(
+      "apply_vms { vms { name: 'extra' memory_mib: 1024 vcpus: 1 initial_hosts: 'r2-h2' } }"));
+}
+
+TEST(AdmissionTest, ClusterOfOneRackAdmitsVms) {
+  ClusterModel cluster(make_uniform_hosts(1, 3, {8192, 8}));
+  ASSERT_TRUE(cluster.submit("update_settings { settings { admission_control: true } }").status);
+  EXPECT_TRUE(
+      check_admission(cluster.get_state(), {},
+                      parse_command("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 } }")));
+}
+
 TEST_F(WhatIfTest, AdmissionControlCountsTheNewSizeOfARunningVm) {
   execute("disable_vm { vm: 'on-r3-h1' }");
   settle();
