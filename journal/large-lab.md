@@ -98,3 +98,16 @@ A later run of the 1,000-host blackout, beside an 80-host delay run, gave no res
 was lost. The cause is unknown. The 1,000-host delay and the 80-host blackout ran at the same time.
 Alone on a fresh machine, at `c1ee84a`, both blackouts fenced no host, and a fourth recovery had a p99
 overhead of 1.14 s.
+
+## A mass self-fence gave no verdict
+
+Four of six runs in which 1,000 hosts lost their leases had no verdict after 300 s. At 250 hosts the same scenario had no
+reset, and its check took 3 s under the profiler. With 150 forced resets, most of the check went to the connectivity model. Each reset was two
+cuts and a new interval, and each interval compared every pair of differently cut hosts. That is at least cubic.
+
+| | Before | With all stopped daemons as one cut |
+|---|---|---|
+| 150 resets of 250 hosts; the intervals are identical | 1.02 s | 0.09 s |
+| 700 resets of 1,000 hosts | 95 s | 0.8 s |
+
+The evidence of the four runs was not kept, so this cause is inferred: one run of that series had 609 resets.

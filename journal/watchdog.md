@@ -85,3 +85,33 @@ To reproduce it, 250 hosts with 3,000 VMs on 8 cores all lost their leases at on
 Real-time priority alone was a mistake that only a large run showed: 1,000 polling watchdogs preempted the exits that
 they waited for, and 609 of them reported a reset on an idle machine, against none before (one run each). The kept
 version was not run at that size. With the busy loops nearly every host resets in each version, which is safe.
+
+### Without privileges
+
+Real-time priority helps only root. The kernel itself has to signal the VMs, at a time that the watchdog can move.
+
+| Option | Result |
+|---|---|
+| A POSIX timer in each VM | Rejected on paper: only the VM can move it, so it would know of leases, and a paused VM would die. |
+| A `timerfd`, or an `io_uring` timeout linked to a write | Rejected on paper: the first has no `O_ASYNC`, and the second continues in the submitting thread. |
+| `TCP_USER_TIMEOUT` or a keepalive on a socket with `O_ASYNC` | Rejected on paper: the timer wheel can be 12% late, so a frozen watchdog would have to die that much sooner. |
+| TCP pacing on a socket with `O_ASYNC`, `F_SETSIG` SIGKILL and the process group as its owner | Chosen. It uses a high-resolution timer: delays of 10, 300 and 1,700 ms were met within 0.3 ms, with Reno and with BBR. |
+
+Pacing cannot be moved, so each new expiry is a new connection. It also rests on undocumented behaviour, such as the ten
+unpaced segments. The watchdog therefore checks that exactly one byte is withheld, and keeps the POSIX timer.
+
+In these runs, 60 hosts with 750 VMs all lost their leases, as an unprivileged user on 2 cores, beside busy loops. Other work
+loaded the machine too. Each figure is one run.
+
+| Busy loops | Late writers, before | After | Last write relative to the deadline, ms, before | After |
+|---|---|---|---|---|
+| 0 | 0 | 0 | -920 | -970 |
+| 10 | 2 | 0 | +78 | -168 |
+| 30 | 78, 73, 97 | 0, 0, 0, 0 | +2,602, +2,453, +2,116 | -163, -195, -163, -194 |
+| 100 | not run | 0 | | -404 |
+
+With 40 VMs and an 8 s lease, the idle watchdog went from 0.07% to 0.115% of a core (one run of five hosts each). A block
+service that is itself not scheduled could still apply an earlier write late; no run showed that.
+
+The first version cancelled the old expiry when it could not set the new one. At 1,000 hosts, a stall during the setup did
+that once, just when the timer was needed. The old expiry now stays until five attempts in a row have failed.

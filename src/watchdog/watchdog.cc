@@ -1,8 +1,5 @@
 #include "watchdog/watchdog.h"
 
-#include <sched.h>
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <csignal>
 #include <random>
@@ -17,6 +14,7 @@
 #include "watchdog/instance_process.h"
 #include "watchdog/recorder.h"
 #include "watchdog/reset_timer.h"
+#include "watchdog/scheduling.h"
 #include "watchdog/suspend_detector.h"
 #include "watchdog_protocol/packet_socket.h"
 
@@ -38,20 +36,6 @@ WatchdogInfo make_info(const WatchdogOptions& options, const ResetTimer& timer) 
 std::uint64_t generate_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
-}
-
-// Busy guests must not delay the main thread. Children do not inherit its priority.
-Status set_real_time_priority() {
-  const sched_param parameters{.sched_priority = ::sched_get_priority_max(SCHED_RR)};
-  if (::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &parameters) != 0) {
-    return make_errno_error("set real-time priority, which --device requires");
-  }
-  return {};
-}
-
-void set_normal_priority() {
-  const sched_param parameters{};
-  ::sched_setscheduler(0, SCHED_OTHER, &parameters);
 }
 
 // Connects WatchdogCore to the clients, the VM processes and the reset timer.
@@ -118,10 +102,7 @@ class MainLoop {
   }
 
   void handle_events(Duration timeout) {
-    const MonotonicTime now = read_monotonic_time();
-    for (auto& [key, instance] : instances_) {
-      timeout = std::min(timeout, instance.get_storage().get_wakeup_time() - now);
-    }
+    timeout = std::min(timeout, drain_wakeup_time_ - read_monotonic_time());
     for (const epoll_event& event : poller_.wait_for_events(timeout)) {
       handle_descriptor(event.data.fd);
     }
@@ -144,14 +125,23 @@ class MainLoop {
       core_.handle_report(report);
       if (report.phase == InstancePhase::kStopped) {
         instances_.erase(position);
+        return;
       }
     }
+    schedule_drain(position->second);
+  }
+
+  void schedule_drain(InstanceProcess& instance) {
+    drain_wakeup_time_ = std::min(drain_wakeup_time_, instance.get_storage().get_wakeup_time());
   }
 
   void continue_due_drains() {
-    const MonotonicTime now = read_monotonic_time();
+    if (read_monotonic_time() < drain_wakeup_time_) {
+      return;
+    }
+    drain_wakeup_time_ = MonotonicTime::max();
     for (auto next = instances_.begin(); next != instances_.end();) {
-      if (const auto position = next++; now >= position->second.get_storage().get_wakeup_time()) {
+      if (const auto position = next++; position->second.get_storage().is_draining()) {
         collect_reports(position);
       }
     }
@@ -214,6 +204,7 @@ class MainLoop {
     if (core_.get_status().phase == WatchdogPhase::kStopping) {
       for (auto& [key, instance] : instances_) {
         instance.get_storage().abandon_connection(read_monotonic_time());
+        schedule_drain(instance);
       }
     }
     if (output.status) {
@@ -265,17 +256,11 @@ class MainLoop {
   ClientConnections clients_;
   FileDescriptor signals_;
   Instances instances_;
+  MonotonicTime drain_wakeup_time_ = MonotonicTime::max();
   SuspendDetector suspend_detector_;
   bool is_shutting_down_ = false;
   bool has_failed_launch_ = false;  // The core holds a report that no output has carried yet.
 };
-
-Status lock_memory() {
-  if (::mlockall(MCL_CURRENT) != 0 || ::mlockall(MCL_FUTURE | MCL_ONFAULT) != 0) {
-    return make_errno_error("lock memory, which --device requires");
-  }
-  return {};
-}
 
 }  // namespace
 
