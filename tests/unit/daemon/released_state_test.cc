@@ -1,0 +1,69 @@
+// Version 0.2.0 wrote state-0.2.0 as the leader of a lab; never regenerate it. An operator
+// relocated vm-1, disabled vm-2 and tried to relocate it, host r1-h1 was fenced, and the daemon was
+// killed.
+
+#include <gmock/gmock.h>
+
+#include "cluster/cluster_state.h"
+#include "node/entry_codec.h"
+#include "storage/state_store.h"
+
+namespace qfence {
+namespace {
+
+class ReleasedStateTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(::mkdtemp(directory.data()), nullptr);
+    std::filesystem::copy(QFENCE_RELEASED_STATE_DIRECTORY, directory);
+  }
+  void TearDown() override { std::filesystem::remove_all(directory); }
+
+  ClusterState load_state() const {
+    const StoredState stored =
+        StateStore::open_directory(directory, {"e5e75c6420c1659832a45bcb8f4feb6a", HostId(4)})
+            .value()
+            .state;
+    ClusterState state =
+        ClusterState::decode_snapshot(stored.snapshot ? stored.snapshot->payload : "").value();
+    for (const LogEntryPointer& entry : stored.entries) {
+      state.apply(entry->index, *decode_entry(*entry));
+    }
+    return state;
+  }
+
+  std::string directory = std::filesystem::temp_directory_path() / "qfence-state-XXXXXX";
+};
+
+TEST_F(ReleasedStateTest, ReplaysToTheVmsThatTheReleaseReported) {
+  const ClusterState state = load_state();
+  std::vector<std::string> vms;
+  for (const Vm& vm : state.get_vms()) {
+    vms.push_back(fmt::format("{} {} {} {}", vm.get_name(), get_state_name(vm.state),
+                              vm.host.is_set() ? state.find_host(vm.host)->get_name() : "-",
+                              vm.epoch));
+  }
+  EXPECT_THAT(vms, testing::ElementsAre("vm-1 running r2-h1 2", "vm-2 stopped - 1",
+                                        "vm-3 running r3-h1 1", "vm-4 running r4-h1 1",
+                                        "vm-5 running r5-h1 1", "vm-6 running r2-h1 2",
+                                        "vm-7 running r2-h1 1", "vm-8 running r3-h1 1",
+                                        "vm-9 running r4-h1 1", "vm-10 running r5-h1 1"));
+  EXPECT_EQ(state.get_revision(), LogIndex(26));
+  EXPECT_EQ(state.find_host("r1-h1")->state, HostState::kFenced);
+  EXPECT_TRUE(load_state().encode_snapshot() == state.encode_snapshot()) << "after reopening";
+}
+
+TEST_F(ReleasedStateTest, RemembersARefusedRequest) {
+  ClusterState state = load_state();
+  cluster_pb::Entry entry;
+  entry.set_actor("admin");
+  entry.set_idempotency_key("refused-key");
+  entry.add_commands()->mutable_relocate_vm()->set_vm("vm-2");
+  const ApplyResult result = state.apply(state.get_revision().get_next(), entry);
+  EXPECT_EQ(result.revision, LogIndex(22));
+  ASSERT_FALSE(result.status);
+  EXPECT_THAT(result.status.error().message, testing::HasSubstr("it is disabled"));
+}
+
+}  // namespace
+}  // namespace qfence
