@@ -1,4 +1,4 @@
-"""Times the CLI's commands on the 80-host lab, with 3,200 and with 40,000 VMs.
+"""Times the CLI's commands and the web page's reads on 80 hosts, with 3,200 and with 40,000 VMs.
 
 One machine cannot run 40,000 processes, so the further VMs are too large for any host and stay
 queued.
@@ -7,6 +7,7 @@ queued.
 import statistics
 import tempfile
 import time
+import timeit
 from pathlib import Path
 
 from qfence_lab.fleet import make_fleet
@@ -18,6 +19,20 @@ COMMAND_LINES = (
     "audit", "plan --fail r1", "vm disable dev-{number}", "vm relocate web-{number} --wait",
     "vm export --output {directory}/all.toml", "vm validate {directory}/all.toml",
     "vm apply {directory}/all.toml")
+PAGE_TARGETS = ("status", "hosts?stale=true", "recovery?stale=true", "events?limit=30",
+                "vms?stale=true&limit=20", "vms?stale=true&limit=20&search=web-1")
+
+
+def print_durations(name: str, durations_ms: list[float]) -> None:
+    print(f"  {name:46} median {statistics.median(durations_ms):6.0f} ms, "
+          f"range {min(durations_ms):.0f}-{max(durations_ms):.0f}", flush=True)
+
+
+def time_read(lab: LiveLab, target: str) -> None:
+    leader = lab.get_leader()
+    durations_s = timeit.repeat(lambda: lab.get_json(target, via=leader), number=1,
+                                repeat=REPEAT_COUNT)
+    print_durations(f"GET {target}", [1000 * duration_s for duration_s in durations_s])
 
 
 def time_command(lab: LiveLab, directory: Path, line: str, repeat_count: int) -> None:
@@ -28,14 +43,15 @@ def time_command(lab: LiveLab, directory: Path, line: str, repeat_count: int) ->
         durations_ms.append(1000 * (time.monotonic() - start_s))
         if result.returncode != 0:
             raise RuntimeError(f"{line}: {result.stderr}")
-    print(f"  {line:42} median {statistics.median(durations_ms):6.0f} ms, "
-          f"range {min(durations_ms):.0f}-{max(durations_ms):.0f}", flush=True)
+    print_durations(line, durations_ms)
 
 
 def time_all_commands(lab: LiveLab, directory: Path) -> None:
     print(len(lab.get_vms()), "VMs")
     for line in COMMAND_LINES:
         time_command(lab, directory, line, REPEAT_COUNT)
+    for target in PAGE_TARGETS:
+        time_read(lab, f"/v1/{target}")
 
 
 def time_addition(lab: LiveLab, directory: Path, vm_count: int) -> None:

@@ -100,12 +100,12 @@ Column::Column(std::string title, const char* key, std::string (*format_field)(c
              [=](const Json& element) { return format_field(element.value(key, Json())); }) {}
 
 std::string format_table(const Json& elements, const std::vector<Column>& columns) {
-  std::vector<Row> rows(elements.size() + 1);
-  for (const Column& column : columns) {
-    rows[0].push_back(column.title);
-    for (std::size_t index = 0; index < elements.size(); ++index) {
-      rows[index + 1].push_back(column.format_cell(elements.at(index)));
-    }
+  std::vector<Row> rows(elements.size() + 1, Row(columns.size()));
+  std::ranges::transform(columns, rows[0].begin(), &Column::title);
+  for (std::size_t index = 0; index < elements.size(); ++index) {
+    std::ranges::transform(columns, rows[index + 1].begin(), [&](const Column& column) {
+      return column.format_cell(elements.at(index));
+    });
   }
   return format_rows(rows);
 }

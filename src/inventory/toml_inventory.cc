@@ -52,8 +52,9 @@ Json convert_value(const toml::node& node) {
 bool read_fields(const toml::table& table, google::protobuf::Message& message,
                  InventoryBuilder& builder) {
   bool is_valid = true;
+  Json object;
   for (const auto& [key, node] : table) {
-    Json object;
+    object.clear();
     object[std::string(key.str())] = convert_value(node);
     is_valid &= builder.check_status(get_line(node), convert_from_json(object, message));
   }
@@ -116,6 +117,7 @@ Result<Inventory> parse_toml_inventory(std::string_view text, const std::string&
     const auto read_table = key == "vms" ? read_vm : read_rule;
     for (toml::node& table : *tables) {
       read_table(*table.as_table(), builder);
+      table.as_table()->clear();  // Frees it while it is in the processor's cache.
     }
   }
   return builder.finish_inventory();

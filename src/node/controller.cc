@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMaxReportAge = 1s;
 // Bounds the leader's share of time in the planner under a stream of requests.
 constexpr Duration kPlanIntervalPerItem = 25us;
+constexpr std::size_t kOversizedVmsPerItem = 16;
 constexpr Duration kMinFenceLeadTime = 75ms;
 constexpr Duration kFenceLeadTimePerHost = 750us;
 // Fences that follow within this fraction of the lead time share one entry, plan and commit.
@@ -189,8 +190,9 @@ void Controller::append_plan(const LeaderTimes& times) {
   const bool has_changed_vms =
       !result.commands.empty() &&
       !log_.append_commands(std::move(result.commands), times).changed_vms.empty();
-  const auto item_count =
-      static_cast<std::int64_t>(state.get_hosts().size() + state.count_vms(VmState::kQueued));
+  const auto item_count = static_cast<std::int64_t>(
+      state.get_hosts().size() + state.count_vms(VmState::kQueued) - result.oversized_vm_count +
+      result.oversized_vm_count / kOversizedVmsPerItem);
   earliest_plan_time_ = times.now + item_count * kPlanIntervalPerItem;
   plan_time_ = MonotonicTime::max();
   if (has_changed_vms) {

@@ -46,8 +46,7 @@ bool remove_blocked_items(const ClusterState& state, const VmIdSet& placed_vms,
 
 // Leaves out what fits on no host, so that a lasting queue costs little and forces no tight
 // packing.
-PackingProblem build_problem(const PlanContext& context,
-                             const std::vector<PackingItem>& moving_items) {
+PackingProblem build_problem(PlanContext& context, const std::vector<PackingItem>& moving_items) {
   const ClusterState& state = context.state;
   PackingProblem problem{.hosts = collect_usable_hosts(context)};
   const FreeSpaceIndex free_space(state, problem.hosts);
@@ -61,6 +60,8 @@ PackingProblem build_problem(const PlanContext& context,
     const Vm& vm = *state.find_vm(id);
     if (state.get_settings().preemption() || free_space.can_host(vm)) {
       problem.items.emplace_back(state, vm, DemandKind::kQueued);
+    } else if (!state.get_rule_set().has_rules(id)) {
+      ++context.result.oversized_vm_count;
     }
   }
   if (has_dependencies(state)) {

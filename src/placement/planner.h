@@ -21,6 +21,8 @@ struct Plan {
   std::vector<cluster_pb::Command> commands;  // To be applied in this order.
   // The cluster time at which the result can change although state and health do not.
   std::optional<std::int64_t> replan_time_ms;
+  // Queued VMs without rules that fit on no host. They cost far less time than the other ones.
+  std::size_t oversized_vm_count = 0;
 };
 
 // A deterministic, level-triggered function. Call it when the state or `health` has changed and at

@@ -16,6 +16,12 @@ TEST_F(ShortageTest, InitialHostsAreFilledRoundRobinAndOverflow) {
       testing::ElementsAre("r2-h1", "r2-h2", "r2-h1", "r2-h2", StartsWith("r1")));
 }
 
+TEST_F(ShortageTest, PlanCountsTheVmsThatFitNoHost) {
+  add_vm("small", {1024, 1});
+  add_vm("huge", {9000, 1});
+  EXPECT_EQ(plan(get_state(), {}, get_state().get_cluster_time_ms()).oversized_vm_count, 1U);
+}
+
 TEST_F(ShortageTest, InitialHostsDoNotOutrankPriority) {
   fence_rack("r2");
   fence_host("r1-h2");
