@@ -41,3 +41,24 @@ Reading the code and using the CLI on an uneven fleet found these:
   was refused, that disabled admission control for racks.
 - Status blamed capacity for a VM that a rule would keep queued, and missed VMs whose dependency is not recovered.
 - A VM that violated a new hard rule and had no destination caused no warning.
+
+## A shortfall that exists already
+
+**Problem.** Only a further unsurvivable loss was refused. Once every rack lacked capacity, as after the failure of a few
+hosts, admission control accepted any number of VMs.
+
+| option | assessment |
+|---|---|
+| Refuse every checked request during a shortfall | An operator could not shrink or move a VM to repair it. |
+| Refuse whenever a domain's missing resources grow | A move shifts the shortfall between racks, and a new priority changes which VMs are queued. One rack would admit nothing. |
+| **Refuse such growth only with more demand, less capacity or a changed rule, and only where a majority survives** | Costs one pass over the VMs, and only during a shortfall. |
+
+**Wrong guess.** Our first test expected every added VM to be refused. A small VM that fits in capacity which the queued,
+large VM cannot use enlarges nothing, and is admitted.
+
+## Skipped warnings
+
+Under load, an empty `warnings` could mean that nothing was checked. Checking every request would add 10 ms or more to it.
+Warning from the cached headroom would need every host to refresh its cache, 100 ms each at 1,000 hosts. Neither was built.
+Instead the response says that the check was skipped, and the CLI and the page ask for it. They use a header, because a
+host of an earlier version refuses an unknown query parameter.

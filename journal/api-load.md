@@ -68,3 +68,13 @@ I guessed that waking the API thread for each commit was most of its CPU time, a
 events for up to 50 ms. At 80 hosts that changed nothing measurable (3.0 to 4.0 s before, 2.6 to 4.1 s
 after). On four hosts that served no request during 2,000 changes, it went from 109, 68 and 138 ms to
 46, 28 and 41 ms: about 2% of the daemons' CPU time. It stays, as a small gain.
+
+## The CLI at 40,000 VMs
+
+`vm relocate --wait` took 160 ms at 3,200 VMs and 910 ms at 40,000, and the CLI was not the cause. The leader waited 25 us
+between plans for each queued VM, also for 36,800 that fit no host and that the planner dismisses with one lookup. Those now
+count a sixteenth: 190 ms.
+
+Parsing JSON in one pass instead of two, allocating each object once, and traversing tables by row were measured only together,
+on a loaded machine: `vm apply` went from 2,259 to 1,707 ms. The ranges of `vm list`, `vm export` and `vm validate` overlap those
+before. toml++ and `malloc` are half of the last one's profile.

@@ -64,3 +64,32 @@ a twentieth of that profile, so they stay as they were.
 
 **Not reached.** A request with its commands costs about 4 microseconds, 2.5 times less than before. No function
 dominates it.
+
+## Third attempt
+
+The benchmark still omitted what a daemon does around `apply()`. It now buffers the events, trims the heap before each
+stage of a recovery, counts page faults, and has created a thread, without which `shared_ptr` uses no atomic operation.
+`--shared` keeps a copy of the state during each step. The machine was heavily loaded: fault counts repeat within 10%,
+times only within a factor of 1.6.
+
+| Fences, placements and reports of 2,959 VMs, one replica | page faults | CPU ms | CPU ms with `--shared` |
+|---|---|---|---|
+| 0.2.0, before the benchmark had a thread (one run) | 794 | 5.6 | |
+| Events encoded in blocks, likewise | 254 | 5.3 | |
+| The same, with a thread (two runs) | 254 | 5.5, 5.7 | 19.2, 20.9 |
+| Copy-on-write of single records (two runs, at the same time) | 372 | 4.1, 5.2 | 11.3, 12.4 |
+
+- **Events.** The second attempt's conclusion was wrong. Their cost was page faults, and work on the API thread, which moved
+  each 144-byte event into a deque and then freed the node thread's vector. They now take about 35 bytes, in blocks that
+  change owners unread.
+- **Single records**, measured only together: a table slot is copied alone instead of with three neighbors, a branch's
+  reference counts are prefetched before it is copied, an update no longer copies the definition's `shared_ptr`, and a
+  bitmap sorts the changed VMs. A history now grows on demand, which costs about 120 page faults and shrinks the state from
+  7,674 to 6,304 KiB.
+- **Request records** are packed into blocks. That cut the page faults of 5,000 requests from 413 to 175. Their time
+  (16 and 24 ms, against 20 and 24) did not measurably change.
+
+With only these changes on top of 0.2.0, 400 simulator seeds gave the same fingerprint as 0.2.0.
+
+**Not reached.** No function has over 9% of the profile. Each VM still costs cache misses for its record, definition,
+name and history. Decoding an entry in slices would save about 70 faults in each stage; we did not build it.

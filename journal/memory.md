@@ -34,3 +34,37 @@ Snapshots are not compressed, because a host that is not yet upgraded could not 
 request several times, two states, and 27 MiB in the planner. Nor do these figures describe a cluster that has served
 many requests, which also holds log entries, a snapshot and up to 32,768 idempotency records, or one of libvirt
 guests, whose XML every host stores uncompressed.
+
+## Second attempt
+
+Each figure is daemon plus watchdog in MiB, from one run on a loaded machine.
+
+| Peak of the leader, which serves the request; 8 hosts, 40,000 VMs | 0.2.0 | now |
+|---|---|---|
+| Registering all VMs | 119 | 80 |
+| Idle afterwards (not a peak) | 46 | 43 |
+| Then listing them, a backup, and `plan --fail`, in succession | 63, 63, 78 | 57, 58, 63 |
+| Then the same inventory again | 96 | 68 |
+| Then a new priority for every VM | 127 | **101** |
+
+Encoded events and histories that grow on demand cut the registration by 21 MiB (and a follower's peak from 72 to 48). The
+other 19 were measured only together: the VMs are converted while the JSON is parsed, the body is freed then, the API keeps
+only the encoded command during the commit, and the planner holds its items twice instead of four times.
+
+The leader kept the ids of its last 8 s of requests until another request arrived. They now expire while it is idle, and
+audit and idempotency records are packed. After 80,000 requests with idempotency keys on 5 voters, the idle leader went from
+48.7 to 37.4, and a follower from 38.8 to 33.7; these four include about 1 MiB for the lab's preloaded library.
+
+| 80 hosts, 3,200 VMs, 500 requests/s | 40 s | 80 s | 120 s | 160 s | 14 s idle |
+|---|---|---|---|---|---|
+| Leader | 31.3 | 31.2 | 32.3 | 31.4 | 30.3 |
+| A follower | 28.2 | 28.3 | 28.8 | 28.8 | 28.0 |
+| Leader, a key in every request | 34.7 | 38.4 | 39.0 | 38.9 | **37.6** |
+| A follower, likewise | 29.8 | 32.1 | 32.5 | 32.7 | **32.4** |
+
+**Wrong guess.** We suspected that the request ids fragment the leader's heap. A separate memory pool for them gained nothing
+(39.6 against 37.4), and we removed it.
+
+**Not reached.** With all 32,768 idempotency keys in use, a host holds them in its state and again in its snapshot, which
+stays in memory for lagging followers. Reading the snapshot from disk on demand would save 2 to 4 MiB by our estimate. A
+leader that changes all 40,000 definitions holds three states.

@@ -48,7 +48,7 @@ std::optional<std::string> describe_worse_shortfall(std::string_view domain,
     if (previous != before.end() && !previous->has_quorum) {
       continue;
     }
-    const std::string text = "after this request, " + describe_shortfall(domain, shortfall);
+    std::string text = "after this request, " + describe_shortfall(domain, shortfall);
     // A VM that a rule binds to this domain must not end the protection of the other VMs.
     if (previous == before.end() || !shortfall.has_quorum ||
         (shortfall.lacks_capacity && !previous->lacks_capacity)) {
