@@ -111,3 +111,15 @@ cuts and a new interval, and each interval compared every pair of differently cu
 | 700 resets of 1,000 hosts | 95 s | 0.8 s |
 
 The evidence of the four runs was not kept, so this cause is inferred: one run of that series had 609 resets.
+
+Two runs of 1,000 hosts then gave their verdicts after 85 and 91 s. Neither was clean.
+
+| Run | Result |
+|---|---|
+| Before 7a1949c | P1 to P5 held, and no host was reset by the blackout. After the hosts rejoined, grants took 1 to 6 s, and about 820 leases were lost again. Other labs started during its last seconds. |
+| 5c4844f | Grants again took up to 5 s. About 600 leases were lost again, 90 hosts were reset, and the VMs were not back at the end. The checker reported P2 for 49 VMs on three reset hosts. |
+
+The slow grants after a mass rejoin remain unexplained. The P2 report most probably came from lost lease rows. Each of the three
+watchdogs ended all its storage connections within 2 ms, after its last logged deadline and seconds before its own exit. So it
+was still running under a later deadline, and its `lease_lost` row is missing too. The log thread had normal priority and also ran
+the `fsync` of the fence reason. It now has the main thread's priority and only that job; this was not run at 1,000 hosts.

@@ -110,6 +110,8 @@ loaded the machine too. Each figure is one run.
 | 30 | 78, 73, 97 | 0, 0, 0, 0 | +2,602, +2,453, +2,116 | -163, -195, -163, -194 |
 | 100 | not run | 0 | | -404 |
 
+One more run of the final code with 30 busy loops had no late writer, and its last write at -101 ms.
+
 With 40 VMs and an 8 s lease, the idle watchdog went from 0.07% to 0.115% of a core (one run of five hosts each). A block
 service that is itself not scheduled could still apply an earlier write late; no run showed that.
 

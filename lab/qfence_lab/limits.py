@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .scenario import Scenario
 
-TASKS_PER_HOST = 6
+TASKS_PER_HOST = 7
 MEMORY_MIB_PER_HOST = 8
 MEMORY_MIB_PER_VM = 0.3
 REPLICA_MIB_PER_VM = 0.001  # On each host.

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 
 #include <nlohmann/json.hpp>
+#include <tuple>
 
 #include "base/text.h"
 #include "system/clock.h"
 #include "system/files.h"
+#include "watchdog/scheduling.h"
 
 namespace qfence {
 namespace {
@@ -33,6 +35,10 @@ Result<std::unique_ptr<WatchdogRecorder>> WatchdogRecorder::create(const Watchdo
   recorder->fence_reason_path_ = options.state_directory / "fence-reason";
   QFENCE_RETURN_IF_ERROR(open_log(options.lease_log, recorder->lease_log_));
   QFENCE_RETURN_IF_ERROR(open_log(options.event_log, recorder->event_log_));
+  recorder->log_writer_.submit_write([] {
+    std::ignore = set_real_time_priority();
+    return Status();
+  });
   return recorder;
 }
 
@@ -54,7 +60,8 @@ void WatchdogRecorder::record_extension(const LeaseExtension& extension) {
   } while (read_clock(CLOCK_MONOTONIC) - time > 100us);
   const std::string row = fmt::format("{},{},{},{}\n", time.count(), host_, extension.incarnation,
                                       (time + remaining).count());
-  writer_.submit_write([this, row] { return write_all(lease_log_.get(), row); }, kLeaseRowTimeout);
+  log_writer_.submit_write([this, row] { return write_all(lease_log_.get(), row); },
+                           kLeaseRowTimeout);
 }
 
 void WatchdogRecorder::record_status(const WatchdogStatus& status, bool is_shutting_down) {
@@ -110,11 +117,11 @@ void WatchdogRecorder::append_event(std::string_view event, const std::string& r
                                       {"event", event},
                                       {"reason", sanitize_text(reason)}};
   const int log = event_log_.is_open() ? event_log_.get() : STDERR_FILENO;
-  writer_.submit_write([log, row = object.dump() + "\n"] { return write_all(log, row); });
+  log_writer_.submit_write([log, row = object.dump() + "\n"] { return write_all(log, row); });
 }
 
 void WatchdogRecorder::store_fence_reason(const std::string& reason) {
-  writer_.submit_write([this, line = reason + "\n"] {
+  fence_reason_writer_.submit_write([this, line = reason + "\n"] {
     return write_file_atomically(fence_reason_path_, line, 0644);
   });
 }

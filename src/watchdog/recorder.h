@@ -35,7 +35,9 @@ class WatchdogRecorder {
   FileDescriptor event_log_;
   WatchdogStatus status_;
   bool has_recorded_reset_ = false;
-  BackgroundWriter writer_;
+  // A reset loses the queued rows, so they wait behind neither an fsync nor busy processes.
+  BackgroundWriter log_writer_;
+  BackgroundWriter fence_reason_writer_;
 };
 
 }  // namespace qfence

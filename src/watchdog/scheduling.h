@@ -1,12 +1,12 @@
 #pragma once
 
-// Keeps busy guests and memory pressure from delaying the watchdog's main thread.
+// Keeps busy guests and memory pressure from delaying the watchdog.
 
 #include "base/result.h"
 
 namespace qfence {
 
-// Children do not inherit this priority.
+// Applies to the calling thread. Its children and threads do not inherit it.
 Status set_real_time_priority();
 void set_normal_priority();
 Status lock_memory();

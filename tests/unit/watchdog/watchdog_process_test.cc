@@ -110,6 +110,17 @@ TEST_F(WatchdogProcessTest, BlockedLogDelaysNeitherRenewalNorKill) {
   EXPECT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
 }
 
+TEST_F(WatchdogProcessTest, LogThreadHasPriorityOfMainThread) {
+  start_host(60s);
+  ASSERT_TRUE(wait_until([&] { return !read_text("leases").empty(); }));
+  const pid_t pid = watchdog->get_process().get_pid();
+  const auto has_main_policy = [&](const std::filesystem::directory_entry& thread) {
+    return ::sched_getscheduler(std::stoi(thread.path().filename())) == ::sched_getscheduler(pid);
+  };
+  const std::filesystem::directory_iterator threads(fmt::format("/proc/{}/task", pid));
+  EXPECT_GE(std::ranges::count_if(threads, has_main_policy), 2);
+}
+
 TEST_F(WatchdogProcessTest, PauseModeFreezesPastDeadlineAndThawsOnRenewal) {
   policy.pauses_on_lease_loss = true;
   const MonotonicTime deadline = start_host(2s);
