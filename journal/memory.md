@@ -63,7 +63,8 @@ audit and idempotency records are packed. After 80,000 requests with idempotency
 | A follower, likewise | 29.8 | 32.1 | 32.5 | 32.7 | **32.4** |
 
 **Wrong guess.** We suspected that the request ids fragment the leader's heap. A separate memory pool for them gained nothing
-(39.6 against 37.4), and we removed it.
+(39.6 against 37.4), and we removed it. Blocks of 512 request records instead of 32 gave 34.0 and 34.5 against 35.1 and
+35.4 in a shorter run; we kept 32, because a request under a shared state copies its block.
 
 **Not reached.** With all 32,768 idempotency keys in use, a host holds them in its state and again in its snapshot, which
 stays in memory for lagging followers. Reading the snapshot from disk on demand would save 2 to 4 MiB by our estimate. A
