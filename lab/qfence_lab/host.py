@@ -1,6 +1,7 @@
 """The processes and directories of one host."""
 
 import asyncio
+import os
 import shutil
 import signal
 from collections.abc import Callable, Sequence
@@ -11,6 +12,8 @@ from .hypervisor import Hypervisor
 from .processes import Process, get_program_path, send_signal, wait_for_state
 from .scenario import HostSpec
 from .usage import UsageMeter
+
+HOST_NICE_INCREMENT = 5
 
 
 def list_watchdog_arguments(host_directory: Path) -> list[object]:
@@ -35,7 +38,6 @@ class Host:
         self.event_log_path = directory / "qfenced-events.jsonl"
         self.lease_log_path = directory / "leases.csv"
         self.environment: dict[str, str] = {}
-        self.shares_session = False
         self.daemon: Process | None = None
         self.watchdog: Process | None = None
         self.services: list[Process] = []
@@ -129,7 +131,9 @@ class Host:
 
     def _start_program(self, name: str, arguments: Sequence[object]) -> Process:
         process = Process([get_program_path(name), *arguments], self.directory / f"{name}.log",
-                          self.environment, shares_session=self.shares_session)
+                          self.environment)
+        if Process.shares_session:  # The network and the block service get their CPU first.
+            os.setpriority(os.PRIO_PGRP, process.pid, os.nice(0) + HOST_NICE_INCREMENT)
         process.exit_status.add_done_callback(
             lambda _: None if process.is_exit_expected else self._handle_exit(self, process))
         return process

@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import ClassVar
 
 from .errors import LabError
 
@@ -72,13 +73,13 @@ async def wait_for_state(pid: int, states: str) -> None:
 class Process:
     """A child that leads its own process group."""
 
-    def __init__(self, command: Sequence[object], log_path: Path,
-                 environment: Mapping[str, str] | None = None, channel: int | None = None,
-                 shares_session: bool = False) -> None:
-        """`channel` is a descriptor that becomes the child's standard input and output.
+    # With sched_autogroup_enabled, the kernel divides the CPU equally among sessions, and nice
+    # values count only within one.
+    shares_session: ClassVar[bool] = False
 
-        With sched_autogroup_enabled, the kernel divides the CPU equally among sessions.
-        """
+    def __init__(self, command: Sequence[object], log_path: Path,
+                 environment: Mapping[str, str] | None = None, channel: int | None = None) -> None:
+        """`channel` is a descriptor that becomes the child's standard input and output."""
         self.name = Path(str(command[0])).name
         self.log_path = log_path
         self.is_exit_expected = False
@@ -90,7 +91,8 @@ class Process:
                 [get_program_path("qfence-lab-exec"), str(os.getpid()), *map(str, command)],
                 stdin=channel or subprocess.DEVNULL, stdout=channel or log, stderr=log,
                 env={**os.environ, **environment} if environment else None,
-                start_new_session=not shares_session, process_group=0 if shares_session else None)
+                start_new_session=not self.shares_session,
+                process_group=0 if self.shares_session else None)
         self.pid = self._popen.pid
         self._loop = asyncio.get_running_loop()
         self.exit_status: asyncio.Future[int] = self._loop.create_future()

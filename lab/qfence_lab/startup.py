@@ -12,6 +12,7 @@ from .http_client import Exchange
 from .initial_placement import assign_initial_hosts
 from .limits import is_oversubscribed
 from .preload import install_preload
+from .processes import Process
 from .schema import Table
 
 STAGE_TIMEOUT_S = 120
@@ -24,6 +25,7 @@ REGISTRATION_BATCH_SIZE = 40_000
 async def start_cluster(cluster: Cluster, report: Callable[[str], None]) -> None:
     scenario, members = cluster.scenario, cluster.list_members()
     report(f"starting {len(members)} voters")
+    Process.shares_session = is_oversubscribed(len(members))
     await found_cluster(cluster)
     await cluster.block_service.start_shards(range(scenario.shard_count))
     await cluster.network.start(
@@ -31,9 +33,6 @@ async def start_cluster(cluster: Cluster, report: Callable[[str], None]) -> None
         cluster.block_service.addresses if "storage_proxy" in cluster.features else [])
     if "preload" in cluster.features:
         install_preload(cluster)
-    if is_oversubscribed(len(members)):
-        for host in cluster.hosts.values():
-            host.shares_session = True
     await cluster.power_on(members)
     await _wait_for_status(cluster, lambda status: _describe_missing_hosts(cluster, status))
     await _wait_for_lease_reports(cluster)
