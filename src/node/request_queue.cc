@@ -81,7 +81,9 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
   if (status) {
     status = log.append_request(entry, times);
   }
-  if (!status) {
+  if (status) {
+    raft_.expedite_commit(request.origin, raft_.get_last_index());
+  } else {
     refuse_request(request, status.error());
   }
   return true;

@@ -21,7 +21,7 @@ namespace qfence {
 // controller's own entries, never wait for a check.
 class RequestQueue {
  public:
-  RequestQueue(HostId self, const RaftNode& raft) : self_(self), raft_(raft) {}
+  RequestQueue(HostId self, RaftNode& raft) : self_(self), raft_(raft) {}
 
   void add_request(HostId origin, node_pb::Proposal proposal, std::int64_t cluster_time_ms);
   // Precondition: raft.can_propose().
@@ -57,7 +57,7 @@ class RequestQueue {
   void refuse_request(const Request& request, const Error& error);
 
   HostId self_;
-  const RaftNode& raft_;
+  RaftNode& raft_;
   std::vector<Request> queue_;
   // Each request of this term until it expires, and its refusal if there was one.
   std::map<RequestKey, std::unique_ptr<const node_pb::Refusal>> seen_requests_;

@@ -1,5 +1,6 @@
 #include "raft/leader.h"
 
+#include <ranges>
 #include <utility>
 
 namespace qfence {
@@ -94,6 +95,7 @@ void Leader::run_timers() {
       (is_heartbeat || responses_until_read_check_ == 0)) {
     answer_reads();
   }
+  notify_commit_waiters();
   if (is_heartbeat || (needs_round_ && context_.now >= get_round_time())) {
     send_round(is_heartbeat);
   }
@@ -156,6 +158,7 @@ void Leader::answer_reads() {
     context_.send_response(reads_.front().requester, reads_.front().tag)
         .mutable_read_response()
         ->set_read_index(context_.log.get_commit_index().get_value());
+    expedite_commit(reads_.front().requester, context_.log.get_commit_index());
     reads_.pop_front();
   }
   if (!reads_.empty()) {
@@ -166,16 +169,37 @@ void Leader::answer_reads() {
   }
 }
 
+void Leader::notify_commit_waiters() {
+  const auto end = commit_waiters_.upper_bound(context_.log.get_commit_index());
+  if (end == commit_waiters_.begin()) {
+    return;
+  }
+  ReplicationRound round{.number = ++context_.last_round,
+                         .has_quorum = has_quorum_,
+                         .commit_limit = get_commit_limit()};
+  for (const auto& [index, follower] : std::ranges::subrange(commit_waiters_.begin(), end)) {
+    if (const auto found = followers_.get_replicators().find(follower);
+        found != followers_.get_replicators().end()) {
+      found->second.send_commit_index(round);
+      notification_time_ = context_.now;
+    }
+  }
+  commit_waiters_.erase(commit_waiters_.begin(), end);
+}
+
 MonotonicTime Leader::get_round_time() const {
-  return is_sent_index_on_quorum_ || has_unsent_commit_
-             ? next_round_time_
-             : std::max(next_round_time_, quorum_wait_end_);
+  // Notifications leave in an output of their own, before the round is built.
+  const MonotonicTime time = std::max(next_round_time_, notification_time_ + 1ns);
+  return is_sent_index_on_quorum_ || has_unsent_commit_ ? time : std::max(time, quorum_wait_end_);
 }
 
 // While rounds follow each other closely, a majority and a reserve store each one at once, and the
-// other voters store several together. If that quorum is late, all voters write at once again.
-std::size_t Leader::count_immediate_writers() const {
-  if (context_.now >= quorum_wait_end_ || commit_limit_ || is_transferring()) {
+// other voters store several together. All voters write at once after a pause, during a recovery,
+// and if the quorum is late although they could have helped.
+std::size_t Leader::count_immediate_writers(bool sends_entries) const {
+  const bool is_overloaded = sends_entries && !is_sent_index_on_quorum_ && !has_postponed_writes_;
+  if ((context_.now >= quorum_wait_end_ && !is_overloaded) ||
+      context_.log.get_commit_index() < urgent_index_ || is_transferring()) {
     return SIZE_MAX;
   }
   const std::size_t voter_count = context_.get_voters().size();
@@ -186,16 +210,24 @@ std::size_t Leader::count_immediate_writers() const {
 void Leader::send_round(bool is_heartbeat) {
   const bool sends_entries = sent_index_ < context_.log.get_last_index() &&
                              (is_sent_index_on_quorum_ || context_.now >= quorum_wait_end_);
+  const LogIndex overdue_index = previous_sent_index_;
   if (sends_entries) {
-    sent_index_ = context_.log.get_last_index();
+    previous_sent_index_ = std::exchange(sent_index_, context_.log.get_last_index());
+  }
+  if (commit_limit_) {
+    urgent_index_ = sent_index_;
   }
   ReplicationRound round{.number = ++context_.last_round,
                          .is_heartbeat = is_heartbeat,
                          .confirms_reads = std::exchange(needs_read_round_, false),
                          .has_quorum = has_quorum_,
                          .transfer_target = is_transferring() ? transfer_target_ : HostId(),
+                         .commit_limit = get_commit_limit(),
                          .last_index = sent_index_,
-                         .immediate_writer_count = count_immediate_writers()};
+                         .has_new_entries = sends_entries,
+                         .awaits_quorum = sends_entries || !is_sent_index_on_quorum_,
+                         .overdue_index = overdue_index,
+                         .immediate_writer_count = count_immediate_writers(sends_entries)};
   const std::int64_t queued_count = std::ssize(context_.outbox);
   context_.outbox.reserve(queued_count + context_.get_voters().size());
   needs_round_ = has_unsent_commit_ = false;
@@ -211,7 +243,8 @@ void Leader::send_round(bool is_heartbeat) {
                      (1 + std::ssize(context_.outbox) - queued_count) * kRequestCost;
   if (sends_entries) {
     is_sent_index_on_quorum_ = false;
-    needs_round_ |= round.immediate_writer_count == 0;
+    has_postponed_writes_ = round.immediate_writer_count == 0;
+    needs_round_ |= has_postponed_writes_;
     quorum_wait_end_ = context_.now + context_.get_max_quorum_wait();
   }
   if (is_heartbeat) {

@@ -24,6 +24,9 @@ class Leader {
     commit_limit_ = limit;
     responses_until_commit_check_ = 0;
   }
+  void expedite_commit(HostId follower, LogIndex index) {
+    commit_waiters_.emplace(index, follower);
+  }
   // Commits, answers reads, and sends a round if one is due.
   void run_timers();
   MonotonicTime get_next_wakeup() const;
@@ -35,6 +38,7 @@ class Leader {
   bool has_recovered() const {
     return has_committed_in_term() && context_.log.get_durable_index() >= first_index_;
   }
+  LogIndex get_commit_limit() const { return commit_limit_.value_or(LogIndex()); }
   const FollowerSet& get_followers() const { return followers_; }
 
  private:
@@ -48,9 +52,10 @@ class Leader {
   void check_quorum();
   void advance_commit_index();
   void answer_reads();
+  void notify_commit_waiters();
   void send_round(bool is_heartbeat);
   MonotonicTime get_round_time() const;
-  std::size_t count_immediate_writers() const;
+  std::size_t count_immediate_writers(bool sends_entries) const;
 
   RaftContext& context_;
   FollowerSet followers_;
@@ -63,8 +68,13 @@ class Leader {
   bool needs_read_round_ = false;
   MonotonicTime next_heartbeat_time_;
   MonotonicTime next_round_time_ = MonotonicTime::min();
-  LogIndex sent_index_;  // The last index of the latest round.
+  LogIndex sent_index_;           // The last index of the latest round that carried new entries.
+  LogIndex previous_sent_index_;  // That of the one before.
+  LogIndex urgent_index_;         // The last index that was sent under a commit limit.
+  std::multimap<LogIndex, HostId> commit_waiters_;
+  MonotonicTime notification_time_ = MonotonicTime::min();
   bool is_sent_index_on_quorum_ = true;
+  bool has_postponed_writes_ = false;  // In the latest round that carried new entries.
   bool has_unsent_commit_ = false;
   MonotonicTime quorum_wait_end_ = MonotonicTime::min();
   // These keep the O(voters) quorum computations from running for each response.

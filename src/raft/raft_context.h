@@ -62,6 +62,7 @@ struct RaftContext {
   HardState hard_state;  // commit_index and write_sequence are those of the newest batch.
   HardState durable_hard_state;
   MonotonicTime entry_write_time = MonotonicTime::min();  // New entries wait until then.
+  LogIndex announced_commit_limit;  // That of the latest request from a leader.
   PeerRoundTripEstimator round_trips;
   ElectionBackoff backoff;
   // Numbers requests. It starts at a random value, since a boot id can outlast a daemon.

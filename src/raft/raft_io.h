@@ -2,6 +2,8 @@
 
 // The options, effects and status of a RaftNode.
 
+#include <functional>
+
 #include "raft/raft.pb.h"
 #include "raft/stored_state.h"
 
@@ -23,6 +25,10 @@ struct RaftOptions {
   // Entries kept in memory before the snapshot, for followers that lag slightly.
   std::size_t retained_entry_count = 5000;
   PacingOptions pacing;
+  // The host that forwards a large payload to a follower; unset if the leader sends it directly.
+  std::function<HostId(HostId, MonotonicTime)> find_payload_relay = [](HostId, MonotonicTime) {
+    return HostId();
+  };
 };
 
 using PayloadPointer = std::shared_ptr<const std::string>;

@@ -132,6 +132,12 @@ void RaftNode::set_commit_limit(std::optional<LogIndex> limit) {
   }
 }
 
+void RaftNode::expedite_commit(HostId follower, LogIndex index) {
+  if (std::optional<Leader>& leader = components_->roles.get_leader_role()) {
+    leader->expedite_commit(follower, index);
+  }
+}
+
 void RaftNode::request_read(RequestId id, MonotonicTime now) {
   components_->context.now = now;
   components_->reads.add_read(id);
@@ -176,6 +182,13 @@ bool RaftNode::can_propose() const {
 bool RaftNode::can_change_configuration() const {
   return can_propose() && components_->roles.get_leader_role()->has_committed_in_term() &&
          get_latest_configuration().position.index <= get_commit_index();
+}
+
+bool RaftNode::is_commit_delayed() const {
+  const std::optional<Leader>& leader = components_->roles.get_leader_role();
+  const LogIndex limit =
+      leader ? leader->get_commit_limit() : components_->context.announced_commit_limit;
+  return limit.is_set() && limit == get_commit_index();
 }
 
 HostId RaftNode::get_leader() const { return components_->roles.get_leader(); }

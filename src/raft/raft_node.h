@@ -38,6 +38,8 @@ class RaftNode {
   // This leader replicates the entries after `limit`, but does not commit them. The limit ends with
   // the term; a new leader commits nothing in the take_output that elects it.
   void set_commit_limit(std::optional<LogIndex> limit);
+  // This leader tells `follower` of the commit of `index` at once, ahead of the next round.
+  void expedite_commit(HostId follower, LogIndex index);
   // Works on any host. Retried across leader changes until it yields a ReadResult or is cancelled.
   void request_read(RequestId id, MonotonicTime now);
   void cancel_read(RequestId id);
@@ -56,6 +58,8 @@ class RaftNode {
   bool can_propose() const;
   // can_propose(), an entry of this term is committed, and so is the latest configuration.
   bool can_change_configuration() const;
+  // A hint: the leader delays the commit of the entry after get_commit_index().
+  bool is_commit_delayed() const;
   // Unset if no leader with a quorum was heard within the election timeout.
   HostId get_leader() const;
   HostId get_last_known_leader() const;

@@ -6,15 +6,16 @@ namespace qfence {
 namespace {
 
 constexpr std::size_t kWindowMessageCount = 2;
+constexpr std::size_t kBudgetMessageCount = 16;  // For each sender in a RoundBudget.
 // A heartbeat repeats unacknowledged data up to this size, so that a lost request costs one
 // heartbeat interval instead of a round trip.
 constexpr std::size_t kMaxRepeatedBytes = std::size_t{32} * 1024;
-// Bounds the memory and the duration of one round when many followers catch up at once.
-constexpr std::size_t kMaxRoundBytes = std::size_t{8} * 1024 * 1024;
-// A follower that lacks at most this much is exempt from kMaxRoundBytes: commits wait for it.
+// A follower that lacks at most this much is exempt from the RoundBudget: commits wait for it.
 constexpr std::size_t kMaxExemptBytes = std::size_t{64} * 1024;
-// A follower that leaves this many batches unacknowledged is replaced as an immediate writer.
-constexpr std::size_t kSlowWriterBatchCount = 2;
+// A follower that postpones its writes gets one in this many rounds with new entries. Consecutive
+// ids, which usually share a relay, get the same rounds.
+constexpr std::uint64_t kRoundsPerBatch = 4;
+constexpr std::uint64_t kIdsPerBatchPhase = 8;
 
 ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex first_index,
                                                 std::size_t max_bytes) {
@@ -35,7 +36,8 @@ Replicator::Replicator(RaftContext& context, HostId follower)
       follower_(follower),
       contact_time_(context.now),
       window_index_(context.log.get_last_index().get_next()),
-      next_index_(window_index_) {}
+      next_index_(window_index_),
+      batch_phase_(follower.get_value() / kIdsPerBatchPhase) {}
 
 void Replicator::handle_response(const raft_pb::Message& message) {
   const raft_pb::AppendResponse& response = message.append_response();
@@ -51,10 +53,7 @@ void Replicator::handle_response(const raft_pb::Message& message) {
     handle_new_boot(message.boot_id());
   }
   contact_time_ = context_.now;
-  if (LogIndex(response.durable_index()) > durable_index_) {
-    durable_index_ = LogIndex(response.durable_index());
-    unanswered_batch_count_ = 0;
-  }
+  durable_index_ = std::max(durable_index_, LogIndex(response.durable_index()));
   // A restarted daemon keeps its boot id, but loses the entries that were not durable.
   received_index_ =
       std::max(durable_index_, is_newest ? LogIndex(response.received_index()) : received_index_);
@@ -115,7 +114,6 @@ bool Replicator::has_pending_request() const {
 }
 
 void Replicator::send_request(ReplicationRound& round) {
-  const RaftLog& log = context_.log;
   if (!is_responsive()) {
     transfer_ = {};
     if (round.is_heartbeat) {
@@ -123,30 +121,53 @@ void Replicator::send_request(ReplicationRound& round) {
     }
     return;
   }
-  const bool is_within_budget =
-      round.sent_bytes < kMaxRoundBytes ||
-      (!needs_snapshot() &&
-       log.count_bytes(next_index_, log.get_last_index().get_next()) <= kMaxExemptBytes);
   const bool had_write_delay = write_delay_ > 0s;
   choose_write_delay(round);
-  if (is_within_budget && can_send_data() &&
-      (needs_snapshot() || next_index_ <= round.last_index)) {
-    unanswered_batch_count_ += write_delay_ == 0s ? 1 : 0;
-    needs_snapshot() ? send_snapshot_chunk(round) : send_entries(round, next_index_);
-  } else if (round.is_heartbeat) {
-    send_heartbeat(round);
-  } else if (round.confirms_reads || round.transfer_target == follower_ || lacks_commit_index() ||
-             (had_write_delay && write_delay_ == 0s)) {
-    send_append(round, next_index_);
+  const bool is_batch_due = round.has_new_entries && ++batch_phase_ % kRoundsPerBatch == 0;
+  const bool is_batched =
+      had_write_delay && write_delay_ > 0s && round.awaits_quorum && !is_batch_due;
+  if (is_batched || !try_send_data(round, round.last_index)) {
+    if (round.is_heartbeat) {
+      send_heartbeat(round);
+    } else if (round.confirms_reads || round.transfer_target == follower_ ||
+               (lacks_commit_index() && !is_batched) || (had_write_delay && write_delay_ == 0s)) {
+      send_append(round, next_index_);
+    }
   }
   if (round.is_heartbeat) {
     next_index_at_heartbeat_ = next_index_;
   }
 }
 
+void Replicator::send_commit_index(ReplicationRound& round) {
+  if (is_responsive() && !try_send_data(round, context_.log.get_commit_index()) &&
+      lacks_commit_index()) {
+    send_append(round, next_index_);
+  }
+}
+
+bool Replicator::try_send_data(ReplicationRound& round, LogIndex last_index) {
+  if (!can_send_data() || (!needs_snapshot() && next_index_ > last_index)) {
+    return false;
+  }
+  const RaftLog& log = context_.log;
+  if (!needs_snapshot() &&
+      log.count_bytes(next_index_, log.get_last_index().get_next()) <= kMaxExemptBytes) {
+    send_entries(round, next_index_);
+    return true;
+  }
+  const HostId relay = context_.options.find_payload_relay(follower_, context_.now);
+  if (!round.budget.has_capacity(relay, kBudgetMessageCount * context_.options.max_message_bytes)) {
+    return false;
+  }
+  needs_snapshot() ? send_snapshot_chunk(round) : send_entries(round, next_index_);
+  round.budget.add_payload(relay, context_.outbox.back().payload);
+  return true;
+}
+
 // The delay is pseudo-random, so that the postponed writes do not coincide.
 void Replicator::choose_write_delay(ReplicationRound& round) {
-  write_delay_ = {};
+  const bool had_write_delay = std::exchange(write_delay_, {}) > 0s;
   if (trust_ != DiskTrust::kVerified) {
     return;
   }
@@ -156,7 +177,7 @@ void Replicator::choose_write_delay(ReplicationRound& round) {
     write_delay_ =
         min_delay + Duration(scramble_bits(round.number ^ scramble_bits(follower_.get_value())) %
                              (2 * min_delay.count()));
-  } else if (unanswered_batch_count_ < kSlowWriterBatchCount) {
+  } else if (had_write_delay || durable_index_ >= round.overdue_index) {
     --round.immediate_writer_count;
   }
 }
@@ -181,7 +202,6 @@ void Replicator::send_entries(ReplicationRound& round, LogIndex first_index) {
   }
   raft_pb::AppendRequest& request = send_append(round, first_index);
   context_.outbox.back().payload = encoded.entry_list;
-  round.sent_bytes += encoded.entry_list->size();
   next_index_ = std::max(next_index_, encoded.end_index);
   if (encoded.end_index <= context_.log.get_last_index()) {
     request.set_needs_response(true);  // Opens the window without waiting for the follower's disk.
@@ -209,7 +229,6 @@ void Replicator::send_snapshot_chunk(ReplicationRound& round) {
                                                 context_.options.max_message_bytes);
   }
   context_.outbox.back().payload = chunk;
-  round.sent_bytes += chunk->size();
 }
 
 raft_pb::AppendRequest& Replicator::send_append(const ReplicationRound& round,
@@ -229,6 +248,7 @@ raft_pb::AppendRequest& Replicator::send_append(const ReplicationRound& round,
 void Replicator::encode_leader_state(const ReplicationRound& round, raft_pb::LeaderState& state) {
   sent_commit_index_ = context_.log.get_commit_index();
   state.set_commit_index(sent_commit_index_.get_value());
+  state.set_commit_limit(round.commit_limit.get_value());
   state.set_has_quorum(round.has_quorum);
   state.set_write_delay_us(write_delay_ / 1us);
   state.set_round_trip_us(context_.round_trips.get_estimate() / 1us);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "raft/raft_context.h"
+#include "raft/round_budget.h"
 
 namespace qfence {
 
@@ -18,10 +19,14 @@ struct ReplicationRound {
   bool confirms_reads = false;
   bool has_quorum = false;
   HostId transfer_target;
+  LogIndex commit_limit;
   LogIndex last_index;  // A follower that has this entry gets no later one.
+  bool has_new_entries = false;
+  bool awaits_quorum = false;  // If so, another round follows.
+  LogIndex overdue_index;      // An immediate writer that has not stored this entry is replaced.
   // How many more followers must write at once, before the others may postpone their writes.
   std::size_t immediate_writer_count = SIZE_MAX;
-  std::size_t sent_bytes = 0;                          // Entries and snapshot chunks so far.
+  RoundBudget budget;
   std::map<LogIndex, EncodedEntries> encoded_entries;  // By first index; most followers share one.
   std::map<std::pair<LogIndex, std::size_t>, PayloadPointer> chunks;  // By snapshot and offset.
 };
@@ -34,6 +39,8 @@ class Replicator {
 
   void handle_response(const raft_pb::Message& message);
   void send_request(ReplicationRound& round);
+  // Sends the commit index and the entries before it, if the follower lacks them.
+  void send_commit_index(ReplicationRound& round);
   // Whether the follower lacks entries, a chunk or a commit index that can be sent now.
   bool has_pending_request() const;
 
@@ -69,6 +76,7 @@ class Replicator {
   bool can_send_data() const;
   bool lacks_commit_index() const;
   void choose_write_delay(ReplicationRound& round);
+  bool try_send_data(ReplicationRound& round, LogIndex last_index);
   void send_entries(ReplicationRound& round, LogIndex first_index);
   void send_snapshot_chunk(ReplicationRound& round);
   void send_heartbeat(ReplicationRound& round);
@@ -95,9 +103,8 @@ class Replicator {
   // Responses to rounds up to this one predate the latest rewind or chunk, and cause no resend.
   std::uint64_t superseded_round_ = 0;
   SnapshotTransfer transfer_;
-  Duration write_delay_{};  // That of the latest request.
-  // Batches sent without a write delay since durable_index_ last advanced.
-  std::size_t unanswered_batch_count_ = 0;
+  Duration write_delay_{};     // That of the latest request.
+  std::uint64_t batch_phase_;  // Advances with each round that has new entries.
 };
 
 }  // namespace qfence

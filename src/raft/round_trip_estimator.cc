@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/median.h"
+
 namespace qfence {
 namespace {
 
@@ -43,9 +45,7 @@ void PeerRoundTripEstimator::update_estimate(MonotonicTime now) {
       round_trips.push_back(sample.receive_time - sample.send_time);
     }
   }
-  const auto median = round_trips.begin() + (std::ssize(round_trips) - 1) / 2;
-  std::ranges::nth_element(round_trips, median);
-  estimate_ = *median;
+  estimate_ = compute_median(std::move(round_trips));
 }
 
 }  // namespace qfence

@@ -49,6 +49,38 @@ TEST_F(PacingTest, VotersBeyondTheReserveCombineTheirWritesAndCatchUp) {
   }
 }
 
+TEST_F(PacingTest, VotersBeyondTheReserveReceiveSeveralRoundsTogether) {
+  std::size_t batch_count = 0;
+  cluster.get_network().filter = [&](HostId /*from*/, const RaftMessage& message) {
+    batch_count += message.payload && message.to == cluster.followers.back() ? 1 : 0;
+    return Duration();
+  };
+  const std::size_t commit_count = run_load(2s);
+  EXPECT_LT(3 * batch_count, commit_count);
+  EXPECT_GT(5 * batch_count, commit_count);
+}
+
+TEST_F(PacingTest, ExpeditedFollowerLearnsOfTheCommitAtOnce) {
+  for (const HostId follower : cluster.followers) {
+    run_load(15ms);
+    const LogIndex index = leader.get_last_index();
+    cluster.get_node(cluster.leader).expedite_commit(follower, index);
+    while (leader.get_commit_index() < index) {
+      run_load(1ms);
+    }
+    run_load(1ms);
+    EXPECT_GE(cluster.get_node(follower).get_commit_index(), index);
+  }
+}
+
+TEST_F(PacingTest, DistantVotersAreReplacedAsPromptWriters) {
+  cluster.get_network().filter = [&](HostId from, const RaftMessage& /*message*/) {
+    return from != cluster.leader && from <= cluster.followers[20] ? 300ms : Duration();
+  };
+  run_load(1s);
+  EXPECT_GT(run_load(2s), 180U);
+}
+
 TEST_F(PacingTest, LossOfPromptWritersEndsTheWriteDelay) {
   run_load(100ms);
   cluster.crash_hosts({cluster.followers.begin(), cluster.followers.begin() + 40});
@@ -58,8 +90,11 @@ TEST_F(PacingTest, LossOfPromptWritersEndsTheWriteDelay) {
 
 TEST_F(PacingTest, FollowerCanEndItsWriteDelay) {
   run_load(100ms);
+  const auto has_committed = [&](HostId host) {
+    return cluster.get_node(host).get_commit_index() == leader.get_last_index();
+  };
   ASSERT_TRUE(
-      cluster.run_until([&] { return leader.get_commit_index() == leader.get_last_index(); }, 1s));
+      cluster.run_until([&] { return std::ranges::all_of(cluster.voters, has_committed); }, 1s));
   const auto is_current = [&](HostId host) {
     return cluster.get_node(host).get_durable_index() == leader.get_last_index();
   };
