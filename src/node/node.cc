@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
 #include "base/instrumentation.h"
-#include "node/entry_codec.h"
 
 namespace qfence {
 namespace {
@@ -14,7 +12,6 @@ namespace {
 constexpr RequestId kSynchronizationRead{UINT64_MAX};
 constexpr std::size_t kMaxUncompactedBytes = std::size_t{16} << 20;
 constexpr Duration kJoinLifetime = 3s;
-constexpr Duration kMaxHandoverInterval = 60s;
 
 }  // namespace
 
@@ -24,13 +21,16 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
       raft_({.self = options.self,
              .random_seed = options.random_seed,
              .retained_entry_count = options.snapshot_entry_count,
-             .pacing = options.pacing},
+             .pacing = options.pacing,
+             .find_payload_relay = std::bind_front(&RackRouter::find_payload_relay, &rack_router_)},
             stored, mark, now),
+      applier_(raft_),
       router_(options.self, raft_, options.random_seed),
       rack_router_(options.self, raft_, options.rack_relays, router_),
       requests_(options.random_seed | 1, raft_, clock_),
       agent_(options.self),
-      view_builder_(raft_) {
+      view_builder_(raft_),
+      leadership_transfer_(options.self, raft_) {
   raft_.request_read(kSynchronizationRead, now);
 }
 
@@ -65,7 +65,8 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   process_raft_output(now, output);
   run_agent(now, output);
   const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count};
-  for (node_pb::Proposal& proposal : requests_.take_proposals(applied_, voters, now)) {
+  for (node_pb::Proposal& proposal :
+       requests_.take_proposals(applier_.get_position(), voters, now)) {
     send_proposal(std::move(proposal), now);
   }
   if (controller_) {
@@ -76,9 +77,10 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
     process_raft_output(now, output);
   }
 
+  applier_.prepare_delayed_entries(now);
   router_.update_routes(voters.has_majority(), now);
-  output.outcomes = requests_.take_outcomes(applied_, voters, now);
-  output.lease_view = view_builder_.take_view(state_, agent_.get_watchdog_status());
+  output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
+  output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
   if (view_builder_.awaits_durability()) {
     raft_.end_write_delay();
   }
@@ -115,16 +117,12 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
 }
 
 void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output) {
-  Result<ClusterState> state = ClusterState::decode_snapshot(snapshot.payload);
-  QFENCE_CHECK(state.has_value(), "snapshot at index={}: {}", snapshot.position.index,
-               state.error().message);
-  state_ = std::move(*state);
-  applied_ = snapshot.position;
+  applier_.install_snapshot(snapshot);
   uncompacted_bytes_ = 0;
-  clock_.observe_time(applied_.term, state_.get_cluster_time_ms(), now);
+  clock_.observe_time(applier_.get_position().term, get_state().get_cluster_time_ms(), now);
   requests_.handle_installed_snapshot();
-  output.snapshot_revision = applied_.index;
   output.events = {};
+  output.snapshot_revision = applier_.get_position().index;
   agent_.handle_leader_change();
   view_builder_.handle_host_change();
   output.has_state_changed = true;
@@ -132,19 +130,17 @@ void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOut
 }
 
 void Node::apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput& output) {
-  const auto entry = decode_entry(log_entry);
-  ApplyResult result = state_.apply(log_entry.index, *entry);
-  applied_ = {log_entry.term, log_entry.index};
+  auto [entry, result] = applier_.apply_entry(log_entry, now);
   uncompacted_bytes_ += log_entry.payload.size();
-  clock_.observe_time(applied_.term, state_.get_cluster_time_ms(), now);
+  clock_.observe_time(applier_.get_position().term, get_state().get_cluster_time_ms(), now);
   requests_.handle_applied_entry(*entry, result);
-  agent_.handle_applied_entry(state_, result);
+  agent_.handle_applied_entry(get_state(), result);
   if (!result.changed_hosts.empty() || result.has_membership_changed ||
       result.have_settings_changed) {
     view_builder_.handle_host_change();
   }
   if (controller_ && result.has_membership_changed) {
-    rack_router_.group_followers(state_, now);
+    rack_router_.group_followers(get_state(), now);
   }
   output.has_state_changed = true;
   output.have_credentials_changed |= result.have_credentials_changed;
@@ -158,9 +154,9 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
     rack_router_.end_leadership();
   }
   if (!controller_ && raft_.is_leader()) {
-    controller_.emplace(options_.self, raft_, state_);
+    controller_.emplace(options_.self, raft_, get_state());
     clock_.observe_time(raft_.get_term(), controller_->get_log().get_initial_time_ms(), now);
-    rack_router_.group_followers(state_, now);
+    rack_router_.group_followers(get_state(), now);
     output.elected_term = raft_.get_term();
   }
   const std::pair leadership{raft_.get_term(), raft_.get_leader()};
@@ -173,7 +169,7 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   if (!is_synchronized()) {
     return;
   }
-  HostAgentOutput agent_output = agent_.take_output(state_, raft_.get_round_trip(), now);
+  HostAgentOutput agent_output = agent_.take_output(get_state(), raft_.get_round_trip(), now);
   output.watchdog_policy = std::move(agent_output.watchdog_policy);
   output.instance_commands = std::move(agent_output.instance_commands);
   if (agent_output.leader_commands.empty()) {
@@ -203,7 +199,7 @@ void Node::send_proposal(node_pb::Proposal proposal, MonotonicTime now) {
 }
 
 void Node::run_controller(const LeaderTimes& times) {
-  controller_->append_entries(state_, report_, times);
+  controller_->append_entries(get_state(), report_, times);
   for (auto& [origin, refusal] : controller_->get_request_queue().take_refusals()) {
     if (origin == options_.self) {
       requests_.handle_refusal(refusal);
@@ -217,45 +213,29 @@ void Node::run_controller(const LeaderTimes& times) {
 }
 
 void Node::transfer_leadership_if_unfit(MonotonicTime now) {
-  const Host* self = state_.find_host(options_.self);
+  const Host* self = get_state().find_host(options_.self);
   // Relays can keep a leader in office that has no direct majority, and so no proof for a fence.
   const bool lacks_majority = report_->time - majority_time_ > 3 * raft_.get_election_timeout();
   if (!lacks_majority && !agent_.is_shutting_down() &&
       (self == nullptr || !self->spec->is_witness()) &&
       !controller_->get_request_queue().needs_other_leader()) {
-    handover_interval_ = {};
-    return;
-  }
-  if (now < handover_time_ || !raft_.can_propose() ||
-      controller_->get_log().get_next_release_time_ms()) {
-    return;
-  }
-  std::vector<HostId> targets;
-  for (const Host& host : state_.get_hosts()) {
-    if (host.id != options_.self && !host.spec->is_witness() && !host.is_leaving &&
-        !host.is_retired) {
-      targets.push_back(host.id);
-    }
-  }
-  // The interval grows, because in a partial partition this host may be the only possible leader.
-  if (!targets.empty() && raft_.transfer_leadership(targets, now)) {
-    QFENCE_PROBE("node_leadership_handed_over");
-    const bool is_repeated = now - kMaxHandoverInterval < handover_time_;
-    handover_interval_ =
-        is_repeated ? std::min(kMaxHandoverInterval, 2 * handover_interval_ + 1s) : Duration();
-    handover_time_ = now + raft_.get_election_timeout() + handover_interval_;
+    leadership_transfer_.reset_backoff();
+  } else if (!controller_->get_log().get_next_release_time_ms()) {
+    leadership_transfer_.start_attempt_if_due(get_state(), now);
   }
 }
 
 bool Node::compact_log_if_due() {
   // The threshold differs between hosts, so that a majority never encodes a snapshot at once.
-  const std::size_t base_count = std::max(options_.snapshot_entry_count, state_.get_vms().size());
+  const std::size_t base_count =
+      std::max(options_.snapshot_entry_count, get_state().get_vms().size());
   const std::size_t threshold = base_count + options_.random_seed % base_count;
-  if (applied_.index.get_value() < raft_.get_snapshot_index().get_value() + threshold &&
+  if (applier_.get_position().index.get_value() <
+          raft_.get_snapshot_index().get_value() + threshold &&
       uncompacted_bytes_ < kMaxUncompactedBytes) {
     return false;
   }
-  raft_.compact_log(applied_.index, state_.encode_snapshot());
+  raft_.compact_log(applier_.get_position().index, get_state().encode_snapshot());
   uncompacted_bytes_ = 0;
   return true;
 }
@@ -274,7 +254,7 @@ void Node::handle_admission_verdict(Term term, Status verdict) {
 }
 
 bool Node::is_synchronized() const {
-  return synchronization_index_ && applied_.index >= *synchronization_index_ &&
+  return synchronization_index_ && applier_.get_position().index >= *synchronization_index_ &&
          !raft_.is_recovering();
 }
 
@@ -282,11 +262,11 @@ bool Node::is_host_shutdown_complete() const {
   if (!agent_.is_shutting_down()) {
     return false;
   }
-  const Host* self = state_.find_host(options_.self);
+  const Host* self = get_state().find_host(options_.self);
   const bool has_left = self == nullptr || self->state != HostState::kOnline ||
                         agent_.get_watchdog_status().phase == WatchdogPhase::kUnbound ||
-                        (self->is_leaving && state_.get_vm_ids(options_.self).empty());
-  const bool has_successor = std::ranges::any_of(state_.get_hosts(), [&](const Host& host) {
+                        (self->is_leaving && get_state().get_vm_ids(options_.self).empty());
+  const bool has_successor = std::ranges::any_of(get_state().get_hosts(), [&](const Host& host) {
     return host.id != options_.self && host.state == HostState::kOnline && !host.is_leaving &&
            !host.spec->is_witness();
   });
@@ -295,7 +275,8 @@ bool Node::is_host_shutdown_complete() const {
 
 MonotonicTime Node::get_next_wakeup() const {
   return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
-                   rack_router_.get_next_wakeup(), requests_.get_next_wakeup(),
+                   rack_router_.get_next_wakeup(), applier_.get_next_wakeup(),
+                   requests_.get_next_wakeup(),
                    is_synchronized() ? agent_.get_next_wakeup() : MonotonicTime::max(),
                    controller_ ? controller_->get_next_wakeup(clock_) : MonotonicTime::max()});
 }

@@ -10,7 +10,9 @@
 #include "cluster/cluster_state.h"
 #include "lease/lease_engine.h"
 #include "node/controller.h"
+#include "node/entry_applier.h"
 #include "node/host_agent.h"
+#include "node/leadership_transfer.h"
 #include "node/lease_view_builder.h"
 #include "node/node_types.h"
 #include "node/rack_router.h"
@@ -111,7 +113,7 @@ class Node {
   MonotonicTime get_next_wakeup() const;
 
   // The applied state. The stored state is loaded by the first take_output.
-  const ClusterState& get_state() const { return state_; }
+  const ClusterState& get_state() const { return applier_.get_state(); }
   // A lower bound of the leader's cluster time.
   std::int64_t get_cluster_time_ms(MonotonicTime now) const { return clock_.get_time_ms(now); }
   NodeStatus get_status() const;  // O(voters) without a leader.
@@ -132,8 +134,7 @@ class Node {
 
   NodeOptions options_;
   RaftNode raft_;
-  ClusterState state_;
-  LogPosition applied_;
+  EntryApplier applier_;
   std::size_t uncompacted_bytes_ = 0;
   std::optional<LogIndex> synchronization_index_;
   ClusterClock clock_;
@@ -146,8 +147,7 @@ class Node {
   std::pair<Term, HostId> leadership_;
   std::optional<Controller> controller_;  // From this host's election to the end of that term.
   MonotonicTime majority_time_;           // When this leader last reached a majority directly.
-  MonotonicTime handover_time_;
-  Duration handover_interval_{};
+  LeadershipTransfer leadership_transfer_;
 };
 
 }  // namespace qfence

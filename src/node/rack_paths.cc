@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "base/median.h"
 #include "raft/raft_codec.h"
 
 namespace qfence {
@@ -84,19 +85,32 @@ PathChoice RackPaths::choose_path(const RaftMessage& message, MonotonicTime now)
     }
     return {.relay = relay};
   }
-  const bool is_in_grace_period =
-      now < path.return_time + kReturnGracePeriod && raft_.get_round_trip() < get_max_relay_delay();
-  const bool is_overloaded = direct_count_ > options_.max_direct_count;
-  const bool is_recently_usable = now < path.usable_time + kStreamDelay;
   if (message.payload && message.payload->size() >= kMinLargePayloadBytes &&
-      (is_in_grace_period || (is_overloaded && is_recently_usable))) {
+      relays_large_payloads(path, now)) {
     return {.relay = relay};
   }
   if (!is_heard(path, now)) {
     return {.maintains_stream = false};
   }
   return {.probed_relay = expects_response(message.message) ? relay : HostId(),
-          .maintains_stream = !is_recently_usable};
+          .maintains_stream = now >= path.usable_time + kStreamDelay};
+}
+
+HostId RackPaths::find_payload_relay(HostId follower, MonotonicTime now) const {
+  const auto found = paths_.find(follower);
+  if (found == paths_.end() || !relays_large_payloads(found->second, now)) {
+    return {};
+  }
+  const Group& group = groups_[found->second.group_index];
+  return group.members[group.relay_index];
+}
+
+bool RackPaths::relays_large_payloads(const Path& path, MonotonicTime now) const {
+  const bool is_in_grace_period =
+      now < path.return_time + kReturnGracePeriod && raft_.get_round_trip() < get_max_relay_delay();
+  const bool is_overloaded = direct_count_ > options_.max_direct_count;
+  return path.is_working || is_in_grace_period ||
+         (is_overloaded && now < path.usable_time + kStreamDelay);
 }
 
 void RackPaths::record_contact(HostId follower, MonotonicTime now) {
@@ -136,9 +150,7 @@ void RackPaths::confirm_path(HostId follower, MonotonicTime send_time, Monotonic
 void RackPaths::update_direct_round_trip() {
   std::vector<Duration> round_trips(groups_.size());
   std::ranges::transform(groups_, round_trips.begin(), &Group::round_trip);
-  const auto median = round_trips.begin() + (std::ssize(round_trips) - 1) / 2;
-  std::ranges::nth_element(round_trips, median);
-  direct_round_trip_ = *median;
+  direct_round_trip_ = compute_median(std::move(round_trips));
 }
 
 void RackPaths::check_relay(Group& group, MonotonicTime now) {

@@ -33,6 +33,7 @@ class RackPaths {
   // Keeps what is known of each path.
   void group_followers(const ClusterState& state, MonotonicTime now);
   PathChoice choose_path(const RaftMessage& message, MonotonicTime now);
+  HostId find_payload_relay(HostId follower, MonotonicTime now) const;
   // `follower` has answered, on any path.
   void record_contact(HostId follower, MonotonicTime now);
   // `follower` has answered, through a relay, what this host sent at send_time.
@@ -64,6 +65,7 @@ class RackPaths {
   void update_direct_round_trip();
   void check_relay(Group& group, MonotonicTime now);
   static void fail_path(Path& path, MonotonicTime now);
+  bool relays_large_payloads(const Path& path, MonotonicTime now) const;
   bool is_heard(const Path& path, MonotonicTime now) const;
   Duration get_max_relay_delay() const;
   Duration get_response_timeout() const { return direct_round_trip_ + get_max_relay_delay(); }

@@ -3,15 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/instrumentation.h"
 #include "raft/raft_codec.h"
 
 namespace qfence {
 namespace {
-
-// How long a relay waits for the rest of its rack's responses.
-constexpr Duration kMinCollectionDelay = 500us;
-constexpr Duration kCollectionDelayPerVoter = 5us;
 
 std::optional<node_pb::Envelope> decode_envelope(std::string_view bytes) {
   node_pb::Envelope envelope;
@@ -33,7 +28,7 @@ bool is_follower_request(const node_pb::Envelope& envelope) {
 
 RackRouter::RackRouter(HostId self, const RaftNode& raft, const RackRelayOptions& options,
                        Router& router)
-    : self_(self), raft_(raft), options_(options), router_(router) {}
+    : self_(self), raft_(raft), options_(options), router_(router), relay_(self, raft) {}
 
 void RackRouter::group_followers(const ClusterState& state, MonotonicTime now) {
   if (!paths_) {
@@ -91,7 +86,7 @@ void RackRouter::receive_envelope(HostId from, node_pb::Envelope envelope, Monot
   } else if (envelope.bundle_origin() != 0) {
     receive_forwarded_envelope(from, std::move(envelope), now);
   } else if (envelope.has_for_leader()) {
-    collect_item(from, std::move(*envelope.mutable_for_leader()), now);
+    relay_.collect_item(from, std::move(*envelope.mutable_for_leader()), now);
   } else if (envelope.has_fan_in()) {
     receive_collected_items(envelope.fan_in(), now);
   } else if (auto received = router_.receive_envelope(from, std::move(envelope), now)) {
@@ -103,13 +98,10 @@ void RackRouter::receive_envelope(HostId from, node_pb::Envelope envelope, Monot
 }
 
 void RackRouter::forward_bundle(HostId leader, const node_pb::Bundle& bundle, MonotonicTime now) {
-  QFENCE_PROBE("node_bundle_forwarded");
-  forwarded_count_ = bundle.items_size();
-  for (const node_pb::BundleItem& item : bundle.items()) {
-    std::string bytes = unbundle_envelope(bundle, item, leader);
-    if (const HostId follower(item.host()); follower != self_) {
-      messages_.push_back({follower, std::move(bytes), !item.is_probe()});
-    } else if (std::optional<node_pb::Envelope> envelope = decode_envelope(bytes)) {
+  for (PeerMessage& message : relay_.split_bundle(leader, bundle)) {
+    if (message.to != self_) {
+      messages_.push_back(std::move(message));
+    } else if (std::optional<node_pb::Envelope> envelope = decode_envelope(message.bytes)) {
       receive_forwarded_envelope(self_, std::move(*envelope), now);
     }
   }
@@ -139,33 +131,10 @@ void RackRouter::send_to_leader(HostId leader, HostId relay, const node_pb::Enve
   envelope.SerializeToString(item.mutable_envelope());
   item.set_is_urgent(is_follower_request(envelope));
   if (relay == self_) {
-    collect_item(self_, std::move(item), now);
+    relay_.collect_item(self_, std::move(item), now);
   } else {
     messages_.push_back({relay, wrapper.SerializeAsString()});
   }
-}
-
-void RackRouter::collect_item(HostId follower, node_pb::BundleItem item, MonotonicTime now) {
-  if (const HostId leader(item.host()); leader != collected_leader_) {
-    flush_collected_items();
-    collected_leader_ = leader;
-  }
-  node_pb::Bundle& bundle = *collected_.mutable_fan_in();
-  const auto voter_count = std::ssize(raft_.get_latest_configuration().configuration.voters);
-  const bool is_due = item.is_urgent() || bundle.items_size() + 1 >= forwarded_count_;
-  flush_time_ =
-      std::min(flush_time_,
-               is_due ? now : now + kMinCollectionDelay + voter_count * kCollectionDelayPerVoter);
-  item.set_host(follower.get_value());
-  *bundle.add_items() = std::move(item);
-}
-
-void RackRouter::flush_collected_items() {
-  if (collected_.has_fan_in() && collected_leader_ != self_) {
-    messages_.push_back({collected_leader_, collected_.SerializeAsString()});
-  }
-  collected_.Clear();
-  flush_time_ = MonotonicTime::max();
 }
 
 void RackRouter::receive_collected_items(const node_pb::Bundle& bundle, MonotonicTime now) {
@@ -190,9 +159,7 @@ void RackRouter::receive_collected_items(const node_pb::Bundle& bundle, Monotoni
 }
 
 std::vector<PeerMessage> RackRouter::take_messages(MonotonicTime now) {
-  if (now >= flush_time_) {
-    flush_collected_items();
-  }
+  std::ranges::move(relay_.take_messages(now), std::back_inserter(messages_));
   bundles_.flush_bundles(messages_);
   std::ranges::move(router_.take_messages(), std::back_inserter(messages_));
   return std::exchange(messages_, {});

@@ -6,6 +6,7 @@
 
 #include "node/bundle_writer.h"
 #include "node/rack_paths.h"
+#include "node/rack_relay.h"
 #include "node/router.h"
 
 namespace qfence {
@@ -20,6 +21,9 @@ class RackRouter {
   // Call when this host is elected, and after each change of the members while it leads.
   void group_followers(const ClusterState& state, MonotonicTime now);
   void end_leadership() { paths_.reset(); }
+  HostId find_payload_relay(HostId follower, MonotonicTime now) const {
+    return paths_ ? paths_->find_payload_relay(follower, now) : HostId();
+  }
 
   // `envelope` holds the fields besides the body.
   void send_raft_message(RaftMessage message, node_pb::Envelope envelope, MonotonicTime now);
@@ -29,7 +33,7 @@ class RackRouter {
                                                 MonotonicTime now);
 
   std::vector<PeerMessage> take_messages(MonotonicTime now);
-  MonotonicTime get_next_wakeup() const { return flush_time_; }
+  MonotonicTime get_next_wakeup() const { return relay_.get_next_wakeup(); }
 
  private:
   void receive_envelope(HostId from, node_pb::Envelope envelope, MonotonicTime now);
@@ -37,26 +41,19 @@ class RackRouter {
   void receive_forwarded_envelope(HostId relay, node_pb::Envelope envelope, MonotonicTime now);
   void send_to_leader(HostId leader, HostId relay, const node_pb::Envelope& envelope,
                       MonotonicTime now);
-  void collect_item(HostId follower, node_pb::BundleItem item, MonotonicTime now);
-  void flush_collected_items();
   void receive_collected_items(const node_pb::Bundle& bundle, MonotonicTime now);
 
   HostId self_;
   const RaftNode& raft_;
   RackRelayOptions options_;
   Router& router_;
+  RackRelay relay_;
   std::vector<PeerMessage> messages_;
   std::vector<ReceivedEnvelope> received_;
 
   // As the leader.
   std::optional<RackPaths> paths_;
   BundleWriter bundles_;
-
-  // As a relay.
-  HostId collected_leader_;
-  node_pb::Envelope collected_;
-  int forwarded_count_ = 0;  // The items of the latest bundle from a leader.
-  MonotonicTime flush_time_ = MonotonicTime::max();
 
   // As a follower: the path of the latest request, if it came through a rack relay.
   HostId relayed_leader_;
