@@ -81,3 +81,23 @@ again; they now name their version. No relative link or anchor was broken.
 | `fdatasync` in `storage`, beside `synchronize_path` | Each is one call on a descriptor that is already open. |
 | The admission thread uses `api/background_worker.h`, so it is also named `api-analysis` | The dependency points the right way, and the name affects only profiles. |
 | `node/node.cc` has 315 lines | It composes the node; the choice of a successor could become a class. |
+
+## The changes after 0.2.0
+
+A model that wrote none of them read every added line from `b608126` to `4e2adf6`. The core includes no
+I/O header, the include graph has no cycle, and the clone detector found no new pair. The longest
+changed source file has 302 lines. The documents and comments contain no diary.
+
+The review changed no code. These findings come from reading, and were open at `4e2adf6`:
+
+| Where | Finding |
+|---|---|
+| `node/request_queue.cc` | No test covers the expiry of request ids on an idle leader. |
+| `watchdog/reset_timer.cc` | No test covers the fallback after five failures to set the group's timer, or its event. |
+| docs/replication.md | It says that all voters write at once if the quorum is late. They do not if the late round postponed no write. |
+| `base/host_runtime.h` | The text of a stop's detail decides whether the I/O drain is skipped. It is a protocol constant, and must not be reworded. |
+| `raft/raft_io.h` | `find_payload_relay` is a callback from Raft into `node/`. It is deterministic, but points against the includes. |
+| `raft/round_budget.h` | `has_capacity` reads like a query, but inserts a map entry. |
+| `node/vm_agent.cc`, `node/progress_monitor.cc` | Both derive a VM's drain time. If they diverged, the leader could revoke a host that is only waiting. |
+| `lease/` | "Reserve" now means both the voters beyond a majority and the fallback collector. |
+| `lab/qfence_lab/processes.py` | `Process.shares_session` is mutable global state, so two labs in one process would share it. |
