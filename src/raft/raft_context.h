@@ -34,8 +34,10 @@ struct RaftContext {
   QuorumTally make_tally() const { return {get_voters().size(), accepts_bare_majority()}; }
 
   // Also the retransmission interval. It does not depend on the round trip: requests are pipelined.
+  // It grows with the voter count to bound the idle CPU of the leader and the relays.
   Duration get_heartbeat_interval() const {
-    return std::min(250ms + std::ssize(get_voters()) * 1ms, 750ms);
+    const auto voter_count = std::ssize(get_voters());
+    return std::min(std::max(250ms + voter_count * 1ms, voter_count * 7ms), 750ms);
   }
   Duration get_max_quorum_wait() const {
     return std::ssize(get_voters()) * options.pacing.quorum_wait_per_voter;
