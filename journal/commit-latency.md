@@ -78,6 +78,20 @@ separate their shares at that size. The first half second of the load is now the
 | d0ce979: `raft.log`, rack relays and the change to warnings | 341, 357, 335 | 509, 604, 510 |
 | 990aae0 | 139, 136, 128 | 245, 245, 239 |
 
+## Notifications and batched rounds
+
+A later trace at 1,000 hosts and 500/s had a p50 of 241 ms and a p99 of 700 ms, with two causes.
+
+- The client's host learned of the commit 41 ms late in the median, as one of 1,000 recipients of the next round. It now
+  gets a message of its own first, after 3 to 4 ms. That removed the objection to skipping racks, so voters beyond the
+  reserve get every fourth round. This saved only 10% of the node threads' CPU time, where I had expected a third.
+- For the first two seconds a quorum took over 200 ms. A late quorum made all voters write, which kept it late.
+
+Never letting all voters write removed the slow start (p50 116 ms, p99 212 ms), but failed two tests: an idle cluster's
+entry was no longer on every disk, and the loss of the prompt writers cost one more wait. So all still write after a
+pause, and after a late round in which some postponed; a late round of all is followed by a small one. That gave 122 and
+236 ms. A variant in between gave 122 and 304 ms. Each is one traced run; `baseline.md` has alternating ones.
+
 ## Warnings at the start of a burst
 
 A host skips the headroom check under load, but sees load only in committed requests. The first requests of a burst

@@ -30,3 +30,26 @@ That is why the lead time grows with the cluster instead of always being the who
 The simulator checked only that a fence follows the deadline, which an ignored delay would still satisfy. It now requires
 the margin less the clock drift. Our first limit, 440 ms, failed 8 of 3,000 seeds because we had miscalculated it: two
 clocks drift 90 ms apart in a 45 s lease.
+
+## Applying before the commit
+
+At 1,000 hosts on one machine the last VM still wrote about 1 s after the margin. A temporary trace of each host's
+indexes showed that all had stored the entries 435 ms early. Each then needed 6.8 ms of CPU time to apply them, which
+took 350 ms in the median because launches competed for the cores.
+
+The leader now announces its commit limit, and each host applies the delayed entries to a copy of its state. One traced
+run of each step, after a request load, with other work paused but not absent:
+
+| | End of the margin to the last VM, ms | Launch floor, ms |
+|---|---|---|
+| 0.2.0 | 1,593 | 211 |
+| Prepared entries | 648 | 175 |
+| And all lab processes in one session | 422 | 147 |
+| And a wakeup for the preparation, which had waited for a heartbeat | 401 | 191 |
+
+The last two rows also include cheaper events and copies (`cluster-apply-cost.md`), so they do not isolate a change.
+In the second run the leader waited 110 and 334 ms for a core while others were idle: all hosts together had the
+scheduling weight of one proxy. That gain belongs to the lab, not to the product.
+
+**Cost.** Applying to a copy takes about 10 ms instead of 7. A lab in one session also has less weight against other
+work: one of 1,000 hosts did not start within 120 s at a load average above 100.

@@ -48,3 +48,13 @@ median round trip to the relays themselves, which a delayed leader raises too.
 With relays, the node thread of an idle leader of 1,000 used 2.06% of a core on a loaded machine. 13% of that was the
 transport's timer, which scanned all peers and streams; it now visits only those with a deadline. The rest is flat:
 building and reading 1,000 small messages for each heartbeat.
+
+At 80 hosts and an 8 s lease, the leader and the relays each spent about 0.5% of a core on three heartbeats a second, and
+the busiest host 1.19% in all. The profile is flat, so the interval went from 331 to 567 ms. Requests therefore wait about
+0.5 s longer after the loss of the leader. A recovery does not, because the election still ends within the lease.
+
+## Catching up
+
+The limit of 8 MiB in each round counted every follower's copy, so 16 hosts got a chunk in each round, and 240 empty
+disks needed 12 s. Raising it would also raise a relay's memory. The leader and each relay now have a limit of their own,
+and a relayed payload counts once toward the leader's.
