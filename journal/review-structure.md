@@ -88,16 +88,19 @@ A model that wrote none of them read every added line from `b608126` to `4e2adf6
 I/O header, the include graph has no cycle, and the clone detector found no new pair. The longest
 changed source file has 302 lines. The documents and comments contain no diary.
 
-The review changed no code. These findings come from reading, and were open at `4e2adf6`:
-
-| Where | Finding |
+| Finding | Change |
 |---|---|
-| `node/request_queue.cc` | No test covers the expiry of request ids on an idle leader. |
-| `watchdog/reset_timer.cc` | No test covers the fallback after five failures to set the group's timer, or its event. |
-| docs/replication.md | It says that all voters write at once if the quorum is late. They do not if the late round postponed no write. |
-| `base/host_runtime.h` | The text of a stop's detail decides whether the I/O drain is skipped. It is a protocol constant, and must not be reworded. |
-| `raft/raft_io.h` | `find_payload_relay` is a callback from Raft into `node/`. It is deterministic, but points against the includes. |
-| `raft/round_budget.h` | `has_capacity` reads like a query, but inserts a map entry. |
-| `node/vm_agent.cc`, `node/progress_monitor.cc` | Both derive a VM's drain time. If they diverged, the leader could revoke a host that is only waiting. |
-| `lease/` | "Reserve" now means both the voters beyond a majority and the fallback collector. |
-| `lab/qfence_lab/processes.py` | `Process.shares_session` is mutable global state, so two labs in one process would share it. |
+| No test covered the expiry of request ids on an idle leader. | A new test fails without that expiry. It also checks that a duplicate is appended neither before nor after it. |
+| `VmAgent` and `ProgressMonitor` each derived a VM's drain time. Had they diverged, the leader could have revoked a host that was only waiting. The clone detector missed this. | Both call `get_io_drain_time`. |
+| docs/replication.md said that all voters write at once if the quorum is late. They do not if the late round postponed no write. | The sentence names the condition. |
+| `RoundBudget::has_capacity` inserted a map entry. | It is `const`. |
+| In `lease/`, "reserve" meant both the voters beyond a majority and the fallback collector. | The former are spare voters. |
+| The text of a stop's detail decides whether the I/O drain is skipped. | Its comment says that it must not change. |
+
+These remain:
+
+- No test covers the stand-in timer's fallback after five failures, or its event.
+- A guest that is killed on a host without storage waits for `io_drain_ms` twice: before the report, and after its commit.
+  This is safe but slow. We found it by reading, and did not run it.
+- `RaftOptions::find_payload_relay` is a callback from Raft into `node/`. It is deterministic, but points against the includes.
+- The lab's `Process.shares_session` is mutable global state, which two labs in one process would share.

@@ -161,11 +161,11 @@ std::vector<HostId> RenewalSender::select_all_to_all_recipients(lease_pb::Renewa
   return omit_surplus_voters(renewal, now);
 }
 
-// A voter need not answer every renewal, provided that those that do include
-// a majority, and a reserve, of voters that granted recently. Under loss or delay, all answer.
+// A voter need not answer every renewal, provided that a majority and kSpareVoterCount more do, all
+// of which granted recently. Under loss or delay, all answer.
 std::vector<HostId> RenewalSender::omit_surplus_voters(lease_pb::Renewal& renewal,
                                                        MonotonicTime now) {
-  constexpr std::size_t kReserveVoterCount = 5;
+  constexpr std::size_t kSpareVoterCount = 5;
   std::vector<HostId> voters = context_.all_voters;
   // The last voters are never omitted, so each host has its own order.
   std::ranges::rotate(voters, std::ranges::upper_bound(voters, context_.options.self));
@@ -176,7 +176,7 @@ std::vector<HostId> RenewalSender::omit_surplus_voters(lease_pb::Renewal& renewa
   const std::uint64_t omitted_parity = ++broadcast_count_ % 2;
   const auto try_omit_voter = [&](HostId voter) {
     const bool is_omitted =
-        granting_count > context_.view->committed.get_majority() + kReserveVoterCount &&
+        granting_count > context_.view->committed.get_majority() + kSpareVoterCount &&
         voter.get_value() % 2 == omitted_parity && has_granted(voter) &&
         voter != context_.options.self;
     granting_count -= is_omitted ? 1 : 0;

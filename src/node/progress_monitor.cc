@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/instrumentation.h"
-#include "cluster/vm_lifecycle.h"
 #include "lease/timers.h"
 #include "node/vm_agent.h"
 
@@ -134,8 +133,7 @@ void ProgressMonitor::find_unresponsive_hosts(const ClusterState& state) {
     const auto& [host, vm_id, epoch, goal] = key;
     const Vm& vm = *state.find_vm(vm_id);
     const bool is_stop = goal == InstanceGoal::kStop;
-    const Duration drain_time =
-        from_milliseconds(needs_io_drain(*vm.spec) ? state.get_settings().io_drain_ms() : 0);
+    const Duration drain_time = get_io_drain_time(state, vm);
     // A host that applies the log is working on the operation, and gets the operation's own time.
     const Duration operation_time =
         drain_time + (is_stop ? from_milliseconds(vm.spec->shutdown_timeout_ms()) : kLaunchTimeout);

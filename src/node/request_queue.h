@@ -36,6 +36,7 @@ class RequestQueue {
   void handle_admission_verdict(Status verdict);
   // A queued request removes this host, which only another leader can do.
   bool needs_other_leader() const { return needs_other_leader_; }
+  std::size_t count_seen_requests() const { return seen_requests_.size(); }
 
  private:
   using RequestKey = std::pair<std::uint64_t, std::uint64_t>;  // Origin boot and request id.

@@ -41,8 +41,7 @@ Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& 
   const bool has_outstanding_io = report.epoch == vm.epoch &&
                                   report.stop_cause != StopCause::kStartFailed &&
                                   report.detail != kCleanShutdownDetail;
-  return kFenceMargin +
-         from_milliseconds(has_outstanding_io ? state.get_settings().io_drain_ms() : 0);
+  return kFenceMargin + (has_outstanding_io ? get_io_drain_time(state, vm) : 0s);
 }
 
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
@@ -63,6 +62,10 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
 }
 
 }  // namespace
+
+Duration get_io_drain_time(const ClusterState& state, const Vm& vm) {
+  return from_milliseconds(needs_io_drain(*vm.spec) ? state.get_settings().io_drain_ms() : 0);
+}
 
 VmAgent::Instance* VmAgent::find_or_add_instance(VmId vm, Epoch epoch) {
   Instance& instance = instances_[vm];

@@ -14,6 +14,9 @@ inline constexpr std::size_t kMaxConcurrentLaunches = 8;
 // A launch that has not opened its disk within this time is killed and counts as a failed start.
 inline constexpr Duration kLaunchTimeout = 30s;
 
+// The longest wait, beyond the fence margin, between the exit of `vm` and the report of its stop.
+Duration get_io_drain_time(const ClusterState& state, const Vm& vm);
+
 struct AgentOutput {
   std::vector<InstanceCommand> instance_commands;
   // All that the committed state does not reflect yet, or none while all of them can be delayed.

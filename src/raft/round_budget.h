@@ -11,8 +11,10 @@ namespace qfence {
 // and each relay have a budget of their own. An unset `relay` stands for the direct path.
 class RoundBudget {
  public:
-  bool has_capacity(HostId relay, std::size_t max_sender_bytes) {
-    return leader_bytes_ < max_sender_bytes && relays_[relay].sent_bytes < max_sender_bytes;
+  bool has_capacity(HostId relay, std::size_t max_sender_bytes) const {
+    const auto usage = relays_.find(relay);
+    return leader_bytes_ < max_sender_bytes &&
+           (usage == relays_.end() || usage->second.sent_bytes < max_sender_bytes);
   }
 
   void add_payload(HostId relay, const PayloadPointer& payload) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "node/request_queue.h"
+
 namespace qfence {
 namespace {
 
@@ -63,6 +65,28 @@ TEST_F(LeaderLogTest, NextLeaderWaitsForTheDelayOfAnUncommittedEntry) {
   next_log.release_commits(1400);
   run_raft();
   EXPECT_EQ(raft.get_commit_index(), index);
+}
+
+TEST_F(LeaderLogTest, IdleLeaderKeepsARequestIdOnlyUntilItsExpiry) {
+  LeaderLog log(raft, {});
+  RequestQueue queue(HostId(1), raft);
+  node_pb::Proposal proposal;
+  proposal.set_expiry_cluster_time_ms(9000);
+  proposal.mutable_entry()->set_request_id(1);
+  proposal.mutable_entry()->add_commands()->mutable_relocate_vm()->set_vm("db");
+  const LogIndex request_index = raft.get_last_index().get_next();
+  queue.add_request(HostId(1), proposal, times.cluster_time_ms);
+  queue.append_requests(log, {}, times);
+
+  for (const auto& [cluster_time_ms, expected_count] : {std::pair{9000, 1U}, {9001, 0U}}) {
+    times.cluster_time_ms = cluster_time_ms;
+    queue.append_requests(log, {}, times);
+    EXPECT_EQ(queue.count_seen_requests(), expected_count);
+
+    queue.add_request(HostId(1), proposal, cluster_time_ms);
+    queue.append_requests(log, {}, times);
+    EXPECT_EQ(raft.get_last_index(), request_index) << "cluster_time_ms=" << cluster_time_ms;
+  }
 }
 
 TEST(LeaderTimesTest, RoundsALocalTimeUp) {
