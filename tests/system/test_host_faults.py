@@ -5,6 +5,8 @@ import subprocess
 
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_event, make_small_fleet
+from qfence_lab.host import HOST_NICE_INCREMENT
+from qfence_lab.live import wait_until
 
 
 def test_stand_in_watchdog_preempts_its_vms_if_permitted(start_lab):
@@ -13,6 +15,22 @@ def test_stand_in_watchdog_preempts_its_vms_if_permitted(start_lab):
     watchdog = start_lab(make_small_fleet()).hosts["r1-h1"].watchdog
     assert os.sched_getscheduler(watchdog.pid) == expected_policy
     assert {os.sched_getscheduler(pid) for pid in watchdog.list_children()} == {os.SCHED_OTHER}
+
+
+def test_oversubscribed_lab_lowers_daemon_priority_and_resets_only_the_frozen_host(
+        start_lab, monkeypatch):
+    monkeypatch.setattr("qfence_lab.startup.is_oversubscribed", lambda voter_count: True)
+    lab = start_lab(make_small_fleet())
+    host = lab.hosts["r1-h1"]
+    pids = [host.daemon.pid, *host.watchdog.list_children()]
+    expected_nice = min(os.nice(0) + HOST_NICE_INCREMENT, 19)
+    assert {os.getsid(pid) for pid in pids} == {os.getsid(0)}
+    assert os.getpriority(os.PRIO_PROCESS, host.daemon.pid) == expected_nice
+
+    lab.inject("pause", hosts=["r1-h1"], target="watchdog")
+    wait_until(lambda: all(vm["state"] == "running" and vm["host"] != "r1-h1"
+                           for vm in lab.get_vms().values()))
+    assert lab.stop().get_fenced_hosts() == {"r1-h1"}
 
 
 def test_frozen_watchdog_is_tolerated_within_lease_and_stops_renewals(run_lab):
