@@ -33,14 +33,16 @@ Duration get_report_delay(const ClusterState& state, const InstanceReport& repor
 // QEMU's exit recalls no write that is in the network, and only epochs would stop one. A guest that
 // was killed or crashed can have as much I/O outstanding as one on a fenced host, so it waits as
 // long. A migration's source has flushed its writes, and its paused target has issued none.
-Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& report) {
+Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& report,
+                               bool has_launch_timed_out) {
   const Vm& vm = *state.find_vm(report.vm);
   if (report.stop_cause == StopCause::kMigrated || !needs_io_drain(*vm.spec)) {
     return 0s;
   }
-  const bool has_outstanding_io = report.epoch == vm.epoch &&
-                                  report.stop_cause != StopCause::kStartFailed &&
-                                  report.detail != kCleanShutdownDetail;
+  const bool has_outstanding_io =
+      report.epoch == vm.epoch &&
+      (report.stop_cause != StopCause::kStartFailed || has_launch_timed_out) &&
+      report.detail != kCleanShutdownDetail;
   return kFenceMargin + (has_outstanding_io ? get_io_drain_time(state, vm) : 0s);
 }
 
@@ -101,8 +103,9 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
     }
     if (instance->report && state.is_report_needed(host.id, *instance->report)) {
       if (instance->report->phase == InstancePhase::kStopped) {
-        instance->stop_report_time = std::min(
-            instance->stop_report_time, now + get_stop_report_delay(state, *instance->report));
+        const Duration delay =
+            get_stop_report_delay(state, *instance->report, instance->has_launch_timed_out);
+        instance->stop_report_time = std::min(instance->stop_report_time, now + delay);
         if (now < instance->stop_report_time) {
           output.next_wakeup = std::min(output.next_wakeup, instance->stop_report_time);
           continue;

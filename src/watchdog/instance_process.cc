@@ -157,6 +157,7 @@ std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line
     is_creating_guest_ = false;
     const Status status = attach_process(std::atoi(argument.c_str()), guest_, guest_kill_pipe_);
     if (status) {
+      stop_cause_ = StopCause::kCrashed;  // The guest may run before the child reports that.
       send_signal(last_signal_);
       send_line("attached");
     } else {

@@ -83,6 +83,22 @@ TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItShutDownOrNeverRan) {
   EXPECT_EQ(measure_report_delay(StopCause::kStartFailed, "no such disk"), 500ms);
 }
 
+TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsAfterLaunchTimeout) {
+  execute(
+      "apply_vms { vms { name: 'guest' initial_hosts: 'r2-h1' memory_mib: 512 vcpus: 1 "
+      "libvirt_xml: '<domain/>' } }");
+  run_planner();
+  ASSERT_THAT(list_launches(), ElementsAre("guest"));
+  now += 10min;
+  reconcile_instances();
+  report_phase("guest", InstancePhase::kStopped);
+  reconcile_instances();
+  now += 10s;
+  EXPECT_THAT(reconcile_instances().reports, IsEmpty());
+  now += 500ms;
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
 TEST_F(VmAgentTest, ReportsAFailedLaunchAtOnce) {
   start_recovery();
   report_phase("10", InstancePhase::kStopped);
