@@ -24,11 +24,16 @@ constexpr int kMaxPacedBytes = 16'000;
 constexpr int kUnpacedSegmentCount = 9;
 // The delay is relative, so a stall during the setup postpones the signal.
 constexpr Duration kMaxSetupTime = 20ms;
+// TCP_RTO_MAX_MS of Linux 6.15. A window probe ignores pacing, and is sent after that time at most.
+// The value overrides net.ipv4.tcp_rto_max_ms, and is the fixed limit of older kernels.
+constexpr int kMaxRtoOption = 44;
+constexpr int kMaxRtoMs = 120'000;
 
 Result<FileDescriptor> open_self_connection() {
   FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   enable_reset_on_close(socket.get());
   set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket.get(), IPPROTO_TCP, kMaxRtoOption, kMaxRtoMs);
   SocketAddress address = *parse_ip_address(kLoopbackAddress);
   if (::bind(socket.get(), &address.generic, address.get_length()) == 0) {
     address = get_local_address(socket.get());
@@ -63,7 +68,10 @@ bool schedule_input(int socket, Duration delay) {
   set_socket_option(socket, IPPROTO_TCP, TCP_QUICKACK, 1);
   int unacknowledged_bytes = 0;
   ::ioctl(socket, SIOCOUTQ, &unacknowledged_bytes);
-  return unacknowledged_bytes == 1;
+  // A byte that TCP has already passed to a queueing discipline could arrive at any time.
+  int unsent_bytes = 0;
+  ::ioctl(socket, SIOCOUTQNSD, &unsent_bytes);
+  return unacknowledged_bytes == 1 && unsent_bytes == 1;
 }
 
 Result<FileDescriptor> open_timer_socket(Duration expiry) {

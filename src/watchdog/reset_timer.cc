@@ -42,7 +42,7 @@ class StandInTimer : public ResetTimer {
     // Setting group_timer_ takes a new connection, so it may stay slightly early.
     const Duration tolerance = std::min<Duration>(remaining / 32, 250ms);
     if (expiry < group_expiry_ || expiry > group_expiry_ + tolerance) {
-      set_group_expiry(expiry);
+      set_group_expiry(expiry, remaining);
     }
   }
 
@@ -51,9 +51,9 @@ class StandInTimer : public ResetTimer {
   void stop_timer() override { set_reset_time(std::nullopt); }
 
  private:
-  // A failure is retried at the next update. If it persists, the previous expiry is cancelled,
-  // because it would reset a healthy host.
-  void set_group_expiry(Duration expiry) {
+  // A failure is retried at the next update. The previous expiry would reset a healthy host, so it
+  // is cancelled if the failure persists, or if it is early by half of the `remaining` time.
+  void set_group_expiry(Duration expiry, Duration remaining) {
     constexpr int kMaxFailureCount = 5;
     if (expiry == 0s) {
       group_timer_.cancel_expiry();
@@ -61,6 +61,8 @@ class StandInTimer : public ResetTimer {
       if (++failure_count_ == kMaxFailureCount) {
         group_timer_.cancel_expiry();
         report_warning_(status.error().message);
+      } else if (expiry - group_expiry_ > remaining / 2) {
+        group_timer_.cancel_expiry();
       }
       return;
     }
