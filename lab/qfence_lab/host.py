@@ -9,6 +9,7 @@ from pathlib import Path
 
 from .addresses import API_PORT
 from .hypervisor import Hypervisor
+from .pending_leases import restore_pending_leases
 from .processes import Process, get_program_path, send_signal, wait_for_state
 from .scenario import HostSpec
 from .usage import UsageMeter
@@ -67,9 +68,7 @@ class Host:
         """Starts whatever is down."""
         if not self.get_processes("watchdog"):
             await self._hypervisor.start_host(self)
-            self.watchdog = self._start_program("qfence-watchdog", [
-                *self._hypervisor.get_watchdog_arguments(),
-                *list_watchdog_arguments(self.directory)])
+            self.watchdog = self._start_watchdog()
         if not self.get_processes("daemon"):
             self.daemon = self._start_program("qfenced", ["--config", self.config_path])
 
@@ -129,9 +128,19 @@ class Host:
         for pid in self._hypervisor.list_detached_pids(self) if target == "host" else []:
             send_signal(pid, signal_number)
 
-    def _start_program(self, name: str, arguments: Sequence[object]) -> Process:
+    def _start_watchdog(self) -> Process:
+        pending_log = os.memfd_create("pending-leases")
+        process = self._start_program("qfence-watchdog", [
+            *self._hypervisor.get_watchdog_arguments(), *list_watchdog_arguments(self.directory),
+            "--pending-lease-log", "/proc/self/fd/1"], channel=pending_log)
+        process.exit_status.add_done_callback(
+            lambda _: restore_pending_leases(pending_log, self.lease_log_path))
+        return process
+
+    def _start_program(self, name: str, arguments: Sequence[object],
+                       channel: int | None = None) -> Process:
         process = Process([get_program_path(name), *arguments], self.directory / f"{name}.log",
-                          self.environment)
+                          self.environment, channel)
         if Process.shares_session:  # The network and the block service get their CPU first.
             os.setpriority(os.PRIO_PGRP, process.pid, os.nice(0) + HOST_NICE_INCREMENT)
         process.exit_status.add_done_callback(

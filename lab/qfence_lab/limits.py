@@ -60,7 +60,7 @@ def _list_demands(scenario: Scenario, directory: Path) -> Iterator[tuple[str, st
 
     # The busiest process is the lab, a proxy or a shard of the block service.
     descriptor_count = 64 + max(
-        3 * host_count, 16 * host_count * scenario.link_count / count_link_proxies(host_count),
+        4 * host_count, 16 * host_count * scenario.link_count / count_link_proxies(host_count),
         2.2 * vm_count / scenario.shard_count)
     yield ("RLIMIT_NOFILE (ulimit -Hn)", "open files", _get_hard_limit(resource.RLIMIT_NOFILE),
            descriptor_count)

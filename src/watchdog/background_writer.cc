@@ -4,17 +4,18 @@
 
 namespace qfence {
 
-void BackgroundWriter::submit_write(std::function<Status()> write, Duration timeout) {
+bool BackgroundWriter::submit_write(std::function<Status()> write, Duration timeout) {
   constexpr std::size_t kMaxQueuedWrites = 10'000;
   std::unique_lock lock(mutex_);
   if (writes_.size() >= kMaxQueuedWrites) {
-    return;
+    return false;
   }
   writes_.push_back(std::move(write));
   changed_.notify_all();
   if (timeout > 0s && !is_stalled_) {
     is_stalled_ = !changed_.wait_for(lock, timeout, [this] { return writes_.empty(); });
   }
+  return writes_.empty();
 }
 
 void BackgroundWriter::run_writes(const std::stop_token& stop_token) {

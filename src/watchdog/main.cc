@@ -24,6 +24,9 @@ void define_options(CLI::App& app, WatchdogOptions& options) {
   app.add_option("--state-directory", options.state_directory, "Holds the last fence reason");
   app.add_option("--host", options.host, "The host name in log rows");
   app.add_option("--lease-log", options.lease_log, "Append each lease deadline to this file");
+  app.add_option("--pending-lease-log", options.pending_lease_log,
+                 "Copy each row that is still queued for --lease-log to this file on tmpfs")
+      ->needs("--lease-log");
   app.add_option("--event-log", options.event_log, "Append events here, not to standard error");
   app.add_flag("--lab-guests", options.allows_lab_guests,
                "Permit QEMU guests with --stand-in; unsafe outside the lab");

@@ -13,6 +13,7 @@ struct WatchdogOptions {
   std::filesystem::path runtime_directory = "/run/qfence-watchdog";
   std::filesystem::path state_directory = "/var/lib/qfence-watchdog";
   std::filesystem::path lease_log;
+  std::filesystem::path pending_lease_log;
   std::filesystem::path event_log;
   bool allows_lab_guests = false;
 };

@@ -1,6 +1,8 @@
 #include "watchdog/recorder.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 
 #include <nlohmann/json.hpp>
 #include <tuple>
@@ -26,6 +28,16 @@ Status open_log(const std::filesystem::path& path, FileDescriptor& log) {
   return {};
 }
 
+Status open_memory_log(const std::filesystem::path& path, FileDescriptor& log) {
+  QFENCE_RETURN_IF_ERROR(open_log(path, log));
+  struct statfs file_system{};
+  if (::fstatfs(log.get(), &file_system) == 0 && file_system.f_type != TMPFS_MAGIC) {
+    return make_error(ErrorCode::kInvalidArgument, "--pending-lease-log {} is not on tmpfs",
+                      path.string());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<WatchdogRecorder>> WatchdogRecorder::create(const WatchdogOptions& options) {
@@ -34,6 +46,7 @@ Result<std::unique_ptr<WatchdogRecorder>> WatchdogRecorder::create(const Watchdo
   recorder->host_ = options.host;
   recorder->fence_reason_path_ = options.state_directory / "fence-reason";
   QFENCE_RETURN_IF_ERROR(open_log(options.lease_log, recorder->lease_log_));
+  QFENCE_RETURN_IF_ERROR(open_memory_log(options.pending_lease_log, recorder->pending_lease_log_));
   QFENCE_RETURN_IF_ERROR(open_log(options.event_log, recorder->event_log_));
   recorder->log_writer_.submit_write([] {
     std::ignore = set_real_time_priority();
@@ -60,8 +73,11 @@ void WatchdogRecorder::record_extension(const LeaseExtension& extension) {
   } while (read_clock(CLOCK_MONOTONIC) - time > 100us);
   const std::string row = fmt::format("{},{},{},{}\n", time.count(), host_, extension.incarnation,
                                       (time + remaining).count());
-  log_writer_.submit_write([this, row] { return write_all(lease_log_.get(), row); },
-                           kLeaseRowTimeout);
+  const bool is_written = log_writer_.submit_write(
+      [this, row] { return write_all(lease_log_.get(), row); }, kLeaseRowTimeout);
+  if (!is_written && pending_lease_log_.is_open()) {
+    std::ignore = write_all(pending_lease_log_.get(), row);
+  }
 }
 
 void WatchdogRecorder::record_status(const WatchdogStatus& status, bool is_shutting_down) {

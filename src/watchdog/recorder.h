@@ -17,7 +17,8 @@ class WatchdogRecorder {
 
   // The reason that the previous run left. Blocks on the disk.
   std::string read_fence_reason() const;
-  // Waits briefly for the row, so that it survives a SIGKILL after the deadline took effect.
+  // Waits briefly for the row, and otherwise copies it to the pending lease log, so that it
+  // survives a SIGKILL after the deadline took effect.
   void record_extension(const LeaseExtension& extension);
   void record_status(const WatchdogStatus& status, bool is_shutting_down);
   // Writes at most one row for each status.
@@ -32,6 +33,7 @@ class WatchdogRecorder {
   std::string host_;
   std::filesystem::path fence_reason_path_;
   FileDescriptor lease_log_;
+  FileDescriptor pending_lease_log_;  // In memory, so the caller's thread can write it.
   FileDescriptor event_log_;
   WatchdogStatus status_;
   bool has_recorded_reset_ = false;

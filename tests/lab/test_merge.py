@@ -1,6 +1,8 @@
 import json
+import os
 
 from qfence_lab.merge import merge_logs
+from qfence_lab.pending_leases import restore_pending_leases
 
 
 def write_host_file(directory, host, name, content):
@@ -29,3 +31,10 @@ def test_merges_leases_in_numeric_time_order_and_drops_a_truncated_row(tmp_path)
     merge_logs(tmp_path)
     assert (tmp_path / "leases.csv").read_text().splitlines()[1:] == [
         "9,a,1,50", "10,b,1,60", "100,a,1,150"]
+
+
+def test_restores_each_pending_lease_row_once(tmp_path):
+    (tmp_path / "leases.csv").write_text("1,a,1,50\n2,a,1,60\n3,a,")
+    (tmp_path / "pending").write_text("2,a,1,60\n3,a,1,70\n4,a,1,80\n5,a")
+    restore_pending_leases(os.open(tmp_path / "pending", os.O_RDONLY), tmp_path / "leases.csv")
+    assert (tmp_path / "leases.csv").read_text() == "1,a,1,50\n2,a,1,60\n3,a,1,70\n4,a,1,80\n"

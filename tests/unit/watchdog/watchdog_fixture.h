@@ -104,8 +104,8 @@ class WatchdogFixture : public testing::Test {
   }
 
   // Starts both programs and requests VM 1. Returns the deadline.
-  MonotonicTime start_host(Duration lease) {
-    start_watchdog();
+  MonotonicTime start_host(Duration lease, const std::string& extra_option = "--lab-guests") {
+    start_watchdog(extra_option);
     start_daemon();
     EXPECT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
     policy.join_token = status.join_token;

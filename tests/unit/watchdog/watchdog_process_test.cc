@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include "system/sockets.h"
@@ -98,16 +99,33 @@ TEST_F(WatchdogProcessTest, SecondWatchdogRefusesToStartAndKillsNothing) {
   EXPECT_FALSE(vm.has_exited());
 }
 
+// A write to `path` blocks while the returned descriptor is open.
+FileDescriptor create_full_fifo(const std::filesystem::path& path) {
+  EXPECT_EQ(::mkfifo(path.c_str(), 0600), 0);
+  FileDescriptor fifo(::open(path.c_str(), O_RDWR | O_NONBLOCK));
+  EXPECT_FALSE(write_all(fifo.get(), std::string(1 << 22, 'x')));
+  return fifo;
+}
+
 TEST_F(WatchdogProcessTest, BlockedLogDelaysNeitherRenewalNorKill) {
-  ASSERT_EQ(::mkfifo((directory / "leases").c_str(), 0600), 0);
-  const FileDescriptor log(::open((directory / "leases").c_str(), O_RDWR | O_NONBLOCK));
-  ASSERT_FALSE(write_all(log.get(), std::string(1 << 22, 'x')));
+  const FileDescriptor log = create_full_fifo(directory / "leases");
   start_host(2s);
   const Process vm = find_process();
   const MonotonicTime deadline = extend_lease(4s);
   EXPECT_FALSE(vm.wait_for_exit(2s));
   EXPECT_TRUE(vm.wait_for_exit(deadline - read_monotonic_time()));
   EXPECT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
+}
+
+TEST_F(WatchdogProcessTest, RowQueuedForBlockedLogSurvivesSigkill) {
+  const FileDescriptor log = create_full_fifo(directory / "leases");
+  const FileDescriptor pending_log(::memfd_create("pending-leases", MFD_CLOEXEC));
+  const std::string path = fmt::format("/proc/{}/fd/{}", ::getpid(), pending_log.get());
+  start_host(60s, "--pending-lease-log=" + path);
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kRunning));
+  watchdog->get_process().send_signal(SIGKILL);
+  ASSERT_TRUE(watchdog->get_process().wait_for_exit(kTimeout));
+  EXPECT_THAT(read_file(path, 1024).value(), testing::MatchesRegex("[0-9]+,[^,]*,1,[0-9]+\n"));
 }
 
 TEST_F(WatchdogProcessTest, LogThreadHasPriorityOfMainThread) {
@@ -194,6 +212,14 @@ TEST_F(WatchdogGuestTest, StopIsReportedOnlyAfterExitOfHelper) {
   find_process().send_signal(SIGKILL);
   ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
   EXPECT_TRUE(helper.has_exited());
+}
+
+// Only a crash waits for the I/O drain time.
+TEST_F(WatchdogGuestTest, AttachedGuestMayHaveRunSoItsFailureIsACrash) {
+  write_guest_driver("sleep 30 3>&- & echo attach $!; dd count=1 of=/dev/null; exit 1");
+  start_host(60s);
+  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
+  EXPECT_EQ(reports[1].stop_cause, StopCause::kCrashed);
 }
 
 TEST_F(WatchdogGuestTest, ReportsCleanShutdown) {
