@@ -81,8 +81,12 @@ class LoadWorker:
     async def _poll(self, address: str, path: str, fields: Table) -> None:
         invoke_ns = time.monotonic_ns()
         exchange = await self._client.send_request(address, Exchange("GET", path))
-        append_row(self._poll_log, {"invoke_ns": invoke_ns, "complete_ns": time.monotonic_ns(),
-                                    **fields, "path": path, "status": exchange.status})
+        row = {"invoke_ns": invoke_ns, "complete_ns": time.monotonic_ns(), **fields, "path": path,
+               "status": exchange.status}
+        if exchange.is_ok and path.startswith("/v1/vms/"):
+            body = exchange.parse_body()
+            row |= {key: body[key] for key in ("revision", "stale", "vm")}
+        append_row(self._poll_log, row)
 
 
 if __name__ == "__main__":

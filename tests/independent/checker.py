@@ -4,7 +4,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from . import (admission, capacity, conditions, elections, fencing, file_format, operator_requests,
-               recovery)
+               reads, recovery)
 from .evidence import MILLISECOND_NS, Evidence
 from .timeline import Timeline
 
@@ -26,6 +26,7 @@ CHECKS = {
     "liveness": (recovery.check_fence_delay, recovery.check_undisturbed_fences,
                  recovery.check_destinations, recovery.check_final_states,
                  recovery.check_final_hosts, operator_requests.check_majority_requests),
+    "reads": (reads.check_read_order, reads.check_read_contents, reads.check_reads_after_margin),
     "elections": (elections.check_election_causes,),
     "admission": (admission.check_rack_headroom,),
 }

@@ -7,7 +7,8 @@ from .evidence import SECOND_NS
 
 NETWORK_ACTIONS = ("partition", "blackout", "degrade", "saturate")
 FAULT_ACTIONS = (*NETWORK_ACTIONS, "crash", "pause", "kill_vm")
-MODELED_ACTIONS = (*FAULT_ACTIONS, "restart", "heal", "request", "load", "set", "disk_fault", "end")
+MODELED_ACTIONS = (*FAULT_ACTIONS, "restart", "heal", "request", "load", "poll", "set",
+                   "disk_fault", "end")
 MODELED_SETTINGS = {"admission_control", "renewal_mode"}
 COMMON_KEYS = {"event_index", "at_s", "action", "via", "begin_ns", "applied_ns"}
 MAX_FSYNC_DELAY_MS = 500  # A disk_fault up to this delay excuses nothing.

@@ -9,6 +9,11 @@ def make_load(for_s, **arguments):
     return make_event(0, "load", for_s=for_s, **{"rate_per_s": 20, "zipf": 1.1} | arguments)
 
 
+def make_reads(for_s, vms, **arguments):
+    return [make_event(0, "poll", path=f"/v1/vms/{vm}", for_s=for_s,
+                       **{"client_count": 2, "interval_ms": 100} | arguments) for vm in vms]
+
+
 def make_request(at_s, op, vm, via, **arguments):
     return make_event(at_s, "request", op=op, vm=vm, via=via, **arguments)
 
@@ -16,7 +21,7 @@ def make_request(at_s, op, vm, via, **arguments):
 def make_scenario(*events, fleet=None, settle_s=18):
     """The default fleet is eight hosts in four racks, and a witness."""
     last_s = max(event["at_s"] + event.get("for_s", 0) for event in events
-                 if event["action"] != "load")
+                 if event["action"] not in ("load", "poll"))
     return (fleet or make_small_fleet(4, 2, 40, witness=True)) | {
         "events": list(events), "duration_s": last_s + settle_s}
 
@@ -35,6 +40,13 @@ def make_process_scenarios():
             *(make_event(1 + offset_s, "restart", hosts=[f"r1-h{index + 1}"])
               for index, offset_s in enumerate((0, 3, 6.7, 7.3, 8, 8.5))),
             fleet=make_small_fleet(3, 6, 90))
+    # From the longest tolerated blackout to beyond the deadline.
+    for name, lease_s, pauses_s in (("", 8, (6, 6.5, 6.7, 6.9, 7.2, 9)),
+                                    ("default-lease-", 45, (36, 37, 38, 39, 40, 47))):
+        yield f"{name}offsets-pause-watchdog", make_scenario(make_load(2 * lease_s), *(
+            make_event(1 + 0.37 * index, "pause", hosts=[f"r1-h{index + 1}"], target="watchdog",
+                       for_s=for_s) for index, for_s in enumerate(pauses_s)),
+            fleet=make_small_fleet(3, 6, 90, lease_ms=1000 * lease_s), settle_s=lease_s + 10)
     yield "crash-watchdog-of-paused-daemon", make_scenario(
         make_event(1, "pause", hosts=["r1"], target="daemon", for_s=12),
         make_event(1, "crash", hosts=["r1"], target="watchdog"))

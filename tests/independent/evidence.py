@@ -87,8 +87,10 @@ class Evidence:
         # The cluster cannot act on a request while it waits for a connection in the client.
         self.requests = [row | {"invoke_ns": row.get("dispatch_ns") or row["invoke_ns"]}
                          for row in read_json_lines(directory / "requests.jsonl")]
-        operations_path = directory / "operations.jsonl"
-        self.operations = read_json_lines(operations_path) if operations_path.exists() else []
+        self.operations, polls = (read_json_lines(path) if path.exists() else [] for path in (
+            directory / "operations.jsonl", directory / "polls.jsonl"))
+        self.reads = sorted((row for row in polls if row.get("stale") is False),
+                            key=lambda row: row["invoke_ns"])
         self.acknowledged = sorted((row for row in self.requests if row["result"] == "ok"),
                                    key=lambda row: row["revision"])
         self.instances = read_instances(directory / "writes.csv")
@@ -107,6 +109,7 @@ class Evidence:
         self.events_by_host = group_rows(self.host_events, lambda row: row["host"])
         self.placements_by_vm = group_rows(self.placements, lambda row: row.vm)
         self.requests_by_vm = group_rows(self.requests, lambda row: row["vm"])
+        self.reads_by_vm = group_rows(self.reads, lambda row: row["vm"]["name"])
         self.deadlines_ns = {(row.host, row.incarnation): row.deadline_ns for row in self.leases}
 
     def find_lease(self, host, time_ns):

@@ -52,6 +52,8 @@ def list_enabled_observations(evidence, vm):
     for request in evidence.requests_by_vm[vm]:
         if request["op"] == "relocate" and request["result"] == "ok":
             yield request["revision"], request["complete_ns"], True, "an acknowledged relocate"
+    for read in evidence.reads_by_vm[vm]:
+        yield read["revision"], read["complete_ns"], read["vm"]["enabled"], "a read"
     if vm in evidence.final_vms:
         yield (evidence.final["revision"], evidence.end_ns, evidence.final_vms[vm]["enabled"],
                "final.json")

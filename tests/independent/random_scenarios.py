@@ -4,6 +4,8 @@ import random
 
 from qfence_lab.fleet import make_event, make_fleet
 
+from .directed_scenarios import make_reads
+
 RACKS = ("r1", "r2", "r3", "r4")
 ACTION_WEIGHTS = {"crash": 6, "pause": 4, "partition": 5, "blackout": 2, "degrade": 1,
                   "saturate": 1, "kill_vm": 1}
@@ -101,7 +103,8 @@ def make_random_scenario(profile, seed, fault_count=130, fault_period_s=110, rat
     generator = FaultGenerator(document, profile, seed)
     heal_s = fault_period_s + 1.6 * lease_s + 2
     events = [make_event(0, "load", rate_per_s=rate_per_s, zipf=1.1, for_s=heal_s + 5,
-                         mix={"enable": 2, "disable": 1, "relocate": 2})]
+                         mix={"enable": 2, "disable": 1, "relocate": 2}),
+              *make_reads(heal_s + 5, ["db-1", "app-1", "dev-1"])]
     for index in range(fault_count):
         events += draw_events(generator, 1 + index * fault_period_s / fault_count)
     events += [make_event(heal_s, "heal"), make_event(heal_s, "restart", hosts=["all"])]

@@ -2,11 +2,12 @@
 
 from qfence_lab.fleet import make_event, make_small_fleet
 
-from .directed_scenarios import make_load, make_request, make_scenario
+from .directed_scenarios import TARGETS, make_load, make_reads, make_request, make_scenario
 
 RACKS = ["r1", "r2", "r3", "r4"]
 HOSTS_PER_RACK = 8  # With the witness, 33 voters: rack relays need 32.
 HEAVY_RATE_PER_S = 1500  # Rounds follow each other closely, so some voters combine their writes.
+CANDIDATE_INDEXES = (2, 7, 15, 20, 23, 28)  # The collector candidates among those 33 voters.
 SHORT_FAULTS = {"crash": ("crash", {"target": "daemon"}), "pause": ("pause", {"target": "daemon"}),
                 "cut": ("blackout", {}), "mute": ("partition", {"one_way": True})}
 
@@ -46,20 +47,33 @@ def make_relay_scenarios():
         make_event(13, "crash", hosts=list_relays()[-1:]), fleet=make_relay_fleet())
 
 
-def make_margin_scenarios():
+def make_margin_faults(kind, hosts):
     """Eight hosts fail in turn. A second fault falls at another offset into each fence margin."""
+    for index in range(8):
+        at_s = 1 + 5.06 * index
+        yield make_event(at_s, "blackout", for_s=12,
+                         hosts=[f"{RACKS[index % 4]}-h{index // 4 + 1}"])
+        yield from make_short_fault(at_s + 7.9 + 0.06 * index, kind, hosts, (0.6, 2)[index % 2])
+
+
+def make_margin_scenarios():
     for victim, hosts in (("leader", ["leader"]), ("relays", list_relays())):
         for kind in SHORT_FAULTS:
             # The delay lengthens the time for which Fenced is appended but not committed.
-            events = [make_load(50, rate_per_s=50),
-                      make_event(0, "degrade", hosts=["all"], delay_ms=50, for_s=50)]
-            for index in range(8):
-                at_s = 1 + 5.06 * index
-                events += [make_event(at_s, "blackout", for_s=12,
-                                      hosts=[f"{RACKS[index % 4]}-h{index // 4 + 1}"]),
-                           *make_short_fault(at_s + 7.9 + 0.06 * index, kind, hosts,
-                                             for_s=(0.6, 2)[index % 2])]
-            yield f"margin-{kind}-{victim}", make_scenario(*events, fleet=make_relay_fleet())
+            yield f"margin-{kind}-{victim}", make_scenario(
+                make_load(50, rate_per_s=50), *make_reads(50, ["vm-1", "vm-2"]),
+                make_event(0, "degrade", hosts=["all"], delay_ms=50, for_s=50),
+                *make_margin_faults(kind, hosts), fleet=make_relay_fleet())
+
+
+def make_batched_scenarios():
+    """Under heavy load the voters with the highest ids receive rounds in batches. They are read."""
+    for kind in SHORT_FAULTS:
+        yield f"batched-{kind}-leader", make_scenario(
+            make_load(50, rate_per_s=HEAVY_RATE_PER_S, zipf=0.5, via=RACKS[:2],
+                      mix={"enable": 30, "disable": 1, "relocate": 1}),
+            *make_reads(50, ["vm-1", "vm-2"], client_count=10, via=[RACKS[-1], "witness"]),
+            *make_margin_faults(kind, ["leader"]), fleet=make_relay_fleet())
 
 
 def make_power_loss(at_s, target):
@@ -107,6 +121,40 @@ def make_aggregated_scenarios():
                      via="r2") for index in range(11)), fleet=make_relay_fleet())
 
 
+def make_reserve_scenarios():
+    """Every collector candidate fails, and its successor, during a tolerated blackout."""
+    hosts = [f"{RACKS[index // HOSTS_PER_RACK]}-h{index % HOSTS_PER_RACK + 1}"
+             for first_index in CANDIDATE_INDEXES for index in (first_index, first_index + 1)]
+    for name, lease_s, blackout_s in (("", 8, 6), ("-default-lease", 45, 38)):
+        for action in ("crash", "blackout"):
+            yield f"reserve-{action}{name}", make_scenario(
+                make_load(2 * lease_s), make_event(2, "blackout", hosts=["all"], for_s=blackout_s),
+                make_event(3, action, hosts=hosts), settle_s=lease_s + 10,
+                fleet=make_relay_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
+
+
+def make_handover_scenarios():
+    """A rack loses storage while its VMs are killed and relocated, and then has a second fault."""
+    faults = {"storage-cut": None, "blackout": ("blackout", {"for_s": 7.5}),
+              **{f"pause-{target}": ("pause", {"target": target, "for_s": 3.2})
+                 for target in TARGETS},
+              **{f"crash-{target}": ("crash", {"target": target}) for target in TARGETS}}
+    for name, fault in faults.items():
+        events = [make_load(45, rate_per_s=60, zipf=0.3,
+                            mix={"enable": 2, "disable": 1, "relocate": 8})]
+        # The cuts end before the watchdog's timeout of 3 s, in the margin after it, and later.
+        for index, for_s in enumerate((1.5, 3.1, 3.5, 6)):
+            at_s, hosts = 1 + 11 * index, [RACKS[index]]
+            events += [
+                make_event(at_s, "partition", hosts=hosts, peers=[], storage=True, for_s=for_s),
+                make_event(at_s + 0.2, "kill_vm",
+                           vms=[f"vm-{number}" for number in range(index + 1, 129, 4)])]
+            if fault:
+                events += [make_event(at_s + (0.1, 0.3, 2.9, 3.4)[index], fault[0], hosts=hosts,
+                                      **fault[1]), make_event(at_s + 7, "restart", hosts=hosts)]
+        yield f"handover-{name}", make_scenario(*events, fleet=make_small_fleet(4, 5, 128))
+
+
 def make_admission_scenario(*faults, load_s=20, **options):
     """Two racks have capacity for 64 of the 80 VMs, and the load tries to enable 72."""
     return make_scenario(
@@ -125,5 +173,6 @@ def make_admission_scenarios():
 
 
 def make_scale_scenarios():
-    return dict([*make_margin_scenarios(), *make_relay_scenarios(), *make_power_loss_scenarios(),
+    return dict([*make_reserve_scenarios(), *make_batched_scenarios(), *make_handover_scenarios(),
+                 *make_margin_scenarios(), *make_relay_scenarios(), *make_power_loss_scenarios(),
                  *make_aggregated_scenarios(), *make_admission_scenarios()])

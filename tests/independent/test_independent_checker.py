@@ -9,7 +9,7 @@ from qfence_lab.fleet import make_event
 
 from .campaign import run_lab
 from .checker import check_directory
-from .directed_scenarios import make_load, make_scenario, make_shortage_fleet
+from .directed_scenarios import make_load, make_reads, make_scenario, make_shortage_fleet
 from .evidence import MILLISECOND_NS, SECOND_NS, Evidence, read_json_lines
 from .random_scenarios import make_random_scenario
 from .scale_scenarios import make_admission_scenario
@@ -125,6 +125,13 @@ def reverse_revisions(directory, evidence):
         first["revision"], last["revision"] = last["revision"], first["revision"]
 
 
+def edit_read(index, get_fields):
+    def edit_poll_row(directory, evidence):
+        with edit_file(directory / "polls.jsonl") as rows:
+            rows[rows.index(evidence.reads[index])].update(get_fields(evidence.reads))
+    return edit_poll_row
+
+
 def acknowledge_in_minority(directory, evidence):
     with edit_file(directory / "requests.jsonl") as rows:
         next(row for row in reversed(rows) if row["result"] == "ok")["via"] = CUT_HOST
@@ -175,6 +182,9 @@ FALSIFICATIONS = (
     (hide_partition, "no-cascade", "no fault explains lease_lost"),
     (hide_lost_lease, "no-cascade", "no fault explains the end"),
     (edit_recovered_vm(state="starting"), "liveness", "in state starting"),
+    (edit_read(-1, lambda reads: {"revision": reads[0]["revision"]}), "reads", "completed before"),
+    (edit_read(0, lambda reads: {"revision": reads[-1]["revision"]}), "reads", "end of its margin"),
+    (edit_read(0, lambda reads: {"vm": reads[0]["vm"] | {"epoch": -1}}), "reads", "the log has"),
     (add_election, "elections", "replaced the leader"),
     (drop_request_key, "format", "lacks the key to"),
 )
@@ -182,7 +192,8 @@ FALSIFICATIONS = (
 
 def test_rejects_falsified_evidence(tmp_path):
     recorded = tmp_path / "recorded"
-    scenario = make_scenario(make_load(6), make_event(1, "partition", hosts=["r1"]))
+    scenario = make_scenario(make_load(6), *make_reads(15, ["vm-1"]),
+                             make_event(1, "partition", hosts=["r1"]))
     assert run_lab(scenario, recorded)[0] == 0
     assert not find_violations(recorded)
     evidence = Evidence(recorded)
