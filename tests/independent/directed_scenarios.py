@@ -61,6 +61,12 @@ def make_process_scenarios():
     yield "repeated-kill-vm", make_scenario(
         *(make_event(1 + 2 * index, "kill_vm", vms=["vm-1", "vm-2"]) for index in range(12)),
         settle_s=35)
+    # The Join of the first reboot still waits on the leader when its watchdog is gone.
+    yield "second-reboot-before-fence", make_scenario(
+        make_load(20), make_event(1, "crash", hosts=["r1"]), make_event(2, "restart", hosts=["r1"]),
+        make_event(7.8, "crash", hosts=["r1"]),
+        *(make_event(8.8 + 0.1 * index, "restart", hosts=[f"r1-h{index + 1}"])
+          for index in range(6)), fleet=make_small_fleet(3, 6, 90))
     yield "second-failure", make_scenario(
         make_load(20), make_event(1, "crash", hosts=["r1"]), make_event(9.4, "crash", hosts=["r2"]))
     yield "leader-failure-in-recovery", make_scenario(
