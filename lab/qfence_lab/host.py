@@ -130,17 +130,19 @@ class Host:
 
     def _start_watchdog(self) -> Process:
         pending_log = os.memfd_create("pending-leases")
-        process = self._start_program("qfence-watchdog", [
-            *self._hypervisor.get_watchdog_arguments(), *list_watchdog_arguments(self.directory),
-            "--pending-lease-log", "/proc/self/fd/1"], channel=pending_log)
+        arguments = [*self._hypervisor.get_watchdog_arguments(),
+                     *list_watchdog_arguments(self.directory)]
+        # An earlier version ignores the variable, but would refuse --pending-lease-log.
+        process = self._start_program("qfence-watchdog", arguments, channel=pending_log,
+                                      QFENCE_PENDING_LEASE_LOG="/proc/self/fd/1")
         process.exit_status.add_done_callback(
             lambda _: restore_pending_leases(pending_log, self.lease_log_path))
         return process
 
     def _start_program(self, name: str, arguments: Sequence[object],
-                       channel: int | None = None) -> Process:
+                       channel: int | None = None, **variables: str) -> Process:
         process = Process([get_program_path(name), *arguments], self.directory / f"{name}.log",
-                          self.environment, channel)
+                          self.environment | variables, channel)
         if Process.shares_session:  # The network and the block service get their CPU first.
             os.setpriority(os.PRIO_PGRP, process.pid, os.nice(0) + HOST_NICE_INCREMENT)
         process.exit_status.add_done_callback(

@@ -26,7 +26,7 @@ void define_options(CLI::App& app, WatchdogOptions& options) {
   app.add_option("--lease-log", options.lease_log, "Append each lease deadline to this file");
   app.add_option("--pending-lease-log", options.pending_lease_log,
                  "Copy each row that is still queued for --lease-log to this file on tmpfs")
-      ->needs("--lease-log");
+      ->envname("QFENCE_PENDING_LEASE_LOG");
   app.add_option("--event-log", options.event_log, "Append events here, not to standard error");
   app.add_flag("--lab-guests", options.allows_lab_guests,
                "Permit QEMU guests with --stand-in; unsafe outside the lab");
