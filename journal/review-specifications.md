@@ -79,3 +79,57 @@ The review also found two gaps that predate the commit:
 - The freeze and kill cases reset the guest 8.4 to 9.0 s before the deadline, against a limit of 0.5 s.
   They show that the device fires, not when. Only `hung_stop` (3.5 s) depends on the time of the last
   keepalive, and no emulated device fires as late as twice its timeout. This is unchanged.
+
+## A third model's review: the stand-in timer and the state store
+
+A model that had written neither read them against these sources:
+
+| source | parts read |
+|---|---|
+| Linux 6.1.197 | `tcp_write_wakeup`, `sock_wake_async`, `__fput`, `ksoftirqd_running`, `errseq_sample`, and the section on writeback errors in `vfs.rst` |
+| Excerpts and patches of other Linux versions | `tcp_update_skb_after_send`, `tcp_check_probe_timer`, `TCP_RTO_MAX_MS` |
+| SQLite 3.40.1's manual | `synchronous`, `journal_mode` and `wal_checkpoint`; the WAL file, and WAL without shared memory; powersafe overwrite; cancelled locks and mispaired journals |
+| Excerpts of SQLite's source, of other versions | WAL recovery, the start of a checkpoint, `unixSync` |
+
+### The timer
+
+Two faults reset a healthy host. Both were reproduced first, by the tests in `stand_in_timer_test.cc`.
+
+| fault | fix |
+|---|---|
+| A window probe sends the withheld byte without regard to pacing, after at most the maximum retransmission timeout. That is 120 s, but newer kernels have `net.ipv4.tcp_rto_max_ms`. At 1,000, a timer of 53 s fired after 1.0 s. | The socket sets `TCP_RTO_MAX_MS`. |
+| After a failed update, the old expiry stayed for up to four more attempts, 400 ms apart. After a renewal at the end of a blackout, it could fire first. | A failed update cancels an expiry that is early by half of the remaining time. |
+
+The setup now also requires the last byte to be unsent, and not only unacknowledged. That comes from reading, and has no test.
+
+Child processes then set the fixed timer, and half of them stopped themselves. The table gives the time of their deaths
+relative to the expiry. Linux 6.1 ran in QEMU with software emulation. Other work loaded the machine.
+
+| kernel and setting | timers | result |
+|---|---|---|
+| 7.3 | 20,000 of 0.2 s; 20 each of 7, 40 and 89 s | -9.6 to +9.1 ms; the resolution is 10 ms |
+| 6.1 | 2 each of 7, 40 and 89 s | -3.3 to +11.3 ms |
+| 6.1 with BBR, `fq_codel`, an MTU of 1,500, or `tcp_mem` of one page | 2 each of 7 and 40 s | -2.8 to +16.4 ms |
+| 6.1 with `fq`, `fq horizon_cap`, `netem`, or `lo` down | the same | The setup fails, which leaves the POSIX timer. |
+
+From reading: the socket never listens, so no other process can connect first. A close removes the signal before it resets
+the connection. A disarm and a verified freeze cancel the timer. Every program of a lab leads its own process group.
+gVisor was not tested.
+
+The SIGKILL of one watchdog during a start of 1,000 hosts, at a load average of 780, remains unexplained. The second fault
+could cause it, but so could a lost lease whose stop got no CPU.
+
+### The state store
+
+No fault. `strace` of a daemon shows the expected order: `raft.log` and its directory, the WAL's header and its directory, the
+commit, and only then appends to `raft.log`. Exclusive locking is set before the first access, and the store opens the
+database file itself only while SQLite has it closed. The kernel reports a writeback error once, so a second `fsync` would
+prove nothing; the retry writes the data again from memory.
+
+### Left as it is
+
+- SQLite ignores a failed `fsync` of the directory, so the store does not learn of it.
+- Both the WAL and `raft.log` assume powersafe overwrite. The manual now lists that assumption.
+- Linux 6.1 leaves soft interrupts to `ksoftirqd` while that thread is runnable. The timer can then be late, or its setup
+  can fail. The starvation runs in [the watchdog's journal](watchdog.md) were not repeated on that kernel.
+- A shell with job control puts a whole pipeline into the watchdog's process group, so a reset also kills a `tee`.

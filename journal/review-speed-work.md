@@ -63,3 +63,55 @@ These come from reading, and were not reproduced.
 | `ValueIsZeroWithoutDemand` became `DefaultValueIsZero` | Weaker, but the constructor that it tested no longer exists. |
 | The lab no longer waits until its first host hears every peer | Stricter. |
 | The independent checker times a request from its first byte, not from its wait for a connection | Stricter for order and for acknowledgements in a minority. The limit on a refusal no longer includes the TLS handshake. |
+
+## A second model's review: the changes after b608126
+
+This model wrote none of them. Its review of the stand-in timer is in [external specifications](review-specifications.md).
+
+| fault | found by | fix |
+|---|---|---|
+| A reset lost the lease rows that waited for the log thread. Real-time priority helped only root, and not against a slow disk. | One watchdog's writer threads were stopped with `ptrace` in a lab of five hosts. With 0.2.0's programs it logged 5 rows, and the checker reported P2. | The main thread copies each late row to a `memfd` of the lab, which restores it. The same run then had 27 rows, as many as another host. |
+| A guest without epochs that was killed during its start got no drain time, although it runs before libvirt confirms the resumption. | Another model's reading; the stop cause was then reproduced in a test. | A failure after QEMU is attached counts as a crash, and a launch timeout drains too. |
+
+Three other fixes for the lease rows were rejected on paper. A direct write, or a store to a mapped file, can block on a hung
+disk. A deadline that waits for its row would fence a healthy host. Labs on separate machines have no `memfd`, and can still
+lose rows; so can the event log everywhere.
+
+### A VM that dies under a frozen watchdog
+
+The watchdog's copy keeps the storage connection open. In one run with an 8 s lease, two watchdogs were paused at 1 s, and
+their VMs were killed at 2 s.
+
+| case | `close` | deadline | next `open` |
+|---|---|---|---|
+| The watchdog is reset | 7.95 s | 8.87 s | 10.88 s |
+| It resumes at 4 s | 4.007 s | | 4.014 s |
+
+`close` needs the killed processes to run their exit, so on a starved machine it can follow the deadline, as it could before.
+In the second case the storage was also cut from 1 s to 3 s, and the dead VM's pending write was applied at 3.01 s. That is
+within the lease and before `close`, but a cut should discard it. It is documented, not fixed.
+
+### Read without a finding
+
+- **Commit notifications and batched rounds** change when a request is sent. A follower still commits only what it has
+  matched, and acknowledges only what is durable.
+- **Prepared entries** are used only if term and index equal the committed entry's, and a snapshot discards them.
+- **Leases.** The delay estimate affects only silence. A reserve collector, an omitted answer and a discarded datagram cannot
+  give a holder a grant that the voter did not record.
+- **Copy-on-write.** The root is copied before a branch's count is read, and the branch before a record's. No sanitizer was run.
+
+### Left as it is
+
+- Any exit of QEMU during a requested shutdown counts as clean, also a crash, and gets only the fence margin.
+- A guest that stops on a host without storage waits the drain time twice.
+
+### Changed tests
+
+| change | verdict |
+|---|---|
+| `FollowerCanEndItsWriteDelay` waits until every voter knows the commit | As strict. A batched follower gets the entry later; the test still requires that some have not stored it. |
+| The failover test of a guest without epochs requires 60.5 s instead of 0.5 s | Stricter. |
+| `sabotage` also clears `O_ASYNC` | As strict: its tests still require the P2 violation, and P1 without epochs. |
+| Two lease tests lost "Directly" from their names | The same assertions. |
+| The lab's checker merges daemon outages, and tests for a failing host once | Equivalent. |
+| Event lists, audit records and collector candidates | Only the interfaces changed. |
