@@ -18,6 +18,7 @@ struct LeaseHostReport {
   bool lacks_quorum = false;
   // It holds a lease, and no renewal was overdue within the last quarter of a lease.
   bool renews_promptly = false;
+  std::uint64_t pending_join_token = 0;  // That of its unbound watchdog, if announced recently.
   LogIndex applied_index;
   // The least usable lease that the host had left within the last one to two minutes.
   std::optional<Duration> smallest_slack;

@@ -193,6 +193,7 @@ LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) co
   // Relayed health is up to three intervals old.
   report.renews_promptly = health.renews_promptly() &&
                            now - announcement.health_time < 4 * context_.timers.renewal_interval;
+  report.pending_join_token = has_recent_health(host, now) ? health.pending_join_token() : 0;
   report.applied_index = LogIndex(health.applied_index());
   if (health.has_smallest_slack_ms() && age_when_heard < kSlackWindow) {
     report.smallest_slack = from_milliseconds(health.smallest_slack_ms());

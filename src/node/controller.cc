@@ -170,10 +170,14 @@ void Controller::append_joins(const LeaseReport& report, const LeaderTimes& time
     if (host == nullptr || times.cluster_time_ms > pending.expiry_cluster_time_ms) {
       return true;
     }
-    // A host that died while it waited would join empty, and so attract the recovered VMs.
-    const bool is_silent =
-        id.get_value() < report.hosts.size() && report.hosts[id.get_value()].is_silent;
-    if (host->state == HostState::kNew || (host->state == HostState::kFenced && !is_silent)) {
+    // A host that died or rebooted while it waited would join empty with a watchdog that no longer
+    // exists, and so attract recovered VMs that it cannot start.
+    const LeaseHostReport health =
+        id.get_value() < report.hosts.size() ? report.hosts[id.get_value()] : LeaseHostReport();
+    const bool is_outdated =
+        health.is_silent || (health.pending_join_token != 0 &&
+                             health.pending_join_token != pending.command.join().join_token());
+    if (host->state == HostState::kNew || (host->state == HostState::kFenced && !is_outdated)) {
       commands.push_back(pending.command);
       return true;
     }

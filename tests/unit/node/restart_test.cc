@@ -27,6 +27,23 @@ TEST(RestartTest, HostRebootsAroundItsDeadlineAndReceivesMessagesForItsPreviousB
   }
 }
 
+TEST(RestartTest, HostThatRebootsTwiceBeforeItsFenceJoinsWithItsCurrentWatchdog) {
+  for (Duration offset = 0s; offset <= 1500ms; offset += 50ms) {
+    SCOPED_TRACE(to_milliseconds(offset));
+    RunningCluster cluster;
+    const HostId host = cluster.find_follower();
+    for (const Duration downtime : {Duration(1s), 3s + offset}) {
+      cluster.get_host(host).cut_power();
+      cluster.advance_time(downtime);
+      cluster.get_host(host).start_processes();
+      cluster.advance_time(3s);
+    }
+    cluster.advance_time(25s);
+    EXPECT_EQ(cluster.get_host_record(host).state, HostState::kOnline);
+    EXPECT_EQ(cluster.get_host_record(host).incarnation, Incarnation(2));
+  }
+}
+
 TEST(RestartTest, HostThatBootsIntoAMinorityStaysUpRunsNothingAndRefusesChanges) {
   RunningCluster cluster;
   const HostId host(1);
