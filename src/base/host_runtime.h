@@ -107,11 +107,6 @@ enum class StopCause {
   kLeaseLost = 5,  // Killed or not admitted for lack of a lease; not a failure of the VM.
 };
 
-// The detail of a guest that shut down on request, and so has completed its I/O. It is not a
-// StopCause, because an older daemon could not decode one. The daemon compares this text with the
-// watchdog's, so it must never change.
-constexpr std::string_view kCleanShutdownDetail = "the guest shut down";
-
 struct InstanceReport {
   VmId vm;
   Epoch epoch;

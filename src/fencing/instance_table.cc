@@ -67,9 +67,7 @@ void InstanceTable::handle_report(const InstanceReport& report) {
   }
   if (instance.stop_cause != StopCause::kNone) {
     instance.report.stop_cause = instance.stop_cause;
-    if (report.detail != kCleanShutdownDetail) {
-      instance.report.detail.clear();
-    }
+    instance.report.detail.clear();
   }
   record_stop(instance.report);
   instances_.erase(position);

@@ -76,8 +76,8 @@ class Supervisor {
     } else if (line == "shutdown") {
       [[maybe_unused]] const std::future<Status> shutdown =
           start_call(virDomainShutdown, "shut down the domain");
-      const bool has_exited = qemu_.wait_for_exit(from_milliseconds(options_.shutdown_timeout_ms));
-      exit_with_line(has_exited ? "halted" : "error the guest did not shut down");
+      qemu_.wait_for_exit(from_milliseconds(options_.shutdown_timeout_ms));
+      std::_Exit(EXIT_SUCCESS);
     }
   }
 

@@ -30,9 +30,10 @@ Duration get_report_delay(const ClusterState& state, const InstanceReport& repor
   return kBaseReportDelay + kReportDelayPerHost * std::ssize(state.get_hosts());
 }
 
-// QEMU's exit recalls no write that is in the network, and only epochs would stop one. A guest that
-// was killed or crashed can have as much I/O outstanding as one on a fenced host, so it waits as
-// long. A migration's source has flushed its writes, and its paused target has issued none.
+// QEMU's exit recalls no write that is in the network, and only epochs would stop one. A guest can
+// have as much I/O outstanding as one on a fenced host, so it waits as long: a crash during a
+// requested shutdown looks like a clean exit. A migration's source has flushed its writes, and its
+// paused target has issued none.
 Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& report,
                                bool has_launch_timed_out) {
   const Vm& vm = *state.find_vm(report.vm);
@@ -41,8 +42,7 @@ Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& 
   }
   const bool has_outstanding_io =
       report.epoch == vm.epoch &&
-      (report.stop_cause != StopCause::kStartFailed || has_launch_timed_out) &&
-      report.detail != kCleanShutdownDetail;
+      (report.stop_cause != StopCause::kStartFailed || has_launch_timed_out);
   return kFenceMargin + (has_outstanding_io ? get_io_drain_time(state, vm) : 0s);
 }
 

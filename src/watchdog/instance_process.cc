@@ -140,8 +140,6 @@ std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line
     stop_cause_ = StopCause::kMigrated;
   } else if (keyword == "storage") {
     storage_.adopt_socket(std::move(attachment));
-  } else if (keyword == "halted") {
-    stop_detail_ = kCleanShutdownDetail;
   } else if (keyword == "error") {
     stop_detail_ = argument;
   } else if (keyword == "create" && last_signal_ != SIGKILL) {

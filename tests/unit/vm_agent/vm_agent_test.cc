@@ -79,7 +79,6 @@ TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItShutDownOrNeverRan) {
   };
   EXPECT_EQ(measure_report_delay(StopCause::kCrashed, "QEMU exited"), 10'500ms);
   EXPECT_EQ(measure_report_delay(StopCause::kRequested, ""), 10'500ms);
-  EXPECT_EQ(measure_report_delay(StopCause::kRequested, kCleanShutdownDetail), 500ms);
   EXPECT_EQ(measure_report_delay(StopCause::kStartFailed, "no such disk"), 500ms);
 }
 

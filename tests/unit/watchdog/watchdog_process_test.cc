@@ -222,15 +222,6 @@ TEST_F(WatchdogGuestTest, AttachedGuestMayHaveRunSoItsFailureIsACrash) {
   EXPECT_EQ(reports[1].stop_cause, StopCause::kCrashed);
 }
 
-TEST_F(WatchdogGuestTest, ReportsCleanShutdown) {
-  write_guest_driver(fmt::format("{}; grep -q shutdown; echo halted; exit", kAttachCommands));
-  start_host(60s);
-  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kRunning));
-  send_command(InstanceGoal::kStop);
-  ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
-  EXPECT_EQ(reports[1].detail, kCleanShutdownDetail);
-}
-
 TEST_F(WatchdogGuestTest, KillResetsStorageConnectionOfGuest) {
   const FileDescriptor listener = open_tcp_listener(*parse_ip_address("127.0.0.1")).value();
   write_guest_driver(fmt::format("exec 5<>/dev/tcp/127.0.0.1/{}; {}",
