@@ -163,6 +163,12 @@ bool Controller::add_fences(const LeaseReport& report, const LeaderTimes& times)
 // power loss of every host, the plan therefore sees all hosts that are back.
 void Controller::append_joins(const LeaseReport& report, const LeaderTimes& times) {
   std::vector<cluster_pb::Command> commands;
+  const auto get_health = [&](HostId id) {
+    return id.get_value() < report.hosts.size() ? report.hosts[id.get_value()] : LeaseHostReport();
+  };
+  for (auto& [id, pending] : joins_) {
+    pending.was_announced |= get_health(id).pending_join_token != 0;
+  }
   std::erase_if(joins_, [&](const auto& item) {
     const auto& [id, pending] = item;
     const Host* host =
@@ -172,11 +178,10 @@ void Controller::append_joins(const LeaseReport& report, const LeaderTimes& time
     }
     // A host that died or rebooted while it waited would join empty with a watchdog that no longer
     // exists, and so attract recovered VMs that it cannot start.
-    const LeaseHostReport health =
-        id.get_value() < report.hosts.size() ? report.hosts[id.get_value()] : LeaseHostReport();
+    const LeaseHostReport health = get_health(id);
     const bool is_outdated =
-        health.is_silent || (health.pending_join_token != 0 &&
-                             health.pending_join_token != pending.command.join().join_token());
+        health.is_silent ||
+        (pending.was_announced && health.pending_join_token != pending.command.join().join_token());
     if (host->state == HostState::kNew || (host->state == HostState::kFenced && !is_outdated)) {
       commands.push_back(pending.command);
       return true;

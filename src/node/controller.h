@@ -33,6 +33,7 @@ class Controller {
   struct PendingJoin {
     cluster_pb::Command command;
     std::int64_t expiry_cluster_time_ms = 0;
+    bool was_announced = false;  // A lease report has shown a join token of this host since.
   };
 
   const Host* find_incarnation(HostId host, Incarnation incarnation) const;
