@@ -51,8 +51,9 @@ def check_starts_after_deadline(evidence, timeline):
                 continue
             was_stopped = (evidence.find_stop_order(old) or evidence.was_killed(old)
                            or timeline.was_storage_cut(old.host, old.open_ns, new.open_ns))
-            if not (was_stopped and old.close_ns <= new.open_ns and timeline.may_reach_majority(
-                    [old.host], old.last_attempt_ns, new.open_ns)):
+            if not (was_stopped and old.close_ns <= new.open_ns and (
+                    timeline.may_reach_majority([old.host], old.last_attempt_ns, new.open_ns)
+                    or timeline.may_deliver_after_pause(old.host, old.close_ns, new.open_ns))):
                 yield (f"{new} started at {evidence.format_time(new.open_ns)} without a confirmed "
                        f"stop of {old}, which closed at {evidence.format_time(old.close_ns)} and "
                        f"had its deadline at {evidence.format_time(deadline_ns)}")

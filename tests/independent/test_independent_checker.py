@@ -4,6 +4,7 @@ import csv
 import json
 import shutil
 from contextlib import contextmanager
+from types import SimpleNamespace
 
 from qfence_lab.fleet import make_event
 
@@ -13,6 +14,7 @@ from .directed_scenarios import make_load, make_reads, make_scenario, make_short
 from .evidence import MILLISECOND_NS, SECOND_NS, Evidence, read_json_lines
 from .random_scenarios import make_random_scenario
 from .scale_scenarios import make_admission_scenario
+from .timeline import Timeline
 
 CUT_HOST = "r1-h1"
 HEALTHY_HOST = "r2-h1"
@@ -205,6 +207,17 @@ def test_rejects_falsified_evidence(tmp_path):
         assert any(expected_text in message for message in messages), (expected_text, messages)
         if falsify in (write_after_deadline, start_within_margin, fence_within_margin):
             assert not find_violations(directory, clock_tolerance_ms=20)
+
+
+def test_delivers_only_what_was_sent_before_a_pause_and_only_after_the_cut():
+    faults = [{"action": action, "hosts": ["a"], "event_index": index,
+               "begin_ns": at_s * SECOND_NS, "applied_ns": at_s * SECOND_NS}
+              for at_s, action, index in ((1, "blackout", 0), (3, "pause", 1), (5, "end", 0))]
+    timeline = Timeline(SimpleNamespace(voters=["a", "b", "c"], faults=faults, host_events=[],
+                                        start_ns=0, end_ns=6 * SECOND_NS))
+    assert timeline.may_deliver_after_pause("a", 2 * SECOND_NS, 6 * SECOND_NS)
+    assert not timeline.may_deliver_after_pause("a", 2 * SECOND_NS, 4 * SECOND_NS)
+    assert not timeline.may_deliver_after_pause("a", 4 * SECOND_NS, 6 * SECOND_NS)
 
 
 def test_rejects_priority_inversion_and_late_fence(tmp_path):

@@ -71,6 +71,17 @@ class Timeline:
                  for direction in zip(*(segment.links for segment in segments))]
         return bool(self._find_connected_majority(*links) & mask)
 
+    def may_deliver_after_pause(self, host, send_ns, end_ns):
+        """Whether TCP could deliver what `host` sent between `send_ns` and its next pause."""
+        for first_ns, last_ns, conditions in self._split_time(Condition.get_inner_interval):
+            if first_ns <= end_ns and last_ns > send_ns:
+                _, *links = self._compute_links(
+                    condition for condition in conditions if condition.row["applied_ns"] <= send_ns
+                    or (condition.action, condition.hosts) != ("pause", [host]))
+                if self._find_connected_majority(*links) & self._get_mask([host]):
+                    return True
+        return False
+
     def must_reach_majority(self, hosts, begin_ns, end_ns):
         """Whether at each instant one of `hosts` directly reached a caught-up majority."""
         mask = self._get_mask(hosts)
