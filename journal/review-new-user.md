@@ -22,6 +22,23 @@ disk, whose stalls are the probable cause of both failures; its latency was not 
 Neither test was changed. A small machine now gets three workers, and runs one lab of its largest size
 at a time. With that, at 01824f2, the unit tests and all 522 others passed in 29 minutes.
 
+## Version 0.3.0
+
+Another model review repeated this, unprivileged and on 2 cores, after a cached build on other cores and
+with the packages installed. Other labs shared those cores, at load averages of up to 550.
+
+| commit | run | result |
+|---|---|---|
+| 4e2adf6 | The demo (19 s) and the README's lab commands | P1 to P5 held. |
+| 4e2adf6 | 70 s of `lab nemesis` in `audit` mode, oversubscribed with 20 and with 40 hosts | P1 to P5 held through 36 and 30 fences. |
+| 4e2adf6 | `test_rolling_upgrade.py` on 4 cores, with the programs of 0.2.0 and the current preload library | All 5 passed. |
+| 4e2adf6 | All of `./run test`, in 31 minutes | Every unit test and 521 others passed, 6 failed, and 3 that need an earlier release were skipped. |
+| e25d908 | The demo, the unit tests, `tests/lab`, and `test_{host_faults,barriers,pause_mode,simvm,lab_actions,libvirt}.py` | P1 to P5 held. Every unit test and all 114 others passed. The whole suite was not repeated. |
+
+The six failures were in `test_lab_actions.py`, within four seconds. Each got `EAGAIN` when it created a
+process or a thread: the other labs had exhausted `kernel.pid_max` (32,768; the nearest sample shows
+30,442 tasks). They passed unchanged in their one run at e25d908.
+
 ## Fixed
 
 | finding | fix | test |
@@ -38,6 +55,8 @@ at a time. With that, at 01824f2, the unit tests and all 522 others passed in 29
 | `events --vm` and `--host` printed nothing for an unknown name. | A warning; not an error, because the name may be that of a removed VM. | `test_events_warn_about_an_unknown_name` |
 | `cluster rotate-keys` took 25 s for 61 hosts, and printed nothing. | It prints each step, and its host every 2 s. | `test_membership.py` |
 | The deployment guide ran `doctor` on hosts that had no client configuration. | It installs a read-only one. | |
+| The manual exempted a failed start and a requested shutdown from `io_drain_ms`. But a guest may already run when its start times out, and QEMU may crash during a shutdown. Found by reading, not reproduced. | Both wait, unless libvirt could not create the guest. | `GuestWithoutStorageEpochsDrainsAfterLaunchTimeout` |
+| No test ran an oversubscribed lab, whose processes share one session. | A test. | `test_host_faults.py` |
 
 Collecting every inventory error in the state machine was rejected: a refusal's text is replicated
 with its idempotency key, of which 32,768 are kept. With bisection, `vm apply` refuses 40,000 rows in
@@ -54,3 +73,8 @@ with its idempotency key, of which 32,768 are kept. With bisection, `vm apply` r
 - `vm add` of a VM larger than every host succeeds without a warning. `--wait`, `status` and
   `vm explain` give the reason.
 - The deployment guide's `scp` and `systemctl` steps were read, not run.
+- Under root, an oversubscribed lab runs its VMs at nice 0, above the daemons at +5, because the
+  watchdog's `SCHED_RESET_ON_FORK` also resets the nice value. The manual says so, and the new test
+  checks only the daemon's value.
+- `status` can name two worst losses: its headroom row ranks them by memory, and its warnings by VM count.
+- `qfenced` aborts if it cannot create a thread, instead of exiting with status 2.
