@@ -137,3 +137,47 @@ connection close 8 to 23 ms after the new instance had opened the disk. All thre
 late. But a write could be delayed like a reset, and no margin followed a verified stop. Since a4e91aa, which
 follows the runs above, a guest without storage epochs waits one fence margin there. Stand-in VMs do not, so the
 finding can recur with them. Storage that enforces epochs is not affected. We left the checker as strict.
+
+## Third review: after storage handovers, batched rounds and reserve collectors
+
+A third model, which wrote none of qfence and fixed none of it, added the promises made since 0.2.0 to
+`docs/safety.md`, and 19 scenarios for them.
+
+### What the checker missed
+
+Reads were checked only by the final one. The lab's `poll` now records the responses for single VMs, and
+the checker compares them with the requests, the log and the fence margin. To see whether that detects a
+lagging host, we polled with `?stale=true` for 8 s at 1,500 requests/s and relabelled the responses: 268 of
+2,400 were rejected. No linearizable read was rejected in any run.
+
+### Findings
+
+The lab's own checker passed all of these runs. None had a second writer or a lost request.
+
+| Evidence | Root cause | Fix |
+|---|---|---|
+| A healthy host was revoked, and five VMs assigned to it did not start for 10 s. This was the only failure in 35 exploratory runs. | It had rebooted twice. The `Join` of its first reboot still waited on the leader, which committed it for a watchdog that no longer existed. | e25d908: a `Join` waits once its token is no longer announced. `second-reboot-before-fence` failed on three of six hosts before, and passes now. |
+| After a 38 s blackout from which the six collector candidates and their successors did not return, all 20 other hosts stopped their VMs. | Only three reserves are tried in the remaining 1.8 s, and they follow the same golden-ratio sequence as the candidates. Rounds 69 to 74 chose exactly the six dead successors. Of eight runs, the two whose last 1.8 s fell into those rounds failed. | **None.** `docs/safety.md` states the limit, and the campaign can fail on it. More reserves near the deadline, from another sequence, should fix it. |
+| P2 reported three moves without a confirmed stop. The old instances had closed 3.2 to 5.6 s before the new ones opened. | **The checker was wrong.** A host that could only receive stopped its VM, sent the report and was paused. TCP delivered the report when the cut ended. On five hosts, a VM moved at the end of the cut if it stopped before the pause, and otherwise only after the pause. | f676b74 accepts this only if the close precedes the pause and the path returns before the new open. No other model has reviewed that change yet. |
+| A storage cut should discard the writes of a VM that dies in it. With the watchdog paused beyond the cut, 17 of 46 killed VMs still had a write applied; otherwise none of 136. Another model found this first. | The watchdog now holds a copy of the VM's connection. | None; `docs/lab-scenarios.md` states it. The write precedes the `close`, and in all 11,199 handovers of those eight runs the `close` preceded the next `open`. |
+
+For the reserves, our first guess was a regression, because the same scenarios had passed 20 minutes
+earlier. The only change in that code was a renamed constant; a slower start had shifted the rounds.
+
+We also read the last three commits before the campaign (457ede0, 9cd7043, e25d908) and found no fault.
+They remove one test and one assertion together with the exemption that those covered. A `Join` can still
+commit for a host that dies just before the leader learns of it, which costs its new VMs one more lease.
+
+### Results
+
+The local runs are `./run promises campaign --seed 7411`, with up to three large and twelve small labs at
+once, beside other work, at a load average of up to 500. That exhausted `kernel.pid_max`: one run was
+aborted and six did not start. We repeated those seven with the same seed, and no run that had a verdict.
+
+| Commit | Run | Result |
+|---|---|---|
+| e25d908 | 80 hosts, 3,200 VMs, audit mode, eight runs: 866 faults, 103 replaced disks, 734 fences, 144,386 acknowledged requests, 9.4 million writes | Seven passed. The eighth showed the checker's error above, and its evidence passes the corrected checker. The longest outage was 44 s. |
+| e25d908 | The same fleet at default settings: 40 faults, 25 fences | Everything held. The longest outage was 106 s. |
+| e25d908 | The whole campaign, including those: 144 runs, 1,883 faults, up to 200 hosts | 141 passed. The others are that eighth run, and both `reserve-*-default-lease`. |
+| 965d1cb | 1,000 hosts and 40,000 VMs on 25 machines with real power loss: 2 faults, 240 empty disks, 480 fences; clock tolerance 100 ms | Everything held, including the final states. |
+| e25d908 | The same fleet: 6 faults, 240 empty disks, 1,480 fences | Everything held, including the final states. |
