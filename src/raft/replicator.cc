@@ -100,7 +100,7 @@ bool Replicator::can_send_data() const {
     return !transfer_.awaits_response;
   }
   return next_index_ <= context_.log.get_last_index() &&
-         context_.log.count_bytes(window_index_, next_index_) <
+         context_.log.count_bytes(get_window_index(), next_index_) <
              kWindowMessageCount * context_.options.max_message_bytes;
 }
 
@@ -186,10 +186,12 @@ void Replicator::send_heartbeat(ReplicationRound& round) {
   if (needs_snapshot() && transfer_.snapshot &&
       transfer_.snapshot->payload.size() - transfer_.offset <= kMaxRepeatedBytes) {
     send_snapshot_chunk(round);
-  } else if (!needs_snapshot() && window_index_ < std::min(next_index_, next_index_at_heartbeat_) &&
-             context_.log.count_bytes(window_index_, context_.log.get_last_index().get_next()) <=
+  } else if (!needs_snapshot() &&
+             get_window_index() < std::min(next_index_, next_index_at_heartbeat_) &&
+             context_.log.count_bytes(get_window_index(),
+                                      context_.log.get_last_index().get_next()) <=
                  kMaxRepeatedBytes) {
-    send_entries(round, window_index_);
+    send_entries(round, get_window_index());
   } else {
     send_append(round, next_index_);
   }

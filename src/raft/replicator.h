@@ -72,7 +72,11 @@ class Replicator {
 
   void handle_new_boot(std::uint64_t boot_id);
   void update_send_position(const raft_pb::AppendResponse& response);
-  bool needs_snapshot() const { return window_index_ <= context_.log.get_base_index(); }
+  bool needs_snapshot() const { return next_index_ <= context_.log.get_base_index(); }
+  // Entries may be compacted while they are in flight. If they were lost, a retry rewinds to them.
+  LogIndex get_window_index() const {
+    return std::max(window_index_, context_.log.get_base_index().get_next());
+  }
   bool can_send_data() const;
   bool lacks_commit_index() const;
   void choose_write_delay(ReplicationRound& round);

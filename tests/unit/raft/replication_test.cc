@@ -67,6 +67,22 @@ TEST(ReplicationTest, SendsChunkedSnapshotOverLossyNetwork) {
   EXPECT_LT(cluster.get_traffic().byte_count, 1'500'000U);
 }
 
+TEST(ReplicationTest, SendsNoSnapshotForDeliveredEntriesThatAreNotYetAcknowledged) {
+  ElectedCluster cluster({.compaction_interval = 4, .node = {.retained_entry_count = 1}});
+  cluster.get_host(cluster.followers[0]).fsync_time = 200ms;
+  std::size_t chunk_count = 0;
+  cluster.get_network().jitter = 0s;
+  cluster.get_network().filter = [&](HostId /*from*/, const RaftMessage& message) {
+    chunk_count += message.message.has_snapshot_request() ? 1 : 0;
+    return Duration();
+  };
+  for (int request = 0; request < 12; ++request) {
+    ASSERT_TRUE(cluster.commit_entry(cluster.leader));
+  }
+  EXPECT_EQ(cluster.wait_for_convergence(cluster.voters), cluster.leader);
+  EXPECT_EQ(chunk_count, 0U);
+}
+
 TEST(ReplicationTest, SendsNoEntriesToUnresponsiveFollower) {
   ElectedCluster cluster({});
   cluster.crash_hosts({cluster.followers[0]});
