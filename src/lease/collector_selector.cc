@@ -77,11 +77,12 @@ std::vector<HostId> CollectorSelector::list_candidates(std::size_t count, Monoto
   return candidates;
 }
 
-std::optional<HostId> CollectorSelector::find_reserve(MonotonicTime now) const {
+std::optional<HostId> CollectorSelector::find_reserve(Duration interval, MonotonicTime now) const {
   // Hosts that disagree on the availability of other voters still choose the same reserve.
   const std::vector<HostId>& voters = context_.view->committed.voters;
-  const std::int64_t slot = context_.schedule.get_slot(context_.timers.round_interval, now);
-  const std::size_t first_index = get_sample_index(static_cast<std::uint32_t>(slot), voters.size());
+  // A stride of 1 would repeat the candidates' pattern, and select all their successors in a row.
+  const auto step = static_cast<std::uint32_t>(2 * context_.schedule.get_slot(interval, now));
+  const std::size_t first_index = get_sample_index(step, voters.size());
   for (std::size_t offset = 0; offset < voters.size(); ++offset) {
     const HostId voter = voters[(first_index + offset) % voters.size()];
     if (is_available(voter, now) && !is_candidate(voter)) {

@@ -223,7 +223,9 @@ std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram da
   datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) || is_lease_expiring(now));
   context_.send_datagram(collectors, datagram);
   // After a long blackout there is no time to detect that no candidate has returned.
-  if (const std::optional<HostId> reserve = collectors_.find_reserve(now);
+  const Duration reserve_interval =
+      is_lease_expiring(now) ? context_.timers.retry_interval : context_.timers.round_interval;
+  if (const std::optional<HostId> reserve = collectors_.find_reserve(reserve_interval, now);
       reserve && is_overdue && !is_isolated_without_lease(now)) {
     datagram.mutable_renewal()->set_is_for_reserve(true);
     context_.send_datagram({*reserve}, std::move(datagram));

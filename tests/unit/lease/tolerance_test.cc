@@ -432,6 +432,23 @@ TEST(ReserveCollectorTest, ToleratesFullBlackoutFromWhichNoCandidateReturns) {
   }
 }
 
+TEST(ReserveCollectorTest, ToleratesFullBlackoutFromWhichNoSuccessorReturnsEither) {
+  for (int round = 0; round < 40; ++round) {
+    LeaseCluster cluster(
+        {.host_count = 33, .lease = 45s, .renewal_mode = RenewalMode::kAggregated});
+    HostSet lost_hosts;
+    for (const HostId candidate : cluster.find_candidates()) {
+      lost_hosts.insert({candidate, HostId(candidate.get_value() + 1)});
+    }
+    cluster.advance_time(round * 640ms);
+    cluster.black_out_hosts(cluster.get_all_hosts());
+    cluster.advance_time(38s);
+    cluster.black_out_hosts(lost_hosts);
+    cluster.advance_time(20s);
+    EXPECT_EQ(cluster.find_disturbed_hosts(), lost_hosts) << "round=" << round;
+  }
+}
+
 TEST(LargeLeaseClusterTest, SplitsRoundsAndReportsThatExceedOneDatagram) {
   LeaseCluster cluster({.host_count = 1200, .renewal_mode = RenewalMode::kAutomatic});
   const HostSet crashed_hosts = make_host_range(901, 1200);

@@ -65,7 +65,7 @@ TEST_F(VmAgentTest, ReportsRecoveredVmsInOneDelayedBatch) {
   EXPECT_THAT(reconcile_instances().reports, SizeIs(2));
 }
 
-TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItShutDownOrNeverRan) {
+TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItNeverRan) {
   start_vm("guest", "r2-h1", 512, "libvirt_xml: '<domain/>'");
   const auto measure_report_delay = [&](StopCause cause, std::string_view detail) {
     agent = {};
