@@ -42,3 +42,12 @@ through racks is the next thing to build for this size.
 
 240 empty disks need about 12 s for the snapshot of 40,000 VMs. The limit of 8 MiB for each round counts every
 follower's copy, although a rack now shares one. We did not raise it, because it also bounds a relay's memory.
+
+## With a catch-up limit for each relay
+
+Two runs of 1,000 hosts and one of 80 passed both checkers; `docs/performance.md` has the figures. Preparing the
+recovery before its commit gained nothing visible here: 1.27 to 1.89 s, against 1.23 to 1.68 s.
+
+After 10 s without a majority, all 1,000 hosts fenced themselves, and rejoined within 3 s of the heal. On one machine
+the same fault had overloaded the 32 cores in two runs, so that hundreds of hosts lost their new leases; a third run
+was clean. We have no verdict from one machine on the final code.

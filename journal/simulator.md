@@ -32,6 +32,11 @@
   removal of one of four voters, where no stale disk is tolerated, and did lose a committed entry.
   The other expected the override to work with four empty disks among eight voters. The generator
   and the expectation now follow `docs/replication.md`; the product did not change.
+- Two of 1,008,000 seeds from 50,000,000 failed at `e25d908`. In 50247457, a follower that had postponed its write
+  got a snapshot of entries that it already held, and so could not answer its client. That is fixed. In 50193196, a
+  rebooted host without running VMs was revoked only 130 s after the heal. Overlapping delay faults add up, and a late
+  renewal postpones the fence, so we attribute it to renewals that were still in flight; on later code that seed holds
+  packets for 75 s. We did not trace the renewal itself. The seed now passes only because other changes altered its run.
 
 ## What it cannot see
 
