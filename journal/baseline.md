@@ -52,3 +52,38 @@ The same benchmarks at `c1ee84a`, on a fresh machine and without the baseline:
 All three faults came 0.3 to 0.4 s after a renewal, which lowers the plain overhead by that much.
 Three runs of the same code on another machine gave a p99 overhead of 451, 466 and 528 ms, 72, 64 and 61 ms
 after the margin, and a request p99 of 25.4, 18.3 and 19.3 ms at 500/s and 81, 64 and 51 ms at 5,000/s.
+
+## 0.2.0 against `4e2adf6` at 1,000 hosts
+
+Alternating turns of `./run bench requests recovery --hosts 1000` on an otherwise idle machine, each 125 to
+138 s long. Times other than steal are in ms.
+
+| version | steal, s | overhead p99 | from the last renewal | margin to last VM | launch floor | fan-out stage | p50 at 500/s | p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0.2.0 | 11 | 1,150 | 1,421 | 936 | 151 | 613 | 143 | 254 |
+| `4e2adf6` | 20 | 624 | 848 | 352 | 133 | 259 | 139 | 278 |
+| 0.2.0 | 9 | 1,104 | 1,387 | 957 | 146 | 584 | 145 | 293 |
+| `4e2adf6` | 5 | 741 | 845 | 347 | 128 | 202 | 123 | 218 |
+| 0.2.0 | 18 | 1,229 | 1,293 | 813 | 148 | 739 | 129 | 225 |
+| `4e2adf6` | 9 | 528 | 787 | 294 | 129 | 203 | 129 | 236 |
+
+The median time after the margin fell from 936 to 347 ms. The request ranges overlap. The newer lab also
+runs the daemons at a lower CPU priority than the network, the block service and the VMs (`1c6b175`). These
+runs do not separate that change from the product's, so not all of the gain can be credited to the product.
+
+## `baseline` against `9cd7043` at 80 hosts
+
+Alternating turns of `./run bench requests recovery`. A baseline turn took about 60 s. The other turns
+also ran `planning` and `idle` first, and took about 110 s.
+
+| version | steal, s | overhead p99 | margin to last VM | launch floor | p99 at 500/s | p99 at 5,000/s | unanswered of 50,000 |
+|---|---|---|---|---|---|---|---|
+| baseline | 90 | 435 | 390 | 54 | 660 | 1,779 | 0 |
+| `9cd7043` | 23 | 128 | 71 | 45 | 19 | 50 | 0 |
+| baseline | 29 | 552 | 119 | 46 | 412 | 1,294 | 0 |
+| `9cd7043` | 22 | 399 | 126 | 69 | 16 | 32 | 0 |
+| baseline | 237 | 669 | 671 | 75 | 622 | 2,420 | 684 |
+| `9cd7043` | 14 | 99 | 69 | 48 | 16 | 50 | 0 |
+
+The faults came 0.22 to 0.47 s after the last renewal at `9cd7043`, and 0 to 0.14 s after it at the baseline.
+That explains most of the difference in plain overhead.

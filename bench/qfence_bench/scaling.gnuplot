@@ -11,8 +11,8 @@ set xtics (20, 80, 250, 1000)
 set key top left Left reverse font ",11"
 
 array labels = ["CPU (% of a core)", "peak RSS (MiB)"]
-array minimums = [0.03, 10]
-array maximums = [100, 1000]
+array minimums = [0.1, 10]
+array maximums = [10, 100]
 array modes = ["all_to_all", "aggregated"]
 array colors = ["#d55e00", "#1f66b0"]
 array statistics = ["median host", "busiest host"]
