@@ -140,8 +140,8 @@ finding can recur with them. Storage that enforces epochs is not affected. We le
 
 ## Third review: after storage handovers, batched rounds and reserve collectors
 
-A third model, which wrote none of qfence and fixed none of it, added the promises made since 0.2.0 to
-`docs/safety.md`, and 19 scenarios for them.
+A third model, which had written none of qfence, added the promises made since 0.2.0 to `docs/safety.md`,
+and 19 scenarios for them. It wrote the fix for reserve collectors below itself.
 
 ### What the checker missed
 
@@ -157,14 +157,14 @@ The lab's own checker passed all of these runs. None had a second writer or a lo
 | Evidence | Root cause | Fix |
 |---|---|---|
 | A healthy host was revoked, and five VMs assigned to it did not start for 10 s. This was the only failure in 35 exploratory runs. | It had rebooted twice. The `Join` of its first reboot still waited on the leader, which committed it for a watchdog that no longer existed. | e25d908: a `Join` waits once its token is no longer announced. `second-reboot-before-fence` failed on three of six hosts before, and passes now. |
-| After a 38 s blackout from which the six collector candidates and their successors did not return, all 20 other hosts stopped their VMs. | Only three reserves are tried in the remaining 1.8 s, and they follow the same golden-ratio sequence as the candidates. Rounds 69 to 74 chose exactly the six dead successors. Of eight runs, the two whose last 1.8 s fell into those rounds failed. | **None.** `docs/safety.md` states the limit, and the campaign can fail on it. More reserves near the deadline, from another sequence, should fix it. |
-| P2 reported three moves without a confirmed stop. The old instances had closed 3.2 to 5.6 s before the new ones opened. | **The checker was wrong.** A host that could only receive stopped its VM, sent the report and was paused. TCP delivered the report when the cut ended. On five hosts, a VM moved at the end of the cut if it stopped before the pause, and otherwise only after the pause. | f676b74 accepts this only if the close precedes the pause and the path returns before the new open. No other model has reviewed that change yet. |
+| After a 38 s blackout from which the six collector candidates and their successors did not return, all 20 other hosts stopped their VMs. | Only three reserves are tried in the remaining 1.8 s, and they follow the same golden-ratio sequence as the candidates. Rounds 69 to 74 chose exactly the six dead successors. Of eight runs, the two whose last 1.8 s fell into those rounds failed. | 4385193: near the deadline each retry has its own reserve, which makes about seven, and they follow another sequence. Its unit test failed at 5 of 40 phases before. All seven can still be dead; `docs/safety.md` states that. The added handshakes were not measured at 1,000 hosts. |
+| P2 reported three moves without a confirmed stop. The old instances had closed 3.2 to 5.6 s before the new ones opened. | **The checker was wrong.** A host that could only receive stopped its VM, sent the report and was paused. TCP delivered the report when the cut ended. On five hosts, a VM moved at the end of the cut if it stopped before the pause, and otherwise only after the pause. | f676b74 accepts this only if the close precedes the pause and the path returns before the new open. Another model read that change and found it as strict. |
 | A storage cut should discard the writes of a VM that dies in it. With the watchdog paused beyond the cut, 17 of 46 killed VMs still had a write applied; otherwise none of 136. Another model found this first. | The watchdog now holds a copy of the VM's connection. | None; `docs/lab-scenarios.md` states it. The write precedes the `close`, and in all 11,199 handovers of those eight runs the `close` preceded the next `open`. |
 
 For the reserves, our first guess was a regression, because the same scenarios had passed 20 minutes
 earlier. The only change in that code was a renamed constant; a slower start had shifted the rounds.
 
-We also read the last three commits before the campaign (457ede0, 9cd7043, e25d908) and found no fault.
+We also read the last fixes by others (457ede0, 9cd7043, e25d908, 405c723) and found no fault.
 They remove one test and one assertion together with the exemption that those covered. A `Join` can still
 commit for a host that dies just before the leader learns of it, which costs its new VMs one more lease.
 
@@ -172,7 +172,7 @@ commit for a host that dies just before the leader learns of it, which costs its
 
 The local runs are `./run promises campaign --seed 7411`, with up to three large and twelve small labs at
 once, beside other work, at a load average of up to 500. That exhausted `kernel.pid_max`: one run was
-aborted and six did not start. We repeated those seven with the same seed, and no run that had a verdict.
+aborted and six did not start. We repeated those seven with the same seed. The runs at 4385193 have seed 8523.
 
 | Commit | Run | Result |
 |---|---|---|
@@ -181,3 +181,7 @@ aborted and six did not start. We repeated those seven with the same seed, and n
 | e25d908 | The whole campaign, including those: 144 runs, 1,883 faults, up to 200 hosts | 141 passed. The others are that eighth run, and both `reserve-*-default-lease`. |
 | 965d1cb | 1,000 hosts and 40,000 VMs on 25 machines with real power loss: 2 faults, 240 empty disks, 480 fences; clock tolerance 100 ms | Everything held, including the final states. |
 | e25d908 | The same fleet: 6 faults, 240 empty disks, 1,480 fences | Everything held, including the final states. |
+| e25d908 | 80 separate machines with real power loss: 3 faults, 120 fences | Everything held, including the final states. |
+| 4385193 | 80 hosts, 3,200 VMs, audit mode, eight runs: 866 faults, 130 replaced disks, 899 fences, 143,524 acknowledged requests, 9.0 million writes | Everything held. The longest outage was 41 s. |
+| 4385193 | The same fleet at default settings: 40 faults, 25 fences | Everything held. The longest outage was 90 s. |
+| 4385193 | The six `full-*` and four `reserve-*` scenarios | Everything held. The other 125 runs and those on separate machines were not repeated. |
