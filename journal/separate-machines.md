@@ -45,7 +45,7 @@ follower's copy, although a rack now shares one. We did not raise it, because it
 
 ## With a catch-up limit for each relay
 
-Two runs of 1,000 hosts and one of 80 passed both checkers; `docs/performance.md` has the figures. Preparing the
+Three runs of 1,000 hosts and one of 80 passed both checkers; `docs/performance.md` has the figures. Preparing the
 recovery before its commit gained nothing visible here: 1.27 to 1.89 s, against 1.23 to 1.68 s.
 
 After 10 s without a majority, all 1,000 hosts fenced themselves, and rejoined within 3 s of the heal. On one machine
