@@ -137,15 +137,19 @@ void LeaseHolder::sample_slack(MonotonicTime now) {
   }
 }
 
-std::optional<Duration> LeaseHolder::get_slack(MonotonicTime now) const {
+MonotonicTime LeaseHolder::get_stop_time() const {
   if (!deadline_) {
-    return std::nullopt;
+    return kDistantPast;
   }
   // Before its first lease, the watchdog does not know the budget for this lease length.
   const WatchdogStatus& watchdog = context_.view->watchdog;
   const Duration watchdog_budget =
       watchdog.phase == WatchdogPhase::kBound ? 0s : watchdog.stop_budget;
-  const Duration slack = *deadline_ - std::max(stop_budget_, watchdog_budget) - now;
+  return *deadline_ - std::max(stop_budget_, watchdog_budget);
+}
+
+std::optional<Duration> LeaseHolder::get_slack(MonotonicTime now) const {
+  const Duration slack = get_stop_time() - now;
   return slack > 0s ? std::optional(slack) : std::nullopt;
 }
 

@@ -33,6 +33,8 @@ class LeaseHolder {
   // Set if the recorded grants advance the deadline.
   std::optional<LeaseExtension> take_extension(MonotonicTime now);
 
+  // When the watchdog stops the VMs. kDistantPast until this run has obtained a lease.
+  MonotonicTime get_stop_time() const;
   // The time until the watchdog stops the VMs. Empty without a usable lease obtained by this run.
   std::optional<Duration> get_slack(MonotonicTime now) const;
   // True if `voter` granted a renewal that was sent after `time`.

@@ -42,7 +42,10 @@ class LeaseEngine::Implementation {
         datagram.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
         datagram.version() == kLeaseProtocolVersion) {
       peers_.detect_stall(now);
-      context_.schedule.adopt_reading(datagram.schedule_reading_us(), now);
+      if (context_.schedule.adopt_reading(datagram.schedule_reading_us(), now) >
+          context_.timers.silence_timeout) {
+        sender_.request_renewal(now);  // Peers may have discarded the earlier ones as expired.
+      }
       sender_.record_peer_datagram(now);
       dispatch_datagram(from, datagram, now);
     }
@@ -94,6 +97,9 @@ class LeaseEngine::Implementation {
 
   void dispatch_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now) {
     const Duration delay = context_.schedule.estimate_delay(datagram.schedule_reading_us(), now);
+    if (delay > context_.view->longest_lease) {
+      return discard_expired_datagram(from, datagram);
+    }
     switch (datagram.body_case()) {
       case lease_pb::Datagram::kRenewal:
         return handle_renewal(from, datagram.renewal(), now, delay);
@@ -113,6 +119,15 @@ class LeaseEngine::Implementation {
         return peers_.handle_reply(datagram.health_reply(), now, delay);
       case lease_pb::Datagram::BODY_NOT_SET:
         return;
+    }
+  }
+
+  // A renewal that is older than a lease gives its host no deadline, but a grant would postpone the
+  // fence. The empty answer carries the schedule, in case the sender has only not adopted it yet.
+  void discard_expired_datagram(HostId from, const lease_pb::Datagram& datagram) {
+    QFENCE_PROBE("lease_expired_datagram_discarded");
+    if (datagram.has_renewal() || datagram.has_round()) {
+      context_.send_datagram({from}, {});
     }
   }
 
@@ -146,6 +161,9 @@ class LeaseEngine::Implementation {
       }
       return;
     }
+    if (renewal.is_last_resort()) {
+      sender_.record_last_resort_renewal(from, now);
+    }
     lease_pb::Datagram answer;
     lease_pb::Grant& grant = *answer.mutable_grant();
     grant.set_run_id(renewal.run_id());
@@ -164,6 +182,7 @@ class LeaseEngine::Implementation {
     if (requests.empty()) {
       return;
     }
+    sender_.record_round(collector, now);
     lease_pb::Datagram answer;
     lease_pb::RoundGrant& grant = *answer.mutable_round_grant();
     grant.set_run_id(round.run_id());

@@ -16,10 +16,13 @@ class RenewalSchedule {
 
   std::uint64_t get_reading_us(MonotonicTime now) const { return get_slot(1us, now); }
 
-  void adopt_reading(std::uint64_t reading_us, MonotonicTime now) {
+  // Returns how far the schedule advanced.
+  Duration adopt_reading(std::uint64_t reading_us, MonotonicTime now) {
+    const MonotonicTime previous_origin = origin_;
     if (reading_us < kMaxReadingUs) {
       origin_ = std::min(origin_, now - static_cast<std::int64_t>(reading_us) * 1us);
     }
+    return previous_origin - origin_;
   }
 
   // The time since a peer took `reading_us`. Too long if that peer had not adopted this host's

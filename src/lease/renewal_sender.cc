@@ -11,7 +11,8 @@ RenewalSender::RenewalSender(LeaseContext& context, LeaseHolder& holder,
       contact_(contact),
       peers_(peers),
       collectors_(context, peers),
-      probe_(context) {}
+      probe_(context),
+      last_resort_(context, holder) {}
 
 void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
   const LeaseView& view = *context_.view;
@@ -45,6 +46,14 @@ void RenewalSender::record_direct_answer(HostId voter, MonotonicTime send_time, 
 void RenewalSender::record_tally(HostId collector, std::size_t voter_count, MonotonicTime now) {
   if (voter_count >= context_.view->committed.get_majority()) {
     collectors_.record_majority_tally(collector, now);
+  }
+}
+
+void RenewalSender::record_last_resort_renewal(HostId sender, MonotonicTime now) {
+  const bool had_collector = last_resort_.find_live_collector(now).has_value();
+  last_resort_.record_live_collector(sender, now);
+  if (!had_collector && last_resort_.find_live_collector(now)) {
+    request_renewal(now);
   }
 }
 
@@ -83,8 +92,9 @@ MonotonicTime RenewalSender::get_next_wakeup() const {
   // A few early retries keep one lost datagram from looking like the loss of the quorum.
   const Duration timeout = context_.timers.contact_timeout;
   const MonotonicTime retry_time = std::max(get_overdue_time(), send_time_ + timeout / 8);
-  return retry_time < contact_.get_progress_time() + timeout ? std::min(due_time_, retry_time)
-                                                             : due_time_;
+  const MonotonicTime due_time = std::min(due_time_, last_resort_.get_due_time());
+  return retry_time < contact_.get_progress_time() + timeout ? std::min(due_time, retry_time)
+                                                             : due_time;
 }
 
 bool RenewalSender::lacks_quorum(MonotonicTime now) const {
@@ -125,7 +135,8 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   const bool has_recovered = (!has_announced_lease_ && holder_.holds_lease(now)) ||
                              (!has_announced_quorum_ && !lacks_quorum(now)) ||
                              (has_announced_send_only_ && !may_be_send_only(now));
-  if (now < get_next_wakeup() && !has_recovered) {
+  const bool is_last_resort = last_resort_.take_due_flag(now);
+  if (now < get_next_wakeup() && !has_recovered && !is_last_resort) {
     return {};
   }
   send_time_ = now;
@@ -140,7 +151,7 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   datagram.mutable_renewal()->set_may_be_send_only(has_announced_send_only_);
   fill_health(*datagram.mutable_renewal()->mutable_health(), now);
   if (context_.uses_aggregated_rounds()) {
-    return send_aggregated_renewal(std::move(datagram), now);
+    return send_aggregated_renewal(std::move(datagram), is_last_resort, now);
   }
   std::vector<HostId> voters = select_all_to_all_recipients(*datagram.mutable_renewal(), now);
   context_.send_datagram(voters, std::move(datagram));
@@ -152,7 +163,12 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
 std::vector<HostId> RenewalSender::select_all_to_all_recipients(lease_pb::Renewal& renewal,
                                                                 MonotonicTime now) {
   const bool has_heard_peer = std::exchange(has_heard_peer_, false);
-  is_broadcast_deferred_ = !has_heard_peer && context_.all_voters.size() > 2 * kProbesPerRenewal &&
+  // The few voters may all have failed, so one of the last two retries must reach the others.
+  const MonotonicTime last_resort_time =
+      holder_.get_stop_time() - 2 * context_.timers.retry_interval;
+  const bool is_last_resort = broadcast_time_ < last_resort_time && last_resort_time <= now;
+  is_broadcast_deferred_ = !has_heard_peer && !is_last_resort &&
+                           context_.all_voters.size() > 2 * kProbesPerRenewal &&
                            now - broadcast_time_ < context_.timers.renewal_interval;
   if (is_broadcast_deferred_) {
     return probe_.select_voters(now);
@@ -210,14 +226,29 @@ std::size_t RenewalSender::choose_overdue_collector_count(MonotonicTime now) con
   return kMaxCollectorsPerRenewal / (is_lease_expiring(now) && !has_heard_peer_ ? 2 : 1);
 }
 
+std::vector<HostId> RenewalSender::select_overdue_collectors(MonotonicTime now) const {
+  std::vector<HostId> collectors =
+      collectors_.list_candidates(choose_overdue_collector_count(now), now);
+  if (const std::optional<HostId> collector = last_resort_.find_live_collector(now);
+      collector && std::ranges::count(collectors, *collector) == 0) {
+    collectors.push_back(*collector);
+  }
+  return collectors;
+}
+
 std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram datagram,
-                                                           MonotonicTime now) {
+                                                           bool is_last_resort, MonotonicTime now) {
   const bool is_overdue = now >= get_overdue_time();
-  context_.send_datagram(select_direct_recipients(is_overdue, now), datagram);
+  if (is_last_resort) {
+    QFENCE_PROBE("lease_last_resort_renewal");
+    datagram.mutable_renewal()->set_is_last_resort(true);
+    context_.send_datagram(context_.all_voters, datagram);
+  } else {
+    context_.send_datagram(select_direct_recipients(is_overdue, now), datagram);
+  }
 
   std::vector<HostId> collectors =
-      is_overdue ? collectors_.list_candidates(choose_overdue_collector_count(now), now)
-                 : collectors_.select_collectors(now);
+      is_overdue ? select_overdue_collectors(now) : collectors_.select_collectors(now);
   has_heard_peer_ = false;
   datagram.mutable_renewal()->set_is_for_collector(true);
   datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) || is_lease_expiring(now));

@@ -3,6 +3,7 @@
 #include "lease/collector_selector.h"
 #include "lease/context.h"
 #include "lease/holder.h"
+#include "lease/last_resort.h"
 #include "lease/peer_health.h"
 #include "lease/reachability_probe.h"
 #include "lease/voter_contact.h"
@@ -17,10 +18,16 @@ class RenewalSender {
 
   void handle_view(const LeaseView& previous, MonotonicTime now);
   void record_peer_datagram(MonotonicTime now);
+  void request_renewal(MonotonicTime now) { due_time_ = now; }
   // Cancels a retry that the new deadline makes unnecessary.
   void record_extension(MonotonicTime now);
   void record_direct_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
   void record_tally(HostId collector, std::size_t voter_count, MonotonicTime now);
+  void record_round(HostId collector, MonotonicTime now) {
+    last_resort_.record_live_collector(collector, now);
+  }
+  // If this host has no working collector either, it renews through `sender` at once.
+  void record_last_resort_renewal(HostId sender, MonotonicTime now);
   void record_health_sent_to_leader(MonotonicTime now) { leader_send_time_ = now; }
   // Sends a renewal if one is due, and returns its main recipients: the voters or the collectors.
   std::vector<HostId> send_due_renewal(MonotonicTime now);
@@ -43,7 +50,9 @@ class RenewalSender {
   std::vector<HostId> select_all_to_all_recipients(lease_pb::Renewal& renewal, MonotonicTime now);
   std::vector<HostId> omit_surplus_voters(lease_pb::Renewal& renewal, MonotonicTime now);
   std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
-  std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, MonotonicTime now);
+  std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, bool is_last_resort,
+                                              MonotonicTime now);
+  std::vector<HostId> select_overdue_collectors(MonotonicTime now) const;
 
   LeaseContext& context_;
   LeaseHolder& holder_;
@@ -51,6 +60,7 @@ class RenewalSender {
   const PeerHealth& peers_;
   CollectorSelector collectors_;
   ReachabilityProbe probe_;
+  LastResortTimer last_resort_;
 
   MonotonicTime send_time_ = kDistantPast;
   MonotonicTime due_time_ = kDistantPast;

@@ -14,6 +14,7 @@ constexpr std::size_t kMaxPendingCount = 8;
 constexpr Duration kMaxUnconfirmedAge = 250ms;
 constexpr Duration kGreetingInterval = 250ms;
 constexpr Duration kMaxGreetingBacklog = 2s;
+constexpr std::size_t kKeysDerivedPerGreeting = 16;
 constexpr Duration kIdlePeerTimeout = 30s;
 // A link is down once it has missed this many consecutive packets for this long.
 constexpr std::uint32_t kLinkDownMissedCount = 2;
@@ -49,6 +50,7 @@ DatagramProtocol::DatagramProtocol(KeyringPointer keyring, std::uint64_t boot_id
 
 void DatagramProtocol::set_keyring(KeyringPointer keyring) {
   keyring_ = std::move(keyring);
+  derivation_index_ = 0;
   peers_.resize(std::max<std::size_t>(peers_.size(), keyring_->get_member_list().next_host()));
   for (std::size_t index = 0; index < peers_.size(); ++index) {
     Peer& peer = peers_[index];
@@ -133,6 +135,7 @@ std::optional<ReceivedDatagram> DatagramProtocol::handle_packet(std::size_t link
 void DatagramProtocol::greet_idle_peers(MonotonicTime now) {
   next_greeting_time_ = std::max(next_greeting_time_.value_or(now), now - kMaxGreetingBacklog);
   for (; *next_greeting_time_ <= now; *next_greeting_time_ += kGreetingInterval) {
+    derive_missing_keys();
     greeting_index_ = (greeting_index_ + 1) % peers_.size();
     const Peer& peer = peers_[greeting_index_];
     if (peer.is_member && peer.last_receive_time < now - kIdlePeerTimeout) {
@@ -177,6 +180,21 @@ const KeyBytes* DatagramProtocol::find_key(HostId host, std::uint32_t own_genera
   }
   keys.push_back({own_generation, peer_generation, *bytes});
   return &keys.back().bytes;
+}
+
+// A key costs as much as ten packets, which a first broadcast near the lease deadline cannot
+// afford.
+void DatagramProtocol::derive_missing_keys() {
+  for (std::size_t derived_count = 0;
+       derived_count < kKeysDerivedPerGreeting && derivation_index_ < peers_.size();
+       ++derivation_index_) {
+    const HostId host(derivation_index_);
+    if (const Peer* peer = find_peer(host)) {
+      const std::size_t previous_count = peer->keys.size();
+      find_key(host, keyring_->get_active_key().id.generation, peer->active_generation);
+      derived_count += peer->keys.size() - previous_count;
+    }
+  }
 }
 
 void DatagramProtocol::seal_packet(HostId to, DatagramChannel channel, std::uint64_t echo,

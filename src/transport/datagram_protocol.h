@@ -32,7 +32,8 @@ class DatagramProtocol {
   std::optional<ReceivedDatagram> handle_packet(std::size_t link, std::string_view bytes,
                                                 MonotonicTime now);
   // Greets a few peers per second that were not heard recently, so that a session exists when a
-  // failure makes it necessary, and so that the status of their links is known.
+  // failure makes it necessary, and so that the status of their links is known. Also derives the
+  // pair keys ahead of their first use.
   void greet_idle_peers(MonotonicTime now);
   std::vector<OutgoingPacket> take_packets();
 
@@ -75,6 +76,7 @@ class DatagramProtocol {
   Peer* find_peer(HostId host);
   const KeyBytes* find_key(HostId host, std::uint32_t own_generation,
                            std::uint32_t peer_generation);
+  void derive_missing_keys();
   void seal_packet(HostId to, DatagramChannel channel, std::uint64_t echo,
                    std::string_view payload);
   std::optional<std::string> open_packet(const Header& header, std::string_view bytes);
@@ -87,6 +89,7 @@ class DatagramProtocol {
   std::vector<Peer> peers_;  // Indexed by HostId.
   std::vector<OutgoingPacket> packets_;
   std::size_t greeting_index_;
+  std::size_t derivation_index_ = 0;  // The active keys of all earlier peers are derived.
   std::optional<MonotonicTime> next_greeting_time_;
 };
 

@@ -1,4 +1,4 @@
-// Which delayed datagrams end the silence of a host.
+// Which delayed datagrams end the silence of a host or postpone its fence.
 
 #include <gmock/gmock.h>
 
@@ -65,6 +65,34 @@ TEST_P(SilenceTest, RestartedHostIsNotSilentAlthoughItsScheduleStartsAtZero) {
   cluster.restart_daemon(kVictim);
   cluster.advance_time(600ms);
   expect_victim_silence(false, 3s);
+}
+
+TEST_P(SilenceTest, DatagramsOlderThanOneLeaseDoNotPostponeTheFence) {
+  for (const bool holds_rounds : {false, true}) {
+    LeaseCluster armed({.host_count = 12, .renewal_mode = GetParam()});
+    const MonotonicTime start_time = armed.get_time();
+    // The datagrams of 2 s arrive over 40 s.
+    const std::vector<HostId> candidates = armed.find_candidates();
+    armed.delay_datagrams([&](HostId from, HostId) {
+      const bool is_held =
+          holds_rounds ? std::ranges::count(candidates, from) > 0 : from == kVictim;
+      return is_held ? 19 * (armed.get_time() - start_time) : 0s;
+    });
+    armed.advance_time(2s);
+    armed.delay_datagrams(nullptr);
+    armed.crash_host(kVictim);
+    armed.advance_time(2 * 8s + kFenceMargin);
+    EXPECT_TRUE(armed.get_host(kVictim).fence_time) << "holds_rounds=" << holds_rounds;
+    EXPECT_EQ(armed.find_disturbed_hosts(), HostSet{kVictim});
+  }
+}
+
+TEST_P(SilenceTest, RestartedHostRenewsAtOnceAlthoughItsFirstRenewalLooksExpired) {
+  cluster.advance_time(20s);
+  const MonotonicTime restart_time = cluster.get_time();
+  cluster.restart_daemon(kVictim);
+  cluster.advance_time(derive_lease_timers(8s).retry_interval + 10ms);
+  EXPECT_GE(cluster.get_host(kVictim).lease->deadline, restart_time + 8s);
 }
 
 }  // namespace
