@@ -25,7 +25,8 @@ class VmAgentTest : public ClusterFixture {
   }
 
   AgentOutput reconcile_instances() {
-    return agent.reconcile_instances(get_state(), get_host("r2-h1"), now);
+    return agent.reconcile_instances(get_state(), get_host("r2-h1"),
+                                     /*is_drained_by_cluster=*/false, now);
   }
 
   std::vector<std::string> list_launches() {
