@@ -3,7 +3,7 @@ find_package(OpenSSL REQUIRED)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 
 qfence_add_library(api qfence_json qfence_lease qfence_placement qfence_raft qfence_security
-                   Boost::headers OpenSSL::SSL PkgConfig::prometheus Threads::Threads)
+                   qfence_system Boost::headers OpenSSL::SSL PkgConfig::prometheus)
 
 # Embeds the web page and the OpenAPI document.
 file(GLOB assets CONFIGURE_DEPENDS openapi.json web/*)

@@ -1,8 +1,8 @@
 #include "api/background_worker.h"
 
-#include <pthread.h>
-
 #include <utility>
+
+#include "system/threads.h"
 
 namespace qfence {
 
@@ -10,13 +10,13 @@ void BackgroundWorker::post_task(Task task) {
   const std::lock_guard lock(mutex_);
   tasks_.push_back(std::move(task));
   if (!thread_.joinable()) {
-    thread_ = std::jthread([this](const std::stop_token& stop_token) { run_tasks(stop_token); });
+    thread_ = start_thread("api-analysis",
+                           [this](const std::stop_token& stop_token) { run_tasks(stop_token); });
   }
   condition_.notify_one();
 }
 
 void BackgroundWorker::run_tasks(const std::stop_token& stop_token) {
-  pthread_setname_np(pthread_self(), "api-analysis");
   std::unique_lock lock(mutex_);
   while (condition_.wait(lock, stop_token, [this] { return !tasks_.empty(); }) &&
          !stop_token.stop_requested()) {

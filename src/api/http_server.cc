@@ -1,6 +1,5 @@
 #include "api/http_server.h"
 
-#include <pthread.h>
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
@@ -8,9 +7,9 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <mutex>
-#include <thread>
 
 #include "api/http_connection.h"
+#include "system/threads.h"
 
 namespace qfence {
 namespace {
@@ -44,8 +43,7 @@ class HttpServer::Listener {
     acceptor_.emplace(io_context_, tcp::endpoint(asio::ip::make_address(ip_address), port));
     const std::uint16_t bound_port = acceptor_->local_endpoint().port();
     accept_connection();
-    thread_ = std::thread([this] {
-      pthread_setname_np(pthread_self(), "api");
+    thread_ = start_thread("api", [this] {
       std::ignore = nice(kNiceIncrement);  // On Linux this affects only the calling thread.
       io_context_.run();
     });
@@ -88,7 +86,7 @@ class HttpServer::Listener {
   asio::io_context io_context_{1};
   std::optional<tcp::acceptor> acceptor_;
   asio::steady_timer retry_timer_{io_context_};
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 HttpServer::HttpServer(HttpHandler& handler, const ApiLimits& limits)

@@ -1,10 +1,13 @@
 #include "blockd/worker_pool.h"
 
+#include "system/threads.h"
+
 namespace qfence::blockd {
 
 WorkerPool::WorkerPool(std::size_t thread_count) {
   while (threads_.size() < thread_count) {
-    threads_.emplace_back([this](const std::stop_token& stop_token) { run_worker(stop_token); });
+    threads_.push_back(start_thread(
+        "blockd-worker", [this](const std::stop_token& stop_token) { run_worker(stop_token); }));
   }
 }
 

@@ -1,11 +1,12 @@
 #include "daemon/disk_thread.h"
 
 #include "daemon/log.h"
+#include "system/threads.h"
 
 namespace qfence {
 
 DiskThread::DiskThread(TaskQueue& completions)
-    : completions_(completions), thread_([this] { run_loop(); }) {}
+    : completions_(completions), thread_(start_thread("disk", [this] { run_loop(); })) {}
 
 DiskThread::~DiskThread() {
   may_retry_ = false;
@@ -39,7 +40,6 @@ bool DiskThread::retry_write(const std::function<Status()>& write) const {
 }
 
 void DiskThread::run_loop() {
-  ::pthread_setname_np(::pthread_self(), "disk");
   while (!is_stopping_) {
     wait_until_readable({tasks_.get_descriptor()}, MonotonicTime::max());
     tasks_.run_tasks();

@@ -4,6 +4,7 @@
 
 #include "security/tokens.h"
 #include "system/clock.h"
+#include "system/threads.h"
 
 namespace qfence {
 namespace {
@@ -24,7 +25,7 @@ LeaseThread::LeaseThread(const KeyringPointer& keyring, std::uint64_t boot_id,
               read_monotonic_time()),
       watchdog_(std::move(watchdog)),
       callbacks_(std::move(callbacks)),
-      thread_([this] { run_loop(); }) {}
+      thread_(start_thread("lease", [this] { run_loop(); })) {}
 
 LeaseThread::~LeaseThread() {
   tasks_.post_task([this] { is_stopping_ = true; });
@@ -50,7 +51,6 @@ void LeaseThread::send_peer_datagrams(std::vector<OutgoingDatagram> datagrams) {
 
 void LeaseThread::run_loop() {
   constexpr int kNiceValue = -10;
-  ::pthread_setname_np(::pthread_self(), "lease");
   // Without CAP_SYS_NICE the call fails, and the thread keeps the daemon's priority.
   ::setpriority(PRIO_PROCESS, ::gettid(), kNiceValue);
   std::vector<int> descriptors{tasks_.get_descriptor()};

@@ -2,10 +2,10 @@
 
 #include <future>
 #include <mutex>
-#include <thread>
 
 #include "base/time.h"
 #include "libvirt_xml/disk_elements.h"
+#include "system/threads.h"
 
 namespace qfence {
 
@@ -27,19 +27,21 @@ void AliasChecker::resolve_with_timeout(std::vector<ActiveDisk> foreign_disks) {
   struct SharedResult {
     std::mutex mutex;
     ResolvedDisks disks;
+    std::promise<void> completion;
   };
   const auto result = std::make_shared<SharedResult>();
-  std::packaged_task<void()> task(
-      [result, disks = std::move(foreign_disks), resolve_path = resolve_path_] {
-        for (const ActiveDisk& foreign : disks) {
-          if (const auto object = resolve_path(foreign.disk.identity)) {
-            const std::scoped_lock lock(result->mutex);
-            result->disks.emplace_back(foreign, *object);
-          }
-        }
-      });
-  const std::future<void> completion = task.get_future();
-  std::thread(std::move(task)).detach();
+  const std::future<void> completion = result->completion.get_future();
+  const auto resolve_disks = [result, disks = std::move(foreign_disks),
+                              resolve_path = resolve_path_] {
+    for (const ActiveDisk& foreign : disks) {
+      if (const auto object = resolve_path(foreign.disk.identity)) {
+        const std::scoped_lock lock(result->mutex);
+        result->disks.emplace_back(foreign, *object);
+      }
+    }
+    result->completion.set_value();
+  };
+  start_thread("path-resolver", resolve_disks).detach();
   completion.wait_for(kResolutionTimeout);
   const std::scoped_lock lock(result->mutex);
   resolved_disks_.insert(resolved_disks_.end(), result->disks.begin(), result->disks.end());

@@ -9,6 +9,7 @@
 #include "libvirt_driver/domain_start.h"
 #include "libvirt_driver/outgoing_migration.h"
 #include "system/clock.h"
+#include "system/threads.h"
 
 namespace qfence {
 namespace {
@@ -57,8 +58,8 @@ class Supervisor {
                              qemu_.get_descriptor());
       handle_line(control_.take_line());
       if (!send_arguments_.empty() && !should_resume_ && !migration_.valid()) {
-        migration_ = std::async(std::launch::async, migrate_domain, options_,
-                                std::exchange(send_arguments_, {}));
+        migration_ = run_async("migration", std::bind_front(migrate_domain, options_,
+                                                            std::exchange(send_arguments_, {})));
       }
     }
     collect_migration(kMigrationResultTimeout);
@@ -82,7 +83,7 @@ class Supervisor {
   }
 
   std::future<Status> start_call(int (*function)(virDomain*), const char* operation) const {
-    return std::async(std::launch::async, [=, this] {
+    return run_async("libvirt-call", [=, this] {
       return find_domain(options_.uri, options_.name).and_then([=](const LibvirtDomain& domain) {
         return function(domain.get()) == 0 ? Status() : make_libvirt_error(operation);
       });

@@ -11,6 +11,7 @@
 #include "storage/state_store.h"
 #include "system/clock.h"
 #include "system/files.h"
+#include "system/threads.h"
 
 namespace qfence {
 namespace {
@@ -90,7 +91,7 @@ Status write_host_files(const std::filesystem::path& directory,
   };
   std::array<std::future<Status>, kWriterCount> writers;
   for (int index = 0; index < kWriterCount; ++index) {
-    writers[index] = std::async(std::launch::async, write_hosts, index);
+    writers[index] = run_async("host-writer", std::bind_front(write_hosts, index));
   }
   for (std::future<Status>& writer : writers) {
     QFENCE_RETURN_IF_ERROR(writer.get());

@@ -1,1 +1,1 @@
-qfence_add_library(system qfence_base)
+qfence_add_library(system qfence_base Threads::Threads)

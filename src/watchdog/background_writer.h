@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "system/threads.h"
 
 namespace qfence {
 
@@ -27,7 +28,8 @@ class BackgroundWriter {
   std::condition_variable_any changed_;
   std::deque<std::function<Status()>> writes_;  // The front one may be in progress.
   bool is_stalled_ = false;
-  std::jthread thread_{[this](const std::stop_token& stop_token) { run_writes(stop_token); }};
+  std::jthread thread_ = start_thread(
+      "watchdog-writer", [this](const std::stop_token& stop_token) { run_writes(stop_token); });
 };
 
 }  // namespace qfence

@@ -1,0 +1,23 @@
+#pragma once
+
+// Creates named threads, and reports the cause if the system refuses one.
+
+#include <functional>
+#include <future>
+#include <thread>
+
+#include "base/result.h"
+
+namespace qfence {
+
+using ThreadBody = std::function<void(const std::stop_token&)>;
+
+// For a thread without which the program cannot work: a failure prints its cause and exits with
+// status 2. `name` is a literal of at most 15 characters.
+std::jthread start_thread(const char* name, ThreadBody body);
+std::jthread start_thread(const char* name, std::function<void()> body);
+
+// Like std::async, but a failure to create the thread becomes the result.
+std::future<Status> run_async(const char* name, const std::function<Status()>& body);
+
+}  // namespace qfence
