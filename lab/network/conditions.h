@@ -8,6 +8,8 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
+#include <string>
 #include <variant>
 #include <vector>
 
@@ -77,6 +79,8 @@ struct Transit {
 struct Conditions {
   std::map<std::int64_t, Fault> faults;
   HostSet powered_off_hosts;
+  // Of the latest command only: the client's and the proxy's IP:PORT for each exited client.
+  std::set<std::pair<std::string, std::string>> exited_connections;
 
   bool is_cut(Path path) const;
   bool is_storage_cut(std::size_t host_index) const;

@@ -153,7 +153,10 @@ Result<std::optional<Conditions>> apply_command(std::string_view line, const Top
   if (name == "get_statistics") {
     return std::nullopt;
   }
-  if (name == "heal") {
+  conditions.exited_connections.clear();
+  if (name == "report_exits") {
+    command.at("connections").get_to(conditions.exited_connections);
+  } else if (name == "heal") {
     conditions.faults.clear();
   } else if (name == "end") {
     conditions.faults.erase(get_integer(command, "id"));

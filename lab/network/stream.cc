@@ -55,6 +55,16 @@ void Stream::poll_blocked_client(const Environment& environment) {
   }
 }
 
+void Stream::detect_client_exit(const Conditions& conditions) {
+  SocketAddress client;
+  socklen_t length = sizeof(client);
+  if (!conditions.exited_connections.empty() &&
+      ::getpeername(client_.socket.get(), &client.generic, &length) == 0) {
+    client_.has_hung_up |= conditions.exited_connections.contains(
+        {format_socket_address(client), format_socket_address(route_.proxy)});
+  }
+}
+
 MonotonicTime Stream::get_next_wakeup(MonotonicTime now) const {
   MonotonicTime wakeup_time = MonotonicTime::max();
   for (const MonotonicTime time :

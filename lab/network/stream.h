@@ -23,6 +23,8 @@ class Stream {
   std::size_t forward_data(const Environment& environment);
   // Notices a client that has died but whose event is still queued. Call before a cut may end.
   void poll_blocked_client(const Environment& environment);
+  // Treats a client that has exited as closed, although another process holds its socket.
+  void detect_client_exit(const Conditions& conditions);
 
   bool is_finished() const { return is_aborted_ || (client_.has_sent_fin && server_.has_sent_fin); }
   // The client's descriptor, then the server's, which is -1 until the stream connects.

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "system/clock.h"
 #include "system/sockets.h"
+#include "system/threads.h"
 
 namespace qfence::labnet {
 
@@ -35,13 +36,14 @@ Status Worker::bind_route(const Route& route, bool is_datagram) {
 }
 
 void Worker::start_thread() {
-  thread_ = std::thread([this] { run_event_loop(); });
+  thread_ = qfence::start_thread("labnet-worker", [this] { run_event_loop(); });
 }
 
 std::future<void> Worker::set_conditions(const Conditions& conditions) {
   return post_task([this, conditions] {
     for (const auto& [descriptor, entry] : streams_) {
       entry->stream.poll_blocked_client(get_environment());
+      entry->stream.detect_client_exit(conditions);
     }
     serve_all_streams();
     conditions_ = conditions;

@@ -61,7 +61,7 @@ class Worker {
   bool is_stopping_ = false;
 
   TaskQueue tasks_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace qfence::labnet

@@ -3,10 +3,12 @@
 import asyncio
 import json
 import random
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from .addresses import FIRST_STORAGE_PROXY_PORT, PEER_PORT, PEER_PROXY_PORT
+from .connections import find_connections, list_open_files
 from .host import Host
 from .limits import count_link_proxies
 from .processes import get_program_path
@@ -14,7 +16,7 @@ from .schema import Table
 from .service import Service
 
 # A power loss is absent: the block service sees the connections of the killed VMs end.
-_STORAGE_COMMANDS = ("partition", "hold_writes", "end", "heal")
+_STORAGE_COMMANDS = ("partition", "hold_writes", "end", "heal", "report_exits")
 
 
 class Network:
@@ -46,6 +48,14 @@ class Network:
         replies: list[Table] = await asyncio.gather(
             *(proxy.send_command({"command": command, **arguments}) for proxy in proxies))
         return {key: sum(reply[key] for reply in replies) for key in replies[0]}
+
+    @asynccontextmanager
+    async def report_vm_exits(self, pids: Iterable[int]) -> AsyncIterator[None]:
+        """The body ends the VMs `pids`. A paused watchdog would keep their connections open."""
+        open_files = list_open_files(pids) if self.storage_proxies else set()
+        yield
+        if open_files:
+            await self.send_command("report_exits", connections=find_connections(open_files))
 
     def _start_proxy(self, name: str, hosts: Iterable[Table]) -> Service:
         path = self._directory / f"{name}.json"

@@ -199,3 +199,17 @@ def test_storage_cut_is_applied_only_after_forwarded_writes(start_lab):
     time.sleep(0.5)
     evidence = lab.stop()
     assert count_writes(evidence, "vm-1", evidence.get_offset_s(cut["applied_ns"]), 100) == 0
+
+
+def test_storage_cut_discards_write_of_vm_killed_under_paused_watchdog(run_lab):
+    document = make_small_fleet(3, vm_count=2)
+    document["vms"][0]["initial_hosts"] = ["r1"]
+    evidence = run_lab(document, duration_s=6, events=[
+        make_event(0.5, "partition", hosts=["r1"], peers=[], storage=True),
+        make_event(1.5, "pause", hosts=["r1"], target="watchdog", for_s=2),
+        make_event(1.5, "kill_vm", vms=["vm-1"]),
+        make_event(1.5, "heal")])
+    cut_ns = evidence.get_faults("partition")[0]["applied_ns"]
+    (killed, successor), (survivor,) = evidence.instances["vm-1"], evidence.instances["vm-2"]
+    assert not killed.find_write_after(cut_ns)
+    assert successor.find_write_after(cut_ns) and survivor.find_write_after(cut_ns)

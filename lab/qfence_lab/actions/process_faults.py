@@ -58,10 +58,11 @@ async def kill_vms(cluster: Cluster, fault: Fault) -> None:
     names = set(cluster.scenario.resolve_vms(fault.row["vms"]))
     victims = [(name, pid) for host in cluster.hosts.values()
                for name, pid in cluster.hypervisor.list_vms(host) if name in names]
-    for _, pid in victims:
-        send_signal(pid, signal.SIGKILL)
-    for _, pid in victims:
-        await wait_for_state(pid, "ZX")
+    async with cluster.network.report_vm_exits(pid for _, pid in victims):
+        for _, pid in victims:
+            send_signal(pid, signal.SIGKILL)
+        for _, pid in victims:
+            await wait_for_state(pid, "ZX")
     fault.row["killed"] = [name for name, _ in victims]
 
 
