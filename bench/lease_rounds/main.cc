@@ -129,6 +129,7 @@ int main(int argc, char** argv) try {
     qfence::measure_all_phases(options);
   } else {
     options.lease = qfence::from_milliseconds(limit_lease_ms);
+    options.max_wakeup_latency = std::chrono::milliseconds(1);
     qfence::measure_all_limits(options);
   }
 } catch (const std::exception& error) {

@@ -159,7 +159,9 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
 }
 
 // While this host hears nobody, retries go to a few voters only, and the first datagram that it
-// receives triggers the broadcast. A blackout then does not end in a backlog of retries.
+// receives triggers the broadcast. A blackout then does not end in a backlog of retries. The
+// silence may also be the onset of a delay, so broadcasts are never more than a renewal interval
+// apart.
 std::vector<HostId> RenewalSender::select_all_to_all_recipients(lease_pb::Renewal& renewal,
                                                                 MonotonicTime now) {
   const bool has_heard_peer = std::exchange(has_heard_peer_, false);
@@ -169,7 +171,7 @@ std::vector<HostId> RenewalSender::select_all_to_all_recipients(lease_pb::Renewa
   const bool is_last_resort = broadcast_time_ < last_resort_time && last_resort_time <= now;
   is_broadcast_deferred_ = !has_heard_peer && !is_last_resort &&
                            context_.all_voters.size() > 2 * kProbesPerRenewal &&
-                           now - broadcast_time_ < context_.timers.renewal_interval;
+                           due_time_ - broadcast_time_ <= context_.timers.renewal_interval;
   if (is_broadcast_deferred_) {
     return probe_.select_voters(now);
   }

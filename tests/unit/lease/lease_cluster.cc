@@ -154,7 +154,9 @@ void LeaseCluster::process_output(HostId id) {
   Host& host = hosts_[id.get_value()];
   LeaseOutput output = host.engine->take_output(now_);
   QFENCE_CHECK(host.engine->get_next_wakeup() > now_, "host {} would wake up continuously", id);
-  schedule_wakeup(id, host.engine->get_next_wakeup());
+  const Duration max_latency = options_.max_wakeup_latency;
+  const Duration latency(max_latency == 0s ? 0 : random_() % max_latency.count());
+  schedule_wakeup(id, host.engine->get_next_wakeup() + latency);
   if (output.extension && (!host.lease || output.extension->deadline > host.lease->deadline)) {
     QFENCE_CHECK(!host.fence_time, "host {} extended its lease after the fence", id);
     host.lease = output.extension;

@@ -18,6 +18,7 @@ struct LeaseClusterOptions {
   RenewalMode renewal_mode = RenewalMode::kAllToAll;
   bool pauses_on_lease_loss = false;
   std::uint64_t seed = 1;
+  Duration max_wakeup_latency{};  // Each timer of an engine fires late by a random time up to this.
 };
 
 // Lease engines in virtual time, with an ideal watchdog and an ideal log: the leader's decisions

@@ -276,6 +276,15 @@ TEST(AllToAllTest, BlackoutDoesNotMultiplyTheSendRate) {
   EXPECT_LT(cluster.get_host(kVictim).datagram_count - initial_count, regular_count * 3 / 2);
 }
 
+TEST(AllToAllTest, LateWakeupsDoNotReduceTheToleratedDelay) {
+  for (const auto& [lease, delay] : {std::pair(8s, 3200ms), {45s, 19400ms}}) {
+    LeaseCluster cluster({.host_count = 20, .lease = lease, .max_wakeup_latency = 1ms});
+    cluster.degrade_network(delay, 0);
+    cluster.advance_time(2 * lease);
+    EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty()) << "lease_s=" << lease.count();
+  }
+}
+
 class AggregatedRoundsTest : public testing::Test {
  protected:
   // The mean number of datagrams that one host sends and receives in one second.
