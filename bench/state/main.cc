@@ -14,6 +14,7 @@
 #include "api/event_buffer.h"
 #include "base/check.h"
 #include "cluster_model/fleet.h"
+#include "node/entry_batch.h"
 #include "node/entry_codec.h"
 
 namespace qfence {
@@ -62,10 +63,11 @@ class ReplicaSet {
   // Calls change_leader, and applies the entries that it produces to each replica.
   void measure_stage(std::string_view name, ClusterModel& leader,
                      const std::function<void(ClusterModel&)>& change_leader) {
-    std::vector<LogEntry> entries;
+    std::vector<LogEntryPointer> entries;
     int command_count = 0;
     leader.set_entry_observer([&](LogIndex index, const cluster_pb::Entry& entry) {
-      entries.push_back({.index = index, .payload = encode_entry(entry)});
+      entries.push_back(
+          std::make_shared<LogEntry>(LogEntry{.index = index, .payload = encode_entry(entry)}));
       command_count += entry.commands_size();
     });
     change_leader(leader);
@@ -92,12 +94,12 @@ class ReplicaSet {
   }
 
  private:
-  void apply_entries(Replica& replica, std::span<const LogEntry> entries, Cost& total) const {
+  void apply_entries(Replica& replica, std::span<const LogEntryPointer> entries,
+                     Cost& total) const {
     const Cost start = read_process_cost();
-    for (const auto copy = is_shared_ ? std::optional(replica.state) : std::nullopt;
-         const LogEntry& entry : entries) {
-      replica.events.append_events(replica.state.apply(entry.index, *decode_entry(entry)).events);
-    }
+    auto copy = is_shared_ ? std::optional(replica.state) : std::nullopt;
+    replica.events.append_events(apply_entry_batch(entries, replica.state, [](const auto&...) {}));
+    copy.reset();
     const Cost end = read_process_cost();
     total.cpu_ms += end.cpu_ms - start.cpu_ms;
     total.page_fault_count += end.page_fault_count - start.page_fault_count;
@@ -123,7 +125,7 @@ void fence_first_rack(ClusterModel& leader) {
 }
 
 // Selects the VMs with a Zipf distribution.
-void submit_requests(ClusterModel& leader, const Fleet& fleet, std::uint64_t seed) {
+void submit_requests(ClusterModel& leader, const Fleet& fleet, std::uint64_t seed, bool has_keys) {
   constexpr std::array kOperations = {"enable_vm", "disable_vm", "relocate_vm"};
   std::mt19937_64 random(seed);
   std::discrete_distribution<std::size_t> vm_distribution(
@@ -133,7 +135,7 @@ void submit_requests(ClusterModel& leader, const Fleet& fleet, std::uint64_t see
     const std::string& vm_name = fleet.vms[vm_distribution(random)].name();
     const char* operation = kOperations[random() % kOperations.size()];
     leader.submit(fmt::format("{} {{ vm: '{}' }}", operation, vm_name),
-                  fmt::format("{:032x}", random()));
+                  has_keys ? fmt::format("{:016x}{:016x}", random(), number) : "");
     if (number % 10 == 0) {
       leader.run_agents();
       leader.run_planner();
@@ -148,8 +150,12 @@ void run_benchmark(const FleetOptions& options, std::size_t replica_count, bool 
   replicas.measure_stage("fences", leader, fence_first_rack);
   replicas.measure_stage("placements", leader, &ClusterModel::run_planner);
   replicas.measure_stage("reports", leader, &ClusterModel::run_agents);
-  replicas.measure_stage("requests", leader,
-                         [&](ClusterModel& model) { submit_requests(model, fleet, options.seed); });
+  replicas.measure_stage("requests", leader, [&](ClusterModel& model) {
+    submit_requests(model, fleet, options.seed, false);
+  });
+  replicas.measure_stage("with keys", leader, [&](ClusterModel& model) {
+    submit_requests(model, fleet, options.seed + 1, true);
+  });
 }
 
 }  // namespace

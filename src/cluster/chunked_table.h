@@ -61,6 +61,12 @@ class ChunkedTable {
                               : nullptr;
   }
 
+  void prefetch_slot(std::size_t index) const {
+    if (index < end_index_) {
+      prefetch_bytes(&(*(*root_)[index / kBranchSize])[index % kBranchSize], 0);
+    }
+  }
+
   // Inserts Value{} if `index` is absent.
   Value& get_mutable(std::size_t index) {
     CopyOnWrite<Value>& slot = get_mutable_slot(index);

@@ -15,9 +15,6 @@ namespace {
 
 using cluster_pb::Command;
 
-// The records of this many commands fit in the processor's cache.
-constexpr std::size_t kPrefetchCommandCount = 32;
-
 Status dispatch_command(Transaction& transaction, const Command& command) {
   switch (command.kind_case()) {
     case Command::kApplyVms:
@@ -111,7 +108,7 @@ Status apply_internal_commands(Transaction& transaction, const cluster_pb::Entry
   Status first_error;
   const std::span commands(entry.commands().data(), entry.commands_size());
   for (std::size_t index = 0; index < commands.size(); ++index) {
-    if (index % kPrefetchCommandCount == 0) {
+    if (commands.size() > kPrefetchCommandCount && index % kPrefetchCommandCount == 0) {
       prefetch_records(
           transaction.get_state(),
           commands.subspan(index, std::min(kPrefetchCommandCount, commands.size() - index)));
@@ -150,14 +147,18 @@ ClusterState::ClusterState() { data_.metadata.get_mutable().settings = get_defau
 
 ClusterState::ClusterState(StateData data) : data_(std::move(data)) {}
 
-ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry) {
+ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry,
+                                ApplyResult previous) {
   data_.revision = index;
   data_.cluster_time_ms =
       std::max(data_.cluster_time_ms, std::min(entry.cluster_time_ms(), kMaxTimeMs));
   if (entry.wall_time_ms() > 0) {
     data_.wall_time_ms = std::min(entry.wall_time_ms(), kMaxTimeMs);
   }
-  ApplyResult result{.revision = index};
+  ApplyResult result{.revision = index,
+                     .events = std::move(previous.events),
+                     .changed_vms = std::move(previous.changed_vms)};
+  result.changed_vms.clear();
   Transaction transaction(*this, data_, result);
   const bool is_request = entry.commands_size() == 1 && is_operator_command(entry.commands(0));
   result.status =

@@ -46,6 +46,9 @@ void EventList::append_event(const ClusterEventView& event) {
 }
 
 void EventList::append_events(EventList other) {
+  if (blocks_.empty()) {
+    blocks_.swap(other.blocks_);
+  }
   for (Block& block : other.blocks_) {
     if (blocks_.empty() || blocks_.back().bytes.size() + block.bytes.size() > kFullBlockBytes) {
       blocks_.push_back(std::move(block));

@@ -72,9 +72,9 @@ struct Host {
   bool is_quarantined(std::int64_t cluster_time_ms) const {
     return cluster_time_ms < quarantine_end_ms;
   }
+  bool is_evacuating() const { return is_drained || is_leaving || !has_storage; }
   bool accepts_vms() const {
-    return state == HostState::kOnline && !is_drained && !is_leaving && has_storage &&
-           !spec->is_witness();
+    return state == HostState::kOnline && !is_evacuating() && !spec->is_witness();
   }
 };
 

@@ -55,7 +55,11 @@ Status check_movable(const ClusterState& state, const Vm& vm, const MoveRequest&
 
 Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
                                   const std::vector<VmId>& vms, const MoveRequest& request) {
-  const RuleFilter filter(state, vm, {.departing_vms = {vms.begin(), vms.end()}});
+  PlacementAssumptions assumptions;
+  if (state.get_rule_set().has_rules(vm.id)) {
+    assumptions.departing_vms.insert(vms.begin(), vms.end());
+  }
+  const RuleFilter filter(state, vm, assumptions);
   const auto check_host = [&](const Host& host) -> Status {
     if (std::ranges::count(request.hints.silent_hosts(), host.id.get_value()) != 0) {
       return make_error(ErrorCode::kConflict, "the host is not online: it has stopped responding");
@@ -93,12 +97,12 @@ Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
 Result<Move> prepare_move(const ClusterState& state, const MoveRequest& request) {
   const Result<const Vm*> vm = resolve_unremoved_vm(state, request.vm);
   QFENCE_RETURN_IF_ERROR(vm);
-  const std::vector<VmId> vms = list_vms_moving_with(state, **vm);
+  std::vector<VmId> vms = list_vms_moving_with(state, **vm);
   for (const VmId id : vms) {
     QFENCE_RETURN_IF_ERROR(check_movable(state, *state.find_vm(id), request));
   }
   return choose_destination(state, **vm, vms, request).map([&](HostId destination) {
-    return Move{vms, destination};
+    return Move{std::move(vms), destination};
   });
 }
 

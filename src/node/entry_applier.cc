@@ -13,11 +13,6 @@ namespace {
 constexpr std::size_t kMaxPreparedCount = 8;
 constexpr Duration kReplacedStateLifetime = 1s;
 
-AppliedEntry decode_and_apply(const LogEntry& log_entry, ClusterState& state) {
-  const auto entry = decode_entry(log_entry);
-  return {entry, state.apply(log_entry.index, *entry)};
-}
-
 }  // namespace
 
 void EntryApplier::install_snapshot(const Snapshot& snapshot) {
@@ -29,21 +24,30 @@ void EntryApplier::install_snapshot(const Snapshot& snapshot) {
   prepared_.clear();
 }
 
-AppliedEntry EntryApplier::apply_entry(const LogEntry& log_entry, MonotonicTime now) {
-  position_ = {log_entry.term, log_entry.index};
-  // Logs that agree on an entry's position agree on that entry and on all earlier ones.
-  if (prepared_.empty() || prepared_.front().position != position_) {
-    prepared_.clear();
-    return decode_and_apply(log_entry, state_);
+EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entries,
+                                      MonotonicTime now, const EntryVisitor& visit) {
+  EventList events;
+  for (; !log_entries.empty(); log_entries = log_entries.subspan(1)) {
+    const LogEntry& log_entry = *log_entries.front();
+    position_ = {log_entry.term, log_entry.index};
+    // Logs that agree on an entry's position agree on that entry and on all earlier ones.
+    if (prepared_.empty() || prepared_.front().position != position_) {
+      prepared_.clear();
+      position_ = {log_entries.back()->term, log_entries.back()->index};
+      events.append_events(apply_entry_batch(log_entries, state_, visit));
+      break;
+    }
+    QFENCE_PROBE("node_prepared_entry_committed");
+    PreparedEntry& prepared = prepared_.front();
+    if (replaced_states_.empty()) {
+      replacement_time_ = now;
+    }
+    replaced_states_.push_back(std::exchange(state_, std::move(prepared.state)));
+    visit(log_entry, *prepared.entry, prepared.result);
+    events.append_events(std::move(prepared.result.events));
+    prepared_.pop_front();
   }
-  QFENCE_PROBE("node_prepared_entry_committed");
-  PreparedEntry prepared = std::move(prepared_.front());
-  prepared_.pop_front();
-  if (replaced_states_.empty()) {
-    replacement_time_ = now;
-  }
-  replaced_states_.push_back(std::exchange(state_, std::move(prepared.state)));
-  return std::move(prepared.applied);
+  return events;
 }
 
 void EntryApplier::prepare_delayed_entries(MonotonicTime now) {
@@ -77,8 +81,10 @@ void EntryApplier::prepare_entry() {
   const LogEntry& log_entry =
       raft_.get_entry(LogIndex(position_.index.get_value() + prepared_.size() + 1));
   ClusterState state = prepared_.empty() ? state_ : prepared_.back().state;
-  AppliedEntry applied = decode_and_apply(log_entry, state);
-  prepared_.push_back({{log_entry.term, log_entry.index}, std::move(applied), std::move(state)});
+  const auto entry = decode_entry(log_entry);
+  ApplyResult result = state.apply(log_entry.index, *entry);
+  prepared_.push_back(
+      {{log_entry.term, log_entry.index}, entry, std::move(result), std::move(state)});
 }
 
 }  // namespace qfence

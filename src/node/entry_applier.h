@@ -5,14 +5,10 @@
 #include <vector>
 
 #include "cluster/cluster_state.h"
+#include "node/entry_batch.h"
 #include "raft/raft_node.h"
 
 namespace qfence {
-
-struct AppliedEntry {
-  std::shared_ptr<const cluster_pb::Entry> entry;
-  ApplyResult result;
-};
 
 // Applies the log to the cluster state. While the leader delays the commit of a recovery, those
 // entries are applied to a copy, so that their commit only has to replace the state.
@@ -21,8 +17,9 @@ class EntryApplier {
   explicit EntryApplier(const RaftNode& raft) : raft_(raft) {}
 
   void install_snapshot(const Snapshot& snapshot);
-  // Precondition: `log_entry` is committed, and follows get_position().
-  AppliedEntry apply_entry(const LogEntry& log_entry, MonotonicTime now);
+  // Precondition: `log_entries` are committed, and follow get_position(). Returns their events.
+  EventList apply_entries(std::span<const LogEntryPointer> log_entries, MonotonicTime now,
+                          const EntryVisitor& visit);
   // Precondition: every committed entry is applied.
   void prepare_delayed_entries(MonotonicTime now);
   MonotonicTime get_next_wakeup() const { return preparation_time_; }
@@ -33,7 +30,8 @@ class EntryApplier {
  private:
   struct PreparedEntry {
     LogPosition position;
-    AppliedEntry applied;
+    std::shared_ptr<const cluster_pb::Entry> entry;
+    ApplyResult result;
     ClusterState state;  // After the entry.
   };
 

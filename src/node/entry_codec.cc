@@ -2,7 +2,6 @@
 
 #include <zstd.h>
 
-#include <array>
 #include <string_view>
 
 #include "base/check.h"
@@ -13,12 +12,6 @@ namespace {
 constexpr std::size_t kMinCompressedBytes = 512;
 constexpr std::size_t kMaxEntryBytes = std::size_t{1} << 30;
 constexpr int kCompressionLevel = 1;
-
-// Without an arena, each command would cost two allocations.
-struct EntryStorage {
-  alignas(std::max_align_t) std::array<char, 896> initial_block;  // Holds a typical request.
-  google::protobuf::Arena arena{initial_block.data(), initial_block.size()};
-};
 
 std::string decompress_frame(std::string_view frame, LogIndex index) {
   const std::size_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
@@ -43,17 +36,20 @@ std::string encode_entry(const cluster_pb::Entry& entry) {
   return payload.substr(0, 1 + size);
 }
 
-std::shared_ptr<const cluster_pb::Entry> decode_entry(const LogEntry& log_entry) {
+const cluster_pb::Entry& decode_entry(const LogEntry& log_entry, google::protobuf::Arena& arena) {
   const std::string& payload = log_entry.payload;
-  const auto storage = std::make_shared_for_overwrite<EntryStorage>();
-  cluster_pb::Entry& entry =
-      *google::protobuf::Arena::CreateMessage<cluster_pb::Entry>(&storage->arena);
+  cluster_pb::Entry& entry = *google::protobuf::Arena::CreateMessage<cluster_pb::Entry>(&arena);
   const bool is_valid = payload.starts_with('\0')
                             ? entry.ParseFromString(decompress_frame(
                                   std::string_view(payload).substr(1), log_entry.index))
                             : entry.ParseFromString(payload);
   QFENCE_CHECK(is_valid, "log entry index={} cannot be decoded", log_entry.index);
-  return {storage, &entry};
+  return entry;
+}
+
+std::shared_ptr<const cluster_pb::Entry> decode_entry(const LogEntry& log_entry) {
+  const auto arena = std::make_shared<google::protobuf::Arena>();
+  return {arena, &decode_entry(log_entry, *arena)};
 }
 
 }  // namespace qfence

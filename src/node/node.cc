@@ -96,9 +96,9 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
   if (raft_output.snapshot) {
     install_snapshot(*raft_output.snapshot, now, output);
   }
-  for (const LogEntryPointer& entry : raft_output.committed_entries) {
-    apply_entry(*entry, now, output);
-  }
+  output.events.append_events(applier_.apply_entries(
+      raft_output.committed_entries, now,
+      [&](const auto&... applied) { handle_applied_entry(applied..., now, output); }));
   for (const ReadResult& result : raft_output.reads) {
     if (result.id == kSynchronizationRead) {
       synchronization_index_ = result.index;
@@ -129,11 +129,11 @@ void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOut
   output.have_credentials_changed = true;
 }
 
-void Node::apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput& output) {
-  auto [entry, result] = applier_.apply_entry(log_entry, now);
+void Node::handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
+                                const ApplyResult& result, MonotonicTime now, NodeOutput& output) {
   uncompacted_bytes_ += log_entry.payload.size();
-  clock_.observe_time(applier_.get_position().term, get_state().get_cluster_time_ms(), now);
-  requests_.handle_applied_entry(*entry, result);
+  clock_.observe_time(log_entry.term, get_state().get_cluster_time_ms(), now);
+  requests_.handle_applied_entry(entry, result);
   agent_.handle_applied_entry(get_state(), result);
   if (!result.changed_hosts.empty() || result.has_membership_changed ||
       result.have_settings_changed) {
@@ -144,7 +144,6 @@ void Node::apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput&
   }
   output.has_state_changed = true;
   output.have_credentials_changed |= result.have_credentials_changed;
-  output.events.append_events(std::move(result.events));
 }
 
 void Node::update_leadership(MonotonicTime now, NodeOutput& output) {

@@ -123,7 +123,8 @@ class Node {
   void handle_envelope(HostId origin, node_pb::Envelope& envelope, MonotonicTime now);
   void process_raft_output(MonotonicTime now, NodeOutput& output);
   void install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output);
-  void apply_entry(const LogEntry& log_entry, MonotonicTime now, NodeOutput& output);
+  void handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
+                            const ApplyResult& result, MonotonicTime now, NodeOutput& output);
   void update_leadership(MonotonicTime now, NodeOutput& output);
   void run_agent(MonotonicTime now, NodeOutput& output);
   void send_proposal(node_pb::Proposal proposal, MonotonicTime now);

@@ -15,7 +15,7 @@ std::int64_t get_storage_settled_ms(const Host& host) {
 }
 
 std::optional<DemandKind> get_evacuation_kind(PlanContext& context, const Host& host) {
-  if (host.accepts_vms() || host.vm_ids->empty() || !context.is_reachable(host)) {
+  if (!host.is_evacuating() || host.vm_ids->empty() || !context.is_reachable(host)) {
     return std::nullopt;
   }
   if (host.is_leaving || (!host.has_storage && context.has_reached(get_storage_settled_ms(host)))) {
@@ -36,22 +36,25 @@ bool is_reservation_unusable(PlanContext& context, const Vm& vm, const Host& hos
 
 }  // namespace
 
-std::vector<PackingHost> collect_usable_hosts(const PlanContext& context) {
+std::vector<PackingHost> collect_usable_hosts(const PlanContext& context, std::size_t max_count,
+                                              std::uint64_t first_id) {
   const ClusterState& state = context.state;
-  std::vector<std::size_t> start_counts(state.get_next_host_id().get_value());
+  const std::size_t id_count = state.get_next_host_id().get_value();
+  std::vector<std::uint32_t> start_counts(id_count);
   for (const VmId id : state.list_vm_ids(VmState::kStarting)) {
     ++start_counts[state.find_vm(id)->host.get_value()];
   }
   std::vector<PackingHost> hosts;
-  hosts.reserve(state.get_hosts().size());
-  for (const Host& host : state.get_hosts()) {
-    if (context.is_usable(host)) {
-      hosts.push_back({.record = &host,
-                       .capacity = host.capacity,
-                       .free = host.get_free_resources(),
-                       .is_quarantined = host.is_quarantined(context.now_ms),
-                       .has_stable_storage = context.now_ms >= get_storage_settled_ms(host),
-                       .start_count = start_counts[host.id.get_value()]});
+  hosts.reserve(std::min(state.get_hosts().size(), max_count));
+  for (std::size_t step = 0; step < id_count && hosts.size() < max_count; ++step) {
+    const Host* host = state.find_host(HostId((first_id + step) % id_count));
+    if (host != nullptr && context.is_usable(*host)) {
+      hosts.push_back({.record = host,
+                       .capacity = host->capacity,
+                       .free = host->get_free_resources(),
+                       .is_quarantined = host->is_quarantined(context.now_ms),
+                       .has_stable_storage = context.now_ms >= get_storage_settled_ms(*host),
+                       .start_count = start_counts[host->id.get_value()]});
     }
   }
   return hosts;

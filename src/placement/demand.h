@@ -9,7 +9,10 @@
 
 namespace qfence {
 
-std::vector<PackingHost> collect_usable_hosts(const PlanContext& context);
+// At most max_count hosts, in cyclic id order from first_id modulo the number of ids.
+std::vector<PackingHost> collect_usable_hosts(const PlanContext& context,
+                                              std::size_t max_count = SIZE_MAX,
+                                              std::uint64_t first_id = 0);
 
 // The VMs that should leave their host or their reservation. Some of them may fit nowhere.
 std::vector<PackingItem> collect_moving_vms(PlanContext& context);

@@ -1,3 +1,5 @@
+#include <random>
+
 #include "cluster/commands.h"
 #include "placement/demand.h"
 #include "placement/packer.h"
@@ -6,10 +8,31 @@
 namespace qfence {
 namespace {
 
-// The host that the planner would choose for the VM and its affinity group; unset if there is none.
+constexpr std::size_t kSampleHostCount = 96;
+
+// A relocation's cost must not grow with the cluster. A sample of the hosts suffices for a VM
+// without rules that fits on most of them: spreading keeps capacity for large VMs on at most half.
+std::vector<PackingHost> collect_candidate_hosts(const PlanContext& context, const Vm& vm) {
+  const ClusterState& state = context.state;
+  if (state.get_hosts().size() > kSampleHostCount && vm.epoch.is_set() &&
+      !state.get_rule_set().has_rules(vm.id)) {
+    std::vector<PackingHost> sample = collect_usable_hosts(
+        context, kSampleHostCount, std::mt19937_64(state.get_revision().get_value())());
+    const Resources size = get_componentwise_maximum(vm.get_size(), vm.get_latest_size());
+    const std::size_t suitable_count = std::ranges::count_if(sample, [&](const PackingHost& host) {
+      return !host.is_quarantined && size.fits_in(host.free);
+    });
+    if (suitable_count >= kSampleHostCount * 2 / 3) {
+      return sample;
+    }
+  }
+  return collect_usable_hosts(context);
+}
+
+// The destination for the VM and its affinity group; unset if there is none.
 HostId choose_other_host(const PlanContext& context, const Vm& vm) {
   const std::vector<VmId> ids = list_vms_moving_with(context.state, vm);
-  PackingProblem problem{.hosts = collect_usable_hosts(context),
+  PackingProblem problem{.hosts = collect_candidate_hosts(context, vm),
                          .assumptions = {.departing_vms = {ids.begin(), ids.end()}}};
   for (const VmId id : ids) {
     problem.items.emplace_back(context.state, *context.state.find_vm(id), DemandKind::kEvacuation);
