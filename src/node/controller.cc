@@ -70,8 +70,8 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
     if (command.has_join()) {
       joins_[origin] = {std::move(command), proposal.expiry_cluster_time_ms()};
     } else if (raft_.can_propose() && (is_new_report(log_.get_state(), origin, command) ||
-                                       reverses_pending_report(commands_, command))) {
-      commands_.push_back(std::move(command));
+                                       reverses_pending_report(reports_, command))) {
+      reports_.push_back(std::move(command));
     }
   }
 }
@@ -96,14 +96,21 @@ void Controller::append_entries(const ClusterState& applied,
     }
     fence_append_time_ = times.now;
   }
+  if (!hold_end_time_ || times.now >= *hold_end_time_) {
+    hold_end_time_.reset();
+    if (!reports_.empty()) {
+      log_.append_commands(std::exchange(reports_, {}), times);
+    }
+    requests_.append_requests(log_, monitor_.get_health(), times);
+  }
   if (times.now >= fence_append_time_ && add_fences(*report, times)) {
     plan_time_ = times.now;
+    hold_proposals(times);
   }
   if (!commands_.empty()) {
     log_.append_commands(std::exchange(commands_, {}), times);
   }
   append_joins(*report, times);
-  requests_.append_requests(log_, monitor_.get_health(), times);
 
   if (raft_.get_last_index() != initial_index) {
     plan_time_ = std::min(plan_time_, earliest_plan_time_);
@@ -115,9 +122,10 @@ void Controller::append_entries(const ClusterState& applied,
 
 MonotonicTime Controller::get_next_wakeup(const ClusterClock& clock) const {
   const std::optional<std::int64_t> release_time_ms = log_.get_next_release_time_ms();
-  return std::min(
-      release_time_ms ? clock.to_local_time(*release_time_ms) : MonotonicTime::max(),
-      raft_.can_propose() ? std::min(plan_time_, fence_append_time_) : MonotonicTime::max());
+  return std::min(release_time_ms ? clock.to_local_time(*release_time_ms) : MonotonicTime::max(),
+                  raft_.can_propose() ? std::min({plan_time_, fence_append_time_,
+                                                  hold_end_time_.value_or(MonotonicTime::max())})
+                                      : MonotonicTime::max());
 }
 
 const Host* Controller::find_incarnation(HostId id, Incarnation incarnation) const {
@@ -137,7 +145,7 @@ void Controller::add_revocations(const std::vector<RevocableIncarnation>& revoca
   }
 }
 
-// Time to plan a recovery and store it on a majority. Requests wait behind it for as long.
+// Time to plan a recovery and store it on a majority.
 Duration Controller::get_fence_lead_time() const {
   const auto host_count = static_cast<std::int64_t>(log_.get_state().get_hosts().size());
   return std::min<Duration>(kFenceMargin, kMinFenceLeadTime + host_count * kFenceLeadTimePerHost +
@@ -171,35 +179,40 @@ bool Controller::add_fences(const LeaseReport& report, const LeaderTimes& times)
   return has_added;
 }
 
+// Requests and reports behind a delayed recovery would commit with it, and every host would apply
+// them before its launches. A hold is never extended, so further fences cannot starve them.
+void Controller::hold_proposals(const LeaderTimes& times) {
+  const Duration commit_delay =
+      from_milliseconds(log_.get_entry_time_ms(times) - times.cluster_time_ms);
+  hold_end_time_ = hold_end_time_.value_or(times.now + commit_delay + get_fence_lead_time() / 2);
+}
+
 // A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a
 // power loss of every host, the plan therefore sees all hosts that are back.
 void Controller::append_joins(const LeaseReport& report, const LeaderTimes& times) {
   std::vector<cluster_pb::Command> commands;
-  const auto get_health = [&](HostId id) {
-    return id.get_value() < report.hosts.size() ? report.hosts[id.get_value()] : LeaseHostReport();
-  };
-  for (auto& [id, pending] : joins_) {
-    pending.was_announced |= get_health(id).pending_join_token != 0;
-  }
-  std::erase_if(joins_, [&](const auto& item) {
-    const auto& [id, pending] = item;
+  for (auto item = joins_.begin(); item != joins_.end();) {
+    auto& [id, pending] = *item;
     const Host* host =
         find_incarnation(id, Incarnation(pending.command.join().previous_incarnation()));
-    if (host == nullptr || times.cluster_time_ms > pending.expiry_cluster_time_ms) {
-      return true;
-    }
     // A host that died or rebooted while it waited would join empty with a watchdog that no longer
     // exists, and so attract recovered VMs that it cannot start.
-    const LeaseHostReport health = get_health(id);
+    const LeaseHostReport health =
+        id.get_value() < report.hosts.size() ? report.hosts[id.get_value()] : LeaseHostReport();
+    pending.was_announced |= health.pending_join_token != 0;
     const bool is_outdated =
         health.is_silent ||
         (pending.was_announced && health.pending_join_token != pending.command.join().join_token());
-    if (host->state == HostState::kNew || (host->state == HostState::kFenced && !is_outdated)) {
-      commands.push_back(pending.command);
-      return true;
+    if (host == nullptr || times.cluster_time_ms > pending.expiry_cluster_time_ms) {
+      item = joins_.erase(item);
+    } else if (host->state == HostState::kNew ||
+               (host->state == HostState::kFenced && !is_outdated)) {
+      commands.push_back(std::move(pending.command));
+      item = joins_.erase(item);
+    } else {
+      ++item;
     }
-    return false;
-  });
+  }
   if (!commands.empty()) {
     log_.append_commands(std::move(commands), times);
   }
