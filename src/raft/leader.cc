@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kRequestCost = 50us;
 constexpr int kBurstRoundCount = 3;
 constexpr std::size_t kVotersPerReserveWriter = 16;
+constexpr std::size_t kIdleReserveWriterCount = 64;
 constexpr std::size_t kMaxPendingReads = 100'000;
 
 }  // namespace
@@ -193,18 +194,21 @@ MonotonicTime Leader::get_round_time() const {
   return is_sent_index_on_quorum_ || has_unsent_commit_ ? time : std::max(time, quorum_wait_end_);
 }
 
-// While rounds follow each other closely, a majority and a reserve store each one at once, and the
-// other voters store several together. All voters write at once after a pause, during a recovery,
-// and if the quorum is late although they could have helped.
+// A majority and a reserve store each round at once, and the other voters store several together.
+// The reserve is larger after a pause. All voters write at once during a recovery, and if the
+// quorum is late although they could have helped.
 std::size_t Leader::count_immediate_writers(bool sends_entries) const {
-  const bool is_overloaded = sends_entries && !is_sent_index_on_quorum_ && !has_postponed_writes_;
-  if ((context_.now >= quorum_wait_end_ && !is_overloaded) ||
+  const bool has_wait_ended = context_.now >= quorum_wait_end_;
+  const bool is_overloaded = sends_entries && !has_postponed_writes_;
+  if ((has_wait_ended && !is_sent_index_on_quorum_ && !is_overloaded) ||
       context_.log.get_commit_index() < urgent_index_ || is_transferring()) {
     return SIZE_MAX;
   }
   const std::size_t voter_count = context_.get_voters().size();
-  return voter_count / 2 + std::max(context_.options.pacing.min_reserve_writer_count,
-                                    voter_count / kVotersPerReserveWriter);
+  const std::size_t min_reserve_count = has_wait_ended && is_sent_index_on_quorum_
+                                            ? kIdleReserveWriterCount
+                                            : context_.options.pacing.min_reserve_writer_count;
+  return voter_count / 2 + std::max(min_reserve_count, voter_count / kVotersPerReserveWriter);
 }
 
 void Leader::send_round(bool is_heartbeat) {

@@ -107,6 +107,23 @@ TEST_F(PacingTest, FollowerCanEndItsWriteDelay) {
   EXPECT_TRUE(std::ranges::all_of(cluster.followers, is_current));
 }
 
+TEST(LargePacingTest, FirstRoundAfterAPauseSparesTheVotersBeyondTheReserve) {
+  ElectedCluster cluster({.voter_count = 301});
+  const RaftNode& leader = cluster.get_node(cluster.leader);
+  const auto count_current_disks = [&] {
+    return std::ranges::count_if(cluster.voters, [&](HostId host) {
+      return cluster.get_node(host).get_durable_index() == leader.get_last_index();
+    });
+  };
+  cluster.advance_time(2s);
+  ASSERT_TRUE(cluster.propose_entry(cluster.leader));
+  cluster.advance_time(50ms);
+  EXPECT_EQ(leader.get_commit_index(), leader.get_last_index());
+  EXPECT_EQ(count_current_disks(), 151 + 64);
+  cluster.advance_time(500ms);
+  EXPECT_EQ(count_current_disks(), 301);
+}
+
 TEST_F(PacingTest, StalledDisksAreReplacedAsPromptWriters) {
   for (std::size_t index = 0; index < 20; ++index) {
     cluster.get_host(cluster.followers[index]).fsync_time = 60s;
