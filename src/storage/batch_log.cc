@@ -12,8 +12,10 @@ namespace qfence {
 namespace {
 
 // The file grows by zero-filled extents, so that most appends allocate no block and need no commit
-// of the file system's journal.
+// of the file system's journal. Their boundaries depend on the log id, so that the voters do not
+// all extend their files in the same round.
 constexpr std::size_t kExtentBytes = std::size_t{32} << 10;
+constexpr std::size_t kBlockBytes = 4096;
 constexpr std::size_t kMaxLogBytes = std::size_t{8} << 20;
 
 struct RecordHeader {
@@ -99,7 +101,8 @@ Status BatchLogWriter::append_batch(const WriteBatch& batch) {
   std::string record = encode_record(id_, offset_, batch);
   const std::size_t record_offset = std::exchange(offset_, offset_ + record.size());
   if (offset_ > file_size_) {
-    file_size_ = (offset_ / kExtentBytes + 1) * kExtentBytes;
+    const std::size_t phase = id_.get_value() * kBlockBytes % kExtentBytes;
+    file_size_ = ((offset_ + phase) / kExtentBytes + 1) * kExtentBytes - phase;
     record.resize(file_size_ - record_offset);
   }
   errno = ENOSPC;  // A short write sets no error.
