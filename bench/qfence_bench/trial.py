@@ -1,5 +1,6 @@
 """One repetition of one benchmark."""
 
+import os
 import random
 import shutil
 from collections.abc import Iterator
@@ -59,6 +60,7 @@ class Trial:
         self._run_count += 1
         directory = self.directory / str(self._run_count)
         document = self.make_document(lease_ms) | {"events": events, "duration_s": duration_s}
+        os.sync()  # Writeback of a build or an earlier run would compete with the hosts' fsyncs.
         evidence = run_scenario(parse_scenario(document), directory, Console(is_quiet=True))
         if not evidence.summary["all_held"] or evidence.summary["unexpected_exits"]:
             Console().report_summary(evidence.summary)
