@@ -12,9 +12,12 @@ namespace qfence {
 void RenewalCollector::handle_renewal(const RenewalRequest& request,
                                       const lease_pb::Renewal& renewal, MonotonicTime now) {
   if (pending_.empty()) {
-    expected_renewal_count_ =
-        std::max(context_.view->committed.get_majority(),
-                 peers_.count_voters_heard_since(now - context_.timers.get_grant_period()));
+    const std::size_t heard_count =
+        peers_.count_voters_heard_since(now - context_.timers.get_grant_period());
+    // After an outage, any number of hosts may return.
+    expected_renewal_count_ = heard_count >= context_.view->committed.get_majority()
+                                  ? heard_count
+                                  : context_.all_voters.size();
   }
   CollectedRenewal& pending = pending_[request.host];
   if (pending.sequence == 0 || renewal.run_id() != pending.run_id ||
@@ -61,14 +64,21 @@ void RenewalCollector::handle_round_grant(HostId voter, const lease_pb::RoundGra
   }
   group.bitmap[word_index] |= bit;
   ++group.voter_count;
+  schedule_tally(round, terms.lease_ms() > 0 ? group.voter_count : 0, now);
+}
 
+void RenewalCollector::schedule_tally(OpenRound& round, std::size_t grant_count,
+                                      MonotonicTime now) {
   // One voter more than a majority is also a majority of any adjacent configuration, so the tally
-  // waits briefly for it. Holders combine smaller tallies across rounds and collectors.
-  const std::size_t grant_count = terms.lease_ms() > 0 ? group.voter_count : 0;
+  // waits briefly for it.
   const std::size_t majority = context_.view->committed.get_majority();
-  const Duration delay =
-      grant_count >= majority ? context_.timers.retry_interval / 8 : context_.timers.round_interval;
+  round.has_majority |= grant_count >= majority;
   round.is_complete |= grant_count > majority;
+  // Holders combine smaller tallies across rounds and collectors. Each costs one datagram for each
+  // host, so their interval increases while late answers keep arriving.
+  const Duration delay = round.has_majority
+                             ? context_.timers.retry_interval / 8
+                             : context_.timers.round_interval * (1 + 2 * round.tally_count);
   round.tally_time = std::min(round.tally_time, round.is_complete ? now : now + delay);
   tally_time_ = std::min(tally_time_, round.tally_time);
 }
@@ -81,12 +91,23 @@ void RenewalCollector::run_timers(MonotonicTime now) {
   if (peers_.may_be_backlog(now)) {
     pending_.clear();
     round_time_ = kDistantFuture;
-  } else if (now >= round_time_) {
+  } else if (now >= get_round_start_time()) {
     start_rounds(now);
   }
   while (!rounds_.empty() && now - rounds_.begin()->second.start_time > context_.timers.lease) {
     rounds_.erase(rounds_.begin());
   }
+}
+
+// A round costs two datagrams for each voter, however few renewals it has. Congestion scatters the
+// renewals, so a small round also waits for a majority's answer to the previous one.
+MonotonicTime RenewalCollector::get_round_start_time() const {
+  const auto previous = rounds_.find(sequence_);
+  const bool is_small = 2 * pending_.size() < context_.view->committed.get_majority();
+  if (is_small && previous != rounds_.end() && !previous->second.has_majority) {
+    return std::max(round_time_, previous_round_time_ + 4 * context_.timers.round_interval);
+  }
+  return round_time_;
 }
 
 // Rounds down, so that no grant expires before the deadline that it supports.
@@ -144,6 +165,7 @@ void RenewalCollector::send_due_tallies(MonotonicTime now) {
     const bool is_due = round.tally_time <= now;
     if (is_due) {
       round.tally_time = kDistantFuture;
+      ++round.tally_count;
       for (const auto& [key, group] : round.groups) {
         send_tallies(round, group);
       }

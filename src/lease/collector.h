@@ -22,7 +22,7 @@ class RenewalCollector {
                       MonotonicTime now);
   void handle_round_grant(HostId voter, const lease_pb::RoundGrant& grant, MonotonicTime now);
   void run_timers(MonotonicTime now);
-  MonotonicTime get_next_wakeup() const { return std::min(round_time_, tally_time_); }
+  MonotonicTime get_next_wakeup() const { return std::min(get_round_start_time(), tally_time_); }
 
  private:
   struct CollectedRenewal {
@@ -42,11 +42,15 @@ class RenewalCollector {
     std::vector<CollectedRenewal> renewals;  // Ordered by host; not empty.
     std::map<TermsKey, VoterGroup> groups;
     MonotonicTime tally_time = kDistantFuture;
+    int tally_count = 0;
+    bool has_majority = false;
     bool is_complete = false;  // Further answers cannot help any holder.
   };
 
+  MonotonicTime get_round_start_time() const;
   std::uint32_t get_round_age_ms(MonotonicTime now) const;
   void start_rounds(MonotonicTime now);
+  void schedule_tally(OpenRound& round, std::size_t grant_count, MonotonicTime now);
   void send_due_tallies(MonotonicTime now);
   void send_tallies(const OpenRound& round, const VoterGroup& group);
 
@@ -59,7 +63,7 @@ class RenewalCollector {
   MonotonicTime newest_arrival_time_;
   MonotonicTime previous_round_time_ = kDistantPast;
   MonotonicTime round_time_ = kDistantFuture;
-  MonotonicTime tally_time_ = kDistantFuture;  // The minimum over rounds_.
+  MonotonicTime tally_time_ = kDistantFuture;  // At most the minimum over rounds_.
 };
 
 }  // namespace qfence

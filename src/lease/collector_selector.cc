@@ -92,9 +92,9 @@ std::optional<HostId> CollectorSelector::find_reserve(Duration interval, Monoton
   return std::nullopt;
 }
 
-std::vector<HostId> CollectorSelector::select_collectors(MonotonicTime now) {
+std::vector<HostId> CollectorSelector::select_collectors(std::size_t max_count, MonotonicTime now) {
   std::vector<HostId> collectors;
-  for (const HostId candidate : list_candidates(kMaxCollectorsPerRenewal, now)) {
+  for (const HostId candidate : list_candidates(max_count, now)) {
     collectors.push_back(candidate);
     if (!std::exchange(records_[candidate].has_unanswered_renewal, true)) {
       break;

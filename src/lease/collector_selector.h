@@ -20,8 +20,9 @@ class CollectorSelector {
   // Call before each output. Derives the candidates after a view, and once in each silence_timeout.
   void update_candidates(MonotonicTime now);
   void record_majority_tally(HostId collector, MonotonicTime now);
-  // This slot's candidate and its successors, up to the first that answered its previous renewal.
-  std::vector<HostId> select_collectors(MonotonicTime now);
+  // This slot's candidate and its successors, up to the first that answered its previous renewal,
+  // and at most `max_count`.
+  std::vector<HostId> select_collectors(std::size_t max_count, MonotonicTime now);
   // This slot's candidate and its successors, `count` in all or fewer.
   std::vector<HostId> list_candidates(std::size_t count, MonotonicTime now) const;
   // The voter that collects in this slot if no candidate works.

@@ -1,6 +1,7 @@
 #include "lease/reachability_probe.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "lease/sampling.h"
 
@@ -45,11 +46,17 @@ bool ReachabilityProbe::suggests_direct_renewal(MonotonicTime now) const {
   if (end - first < kMinimumSampleCount) {
     return false;
   }
+  // Under jitter, the newest answered probe is one of the fastest.
+  const std::ptrdiff_t answered_count = std::count_if(first, end, is_answered);
+  const Duration total_round_trip =
+      std::transform_reduce(first, end, Duration(), std::plus(),
+                            [](const Sample& sample) { return sample.round_trip.value_or(0s); });
+  const Duration round_trip =
+      std::max(*std::prev(end)->round_trip, total_round_trip / answered_count);
   const Duration tally_timeout =
-      *std::prev(end)->round_trip * 5 / 2 + kTallyTimeoutInRounds * context_.timers.round_interval;
+      round_trip * 5 / 2 + kTallyTimeoutInRounds * context_.timers.round_interval;
   // The threshold is 40%, so that sampling error does not exclude a bare majority.
-  return now - first->send_time > tally_timeout &&
-         std::count_if(first, end, is_answered) * 5 >= (end - first) * 2;
+  return now - first->send_time > tally_timeout && answered_count * 5 >= (end - first) * 2;
 }
 
 }  // namespace qfence

@@ -12,7 +12,7 @@ RenewalSender::RenewalSender(LeaseContext& context, LeaseHolder& holder,
       peers_(peers),
       collectors_(context, peers),
       probe_(context),
-      last_resort_(context, holder) {}
+      last_resort_(context, holder, contact) {}
 
 void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
   const LeaseView& view = *context_.view;
@@ -41,6 +41,7 @@ void RenewalSender::record_extension(MonotonicTime now) {
 
 void RenewalSender::record_direct_answer(HostId voter, MonotonicTime send_time, MonotonicTime now) {
   probe_.record_answer(voter, send_time, now);
+  last_resort_.record_direct_answer(voter, send_time, now);
 }
 
 void RenewalSender::record_tally(HostId collector, std::size_t voter_count, MonotonicTime now) {
@@ -228,7 +229,12 @@ std::size_t RenewalSender::choose_overdue_collector_count(MonotonicTime now) con
   return kMaxCollectorsPerRenewal / (is_lease_expiring(now) && !has_heard_peer_ ? 2 : 1);
 }
 
-std::vector<HostId> RenewalSender::select_overdue_collectors(MonotonicTime now) const {
+std::vector<HostId> RenewalSender::select_collectors(bool is_overdue, MonotonicTime now) {
+  if (!is_overdue) {
+    // On a slow network, most unanswered renewals are still in transit.
+    const bool is_slow = contact_.get_round_trip() > context_.timers.renewal_interval;
+    return collectors_.select_collectors(kMaxCollectorsPerRenewal / (is_slow ? 2 : 1), now);
+  }
   std::vector<HostId> collectors =
       collectors_.list_candidates(choose_overdue_collector_count(now), now);
   if (const std::optional<HostId> collector = last_resort_.find_live_collector(now);
@@ -249,8 +255,7 @@ std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram da
     context_.send_datagram(select_direct_recipients(is_overdue, now), datagram);
   }
 
-  std::vector<HostId> collectors =
-      is_overdue ? select_overdue_collectors(now) : collectors_.select_collectors(now);
+  std::vector<HostId> collectors = select_collectors(is_overdue, now);
   has_heard_peer_ = false;
   datagram.mutable_renewal()->set_is_for_collector(true);
   datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) || is_lease_expiring(now));

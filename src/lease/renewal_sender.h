@@ -52,7 +52,7 @@ class RenewalSender {
   std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
   std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, bool is_last_resort,
                                               MonotonicTime now);
-  std::vector<HostId> select_overdue_collectors(MonotonicTime now) const;
+  std::vector<HostId> select_collectors(bool is_overdue, MonotonicTime now);
 
   LeaseContext& context_;
   LeaseHolder& holder_;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "lease/sampling.h"
 #include "unit/lease/lease_cluster.h"
 
 namespace qfence {
@@ -313,6 +314,33 @@ TEST_F(AggregatedRoundsTest, TrafficStaysLinearDuringAndAfterBlackout) {
   cluster.heal_network();
   EXPECT_LT(measure_datagram_rate(4s), 60U);
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST_F(AggregatedRoundsTest, ConstantDelayRaisesTheTrafficAtMostTenfold) {
+  cluster.degrade_network(1500ms, 0);
+  cluster.advance_time(10s);
+  EXPECT_LT(measure_datagram_rate(4s), 320U);
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST_F(AggregatedRoundsTest, JitterDoesNotMultiplyRoundsAndTallies) {
+  std::uint32_t step = 0;
+  cluster.delay_datagrams([&](HostId, HostId) { return get_sample_index(++step, 3000) * 1ms; });
+  EXPECT_LT(measure_datagram_rate(12s), 450U);
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+}
+
+TEST_F(AggregatedRoundsTest, SendsNoLastResortRenewalIfItsAnswersWouldBeLate) {
+  cluster.degrade_network(2500ms, 0);
+  cluster.advance_time(6s);
+  HostSet recipients;
+  cluster.drop_datagrams([&](HostId from, HostId to) {
+    recipients.insert(from == kVictim ? to : kVictim);
+    return false;
+  });
+  cluster.advance_time(1s);
+  EXPECT_TRUE(cluster.get_host(kVictim).has_lost_lease);
+  EXPECT_LT(recipients.size(), 100U);
 }
 
 TEST_F(AggregatedRoundsTest, RotationBoundsTheTrafficOfEveryHostAfterDaemonRestarts) {
