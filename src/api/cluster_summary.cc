@@ -72,8 +72,7 @@ void add_fencing_warnings(const ClusterView& view, const ClusterSummary& summary
 void add_headroom_warning(std::string_view domain, const std::vector<HeadroomShortfall>& shortfalls,
                           std::vector<std::string>& warnings) {
   if (!shortfalls.empty()) {
-    warnings.push_back(describe_shortfall(
-        domain, *std::ranges::max_element(shortfalls, {}, &HeadroomShortfall::queued_vm_count)));
+    warnings.push_back(describe_shortfall(domain, shortfalls.front()));
   }
 }
 

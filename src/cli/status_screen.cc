@@ -138,9 +138,7 @@ std::string describe_headroom(const Json& headroom, const char* domain) {
   if (shortfalls.empty()) {
     return fmt::format("loss of any one {} is survivable", domain);
   }
-  const Json& worst = *std::ranges::max_element(shortfalls, {}, [](const Json& shortfall) {
-    return std::pair<bool, std::uint64_t>(shortfall.at("loses_quorum"), shortfall.at("memory_mib"));
-  });
+  const Json& worst = shortfalls.front();
   return fmt::format(
       "loss of {} {}{} is NOT survivable: {}", domain, format_value(worst.at("name")),
       shortfalls.size() > 1 ? fmt::format(" (or {})", format_count(shortfalls.size() - 1, "other"))

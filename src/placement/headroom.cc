@@ -174,6 +174,11 @@ Headroom compute_headroom(const ClusterState& state) {
   for (const auto& [rack, hosts] : racks) {
     evaluator.evaluate_loss(rack, hosts, headroom.rack_shortfalls);
   }
+  for (auto* shortfalls : {&headroom.host_shortfalls, &headroom.rack_shortfalls}) {
+    std::ranges::stable_sort(*shortfalls, std::greater(), [](const HeadroomShortfall& shortfall) {
+      return std::tuple(!shortfall.has_quorum, shortfall.queued_vm_count, shortfall.missing);
+    });
+  }
   headroom.margin = evaluator.get_margin();
   return headroom;
 }

@@ -1,6 +1,7 @@
 """Shortage, rules, restart policy, drain and the what-if analysis, on real processes."""
 
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 from placement_helpers import (assert_no_leaked_reservation, list_vms_on, make_uneven_fleet,
@@ -162,6 +163,19 @@ def test_request_that_ends_the_headroom_is_refused_or_warned_of(start_lab):
     wait_until(lambda: not get_headroom()["rack"]["survivable"])
     assert get_headroom()["host"]["survivable"]
     assert get_headroom()["rack"]["shortfalls"][0]["memory_mib"] == 8192
+
+
+def test_status_names_the_same_worst_loss_in_its_headroom_and_its_warnings(start_lab):
+    lab = start_lab(make_small_fleet(rack_count=3) | {"vms": [
+        make_vm_group("largest", 1, 16, initial_hosts=["r1"]),
+        make_vm_group("small", 3, 4, initial_hosts=["r2"]),
+        make_vm_group("large", 1, 14, initial_hosts=["r3"])]})
+
+    def list_worst_racks():
+        racks = re.findall(r"loss of rack (\w+)", lab.run_cli("status").stdout)
+        return racks if len(racks) == 2 else None
+
+    assert wait_until(list_worst_racks) == ["r2", "r2"]
 
 
 def test_concurrent_requests_through_all_hosts_cannot_end_the_headroom(start_lab):

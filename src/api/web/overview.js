@@ -18,7 +18,7 @@ function createHeadroomStatistic(domain, { headroom, fences }) {
   if (!headroom || fences.length > 0) {
     return createStatistic(label, 'Unknown', 'inactive', headroom ? 'while hosts are silent' : 'being computed');
   }
-  const [worst] = [...headroom[domain].shortfalls].sort((left, right) => right.vm_count - left.vm_count);
+  const [worst] = headroom[domain].shortfalls;
   if (!worst) {
     return createStatistic(label, 'Survivable', 'good', 'every HA VM would fit');
   }
