@@ -102,6 +102,7 @@ struct ChangeSubmitter::Change {
   Status status;
   int pending_step_count = 1;
   bool is_check_optional = false;
+  std::optional<ClusterView> initial_view;  // For an optional check, which follows the commit.
   std::string encoded_inventory;  // Replaces the command of a large inventory during its commit.
 
   void add_warnings(const Warnings& warnings) {
@@ -126,7 +127,7 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
   } else if (change->request.command.apply_vms().vms_size() >= kLargeInventoryVmCount &&
              context_.analyzer.get_pending_count() <= 1) {
     // Each step takes several times the memory of the new VMs, and in a different malloc arena.
-    run_check(change, [this, change] {
+    run_check(change, context_.make_view(false), [this, change] {
       change->encoded_inventory = change->request.command.SerializeAsString();
       ::malloc_trim(0);
       commit_change(change, std::exchange(change->request, {}));
@@ -137,7 +138,7 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
   }
 }
 
-// The check runs during the commit, and delays only the response.
+// The check delays only the response. A required one runs during the commit.
 void ChangeSubmitter::start_check_if_needed(const ChangePointer& change,
                                             const ClusterState& state) {
   Analyzer& analyzer = context_.analyzer;
@@ -153,34 +154,43 @@ void ChangeSubmitter::start_check_if_needed(const ChangePointer& change,
     return;
   }
   change->receipt.is_check_skipped = true;  // Until the check has ended.
-  if (!analyzer.check_capacity() ||
-      (change->is_check_optional && (is_under_load(context_, state) || !analyzer.has_spare_time() ||
-                                     analyzer.get_pending_count() > 1))) {
-    return;
+  if (!change->is_check_optional) {
+    add_check_step(change, context_.make_view(false));
+  } else if (!is_under_load(context_, state)) {
+    change->initial_view.emplace(context_.make_view(false));
   }
-  ++change->pending_step_count;
-  run_check(change, [this, change] { complete_step(change, {}); });
 }
 
-void ChangeSubmitter::run_check(const ChangePointer& change, Task done) {
-  context_.analyzer.run_analysis(
-      [change, done = std::move(done), view = context_.make_view(false)] {
-        return [change, done,
-                warnings = list_request_warnings(view.get_state(), view.get_health(),
-                                                 change->request.command)] {
-          change->add_warnings(warnings);
-          done();
-        };
-      });
+void ChangeSubmitter::add_check_step(const ChangePointer& change, ClusterView view) {
+  if (context_.analyzer.check_capacity()) {
+    ++change->pending_step_count;
+    run_check(change, std::move(view), [this, change] { complete_step(change, {}); });
+  }
+}
+
+void ChangeSubmitter::run_check(const ChangePointer& change, ClusterView view, Task done) {
+  context_.analyzer.run_analysis([change, done = std::move(done), view = std::move(view)] {
+    return [change, done,
+            warnings = list_request_warnings(view.get_state(), view.get_health(),
+                                             change->request.command)] {
+      change->add_warnings(warnings);
+      done();
+    };
+  });
 }
 
 // Load that began with this request shows only once it is committed. The refresh follows the check,
 // which would otherwise wait for it.
-void ChangeSubmitter::reevaluate_optional_check(Change& change) {
+void ChangeSubmitter::start_optional_check(const ChangePointer& change) {
   const StatePointer state = context_.backend.get_local_state();
   if (is_under_load(context_, *state)) {
-    change.pending_step_count = 1;  // The commit alone; the result of the check is ignored.
-  } else if (get_headroom_age(context_) > kMaxHeadroomAge / 2) {
+    return;
+  }
+  if (change->initial_view && context_.analyzer.has_spare_time() &&
+      context_.analyzer.get_pending_count() <= 1) {
+    add_check_step(change, std::move(*change->initial_view));
+  }
+  if (get_headroom_age(context_) > kMaxHeadroomAge / 2) {
     context_.analyzer.refresh_headroom(state, [] {});
   }
 }
@@ -194,8 +204,8 @@ void ChangeSubmitter::commit_change(const ChangePointer& change, ChangeRequest r
         } else if (!change->encoded_inventory.empty()) {
           change->request.command.ParseFromString(change->encoded_inventory);
         }
-        if (change->is_check_optional) {
-          reevaluate_optional_check(*change);
+        if (revision && change->is_check_optional) {
+          start_optional_check(change);
         }
         complete_step(change,
                       revision.map([&](LogIndex index) { change->receipt.revision = index; }));

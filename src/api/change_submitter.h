@@ -22,8 +22,9 @@ class ChangeSubmitter {
 
   void start_check_if_needed(const ChangePointer& change, const ClusterState& state);
   // Adds the warnings to `change`, then calls `done`.
-  void run_check(const ChangePointer& change, Task done);
-  void reevaluate_optional_check(Change& change);
+  void run_check(const ChangePointer& change, ClusterView view, Task done);
+  void add_check_step(const ChangePointer& change, ClusterView view);
+  void start_optional_check(const ChangePointer& change);
   void send_response(const ChangePointer& change);
   void commit_change(const ChangePointer& change, ChangeRequest request);
   // Checks the change against a linearizable read, and stores nothing.

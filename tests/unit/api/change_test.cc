@@ -134,7 +134,7 @@ TEST(ApiChangeTest, SettingsAndRulesRoundTrip) {
   EXPECT_EQ(request_json(api, "GET /v1/rules")["rules"], Json::array());
 }
 
-TEST(ApiAdmissionTest, ResponseDoesNotWaitForItsCheckIfTheCommitRevealsLoad) {
+TEST(ApiAdmissionTest, NoCheckStartsIfTheCommitRevealsLoad) {
   for (const bool reveals_load : {false, true}) {
     ApiHarness api(16);
     const std::size_t preceding_count = reveals_load ? 15 : 14;
@@ -147,7 +147,7 @@ TEST(ApiAdmissionTest, ResponseDoesNotWaitForItsCheckIfTheCommitRevealsLoad) {
     api.is_background_paused = true;
     const auto response = api.start_request("POST /v1/vms/vm-1/enable");
     EXPECT_EQ(response->has_value(), reveals_load);
-    EXPECT_EQ(api.background_task_count, reveals_load ? 1U : 2U) << "a check, and a refresh";
+    EXPECT_EQ(api.background_task_count, reveals_load ? 0U : 2U) << "a check, and a refresh";
     api.is_background_paused = false;
     api.advance_time({});
     EXPECT_EQ(response->value().status, 200);
