@@ -1,25 +1,29 @@
 #pragma once
 
 #include <deque>
-#include <memory>
+#include <span>
 #include <vector>
 
-#include "cluster/cluster_state.h"
 #include "node/entry_batch.h"
+#include "node/prepared_batch.h"
 #include "raft/raft_node.h"
 
 namespace qfence {
 
-// Applies the log to the cluster state. While the leader delays the commit of a recovery, those
-// entries are applied to a copy, so that their commit only has to replace the state.
+// Applies the log to the cluster state. The commit of a PreparedBatch only replaces the state. A
+// follower prepares the entries of a recovery while their commit is delayed; a leader has applied
+// every entry when it appended it.
 class EntryApplier {
  public:
   explicit EntryApplier(const RaftNode& raft) : raft_(raft) {}
 
   void install_snapshot(const Snapshot& snapshot);
   // Precondition: `log_entries` are committed, and follow get_position(). Returns their events.
+  // During `visit`, get_state() may already include later ones of `log_entries`.
   EventList apply_entries(std::span<const LogEntryPointer> log_entries, MonotonicTime now,
                           const EntryVisitor& visit);
+  // `batch` is used if all of its entries commit at once.
+  void add_prepared_batch(PreparedBatch batch);
   // Precondition: every committed entry is applied.
   void prepare_delayed_entries(MonotonicTime now);
   MonotonicTime get_next_wakeup() const { return preparation_time_; }
@@ -28,22 +32,20 @@ class EntryApplier {
   LogPosition get_position() const { return position_; }
 
  private:
-  struct PreparedEntry {
-    LogPosition position;
-    std::shared_ptr<const cluster_pb::Entry> entry;
-    ApplyResult result;
-    ClusterState state;  // After the entry.
-  };
-
+  // The number of `log_entries` before the first prepared batch that they commit, or all of them.
+  std::size_t count_unprepared_entries(std::span<const LogEntryPointer> log_entries);
+  EventList commit_prepared_batch(std::span<const LogEntryPointer> log_entries, MonotonicTime now,
+                                  const EntryVisitor& visit);
+  LogIndex get_prepared_index() const;
   bool has_unprepared_entry() const;
-  void prepare_entry();
+  void prepare_batch();
 
   const RaftNode& raft_;
   ClusterState state_;
   LogPosition position_;
-  std::deque<PreparedEntry> prepared_;  // Consecutive entries of one log, after position_.
+  std::deque<PreparedBatch> prepared_;  // In index order.
   MonotonicTime preparation_time_ = MonotonicTime::max();
-  // Freeing their records would delay the launches.
+  // The states before a fence. Freeing their records would delay the launches.
   std::vector<ClusterState> replaced_states_;
   MonotonicTime replacement_time_;
 };

@@ -11,6 +11,7 @@ namespace {
 // The read with which a daemon learns, once, that its state is up to date.
 constexpr RequestId kSynchronizationRead{UINT64_MAX};
 constexpr std::size_t kMaxUncompactedBytes = std::size_t{16} << 20;
+constexpr std::size_t kTypicalEntryBytes = 100;
 constexpr Duration kJoinLifetime = 3s;
 
 }  // namespace
@@ -21,6 +22,7 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
       raft_({.self = options.self,
              .random_seed = options.random_seed,
              .retained_entry_count = options.snapshot_entry_count,
+             .max_retained_snapshot_bytes = options.snapshot_entry_count * kTypicalEntryBytes,
              .pacing = options.pacing,
              .find_payload_relay = std::bind_front(&RackRouter::find_payload_relay, &rack_router_)},
             stored, mark, now),
@@ -199,6 +201,9 @@ void Node::send_proposal(node_pb::Proposal proposal, MonotonicTime now) {
 
 void Node::run_controller(const LeaderTimes& times) {
   controller_->append_entries(get_state(), report_, times);
+  if (std::optional<PreparedBatch> batch = controller_->get_log().take_prepared_batch()) {
+    applier_.add_prepared_batch(std::move(*batch));
+  }
   for (auto& [origin, refusal] : controller_->get_request_queue().take_refusals()) {
     if (origin == options_.self) {
       requests_.handle_refusal(refusal);
@@ -231,7 +236,7 @@ bool Node::compact_log_if_due() {
   const std::size_t threshold = base_count + options_.random_seed % base_count;
   if (applier_.get_position().index.get_value() <
           raft_.get_snapshot_index().get_value() + threshold &&
-      uncompacted_bytes_ < kMaxUncompactedBytes) {
+      uncompacted_bytes_ < kMaxUncompactedBytes && !raft_.needs_snapshot()) {
     return false;
   }
   raft_.compact_log(applier_.get_position().index, get_state().encode_snapshot());

@@ -63,7 +63,8 @@ struct RaftContext {
   RaftLog log;
   HardState hard_state;  // commit_index and write_sequence are those of the newest batch.
   HardState durable_hard_state;
-  MonotonicTime entry_write_time = MonotonicTime::min();  // New entries wait until then.
+  MonotonicTime entry_write_time = MonotonicTime::min();       // New entries wait until then.
+  MonotonicTime snapshot_release_time = MonotonicTime::min();  // Postponed by each transfer.
   LogIndex announced_commit_limit;  // That of the latest request from a leader.
   PeerRoundTripEstimator round_trips;
   ElectionBackoff backoff;

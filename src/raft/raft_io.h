@@ -24,6 +24,8 @@ struct RaftOptions {
   std::size_t max_message_bytes = std::size_t{512} * 1024;
   // Entries kept in memory before the snapshot, for followers that lag slightly.
   std::size_t retained_entry_count = 5000;
+  // A larger snapshot stays in memory only while followers need it; see RaftNode::needs_snapshot.
+  std::size_t max_retained_snapshot_bytes = SIZE_MAX;
   PacingOptions pacing;
   // The host that forwards a large payload to a follower; unset if the leader sends it directly.
   std::function<HostId(HostId, MonotonicTime)> find_payload_relay = [](HostId, MonotonicTime) {

@@ -77,18 +77,26 @@ void RaftLog::truncate_after(LogIndex index) {
 void RaftLog::compact_through(LogIndex index, std::string payload,
                               std::size_t retained_entry_count) {
   // A leader's snapshot may have replaced the log since the application reached `index`.
-  if (index <= get_snapshot_index() || index > delivered_index_) {
+  if (index < snapshot_index_ || (index == snapshot_index_ && snapshot_) ||
+      index > delivered_index_) {
     return;
   }
   snapshot_ = std::make_shared<const Snapshot>(
       Snapshot{get_position(index), get_configuration_at(index), std::move(payload)});
-  is_snapshot_unwritten_ = true;
+  is_snapshot_unwritten_ = std::exchange(snapshot_index_, index) != index;
   while (configurations_.front().position != snapshot_->configuration.position) {
     configurations_.pop_front();
   }
   while (index.get_value() - base_.index.get_value() > retained_entry_count) {
     base_ = get_position(base_.index.get_next());
     slots_.pop_front();
+  }
+}
+
+void RaftLog::release_snapshot(std::size_t max_bytes) {
+  if (snapshot_ && !is_snapshot_unwritten_ && !is_snapshot_undelivered_ &&
+      snapshot_->payload.size() > max_bytes) {
+    snapshot_.reset();
   }
 }
 
@@ -100,7 +108,7 @@ void RaftLog::install_snapshot(SnapshotPointer snapshot) {
   // Only the committed part of the previous log is known to agree with the snapshot.
   written_index_ = std::min({written_index_, commit_index_, base_.index});
   durable_index_ = std::min(durable_index_, written_index_);
-  commit_index_ = delivered_index_ = base_.index;
+  snapshot_index_ = commit_index_ = delivered_index_ = base_.index;
   is_snapshot_unwritten_ = is_snapshot_undelivered_ = snapshot_ != nullptr;
 }
 

@@ -13,7 +13,7 @@ class RaftLog {
 
   // The index before the first entry in memory; at most get_snapshot_index().
   LogIndex get_base_index() const { return base_.index; }
-  LogIndex get_snapshot_index() const { return snapshot_ ? snapshot_->position.index : LogIndex(); }
+  LogIndex get_snapshot_index() const { return snapshot_index_; }
   LogIndex get_commit_index() const { return commit_index_; }
   LogIndex get_durable_index() const { return durable_index_; }
   // Unlike get_durable_index(), it does not decrease when entries are replaced.
@@ -26,6 +26,7 @@ class RaftLog {
   const LogEntryPointer& get_entry(LogIndex index) const { return get_slot(index).entry; }
   // The approximate encoded size of the entries in [begin_index, end_index).
   std::size_t count_bytes(LogIndex begin_index, LogIndex end_index) const;
+  // Null from release_snapshot() until the next compaction.
   const SnapshotPointer& get_snapshot() const { return snapshot_; }
   const ConfigurationRecord& get_latest_configuration() const { return configurations_.back(); }
   const ConfigurationRecord& get_configuration_at(LogIndex index) const;
@@ -34,6 +35,8 @@ class RaftLog {
   void append_entry(LogEntryPointer entry);
   void commit_through(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
   void compact_through(LogIndex index, std::string payload, std::size_t retained_entry_count);
+  // Frees a snapshot of more than max_bytes, once it is delivered and part of a write batch.
+  void release_snapshot(std::size_t max_bytes);
   // Replaces the whole log. A null `snapshot` leaves it empty.
   void install_snapshot(SnapshotPointer snapshot);
 
@@ -55,6 +58,7 @@ class RaftLog {
   void truncate_after(LogIndex index);
 
   SnapshotPointer snapshot_;
+  LogIndex snapshot_index_;
   LogPosition base_;
   std::deque<Slot> slots_;
   std::deque<ConfigurationRecord> configurations_;  // The snapshot's, then those of later entries.

@@ -94,6 +94,9 @@ RaftOutput RaftNode::take_output(MonotonicTime now) {
     components_->outstanding_hard_state = context.hard_state;
   }
   context.log.deliver_committed(output);
+  if (now >= context.snapshot_release_time) {
+    context.log.release_snapshot(context.options.max_retained_snapshot_bytes);
+  }
   return output;
 }
 
@@ -156,6 +159,12 @@ Status RaftNode::transfer_leadership(const std::vector<HostId>& targets, Monoton
 void RaftNode::compact_log(LogIndex index, std::string payload) {
   RaftContext& context = components_->context;
   context.log.compact_through(index, std::move(payload), context.options.retained_entry_count);
+}
+
+bool RaftNode::needs_snapshot() const {
+  const RaftContext& context = components_->context;
+  return context.now < context.snapshot_release_time && !context.log.get_snapshot() &&
+         components_->roles.get_leader_role();
 }
 
 Status RaftNode::accept_bare_majority(MonotonicTime now) {

@@ -48,6 +48,8 @@ class RaftNode {
   Status transfer_leadership(const std::vector<HostId>& targets, MonotonicTime now);
   // Replaces the log through `index`, which was delivered as committed, with `payload`.
   void compact_log(LogIndex index, std::string payload);
+  // A follower waits for a snapshot, and the previous one has left memory. Call compact_log().
+  bool needs_snapshot() const;
   // The operator's override, on any one host with a usable disk: for the current cold start,
   // restarted voters count toward an ordinary majority. Fails with kConflict if there is a leader.
   Status accept_bare_majority(MonotonicTime now);

@@ -28,6 +28,8 @@ ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex fir
            log.count_bytes(first_index, index.get_next()) <= max_bytes);
   return {index, std::make_shared<const std::string>(list.SerializeAsString())};
 }
+// The hosts of a rack that return one after the other share one encoded snapshot.
+constexpr Duration kSnapshotRetention = 60s;
 
 }  // namespace
 
@@ -156,6 +158,13 @@ bool Replicator::try_send_data(ReplicationRound& round, LogIndex last_index) {
     send_entries(round, next_index_);
     return true;
   }
+  if (needs_snapshot()) {
+    context_.snapshot_release_time = context_.now + kSnapshotRetention;
+    if (transfer_.offset == 0 && !log.get_snapshot()) {
+      QFENCE_PROBE("raft_snapshot_requested");
+      return false;
+    }
+  }
   const HostId relay = context_.options.find_payload_relay(follower_, context_.now);
   if (!round.budget.has_capacity(relay, kBudgetMessageCount * context_.options.max_message_bytes)) {
     return false;
@@ -212,7 +221,7 @@ void Replicator::send_entries(ReplicationRound& round, LogIndex first_index) {
 
 void Replicator::send_snapshot_chunk(ReplicationRound& round) {
   if (!transfer_.awaits_response) {
-    if (transfer_.offset == 0) {
+    if (transfer_.offset == 0 && context_.log.get_snapshot()) {
       transfer_.snapshot = context_.log.get_snapshot();
     }
     transfer_.awaits_response = true;

@@ -44,6 +44,27 @@ TEST(RestartTest, HostThatRebootsTwiceBeforeItsFenceJoinsWithItsCurrentWatchdog)
   }
 }
 
+TEST(RestartTest, LeaderEncodesItsReleasedSnapshotAgainOnceForSeveralEmptyDisks) {
+  RunningCluster cluster({.daemon = {.snapshot_entry_count = 2}});
+  const HostId leader = cluster.find_leader();
+  const RaftNode& raft = cluster.get_host(leader).get_daemon().find_node()->get_raft();
+  cluster_pb::Command command;
+  command.mutable_enable_vm()->set_vm("vm1");
+  for (int count = 0; count < 20 || raft.get_snapshot_index() == raft.get_last_index(); ++count) {
+    cluster.commit_change(leader, command);
+  }
+  const LogIndex expected_index = raft.get_last_index();
+
+  for (const HostId id : {cluster.find_follower(0), cluster.find_follower(1)}) {
+    SimulatedHost& host = cluster.get_host(id);
+    host.cut_power();
+    host.get_daemon().get_disk() = {};
+    host.start_processes();
+    EXPECT_TRUE(cluster.run_until([&] { return host.is_recovered(); }, 2s));
+    EXPECT_EQ(raft.get_snapshot_index(), expected_index);
+  }
+}
+
 TEST(RestartTest, HostThatBootsIntoAMinorityStaysUpRunsNothingAndRefusesChanges) {
   RunningCluster cluster;
   const HostId host(1);
