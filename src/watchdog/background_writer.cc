@@ -4,17 +4,21 @@
 
 namespace qfence {
 
-bool BackgroundWriter::submit_write(std::function<Status()> write, Duration timeout) {
+void BackgroundWriter::submit_write(std::function<Status()> write, Duration timeout) {
   constexpr std::size_t kMaxQueuedWrites = 10'000;
   std::unique_lock lock(mutex_);
   if (writes_.size() >= kMaxQueuedWrites) {
-    return false;
+    return;
   }
   writes_.push_back(std::move(write));
   changed_.notify_all();
   if (timeout > 0s && !is_stalled_) {
     is_stalled_ = !changed_.wait_for(lock, timeout, [this] { return writes_.empty(); });
   }
+}
+
+bool BackgroundWriter::is_idle() {
+  const std::scoped_lock lock(mutex_);
   return writes_.empty();
 }
 

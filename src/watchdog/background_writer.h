@@ -17,9 +17,10 @@ namespace qfence {
 class BackgroundWriter {
  public:
   // Waits up to `timeout` for the write to finish, unless an earlier wait timed out and the queue
-  // has not been empty since. Drops the write if thousands are queued. Returns whether the write
-  // has finished.
-  bool submit_write(std::function<Status()> write, Duration timeout = 0s);
+  // has not been empty since. Drops the write if thousands are queued.
+  void submit_write(std::function<Status()> write, Duration timeout = 0s);
+  // Whether every submitted write has finished.
+  bool is_idle();
 
  private:
   void run_writes(const std::stop_token& stop_token);

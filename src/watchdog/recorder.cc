@@ -16,6 +16,7 @@ namespace qfence {
 namespace {
 
 constexpr Duration kLeaseRowTimeout = 20ms;
+constexpr Duration kLeaseRowBatchInterval = 2s;
 constexpr std::size_t kMaxFenceReasonBytes = 65536;
 
 Status open_log(const std::filesystem::path& path, FileDescriptor& log) {
@@ -73,14 +74,34 @@ void WatchdogRecorder::record_extension(const LeaseExtension& extension) {
   } while (read_clock(CLOCK_MONOTONIC) - time > 100us);
   const std::string row = fmt::format("{},{},{},{}\n", time.count(), host_, extension.incarnation,
                                       (time + remaining).count());
-  const bool is_written = log_writer_.submit_write(
-      [this, row] { return write_all(lease_log_.get(), row); }, kLeaseRowTimeout);
-  if (!is_written && pending_lease_log_.is_open()) {
-    std::ignore = write_all(pending_lease_log_.get(), row);
+  const bool is_copied = copy_pending_row(row);
+  lease_rows_ += row;
+  if (!is_copied || time >= next_batch_time_) {
+    next_batch_time_ = time + kLeaseRowBatchInterval;
+    submit_lease_rows(is_copied ? 0s : kLeaseRowTimeout);
+  }
+}
+
+bool WatchdogRecorder::copy_pending_row(const std::string& row) {
+  if (!pending_lease_log_.is_open()) {
+    return false;
+  }
+  if (lease_rows_.empty() && log_writer_.is_idle()) {
+    std::ignore = ::ftruncate(pending_lease_log_.get(), 0);
+  }
+  return write_all(pending_lease_log_.get(), row).has_value();
+}
+
+void WatchdogRecorder::submit_lease_rows(Duration timeout) {
+  if (!lease_rows_.empty()) {
+    log_writer_.submit_write(
+        [this, rows = std::exchange(lease_rows_, {})] { return write_all(lease_log_.get(), rows); },
+        timeout);
   }
 }
 
 void WatchdogRecorder::record_status(const WatchdogStatus& status, bool is_shutting_down) {
+  submit_lease_rows();
   if (status.is_disarmed != status_.is_disarmed && status.incarnation.is_set()) {
     append_event(status.is_disarmed ? "disarmed" : "armed",
                  fmt::format("arm generation {}", status.arm_generation));

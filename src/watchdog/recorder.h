@@ -17,7 +17,7 @@ class WatchdogRecorder {
 
   // The reason that the previous run left. Blocks on the disk.
   std::string read_fence_reason() const;
-  // Waits briefly for the row, and otherwise copies it to the pending lease log, so that it
+  // Copies the row to the pending lease log, or else waits briefly for its write, so that it
   // survives a SIGKILL after the deadline took effect.
   void record_extension(const LeaseExtension& extension);
   void record_status(const WatchdogStatus& status, bool is_shutting_down);
@@ -26,6 +26,8 @@ class WatchdogRecorder {
   void record_timer_fallback(const std::string& reason) { append_event("timer_fallback", reason); }
 
  private:
+  bool copy_pending_row(const std::string& row);
+  void submit_lease_rows(Duration timeout = 0s);
   void record_phase(const WatchdogStatus& status, bool is_shutting_down);
   void append_event(std::string_view event, const std::string& reason);
   void store_fence_reason(const std::string& reason);
@@ -34,6 +36,8 @@ class WatchdogRecorder {
   std::filesystem::path fence_reason_path_;
   FileDescriptor lease_log_;
   FileDescriptor pending_lease_log_;  // In memory, so the caller's thread can write it.
+  std::string lease_rows_;            // In pending_lease_log_, and not yet submitted.
+  Duration next_batch_time_{};
   FileDescriptor event_log_;
   WatchdogStatus status_;
   bool has_recorded_reset_ = false;

@@ -39,8 +39,9 @@ class StandInTimer : public ResetTimer {
     const itimerspec setting{.it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()}};
     const int result = ::timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr);
     QFENCE_CHECK(result == 0, "timer_settime failed: errno={}", errno);
-    // Setting group_timer_ takes a new connection, so it may stay slightly early.
-    const Duration tolerance = std::min<Duration>(remaining / 32, 250ms);
+    // Setting group_timer_ takes a new connection, so it may stay early by slightly more than the
+    // interval of aggregated renewals at a short lease.
+    const Duration tolerance = std::min<Duration>(remaining / 28, 300ms);
     if (expiry < group_expiry_ || expiry > group_expiry_ + tolerance) {
       set_group_expiry(expiry, remaining);
     }

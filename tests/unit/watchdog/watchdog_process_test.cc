@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "system/sockets.h"
@@ -35,6 +36,32 @@ TEST_F(WatchdogProcessTest, KernelKillsVmsOfFrozenWatchdogBeforeDeadline) {
   start_watchdog();
   ASSERT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
   EXPECT_THAT(status.last_fence_reason, HasSubstr("its watchdog died or froze"));
+}
+
+TEST_F(WatchdogProcessTest, PosixTimerKillsFrozenWatchdogAndItsVmsWithoutTimerSocket) {
+  start_host(4s);
+  const Process vm = find_process();
+  // Connected now, because the watchdog can accept nothing under the limit.
+  LeaseExtensionSender sender(directory);
+  MonotonicTime deadline;
+  const auto renew_until_logged = [&](const std::string& log_name, std::ptrdiff_t row_count) {
+    return wait_until([&] {
+      deadline = read_monotonic_time() + 5s;
+      sender.send_extension({kIncarnation, deadline, 1s});
+      return std::ranges::count(read_text(log_name), '\n') >= row_count;
+    });
+  };
+  ASSERT_TRUE(renew_until_logged("leases", 2));
+  const rlimit standard_streams_only{3, 3};
+  ASSERT_EQ(
+      ::prlimit(watchdog->get_process().get_pid(), RLIMIT_NOFILE, &standard_streams_only, nullptr),
+      0);
+  ASSERT_TRUE(renew_until_logged("events", 1));
+  ASSERT_THAT(read_text("events"), HasSubstr("timer_fallback"));
+
+  watchdog->get_process().send_signal(SIGSTOP);
+  EXPECT_FALSE(vm.wait_for_exit(2s));
+  EXPECT_TRUE(vm.wait_for_exit(deadline - read_monotonic_time()));
 }
 
 TEST_F(WatchdogProcessTest, KernelKillsVmsWithoutHelpOfWatchdogExit) {
@@ -126,6 +153,21 @@ TEST_F(WatchdogProcessTest, RowQueuedForBlockedLogSurvivesSigkill) {
   watchdog->get_process().send_signal(SIGKILL);
   ASSERT_TRUE(watchdog->get_process().wait_for_exit(kTimeout));
   EXPECT_THAT(read_file(path, 1024).value(), testing::MatchesRegex("[0-9]+,[^,]*,1,[0-9]+\n"));
+}
+
+TEST_F(WatchdogProcessTest, PendingLogDropsWrittenRowsAndShutdownWritesTheOthers) {
+  const FileDescriptor pending_log(::memfd_create("pending-leases", MFD_CLOEXEC));
+  const std::string path = fmt::format("/proc/{}/fd/{}", ::getpid(), pending_log.get());
+  start_host(60s, "--pending-lease-log=" + path);
+  ASSERT_TRUE(wait_until([&] { return !read_text("leases").empty(); }));
+  const std::string first_row = read_text("leases");
+  ASSERT_TRUE(wait_until([&] {
+    extend_lease(60s);
+    return !read_text(path).starts_with(first_row);
+  }));
+  ASSERT_TRUE(stop_watchdog(SIGTERM));
+  EXPECT_NE(read_text(path), "");
+  EXPECT_THAT(read_text("leases"), testing::EndsWith(read_text(path)));
 }
 
 TEST_F(WatchdogProcessTest, LogThreadHasPriorityOfMainThread) {
