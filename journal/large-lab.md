@@ -123,3 +123,38 @@ The slow grants after a mass rejoin remain unexplained. The P2 report most proba
 watchdogs ended all its storage connections within 2 ms, after its last logged deadline and seconds before its own exit. So it
 was still running under a later deadline, and its `lease_lost` row is missing too. The log thread had normal priority and also ran
 the `fsync` of the fence reason. It now has the main thread's priority and only that job; this was not run at 1,000 hosts.
+
+## The cause of the cascade
+
+At 873399d, the mass self-fence had no second fence in one run, but grants were up to 5.3 s old when they arrived, and 7 s
+loses the lease. The next two labs collapsed with no fault at all, while their 12,000 VMs started; both
+ran experimental priorities.
+
+It is a congestion collapse. A delay of 1 s made the lease threads go from 23,000 to 350,000 datagrams a second. With no
+lease and no VM left, they still sent 600,000, which used every core and sustained the delay. That amplification belongs to the lease
+protocol. The lab supplied the first delay, in the proxies:
+
+- Under root, lease threads ran at nice -10 and VMs at 0, against a proxy's 0. The twelve slowest hosts were behind three of
+  the 32 proxies, yet no proxy thread got more than 0.12 of a core.
+- Wakeups gathered the proxies' threads and the lease threads on two or three cores, while most other cores were about
+  a fifth idle. Only a profile by core showed this; no nice value cured it.
+
+Each row is one mass self-fence of 1,000 hosts as root, unless noted. Several rows share a lab, with the priorities changed
+between the faults. The last three also include e7bfd73, which applies entries in batches.
+
+| Nice value of daemon, VM, lease thread, datagram proxy, block service | Oldest grant, s | Result |
+|---|---|---|
+| 5, 0, -10, 0, 0 (root before) | 5.3 | No second fence |
+| 5, 5, -10, 0, 0 | 7.0 | Collapse during the start |
+| 14, 14, 4, 0, 0 | 6.9 | Collapse during the start |
+| 5, 5, -5, -20, 0 | 3.3 | One second fence; a lease thread waited 9 s for a core |
+| 5, 5, 5, 0, 0 (unprivileged before) | 3.6 | No second fence |
+| 14, 14, 14, 0, 9 | 2.4 | No second fence |
+| 10, 10, 10, 0, 5 | 5.6; 5.8 during the start | No second fence; P1 to P5 held |
+| The same, each proxy pinned to one core | 2.4; 2.7 during the start | No second fence |
+| The same, only its datagram thread pinned (kept) | 1.3 | No second fence |
+
+Our first guess, that larger differences between the priorities would help, was wrong. Lease threads that outrank the
+rest of their host were in every run that lost a lease.
+
+No run reported P2 again, but only the runs marked so were checked.

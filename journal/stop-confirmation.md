@@ -42,3 +42,19 @@ requests out of order. So the drain time now follows each kill and crash, and on
 
 The host waits before it reports. A flag in the report would show the VM as queued meanwhile, but replicas of two versions
 would then compute different states. A crash during a requested shutdown is mistaken for that shutdown.
+
+## One drain time on a host without storage
+
+There the host waited `io_drain_ms` before its report, and the cluster again after it. The cluster's wait is part of the replicated
+state machine, so removing it would make replicas of two versions diverge. The host therefore omits its own.
+
+That alone would be unsafe: a delayed report of restored storage can commit just before the stop, and then nobody waits. So the
+host repeats the loss in the same proposal, and the leader keeps that repetition if its next entry would otherwise restore the
+storage. A leader of 0.3.0 or earlier lacks the second rule. It skips the wait only if the storage fails, returns and fails
+again, and both reports reach it between two entries.
+
+## A paused watchdog in a storage cut
+
+The lab's proxy discards a VM's pending write when its connection closes, which the paused watchdog's copy of the socket
+prevented. `kill_vm` now names the connections to the proxy. Resetting them through `pidfd_getfd` would need no new
+command, but containers often forbid that call.

@@ -117,3 +117,16 @@ service that is itself not scheduled could still apply an earlier write late; no
 
 The first version cancelled the old expiry when it could not set the new one. At 1,000 hosts, a stall during the setup did
 that once, just when the timer was needed. The old expiry now stays until five attempts in a row have failed.
+
+## The cost of a lease extension
+
+At 1,000 hosts the watchdogs used 0.4 ms for each extension, all within the same 40 ms, which often fell into a recovery. About
+45% of the samples replaced the kill timer's connection, and 30% handed the lease row to the log thread and waited for it.
+
+The timer's tolerance was 1/32 of the remaining lease, just under the 250 ms between two aggregated renewals. At 1/28, every second
+renewal keeps the connection. A row that is in the pending log already survives a reset, so such rows now reach the
+log thread every 2 s. Together they took the 1,000 idle watchdogs from 1.6 to 0.8 cores (one profile each; the two
+changes were not measured separately).
+
+Rejected on paper: one connection that delivers a paced byte stream, with `SO_RCVLOWAT` as the expiry. It would need two system
+calls for each extension, but a safety mechanism would depend on still more undocumented behaviour of TCP.

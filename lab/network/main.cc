@@ -24,8 +24,8 @@ Status start_workers(const Topology& topology, const Conditions& conditions,
       QFENCE_RETURN_IF_ERROR(workers[index + 1].bind_route(route, /*is_datagram=*/true));
     }
   }
-  for (Worker& worker : workers) {
-    worker.start_thread();
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    workers[index].start_thread(index % 2 == 0 ? "labnet-stream" : "labnet-datagram");
   }
   return {};
 }

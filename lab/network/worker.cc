@@ -35,8 +35,8 @@ Status Worker::bind_route(const Route& route, bool is_datagram) {
   return {};
 }
 
-void Worker::start_thread() {
-  thread_ = qfence::start_thread("labnet-worker", [this] { run_event_loop(); });
+void Worker::start_thread(const char* name) {
+  thread_ = qfence::start_thread(name, [this] { run_event_loop(); });
 }
 
 std::future<void> Worker::set_conditions(const Conditions& conditions) {

@@ -23,7 +23,7 @@ class Worker {
 
   // Precondition: start_thread has not been called.
   Status bind_route(const Route& route, bool is_datagram);
-  void start_thread();
+  void start_thread(const char* name);
 
   std::future<void> set_conditions(const Conditions& conditions);
   Statistics get_statistics();

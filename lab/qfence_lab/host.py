@@ -10,11 +10,10 @@ from pathlib import Path
 from .addresses import API_PORT
 from .hypervisor import Hypervisor
 from .pending_leases import restore_pending_leases
+from .priorities import DAEMON_PRIORITY, WATCHDOG_PRIORITY, Priority
 from .processes import Process, get_program_path, send_signal, wait_for_state
 from .scenario import HostSpec
 from .usage import UsageMeter
-
-HOST_NICE_INCREMENT = 5
 
 
 def list_watchdog_arguments(host_directory: Path) -> list[object]:
@@ -70,7 +69,8 @@ class Host:
             await self._hypervisor.start_host(self)
             self.watchdog = self._start_watchdog()
         if not self.get_processes("daemon"):
-            self.daemon = self._start_program("qfenced", ["--config", self.config_path])
+            self.daemon = self._start_program("qfenced", ["--config", self.config_path],
+                                              DAEMON_PRIORITY)
 
     def kill(self, target: str = "host") -> list[Process]:
         """Sends SIGKILL, and returns the processes to wait for."""
@@ -133,18 +133,16 @@ class Host:
         arguments = [*self._hypervisor.get_watchdog_arguments(),
                      *list_watchdog_arguments(self.directory)]
         # An earlier version ignores the variable, but would refuse --pending-lease-log.
-        process = self._start_program("qfence-watchdog", arguments, channel=pending_log,
+        process = self._start_program("qfence-watchdog", arguments, WATCHDOG_PRIORITY, pending_log,
                                       QFENCE_PENDING_LEASE_LOG="/proc/self/fd/1")
         process.exit_status.add_done_callback(
             lambda _: restore_pending_leases(pending_log, self.lease_log_path))
         return process
 
-    def _start_program(self, name: str, arguments: Sequence[object],
+    def _start_program(self, name: str, arguments: Sequence[object], priority: Priority,
                        channel: int | None = None, **variables: str) -> Process:
         process = Process([get_program_path(name), *arguments], self.directory / f"{name}.log",
-                          self.environment | variables, channel)
-        if Process.shares_session:  # The network and the block service get their CPU first.
-            os.setpriority(os.PRIO_PGRP, process.pid, os.nice(0) + HOST_NICE_INCREMENT)
+                          self.environment | variables, channel, priority)
         process.exit_status.add_done_callback(
             lambda _: None if process.is_exit_expected else self._handle_exit(self, process))
         return process

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import random
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
@@ -11,7 +12,7 @@ from .addresses import FIRST_STORAGE_PROXY_PORT, PEER_PORT, PEER_PROXY_PORT
 from .connections import find_connections, list_open_files
 from .host import Host
 from .limits import count_link_proxies
-from .processes import get_program_path
+from .processes import Process, get_program_path
 from .schema import Table
 from .service import Service
 
@@ -41,6 +42,8 @@ class Network:
                 for host in hosts)))
         for proxy in self.link_proxies + self.storage_proxies:
             await proxy.read_reply()
+        if Process.shares_session:
+            await self._pin_datagram_threads()
 
     async def send_command(self, command: str, **arguments: object) -> Table:
         """Returns once the command is in force everywhere, with the sums of the replies' counts."""
@@ -56,6 +59,13 @@ class Network:
         yield
         if open_files:
             await self.send_command("report_exits", connections=find_connections(open_files))
+
+    async def _pin_datagram_threads(self) -> None:
+        """On a saturated machine, wakeups would otherwise gather these threads on a few cores."""
+        await self.send_command("get_statistics")  # Each thread has then set its name.
+        cores = sorted(os.sched_getaffinity(0))
+        for index, proxy in enumerate(self.link_proxies):
+            proxy.pin_threads("labnet-datagram", cores[index % len(cores)::len(self.link_proxies)])
 
     def _start_proxy(self, name: str, hosts: Iterable[Table]) -> Service:
         path = self._directory / f"{name}.json"

@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import ClassVar
 
 from .errors import LabError
+from .priorities import DEFAULT_PRIORITY, Priority
 
 _PR_SET_CHILD_SUBREAPER = 36
 _adopting_lab_count = 0
@@ -78,8 +79,13 @@ class Process:
     shares_session: ClassVar[bool] = False
 
     def __init__(self, command: Sequence[object], log_path: Path,
-                 environment: Mapping[str, str] | None = None, channel: int | None = None) -> None:
-        """`channel` is a descriptor that becomes the child's standard input and output."""
+                 environment: Mapping[str, str] | None = None, channel: int | None = None,
+                 priority: Priority = DEFAULT_PRIORITY) -> None:
+        """`channel` is a descriptor that becomes the child's standard input and output.
+
+        `priority` applies only with shares_session.
+        """
+        options = priority.list_launcher_options() if self.shares_session else []
         self.name = Path(str(command[0])).name
         self.log_path = log_path
         self.is_exit_expected = False
@@ -88,7 +94,7 @@ class Process:
         self._frozen_children: set[int] = set()  # Stopped before the group was paused.
         with log_path.open("ab") as log:
             self._popen = subprocess.Popen(
-                [get_program_path("qfence-lab-exec"), str(os.getpid()), *map(str, command)],
+                [get_program_path("qfence-lab-exec"), *options, *map(str, [os.getpid(), *command])],
                 stdin=channel or subprocess.DEVNULL, stdout=channel or log, stderr=log,
                 env={**os.environ, **environment} if environment else None,
                 start_new_session=not self.shares_session,
@@ -130,6 +136,11 @@ class Process:
                 send_signal(pid, signal.SIGCONT)
         if not self._pause_count:
             self.send_signal(signal.SIGCONT)
+
+    def pin_threads(self, thread_name: str, cores: Sequence[int]) -> None:
+        for thread_id in os.listdir(f"/proc/{self.pid}/task"):
+            if read_proc_file(self.pid, f"task/{thread_id}/comm").strip() == thread_name:
+                os.sched_setaffinity(int(thread_id), cores)
 
     def list_children(self) -> list[int]:
         text = read_proc_file(self.pid, f"task/{self.pid}/children") if self.is_running else ""

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -30,6 +31,7 @@ struct ChildProcess::LaunchMemory {
   char** argv = nullptr;
   std::uint64_t signal_mask = 0;
   pid_t parent_pid = 0;
+  int nice_value = 0;
   int socket = -1;
   int lock_descriptor = -1;
   alignas(16) std::array<char, 4096> stack{};
@@ -41,6 +43,10 @@ struct ChildProcess::LaunchMemory {
 __attribute__((no_sanitize("address", "thread", "undefined"))) int ChildProcess::execute_program(
     void* launch_memory) {
   const auto* memory = static_cast<const LaunchMemory*>(launch_memory);
+  // SCHED_RESET_ON_FORK also resets a positive nice value, which would raise the child's priority.
+  if (memory->nice_value > 0) {
+    ::syscall(SYS_setpriority, PRIO_PROCESS, 0, memory->nice_value);
+  }
   if (::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL, 0, 0, 0) == 0 &&
       ::syscall(SYS_getppid) == memory->parent_pid &&
       ::syscall(SYS_dup3, memory->socket, STDIN_FILENO, 0) >= 0 &&
@@ -72,6 +78,7 @@ Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& argume
   memory.argument_pointers = make_argv(memory.arguments);
   memory.argv = memory.argument_pointers.data();
   memory.parent_pid = ::getpid();
+  memory.nice_value = ::getpriority(PRIO_PROCESS, 0);
   memory.socket = child_socket.get();
   memory.lock_descriptor = lock_descriptor;
 

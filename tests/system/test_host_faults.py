@@ -2,11 +2,13 @@
 
 import os
 import subprocess
+from pathlib import Path
 
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_event, make_small_fleet
-from qfence_lab.host import HOST_NICE_INCREMENT
+from qfence_lab.limits import count_cores
 from qfence_lab.live import wait_until
+from qfence_lab.priorities import BLOCK_SERVICE_PRIORITY, DAEMON_PRIORITY, DEFAULT_PRIORITY
 
 
 def test_stand_in_watchdog_preempts_its_vms_if_permitted(start_lab):
@@ -17,20 +19,40 @@ def test_stand_in_watchdog_preempts_its_vms_if_permitted(start_lab):
     assert {os.sched_getscheduler(pid) for pid in watchdog.list_children()} == {os.SCHED_OTHER}
 
 
-def test_oversubscribed_lab_lowers_daemon_priority_and_resets_only_the_frozen_host(
+def assert_highest_thread_priority(pids, expected_priority):
+    assert {min(os.getpriority(os.PRIO_PROCESS, int(thread_id))
+                for thread_id in os.listdir(f"/proc/{pid}/task")) for pid in pids} == {
+        min(os.nice(0) + expected_priority.nice_increment, 19)}
+
+
+def test_oversubscribed_lab_lowers_host_priority_and_resets_only_the_frozen_host(
         start_lab, monkeypatch):
     monkeypatch.setattr("qfence_lab.startup.is_oversubscribed", lambda voter_count: True)
     lab = start_lab(make_small_fleet())
     host = lab.hosts["r1-h1"]
     pids = [host.daemon.pid, *host.watchdog.list_children()]
-    expected_nice = min(os.nice(0) + HOST_NICE_INCREMENT, 19)
     assert {os.getsid(pid) for pid in pids} == {os.getsid(0)}
-    assert os.getpriority(os.PRIO_PROCESS, host.daemon.pid) == expected_nice
+    assert_highest_thread_priority(pids, DAEMON_PRIORITY)
+    assert_highest_thread_priority([lab.cluster.block_service.shards[0].pid],
+                                   BLOCK_SERVICE_PRIORITY)
+    assert_highest_thread_priority([lab.cluster.network.link_proxies[0].pid], DEFAULT_PRIORITY)
 
     lab.inject("pause", hosts=["r1-h1"], target="watchdog")
     wait_until(lambda: all(vm["state"] == "running" and vm["host"] != "r1-h1"
                            for vm in lab.get_vms().values()))
     assert lab.stop().get_fenced_hosts() == {"r1-h1"}
+
+
+def test_oversubscribed_lab_spreads_datagram_threads_over_the_cores(start_lab, monkeypatch):
+    monkeypatch.setattr("qfence_lab.startup.is_oversubscribed", lambda voter_count: True)
+    monkeypatch.setattr("qfence_lab.network.count_link_proxies", lambda voter_count: 2)
+    first_cores, second_cores = (
+        os.sched_getaffinity(int(path.parent.name))
+        for proxy in start_lab(make_small_fleet()).cluster.network.link_proxies
+        for path in Path(f"/proc/{proxy.pid}").glob("task/*/comm")
+        if path.read_text() == "labnet-datagram\n")
+    assert first_cores | second_cores == os.sched_getaffinity(0)
+    assert first_cores.isdisjoint(second_cores) or count_cores() == 1
 
 
 def test_frozen_watchdog_is_tolerated_within_lease_and_stops_renewals(run_lab):
