@@ -45,6 +45,7 @@ void RenewalSender::record_direct_answer(HostId voter, MonotonicTime send_time, 
 }
 
 void RenewalSender::record_tally(HostId collector, std::size_t voter_count, MonotonicTime now) {
+  last_resort_.record_tally(collector, now);
   if (voter_count >= context_.view->committed.get_majority()) {
     collectors_.record_majority_tally(collector, now);
   }
@@ -259,6 +260,7 @@ std::vector<HostId> RenewalSender::send_aggregated_renewal(lease_pb::Datagram da
   has_heard_peer_ = false;
   datagram.mutable_renewal()->set_is_for_collector(true);
   datagram.mutable_renewal()->set_is_urgent(holder_.is_acquiring(now) || is_lease_expiring(now));
+  datagram.mutable_renewal()->set_is_last_resort(last_resort_.is_active(now));
   context_.send_datagram(collectors, datagram);
   // After a long blackout there is no time to detect that no candidate has returned.
   const Duration reserve_interval =
@@ -283,7 +285,8 @@ std::vector<HostId> RenewalSender::select_direct_recipients(bool is_overdue, Mon
     return context_.all_voters;
   }
   std::vector<HostId> recipients;
-  if (is_overdue && probe_.may_conclude_within(holder_.get_slack(now).value_or(Duration::max()))) {
+  const Duration slack = holder_.get_slack(now).value_or(Duration::max());
+  if (is_overdue && (probe_.may_conclude_within(slack) || last_resort_.is_active(now))) {
     recipients = probe_.select_voters(now);
   }
   // This host needs its own health for its status. The leader normally gets it from a collector.

@@ -3,9 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "base/ids.h"
-#include "base/time.h"
-
 namespace qfence {
 
 // An index below `size`. Any run of consecutive steps samples the indexes evenly.
@@ -13,11 +10,6 @@ inline std::uint32_t get_sample_index(std::uint32_t step, std::size_t size) {
   constexpr std::uint32_t kGoldenRatioFraction = 0x9e3779b9;  // Of 2^32.
   const std::uint32_t fraction = step * kGoldenRatioFraction;
   return static_cast<std::uint32_t>((size * fraction) >> 32);
-}
-
-// An offset below `interval`. The offsets of any run of consecutive hosts cover it evenly.
-inline Duration get_host_phase(HostId host, Duration interval) {
-  return get_sample_index(static_cast<std::uint32_t>(host.get_value()), interval / 1us) * 1us;
 }
 
 }  // namespace qfence

@@ -13,7 +13,8 @@ MonotonicTime VoterReporter::get_next_wakeup() const {
 // report a change at once, so each repeats its report at a different phase of the schedule.
 MonotonicTime VoterReporter::get_repetition_time(MonotonicTime now) const {
   const Duration interval = context_.timers.renewal_interval;
-  const Duration phase = get_host_phase(context_.options.self, interval);
+  const auto self = static_cast<std::uint32_t>(context_.options.self.get_value());
+  const Duration phase = get_sample_index(self, interval / 1us) * 1us;
   return context_.schedule.get_next_slot_time(interval, now + phase) - phase;
 }
 

@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "lease/sampling.h"
 #include "unit/lease/lease_cluster.h"
 
 namespace qfence {
@@ -48,25 +47,23 @@ class LastResortTest : public testing::TestWithParam<int> {
     return cluster;
   }
 
-  // Fails every candidate and reserve, and then the hosts whose last resort would be the earliest.
+  // Fails every candidate and reserve, and then other hosts. A continued blackout of
+  // `identical_cluster` shows the reserves: most hosts send to them.
   HostSet fail_all_collectors(LeaseCluster& cluster, LeaseCluster identical_cluster) const {
     std::map<HostId, std::size_t> received_counts;
     identical_cluster.drop_datagrams([&](HostId, HostId to) { return ++received_counts[to] > 0; });
     identical_cluster.advance_time(2s);
-    std::vector<HostId> hosts;
     FailedMinority minority(cluster);
     for (const HostId candidate : cluster.find_candidates()) {
       minority.add_host_unless_full(candidate);
     }
     const std::size_t smallest_count = std::ranges::min(received_counts | std::views::values);
     for (const auto& [host, count] : received_counts) {
-      hosts.push_back(host);
       if (count > smallest_count + received_counts.size() / 2) {
         minority.add_host_unless_full(host);
       }
     }
-    std::ranges::sort(hosts, {}, [](HostId host) { return get_host_phase(host, 1s); });
-    for (const HostId host : hosts) {
+    for (const HostId host : cluster.get_all_hosts()) {
       minority.add_host_unless_full(host);
     }
     cluster.black_out_hosts(minority.get_hosts());
@@ -107,6 +104,28 @@ TEST_P(LastResortTest, OneSenderCollectsForAllOtherHosts) {
     return !failed_hosts.contains(host) && recipients[host].size() == kHostCount - 1;
   };
   EXPECT_LE(std::ranges::count_if(cluster.get_all_hosts(), has_broadcast), 4);
+}
+
+TEST_P(LastResortTest, PartitionedHostsRenewAlthoughAlmostAllCandidatesFailAtTheHeal) {
+  for (int phase = 0; phase < 2 * kPhaseCount; ++phase) {
+    LeaseCluster cluster(
+        {.host_count = 41, .lease = timers.lease, .renewal_mode = RenewalMode::kAggregated});
+    const std::vector<HostId> candidates = cluster.find_candidates();
+    cluster.advance_time(timers.round_interval * phase * 3 / 7);
+    cluster.partition_hosts({candidates.front(), HostId(40), HostId(41)});
+    cluster.advance_time(timers.lease == 8s ? 6s : 38s);
+    FailedMinority minority(cluster);
+    // In every second phase, the candidate inside the partition survives.
+    for (const HostId candidate : candidates | std::views::drop(phase % 2)) {
+      minority.add_host_unless_full(candidate);
+    }
+    for (const HostId host : cluster.get_all_hosts()) {
+      minority.add_host_unless_full(host);
+    }
+    cluster.black_out_hosts(minority.get_hosts());
+    cluster.advance_time(timers.lease + 3s);
+    EXPECT_EQ(cluster.find_disturbed_hosts(), minority.get_hosts()) << "phase=" << phase;
+  }
 }
 
 // The victim receives only answers, and each of its paths is cut when it first uses it.

@@ -302,6 +302,17 @@ class AggregatedRoundsTest : public testing::Test {
     return (count_datagrams() - initial_count) / 200 / duration.count();
   }
 
+  void expect_lease_loss_without_broadcast() {
+    cluster.advance_time(6s);
+    const LeaseCluster::Host& victim = cluster.get_host(kVictim);
+    for (Duration elapsed{}; elapsed < 1s; elapsed += 10ms) {
+      const std::uint64_t initial_count = victim.datagram_count;
+      cluster.advance_time(10ms);
+      EXPECT_LT(victim.datagram_count - initial_count, 100U);
+    }
+    EXPECT_TRUE(victim.has_lost_lease);
+  }
+
   LeaseCluster cluster{{.host_count = 200, .renewal_mode = RenewalMode::kAutomatic}};
   std::vector<HostId> candidate_list = cluster.find_candidates();
   HostSet candidates{candidate_list.begin(), candidate_list.end()};
@@ -332,15 +343,12 @@ TEST_F(AggregatedRoundsTest, JitterDoesNotMultiplyRoundsAndTallies) {
 
 TEST_F(AggregatedRoundsTest, SendsNoLastResortRenewalIfItsAnswersWouldBeLate) {
   cluster.degrade_network(2500ms, 0);
-  cluster.advance_time(6s);
-  HostSet recipients;
-  cluster.drop_datagrams([&](HostId from, HostId to) {
-    recipients.insert(from == kVictim ? to : kVictim);
-    return false;
-  });
-  cluster.advance_time(1s);
-  EXPECT_TRUE(cluster.get_host(kVictim).has_lost_lease);
-  EXPECT_LT(recipients.size(), 100U);
+  expect_lease_loss_without_broadcast();
+}
+
+TEST_F(AggregatedRoundsTest, SendsNoLastResortRenewalIfItsCollectorFindsNoMajority) {
+  cluster.partition_hosts(make_host_range(2, 51));
+  expect_lease_loss_without_broadcast();
 }
 
 TEST_F(AggregatedRoundsTest, RotationBoundsTheTrafficOfEveryHostAfterDaemonRestarts) {
