@@ -5,7 +5,6 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from .priorities import DEFAULT_PRIORITY, Priority
 from .processes import get_program_path, wait_for_state
 from .service import Service
 
@@ -13,13 +12,11 @@ IDLE_TIMEOUT_S = 1  # An overloaded shard never sleeps.
 
 
 class BlockService:
-    def __init__(self, directory: Path, mode: str, addresses: list[str],
-                 priority: Priority = DEFAULT_PRIORITY) -> None:
+    def __init__(self, directory: Path, mode: str, addresses: list[str]) -> None:
         self.addresses = addresses
         self.shards: dict[int, Service] = {}
         self._directory = directory
         self._mode = mode
-        self._priority = priority
 
     async def start_shards(self, indexes: Iterable[int]) -> None:
         """Skips the shards that are running."""
@@ -30,7 +27,7 @@ class BlockService:
             self.shards[index] = Service(
                 [get_program_path("qfence-blockd"), "--directory", directory, "--mode", self._mode,
                  "--listen", self.addresses[index], "--disk-size-mib", 1, "--log-max-mib", 0],
-                directory / "blockd.log", priority=self._priority)
+                directory / "blockd.log")
         for index in stopped_indexes:
             await self.shards[index].read_line()
 

@@ -19,7 +19,6 @@ from .leader_tracker import LeaderTracker
 from .libvirt_hypervisor import LibvirtHypervisor
 from .load_pool import LoadPool
 from .network import Network
-from .priorities import BLOCK_SERVICE_PRIORITY
 from .processes import Process, get_program_path
 from .scenario import LEADER_SELECTORS, Scenario
 from .service import Service
@@ -48,8 +47,7 @@ class Cluster:
         self.network = Network(self.work_directory / "network", scenario.seed)
         self.block_service = BlockService(
             self.work_directory / "storage", scenario.storage["mode"],
-            [self._subnet.get_shard_address(index) for index in range(scenario.shard_count)],
-            BLOCK_SERVICE_PRIORITY)
+            [self._subnet.get_shard_address(index) for index in range(scenario.shard_count)])
         self.load_pool = LoadPool(self.cluster_directory, self.work_directory)
         self.leader_tracker = LeaderTracker(self.hosts.values())
         self.requests = TaskSet()  # The operator's requests in flight.

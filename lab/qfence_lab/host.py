@@ -10,10 +10,13 @@ from pathlib import Path
 from .addresses import API_PORT
 from .hypervisor import Hypervisor
 from .pending_leases import restore_pending_leases
-from .priorities import DAEMON_PRIORITY, WATCHDOG_PRIORITY, Priority
 from .processes import Process, get_program_path, send_signal, wait_for_state
 from .scenario import HostSpec
 from .usage import UsageMeter
+
+# For the daemons and VMs of an oversubscribed lab. The network, the block service and the watchdogs
+# stand in for hardware, so they get their CPU first; see journal/large-lab.md.
+HOST_NICE_INCREMENT = 10
 
 
 def list_watchdog_arguments(host_directory: Path) -> list[object]:
@@ -65,12 +68,13 @@ class Host:
 
     async def start(self) -> None:
         """Starts whatever is down."""
+        nice_increment = HOST_NICE_INCREMENT if Process.shares_session else 0
         if not self.get_processes("watchdog"):
             await self._hypervisor.start_host(self)
-            self.watchdog = self._start_watchdog()
+            self.watchdog = self._start_watchdog(nice_increment)
         if not self.get_processes("daemon"):
             self.daemon = self._start_program("qfenced", ["--config", self.config_path],
-                                              DAEMON_PRIORITY)
+                                              nice_increment=nice_increment)
 
     def kill(self, target: str = "host") -> list[Process]:
         """Sends SIGKILL, and returns the processes to wait for."""
@@ -128,21 +132,22 @@ class Host:
         for pid in self._hypervisor.list_detached_pids(self) if target == "host" else []:
             send_signal(pid, signal_number)
 
-    def _start_watchdog(self) -> Process:
+    def _start_watchdog(self, vm_nice_increment: int) -> Process:
         pending_log = os.memfd_create("pending-leases")
         arguments = [*self._hypervisor.get_watchdog_arguments(),
                      *list_watchdog_arguments(self.directory)]
-        # An earlier version ignores the variable, but would refuse --pending-lease-log.
-        process = self._start_program("qfence-watchdog", arguments, WATCHDOG_PRIORITY, pending_log,
-                                      QFENCE_PENDING_LEASE_LOG="/proc/self/fd/1")
+        # An earlier version ignores the variables, but would refuse their options.
+        process = self._start_program("qfence-watchdog", arguments, pending_log, {
+            "QFENCE_PENDING_LEASE_LOG": "/proc/self/fd/1",
+            "QFENCE_VM_NICE_INCREMENT": str(vm_nice_increment)})
         process.exit_status.add_done_callback(
             lambda _: restore_pending_leases(pending_log, self.lease_log_path))
         return process
 
-    def _start_program(self, name: str, arguments: Sequence[object], priority: Priority,
-                       channel: int | None = None, **variables: str) -> Process:
+    def _start_program(self, name: str, arguments: Sequence[object], channel: int | None = None,
+                       variables: dict[str, str] | None = None, nice_increment: int = 0) -> Process:
         process = Process([get_program_path(name), *arguments], self.directory / f"{name}.log",
-                          self.environment | variables, channel, priority)
+                          self.environment | (variables or {}), channel, nice_increment)
         process.exit_status.add_done_callback(
             lambda _: None if process.is_exit_expected else self._handle_exit(self, process))
         return process

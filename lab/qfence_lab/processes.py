@@ -17,7 +17,6 @@ from pathlib import Path
 from typing import ClassVar
 
 from .errors import LabError
-from .priorities import DEFAULT_PRIORITY, Priority
 
 _PR_SET_CHILD_SUBREAPER = 36
 _adopting_lab_count = 0
@@ -80,12 +79,12 @@ class Process:
 
     def __init__(self, command: Sequence[object], log_path: Path,
                  environment: Mapping[str, str] | None = None, channel: int | None = None,
-                 priority: Priority = DEFAULT_PRIORITY) -> None:
+                 nice_increment: int = 0) -> None:
         """`channel` is a descriptor that becomes the child's standard input and output.
 
-        `priority` applies only with shares_session.
+        With a `nice_increment`, the child cannot raise its priority, even as root.
         """
-        options = priority.list_launcher_options() if self.shares_session else []
+        options = ["--nice", str(nice_increment)] if nice_increment else []
         self.name = Path(str(command[0])).name
         self.log_path = log_path
         self.is_exit_expected = False

@@ -8,20 +8,18 @@ from contextlib import suppress
 from pathlib import Path
 
 from .errors import LabError
-from .priorities import DEFAULT_PRIORITY, Priority
 from .processes import Process
 from .schema import Table
 
 
 class Service(Process):
     def __init__(self, command: Sequence[object], log_path: Path,
-                 environment: Mapping[str, str] | None = None,
-                 priority: Priority = DEFAULT_PRIORITY) -> None:
+                 environment: Mapping[str, str] | None = None) -> None:
         self._socket, child_socket = socket.socketpair()
         self._socket.setblocking(False)
         self._lock = asyncio.Lock()
         with child_socket:
-            super().__init__(command, log_path, environment, child_socket.fileno(), priority)
+            super().__init__(command, log_path, environment, child_socket.fileno())
 
     async def read_line(self) -> str:
         """Precondition: the process writes nothing more until it gets the next command."""

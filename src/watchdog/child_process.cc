@@ -43,7 +43,6 @@ struct ChildProcess::LaunchMemory {
 __attribute__((no_sanitize("address", "thread", "undefined"))) int ChildProcess::execute_program(
     void* launch_memory) {
   const auto* memory = static_cast<const LaunchMemory*>(launch_memory);
-  // SCHED_RESET_ON_FORK also resets a positive nice value, which would raise the child's priority.
   if (memory->nice_value > 0) {
     ::syscall(SYS_setpriority, PRIO_PROCESS, 0, memory->nice_value);
   }
@@ -60,7 +59,7 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) int ChildProcess:
 }
 
 Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& arguments,
-                                          int lock_descriptor) {
+                                          int lock_descriptor, int nice_value) {
   if (arguments.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the launch request names no program");
   }
@@ -78,7 +77,7 @@ Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& argume
   memory.argument_pointers = make_argv(memory.arguments);
   memory.argv = memory.argument_pointers.data();
   memory.parent_pid = ::getpid();
-  memory.nice_value = ::getpriority(PRIO_PROCESS, 0);
+  memory.nice_value = nice_value;
   memory.socket = child_socket.get();
   memory.lock_descriptor = lock_descriptor;
 

@@ -16,8 +16,9 @@ class ChildProcess {
   // Returns without waiting for the execve, which may have to read a stalled disk. The child
   // inherits lock_descriptor as descriptor 3, and exits with status 127 if the execve fails.
   // Preconditions: the caller is the main thread, and lock_descriptor exceeds 3.
-  static Result<ChildProcess> launch(const std::vector<std::string>& arguments,
-                                     int lock_descriptor);
+  // `nice_value` applies only if it is positive.
+  static Result<ChildProcess> launch(const std::vector<std::string>& arguments, int lock_descriptor,
+                                     int nice_value);
 
   const Process& get_process() const { return process_; }
   int get_socket() const { return socket_.get(); }

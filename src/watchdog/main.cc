@@ -28,6 +28,10 @@ void define_options(CLI::App& app, WatchdogOptions& options) {
                  "Copy each row that is still queued for --lease-log to this file on tmpfs")
       ->envname("QFENCE_PENDING_LEASE_LOG");
   app.add_option("--event-log", options.event_log, "Append events here, not to standard error");
+  app.add_option("--vm-nice-increment", options.vm_nice_increment,
+                 "Add this to the nice value of each child process")
+      ->envname("QFENCE_VM_NICE_INCREMENT")
+      ->check(CLI::Range(0, 19));
   app.add_flag("--lab-guests", options.allows_lab_guests,
                "Permit QEMU guests with --stand-in; unsafe outside the lab");
 }

@@ -16,6 +16,7 @@ struct WatchdogOptions {
   std::filesystem::path pending_lease_log;
   std::filesystem::path event_log;
   bool allows_lab_guests = false;
+  int vm_nice_increment = 0;
 };
 
 }  // namespace qfence

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include "system/files.h"
 
@@ -19,6 +20,8 @@ void set_normal_priority() {
   const sched_param parameters{};
   ::sched_setscheduler(0, SCHED_OTHER, &parameters);
 }
+
+int get_nice_value() { return ::getpriority(PRIO_PROCESS, 0); }
 
 Status lock_memory() {
   if (::mlockall(MCL_CURRENT) != 0 || ::mlockall(MCL_FUTURE | MCL_ONFAULT) != 0) {

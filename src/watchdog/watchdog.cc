@@ -45,6 +45,7 @@ class MainLoop {
            WatchdogRecorder& recorder, const std::string& last_fence_reason, std::uint64_t seed,
            FileDescriptor listener, FileDescriptor signals)
       : info_(make_info(options, timer)),
+        vm_nice_value_(get_nice_value() + options.vm_nice_increment),
         directory_(directory),
         timer_(timer),
         recorder_(recorder),
@@ -239,8 +240,8 @@ class MainLoop {
           ErrorCode::kConflict,
           "a QEMU guest needs a watchdog device; start qfence-watchdog with --device");
     }
-    Result<ChildProcess> child =
-        ChildProcess::launch(request.launch.arguments, directory_.get_instance_lock());
+    Result<ChildProcess> child = ChildProcess::launch(
+        request.launch.arguments, directory_.get_instance_lock(), vm_nice_value_);
     QFENCE_RETURN_IF_ERROR(child);
     instances_.try_emplace({request.vm, request.epoch}, request, std::move(*child), directory_,
                            poller_);
@@ -248,6 +249,7 @@ class MainLoop {
   }
 
   WatchdogInfo info_;
+  int vm_nice_value_;
   const RuntimeDirectory& directory_;
   ResetTimer& timer_;
   WatchdogRecorder& recorder_;

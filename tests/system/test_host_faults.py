@@ -6,9 +6,9 @@ from pathlib import Path
 
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_event, make_small_fleet
+from qfence_lab.host import HOST_NICE_INCREMENT
 from qfence_lab.limits import count_cores
 from qfence_lab.live import wait_until
-from qfence_lab.priorities import BLOCK_SERVICE_PRIORITY, DAEMON_PRIORITY, DEFAULT_PRIORITY
 
 
 def test_stand_in_watchdog_preempts_its_vms_if_permitted(start_lab):
@@ -19,10 +19,10 @@ def test_stand_in_watchdog_preempts_its_vms_if_permitted(start_lab):
     assert {os.sched_getscheduler(pid) for pid in watchdog.list_children()} == {os.SCHED_OTHER}
 
 
-def assert_highest_thread_priority(pids, expected_priority):
+def assert_highest_thread_priority(pids, nice_increment):
     assert {min(os.getpriority(os.PRIO_PROCESS, int(thread_id))
                 for thread_id in os.listdir(f"/proc/{pid}/task")) for pid in pids} == {
-        min(os.nice(0) + expected_priority.nice_increment, 19)}
+        min(os.nice(0) + nice_increment, 19)}
 
 
 def test_oversubscribed_lab_lowers_host_priority_and_resets_only_the_frozen_host(
@@ -32,10 +32,9 @@ def test_oversubscribed_lab_lowers_host_priority_and_resets_only_the_frozen_host
     host = lab.hosts["r1-h1"]
     pids = [host.daemon.pid, *host.watchdog.list_children()]
     assert {os.getsid(pid) for pid in pids} == {os.getsid(0)}
-    assert_highest_thread_priority(pids, DAEMON_PRIORITY)
-    assert_highest_thread_priority([lab.cluster.block_service.shards[0].pid],
-                                   BLOCK_SERVICE_PRIORITY)
-    assert_highest_thread_priority([lab.cluster.network.link_proxies[0].pid], DEFAULT_PRIORITY)
+    assert_highest_thread_priority(pids, HOST_NICE_INCREMENT)
+    assert_highest_thread_priority([host.watchdog.pid, lab.cluster.block_service.shards[0].pid,
+                                    lab.cluster.network.link_proxies[0].pid], 0)
 
     lab.inject("pause", hosts=["r1-h1"], target="watchdog")
     wait_until(lambda: all(vm["state"] == "running" and vm["host"] != "r1-h1"
