@@ -140,7 +140,8 @@ protocol. The lab supplied the first delay, in the proxies:
   a fifth idle. Only a profile by core showed this; no nice value cured it.
 
 Each row is one mass self-fence of 1,000 hosts as root, unless noted. Several rows share a lab, with the priorities changed
-between the faults. The last three also include e7bfd73, which applies entries in batches.
+between the faults. The last three also include e7bfd73, which applies entries in batches. The promises were
+verified only where a row says so.
 
 | Nice value of daemon, VM, lease thread, datagram proxy, block service | Oldest grant, s | Result |
 |---|---|---|
@@ -152,9 +153,25 @@ between the faults. The last three also include e7bfd73, which applies entries i
 | 14, 14, 14, 0, 9 | 2.4 | No second fence |
 | 10, 10, 10, 0, 5 | 5.6; 5.8 during the start | No second fence; P1 to P5 held |
 | The same, each proxy pinned to one core | 2.4; 2.7 during the start | No second fence |
-| The same, only its datagram thread pinned (kept) | 1.3 | No second fence |
+| The same, only its datagram thread pinned | 1.3 | No second fence |
 
 Our first guess, that larger differences between the priorities would help, was wrong. Lease threads that outrank the
 rest of their host were in every run that lost a lease.
 
-No run reported P2 again, but only the runs marked so were checked.
+## P2 without root
+
+With the last row's priorities, an unprivileged run beside a build on 14 cores violated P2 with 21 writes, up to 0.23 s late, and 108 hosts
+were reset. No lease row was missing. The watchdogs, at the nice value of 12,000 exiting VMs, did not run before their timers
+fired. The shards had gaps of up to 0.9 s, and then applied writes of VMs that had written nothing for over a second. A killed VM's connection
+is reset only when its watchdog runs, or when both have run their exits. The earlier report of P2 may have had this cause too.
+
+So the watchdogs and the shards now run at nice 0, like the proxies. These runs are unprivileged, one each, and include
+c3e26b7, which halves the traffic of aggregated rounds under congestion.
+
+| Nice value of watchdog, VM, block service | Other load | Hosts reset | P2 | Oldest grant after the heal, and during the start, s | p99 downtime, s |
+|---|---|---|---|---|---|
+| 10, 10, 5 | A build on 14 cores | 108 | Violated | 1.9, 2.5 | 18.0 |
+| 0, 0, 0 | None | 0 | Held | 0.7, 2.9 | 14.7 |
+| 0, 10, 0 (kept) | 16 busy loops, from the fault on | 0 | Held | 1.2, 3.9 | 17.8 |
+
+None had a second fence.
