@@ -38,6 +38,10 @@ trail shows over 160 requests/s. Analysis CPU over 4,000 requests was 3.7 s befo
 to 3.2 s after (seven runs). The remainder is about one check for each host; I suspect the requests
 that arrive before the first commit, but did not confirm it.
 
+At 1,000 hosts, each host that received a request before a burst's first commit started a check, and then ignored its
+result. An optional check therefore now starts after the commit, on the state from before it, unless the commit reveals
+load. A lone request waits for the two in succession. We did not measure this change alone.
+
 With admission control, nothing is skipped. Making it exact across hosts would put a packing into
 the state machine or onto the leader's node thread, where it would delay recoveries. So each host
 serializes only its own changes.

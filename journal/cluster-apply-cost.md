@@ -93,3 +93,27 @@ With only these changes on top of 0.2.0, 400 simulator seeds gave the same finge
 
 **Not reached.** No function has over 9% of the profile. Each VM still costs cache misses for its record, definition,
 name and history. Decoding an entry in slices would save about 70 faults in each stage; we did not build it.
+
+## Fourth attempt: requests
+
+At 1,000 hosts and 500 requests/s, a follower's largest function was the lookup of a VM by name: 7.5% of its node thread, for a
+chain of seven dependent loads. Prefetching had done nothing for requests, because it worked within one entry. Now up to 32
+committed entries are decoded into one arena on the stack and prefetched together, including the name's slot, and one
+`ApplyResult` is reused. These were measured only together, in three alternating runs on a heavily loaded machine.
+
+| CPU ms of one replica for 5,000 requests and their commands | 0.3.0 | batches |
+|---|---|---|
+| without idempotency keys | 28.1, 27.4, 26.8 | 17.6, 16.3, 19.4 |
+| with keys, whose index is not prefetched | 35.5, 35.2, 36.7 | 27.7, 25.6, 20.6 |
+
+0.3.0 and this version each replayed a log of 83,010 entries that the other had produced, to an identical snapshot.
+
+On the leader, choosing a relocation's destination collected and copied all hosts, and `collect_usable_hosts` alone was 6.5% of
+the node thread. Spreading then compared only the first 64 suitable hosts. A relocation now samples 96 hosts. A fixed stride
+between samples missed a whole rack in the test, so the sample's start is pseudo-random.
+
+**Wrong guess.** We expected that to halve the leader's share. A sole voter's round of 35 requests took 1.40, 1.28 and 1.54 ms
+against 1.81, 1.52 and 1.54, so the ranges overlap. Planning, validating and applying are a small part of a round at 1,000 hosts.
+
+**Not reached.** Each plan still visits all hosts, at most once in 25 ms at 1,000 hosts. `malloc` and `free` were 17% of a
+follower's node thread before this change; we did not try another allocator.

@@ -69,3 +69,45 @@ audit and idempotency records are packed. After 80,000 requests with idempotency
 **Not reached.** With all 32,768 idempotency keys in use, a host holds them in its state and again in its snapshot, which
 stays in memory for lagging followers. Reading the snapshot from disk on demand would save 2 to 4 MiB by our estimate. A
 leader that changes all 40,000 definitions holds three states.
+
+## Third attempt: after heavy use
+
+Figures are MiB on a shared, loaded machine, one for each run.
+
+| 80 hosts, 45 s of 1,000 requests/s with keys; daemon plus watchdog | leader, 14 s idle | its peak | largest follower, idle |
+|---|---|---|---|
+| 0.3.0 | 37.9 | 39.3 | 33.1 |
+| The snapshot leaves memory, and the leader adopts its own state | 32.3, 32.7 | 36.1, 36.1 | 30.5, 30.1 |
+| Also larger blocks of request records, and no retained entries on the leader | 31.3 | 34.8 | 30.4 |
+| The same after 90 s | 30.7 | 35.4 | 30.7 |
+
+- **The snapshot** was a mapping of 2.8 MiB. Only a leader with a follower far behind reads it, so it is freed once it is
+  written, and that leader compacts again. Reading it from disk would have needed an asynchronous read in the Raft core. The
+  price is one encoding on the leader's node thread and one write, at most once a minute. A small snapshot stays: the founding
+  snapshot and a compressed log are far smaller than a new snapshot.
+- **The rest** we found by walking the heap's chunks. The leader held 8.4 MiB in use: 2.6 of request records and indexes, and
+  about 2 of log entries. Another 2.3 were free, nearly all in chunks under one page, which `malloc_trim` cannot return.
+  The leader now frees the entries before its snapshot once every follower has stored them.
+- **Wrong guess.** We expected blocks of 512 records to remove those free chunks. Those under one page still took 2.9 and
+  2.1 MiB on the leader, and 0.7 and 1.6 instead of 1.5 on a follower. We did not measure the two changes separately.
+
+A recovery of 40,000 running VMs does not fit one machine's process ids. We drove one `Node`, as the only voter, through the
+revocation, fence, rejoin and reports of 1,000 hosts. This is its anonymous memory, without the program, the API or the peers.
+
+| | before | peak of the first recovery | of the second | idle afterwards |
+|---|---|---|---|---|
+| 0.3.0 | 24.6 | 72.8 | 84.7 | 43.4 |
+| now | 20.2 | 45.4 | 53.9 | 37.3 |
+
+The leader held every VM four times: applied, appended, and prepared after the fence and after the plan. The entries of one
+step now share one prepared copy. The leader prepares nothing: it adopts the state that it computed when it appended them, which
+also saves 70 to 90 ms of CPU time in the fence margin. It does the same after every 2,048 changed records, so it no longer
+decodes and applies a large inventory twice.
+
+| Peak of the leader plus watchdog; 8 hosts, 40,000 VMs | 0.3.0 | now |
+|---|---|---|
+| Registering all VMs | 82 | 70 |
+| Redefining all VMs, three times in succession | 98, 98, 99 | 84, 86, 87 |
+
+**Not reached.** At 80 hosts with all keys in use, a host exceeds 32 MiB while it writes a snapshot: by up to 2 MiB on a
+follower and 3.4 on the leader, which also measured 32.1 and 32.7 at the end of the load.

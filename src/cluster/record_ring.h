@@ -51,7 +51,9 @@ class RecordRing {
   }
 
  private:
-  static constexpr std::size_t kBlockSize = 32;
+  // Blocks of less than a page would be interleaved with log entries, and keep their pages
+  // resident.
+  static constexpr std::size_t kBlockSize = std::min<std::size_t>(512, kCapacity / 16);
   // With one further block, the block that is overwritten holds only evicted records.
   static constexpr std::size_t kSlotCount = kCapacity + kBlockSize;
   static_assert(kCapacity % kBlockSize == 0);

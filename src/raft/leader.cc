@@ -235,13 +235,16 @@ void Leader::send_round(bool is_heartbeat) {
   const std::int64_t queued_count = std::ssize(context_.outbox);
   context_.outbox.reserve(queued_count + context_.get_voters().size());
   needs_round_ = has_unsent_commit_ = false;
+  LogIndex replicated_index = context_.log.get_snapshot_index();
   for (auto& [follower, replicator] : followers_.get_replicators()) {
+    replicated_index = std::min(replicated_index, replicator.get_durable_index());
     LogIndex& acknowledged_index = context_.acknowledged_indexes[follower];
     acknowledged_index = std::max(acknowledged_index, std::min(replicator.get_durable_index(),
                                                                context_.log.get_commit_index()));
     replicator.send_request(round);
     needs_round_ |= replicator.has_pending_request();
   }
+  context_.log.discard_through(replicated_index);
   const Duration burst = kBurstRoundCount * std::ssize(context_.get_voters()) * kRequestCost;
   next_round_time_ = std::max(next_round_time_, context_.now - burst) +
                      (1 + std::ssize(context_.outbox) - queued_count) * kRequestCost;

@@ -87,7 +87,12 @@ void RaftLog::compact_through(LogIndex index, std::string payload,
   while (configurations_.front().position != snapshot_->configuration.position) {
     configurations_.pop_front();
   }
-  while (index.get_value() - base_.index.get_value() > retained_entry_count) {
+  discard_through(LogIndex(index.get_value() -
+                           std::min<std::uint64_t>(index.get_value(), retained_entry_count)));
+}
+
+void RaftLog::discard_through(LogIndex index) {
+  while (base_.index < index) {
     base_ = get_position(base_.index.get_next());
     slots_.pop_front();
   }

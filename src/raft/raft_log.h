@@ -35,6 +35,8 @@ class RaftLog {
   void append_entry(LogEntryPointer entry);
   void commit_through(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
   void compact_through(LogIndex index, std::string payload, std::size_t retained_entry_count);
+  // Frees retained entries. Precondition: index <= get_snapshot_index().
+  void discard_through(LogIndex index);
   // Frees a snapshot of more than max_bytes, once it is delivered and part of a write batch.
   void release_snapshot(std::size_t max_bytes);
   // Replaces the whole log. A null `snapshot` leaves it empty.

@@ -83,6 +83,23 @@ TEST(ReplicationTest, SendsNoSnapshotForDeliveredEntriesThatAreNotYetAcknowledge
   EXPECT_EQ(chunk_count, 0U);
 }
 
+TEST(ReplicationTest, RetainsCompactedEntriesUntilEveryFollowerHasStoredThem) {
+  ElectedCluster cluster({.compaction_interval = 10, .snapshot_bytes = 1'000'000});
+  const HostId follower = cluster.followers[0];
+  cluster.crash_hosts({follower});
+  const StoredState old_disk = cluster.get_host(follower).disk;
+  for (int request = 0; request < 25; ++request) {
+    ASSERT_TRUE(cluster.commit_entry(cluster.leader));
+  }
+  for (const std::size_t expected_snapshot_count : {0, 1}) {
+    cluster.get_traffic() = {};
+    cluster.reboot_hosts({follower}, old_disk);
+    cluster.advance_time(5s);
+    EXPECT_EQ(cluster.wait_for_convergence(cluster.voters), cluster.leader);
+    EXPECT_EQ(cluster.get_traffic().byte_count / 1'000'000, expected_snapshot_count);
+  }
+}
+
 TEST(ReplicationTest, SendsNoEntriesToUnresponsiveFollower) {
   ElectedCluster cluster({});
   cluster.crash_hosts({cluster.followers[0]});
