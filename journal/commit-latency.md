@@ -110,3 +110,29 @@ That is what a cut during a renewal produces: the voters grant it, the grants ne
 a lease that the host never knew. Load makes a renewal last longer. Cutting only the replies 0.5 s before the partition
 gave the same shift without load (0.7 s, 8 hosts). The VMs are no later than at the worst renewal phase: that run's
 overhead from the fault was 0.64 s. I did not capture the lost grants themselves, and changed nothing.
+
+## What did not help at 1,000 hosts
+
+A profile showed up to ten idle cores while requests waited, and single cores backlogged for 200 ms. I expected explicit
+placement to fix that. Each variant below ran for 4 s at 500 requests/s, twice, interleaved with the default in one lab.
+The machine had up to four cores of CPU steal in the first series and about one in the others.
+
+| Variant | p99, ms | The default in that lab |
+|---|---|---|
+| Each proxy's stream thread pinned to a core | 300, 473 | 239, 371 |
+| And each daemon | 304, 346 | |
+| And each watchdog with its VMs | 676, 1,521 | |
+| A scheduler slice of 0.2 ms for the API thread | 184, 226 | 195, 258, 206 |
+| And of 0.5 ms for the leader and the relays | 180, 195, 219 | |
+| And `SCHED_BATCH` for the other followers | 276, 165 | |
+| The leader, the relays and the API threads at a higher priority | 404, 256 | |
+| mimalloc, in a lab of its own | 224, 262 | |
+
+Pinning is worse, and the slices gain less than the spread, so none was kept. mimalloc saved about 8% of the node threads' CPU
+time, too little for a new dependency. The slowest phases are those in which the hosts write snapshots to the shared disk.
+
+Two small changes stayed, neither measured alone. The first round after a pause has a reserve of 64 writers instead of all
+voters, which changes nothing up to 129 voters. And the hosts extend `raft.log` in different rounds.
+
+One run had a median of 1.4 s, with 475 ms for a majority of fsyncs. The kernel here writes dirty pages back after ten minutes,
+and an earlier lab's were due then; that is the likely cause. The benchmark now calls `sync` before each run.

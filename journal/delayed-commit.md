@@ -53,3 +53,21 @@ scheduling weight of one proxy. That gain belongs to the lab, not to the product
 
 **Cost.** Applying to a copy takes about 10 ms instead of 7. A lab in one session also has less weight against other
 work: one of 1,000 hosts did not start within 120 s at a load average above 100.
+
+## Holding requests during the launches
+
+Under 500 requests/s at 1,000 hosts, the last VM wrote 836 ms after the margin instead of 303. Half a second of requests and
+reports committed together with the recovery, and each host applied them before it launched anything.
+
+| Option | Verdict |
+|---|---|
+| A host launches first and applies the rest afterwards | Not built. The applying would still compete with the launches, and the leader logs those entries before it announces the commit. |
+| Stamp the requests with a later commit time | Not built. A further fence would wait behind them. |
+| The leader does not append them until the launches have had time | Chosen. It costs those requests another 70 ms at 80 hosts and 250 ms at 1,000, once for each failure. |
+
+At 80 hosts and 5,000 requests/s, four runs with this change gave 102, 293, 104 and 114 ms, against floors of 47 to 59 ms, on
+a machine with two to four cores of CPU steal. In a profile, the load client and the API threads still took a sixth of the
+cores during the launches, and the load had spread the fences over 43 ms. `baseline.md` has the alternating runs.
+
+The leader also formats two event rows for each VM before it announces the commit. For 20,000 rows that took 20.6 ms, and 5.8 ms
+even without an event log. It now takes 13.7 and 1.1 ms (CPU time, median of five).

@@ -109,8 +109,11 @@ std::string describe_reason(const ClusterEvent& event) {
   if (event.vm.empty()) {
     return event.detail;
   }
-  return fmt::format("{}{}{}", describe_cause(event.cause), event.detail.empty() ? "" : ": ",
-                     event.detail);
+  std::string reason(describe_cause(event.cause));
+  if (!event.detail.empty()) {
+    reason.append(": ").append(event.detail);
+  }
+  return reason;
 }
 
 }  // namespace qfence

@@ -78,6 +78,9 @@ void EventLog::flush_rows() {
 }
 
 void EventLog::record_event(const ClusterEvent& event) {
+  if (!event.vm.empty() && !file_.is_open()) {
+    return;
+  }
   const std::string reason = describe_reason(event);
   const LogField revision{"revision", event.revision.get_value()};
   if (!event.vm.empty()) {

@@ -52,8 +52,8 @@ void append_json_members(std::string& output, std::span<const LogField> fields) 
     if (!output.ends_with('{')) {
       output.push_back(',');
     }
-    append_json_value(output, field.key);
-    output.push_back(':');
+    output.push_back('"');
+    output.append(field.key).append("\":");
     std::visit([&](auto value) { append_json_value(output, value); }, field.value);
   }
 }

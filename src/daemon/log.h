@@ -10,7 +10,7 @@
 namespace qfence {
 
 struct LogField {
-  std::string_view key;
+  std::string_view key;  // A literal, which is not escaped.
   std::variant<std::string_view, std::uint64_t> value;
 };
 using LogFields = std::vector<LogField>;
