@@ -45,6 +45,7 @@ class LeaseEngine::Implementation {
       if (context_.schedule.adopt_reading(datagram.schedule_reading_us(), now) >
           context_.timers.silence_timeout) {
         sender_.request_renewal(now);  // Peers may have discarded the earlier ones as expired.
+        schedule_step_time_ = now;
       }
       sender_.record_peer_datagram(now);
       dispatch_datagram(from, datagram, now);
@@ -97,7 +98,8 @@ class LeaseEngine::Implementation {
 
   void dispatch_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now) {
     const Duration delay = context_.schedule.estimate_delay(datagram.schedule_reading_us(), now);
-    if (delay > context_.view->longest_lease) {
+    // After a step of the schedule, the delay of each datagram in transit is overestimated.
+    if (std::min(delay, now - schedule_step_time_) > context_.view->longest_lease) {
       return discard_expired_datagram(from, datagram);
     }
     switch (datagram.body_case()) {
@@ -230,6 +232,7 @@ class LeaseEngine::Implementation {
   }
 
   std::vector<char> arena_block_ = std::vector<char>(16 * kMaxLeaseDatagramBytes);
+  MonotonicTime schedule_step_time_ = kDistantPast;
   LeaseContext context_;
   VoterContact contact_{context_};
   PeerHealth peers_{context_};

@@ -95,5 +95,21 @@ TEST_P(SilenceTest, RestartedHostRenewsAtOnceAlthoughItsFirstRenewalLooksExpired
   EXPECT_GE(cluster.get_host(kVictim).lease->deadline, restart_time + 8s);
 }
 
+TEST_P(SilenceTest, ScheduleOfAReturningHostDoesNotExpireTheDatagramsInTransit) {
+  LeaseCluster armed({.host_count = 12, .renewal_mode = GetParam()});
+  armed.advance_time(24s);
+  armed.partition_hosts({kVictim});
+  const HostSet others = make_host_range(1, 11);
+  std::ranges::for_each(others, std::bind_front(&LeaseCluster::crash_host, &armed));
+  armed.advance_time(100ms);
+  std::ranges::for_each(others, std::bind_front(&LeaseCluster::restart_daemon, &armed));
+  armed.advance_time(16s);
+  armed.degrade_network(1500ms, 0);
+  armed.advance_time(16s);
+  armed.heal_network();
+  armed.advance_time(16s);
+  EXPECT_EQ(armed.find_disturbed_hosts(), HostSet{kVictim});
+}
+
 }  // namespace
 }  // namespace qfence
