@@ -3,6 +3,7 @@
 Without that variable, the upgrade is a rolling restart of this build.
 """
 
+import itertools
 import os
 import signal
 import time
@@ -14,6 +15,7 @@ from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
 MAX_ELECTION_COUNT = 60
+MAX_COMPACTION_ENTRY_COUNT = 10_000
 CURRENT = os.environ["QFENCE_BIN_DIRECTORY"]
 PREVIOUS = os.environ.get("QFENCE_PREVIOUS_BIN_DIRECTORY", CURRENT)
 requires_previous_release = pytest.mark.skipif(
@@ -23,11 +25,12 @@ requires_previous_release = pytest.mark.skipif(
 class MixedCluster:
     """32 hosts, enough for rack relays, with request load on the VMs busy-N only."""
 
-    def __init__(self, start_lab, monkeypatch, renewal_mode):
+    def __init__(self, start_lab, monkeypatch, renewal_mode, further_vm_groups=()):
         self.monkeypatch = monkeypatch
         monkeypatch.setenv("QFENCE_BIN_DIRECTORY", PREVIOUS)
         document = make_small_fleet(4, 8, vm_count=64, renewal_mode=renewal_mode)
-        document["vms"].append({"name": "busy", "count": 32, "memory_mib": 1, "vcpus": 1})
+        document["vms"] += [{"name": "busy", "count": 32, "memory_mib": 1, "vcpus": 1},
+                            *further_vm_groups]
         self.lab = start_lab(document)
         self.lab.inject("load", rate_per_s=50, vms=["busy"], for_s=600)
         self.upgraded_hosts = set()
@@ -43,10 +46,10 @@ class MixedCluster:
             return await self.lab.hosts[host].daemon.wait_for_exit()
         assert self.lab.run_coroutine(stop()) == 0
 
-    def start_daemon(self, host):
+    def start_daemon(self, host, disk="keep"):
         self.monkeypatch.setenv("QFENCE_BIN_DIRECTORY",
                                 CURRENT if host in self.upgraded_hosts else PREVIOUS)
-        self.lab.inject("restart", hosts=[host])
+        self.lab.inject("restart", hosts=[host], disk=disk)
         wait_until(lambda: self.lab.send_request("GET", "/readyz", via=host).is_ok,
                    description=f"the readiness of {host}")
 
@@ -91,6 +94,28 @@ def test_rolling_upgrade_fences_only_crashed_hosts(start_lab, monkeypatch, renew
     assert evidence.get_fenced_hosts() == cluster.crashed_hosts
     assert cluster.recovered_vms == {
         name for name in evidence.get_interrupted_vms() if name.startswith("vm")}
+
+
+@requires_previous_release
+def test_each_version_installs_the_snapshot_of_each_version(start_lab, monkeypatch):
+    # With these VMs, the snapshot has two chunks and does not stay in the leader's memory.
+    cluster = MixedCluster(start_lab, monkeypatch, "aggregated", [
+        {"name": "disabled", "count": 6000, "memory_mib": 1, "vcpus": 1, "enabled": False}])
+    lab = cluster.lab
+    cluster.upgrade_hosts(cluster.list_live_hosts()[1::2])
+    lab.inject("load", rate_per_s=500, vms=["disabled"], mix={"disable": 1}, for_s=25)
+    wait_until(lambda: lab.get_json("/v1/status")["revision"] > MAX_COMPACTION_ENTRY_COUNT)
+    for is_leader_upgraded, is_follower_upgraded in itertools.product((False, True), repeat=2):
+        cluster.elect_leader(is_leader_upgraded)
+        follower = next(host for host in lab.hosts if host != lab.get_leader()
+                        and (host in cluster.upgraded_hosts) == is_follower_upgraded)
+        cluster.stop_daemon(follower)
+        cluster.start_daemon(follower, disk="empty")
+        leader_vms, follower_vms = (
+            {name: vm for name, vm in lab.get_vms(via).items() if not name.startswith("busy")}
+            for via in ("leader", follower))
+        assert follower_vms == leader_vms
+    assert not lab.stop().get_fenced_hosts()
 
 
 @requires_previous_release
