@@ -11,6 +11,7 @@ namespace {
 
 // Spreading compares a bounded number of suitable hosts for each item, so that its cost does not
 // grow with the cluster. The bound falls from the maximum to the minimum as the items get numerous.
+// It rises if the items together would otherwise not reach every host.
 constexpr std::size_t kMaxCandidateCount = 64;
 constexpr std::size_t kMinCandidateCount = 16;
 constexpr std::size_t kComparisonBudget = 160'000;
@@ -106,8 +107,10 @@ class Spreader {
     const double memory_share = compute_memory_share(item.size);
     std::size_t best_index = kNoHost;
     HostCost best_cost = kInfiniteCost;
-    const std::size_t candidate_limit = std::clamp(kComparisonBudget / packing_.get_items().size(),
-                                                   kMinCandidateCount, kMaxCandidateCount);
+    const std::size_t item_count = packing_.get_items().size();
+    const std::size_t candidate_limit =
+        std::max(std::clamp(kComparisonBudget / item_count, kMinCandidateCount, kMaxCandidateCount),
+                 hosts.size() / item_count + 1);
     // Hosts only fill up, so no host suits this item better than the previous one of its size.
     const int lowest_penalty =
         !item.is_constrained() && item.size == previous_size_ ? previous_penalty_ : 0;

@@ -5,16 +5,29 @@
 namespace qfence {
 namespace {
 
-// More hosts than a relocation samples.
-class LargeClusterRelocationTest : public ClusterFixture {
+class FleetRelocationTest : public ClusterFixture {
  protected:
-  LargeClusterRelocationTest() : ClusterFixture(4, 100) {}
+  explicit FleetRelocationTest(int hosts_per_rack = 20) : ClusterFixture(4, hosts_per_rack) {}
 
   std::string relocate_vm(const std::string& name) {
     execute(fmt::format("relocate_vm {{ vm: '{}' }}", name));
     settle();
     return locate_vm(name);
   }
+};
+
+TEST_F(FleetRelocationTest, FindsAnEmptyHostWithTheHighestId) {
+  for (int index = 0; index < 79; ++index) {
+    start_vm(fmt::format("vm{}", index), fmt::format("r{}-h{}", index / 20 + 1, index % 20 + 1),
+             1024);
+  }
+  EXPECT_EQ(relocate_vm("vm0"), "r4-h20");
+}
+
+// More hosts than a relocation samples.
+class LargeClusterRelocationTest : public FleetRelocationTest {
+ protected:
+  LargeClusterRelocationTest() : FleetRelocationTest(100) {}
 };
 
 TEST_F(LargeClusterRelocationTest, ReachesEveryRack) {
