@@ -83,6 +83,7 @@ def shared_tpm_directory(lab):
             link = lab.cluster.hypervisor.get_home(host) / "libvirt" / "qemu" / "swtpm"
             link.symlink_to(directory)
         yield Path(directory)
+        lab.stop()  # Until then, swtpm writes to the directory.
 
 
 def test_tpm_state_survives_a_crash_and_its_emulator_is_fenced(lab, shared_tpm_directory):
