@@ -53,6 +53,9 @@ host repeats the loss in the same proposal, and the leader keeps that repetition
 storage. A leader of 0.3.0 or earlier lacks the second rule. It skips the wait only if the storage fails, returns and fails
 again, and both reports reach it between two entries.
 
+That was 04f71d4, and we reverted it. Saving 10 s in a rare case does not justify any window without the wait, even one that exists only
+during an upgrade. Such a host waits twice.
+
 ## A paused watchdog in a storage cut
 
 The lab's proxy discards a VM's pending write when its connection closes, which the paused watchdog's copy of the socket

@@ -34,17 +34,6 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
               .changed_hosts.empty();
 }
 
-// The stops in a proposal get their drain time only if the storage loss before them takes effect.
-bool reverses_pending_report(const std::vector<cluster_pb::Command>& pending_commands,
-                             const cluster_pb::Command& command) {
-  return command.has_report_storage() &&
-         std::ranges::any_of(pending_commands, [&](const cluster_pb::Command& pending) {
-           return pending.report_storage().host() == command.report_storage().host() &&
-                  pending.report_storage().is_reachable() !=
-                      command.report_storage().is_reachable();
-         });
-}
-
 }  // namespace
 
 Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied)
@@ -69,8 +58,7 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
   for (cluster_pb::Command& command : commands) {
     if (command.has_join()) {
       joins_[origin] = {std::move(command), proposal.expiry_cluster_time_ms()};
-    } else if (raft_.can_propose() && (is_new_report(log_.get_state(), origin, command) ||
-                                       reverses_pending_report(reports_, command))) {
+    } else if (raft_.can_propose() && is_new_report(log_.get_state(), origin, command)) {
       reports_.push_back(std::move(command));
     }
   }

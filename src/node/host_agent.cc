@@ -15,15 +15,6 @@ Message& identify_host(Message* message, const Host& host) {
   return *message;
 }
 
-// A delayed report of restored storage must not commit between the loss and a stop that relies on
-// it, so both travel in one proposal.
-void repeat_storage_loss(std::vector<cluster_pb::Command>& commands, const Host& host) {
-  const auto report = std::ranges::find_if(commands, &cluster_pb::Command::has_report_instance);
-  if (report != commands.end()) {
-    identify_host(commands.emplace(report)->mutable_report_storage(), host).set_is_reachable(false);
-  }
-}
-
 }  // namespace
 
 void HostAgent::handle_watchdog_reconnect() {
@@ -87,22 +78,16 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, Duration round
     return output;
   }
   output.leader_commands = make_membership_commands(state, *host);
-  // The cluster adds the drain time to each stop on a host without storage.
-  const bool is_drained_by_cluster = !host->has_storage && !has_storage_;
   // Stops that follow a lost lease are not reported: those VMs wait for Fenced, so that they start
   // elsewhere only after this host's deadline.
   if (is_bound_to(*host) && host->state == HostState::kOnline &&
       watchdog_.phase != WatchdogPhase::kFrozen) {
-    AgentOutput agent_output =
-        vm_agent_.reconcile_instances(state, *host, is_drained_by_cluster, now);
+    AgentOutput agent_output = vm_agent_.reconcile_instances(state, *host, now);
     output.instance_commands = std::move(agent_output.instance_commands);
     std::ranges::move(agent_output.reports, std::back_inserter(output.leader_commands));
     next_wakeup_ = agent_output.next_wakeup;
   }
   remove_recently_sent(output.leader_commands, round_trip, now);
-  if (is_drained_by_cluster) {
-    repeat_storage_loss(output.leader_commands, *host);
-  }
   return output;
 }
 

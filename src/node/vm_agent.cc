@@ -35,7 +35,7 @@ Duration get_report_delay(const ClusterState& state, const InstanceReport& repor
 // requested shutdown looks like a clean exit. A migration's source has flushed its writes, and its
 // paused target has issued none.
 Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& report,
-                               bool has_launch_timed_out, bool is_drained_by_cluster) {
+                               bool has_launch_timed_out) {
   const Vm& vm = *state.find_vm(report.vm);
   if (report.stop_cause == StopCause::kMigrated || !needs_io_drain(*vm.spec)) {
     return 0s;
@@ -43,8 +43,7 @@ Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& 
   const bool has_outstanding_io =
       report.epoch == vm.epoch &&
       (report.stop_cause != StopCause::kStartFailed || has_launch_timed_out);
-  return kFenceMargin +
-         (has_outstanding_io && !is_drained_by_cluster ? get_io_drain_time(state, vm) : 0s);
+  return kFenceMargin + (has_outstanding_io ? get_io_drain_time(state, vm) : 0s);
 }
 
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
@@ -90,7 +89,7 @@ void VmAgent::handle_report(const InstanceReport& report) {
 }
 
 AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& host,
-                                         bool is_drained_by_cluster, MonotonicTime now) {
+                                         MonotonicTime now) {
   AgentOutput output;
   remove_undesired_instances(state, host, output);
   std::vector<const Vm*> waiting_vms;
@@ -104,13 +103,11 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
     }
     if (instance->report && state.is_report_needed(host.id, *instance->report)) {
       if (instance->report->phase == InstancePhase::kStopped) {
-        instance->exit_time = std::min(instance->exit_time, now);
-        const MonotonicTime stop_report_time =
-            instance->exit_time + get_stop_report_delay(state, *instance->report,
-                                                        instance->has_launch_timed_out,
-                                                        is_drained_by_cluster);
-        if (now < stop_report_time) {
-          output.next_wakeup = std::min(output.next_wakeup, stop_report_time);
+        const Duration delay =
+            get_stop_report_delay(state, *instance->report, instance->has_launch_timed_out);
+        instance->stop_report_time = std::min(instance->stop_report_time, now + delay);
+        if (now < instance->stop_report_time) {
+          output.next_wakeup = std::min(output.next_wakeup, instance->stop_report_time);
           continue;
         }
       }

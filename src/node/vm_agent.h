@@ -30,10 +30,8 @@ class VmAgent {
  public:
   void handle_report(const InstanceReport& report);
   bool has_instance(VmId vm) const { return instances_.contains(vm); }
-  // With `is_drained_by_cluster`, the drain time follows the report of a stop, not the exit.
   // Precondition: the watchdog is bound to host.incarnation.
-  AgentOutput reconcile_instances(const ClusterState& state, const Host& host,
-                                  bool is_drained_by_cluster, MonotonicTime now);
+  AgentOutput reconcile_instances(const ClusterState& state, const Host& host, MonotonicTime now);
 
  private:
   struct Instance {
@@ -42,7 +40,7 @@ class VmAgent {
     std::optional<std::pair<InstanceGoal, Epoch>> commanded;  // With the migration target's epoch.
     MonotonicTime first_command_time;
     MonotonicTime resend_time;
-    MonotonicTime exit_time = MonotonicTime::max();
+    MonotonicTime stop_report_time = MonotonicTime::max();
     bool has_launch_timed_out = false;
 
     bool has_left_starting() const { return report && report->phase != InstancePhase::kStarting; }

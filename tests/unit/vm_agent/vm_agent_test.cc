@@ -25,8 +25,7 @@ class VmAgentTest : public ClusterFixture {
   }
 
   AgentOutput reconcile_instances() {
-    return agent.reconcile_instances(get_state(), get_host("r2-h1"),
-                                     /*is_drained_by_cluster=*/false, now);
+    return agent.reconcile_instances(get_state(), get_host("r2-h1"), now);
   }
 
   std::vector<std::string> list_launches() {
