@@ -77,7 +77,7 @@ def run_interface_tests():
 
 def run_campaign(output_directory, seed, patterns, keeps_evidence):
     """Returns whether every run whose name matches one of `patterns` passed."""
-    scenarios = make_random_scenarios(seed) | make_directed_scenarios() | make_scale_scenarios()
+    scenarios = make_random_scenarios(seed) | make_directed_scenarios() | make_scale_scenarios(seed)
     runs = {name: partial(run_scenario, document | {"seed": seed}, output_directory / name,
                           keeps_evidence) for name, document in scenarios.items()}
     runs["lab-interface"] = run_interface_tests

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from itertools import product
 
 from .evidence import SECOND_NS
 
@@ -114,3 +115,19 @@ def check_fault_effects(evidence, timeline):
                 if kills_vms and instance.open_ns < condition.row["begin_ns"] and (
                         instance.close_ns > begin_ns + SECOND_NS and not evidence.tolerance_ns):
                     yield f"{instance} has no close row by {evidence.format_time(begin_ns)}"
+
+
+def check_discarded_writes(evidence, timeline):
+    """A storage cut never delivers the pending write of a VM that was killed during it."""
+    kills = [row for row in evidence.faults if row["action"] == "kill_vm"]
+    cuts = [condition for condition in timeline.conditions if condition.row.get("storage")]
+    for kill, cut in product(kills, cuts):
+        begin_ns, end_ns = cut.get_inner_interval()
+        if not begin_ns <= kill["begin_ns"] <= kill["applied_ns"] <= end_ns:
+            continue
+        for vm in kill.get("killed", kill["vms"]):
+            for instance in evidence.instances_by_vm[vm]:
+                if (instance.host in cut.hosts and instance.open_ns < begin_ns
+                        and instance.last_attempt_ns > kill["applied_ns"] + evidence.tolerance_ns):
+                    yield (f"{instance} wrote at {evidence.format_time(instance.last_attempt_ns)}, "
+                           "after it was killed during a storage cut")

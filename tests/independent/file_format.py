@@ -28,6 +28,8 @@ JSON_SCHEMAS = {
         "reason": str | None}]},
     "summary.json": {},
 }
+# Above the renewal interval of an 8 s lease, and below the 2 s of one batch of lease rows.
+MAX_LEASE_ROW_AGE_FRACTION = 0.2
 
 
 def check_schema(value, schema, location):
@@ -121,6 +123,23 @@ def check_lease_rows(evidence, _):
             if previous and ((lease.incarnation, lease.deadline_ns)
                              <= (previous.incarnation, previous.deadline_ns)):
                 yield f"{lease} does not advance the deadline"
+
+
+def check_last_lease_rows(evidence, timeline):
+    """The crash of a host that was renewing loses none of its rows."""
+    max_age_ns = MAX_LEASE_ROW_AGE_FRACTION * evidence.lease_ns + evidence.tolerance_ns
+    for crash in timeline.conditions:
+        if crash.action != "crash" or crash.target == "daemon":
+            continue
+        host, crash_ns = crash.hosts[0], crash.row["begin_ns"]
+        lease = evidence.find_lease(host, crash.row["applied_ns"])
+        interval = crash_ns - evidence.lease_ns, crash_ns - 1
+        if (lease and lease.time_ns + max_age_ns < crash_ns < lease.deadline_ns
+                and timeline.must_reach_majority([host], *interval)
+                and not timeline.select_conditions(host, *interval)
+                and not timeline.get_max_delay_ns(*interval)):
+            yield (f"{host} crashed at {evidence.format_time(crash_ns)}, but its last row in "
+                   f"leases.csv is from {evidence.format_time(lease.time_ns)}")
 
 
 def check_host_events(evidence, _):

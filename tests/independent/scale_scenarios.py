@@ -1,6 +1,8 @@
 """Scenarios for rack relays, delayed commits, combined writes, collectors and admission control."""
 
-from qfence_lab.fleet import make_event, make_small_fleet
+import random
+
+from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
 
 from .directed_scenarios import TARGETS, make_load, make_reads, make_request, make_scenario
 
@@ -121,9 +123,13 @@ def make_aggregated_scenarios():
                      via="r2") for index in range(11)), fleet=make_relay_fleet())
 
 
+def get_host_name(index, hosts_per_rack=HOSTS_PER_RACK):
+    return f"{RACKS[index // hosts_per_rack]}-h{index % hosts_per_rack + 1}"
+
+
 def make_reserve_scenarios():
     """Every collector candidate fails, and its successor, during a tolerated blackout."""
-    hosts = [f"{RACKS[index // HOSTS_PER_RACK]}-h{index % HOSTS_PER_RACK + 1}"
+    hosts = [get_host_name(index)
              for first_index in CANDIDATE_INDEXES for index in (first_index, first_index + 1)]
     for name, lease_s, blackout_s in (("", 8, 6), ("-default-lease", 45, 38)):
         for action in ("crash", "blackout"):
@@ -131,6 +137,57 @@ def make_reserve_scenarios():
                 make_load(2 * lease_s), make_event(2, "blackout", hosts=["all"], for_s=blackout_s),
                 make_event(3, action, hosts=hosts), settle_s=lease_s + 10,
                 fleet=make_relay_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
+
+
+def make_minority_losses(generator, action, lease_s, blackout_s, count):
+    """After each blackout, a bare majority remains. It has no collector candidate."""
+    others = [index for index in range(len(RACKS) * HOSTS_PER_RACK)
+              if index not in CANDIDATE_INDEXES]
+    other_count = len(RACKS) * HOSTS_PER_RACK // 2 - len(CANDIDATE_INDEXES)
+    for repetition in range(count):
+        at_s = 2 + 2.75 * lease_s * repetition + generator.random()
+        indexes = [*CANDIDATE_INDEXES, *generator.sample(others, other_count)]
+        yield make_event(at_s, "blackout", hosts=["all"], for_s=blackout_s)
+        yield make_event(at_s + 1, action, hosts=list(map(get_host_name, indexes)), for_s=lease_s)
+
+
+def make_last_resort_scenarios(seed):
+    generator = random.Random(seed)
+    for name, lease_s, blackout_s, count in (("", 8, 6, 5), ("-default-lease", 45, 38, 1)):
+        for action in ("blackout", "partition"):
+            yield f"last-resort-{action}{name}", make_scenario(
+                make_load(100),
+                *make_minority_losses(generator, action, lease_s, blackout_s, count),
+                settle_s=lease_s + 10,
+                fleet=make_relay_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
+
+
+def make_snapshot_scenarios():
+    """A rack needs a snapshot that the leader has freed. Then the leader fails."""
+    fleet = make_relay_fleet()
+    # These VMs fit no host, so they enlarge the snapshot beyond 500 kB without a process.
+    fleet["vms"].append({"name": "oversized-vm-that-only-enlarges-the-snapshot", "count": 8000,
+                         "memory_mib": 32768, "vcpus": 1, "priority": 0})
+    for kind in SHORT_FAULTS:
+        events = [make_load(66, rate_per_s=HEAVY_RATE_PER_S, zipf=0.5, vms=["vm"],
+                            mix={"enable": 30, "disable": 1, "relocate": 1}),
+                  *make_reads(66, ["vm-1", "vm-2"], client_count=10)]
+        for index, disk in enumerate(("empty", "stale", "corrupt", "empty")):
+            at_s, hosts, target = 15 + 14 * index, [RACKS[index]], ("daemon", "host")[index // 2]
+            events += [make_event(at_s, "crash", hosts=hosts, target=target),
+                       make_event(at_s + 1, "restart", hosts=hosts, disk=disk),
+                       *make_short_fault(at_s + 1.2 + 0.15 * index, kind, ["leader"], 2)]
+        yield f"snapshot-{kind}-leader", make_scenario(*events, fleet=fleet)
+
+
+def make_held_request_scenarios():
+    """The leader holds requests while it recovers a rack, and may fail before it appends them."""
+    load = make_load(22, rate_per_s=HEAVY_RATE_PER_S)
+    yield "full-held-requests", make_scenario(
+        load, *make_reads(22, ["db-1", "app-1"]),
+        make_event(1, "partition", hosts=["r4"], for_s=10),
+        make_event(12, "partition", hosts=["r3"], for_s=12),
+        *make_short_fault(20.3, "cut", ["leader"], 4), fleet=make_fleet())
 
 
 def make_handover_scenarios():
@@ -172,7 +229,9 @@ def make_admission_scenarios():
             for event in make_short_fault(7 + 4 * index, kind, ["leader"], 1.5)))
 
 
-def make_scale_scenarios():
-    return dict([*make_reserve_scenarios(), *make_batched_scenarios(), *make_handover_scenarios(),
+def make_scale_scenarios(seed):
+    return dict([*make_last_resort_scenarios(seed), *make_snapshot_scenarios(),
+                 *make_reserve_scenarios(), *make_batched_scenarios(), *make_handover_scenarios(),
                  *make_margin_scenarios(), *make_relay_scenarios(), *make_power_loss_scenarios(),
-                 *make_aggregated_scenarios(), *make_admission_scenarios()])
+                 *make_aggregated_scenarios(), *make_admission_scenarios(),
+                 *make_held_request_scenarios()])

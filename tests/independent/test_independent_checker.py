@@ -42,9 +42,10 @@ def edit_file(path):
 
 
 def find_violations(directory, clock_tolerance_ms=0):
-    """Omits elections, which a stall of the test machine for one second also causes."""
+    """Omits the categories that a stall of the test machine for one second also violates."""
     violations = check_directory(directory, clock_tolerance_ms).violations
     violations.pop("elections", None)
+    violations.pop("lease-log", None)
     return violations
 
 
@@ -235,6 +236,24 @@ def test_rejects_priority_inversion_and_late_fence(tmp_path):
             elif row["event"] == "fenced":
                 row["time_ns"] += 4 * SECOND_NS
     assert any("had not fenced" in message for message in find_violations(tmp_path)["liveness"])
+
+
+def test_rejects_write_of_killed_vm_and_lost_lease_rows(tmp_path):
+    scenario = make_scenario(
+        make_event(0, "partition", hosts=["all"], peers=[], storage=True),
+        make_event(0.5, "kill_vm", vms=["vm-1"]), make_event(1, "heal"),
+        make_event(14, "crash", hosts=[CUT_HOST]), settle_s=1)
+    assert run_lab(scenario, tmp_path)[0] == 0
+    assert not find_violations(tmp_path)
+    evidence = Evidence(tmp_path)
+    *_, heal_ns, crash_ns = (row["begin_ns"] for row in evidence.faults)
+    move_write_row(tmp_path, evidence.instances_by_vm["vm-1"][0], "write", heal_ns)
+    with edit_file(tmp_path / "leases.csv") as rows:
+        rows[:] = [row for row in rows
+                   if row["host"] != CUT_HOST or int(row["time_ns"]) < crash_ns - 2 * SECOND_NS]
+    violations = check_directory(tmp_path).violations
+    assert any("killed during a storage cut" in message for message in violations["format"])
+    assert "its last row" in violations["lease-log"][0]
 
 
 def test_rejects_admission_beyond_headroom(tmp_path):
