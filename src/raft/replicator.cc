@@ -16,6 +16,8 @@ constexpr std::size_t kMaxExemptBytes = std::size_t{64} * 1024;
 // ids, which usually share a relay, get the same rounds.
 constexpr std::uint64_t kRoundsPerBatch = 4;
 constexpr std::uint64_t kIdsPerBatchPhase = 8;
+// The hosts of a rack that return one after the other share one encoded snapshot.
+constexpr Duration kSnapshotRetention = 60s;
 
 ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex first_index,
                                                 std::size_t max_bytes) {
@@ -28,8 +30,6 @@ ReplicationRound::EncodedEntries encode_entries(const RaftLog& log, LogIndex fir
            log.count_bytes(first_index, index.get_next()) <= max_bytes);
   return {index, std::make_shared<const std::string>(list.SerializeAsString())};
 }
-// The hosts of a rack that return one after the other share one encoded snapshot.
-constexpr Duration kSnapshotRetention = 60s;
 
 }  // namespace
 

@@ -89,6 +89,17 @@ void RequestChecker::record_commits(const RaftNode& raft, LogIndex checked_index
   }
 }
 
+void RequestChecker::record_state(HostId host, const ClusterState& state) {
+  constexpr std::uint64_t kRevisionsPerCheck = 8;  // Encoding is slow, and a divergence persists.
+  if (state.get_revision().get_value() % kRevisionsPerCheck != 0) {
+    return;
+  }
+  const std::size_t hash = std::hash<std::string>()(state.encode_snapshot());
+  QFENCE_REQUIRE(state_hashes_.try_emplace(state.get_revision(), hash).first->second == hash,
+                 "P4: the state of host {} at revision {} differs from that of another host", host,
+                 state.get_revision());
+}
+
 void RequestChecker::record_first_commit(const LogEntry& entry, std::size_t voter_count) {
   const std::size_t durable_count = durable_hosts_[{entry.term, entry.index}].count();
   QFENCE_REQUIRE(2 * durable_count > voter_count,

@@ -5,13 +5,14 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_state.h"
 #include "node/node_types.h"
 #include "raft/raft_node.h"
 #include "simulation/network.h"
 
 namespace qfence {
 
-// Checks P4, P5, the agreement of all logs, linearizable reads and idempotency keys.
+// Checks P4, P5, the agreement of all logs and states, linearizable reads and idempotency keys.
 class RequestChecker {
  public:
   explicit RequestChecker(const Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -25,6 +26,7 @@ class RequestChecker {
   void record_durable_entries(HostId host, const WriteBatch& batch);
   // Examines the committed entries after checked_index.
   void record_commits(const RaftNode& raft, LogIndex checked_index);
+  void record_state(HostId host, const ClusterState& state);
 
   const std::optional<RequestOutcome>& get_outcome(RequestId id) const {
     return requests_.at(id).outcome;
@@ -48,6 +50,7 @@ class RequestChecker {
   std::map<RequestId, Request> requests_;
   std::map<LogPosition, HostSet> durable_hosts_;
   std::map<LogIndex, LogEntry> committed_entries_;
+  std::map<LogIndex, std::size_t> state_hashes_;
   std::map<std::string, LogIndex> revisions_by_key_;
   LogIndex acknowledged_revision_;
   std::map<LogIndex, std::size_t> voter_counts_;  // Of each committed configuration.

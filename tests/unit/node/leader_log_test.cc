@@ -67,7 +67,7 @@ TEST_F(LeaderLogTest, NextLeaderWaitsForTheDelayOfAnUncommittedEntry) {
   EXPECT_EQ(raft.get_commit_index(), index);
 }
 
-TEST_F(LeaderLogTest, OffersItsStateOnceForEachLongSeriesOfEntries) {
+TEST_F(LeaderLogTest, PreparesOneBatchForEachLongSeriesOfEntries) {
   LeaderLog log(raft, {});
   int batch_count = 0;
   for (int step = 0; step < 2500; ++step) {

@@ -107,7 +107,7 @@ TEST_F(PacingTest, FollowerCanEndItsWriteDelay) {
   EXPECT_TRUE(std::ranges::all_of(cluster.followers, is_current));
 }
 
-TEST(LargePacingTest, FirstRoundAfterAPauseSparesTheVotersBeyondTheReserve) {
+TEST(LargePacingTest, FirstRoundAfterAPausePostponesTheWritesBeyondTheReserve) {
   ElectedCluster cluster({.voter_count = 301});
   const RaftNode& leader = cluster.get_node(cluster.leader);
   const auto count_current_disks = [&] {
