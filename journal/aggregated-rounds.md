@@ -94,3 +94,38 @@ A 10 s blackout at an 8 s lease fences all 1,000 hosts. Their joins commit in se
 | Datagrams delivered | 2.9 million | 1.0 million |
 
 Other labs started during the first run, which then lost about 820 more leases, so the comparison may overstate the gain.
+
+## The last resort
+
+Seven reserves can all be dead. A host that hears nobody cannot know which half of the voters is alive, so only a renewal that goes to more than half of them is certain to succeed. The question is how few hosts must send one.
+
+| Option | Result |
+|---|---|
+| More reserves | Rejected on paper: any list shorter than half of the voters can be dead, and each live reserve costs four datagrams for each host. |
+| Every host renews directly, at a time between four retry intervals and one before its stop; the first sender collects for the others (`864f2b8`) | Passed in virtual time and with 75 hosts. With 1,000 hosts on one machine, 500 of which stayed cut off, all 500 others lost their lease in both runs, where 0.3.0 lost none. The cut-off hosts sent their 500,000 datagrams just when the others needed the lab's proxy. |
+| Only about 32 random hosts send early, and only once a voter answers them; all others wait for the last retry interval | Chosen. |
+
+With the chosen design, the 500 survivors renewed within 0.39 s, and within 0.42 and 0.57 s in builds without reserves. Five other runs were on a virtual machine whose CPUs waited 100 to 2,100 s for their host. Four did not start or finish; the fifth lost all 500 leases and reset 136 hosts. A 10 s blackout of 1,000 hosts fenced each once, with no reset. We did not run this on separate machines.
+
+A pair key was derived at first use, which would have put 1,000 X25519 operations into that renewal. The keys are now derived in the first 16 s; this was not measured alone.
+
+Still probabilistic: a host whose collector is alive but reaches only a minority, while the host itself reaches a majority, depends on the other candidates and the bypass.
+
+## Congestion collapse
+
+In a starved 1,000-host lab, a delay of 1 s raised the traffic fifteenfold, and that traffic sustained the delay. We had suspected only the number of rounds. Counting by type showed that partial tallies were up to half of the traffic: an incomplete round sent one to every host in each round interval.
+
+Datagrams sent by the mean host each second, as mean / peak over 16 s, with 400 hosts and an 8 s lease in virtual time. Each row adds one change. The last column is beyond the tolerance: it lost 354 leases before and 396 after. The others lose none.
+
+| Change | 1.5 s delay | 0 to 1 s jitter | 0 to 3 s jitter | 0.5 to 4.5 s by receiver, 20% loss |
+|---|---|---|---|---|
+| `864f2b8` | 259 / 336 | 150 / 189 | 322 / 477 | 389 / 546 |
+| A partial tally waits until the answers pause | 259 / 336 | 137 / 164 | 309 / 441 | 260 / 483 |
+| A small round waits for the previous round's majority | 205 / 260 | 114 / 151 | 222 / 382 | 229 / 436 |
+| On a slow network, three collectors instead of six, and no last resort | 156 / 211 | 114 / 151 | 222 / 382 | 221 / 436 |
+| Partial tallies back off instead, because the pause triggered bypasses | 156 / 211 | 122 / 162 | 201 / 330 | 228 / 414 |
+| Slow probes also disable the last resort | 156 / 211 | 122 / 162 | 201 / 330 | 197 / 256 |
+| The bypass also considers the probes' mean round trip | 156 / 211 | 117 / 145 | 183 / 254 | 181 / 250 |
+| The chosen last resort; after an outage, a collector expects all voters | 155 / 204 | 117 / 145 | 183 / 254 | 164 / 213 |
+
+In one lab run each on a quiet machine, 1,000 hosts had 12 s of 1.5 s delay and then 12 s of 2.5 s jitter. The lease code of 0.3.0 lost 1,007 leases and delivered 12.7 million datagrams; `c3e26b7` lost none and delivered 6.1 million. The tolerated delay at 30% loss fell from 1.5 to 1.4 s (250 hosts, 8 s lease) and from 13.0 to 12.4 s (80 hosts, 45 s lease), though the later figures also include late timers. Delay still raises the traffic about tenfold.

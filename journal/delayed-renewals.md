@@ -38,3 +38,28 @@ Some lab runs fenced one renewal interval later than the host's deadline plus th
 virtual time between a renewal and its grants reproduces this in both modes. The voters' records are the same
 as if the grants had arrived, so any earlier fence would be unsafe. The downtime from the fault is no longer
 than in the worst phase: only the reference point, the last deadline, is earlier.
+
+## Renewals older than a lease
+
+[Seed 50193196](simulator.md) showed that a late renewal postponed a fence without limit. A datagram that is
+older than one lease is now discarded, which is always safe. The first version was wrong in one case, which a model
+review found: a returning host with a later schedule made everything in transit look expired, and four of twelve
+hosts lost their lease under 1.5 s of delay. Nothing is discarded for one lease after such a step.
+
+## A regression that was an old bug
+
+Three points of the tolerance plot were worse in 0.3.0 than in 0.2.0. We blamed the overloaded machine, but
+20 hosts failed the two delays as well. At the onset of a delay a host hears nobody, and skipped a broadcast
+if less than one renewal interval had passed since the last. That was true whenever a timer fired less late than
+the previous one, which never happens in exact virtual time. The gap of two intervals put the limits at
+3 s and 19 s, exactly on the plotted points. A host now skips a broadcast only if its next renewal is still in time.
+
+| Tolerated delay, 80 hosts in virtual time, timers up to 1 ms late | 8 s lease | 45 s lease |
+|---|---|---|
+| 0.2.0 | 2.97 s | 18.98 s |
+| Before the fix | 2.97 s | 18.98 s |
+| After | 3.22 s | 19.34 s |
+
+In the lab, 3 s, 3.2 s and 19 s now fence no host. A blackout costs 186 datagrams/s instead of 148. The third
+point, a 39.5 s blackout, is past the limit, which was 38.85 s in all three versions. There the count depends on
+the phase: 39 s fenced 18, 0 and 40 hosts in the three plots.

@@ -34,9 +34,12 @@
   and the expectation now follow `docs/replication.md`; the product did not change.
 - Two of 1,008,000 seeds from 50,000,000 failed at `e25d908`. In 50247457, a follower that had postponed its write
   got a snapshot of entries that it already held, and so could not answer its client. That is fixed. In 50193196, a
-  rebooted host without running VMs was revoked only 130 s after the heal. Overlapping delay faults add up, and a late
-  renewal postpones the fence, so we attribute it to renewals that were still in flight; on later code that seed holds
-  packets for 75 s. We did not trace the renewal itself. The seed now passes only because other changes altered its run.
+  rebooted host without running VMs was revoked only 130 s after the heal. A trace at that commit shows why. Overlapping
+  delay faults held a renewal for 103.7 s. It reached its collector at 124.30 s, 90 s after the heal; the voters granted
+  it, and the revocation followed one usable lease later, at 164.35 s. The check was right, since that renewal could no
+  longer give its host a deadline. Such datagrams are now [discarded](delayed-renewals.md#renewals-older-than-a-lease).
+  With the first version of that fix applied to `e25d908`, the trace is identical up to the heal, the revocation comes
+  at 97.64 s, and the seed passes. `silence_test.cc` has the regression test.
 
 ## What it cannot see
 
