@@ -10,7 +10,8 @@ namespace qfence::blockd {
 enum class Claim { kOwner, kNewerEpoch, kStaleEpoch, kSecondInstance };
 
 inline std::string get_instance(const nbd::ExportName& name) {
-  return name.instance.empty() ? name.host + "." + std::to_string(name.epoch) : name.instance;
+  return name.instance.empty() ? name.disk + "." + name.host + "." + std::to_string(name.epoch)
+                               : name.instance;
 }
 
 // A disk that was never owned has owner.epoch == 0.

@@ -19,7 +19,7 @@ struct ExportName {
   std::string disk;
   std::uint64_t epoch = 0;
   std::string host;
-  // Unique to one VM process and constant across its reconnections. Defaults to HOST.EPOCH.
+  // Unique to one VM process and constant across its reconnections. Defaults to DISK.HOST.EPOCH.
   std::string instance;
   // A migration target: the disk's epoch is raised at the first write instead of at the open.
   bool is_standby = false;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "blockd/ownership.h"
+
 namespace qfence::nbd {
 namespace {
 
@@ -10,6 +12,10 @@ TEST(ExportNameTest, ParsesAttributesInAnyOrder) {
   EXPECT_EQ(parse_export_name(format_export_name(expected)), expected);
   EXPECT_EQ(parse_export_name("db-1/standby=1/instance=x/host=r1-h1/epoch=18446744073709551615"),
             expected);
+}
+
+TEST(ExportNameTest, DefaultInstancesOfTwoDisksDiffer) {
+  EXPECT_NE(blockd::get_instance({"db-1", 1, "r1-h1"}), blockd::get_instance({"db-2", 1, "r1-h1"}));
 }
 
 TEST(ExportNameTest, RejectsMalformedNames) {
