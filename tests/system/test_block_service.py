@@ -76,8 +76,8 @@ def test_mode_decides_the_write_of_a_superseded_owner(start_service, mode, error
     old.connection.close()
     wait_until(lambda: service.read_rows(op="close"))
     assert [(row["op"], row["instance"], row["result"]) for row in service.read_rows()] == [
-        ("open", "a.1", "accepted"), ("open", "x", "accepted"), ("write", "x", "accepted"),
-        ("write", "a.1", result), ("close", "a.1", "accepted")]
+        ("open", "db.a.1", "accepted"), ("open", "x", "accepted"), ("write", "x", "accepted"),
+        ("write", "db.a.1", result), ("close", "db.a.1", "accepted")]
 
 
 def test_one_of_many_simultaneous_instances_gets_an_epoch(service):
