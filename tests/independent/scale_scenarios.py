@@ -1,5 +1,6 @@
 """Scenarios for rack relays, delayed commits, combined writes, collectors and admission control."""
 
+import itertools
 import random
 
 from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
@@ -8,6 +9,9 @@ from .directed_scenarios import TARGETS, make_load, make_reads, make_request, ma
 
 RACKS = ["r1", "r2", "r3", "r4"]
 HOSTS_PER_RACK = 8  # With the witness, 33 voters: rack relays need 32.
+HOST_COUNT = len(RACKS) * HOSTS_PER_RACK
+GOLDEN_RATIO = (1 + 5 ** 0.5) / 2
+STARTUP_TIMES_S = (2.5, 3, 2, 3.5, 4)
 HEAVY_RATE_PER_S = 1500  # Rounds follow each other closely, so some voters combine their writes.
 CANDIDATE_INDEXES = (2, 7, 15, 20, 23, 28)  # The collector candidates among those 33 voters.
 SHORT_FAULTS = {"crash": ("crash", {"target": "daemon"}), "pause": ("pause", {"target": "daemon"}),
@@ -139,16 +143,32 @@ def make_reserve_scenarios():
                 fleet=make_relay_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
 
 
+def list_reserve_indexes(first_slot):
+    """Yields the reserve collector of each retry interval, from `first_slot` of the schedule."""
+    for slot in itertools.count(first_slot):
+        index = int(2 * slot * GOLDEN_RATIO % 1 * (HOST_COUNT + 1))
+        yield index + (index in CANDIDATE_INDEXES)
+
+
+def select_largest_minority(indexes):
+    """Returns the names of the collector candidates, and of the first hosts of `indexes`."""
+    minority = set(CANDIDATE_INDEXES)
+    while len(minority) < HOST_COUNT // 2:
+        minority |= {next(indexes)} - {HOST_COUNT}
+    return [get_host_name(index) for index in sorted(minority)]
+
+
 def make_minority_losses(generator, action, lease_s, blackout_s, count):
-    """After each blackout, a bare majority remains. It has no collector candidate."""
-    others = [index for index in range(len(RACKS) * HOSTS_PER_RACK)
-              if index not in CANDIDATE_INDEXES]
-    other_count = len(RACKS) * HOSTS_PER_RACK // 2 - len(CANDIDATE_INDEXES)
+    """In each blackout the candidates fail, with the next reserves or with random hosts."""
+    retry_interval_s = min(lease_s / 64, 0.25)
     for repetition in range(count):
         at_s = 2 + 2.75 * lease_s * repetition + generator.random()
-        indexes = [*CANDIDATE_INDEXES, *generator.sample(others, other_count)]
+        # The schedule starts with the daemons. Each repetition assumes another startup time.
+        end_slot = int((at_s + blackout_s + STARTUP_TIMES_S[repetition]) / retry_interval_s)
+        indexes = (list_reserve_indexes(end_slot) if action == "blackout"
+                   else iter(generator.sample(range(HOST_COUNT), HOST_COUNT)))
         yield make_event(at_s, "blackout", hosts=["all"], for_s=blackout_s)
-        yield make_event(at_s + 1, action, hosts=list(map(get_host_name, indexes)), for_s=lease_s)
+        yield make_event(at_s + 1, action, hosts=select_largest_minority(indexes), for_s=lease_s)
 
 
 def make_last_resort_scenarios(seed):
