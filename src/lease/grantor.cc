@@ -25,11 +25,12 @@ void LeaseGrantor::handle_view(const LeaseView& previous, MonotonicTime now) {
   if (!view.may_grant) {
     return;
   }
-  if (!assumed_expiry_) {
-    assumed_expiry_ = QFENCE_MUTANT("lease_no_assumed_lease_after_restart")
-                          ? kDistantPast
-                          : context_.start_time + view.longest_lease;
-  }
+  // The previous run may have granted a longer lease whose entry it had applied but not stored.
+  // This run learns of that entry before it applies any later revocation.
+  assumed_expiry_ = QFENCE_MUTANT("lease_no_assumed_lease_after_restart")
+                        ? kDistantPast
+                        : std::max(assumed_expiry_.value_or(kDistantPast),
+                                   context_.start_time + view.longest_lease);
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
     HostRecord& record = records_[host];
     if (view.get_host(host).incarnation > record.incarnation) {

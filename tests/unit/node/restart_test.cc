@@ -115,6 +115,30 @@ TEST(RestartTest, RestartedDaemonRefusesAnIncarnationThatAStoredOperatorCommandR
   EXPECT_EQ(view.get_host(retired_host).refused_through, Incarnation(1));
 }
 
+TEST(RestartTest, RestartedDaemonAssumesALongerLeaseThatItHadNotStored) {
+  RunningCluster cluster({.host_count = 3});
+  const HostId leader = cluster.find_leader();
+  const HostId victim = cluster.find_follower(0);
+  SimulatedHost& grantor = cluster.get_host(cluster.find_follower(1));
+  grantor.get_daemon().stall_disk(5s);
+  cluster_pb::Command command;
+  command.mutable_set_lease()->set_lease_ms(20'000);
+  cluster.commit_change(leader, command);
+  cluster.advance_time(100ms);
+  cluster.get_environment().network.add_fault(
+      {.hosts = make_host_set({leader}), .peers = make_host_set({victim})});
+  cluster.advance_time(4s);
+
+  cluster.get_host(victim).cut_power();
+  grantor.get_daemon().kill_process();
+  grantor.start_processes();
+  const TrueTime deadline = cluster.get_environment().writes.get_deadline(victim, Incarnation(1));
+  ASSERT_GT(deadline - cluster.get_time(), 18s);
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_host_record(victim).state == HostState::kFenced; }, 30s));
+  EXPECT_GT(cluster.get_time(), deadline);
+}
+
 TEST(RestartTest, RestartOfAllDaemonsStopsNoVm) {
   RunningCluster cluster;
   for (const HostId host : make_host_range(1, 5)) {
