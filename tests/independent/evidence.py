@@ -123,6 +123,11 @@ class Evidence:
         return next((row["host"] for row in reversed(self.host_events)
                      if row["event"] == "elected" and row["time_ns"] < time_ns), None)
 
+    def get_earliest_append_ns(self, revision):
+        """The leader appended `revision` after each request with a lower one was sent."""
+        index = bisect_left(self.acknowledged, revision, key=lambda request: request["revision"])
+        return self.acknowledged[index - 1]["invoke_ns"] if index else 0
+
     def get_deadline_ns(self, instance):
         """Returns the last deadline of the incarnation that started `instance`, or 0."""
         lease = self.find_lease(instance.host, instance.open_ns + self.tolerance_ns)

@@ -69,6 +69,18 @@ def check_fences_after_margin(evidence, _):
                        f"than the margin after its deadline at {evidence.format_time(deadline_ns)}")
 
 
+def is_obsolete_join(evidence, timeline, join):
+    """Whether a new leader may have committed a Join that was appended before its host crashed."""
+    append_ns = evidence.get_earliest_append_ns(join.get("revision", 0))
+    election_ns = max((row["time_ns"] for row in evidence.host_events if row["event"] == "elected"
+                       and row["time_ns"] < join["time_ns"]), default=0)
+    has_lease = (join["host"], join.get("incarnation")) in evidence.deadlines_ns
+    return not has_lease and any(
+        condition.action in ("crash", "reset") and condition.target != "daemon"
+        and 0 < append_ns < condition.row["applied_ns"]
+        for condition in timeline.select_conditions(join["host"], append_ns, election_ns))
+
+
 def check_fence_causes(evidence, timeline):
     """The first sign of each incarnation's end follows faults that a lease need not tolerate."""
     for host, rows in evidence.events_by_host.items():
@@ -76,7 +88,7 @@ def check_fence_causes(evidence, timeline):
         for row in rows:
             time_ns = row["time_ns"]
             if row["event"] == "joined":
-                join_ns = time_ns
+                join_ns = None if is_obsolete_join(evidence, timeline, row) else time_ns
             elif row["event"] in LEASE_END_EVENTS and time_ns < evidence.end_ns:
                 interval = time_ns - evidence.lease_ns, time_ns + evidence.tolerance_ns
                 if row["event"] == "reset":

@@ -1,6 +1,5 @@
 """P3's time limit, and the state at the end of a run."""
 
-from bisect import bisect_left
 from itertools import pairwise
 
 from .evidence import MILLISECOND_NS, SECOND_NS
@@ -74,9 +73,7 @@ def check_destinations(evidence, timeline):
     for row in evidence.placements:
         if row.state != "starting":
             continue
-        # The commit may be slow. The leader decided after each earlier request was sent.
-        index = bisect_left(evidence.acknowledged, row.revision, key=lambda ok: ok["revision"])
-        decision_ns = evidence.acknowledged[index - 1]["invoke_ns"] if index else 0
+        decision_ns = evidence.get_earliest_append_ns(row.revision)  # The commit may be slow.
         if not timeline.may_reach_majority(
                 [row.host], decision_ns - evidence.lease_ns // 2, row.time_ns):
             yield (f"{row.vm} was assigned to the silent host {row.host} at "

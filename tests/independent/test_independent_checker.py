@@ -12,6 +12,7 @@ from .campaign import run_lab
 from .checker import check_directory
 from .directed_scenarios import make_load, make_reads, make_scenario, make_shortage_fleet
 from .evidence import MILLISECOND_NS, SECOND_NS, Evidence, read_json_lines
+from .fencing import is_obsolete_join
 from .random_scenarios import make_random_scenario
 from .scale_scenarios import make_admission_scenario
 from .timeline import Timeline
@@ -219,6 +220,22 @@ def test_delivers_only_what_was_sent_before_a_pause_and_only_after_the_cut():
     assert timeline.may_deliver_after_pause("a", 2 * SECOND_NS, 6 * SECOND_NS)
     assert not timeline.may_deliver_after_pause("a", 2 * SECOND_NS, 4 * SECOND_NS)
     assert not timeline.may_deliver_after_pause("a", 4 * SECOND_NS, 6 * SECOND_NS)
+
+
+def test_join_is_obsolete_only_if_its_watchdog_died_between_append_and_election():
+    def is_obsolete(crash_ns, target="host", deadlines_ns=()):
+        evidence = SimpleNamespace(
+            voters=["a", "b", "c"], start_ns=0, end_ns=9, deadlines_ns=deadlines_ns,
+            get_earliest_append_ns=lambda _: 2, host_events=[{"event": "elected", "time_ns": 4}],
+            faults=[{"action": "crash", "hosts": ["a"], "target": target, "begin_ns": crash_ns,
+                     "applied_ns": crash_ns}])
+        join = {"host": "a", "incarnation": 2, "revision": 7, "time_ns": 6}
+        return is_obsolete_join(evidence, Timeline(evidence), join)
+    assert is_obsolete(crash_ns=3)
+    assert not is_obsolete(crash_ns=1)
+    assert not is_obsolete(crash_ns=5)
+    assert not is_obsolete(crash_ns=3, target="daemon")
+    assert not is_obsolete(crash_ns=3, deadlines_ns={("a", 2): 8})
 
 
 def test_rejects_priority_inversion_and_late_fence(tmp_path):
