@@ -3,7 +3,7 @@
 #include "timers.inc"
 
 mtype = { none, granted_length_ignored, own_length_ignored, assumed_lease_has_current_length,
-          old_length_grants_kept };
+          old_length_grants_kept, assumed_lease_not_extended };
 
 #define SHORT 1
 #define LONG 3
@@ -21,6 +21,9 @@ byte old_length_retention;  /* Restarted voters still assume the old length whil
 byte voter_knowledge[3];
 byte expiry[3];
 bool has_reported[3];       /* It refuses the holder, and its reported expiry has passed. */
+bool needs_first_disk;      /* The commit counted voter 0, so its disk has the entry. */
+bool has_lost_change;       /* Voter 0 knew the commit, but restarted without the entry. */
+byte assumed_long_expiry;   /* Of a LONG lease from that restart. */
 byte holder_knowledge;
 byte granted[3];
 byte deadline;
@@ -41,7 +44,11 @@ inline learn_change(knowledge) {
 
 proctype Voter(byte voter) {
   do
-  :: d_step { learn_change(voter_knowledge[voter]) }
+  :: d_step {
+       learn_change(voter_knowledge[voter]);
+       expiry[voter] = MAX(expiry[voter],
+                           (voter == 0 && BUG != assumed_lease_not_extended -> assumed_long_expiry : 0))
+     }
   :: d_step {
        !has_reported[voter] ->
        expiry[voter] = MAX(expiry[voter], LENGTH(voter_knowledge[voter]));
@@ -55,7 +62,17 @@ proctype Voter(byte voter) {
        voter_knowledge[voter] = (is_committed -> COMMITTED : voter_knowledge[voter]);
        expiry[voter] = MAX(LENGTH(voter_knowledge[voter]), RETAINED_LENGTH)
      }
-  :: d_step { expiry[voter] == 0 -> has_reported[voter] = true }
+  :: d_step {  /* A restart of only the daemon, whose disk lacks the change. */
+       voter == 0 && !needs_first_disk ->
+       has_lost_change = has_lost_change || voter_knowledge[0] == COMMITTED;
+       voter_knowledge[0] = UNKNOWN;
+       expiry[0] = old_length;
+       assumed_long_expiry = (new_length == LONG -> LONG : 0)
+     }
+  :: d_step {  /* The revocation follows any change under which this voter granted. */
+       expiry[voter] == 0 && (voter != 0 || !has_lost_change || voter_knowledge[0] == COMMITTED) ->
+       has_reported[voter] = true
+     }
   od
 }
 
@@ -80,10 +97,12 @@ init {
   :: d_step {
        !is_committed && HAS_MAJORITY(voter_knowledge) ->
        is_committed = true;
+       needs_first_disk = voter_knowledge[1] == UNKNOWN || voter_knowledge[2] == UNKNOWN;
        old_length_retention = old_length
      }
   :: d_step {
        COUNT_DOWN(old_length_retention);
+       COUNT_DOWN(assumed_long_expiry);
        COUNT_DOWN(deadline);
        COUNT_DOWN_ALL(expiry);
        COUNT_DOWN_ALL(granted)

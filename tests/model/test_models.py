@@ -17,7 +17,7 @@ VARIANTS = {
     "membership": """configuration_ignored earlier_configurations_ignored
                      uncommitted_majority_alone revoked_holder_renews""",
     "lease_length": """granted_length_ignored own_length_ignored old_length_grants_kept
-                       assumed_lease_has_current_length""",
+                       assumed_lease_has_current_length assumed_lease_not_extended""",
     "recovery": """no_recovery no_barrier barrier_of_previous_boot barrier_not_committed
                    barrier_not_stored cold_start_with_majority recovery_is_reachable
                    cold_start_is_reachable""",
