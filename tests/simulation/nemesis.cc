@@ -161,7 +161,8 @@ bool Nemesis::can_damage_disk() {
          damaged_hosts_.size() < std::max<std::size_t>(1, (voter_count - 1) / 4);
 }
 
-// Each change of the voters that a stale disk predates lowers the tolerance by one.
+// Each change of the voters that is in progress, or that a stale disk predates, lowers the
+// tolerance by one.
 bool Nemesis::can_restore_disk(const StoredState& disk) {
   const RaftNode raft({.self = HostId(1)}, disk, std::nullopt, MonotonicTime());
   const std::vector<HostId> voters = cluster_.get_voters();
@@ -171,7 +172,8 @@ bool Nemesis::can_restore_disk(const StoredState& disk) {
   const QuorumTally tally(voters.size(), false);
   const std::size_t tolerated_count =
       tally.get_majority_size() + tally.get_cold_quorum_size() - voters.size() - 1;
-  return damaged_hosts_.size() + changed_voters.size() < tolerated_count;
+  const bool is_changing = environment_.requests.get_commit_voter_count() != voters.size();
+  return damaged_hosts_.size() + changed_voters.size() + (is_changing ? 1 : 0) < tolerated_count;
 }
 
 void Nemesis::pause_processes(const std::vector<HostId>& hosts, Duration duration) {

@@ -67,6 +67,11 @@ void RequestChecker::record_durable_entries(HostId host, const WriteBatch& batch
 void RequestChecker::record_commits(const RaftNode& raft, LogIndex checked_index) {
   const ConfigurationRecord& committed = raft.get_committed_configuration();
   voter_counts_[committed.position.index] = committed.configuration.voters.size();
+  // The leader is the first host to reach a commit index. It may compact those entries at once.
+  if (leader_voter_counts_.lower_bound(raft.get_commit_index()) == leader_voter_counts_.end()) {
+    leader_voter_counts_[raft.get_commit_index()] =
+        raft.get_latest_configuration().configuration.voters.size();
+  }
   for (LogIndex index = std::max(checked_index, raft.get_snapshot_index()).get_next();
        index <= raft.get_commit_index(); index = index.get_next()) {
     const LogEntry& entry = raft.get_entry(index);
@@ -81,9 +86,9 @@ void RequestChecker::record_commits(const RaftNode& raft, LogIndex checked_index
       // An entry commits under the configuration that precedes it, or under the next one. The two
       // differ by one voter, so their majorities intersect.
       const auto next = voter_counts_.lower_bound(index);
-      const std::size_t next_count =
-          next != voter_counts_.end() ? next->second
-                                      : raft.get_latest_configuration().configuration.voters.size();
+      const std::size_t next_count = next != voter_counts_.end()
+                                         ? next->second
+                                         : leader_voter_counts_.lower_bound(index)->second;
       record_first_commit(entry, std::min(std::prev(next)->second, next_count));
     }
   }

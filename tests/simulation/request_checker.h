@@ -32,6 +32,8 @@ class RequestChecker {
     return requests_.at(id).outcome;
   }
   LogIndex get_acknowledged_revision() const { return acknowledged_revision_; }
+  // The number of voters under which the latest entry committed. Precondition: one has.
+  std::size_t get_commit_voter_count() const { return leader_voter_counts_.rbegin()->second; }
 
  private:
   struct Request {
@@ -54,6 +56,8 @@ class RequestChecker {
   std::map<std::string, LogIndex> revisions_by_key_;
   LogIndex acknowledged_revision_;
   std::map<LogIndex, std::size_t> voter_counts_;  // Of each committed configuration.
+  // Of the leader's latest configuration, when it reached each commit index.
+  std::map<LogIndex, std::size_t> leader_voter_counts_;
 };
 
 }  // namespace qfence
