@@ -58,7 +58,9 @@ class Network:
         open_files = list_open_files(pids) if self.storage_proxies else set()
         yield
         if open_files:
-            await self.send_command("report_exits", connections=find_connections(open_files))
+            # The kernel can take seconds to list the sockets of a busy machine.
+            connections = await asyncio.to_thread(find_connections, open_files)
+            await self.send_command("report_exits", connections=connections)
 
     async def _pin_datagram_threads(self) -> None:
         """On a saturated machine, wakeups would otherwise gather these threads on a few cores."""

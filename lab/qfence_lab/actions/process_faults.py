@@ -4,7 +4,7 @@ import asyncio
 import signal
 
 from ..cluster import Cluster
-from ..processes import send_signal, wait_for_state
+from ..processes import get_process_state, send_signal, wait_for_state
 from ..schema import Field, expect_choice, parse_strings
 from . import FOR_S_FIELD, HOSTS_FIELD, Fault, register_action
 
@@ -56,14 +56,16 @@ async def pause_hosts(cluster: Cluster, fault: Fault) -> None:
 @register_action("kill_vm", {"vms": Field(parse_strings, refers_to="vm_or_group")})
 async def kill_vms(cluster: Cluster, fault: Fault) -> None:
     names = set(cluster.scenario.resolve_vms(fault.row["vms"]))
-    victims = [(name, pid) for host in cluster.hosts.values()
+    victims = [(host, name, pid) for host in cluster.hosts.values()
                for name, pid in cluster.hypervisor.list_vms(host) if name in names]
-    async with cluster.network.report_vm_exits(pid for _, pid in victims):
-        for _, pid in victims:
+    async with cluster.network.report_vm_exits(
+            pid for host, _, pid in victims
+            if host.watchdog and get_process_state(host.watchdog.pid) == "T"):
+        for _, _, pid in victims:
             send_signal(pid, signal.SIGKILL)
-        for _, pid in victims:
+        for _, _, pid in victims:
             await wait_for_state(pid, "ZX")
-    fault.row["killed"] = [name for name, _ in victims]
+    fault.row["killed"] = [name for _, name, _ in victims]
 
 
 @register_action("shutdown", {"hosts": HOSTS_FIELD})
