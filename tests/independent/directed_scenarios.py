@@ -93,6 +93,17 @@ def make_disk_scenarios():
     yield "cold-start-without-rack", make_scenario(
         make_load(20), make_event(3, "crash", hosts=["all"]),
         make_event(5, "restart", hosts=["r1", "r2", "r3", "witness"]), settle_s=25)
+    # The blackout makes r1 the leader. Later only the witness grants r2 the longer lease, and its
+    # daemon is killed before it has stored that setting.
+    yield "forgotten-longer-lease", make_scenario(
+        make_load(30), make_event(0, "blackout", hosts=["r2"], for_s=4),
+        make_event(8, "disk_fault", hosts=["witness"], mode="stall", delay_ms=5000, for_s=4),
+        make_event(8.3, "set", lease_ms=20000, via="r1"),
+        make_event(9, "partition", hosts=["r1"], peers=["r2"]),
+        make_event(11.9, "crash", hosts=["r2"]),
+        make_event(11.9, "crash", hosts=["witness"], target="daemon"),
+        make_event(12, "restart", hosts=["witness"]),
+        fleet=make_small_fleet(2, witness=True), settle_s=30)
     yield "rolling-empty-disks", make_scenario(make_load(35), *(
         event for index, rack in enumerate(("r1", "r2", "witness", "r3", "r4")) for event in (
             make_event(1 + 7 * index, "crash", hosts=[rack]),

@@ -78,11 +78,12 @@ class Evidence:
         inventory = json.loads((directory / "inventory.json").read_text())
         self.start_ns = inventory["start_ns"]
         self.end_ns = inventory["end_ns"]
-        self.lease_ns = inventory["lease_ms"] * MILLISECOND_NS
         self.hosts = {host["name"]: host for host in inventory["hosts"]}
         self.voters = [*self.hosts, *["witness"] * inventory["witness"]]
         self.vms = {vm["name"]: vm for vm in inventory["vms"]}
         self.faults = read_json_lines(directory / "faults.jsonl")
+        self.lease_ns = MILLISECOND_NS * max(row.get("lease_ms", 0)
+                                             for row in (inventory, *self.faults))
         self.host_events = read_json_lines(directory / "hosts.jsonl")
         # The cluster cannot act on a request while it waits for a connection in the client.
         self.requests = [row | {"invoke_ns": row.get("dispatch_ns") or row["invoke_ns"]}
