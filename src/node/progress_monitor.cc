@@ -18,6 +18,13 @@ constexpr int kCongestionFactor = 8;
 // A scan visits every pending operation. Twice this gap means that the leader itself was stalled.
 constexpr Duration kScanInterval = 900ms;
 
+// A new leader can commit a Join whose watchdog no longer exists. That incarnation starts no VM.
+bool has_other_watchdog(const ClusterState& state, HostId id, const LeaseHostReport& report) {
+  const Host* host = report.pending_join_token != 0 ? state.find_host(id) : nullptr;
+  return host != nullptr && host->state == HostState::kOnline &&
+         host->join_token != report.pending_join_token;
+}
+
 }  // namespace
 
 void ProgressMonitor::handle_report(const ClusterState& state, const LeaseReport& report) {
@@ -32,7 +39,8 @@ void ProgressMonitor::handle_report(const ClusterState& state, const LeaseReport
   // A host that reaches only a minority can rejoin before the next report, but can run nothing.
   for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
     const LeaseHostReport& host_report = report.hosts[host.get_value()];
-    if (host_report.lacks_quorum || host_report.is_presumed_alive) {
+    if (host_report.lacks_quorum || host_report.is_presumed_alive ||
+        has_other_watchdog(state, host, host_report)) {
       health_.lagging_hosts.insert(host);
     }
   }

@@ -46,4 +46,15 @@ TEST(ProgressMonitorTest, WaitsLongerWhileTheLeadersOwnLinkIsCongested) {
   EXPECT_EQ(measure_revocation_delay({.is_leader_prompt = false}), 121s);
 }
 
+TEST(ProgressMonitorTest, ExcludesAnOnlineHostThatAnnouncesAnotherJoin) {
+  const ClusterState state = RunningCluster().get_state();
+  LeaseReport report;
+  report.hosts.assign(6, {.applied_index = state.get_revision()});
+  report.hosts[2].pending_join_token = state.find_host(HostId(2))->join_token;
+  report.hosts[3].pending_join_token = state.find_host(HostId(3))->join_token + 1;
+  ProgressMonitor monitor(HostId(1), [](HostId, MonotonicTime) { return true; });
+  monitor.handle_report(state, report);
+  EXPECT_EQ(monitor.get_health().lagging_hosts, std::set{HostId(3)});
+}
+
 }  // namespace qfence
