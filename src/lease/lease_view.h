@@ -56,8 +56,7 @@ struct LeaseView {
   // `latest` is the latest appended configuration: `committed` or its direct successor.
   LeaseConfiguration committed;
   LeaseConfiguration latest;
-  // The maximum of committed.lease, latest.lease and each earlier length that was replaced less
-  // than twice that length ago.
+  // The maximum of committed.lease, latest.lease and every earlier committed length.
   Duration longest_lease{};
   HostId leader;                     // The last known leader. Voters send their reports to it.
   std::vector<LeaseHostView> hosts;  // Indexed by HostId; element 0 is unused.

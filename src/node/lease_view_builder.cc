@@ -52,12 +52,12 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
       view_->leader == raft_.get_last_known_leader() && view_->watchdog == watchdog &&
       latest_configuration_ == raft_.get_latest_configuration().position &&
       committed_configuration_ == raft_.get_committed_configuration().position &&
-      (!awaits_durability_ || durable_index_ == raft_.get_durable_index()) &&
+      (!awaits_durability_ || durable_commit_index_ == get_durable_commit_index()) &&
       (!stored_last_index_.is_set() || applied_index_ == raft_.get_commit_index())) {
     return nullptr;
   }
   is_outdated_ = false;
-  durable_index_ = raft_.get_durable_index();
+  durable_commit_index_ = get_durable_commit_index();
   applied_index_ = raft_.get_commit_index();
   latest_configuration_ = raft_.get_latest_configuration().position;
   committed_configuration_ = raft_.get_committed_configuration().position;
@@ -85,6 +85,13 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
   return view_;
 }
 
+// An entry can commit in a later term than its own. If a restart loses that term, the leader of a
+// term in between can still overwrite the stored entry.
+LogIndex LeaseViewBuilder::get_durable_commit_index() const {
+  return std::min(raft_.get_durable_index(),
+                  raft_.is_term_durable() ? raft_.get_commit_index() : durable_commit_index_);
+}
+
 void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
   awaits_durability_ = false;
   std::unordered_map<std::string_view, std::uint32_t> rack_indexes;
@@ -93,7 +100,7 @@ void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
                     {.refused_through = Incarnation(UINT64_MAX)});
   for (const Host& host : state.get_hosts()) {
     const Incarnation revoked = get_newest_revoked_incarnation(host);
-    const bool is_durable = host.revoked_revision <= durable_index_;
+    const bool is_durable = host.revoked_revision <= durable_commit_index_;
     awaits_durability_ |= !is_durable;
     view.hosts[host.id.get_value()] = {
         .incarnation = host.incarnation,

@@ -22,6 +22,7 @@ class LeaseViewBuilder {
   bool awaits_durability() const { return awaits_durability_; }
 
  private:
+  LogIndex get_durable_commit_index() const;
   void add_hosts(const ClusterState& state, LeaseView& view);
   void refuse_stored_revocations(ClusterState state, LeaseView& view) const;
 
@@ -29,7 +30,7 @@ class LeaseViewBuilder {
   LogIndex stored_last_index_;  // Unset once the applied index has passed it.
   bool is_outdated_ = true;
   bool awaits_durability_ = false;
-  LogIndex durable_index_;
+  LogIndex durable_commit_index_;
   LogIndex applied_index_;
   LogPosition latest_configuration_;
   LogPosition committed_configuration_;

@@ -217,6 +217,10 @@ std::optional<MonotonicTime> RaftNode::get_last_follower_contact(HostId follower
 
 Term RaftNode::get_term() const { return components_->context.hard_state.term; }
 
+bool RaftNode::is_term_durable() const {
+  return components_->context.durable_hard_state.term == get_term();
+}
+
 bool RaftNode::is_recovering() const {
   return components_->context.get_trust() != DiskTrust::kVerified;
 }

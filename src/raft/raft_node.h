@@ -68,6 +68,7 @@ class RaftNode {
   // On the leader: when `follower` last responded in this term.
   std::optional<MonotonicTime> get_last_follower_contact(HostId follower) const;
   Term get_term() const;
+  bool is_term_durable() const;
   // While true, the host must not grant leases.
   bool is_recovering() const;
   // True if the disk matched the watchdog's mark, so that this run never was recovering.

@@ -7,6 +7,31 @@ namespace qfence {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
+namespace {
+
+const RaftNode& get_raft(RunningCluster& cluster, HostId host) {
+  return cluster.get_host(host).get_daemon().find_node()->get_raft();
+}
+
+// Returns the next leader, which is partitioned before it sends its first entry.
+HostId isolate_next_leader(RunningCluster& cluster) {
+  const HostId previous_leader = cluster.find_leader();
+  HostId next_leader;
+  cluster.get_environment().observe_message = [&](HostId, const PeerMessage&) {
+    const HostId leader = cluster.find_leader();
+    if (!next_leader.is_set() && leader.is_set() && leader != previous_leader) {
+      next_leader = leader;
+      cluster.partition_hosts({leader});
+    }
+  };
+  QFENCE_REQUIRE(cluster.run_until([&] { return next_leader.is_set(); }, 10s),
+                 "no host succeeded leader {}", previous_leader);
+  cluster.get_environment().observe_message = nullptr;
+  return next_leader;
+}
+
+}  // namespace
+
 TEST(RestartTest, HostRebootsAroundItsDeadlineAndReceivesMessagesForItsPreviousBoot) {
   for (Duration offset = 0s; offset <= 10s; offset += 125ms) {
     SCOPED_TRACE(to_milliseconds(offset));
@@ -137,6 +162,57 @@ TEST(RestartTest, RestartedDaemonAssumesALongerLeaseThatItHadNotStored) {
   ASSERT_TRUE(cluster.run_until(
       [&] { return cluster.get_host_record(victim).state == HostState::kFenced; }, 30s));
   EXPECT_GT(cluster.get_time(), deadline);
+}
+
+// Figure 8 of the Raft paper: the revocation commits two terms after it was appended, and the
+// leader of the term in between overwrites it on a voter that had not stored the newest term.
+TEST(RestartTest, VoterDoesNotReportARevocationThatAStaleLeaderCanOverwriteAfterARestart) {
+  RunningCluster cluster({.lease = 45s});
+  const HostId leader = cluster.find_leader();
+  const HostId voter = cluster.find_follower(0);
+  const HostId victim = cluster.find_follower(2);
+  cluster.commit_change(leader, make_relocate_command(RunningCluster::get_vm_name(victim), leader));
+  cluster.advance_time(5s);
+  cluster.partition_hosts({leader, voter});
+  cluster_pb::Command command;
+  command.mutable_retire_host()->set_host(make_host_spec(victim).name());
+  cluster.submit_change(leader, command);
+  const HostId stale_leader = isolate_next_leader(cluster);
+  ASSERT_NE(stale_leader, victim);
+
+  // The victim stores the revocation, but does not learn that it is committed.
+  cluster.get_host(voter).get_daemon().stall_disk(15s);
+  cluster.heal_network();
+  cluster.partition_hosts({stale_leader});
+  cluster.get_environment().observe_message = [&](HostId, const PeerMessage&) {
+    if (cluster.get_host_record(victim).state == HostState::kRevoked) {
+      cluster.get_host(victim).get_daemon().pause_node_thread(1h);
+    }
+  };
+  cluster.advance_time(14s);
+  ASSERT_EQ(cluster.find_leader(), leader);
+  const LogIndex revocation_index = cluster.get_host_record(victim).revoked_revision;
+  ASSERT_GE(get_raft(cluster, voter).get_commit_index(), revocation_index);
+
+  cluster.heal_network();
+  cluster.partition_hosts({stale_leader, voter, victim});
+  // The first restart loses the term, and the second one the refusal of the overwritten entry.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    cluster.get_host(voter).get_daemon().kill_process();
+    cluster.get_host(voter).start_processes();
+    cluster.advance_time(10s);
+  }
+  ASSERT_EQ(get_raft(cluster, voter).get_entry(revocation_index).term,
+            get_raft(cluster, stale_leader).get_term());
+
+  cluster.heal_network();
+  cluster.partition_hosts({victim});
+  cluster.get_environment().network.add_fault(
+      {.hosts = make_host_set({stale_leader, voter}), .peers = ~make_host_set({leader})});
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_host_record(victim).state == HostState::kFenced; }, 60s));
+  EXPECT_GT(cluster.get_time(),
+            cluster.get_environment().writes.get_deadline(victim, Incarnation(1)));
 }
 
 TEST(RestartTest, RestartOfAllDaemonsStopsNoVm) {
