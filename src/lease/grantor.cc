@@ -27,10 +27,12 @@ void LeaseGrantor::handle_view(const LeaseView& previous, MonotonicTime now) {
   }
   // The previous run may have granted a longer lease whose entry it had applied but not stored.
   // This run learns of that entry before it applies any later revocation.
-  assumed_expiry_ = QFENCE_MUTANT("lease_no_assumed_lease_after_restart")
-                        ? kDistantPast
-                        : std::max(assumed_expiry_.value_or(kDistantPast),
-                                   context_.start_time + view.longest_lease);
+  if (!assumed_expiry_ || !QFENCE_MUTANT("lease_assumed_lease_never_raised")) {
+    assumed_expiry_ = QFENCE_MUTANT("lease_no_assumed_lease_after_restart")
+                          ? kDistantPast
+                          : std::max(assumed_expiry_.value_or(kDistantPast),
+                                     context_.start_time + view.longest_lease);
+  }
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
     HostRecord& record = records_[host];
     if (view.get_host(host).incarnation > record.incarnation) {

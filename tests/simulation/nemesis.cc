@@ -25,6 +25,7 @@ Nemesis::Nemesis(SimulatedCluster& cluster)
                                         {"replace disk", &Nemesis::replace_disks},
                                         {"pause", &Nemesis::pause_processes},
                                         {"stall disk", &Nemesis::stall_disks},
+                                        {"stall and restart", &Nemesis::restart_on_stalled_disks},
                                         {"cut storage", &Nemesis::cut_storage},
                                         {"crash VM", &Nemesis::crash_vms},
                                         {"hang VM operations", &Nemesis::hang_vm_operations},
@@ -198,6 +199,28 @@ void Nemesis::stall_disks(const std::vector<HostId>& hosts, Duration duration) {
     cluster_.get_host(host).get_daemon().stall_disk(duration);
   }
   end_time_ = std::max(end_time_, environment_.get_time() + duration);
+}
+
+// The daemons apply a change that they never store, and restart without it as another host fails.
+// That host cannot reach one of its peers, so its lease depends on their grants.
+void Nemesis::restart_on_stalled_disks(const std::vector<HostId>& hosts, Duration duration) {
+  stall_disks(hosts, duration);
+  const auto change = random_.draw_element<Fault>({&Nemesis::change_lease, &Nemesis::change_lease,
+                                                   &Nemesis::add_hosts, &Nemesis::remove_host,
+                                                   &Nemesis::disarm_cluster});
+  (this->*change)(draw_hosts(), duration / 2);
+  const std::vector<HostId> endpoints = random_.draw_subset(cluster_.get_voters(), 2);
+  environment_.network.add_fault({.hosts = make_host_set({endpoints.front()}),
+                                  .peers = make_host_set({endpoints.back()}),
+                                  .end_time = environment_.get_time() + duration});
+  const auto failure =
+      random_.draw_element<Fault>({&Nemesis::cut_power, &Nemesis::partition_hosts});
+  schedule_task(duration, [this, hosts, failure, victim = endpoints.front()] {
+    environment_.trace_event("the daemons of hosts {} are killed, and host {} fails", hosts,
+                             victim);
+    kill_daemons(hosts, 1ms);
+    (this->*failure)({victim}, 3 * cluster_.get_options().lease);
+  });
 }
 
 void Nemesis::cut_storage(const std::vector<HostId>& hosts, Duration duration) {

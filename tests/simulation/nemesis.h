@@ -38,6 +38,7 @@ class Nemesis {
   void replace_disks(const std::vector<HostId>& hosts, Duration duration);
   void pause_processes(const std::vector<HostId>& hosts, Duration duration);
   void stall_disks(const std::vector<HostId>& hosts, Duration duration);
+  void restart_on_stalled_disks(const std::vector<HostId>& hosts, Duration duration);
   void cut_storage(const std::vector<HostId>& hosts, Duration duration);
   void crash_vms(const std::vector<HostId>& hosts, Duration duration);
   void hang_vm_operations(const std::vector<HostId>& hosts, Duration duration);
