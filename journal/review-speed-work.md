@@ -166,3 +166,45 @@ cause `kLeaseLost`, whose restart does not read `io_drain_end_ms`.
   expired. It kept its lease in all 160 runs.
 - The block service's new default instance id could have made it refuse an owner that 0.3.0 stored.
   The epoch file never holds the default.
+
+## State that a daemon restart forgets
+
+A daemon applies committed entries before its own disk has them, and a restart of the daemon alone
+skips recovery. The simulator found one bug of that class, a forgotten longer lease. A model that
+had not written the fix reviewed it and searched for others.
+
+| Acted on before it is durable | Result of reading the code |
+|---|---|
+| A longer lease | The fix holds: every grant of that length precedes the revocation, so a voter that reports has applied the length again. |
+| The term in which a `Revoke` committed | **A P2 bug**, described below. |
+| A shorter lease, a voter set | A committed configuration is durable on a majority, which keeps naming it. A voter or holder that forgets it equals one that lags. |
+| Disarm, arm, pause mode, joins, watchdog policy, launches, stops | The agent acts only after a linearizable read of its own run. The watchdog keeps the rest. |
+| Votes, leadership | A vote waits for the fsync, and is not repeated for a restarted candidate. |
+| Keys | The member list has its own revision, and an older state does not replace it. |
+
+**The bug** is Figure 8 of the Raft paper. A voter stores `Revoke` in term 2, learns in term 4 that
+it is committed, and reports its last grant while its disk is stalled. It restarts in term 2, the
+isolated leader of term 3 overwrites the entry, and the voter grants again. A directed test fenced
+the host 32.6 s before its deadline. Since `bb3f110` a report also waits until the term is durable.
+Waiting for a durable commit index would work too, but costs a further write for each revocation.
+
+**A new fault** stalls disks, submits a change, and then restarts those daemons as another host fails.
+
+| Run | Result |
+|---|---|
+| The lease bug restored, 3 hosts, without the fault | 0 of 14,000 seeds failed |
+| The same, with the fault | 6 of 20,000 failed, the first at seed 146 |
+| The fault in every seed, as over a third of all faults, before `bb3f110` | 0 of 60,000 failed, so random seeds did not find the second bug |
+| The same after `bb3f110`, 3 to 5 hosts | 0 of 14,000 failed |
+
+**The two corrections of the simulator** in `e0a7e10` were checked against each host's indexes at `028f92d`.
+
+- Seed 70884302 was a checker error. The leader had appended a removal at index 64, and two of the
+  three remaining voters had stored index 63. It compacted at once, so a follower with four voters
+  reported the commit.
+- Seed 70803728 exceeded the documented tolerance. Hosts 1 and 3 committed index 53 under an
+  uncommitted removal of host 4. Host 1 then got an old disk, and hosts 1, 2 and 4 cold-started while
+  host 3 was cut off. Four voters with a change in progress tolerate no stale disk.
+
+Neither is a product bug. With both corrections, random seeds still catch all 29 deliberate bugs
+assigned to them.
