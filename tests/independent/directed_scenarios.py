@@ -139,6 +139,14 @@ def make_network_scenarios():
         make_event(1, "partition", hosts=[f"r1-h{index + 1}"], for_s=for_s)
         for index, for_s in enumerate((6.4, 6.8, 7.2, 7.6, 8, 8.4))),
         fleet=make_small_fleet(3, 6, 90))
+    # The delay keeps grants in transit, so the paused daemons read them only after the cut.
+    for mode in ("all_to_all", "aggregated"):
+        yield f"minority-after-pause-{mode}", make_scenario(
+            make_load(20, via=["r1"]),
+            make_event(0, "degrade", hosts=["r1"], delay_ms=300, for_s=3),
+            make_event(3, "pause", hosts=["r1"], target="daemon", for_s=6.5),
+            make_event(8, "blackout", hosts=["r1"], for_s=14),
+            fleet=make_small_fleet(4, 4, 40, witness=True, renewal_mode=mode))
     yield "minority-requests", make_scenario(
         make_load(25, via=["r1", "r2"]), make_event(2, "partition", hosts=["r1", "r2"]),
         make_request(2, "disable", "vm-40", "r1-h1"), make_request(6, "disable", "vm-39", "r2"),
