@@ -234,8 +234,8 @@ class LeaseEngine::Implementation {
   std::vector<char> arena_block_ = std::vector<char>(16 * kMaxLeaseDatagramBytes);
   MonotonicTime schedule_step_time_ = kDistantPast;
   LeaseContext context_;
-  VoterContact contact_{context_};
   PeerHealth peers_{context_};
+  VoterContact contact_{context_, peers_};
   LeaseHolder holder_{context_};
   RenewalSender sender_{context_, holder_, contact_, peers_};
   RenewalCollector collector_{context_, peers_};

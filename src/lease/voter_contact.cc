@@ -18,7 +18,10 @@ void VoterContact::update_majority(MonotonicTime now) {
   if (send_times_.raise_watermark(send_time)) {
     contact_start_ = get_contact_start(now).value_or(now);
     progress_time_ = now;
-    round_trip_ = now - send_time;
+    // A sample that includes this host's own stall would hide a loss of the quorum for as long.
+    if (!peers_.may_be_backlog(send_time)) {
+      round_trip_ = now - send_time;
+    }
   }
 }
 

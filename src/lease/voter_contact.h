@@ -2,13 +2,15 @@
 
 #include "lease/context.h"
 #include "lease/majority_watermark.h"
+#include "lease/peer_health.h"
 
 namespace qfence {
 
 // Tracks which voters answer this host's renewals, whether or not they grant them.
 class VoterContact {
  public:
-  explicit VoterContact(const LeaseContext& context) : context_(context) {}
+  VoterContact(const LeaseContext& context, const PeerHealth& peers)
+      : context_(context), peers_(peers) {}
 
   void record_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
   // Accounts for the answers recorded since the previous call.
@@ -23,6 +25,7 @@ class VoterContact {
 
  private:
   const LeaseContext& context_;
+  const PeerHealth& peers_;
   MajorityWatermark send_times_;  // Of the newest renewal that each voter answered.
   HostTable<std::optional<MonotonicTime>> receive_times_;
   MonotonicTime progress_time_ = kDistantPast;

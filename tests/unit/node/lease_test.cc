@@ -127,6 +127,25 @@ TEST(LeaseSystemTest, HostThatDiesBeforeItsJoinCommitsGetsNoVm) {
   EXPECT_EQ(cluster.get_writers(leader).size(), 2U);
 }
 
+TEST(LeaseSystemTest, DaemonThatWasPartitionedDuringItsPauseRefusesRequestsPromptly) {
+  for (const bool uses_aggregated_rounds : {false, true}) {
+    RunningCluster cluster({.uses_aggregated_rounds = uses_aggregated_rounds});
+    const HostId victim = cluster.find_follower();
+    // The delay keeps grants in transit, so the daemon reads them only after its pause.
+    cluster.get_environment().network.add_fault(
+        {.hosts = make_host_set({victim}), .loss_percent = 0, .delay = 300ms});
+    cluster.advance_time(3s);
+    cluster.get_host(victim).get_daemon().pause_process(5s);
+    cluster.advance_time(1s);
+    cluster.partition_hosts({victim});
+    cluster.advance_time(4s + 3s);
+
+    const TrueTime submit_time = cluster.get_time();
+    EXPECT_FALSE(cluster.wait_for_outcome(cluster.submit_read(victim)));
+    EXPECT_LT(cluster.get_time() - submit_time, 500ms);
+  }
+}
+
 TEST(LeaseSystemTest, RestartedLeaderPlacesNoVmOnHostThatItHasNeverHeard) {
   std::size_t reelection_count = 0;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
