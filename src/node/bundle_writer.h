@@ -22,7 +22,7 @@ class BundleWriter {
 
  private:
   struct PendingBundle {
-    node_pb::Envelope envelope;
+    std::string bytes;
     std::vector<PayloadPointer> payloads;  // In the order of the bundle's.
   };
 
