@@ -185,3 +185,49 @@ aborted and six did not start. We repeated those seven with the same seed. The r
 | 4385193 | 80 hosts, 3,200 VMs, audit mode, eight runs: 866 faults, 130 replaced disks, 899 fences, 143,524 acknowledged requests, 9.0 million writes | Everything held. The longest outage was 41 s. |
 | 4385193 | The same fleet at default settings: 40 faults, 25 fences | Everything held. The longest outage was 90 s. |
 | 4385193 | The six `full-*` and four `reserve-*` scenarios | Everything held. The other 125 runs and those on separate machines were not repeated. |
+
+## Fourth review: after the last resort, freed snapshots and held requests
+
+A fourth model, which wrote none of qfence and none of the fixes below, added 12 scenarios and two checks
+for the promises made since 0.3.0.
+
+### What the campaign missed
+
+| Promise | Addition | Does it detect the fault? |
+|---|---|---|
+| A tolerated blackout fences nobody, whichever minority fails. | `last-resort-*` | Our first version, with random minorities, also passed on 0.3.0. Two scenarios now cut off the reserves of the next retry intervals, and on 0.3.0 each stops the VMs of all 16 healthy hosts. They assume that the lab starts in 2 to 4 s, and otherwise test an arbitrary minority. |
+| A leader encodes a freed snapshot on demand. | `snapshot-*`, with 8,000 queued VMs for a 1 MB snapshot | Not tried with a deliberate bug. The transfer takes about 0.3 s, so the leader's failure does not always interrupt it. |
+| A leader holds requests during a recovery. | `full-held-requests` | Not tried. In one run, the slowest request within 0.7 s of a rack's fence took 472 ms. |
+| A storage cut discards a killed VM's write. | `check_discarded_writes` | On 0.3.0, `handover-pause-watchdog` has 12 violations. |
+| Batched lease rows survive a reset. | `check_last_lease_rows` | It rejects evidence from which we removed the last 2 s of rows. It cannot see that loss at the default lease. |
+
+The change that waited for the drain time only once was reverted. Before that, we ran ten QEMU guests on
+storage without epochs through nine faults. The shortest of 41 handovers took 4.58 s, with a drain time of 4 s.
+
+### Findings
+
+None had a second writer or a lost request.
+
+| Evidence | Root cause | Fix |
+|---|---|---|
+| A host that was cut off claimed a quorum for 8.7 s, and took up to 6.8 s to refuse a request. | Its daemon had been paused for 6.6 s. It then read a tally that had waited in its socket, and added that "round trip" to its contact timeout. | 2038621 ignores such a sample. Both `minority-after-pause-*` failed before it. |
+| A `reset` row was 3.7 s late, and a blackout of 9.1 s lasted 10.8 s. | Since eb8623c, `kill_vm` read `/proc/net/tcp` on the lab's event loop. With about 90,000 sockets that took up to 4 s. | The lab reads it on a thread, and only if the VM's watchdog is paused. A pause directly after the kill could still hide the exit; it did not in 64 kills. |
+| Three healthy hosts were revoked 7.4 s after they joined. | **The checker was wrong.** All hosts lost power after those joins were appended, and the next leader committed them 21 s later. Their watchdogs no longer existed, so the revocations were right. | 1d24fab accepts this only if the incarnation never had a lease, and its watchdog died between the append and the election. Another model read and accepted that change. |
+| In the same run, the leader assigned 11 starts to those three hosts. | Placement ignored that they announced another join. | 34f7a50, with a unit test. The checker does not detect this. |
+| With QEMU guests, the checker reported double writers. | Two guests of one host and epoch had the same `instance`, against the evidence format. | 52d6c16 adds the disk to the default id. |
+
+The campaign did not find two early fences that others found: a forgotten longer lease (8df8b8c), and a
+revocation that commits two terms late (bb3f110). `forgotten-longer-lease` now shows the first with real
+processes: before the fix, a host was fenced 2.4 s before its deadline. The second has no scenario, because
+the lab cannot cut a leader off between its election and its first message.
+
+### Results
+
+Each campaign ran two large and twelve small labs at once, beside other work, at a load average of up to 340.
+`docs/safety.md` has the last one.
+
+| Commit | Run | Result |
+|---|---|---|
+| 028f92d | The whole campaign, seed 6947: 153 runs, 1,942 faults | 151 passed. The others showed the late `reset` row and the checker's error. |
+| 028f92d | 1,000 hosts and 40,000 VMs on separate machines with real power loss: 5 faults, 240 empty disks, 1,480 fences | Everything held. |
+| 0245c9d | The whole campaign, seed 3371: 154 runs, 1,946 faults | 153 passed. The other showed the late refusals. |
