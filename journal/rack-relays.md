@@ -53,6 +53,16 @@ At 80 hosts and an 8 s lease, the leader and the relays each spent about 0.5% of
 the busiest host 1.19% in all. The profile is flat, so the interval went from 331 to 567 ms. Requests therefore wait about
 0.5 s longer after the loss of the leader. A recovery does not, because the election still ends within the lease.
 
+On 25 machines the idle leader and its watchdog used 2.0 to 2.1% of a core, against a target of 2%. An earlier run there had
+shown 1.27% for the daemon alone; we did not find the cause of the difference.
+
+| Attempt | Result |
+|---|---|
+| A heartbeat interval of 1 s at 1,000 voters | Not kept. An election then took 2.5 s instead of 2.0, beyond the limit of its test. |
+| Sorted vectors for three maps of followers, and bundles encoded item by item (`b0c02bc`) | Kept, but no gain is established. The daemon used 1.81, 1.85 and 1.91%, against 1.93% before. In two other runs of the old code, we sampled a machine without the leader. |
+
+A profile had attributed a third of the leader's time to those maps and to `malloc`. The cache misses probably moved elsewhere.
+
 ## Catching up
 
 The limit of 8 MiB in each round counted every follower's copy, so 16 hosts got a chunk in each round, and 240 empty

@@ -51,3 +51,14 @@ recovery before its commit gained nothing visible here: 1.27 to 1.89 s, against 
 After 10 s without a majority, all 1,000 hosts fenced themselves, and rejoined within 3 s of the heal. On one machine
 the same fault had overloaded the 32 cores in two runs, so that hundreds of hosts lost their new leases; a third run
 was clean. We have no verdict from one machine on the final code.
+
+## With snapshots on demand
+
+Three runs of 1,000 hosts under 500 requests/s and one of 80 passed both checkers. In the first, we let the load end before
+the last fault, so its evidence stops there, and the independent checker rejects that one fault row.
+
+240 empty disks now needed 9.1 to 10.6 s, against 5 to 7 s in three runs with fewer requests before the fault. We did not
+separate the longer history from the leader's encoding of the snapshot. The leader's peak RSS in the recovery of all 40,000 VMs
+was 107 to 130 MiB. We had predicted 78 from a single node without peers (`memory.md`), so that gain did not carry over.
+
+On one machine, `scenarios/thousand-hosts-self-fence.toml` as root at `bb3f110` fenced each host once, with no reset.

@@ -40,6 +40,16 @@
   longer give its host a deadline. Such datagrams are now [discarded](delayed-renewals.md#renewals-older-than-a-lease).
   With the first version of that fix applied to `e25d908`, the trace is identical up to the heal, the revocation comes
   at 97.64 s, and the seed passes. `silence_test.cc` has the regression test.
+- Three of 1,008,000 seeds from 70,000,000 failed safety checks at `028f92d`.
+  - **70679343 was a product bug, older than that commit.** A daemon granted 8 s leases under a committed change that its
+    stalled disk lacked. After a restart it assumed the stored 3 s, so a host was fenced 506 ms before its deadline. The Spin
+    model had missed it, because its restarted voters always knew the committed length. It now has that restart too.
+  - In 70884302 the checker was wrong. The leader had compacted the entry, so a follower reported the commit first, with an
+    older configuration. That is the explanation that had been wrong for the earlier failure above.
+  - In 70803728 the generator restored an old disk during the removal of one of four voters, beyond the documented tolerance.
+
+  `review-speed-work.md` has the check of both corrections, and a second bug of the first kind. A million further seeds then
+  passed at `34f7a50`, and another million at `0245c9d`. The first of these still had that second bug, which no seed has found.
 
 ## What it cannot see
 
