@@ -244,7 +244,9 @@ def test_tls_admits_only_clients_of_its_certificate_authority(start_service, tmp
     plaintext.send_option(nbd.OPTION_EXPORT_NAME, b"db/epoch=9/host=a")
     assert plaintext.connection.recv(1) == b""
     result = run_qemu_io(foreign)
-    assert result.returncode != 0 and "option" in result.stdout
+    # The server closes the connection, which QEMU notices in or after its last handshake message.
+    assert result.returncode != 0
+    assert "option" in result.stdout or "Error in the push function" in result.stdout
     assert not service.read_rows()
     result = run_qemu_io(own)
     assert result.returncode == 0, result.stdout
