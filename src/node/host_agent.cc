@@ -54,7 +54,7 @@ void HostAgent::handle_applied_entry(const ClusterState& state, const ApplyResul
 }
 
 void HostAgent::handle_leader_change() {
-  resend_times_.clear();
+  send_times_.clear();
   schedule_update();
 }
 
@@ -146,15 +146,16 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
 
 void HostAgent::remove_recently_sent(std::vector<cluster_pb::Command>& commands,
                                      Duration round_trip, MonotonicTime now) {
-  const std::map<std::string, MonotonicTime> previous_times = std::exchange(resend_times_, {});
+  const std::map<std::string, MonotonicTime> previous_times = std::exchange(send_times_, {});
   std::erase_if(commands, [&](const cluster_pb::Command& command) {
     std::string key = command.SerializeAsString();
     const auto previous = previous_times.find(key);
-    const bool is_recent = previous != previous_times.end() && now < previous->second;
-    const MonotonicTime resend_time =
-        is_recent ? previous->second : now + kMinResendInterval + round_trip;
-    resend_times_.emplace(std::move(key), resend_time);
-    next_wakeup_ = std::min(next_wakeup_, resend_time);
+    const Duration interval = kMinResendInterval + round_trip;
+    const bool is_recent = previous != previous_times.end() && now < previous->second + interval;
+    const MonotonicTime send_time = is_recent ? previous->second : now;
+    send_times_.emplace(std::move(key), send_time);
+    // The interval shrinks when a congestion ends, so it is evaluated again before then.
+    next_wakeup_ = std::min({next_wakeup_, send_time + interval, now + 2 * kMinResendInterval});
     return is_recent;
   });
 }

@@ -54,7 +54,7 @@ class HostAgent {
   VmAgent vm_agent_;
   bool has_storage_ = true;
   bool is_shutting_down_ = false;
-  std::map<std::string, MonotonicTime> resend_times_;  // By serialized command.
+  std::map<std::string, MonotonicTime> send_times_;  // By serialized command.
   MonotonicTime next_wakeup_;
 };
 

@@ -36,6 +36,20 @@ TEST(FailoverTest, RecoversWithinTwoMinutesIfTheDestinationsMainLoopHangs) {
   EXPECT_EQ(find_unsettled_vm(cluster), "");
 }
 
+TEST(FailoverTest, ReportThatWasLostUnderDelayIsRepeatedSoonAfterTheDelayEnds) {
+  RunningCluster cluster({.lease = 45s});
+  const HostId host = cluster.find_follower();
+  SimulatedNetwork& network = cluster.get_environment().network;
+  network.add_fault({.hosts = ~HostSet(), .loss_percent = 0, .delay = 5s});
+  cluster.advance_time(60s);
+  network.add_fault({.hosts = make_host_set({host}), .is_one_way = true});
+  cluster.get_host(host).get_watchdog().crash_vm();
+  cluster.advance_time(200ms);
+  network.remove_faults();
+  cluster.advance_time(5s);
+  EXPECT_EQ(cluster.get_writers(host).size(), 2U);
+}
+
 TEST(FailoverTest, KilledGuestWithoutStorageEpochsRestartsAfterMarginAndDrainTime) {
   RunningCluster cluster;
   cluster_pb::Command command;
