@@ -87,3 +87,59 @@ also ran `planning` and `idle` first, and took about 110 s.
 
 The faults came 0.22 to 0.47 s after the last renewal at `9cd7043`, and 0 to 0.14 s after it at the baseline.
 That explains most of the difference in plain overhead.
+
+## `e25d908` at 1,000 hosts
+
+Three runs gave a p99 overhead of 0.65 s (0.61 to 0.71), 0.80 s (0.79 to 0.84) from the last renewal,
+303 ms (299 to 341) after the margin, and a request p99 of 246 ms (228 to 253). One run under 500 requests/s
+took 836 ms after the margin, and one at 80 hosts under 5,000 requests/s took 100 ms. The median and the
+busiest of 1,000 idle hosts used 0.24% and 1.19% of a core at the 45 s lease, and 0.41% and 1.41% at 8 s.
+
+## 0.3.0 against `583ad8a` at 1,000 hosts
+
+Alternating turns of `requests`, `recovery-load` and `recovery`, each a separate `./run bench` after a `sync`,
+with a 200 s timeout. A turn took about 200 s, and the first 304 s. Times other than steal are in ms. A recovery is
+listed as overhead p99 / from the last renewal / margin to the last VM / launch floor / fence margin and proof.
+
+| version | steal, s | p50 at 500/s | p99 | recovery under load | recovery |
+|---|---|---|---|---|---|
+| 0.3.0 | 184 | 138 | 291 | timed out | did not start |
+| `583ad8a` | 10 | 98 | 155 | 776 / 894 / 402 / 128 / 560 | 516 / 785 / 292 / 131 / 527 |
+| 0.3.0 | 11 | 131 | 263 | 1,039 / 1,167 / 862 / 134 / 565 | 807 / 1,078 / 609 / 123 / 784 |
+| `583ad8a` | 61 | 94 | 154 | 694 / 859 / 368 / 137 / 500 | 680 / 835 / 341 / 130 / 535 |
+| 0.3.0 | 24 | 116 | 214 | 1,296 / 1,423 / 1,637 / 127 / 553 | 554 / 791 / 294 / 134 / 546 |
+| `583ad8a` | 6 | 91 | 150 | 578 / 811 / 319 / 126 / 556 | 781 / 1,061 / 570 / 124 / 803 |
+
+The run that timed out (seed 22463934) took 131 s to become ready and counted 25,142 recovered VMs instead of
+about 3,000. The next lab found only 7,223 free process ids, probably because of that run's remaining processes.
+
+Requests and the recovery under load are faster, and the recovery without load is not. The lab's CPU priorities
+changed between these versions too (`a12037c`, `85c8307`), and these runs do not separate that from the product.
+
+## `baseline` against `0245c9d` at 80 hosts
+
+The same turns and notation; a turn took 82 to 90 s. The baseline ran with the current
+`bench/qfence_bench/stages.py`, which only adds the overhead from the last renewal. All requests of
+the `requests` benchmark were answered.
+
+| version | steal, s | p99 at 500/s | at 5,000/s | recovery under load | recovery |
+|---|---|---|---|---|---|
+| baseline | 13 | 564 | 1,320 | 628 / 751 / 495 / 41 / 535 | 410 / 548 / 55 / 40 / 506 |
+| `0245c9d` | 1 | 14 | 30 | 543 / 566 / 68 / 43 / 521 | 251 / 556 / 57 / 40 / 512 |
+| baseline | 3 | 427 | 1,229 | 430 / 776 / 309 / 35 / 550 | 483 / 579 / 84 / 39 / 510 |
+| `0245c9d` | 3 | 15 | 32 | 541 / 1,060 / 563 / 39 / 1,025 | 405 / 557 / 58 / 41 / 515 |
+| baseline | 45 | 367 | 1,190 | 1,704 / 2,188 / 1,773 / 40 / 625 | 429 / 574 / 80 / 40 / 510 |
+| `0245c9d` | 4 | 14 | 34 | 272 / 562 / 64 / 39 / 519 | 186 / 558 / 59 / 41 / 513 |
+| baseline | 33 | 443 | 1,137 | 739 / 750 / 273 / 36 / 532 | 334 / 582 / 90 / 41 / 510 |
+| `0245c9d` | 15 | 15 | 37 | 109 / 565 / 66 / 42 / 526 | 556 / 1,060 / 562 / 42 / 1,010 |
+| baseline | 2 | 427 | 898 | 572 / 785 / 304 / 37 / 533 | 499 / 587 / 97 / 38 / 508 |
+| `0245c9d` | 1 | 14 | 28 | 355 / 564 / 66 / 37 / 525 | 437 / 558 / 59 / 41 / 519 |
+
+With little steal, the baseline's recovery without load is within 2.6 times the launch floor, so its earlier
+390 and 671 ms were not typical. The medians differ by 25 ms without load and by 242 ms under load.
+
+Two of the ten current recoveries (seeds 185019404 and 880016445) had a fence proof 500 ms late, which is one
+renewal interval. In both, the latest completed renewal was less than 20 ms before the fault. That fits a cut
+during a renewal, as do the two late proofs at 1,000 hosts, where a round is 250 ms. The evidence was not kept,
+so the cause is inferred. None of the baseline's ten recoveries had such a proof, and ten runs cannot show whether
+the frequency has changed.
