@@ -143,3 +143,18 @@ renewal interval. In both, the latest completed renewal was less than 20 ms befo
 during a renewal, as do the two late proofs at 1,000 hosts, where a round is 250 ms. The evidence was not kept,
 so the cause is inferred. None of the baseline's ten recoveries had such a proof, and ten runs cannot show whether
 the frequency has changed.
+
+## `e79451f` under CPU steal
+
+One run each, on a fresh machine whose steal turned out to be high. The notation is the same.
+
+| benchmark | hosts | seed | duration, s | steal, s | result |
+|---|---|---|---|---|---|
+| `requests` | 1,000 | 706551813 | 38 | 231 | A watchdog ended with SIGKILL and an empty log. Not traced. |
+| `recovery-load` | 1,000 | 22371782 | 110 | 739 | 8,059 / 8,511 / 10,087 / 186 / 1,467. The disk open stage took 5,368. |
+| `recovery` | 1,000 | 958140311 | 82 | 273 | 922 / 1,108 / 615 / 167 / 567 |
+| `requests` | 80 | 480329528 | 37 | 19 | p99 of 16 and 42 |
+| `recovery-load` | 80 | 175888803 | 29 | 43 | 349 / 646 / 184 / 56 / 523 |
+| `recovery` | 80 | 742460837 | 25 | 9 | 273 / 572 / 73 / 56 / 520 |
+
+The launch floor, which involves no cluster, was about 30 to 45% higher than on the quiet machines.
