@@ -19,7 +19,10 @@ void VoterContact::update_majority(MonotonicTime now) {
     contact_start_ = get_contact_start(now).value_or(now);
     progress_time_ = now;
     // A sample that includes this host's own stall would hide a loss of the quorum for as long.
-    if (!peers_.may_be_backlog(send_time)) {
+    // So would that of a renewal whose other answers preceded a partition.
+    const std::size_t recent_count =
+        count_answers_since(now - context_.timers.contact_timeout - round_trip_);
+    if (!peers_.may_be_backlog(send_time) && recent_count >= configuration.get_majority()) {
       round_trip_ = now - send_time;
     }
   }

@@ -67,6 +67,21 @@ TEST_P(SilenceTest, RestartedHostIsNotSilentAlthoughItsScheduleStartsAtZero) {
   expect_victim_silence(false, 3s);
 }
 
+// The returning voter completes a majority for the last renewal before the partition.
+TEST_P(SilenceTest, VoterThatReturnsToAMinorityDoesNotRestoreItsQuorum) {
+  LeaseCluster divided({.host_count = 7, .renewal_mode = GetParam()});
+  const HostId observer(2);
+  divided.partition_hosts(make_host_range(1, 3));
+  divided.advance_time(600ms);
+  divided.partition_hosts({observer});
+  divided.advance_time(4s);
+  divided.partition_hosts({observer, HostId(7)});
+  for (Duration elapsed{}; elapsed < 2s; elapsed += 10ms) {
+    divided.advance_time(10ms);
+    ASSERT_LT(divided.get_host(observer).report->reached_voter_count, 4U);
+  }
+}
+
 TEST_P(SilenceTest, DatagramsOlderThanOneLeaseDoNotPostponeTheFence) {
   for (const bool holds_rounds : {false, true}) {
     LeaseCluster armed({.host_count = 12, .renewal_mode = GetParam()});
