@@ -59,7 +59,7 @@ shown 1.27% for the daemon alone; we did not find the cause of the difference.
 | Attempt | Result |
 |---|---|
 | A heartbeat interval of 1 s at 1,000 voters | Not kept. An election then took 2.5 s instead of 2.0, beyond the limit of its test. |
-| Sorted vectors for three maps of followers, and bundles encoded item by item (`b0c02bc`) | Kept, but no gain is established. The daemon used 1.81, 1.85 and 1.91%, against 1.93% before. In two other runs of the old code, we sampled a machine without the leader. |
+| Sorted vectors for three maps of followers, and bundles encoded item by item (`b0c02bc`) | Reverted: no gain is established, and three slow runs under load and CPU steal could not be separated from it. The daemon used 1.81, 1.85 and 1.91%, against 1.93% before. In two other runs of the old code, we sampled a machine without the leader. |
 
 A profile had attributed a third of the leader's time to those maps and to `malloc`. The cache misses probably moved elsewhere.
 

@@ -7,33 +7,33 @@
 
 namespace qfence {
 
-// Each item is encoded at once as a bundle of its own, so a round holds no allocation for each
-// follower. The relay parses the concatenation as one bundle.
 void BundleWriter::add_envelope(HostId relay, HostId follower, const node_pb::Envelope& envelope,
                                 const PayloadPointer& payload) {
   PendingBundle& pending = bundles_[relay];
-  node_pb::Envelope part;
-  node_pb::BundleItem& item = *part.mutable_fan_out()->add_items();
+  node_pb::Bundle& bundle = *pending.envelope.mutable_fan_out();
+  node_pb::BundleItem& item = *bundle.add_items();
   item.set_host(follower.get_value());
   envelope.SerializeToString(item.mutable_envelope());
   item.set_is_probe(envelope.has_path_probe_ns());
+  if (!payload) {
+    return;
+  }
   const auto index = std::ranges::find(pending.payloads, payload) - pending.payloads.begin();
-  item.set_payload_number(payload ? index + 1 : 0);
-  if (payload && index == std::ssize(pending.payloads)) {
+  item.set_payload_number(index + 1);
+  if (index == std::ssize(pending.payloads)) {
     pending.payloads.push_back(payload);
     node_pb::Envelope suffix;
     if (envelope.raft().has_snapshot_request()) {
       suffix.mutable_raft()->mutable_snapshot_request();
     }
     insert_payload(payload, *suffix.mutable_raft());
-    suffix.SerializeToString(part.mutable_fan_out()->add_payloads());
+    suffix.SerializeToString(bundle.add_payloads());
   }
-  part.AppendToString(&pending.bytes);
 }
 
 void BundleWriter::flush_bundles(std::vector<PeerMessage>& messages) {
-  for (auto& [relay, pending] : std::exchange(bundles_, {})) {
-    messages.push_back({relay, std::move(pending.bytes), true});
+  for (const auto& [relay, pending] : std::exchange(bundles_, {})) {
+    messages.push_back({relay, pending.envelope.SerializeAsString(), true});
   }
 }
 

@@ -22,7 +22,7 @@ class BundleWriter {
 
  private:
   struct PendingBundle {
-    std::string bytes;
+    node_pb::Envelope envelope;
     std::vector<PayloadPointer> payloads;  // In the order of the bundle's.
   };
 

@@ -26,7 +26,7 @@ constexpr Duration kMaxHoldDown = 15s;
 }  // namespace
 
 void RackPaths::group_followers(const ClusterState& state, MonotonicTime now) {
-  boost::container::flat_map<HostId, Path> previous_paths = std::exchange(paths_, {});
+  std::unordered_map<HostId, Path> previous_paths = std::exchange(paths_, {});
   groups_.clear();
   direct_count_ = 0;
   if (state.get_hosts().size() < options_.min_voter_count) {
@@ -53,8 +53,7 @@ void RackPaths::group_followers(const ClusterState& state, MonotonicTime now) {
 }
 
 void RackPaths::add_group(std::vector<HostId> members,
-                          boost::container::flat_map<HostId, Path>& previous_paths,
-                          MonotonicTime now) {
+                          std::unordered_map<HostId, Path>& previous_paths, MonotonicTime now) {
   for (const HostId member : members) {
     const Path new_path{.contact_time = now, .return_time = now, .usable_time = now};
     Path& path = paths_[member] = previous_paths.try_emplace(member, new_path).first->second;

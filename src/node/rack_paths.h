@@ -1,7 +1,7 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <optional>
+#include <unordered_map>
 #include <vector>
 
 #include "cluster/cluster_state.h"
@@ -60,8 +60,8 @@ class RackPaths {
     Duration hold_down{};  // The path stays unused this long after failure_time.
   };
 
-  void add_group(std::vector<HostId> members,
-                 boost::container::flat_map<HostId, Path>& previous_paths, MonotonicTime now);
+  void add_group(std::vector<HostId> members, std::unordered_map<HostId, Path>& previous_paths,
+                 MonotonicTime now);
   void update_direct_round_trip();
   void check_relay(Group& group, MonotonicTime now);
   static void fail_path(Path& path, MonotonicTime now);
@@ -76,7 +76,7 @@ class RackPaths {
   std::vector<Group> groups_;
   std::size_t direct_count_ = 0;  // The sum over groups_.
   Duration direct_round_trip_{};  // The median over the relays.
-  boost::container::flat_map<HostId, Path> paths_;
+  std::unordered_map<HostId, Path> paths_;
 };
 
 }  // namespace qfence

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <unordered_map>
 
 #include "raft/election_backoff.h"
 #include "raft/quorum.h"
@@ -75,7 +75,7 @@ struct RaftContext {
   std::optional<MonotonicTime> last_leader_contact;
   MonotonicTime override_expiry = MonotonicTime::min();
   // For each peer, the highest committed index that it acknowledged while this host led.
-  boost::container::flat_map<HostId, LogIndex> acknowledged_indexes;
+  std::unordered_map<HostId, LogIndex> acknowledged_indexes;
   std::vector<RaftMessage> outbox;
   std::vector<RaftMessage> loopback;  // Messages to this host.
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <map>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -24,7 +24,7 @@ class PeerRoundTripEstimator {
     MonotonicTime receive_time;
   };
 
-  boost::container::flat_map<HostId, Sample> samples_;
+  std::map<HostId, Sample> samples_;
   bool has_new_sample_ = false;
   MonotonicTime newest_receive_time_;
   MonotonicTime next_update_time_ = MonotonicTime::min();
