@@ -23,7 +23,7 @@ MarkFile open_boot_mark_file(const std::filesystem::path& runtime_directory) {
   const std::filesystem::path directory =
       runtime_directory / ("boot-" + line.substr(0, line.find('\n')));
   if (std::error_code error; !line.empty()) {
-    std::filesystem::create_directory(directory, error);
+    std::filesystem::create_directories(directory, error);
   }
   return MarkFile(directory);
 }
