@@ -211,6 +211,8 @@ None had a second writer or a lost request.
 | Evidence | Root cause | Fix |
 |---|---|---|
 | A host that was cut off claimed a quorum for 8.7 s, and took up to 6.8 s to refuse a request. | Its daemon had been paused for 6.6 s. It then read a tally that had waited in its socket, and added that "round trip" to its contact timeout. | 2038621 ignores such a sample. Both `minority-after-pause-*` failed before it. |
+| 3.3 s into a partition, a host of the minority claimed a quorum for 2.1 s, and answered one request as unknown. | A restarted voter completed a majority with answers from before the cut, which again gave a long round trip. 0.3.0 does the same. | 8b0a609. A directed run shows the false quorum in the daemon's log before it, and not after. That run violates no check, so it is not in the campaign. |
+| A witness in a bare majority never recovered from a restart of its daemon, and the other host lost its lease. | The witness did not create the parent of its mark directory, and ignored the error. In the lab, the watchdog creates that parent, and can start later. Delaying the watchdog by 0.3 s reproduces it. | 4128a13, which passes with that delay. No committed test forces the order. |
 | A `reset` row was 3.7 s late, and a blackout of 9.1 s lasted 10.8 s. | Since eb8623c, `kill_vm` read `/proc/net/tcp` on the lab's event loop. With about 90,000 sockets that took up to 4 s. | The lab reads it on a thread, and only if the VM's watchdog is paused. A pause directly after the kill could still hide the exit; it did not in 64 kills. |
 | Three healthy hosts were revoked 7.4 s after they joined. | **The checker was wrong.** All hosts lost power after those joins were appended, and the next leader committed them 21 s later. Their watchdogs no longer existed, so the revocations were right. | 1d24fab accepts this only if the incarnation never had a lease, and its watchdog died between the append and the election. Another model read and accepted that change. |
 | In the same run, the leader assigned 11 starts to those three hosts. | Placement ignored that they announced another join. | 34f7a50, with a unit test. The checker does not detect this. |
@@ -223,11 +225,15 @@ the lab cannot cut a leader off between its election and its first message.
 
 ### Results
 
-Each campaign ran two large and twelve small labs at once, beside other work, at a load average of up to 340.
-`docs/safety.md` has the last one.
+Each campaign ran two to four large and twelve small labs at once, beside other work, at a load average of up to 420.
+`docs/safety.md` also has the later runs on separate machines.
 
 | Commit | Run | Result |
 |---|---|---|
 | 028f92d | The whole campaign, seed 6947: 153 runs, 1,942 faults | 151 passed. The others showed the late `reset` row and the checker's error. |
 | 028f92d | 1,000 hosts and 40,000 VMs on separate machines with real power loss: 5 faults, 240 empty disks, 1,480 fences | Everything held. |
 | 0245c9d | The whole campaign, seed 3371: 154 runs, 1,946 faults | 153 passed. The other showed the late refusals. |
+| b0c02bc | The whole campaign, seed 5209: 156 runs, 1,952 faults | All passed. |
+| 4fb73b5 | The whole campaign, seed 8117: 156 runs, 1,952 faults | 155 passed. The other showed the unknown request. |
+| 8b0a609 | Seed 8117 again, stopped for lack of time after 127 of the 156 runs | 126 passed, including the one that had failed. The other showed the witness's missing mark. |
+| 4128a13 | Only `forgotten-longer-lease`, with the delayed watchdog | It passed. |
