@@ -33,7 +33,7 @@ find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 include(cmake/targets.cmake)
 
-qfence_add_subdirectories(src/* lab packaging)
+qfence_add_subdirectories(src/* src/*/* lab packaging)
 if(QFENCE_BUILD_TESTS)
   enable_testing()
   qfence_add_subdirectories(tests/* bench)

@@ -8,10 +8,17 @@ function(qfence_add_subdirectories)
   endforeach()
 endfunction()
 
-# Defines qfence_<name> from the current directory's sources, except main.cc.
-# The remaining arguments are its link dependencies.
+# Defines qfence_<name> from the current directory's sources, except main.cc, and from those of each
+# subdirectory that has no CMakeLists.txt. The remaining arguments are its link dependencies.
 function(qfence_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB nested_sources CONFIGURE_DEPENDS */*.cc)
+  foreach(source ${nested_sources})
+    cmake_path(GET source PARENT_PATH directory)
+    if(NOT EXISTS ${directory}/CMakeLists.txt)
+      list(APPEND sources ${source})
+    endif()
+  endforeach()
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(qfence_${name} STATIC ${sources})
   set_target_properties(qfence_${name} PROPERTIES LINKER_LANGUAGE CXX)
@@ -20,12 +27,13 @@ function(qfence_add_library name)
 endfunction()
 
 # Defines qfence_<name>_proto from the current directory's .proto files.
-# src/raft/raft.proto is imported as "raft/raft.proto" and included as "raft/raft.pb.h".
+# src/core/raft/raft.proto is imported as "core/raft/raft.proto"; its header is raft.pb.h there.
 function(qfence_add_proto_library name)
   file(GLOB schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src *.proto)
   set(output_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${output_directory})
   add_library(qfence_${name}_proto STATIC)
+  set_target_properties(qfence_${name}_proto PROPERTIES UNITY_BUILD OFF)
   foreach(schema ${schemas})
     string(REGEX REPLACE "\\.proto$" ".pb" stem ${output_directory}/${schema})
     add_custom_command(

@@ -1,19 +1,22 @@
-"""Checks src/ against the source layout table of docs/architecture.md."""
+"""Checks the dependency order of src/, and that its pure directories perform no I/O."""
 
 import re
 from pathlib import Path
 
 import pytest
 
-ROOT = Path(__file__).parents[1]
-LAYERS_BY_DIRECTORY = {
-    directory: layer
-    for cell, layer in re.findall(r"^\| (`.*`) \| (Base|Formats|Core|Adapters|Programs) \|",
-                                  (ROOT / "docs" / "architecture.md").read_text(), re.MULTILINE)
-    for directory in re.findall(r"\w+", cell)}
-DIRECTORIES = list(LAYERS_BY_DIRECTORY)
-PURE_DIRECTORIES = [directory for directory, layer in LAYERS_BY_DIRECTORY.items()
-                    if layer not in ("Adapters", "Programs")]
+SOURCE_DIRECTORY = Path(__file__).parents[1] / "src"
+# A library is a directory with a CMakeLists.txt. It includes only those that are listed before it.
+PURE_LIBRARIES = """
+    base formats/json formats/nbd formats/domain_xml
+    core/raft core/lease core/watchdog core/state core/placement core/agent core/log core/routing
+    core/leader core/node""".split()
+ADAPTERS = """
+    base/os security watchdog/protocol daemon/host config daemon/transport daemon/raft_store
+    daemon/api cli/client cli/inventory cli/setup""".split()
+# Nothing includes a program.
+PROGRAMS = "daemon watchdog libvirt cli blockd".split()
+LIBRARIES = PURE_LIBRARIES + ADAPTERS + PROGRAMS
 # Add a header only if it gives no access to sockets, threads or files.
 PURE_HEADERS = set("""
     algorithm array atomic bit cctype charconv chrono cmath compare concepts cstddef cstdint cstdlib
@@ -29,31 +32,36 @@ IMPURE_NAME = re.compile(
     r"|(?:clock_gettime|time|s?rand|getenv|fopen|f?printf?|load_file|save_file)\()")
 
 
-def find_matches(directory, pattern):
-    """Returns (file name, match) for each match in the directory's code, comments excluded."""
-    return [(path.name, match) for path in sorted((ROOT / "src" / directory).iterdir())
+def find_library(relative_path):
+    return max((name for name in LIBRARIES if relative_path.startswith(name + "/")), key=len)
+
+
+def find_matches(library, pattern):
+    """Returns (file name, match) for each match in the library's code, comments excluded."""
+    return [(path.name, match) for path in sorted((SOURCE_DIRECTORY / library).rglob("*"))
             if path.suffix in (".h", ".cc", ".proto")
+            and find_library(str(path.relative_to(SOURCE_DIRECTORY))) == library
             for match in re.findall(pattern, re.sub(r"// .*", "", path.read_text()))]
 
 
-def test_table_lists_every_directory():
-    assert set(DIRECTORIES) == {path.name for path in (ROOT / "src").iterdir() if path.is_dir()}
+def test_every_library_is_listed():
+    assert set(LIBRARIES) == {str(path.parent.relative_to(SOURCE_DIRECTORY))
+                              for path in SOURCE_DIRECTORY.rglob("CMakeLists.txt")}
 
 
-@pytest.mark.parametrize("directory", DIRECTORIES)
-def test_directory_includes_only_earlier_libraries(directory):
-    allowed = {directory} | {name for name in DIRECTORIES[:DIRECTORIES.index(directory)]
-                             if LAYERS_BY_DIRECTORY[name] != "Programs"}
-    includes = find_matches(directory, r'(?:#include|import) "(?!google/)(.+)"')
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_library_includes_only_earlier_libraries(library):
+    allowed = {library} | set(LIBRARIES[:LIBRARIES.index(library)]) - set(PROGRAMS)
+    includes = find_matches(library, r'(?:#include|import) "(?!google/)(.+)"')
     assert [(file_name, header) for file_name, header in includes
-            if header.split("/")[0] not in allowed] == []
+            if find_library(header) not in allowed] == []
 
 
-@pytest.mark.parametrize("directory", PURE_DIRECTORIES)
-def test_pure_directory_performs_no_io(directory):
-    includes = find_matches(directory, r"#include <(.+)>")
+@pytest.mark.parametrize("library", PURE_LIBRARIES)
+def test_pure_library_performs_no_io(library):
+    includes = find_matches(library, r"#include <(.+)>")
     assert [(file_name, header) for file_name, header in includes
             if header not in PURE_HEADERS and not header.startswith(PURE_HEADER_PREFIXES)] == []
     # A failed QFENCE_CHECK prints its message before it aborts.
-    expected = [("check.cc", "print(")] if directory == "base" else []
-    assert find_matches(directory, IMPURE_NAME) == expected
+    expected = [("check.cc", "print(")] if library == "base" else []
+    assert find_matches(library, IMPURE_NAME) == expected

@@ -2,11 +2,11 @@
 
 #include <stdexcept>
 
-#include "hypervisor/lease_extension_sender.h"
-#include "node/vm_agent.h"
-#include "system/clock.h"
-#include "system/task_queue.h"
-#include "watchdog_protocol/packet_socket.h"
+#include "daemon/host/lease_extension_sender.h"
+#include "core/agent/vm_agent.h"
+#include "base/os/clock.h"
+#include "base/os/task_queue.h"
+#include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {
 namespace {

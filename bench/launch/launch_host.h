@@ -5,8 +5,8 @@
 #include <memory>
 #include <span>
 
-#include "hypervisor/helper_process.h"
-#include "hypervisor/host_runtime.h"
+#include "daemon/host/helper_process.h"
+#include "daemon/host/host_runtime.h"
 
 namespace qfence {
 

@@ -8,9 +8,9 @@
 #include <thread>
 
 #include "launch_host.h"
-#include "system/clock.h"
-#include "system/files.h"
-#include "system/sockets.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+#include "base/os/sockets.h"
 
 namespace qfence {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "lease/host_table.h"
+#include "core/lease/host_table.h"
 #include "unit/lease/lease_cluster.h"
 
 namespace qfence {

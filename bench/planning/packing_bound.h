@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "cluster/cluster_state.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "cluster_model/fleet.h"
 #include "experiments.h"
-#include "placement/what_if.h"
+#include "core/placement/what_if.h"
 
 namespace qfence {
 namespace {

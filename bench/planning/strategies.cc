@@ -4,8 +4,8 @@
 
 #include "cluster_model/fleet.h"
 #include "experiments.h"
-#include "placement/demand.h"
-#include "placement/greedy.h"
+#include "core/placement/demand.h"
+#include "core/placement/greedy.h"
 
 namespace qfence {
 namespace {

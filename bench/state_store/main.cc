@@ -8,10 +8,10 @@
 #include <thread>
 
 #include "base/check.h"
-#include "storage/state_store.h"
-#include "system/clock.h"
-#include "system/files.h"
-#include "system/sockets.h"
+#include "daemon/raft_store/state_store.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+#include "base/os/sockets.h"
 
 namespace qfence {
 namespace {

@@ -3,8 +3,8 @@
 
 #include "network/control_protocol.h"
 #include "network/worker.h"
-#include "system/files.h"
-#include "system/sockets.h"
+#include "base/os/files.h"
+#include "base/os/sockets.h"
 
 namespace qfence::labnet {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <cerrno>
 
-#include "system/sockets.h"
+#include "base/os/sockets.h"
 
 namespace qfence::labnet {
 namespace {

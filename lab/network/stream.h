@@ -6,7 +6,7 @@
 #include <cstdint>
 
 #include "network/segment_queue.h"
-#include "system/file_descriptor.h"
+#include "base/os/file_descriptor.h"
 
 namespace qfence::labnet {
 

@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "system/socket_address.h"
+#include "base/os/socket_address.h"
 
 namespace qfence::labnet {
 

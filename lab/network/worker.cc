@@ -1,9 +1,9 @@
 #include "network/worker.h"
 
 #include "base/check.h"
-#include "system/clock.h"
-#include "system/sockets.h"
-#include "system/threads.h"
+#include "base/os/clock.h"
+#include "base/os/sockets.h"
+#include "base/os/threads.h"
 
 namespace qfence::labnet {
 

@@ -9,8 +9,8 @@
 #include "base/result.h"
 #include "network/datagram_forwarder.h"
 #include "network/stream.h"
-#include "system/event_poller.h"
-#include "system/task_queue.h"
+#include "base/os/event_poller.h"
+#include "base/os/task_queue.h"
 
 namespace qfence::labnet {
 

@@ -5,7 +5,7 @@
 #include <array>
 #include <cerrno>
 
-#include "system/clock.h"
+#include "base/os/clock.h"
 
 namespace qfence::blockd {
 

@@ -8,7 +8,7 @@
 #include "base/time.h"
 #include "blockd/nbd_session.h"
 #include "blockd/tls_filter.h"
-#include "system/event_poller.h"
+#include "base/os/event_poller.h"
 
 namespace qfence::blockd {
 

@@ -1,7 +1,7 @@
 #include "blockd/disk_handle.h"
 
 #include "blockd/ownership.h"
-#include "nbd/protocol.h"
+#include "formats/nbd/protocol.h"
 
 namespace qfence::blockd {
 

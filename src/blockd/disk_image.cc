@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
-#include "nbd/protocol.h"
-#include "system/files.h"
+#include "formats/nbd/protocol.h"
+#include "base/os/files.h"
 
 namespace qfence::blockd {
 

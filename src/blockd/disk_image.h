@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "system/file_descriptor.h"
+#include "base/os/file_descriptor.h"
 
 namespace qfence::blockd {
 

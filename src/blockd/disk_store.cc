@@ -5,7 +5,7 @@
 #include <sys/stat.h>
 
 #include "base/check.h"
-#include "system/files.h"
+#include "base/os/files.h"
 
 namespace qfence::blockd {
 

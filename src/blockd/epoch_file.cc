@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <zlib.h>
 
-#include "system/files.h"
+#include "base/os/files.h"
 
 namespace qfence::blockd {
 namespace {

@@ -15,8 +15,8 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "nbd/export_name.h"
-#include "system/file_descriptor.h"
+#include "formats/nbd/export_name.h"
+#include "base/os/file_descriptor.h"
 
 namespace qfence::blockd {
 

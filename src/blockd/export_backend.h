@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "nbd/export_name.h"
+#include "formats/nbd/export_name.h"
 
 namespace qfence::blockd {
 

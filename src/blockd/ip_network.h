@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "system/socket_address.h"
+#include "base/os/socket_address.h"
 
 namespace qfence::blockd {
 

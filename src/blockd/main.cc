@@ -3,8 +3,8 @@
 #include <csignal>
 
 #include "blockd/server.h"
-#include "system/signals.h"
-#include "system/sockets.h"
+#include "base/os/signals.h"
+#include "base/os/sockets.h"
 
 namespace qfence::blockd {
 namespace {

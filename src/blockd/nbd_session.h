@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "blockd/export_backend.h"
-#include "nbd/protocol.h"
+#include "formats/nbd/protocol.h"
 
 namespace qfence::blockd {
 

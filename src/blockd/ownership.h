@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "nbd/export_name.h"
+#include "formats/nbd/export_name.h"
 
 namespace qfence::blockd {
 

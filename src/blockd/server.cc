@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "system/clock.h"
-#include "system/files.h"
-#include "system/sockets.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+#include "base/os/sockets.h"
 
 namespace qfence::blockd {
 namespace {

@@ -1,6 +1,6 @@
 #include "blockd/worker_pool.h"
 
-#include "system/threads.h"
+#include "base/os/threads.h"
 
 namespace qfence::blockd {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "system/task_queue.h"
+#include "base/os/task_queue.h"
 
 namespace qfence::blockd {
 

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 
 #include "blockd/ownership.h"
-#include "nbd/protocol.h"
-#include "system/clock.h"
-#include "system/files.h"
+#include "formats/nbd/protocol.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
 
 namespace qfence::blockd {
 

@@ -4,8 +4,8 @@
 #include "cli/command_table.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
-#include "cluster/validation.h"
-#include "inventory/field_text.h"
+#include "core/state/validation.h"
+#include "cli/inventory/field_text.h"
 
 namespace qfence::cli {
 namespace {

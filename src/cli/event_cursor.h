@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "json/json.h"
+#include "formats/json/json.h"
 
 namespace qfence::cli {
 

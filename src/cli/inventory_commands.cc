@@ -4,12 +4,12 @@
 #include "cli/command_table.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
-#include "cluster/validation.h"
-#include "inventory/csv_inventory.h"
-#include "inventory/inventory_file.h"
-#include "inventory/proxmox_import.h"
-#include "inventory/toml_inventory.h"
-#include "json/proto_json.h"
+#include "core/state/validation.h"
+#include "cli/inventory/csv_inventory.h"
+#include "cli/inventory/inventory_file.h"
+#include "cli/inventory/proxmox_import.h"
+#include "cli/inventory/toml_inventory.h"
+#include "formats/json/proto_json.h"
 
 namespace qfence::cli {
 namespace {

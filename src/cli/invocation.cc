@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/integer_parser.h"
-#include "system/files.h"
-#include "system/socket_address.h"
+#include "base/os/files.h"
+#include "base/os/socket_address.h"
 
 namespace qfence::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "client/api_client.h"
+#include "cli/client/api_client.h"
 
 namespace qfence::cli {
 

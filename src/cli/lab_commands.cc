@@ -5,8 +5,8 @@
 
 #include "cli/command_table.h"
 #include "cli/invocation.h"
-#include "system/files.h"
-#include "system/process.h"
+#include "base/os/files.h"
+#include "base/os/process.h"
 
 namespace qfence::cli {
 namespace {

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "cli/text_format.h"
-#include "inventory/field_text.h"
-#include "json/proto_json.h"
-#include "system/clock.h"
+#include "cli/inventory/field_text.h"
+#include "formats/json/proto_json.h"
+#include "base/os/clock.h"
 
 namespace qfence::cli {
 namespace {

@@ -3,10 +3,10 @@
 #include "cli/command_table.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
-#include "cluster/cluster.pb.h"
-#include "cluster/validation.h"
-#include "inventory/field_text.h"
-#include "json/proto_json.h"
+#include "core/state/cluster.pb.h"
+#include "core/state/validation.h"
+#include "cli/inventory/field_text.h"
+#include "formats/json/proto_json.h"
 
 namespace qfence::cli {
 namespace {

@@ -5,14 +5,14 @@
 
 #include "cli/command_table.h"
 #include "cli/invocation.h"
-#include "cluster/founding.h"
+#include "core/state/founding.h"
 #include "config/daemon_config.h"
-#include "setup/doctor.h"
-#include "setup/founding.h"
-#include "setup/host_directory.h"
-#include "setup/join.h"
-#include "setup/key_rotation.h"
-#include "system/files.h"
+#include "cli/setup/doctor.h"
+#include "cli/setup/founding.h"
+#include "cli/setup/host_directory.h"
+#include "cli/setup/join.h"
+#include "cli/setup/key_rotation.h"
+#include "base/os/files.h"
 
 namespace qfence::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "json/json.h"
+#include "formats/json/json.h"
 
 namespace qfence::cli {
 

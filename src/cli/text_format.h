@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "json/json.h"
+#include "formats/json/json.h"
 
 namespace qfence::cli {
 

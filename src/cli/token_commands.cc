@@ -3,7 +3,7 @@
 #include "cli/command_table.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
-#include "cluster/records.pb.h"
+#include "core/state/records.pb.h"
 
 namespace qfence::cli {
 namespace {

@@ -3,10 +3,10 @@
 #include "cli/command_table.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
-#include "cluster/cluster.pb.h"
-#include "cluster/validation.h"
-#include "inventory/inventory_file.h"
-#include "json/proto_json.h"
+#include "core/state/cluster.pb.h"
+#include "core/state/validation.h"
+#include "cli/inventory/inventory_file.h"
+#include "formats/json/proto_json.h"
 
 namespace qfence::cli {
 namespace {

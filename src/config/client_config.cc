@@ -3,7 +3,7 @@
 #include <sstream>
 
 #include "config/toml_reader.h"
-#include "system/files.h"
+#include "base/os/files.h"
 
 namespace qfence {
 

@@ -3,7 +3,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/links.h"
-#include "cluster/validation.h"
+#include "core/state/validation.h"
 #include "config/daemon_config.h"
 #include "config/toml_reader.h"
 

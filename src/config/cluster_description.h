@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "cluster/records.pb.h"
+#include "core/state/records.pb.h"
 
 namespace qfence {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "hypervisor/host_runtime_options.h"
+#include "daemon/host/host_runtime_options.h"
 
 namespace qfence {
 

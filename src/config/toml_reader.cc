@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
-#include "system/files.h"
+#include "base/os/files.h"
 
 namespace qfence {
 namespace {

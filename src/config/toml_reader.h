@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "system/socket_address.h"
+#include "base/os/socket_address.h"
 
 namespace qfence {
 

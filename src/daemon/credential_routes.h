@@ -2,7 +2,7 @@
 
 // The API routes that need this host's private keys or member list. See docs/security.md.
 
-#include "api/api_server.h"
+#include "daemon/api/api_server.h"
 #include "daemon/key_manager.h"
 #include "daemon/node_backend.h"
 

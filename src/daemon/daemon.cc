@@ -3,7 +3,7 @@
 #include "config/configured_keyring.h"
 #include "daemon/credential_routes.h"
 #include "security/tokens.h"
-#include "system/clock.h"
+#include "base/os/clock.h"
 
 namespace qfence {
 namespace {

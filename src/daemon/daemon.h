@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "api/api_server.h"
-#include "api/background_worker.h"
+#include "daemon/api/api_server.h"
+#include "daemon/api/background_worker.h"
 #include "config/daemon_config.h"
 #include "daemon/event_log.h"
 #include "daemon/heap_trimmer.h"
@@ -12,9 +12,9 @@
 #include "daemon/node_backend.h"
 #include "daemon/status_log.h"
 #include "daemon/witness.h"
-#include "hypervisor/host_runtime.h"
-#include "storage/state_store.h"
-#include "transport/peer_transport.h"
+#include "daemon/host/host_runtime.h"
+#include "daemon/raft_store/state_store.h"
+#include "daemon/transport/peer_transport.h"
 
 namespace qfence {
 

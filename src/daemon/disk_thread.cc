@@ -1,7 +1,7 @@
 #include "daemon/disk_thread.h"
 
 #include "daemon/log.h"
-#include "system/threads.h"
+#include "base/os/threads.h"
 
 namespace qfence {
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/result.h"
-#include "system/task_queue.h"
+#include "base/os/task_queue.h"
 
 namespace qfence {
 

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
-#include "system/clock.h"
-#include "system/files.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
 
 namespace qfence {
 

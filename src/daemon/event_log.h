@@ -4,8 +4,8 @@
 #include <string>
 
 #include "daemon/log.h"
-#include "node/node.h"
-#include "system/file_descriptor.h"
+#include "core/node/node.h"
+#include "base/os/file_descriptor.h"
 
 namespace qfence {
 

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "cluster/cluster_state.h"
+#include "core/state/cluster_state.h"
 #include "daemon/disk_thread.h"
 #include "security/keyring.h"
 

@@ -3,8 +3,8 @@
 #include <sys/resource.h>
 
 #include "security/tokens.h"
-#include "system/clock.h"
-#include "system/threads.h"
+#include "base/os/clock.h"
+#include "base/os/threads.h"
 
 namespace qfence {
 namespace {

@@ -3,11 +3,11 @@
 #include <atomic>
 #include <thread>
 
-#include "hypervisor/lease_extension_sender.h"
-#include "lease/lease_engine.h"
-#include "system/task_queue.h"
-#include "transport/datagram_protocol.h"
-#include "transport/datagram_sockets.h"
+#include "daemon/host/lease_extension_sender.h"
+#include "core/lease/lease_engine.h"
+#include "base/os/task_queue.h"
+#include "daemon/transport/datagram_protocol.h"
+#include "daemon/transport/datagram_sockets.h"
 
 namespace qfence {
 

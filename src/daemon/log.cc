@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "json/json.h"
+#include "formats/json/json.h"
 
 namespace qfence {
 namespace {

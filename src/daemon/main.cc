@@ -5,8 +5,8 @@
 #include "config/configured_keyring.h"
 #include "daemon/command_line.h"
 #include "daemon/daemon.h"
-#include "system/signals.h"
-#include "system/sockets.h"
+#include "base/os/signals.h"
+#include "base/os/sockets.h"
 
 namespace qfence {
 namespace {

@@ -1,6 +1,6 @@
 #include "daemon/node_backend.h"
 
-#include "system/clock.h"
+#include "base/os/clock.h"
 
 namespace qfence {
 

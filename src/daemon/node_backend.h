@@ -3,8 +3,8 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "api/api_backend.h"
-#include "system/task_queue.h"
+#include "daemon/api/api_backend.h"
+#include "base/os/task_queue.h"
 
 namespace qfence {
 

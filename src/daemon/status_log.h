@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "api/api_backend.h"
+#include "daemon/api/api_backend.h"
 
 namespace qfence {
 

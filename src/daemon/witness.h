@@ -3,8 +3,8 @@
 // A witness has no VM to stop, so it runs no watchdog. These functions replace what the daemon
 // would get from one.
 
-#include "cluster/cluster_state.h"
-#include "hypervisor/mark_file.h"
+#include "core/state/cluster_state.h"
+#include "daemon/host/mark_file.h"
 
 namespace qfence {
 

@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "security/openssl.h"
 #include "security/tokens.h"
-#include "system/socket_address.h"
+#include "base/os/socket_address.h"
 
 namespace qfence {
 namespace {

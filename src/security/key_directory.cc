@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "system/files.h"
+#include "base/os/files.h"
 
 namespace qfence {
 namespace {

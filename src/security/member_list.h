@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/cluster_state.h"
+#include "core/state/cluster_state.h"
 #include "security/security.pb.h"
 
 namespace qfence {

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-qfence_add_library(watchdog qfence_fencing qfence_watchdog_protocol nlohmann_json::nlohmann_json
+qfence_add_library(watchdog qfence_watchdog_core qfence_watchdog_protocol nlohmann_json::nlohmann_json
                    Threads::Threads)
 qfence_add_program(qfence-watchdog qfence_watchdog CLI11::CLI11)
 # A child shares the watchdog's memory until its execve, so it must not run the lazy symbol binder.

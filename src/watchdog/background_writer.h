@@ -8,7 +8,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "system/threads.h"
+#include "base/os/threads.h"
 
 namespace qfence {
 

@@ -10,7 +10,7 @@
 #include <array>
 #include <csignal>
 
-#include "system/files.h"
+#include "base/os/files.h"
 
 // glibc's alias of clone(). ThreadSanitizer intercepts the usual name, and assumes a fork.
 extern "C" int clone_process(int (*function)(void*), void* stack, int flags, void* argument,

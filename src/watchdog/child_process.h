@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "system/process.h"
+#include "base/os/process.h"
 
 namespace qfence {
 

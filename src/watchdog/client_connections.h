@@ -4,8 +4,8 @@
 #include <set>
 #include <vector>
 
-#include "system/event_poller.h"
-#include "watchdog_protocol/message_channel.h"
+#include "base/os/event_poller.h"
+#include "watchdog/protocol/message_channel.h"
 
 namespace qfence {
 

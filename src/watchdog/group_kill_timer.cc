@@ -7,10 +7,10 @@
 
 #include <algorithm>
 
-#include "system/clock.h"
-#include "system/files.h"
-#include "system/signals.h"
-#include "system/sockets.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+#include "base/os/signals.h"
+#include "base/os/sockets.h"
 
 namespace qfence {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "system/file_descriptor.h"
+#include "base/os/file_descriptor.h"
 
 namespace qfence {
 

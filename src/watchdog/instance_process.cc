@@ -6,10 +6,10 @@
 #include <csignal>
 
 #include "base/text.h"
-#include "system/clock.h"
-#include "system/files.h"
-#include "system/signals.h"
-#include "watchdog_protocol/packet_socket.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+#include "base/os/signals.h"
+#include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {
 

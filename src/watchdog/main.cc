@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "nbd/export_name.h"
+#include "formats/nbd/export_name.h"
 #include "watchdog/watchdog.h"
 
 namespace qfence {

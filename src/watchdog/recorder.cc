@@ -8,8 +8,8 @@
 #include <tuple>
 
 #include "base/text.h"
-#include "system/clock.h"
-#include "system/files.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
 #include "watchdog/scheduling.h"
 
 namespace qfence {

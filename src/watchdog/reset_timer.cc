@@ -9,9 +9,9 @@
 #include <tuple>
 
 #include "base/check.h"
-#include "system/clock.h"
-#include "system/file_descriptor.h"
-#include "system/files.h"
+#include "base/os/clock.h"
+#include "base/os/file_descriptor.h"
+#include "base/os/files.h"
 #include "watchdog/group_kill_timer.h"
 
 namespace qfence {

@@ -6,8 +6,8 @@
 #include <csignal>
 #include <vector>
 
-#include "system/files.h"
-#include "watchdog_protocol/messages.h"
+#include "base/os/files.h"
+#include "watchdog/protocol/messages.h"
 
 namespace qfence {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "base/result.h"
-#include "system/process.h"
+#include "base/os/process.h"
 
 namespace qfence {
 

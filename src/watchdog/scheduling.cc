@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
-#include "system/files.h"
+#include "base/os/files.h"
 
 namespace qfence {
 

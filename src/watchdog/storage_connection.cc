@@ -5,7 +5,7 @@
 
 #include <tuple>
 
-#include "lease/timers.h"
+#include "core/lease/timers.h"
 
 namespace qfence {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "system/event_poller.h"
+#include "base/os/event_poller.h"
 
 namespace qfence {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "system/clock.h"
+#include "base/os/clock.h"
 
 namespace qfence {
 

@@ -5,18 +5,18 @@
 #include <random>
 
 #include "base/text.h"
-#include "fencing/watchdog_core.h"
-#include "system/clock.h"
-#include "system/files.h"
-#include "system/signals.h"
-#include "system/sockets.h"
+#include "core/watchdog/watchdog_core.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+#include "base/os/signals.h"
+#include "base/os/sockets.h"
 #include "watchdog/client_connections.h"
 #include "watchdog/instance_process.h"
 #include "watchdog/recorder.h"
 #include "watchdog/reset_timer.h"
 #include "watchdog/scheduling.h"
 #include "watchdog/suspend_detector.h"
-#include "watchdog_protocol/packet_socket.h"
+#include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {
 namespace {

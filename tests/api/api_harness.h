@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "api/api_service.h"
+#include "daemon/api/api_service.h"
 #include "api/model_backend.h"
 
 namespace qfence {

@@ -4,7 +4,7 @@
 #include <iostream>
 #include <limits>
 
-#include "api/api_server.h"
+#include "daemon/api/api_server.h"
 #include "api/model_backend.h"
 #include "base/check.h"
 #include "security/certificates.h"

@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "api/api_backend.h"
+#include "daemon/api/api_backend.h"
 #include "cluster_model/cluster_model.h"
 
 namespace qfence {

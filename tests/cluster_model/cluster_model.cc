@@ -3,8 +3,8 @@
 #include <stdexcept>
 
 #include "base/check.h"
-#include "cluster/commands.h"
-#include "cluster/founding.h"
+#include "core/state/commands.h"
+#include "core/state/founding.h"
 
 namespace qfence {
 namespace {

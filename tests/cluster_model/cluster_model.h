@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cluster_model/command_builders.h"
-#include "placement/planner.h"
+#include "core/placement/planner.h"
 
 namespace qfence {
 

@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
-#include "cluster/cluster.pb.h"
-#include "cluster/resources.h"
+#include "core/state/cluster.pb.h"
+#include "core/state/resources.h"
 
 namespace qfence {
 

@@ -12,7 +12,7 @@ foreach(source ${fuzzer_sources})
     target_compile_options(${name} PRIVATE -O0)
   endif()
   target_link_libraries(${name} PRIVATE qfence_blockd qfence_cli qfence_cluster_model
-                        qfence_daemon qfence_libvirt_driver
+                        qfence_daemon qfence_libvirt
                         qfence_model_backend qfence_simvm)
   add_dependencies(fuzzers ${name})
 endforeach()

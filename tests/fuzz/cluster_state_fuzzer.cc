@@ -1,9 +1,9 @@
 // Decodes the input as a snapshot, as a backup, and as a sequence of commands.
 
 #include "base/check.h"
-#include "cluster/founding.h"
+#include "core/state/founding.h"
 #include "cluster_model/cluster_model.h"
-#include "placement/queue.h"
+#include "core/placement/queue.h"
 
 namespace qfence {
 namespace {

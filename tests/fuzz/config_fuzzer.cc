@@ -3,8 +3,8 @@
 #include "base/check.h"
 #include "config/cluster_description.h"
 #include "config/daemon_config.h"
-#include "system/file_descriptor.h"
-#include "system/files.h"
+#include "base/os/file_descriptor.h"
+#include "base/os/files.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace qfence;

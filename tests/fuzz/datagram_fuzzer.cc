@@ -1,6 +1,6 @@
 #include "base/check.h"
-#include "transport/datagram_protocol.h"
-#include "transport/peer_transport.h"
+#include "daemon/transport/datagram_protocol.h"
+#include "daemon/transport/peer_transport.h"
 #include "unit/security/test_keys.h"
 
 // The input is a packet from the network, and also the payload of an authenticated peer datagram.

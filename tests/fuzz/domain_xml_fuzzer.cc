@@ -1,6 +1,6 @@
 #include <tuple>
 
-#include "libvirt_driver/domain_xml.h"
+#include "libvirt/domain_xml.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string xml(reinterpret_cast<const char*>(data), size);

@@ -1,7 +1,7 @@
 #include "base/check.h"
-#include "inventory/csv_inventory.h"
-#include "inventory/proxmox_rules.h"
-#include "inventory/toml_inventory.h"
+#include "cli/inventory/csv_inventory.h"
+#include "cli/inventory/proxmox_rules.h"
+#include "cli/inventory/toml_inventory.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace qfence;

@@ -1,4 +1,4 @@
-#include "lease/lease_engine.h"
+#include "core/lease/lease_engine.h"
 
 // Feeds a sequence of datagrams to a leader with one revoked peer.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -1,8 +1,8 @@
 #include <cstdint>
 #include <string_view>
 
-#include "cluster/founding.h"
-#include "node/node.h"
+#include "core/state/founding.h"
+#include "core/node/node.h"
 
 namespace qfence {
 namespace {

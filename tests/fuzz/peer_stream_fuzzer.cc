@@ -1,8 +1,8 @@
 #include <sys/socket.h>
 
 #include "base/check.h"
-#include "transport/peer_stream.h"
-#include "transport/tls_context.h"
+#include "daemon/transport/peer_stream.h"
+#include "daemon/transport/tls_context.h"
 #include "unit/security/test_keys.h"
 
 // The input is the plaintext that a peer with a valid certificate sends.

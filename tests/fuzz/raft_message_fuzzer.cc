@@ -1,7 +1,7 @@
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/util/delimited_message_util.h>
 
-#include "raft/raft_node.h"
+#include "core/raft/raft_node.h"
 
 namespace qfence {
 namespace {

@@ -1,5 +1,5 @@
 #include "base/check.h"
-#include "watchdog_protocol/messages.h"
+#include "watchdog/protocol/messages.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view packet(reinterpret_cast<const char*>(data), size);

@@ -1,15 +1,13 @@
 find_package(CLI11 REQUIRED)
 
 # The pure modules are compiled a second time, with probes and deliberate bugs.
-set(patterns base cluster fencing lease node placement raft)
-list(TRANSFORM patterns REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0/*.cc")
-file(GLOB core_sources CONFIGURE_DEPENDS ${patterns})
+file(GLOB_RECURSE core_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/core/*.cc)
 add_library(qfence_instrumented_core STATIC ${core_sources} instrumentation.cc)
 set_target_properties(qfence_instrumented_core PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_compile_definitions(qfence_instrumented_core PUBLIC QFENCE_SIMULATION)
 target_include_directories(qfence_instrumented_core PUBLIC ${PROJECT_SOURCE_DIR}/src ..)
-target_link_libraries(qfence_instrumented_core PUBLIC qfence_node_proto fmt::fmt tl::expected
-                                                      qfence_lease_proto qfence_libvirt_xml PkgConfig::Zstd)
+target_link_libraries(qfence_instrumented_core PUBLIC qfence_routing_proto fmt::fmt tl::expected
+                                                      qfence_lease_proto qfence_domain_xml PkgConfig::Zstd)
 
 qfence_add_library(simulation qfence_instrumented_core)
 add_executable(qfence-simulate main.cc)

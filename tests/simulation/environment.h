@@ -6,7 +6,7 @@
 #include <memory>
 #include <string>
 
-#include "node/node_types.h"
+#include "core/routing/node_types.h"
 #include "simulation/network.h"
 #include "simulation/request_checker.h"
 #include "simulation/write_checker.h"

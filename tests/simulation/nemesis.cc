@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "raft/quorum.h"
+#include "core/raft/quorum.h"
 
 namespace qfence {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulation/request_checker.h"
 
-#include "node/entry_codec.h"
+#include "core/log/entry_codec.h"
 #include "simulation/violation.h"
 
 namespace qfence {

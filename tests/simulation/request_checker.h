@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster_state.h"
-#include "node/node_types.h"
-#include "raft/raft_node.h"
+#include "core/state/cluster_state.h"
+#include "core/routing/node_types.h"
+#include "core/raft/raft_node.h"
 #include "simulation/network.h"
 
 namespace qfence {

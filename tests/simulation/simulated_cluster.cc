@@ -1,7 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
-#include "cluster/commands.h"
-#include "cluster/founding.h"
+#include "core/state/commands.h"
+#include "core/state/founding.h"
 #include "simulation/violation.h"
 
 namespace qfence {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "node/node.h"
+#include "core/node/node.h"
 #include "simulation/simulated_watchdog.h"
 
 namespace qfence {

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/api_harness.h"
-#include "json/json.h"
+#include "formats/json/json.h"
 
 namespace qfence {
 

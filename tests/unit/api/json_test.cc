@@ -1,4 +1,4 @@
-#include "json/json.h"
+#include "formats/json/json.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cluster/founding.h"
+#include "core/state/founding.h"
 #include "unit/api/api_assertions.h"
 
 namespace qfence {

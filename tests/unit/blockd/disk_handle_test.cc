@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "nbd/protocol.h"
+#include "formats/nbd/protocol.h"
 
 namespace qfence::blockd {
 namespace {

@@ -1,4 +1,4 @@
-#include "nbd/export_name.h"
+#include "formats/nbd/export_name.h"
 
 #include <gtest/gtest.h>
 

@@ -4,9 +4,9 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/cluster_state.h"
-#include "node/entry_codec.h"
-#include "storage/state_store.h"
+#include "core/state/cluster_state.h"
+#include "core/log/entry_codec.h"
+#include "daemon/raft_store/state_store.h"
 
 namespace qfence {
 namespace {

@@ -3,11 +3,11 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cluster/validation.h"
-#include "inventory/csv_inventory.h"
-#include "inventory/field_text.h"
-#include "inventory/inventory_file.h"
-#include "inventory/toml_inventory.h"
+#include "core/state/validation.h"
+#include "cli/inventory/csv_inventory.h"
+#include "cli/inventory/field_text.h"
+#include "cli/inventory/inventory_file.h"
+#include "cli/inventory/toml_inventory.h"
 
 namespace qfence {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "lease/context.h"
+#include "core/lease/context.h"
 
 namespace qfence {
 namespace {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "lease/collector_selector.h"
+#include "core/lease/aggregation/collector_selector.h"
 
 namespace qfence {
 

@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "lease/lease_engine.h"
+#include "core/lease/lease_engine.h"
 
 namespace qfence {
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "lease/sampling.h"
+#include "core/lease/sampling.h"
 #include "unit/lease/lease_cluster.h"
 
 namespace qfence {

@@ -1,9 +1,9 @@
-#include "node/entry_applier.h"
+#include "core/log/entry_applier.h"
 
 #include <gmock/gmock.h>
 
 #include "cluster_model/cluster_model.h"
-#include "node/entry_codec.h"
+#include "core/log/entry_codec.h"
 
 namespace qfence {
 namespace {

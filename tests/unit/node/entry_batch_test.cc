@@ -1,9 +1,9 @@
-#include "node/entry_batch.h"
+#include "core/log/entry_batch.h"
 
 #include <gtest/gtest.h>
 
 #include "cluster_model/fleet.h"
-#include "node/entry_codec.h"
+#include "core/log/entry_codec.h"
 
 namespace qfence {
 namespace {

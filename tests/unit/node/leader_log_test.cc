@@ -1,8 +1,8 @@
-#include "node/leader_log.h"
+#include "core/leader/leader_log.h"
 
 #include <gtest/gtest.h>
 
-#include "node/request_queue.h"
+#include "core/leader/request_queue.h"
 
 namespace qfence {
 namespace {

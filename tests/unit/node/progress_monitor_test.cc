@@ -1,4 +1,4 @@
-#include "node/progress_monitor.h"
+#include "core/leader/progress_monitor.h"
 
 #include "unit/node/running_cluster.h"
 

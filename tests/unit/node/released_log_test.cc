@@ -9,9 +9,9 @@
 #include <fstream>
 #include <span>
 
-#include "cluster/cluster_state.h"
-#include "cluster/snapshot.pb.h"
-#include "node/entry_codec.h"
+#include "core/state/cluster_state.h"
+#include "core/state/snapshot.pb.h"
+#include "core/log/entry_codec.h"
 
 namespace qfence {
 namespace {

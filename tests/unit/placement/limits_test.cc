@@ -1,5 +1,5 @@
-#include "cluster/validation.h"
-#include "unit/cluster/cluster_fixture.h"
+#include "core/state/validation.h"
+#include "unit/state/cluster_fixture.h"
 
 namespace qfence {
 namespace {

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "cluster_model/fleet.h"
-#include "placement/queue.h"
-#include "placement/what_if.h"
+#include "core/placement/queue.h"
+#include "core/placement/what_if.h"
 #include "unit/placement/random_operations.h"
 
 namespace qfence {

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "unit/cluster/cluster_fixture.h"
+#include "unit/state/cluster_fixture.h"
 
 namespace qfence {
 namespace {

@@ -1,9 +1,9 @@
-#include "cluster/rule_satisfiability.h"
+#include "core/state/rules/rule_satisfiability.h"
 
 #include <random>
 
-#include "placement/admission.h"
-#include "unit/cluster/cluster_fixture.h"
+#include "core/placement/admission.h"
+#include "unit/state/cluster_fixture.h"
 
 namespace qfence {
 namespace {

@@ -1,4 +1,4 @@
-#include "unit/cluster/cluster_fixture.h"
+#include "unit/state/cluster_fixture.h"
 
 namespace qfence {
 namespace {

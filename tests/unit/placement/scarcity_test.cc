@@ -1,4 +1,4 @@
-#include "placement/scarcity.h"
+#include "core/placement/scarcity.h"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 #include "cluster_model/fleet.h"
-#include "unit/cluster/cluster_fixture.h"
+#include "unit/state/cluster_fixture.h"
 
 namespace qfence {
 namespace {

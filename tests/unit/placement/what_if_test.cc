@@ -1,8 +1,8 @@
-#include "placement/what_if.h"
+#include "core/placement/what_if.h"
 
 #include "cluster_model/fleet.h"
-#include "placement/admission.h"
-#include "unit/cluster/cluster_fixture.h"
+#include "core/placement/admission.h"
+#include "unit/state/cluster_fixture.h"
 
 namespace qfence {
 namespace {

@@ -5,8 +5,8 @@
 #include <random>
 #include <set>
 
-#include "raft/raft_codec.h"
-#include "raft/raft_node.h"
+#include "core/raft/raft_codec.h"
+#include "core/raft/raft_node.h"
 
 namespace qfence {
 

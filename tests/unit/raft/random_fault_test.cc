@@ -1,7 +1,7 @@
 #include <array>
 #include <cstdlib>
 
-#include "raft/quorum.h"
+#include "core/raft/quorum.h"
 #include "unit/raft/raft_fixture.h"
 
 namespace qfence {

@@ -1,6 +1,6 @@
 // Each scenario is safe, and violates a safety property with the deliberate bugs that it names.
 
-#include "raft/raft_codec.h"
+#include "core/raft/raft_codec.h"
 #include "unit/raft/raft_fixture.h"
 #include "unit/raft/scoped_mutant.h"
 

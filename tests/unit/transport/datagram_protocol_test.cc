@@ -1,4 +1,4 @@
-#include "transport/datagram_protocol.h"
+#include "daemon/transport/datagram_protocol.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "transport/fragments.h"
+#include "daemon/transport/fragments.h"
 
 #include <gtest/gtest.h>
 

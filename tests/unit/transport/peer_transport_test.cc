@@ -1,4 +1,4 @@
-#include "transport/peer_transport.h"
+#include "daemon/transport/peer_transport.h"
 
 #include <gmock/gmock.h>
 
@@ -6,8 +6,8 @@
 #include <thread>
 
 #include "security/tokens.h"
-#include "system/clock.h"
-#include "system/sockets.h"
+#include "base/os/clock.h"
+#include "base/os/sockets.h"
 #include "unit/security/test_keys.h"
 
 namespace qfence {

@@ -1,4 +1,4 @@
-#include "transport/reconnect_policy.h"
+#include "daemon/transport/reconnect_policy.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-qfence_add_unit_test(watchdog qfence_hypervisor qfence_watchdog)
+qfence_add_unit_test(watchdog qfence_host qfence_watchdog)
 add_dependencies(watchdog_test qfence-watchdog qfence-simvm)
 target_compile_definitions(watchdog_test PRIVATE
                            QFENCE_SIMVM_PROGRAM="$<TARGET_FILE:qfence-simvm>"

@@ -7,9 +7,9 @@
 
 #include <thread>
 
-#include "system/clock.h"
-#include "system/file_descriptor.h"
-#include "system/files.h"
+#include "base/os/clock.h"
+#include "base/os/file_descriptor.h"
+#include "base/os/files.h"
 #include "watchdog/reset_timer.h"
 
 namespace qfence {

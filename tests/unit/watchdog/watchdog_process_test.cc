@@ -3,9 +3,9 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
-#include "system/sockets.h"
+#include "base/os/sockets.h"
 #include "unit/watchdog/watchdog_fixture.h"
-#include "watchdog_protocol/packet_socket.h"
+#include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {
 namespace {

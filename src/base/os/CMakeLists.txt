@@ -1,0 +1,1 @@
+qfence_add_library(os qfence_base Threads::Threads)

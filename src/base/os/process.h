@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/time.h"
+#include "base/os/file_descriptor.h"
+
+namespace qfence {
+
+// A process held by a pidfd, so that a reused process id is never signalled.
+class Process {
+ public:
+  Process() = default;
+  // is_open() is false if no such process exists.
+  explicit Process(pid_t pid);
+  Process(pid_t pid, FileDescriptor pidfd) : pid_(pid), pidfd_(std::move(pidfd)) {}
+
+  bool is_open() const { return pidfd_.is_open(); }
+  pid_t get_pid() const { return pid_; }
+  // Readable once every thread has exited, and so has closed its files and finished its I/O.
+  int get_descriptor() const { return pidfd_.get(); }
+
+  bool send_signal(int signal_number) const;
+  bool wait_for_exit(Duration timeout) const;
+  bool has_exited() const { return wait_for_exit(0s); }
+  bool are_all_threads_stopped() const;
+  // Makes the exit of the process drop the unsent data of its current sockets. Skips sockets to
+  // which the caller has no access.
+  void enable_reset_on_exit() const;
+  // The boot id and the start time. Together with the process id they are unique.
+  std::string read_identity() const;
+
+ private:
+  pid_t pid_ = 0;
+  FileDescriptor pidfd_;
+};
+
+// Returns the null-terminated array for execve(). It points into `arguments`.
+std::vector<char*> make_argv(std::vector<std::string>& arguments);
+
+}  // namespace qfence

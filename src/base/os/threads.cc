@@ -1,0 +1,47 @@
+#include "base/os/threads.h"
+
+#include <pthread.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+namespace qfence {
+namespace {
+
+tl::unexpected<Error> make_thread_error(const char* name, const std::system_error& error) {
+  return make_error(ErrorCode::kSystem,
+                    "cannot create the thread '{}': {}; check RLIMIT_NPROC, the cgroup's pids.max, "
+                    "kernel.pid_max, kernel.threads-max and the memory limits",
+                    name, error.code().message());
+}
+
+}  // namespace
+
+std::jthread start_thread(const char* name, ThreadBody body) try {
+  return std::jthread([name, body = std::move(body)](const std::stop_token& stop_token) {
+    ::pthread_setname_np(::pthread_self(), name);
+    body(stop_token);
+  });
+} catch (const std::system_error& error) {
+  constexpr int kExitStatus = 2;
+  fmt::print(stderr, "{}: {}\n", program_invocation_short_name,
+             make_thread_error(name, error).value().message);
+  std::_Exit(kExitStatus);  // Other threads may still use static objects.
+}
+
+std::jthread start_thread(const char* name, std::function<void()> body) {
+  return start_thread(name, [body = std::move(body)](const std::stop_token&) { body(); });
+}
+
+std::future<Status> run_async(const char* name, const std::function<Status()>& body) try {
+  return std::async(std::launch::async, [name, body] {
+    ::pthread_setname_np(::pthread_self(), name);
+    return body();
+  });
+} catch (const std::system_error& error) {
+  std::promise<Status> result;
+  result.set_value(make_thread_error(name, error));
+  return result.get_future();
+}
+
+}  // namespace qfence

@@ -1,0 +1,125 @@
+#include "cli/inventory/csv_header.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "cli/inventory/field_text.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kMaxHeaderLine = 100;
+
+// Reduces "Memory (MiB)" and "memory_mib" to "memorymib".
+std::string normalize_title(std::string_view title) {
+  std::string result;
+  for (const unsigned char character : title) {
+    if (std::isalnum(character) != 0) {
+      result += static_cast<char>(std::tolower(character));
+    }
+  }
+  return result;
+}
+
+const std::map<std::string, std::string>& get_keys_by_title() {
+  static const auto kKeysByTitle = [] {
+    std::map<std::string, std::string> keys;
+    keys.emplace(normalize_title(kXmlFileKey), kXmlFileKey);
+    const google::protobuf::Descriptor& descriptor = *cluster_pb::VmSpec::descriptor();
+    for (int index = 0; index < descriptor.field_count(); ++index) {
+      keys.emplace(normalize_title(descriptor.field(index)->name()),
+                   descriptor.field(index)->name());
+    }
+    return keys;
+  }();
+  return kKeysByTitle;
+}
+
+std::vector<std::string> find_keys(const CsvRow& row) {
+  std::vector<std::string> keys;
+  for (const std::string& cell : row.cells) {
+    const auto entry = get_keys_by_title().find(normalize_title(cell));
+    keys.push_back(entry != get_keys_by_title().end() ? entry->second : "");
+  }
+  return keys;
+}
+
+std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
+  std::vector<std::size_t> distances(right.size() + 1);
+  std::iota(distances.begin(), distances.end(), 0);
+  for (const char character : left) {
+    std::size_t diagonal = distances[0]++;
+    for (std::size_t index = 1; index < distances.size(); ++index) {
+      const std::size_t substitution = diagonal + (character == right[index - 1] ? 0 : 1);
+      diagonal = distances[index];
+      distances[index] = std::min({substitution, distances[index] + 1, distances[index - 1] + 1});
+    }
+  }
+  return distances.back();
+}
+
+// Ignoring a misspelled optional column would silently give every VM the default.
+Status check_spelling(const CsvHeader& header, std::string_view title) {
+  const std::string normalized_title = normalize_title(title.substr(0, 64));
+  for (const auto& [known_title, key] : get_keys_by_title()) {
+    if (compute_edit_distance(normalized_title, known_title) <=
+            std::min<std::size_t>(known_title.size() / 4, 2) &&
+        std::ranges::count(header.keys, key) == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown column '{}' resembles {}; rename it",
+                        title, key);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_required_column(std::string_view key) {
+  return key == "name" || key == "memory_mib" || key == "vcpus";
+}
+
+std::optional<CsvHeader> find_csv_header(std::string_view text) {
+  std::optional<CsvHeader> best_header;
+  std::size_t best_key_count = 0;
+  for (const char delimiter : {',', ';', '\t', '|'}) {
+    read_csv_rows(text, delimiter, [&](const CsvRow& row) {
+      std::vector<std::string> keys = find_keys(row);
+      if (const std::size_t key_count = keys.size() - std::ranges::count(keys, "");
+          key_count > best_key_count) {
+        best_key_count = key_count;
+        best_header = {delimiter, row, std::move(keys)};
+      }
+      return row.line < kMaxHeaderLine;
+    });
+  }
+  return best_header;
+}
+
+bool check_csv_header(const CsvHeader& header, InventoryBuilder& builder) {
+  const std::size_t line = header.row.line;
+  if (header.keys.size() > kMaxCsvColumnCount) {
+    return builder.check_status(
+        line, make_error(ErrorCode::kTooLarge, "the header exceeds the limit of {} columns",
+                         kMaxCsvColumnCount));
+  }
+  bool is_valid = true;
+  for (const auto& [title, key] : get_keys_by_title()) {
+    const auto count = std::ranges::count(header.keys, key);
+    if (count > 1 || (is_required_column(key) && count == 0)) {
+      is_valid =
+          builder.check_status(line, make_error(ErrorCode::kInvalidArgument, "the column {} is {}",
+                                                key, count == 0 ? "missing" : "repeated"));
+    }
+  }
+  for (std::size_t index = 0; index < header.keys.size(); ++index) {
+    const std::string_view title = trim_text(header.row.cells[index]);
+    if (header.keys[index].empty() && !title.empty()) {
+      is_valid &= builder.check_status(line, check_spelling(header, title));
+      builder.add_warning(line, fmt::format("the unknown column '{}' is ignored", title));
+    }
+  }
+  return is_valid;
+}
+
+}  // namespace qfence

@@ -1,0 +1,28 @@
+#pragma once
+
+// An operator's list of VMs and rules. docs/inventory.md defines the file formats.
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "core/state/records.pb.h"
+
+namespace qfence {
+
+inline constexpr std::size_t kMaxInventoryBytes = std::size_t{48} << 20;
+
+struct Inventory {
+  std::vector<cluster_pb::VmSpec> vms;
+  std::vector<cluster_pb::Rule> rules;
+  std::vector<std::string> warnings;  // What the source contains and the inventory omits.
+  // The source line of each element of `vms` and `rules`, if they were parsed from one file.
+  std::vector<std::size_t> vm_lines;
+  std::vector<std::size_t> rule_lines;
+};
+
+// Returns the content of a file that an inventory refers to.
+using FileLoader = std::function<Result<std::string>(const std::string& path)>;
+
+}  // namespace qfence

@@ -1,0 +1,88 @@
+#include "cli/inventory/inventory_builder.h"
+
+#include "base/text.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kMaxListedErrorCount = kMaxVmCount;
+
+Status register_name(std::string_view kind, const std::string& name, std::size_t line,
+                     std::size_t max_count, std::unordered_map<std::string, std::size_t>& lines) {
+  const auto [entry, is_new] = lines.emplace(name, line);
+  if (!is_new) {
+    return make_error(ErrorCode::kInvalidArgument, "{} {} is already defined on line {}", kind,
+                      name, entry->second);
+  }
+  if (lines.size() == max_count + 1) {
+    return make_error(ErrorCode::kTooLarge, "{0} {1} exceeds the limit of {2} {0}s", kind, name,
+                      max_count);
+  }
+  return {};
+}
+
+}  // namespace
+
+void InventoryBuilder::add_vm(std::size_t line, cluster_pb::VmSpec vm) {
+  if (check_status(line, validate_vm_spec(vm)) &&
+      check_status(line, register_name("VM", vm.name(), line, kMaxVmCount, vm_lines_))) {
+    inventory_.vms.push_back(std::move(vm));
+    inventory_.vm_lines.push_back(line);
+  }
+}
+
+void InventoryBuilder::add_rule(std::size_t line, cluster_pb::Rule rule) {
+  if (check_status(line, validate_rule(rule)) &&
+      check_status(line, register_name("rule", rule.name(), line, kMaxRuleCount, rule_lines_))) {
+    inventory_.rules.push_back(std::move(rule));
+    inventory_.rule_lines.push_back(line);
+  }
+}
+
+void InventoryBuilder::add_warning(std::size_t line, std::string_view message) {
+  inventory_.warnings.push_back(
+      fmt::format("{}:{}: {}", source_name_, line, sanitize_text(message)));
+}
+
+bool InventoryBuilder::check_status(std::size_t line, const Status& status) {
+  if (!status && ++error_count_ <= kMaxListedErrorCount) {
+    errors_by_line_.emplace(line, sanitize_text(status.error().message));
+  }
+  return status.has_value();
+}
+
+Status InventoryBuilder::load_libvirt_xml(const std::string& path, cluster_pb::VmSpec& vm) {
+  if (path.empty()) {
+    return {};
+  }
+  if (!vm.libvirt_xml().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "specify either libvirt_xml or {}", kXmlFileKey);
+  }
+  if (loaded_byte_count_ > kMaxInventoryBytes) {
+    return make_error(ErrorCode::kTooLarge, "the XML files exceed {} bytes in total",
+                      kMaxInventoryBytes);
+  }
+  Result<std::string> xml = load_file_(path);
+  QFENCE_RETURN_IF_ERROR(xml);
+  loaded_byte_count_ += xml->size();
+  vm.set_libvirt_xml(std::move(*xml));
+  return {};
+}
+
+Result<Inventory> InventoryBuilder::finish_inventory() {
+  if (inventory_.vms.empty() && inventory_.rules.empty()) {
+    add_warning(1, "the file defines no VM and no rule");
+  }
+  if (error_count_ == 0) {
+    return std::move(inventory_);
+  }
+  std::string message =
+      fmt::format("{} has {} error{}", source_name_, error_count_, error_count_ == 1 ? "" : "s");
+  for (const auto& [line, error] : errors_by_line_) {
+    message += fmt::format("\n{}:{}: {}", source_name_, line, error);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "{}", message);
+}
+
+}  // namespace qfence

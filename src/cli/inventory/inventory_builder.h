@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+
+#include "cli/inventory/inventory.h"
+
+namespace qfence {
+
+// Accepted wherever libvirt_xml is; its value is the path of a file with the XML.
+inline constexpr std::string_view kXmlFileKey = "libvirt_xml_file";
+
+// Validates the definitions of one file, and collects all of its errors.
+class InventoryBuilder {
+ public:
+  InventoryBuilder(std::string source_name, FileLoader load_file)
+      : source_name_(std::move(source_name)), load_file_(std::move(load_file)) {}
+
+  void add_vm(std::size_t line, cluster_pb::VmSpec vm);
+  void add_rule(std::size_t line, cluster_pb::Rule rule);
+  void add_warning(std::size_t line, std::string_view message);
+  // Records the error of a failed `status`, and then returns false.
+  bool check_status(std::size_t line, const Status& status);
+  // Does nothing if `path` is empty.
+  Status load_libvirt_xml(const std::string& path, cluster_pb::VmSpec& vm);
+
+  // The error has one line, "FILE:LINE: message", for each recorded error.
+  Result<Inventory> finish_inventory();
+
+ private:
+  using LinesByName = std::unordered_map<std::string, std::size_t>;
+
+  std::string source_name_;
+  FileLoader load_file_;
+  Inventory inventory_;
+  LinesByName vm_lines_;
+  LinesByName rule_lines_;
+  std::size_t loaded_byte_count_ = 0;
+  std::multimap<std::size_t, std::string> errors_by_line_;
+  std::size_t error_count_ = 0;
+};
+
+}  // namespace qfence

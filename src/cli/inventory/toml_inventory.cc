@@ -1,0 +1,137 @@
+#include "cli/inventory/toml_inventory.h"
+
+#include <boost/algorithm/string/replace.hpp>
+#include <nlohmann/json.hpp>
+
+#include "core/state/validation.h"
+#include "config/toml_reader.h"
+#include "cli/inventory/field_text.h"
+#include "cli/inventory/inventory_builder.h"
+#include "formats/json/proto_json.h"
+
+namespace qfence {
+namespace {
+
+std::size_t get_line(const toml::node& node) { return node.source().begin.line; }
+
+std::size_t count_vm_headers(std::string_view text) {
+  std::size_t count = 0;
+  while (!text.empty()) {
+    count += take_line(text).starts_with("[[vms]]") ? 1 : 0;
+  }
+  return count;
+}
+
+// No field accepts a table, a date or a nested array; each becomes an object, which is reported.
+Json convert_scalar(const toml::node& node) {
+  if (const auto* integer = node.as_integer()) {
+    return integer->get() < 0 ? Json(integer->get())
+                              : Json(static_cast<std::uint64_t>(integer->get()));
+  }
+  if (const auto* string = node.as_string()) {
+    return string->get();
+  }
+  if (const auto* boolean = node.as_boolean()) {
+    return boolean->get();
+  }
+  return node.is_floating_point() ? Json(node.as_floating_point()->get()) : Json::object();
+}
+
+Json convert_value(const toml::node& node) {
+  if (!node.is_array()) {
+    return convert_scalar(node);
+  }
+  Json array = Json::array();
+  for (const toml::node& element : *node.as_array()) {
+    array.push_back(convert_scalar(element));
+  }
+  return array;
+}
+
+// Converts key by key, so that each error has its own line.
+bool read_fields(const toml::table& table, google::protobuf::Message& message,
+                 InventoryBuilder& builder) {
+  bool is_valid = true;
+  Json object;
+  for (const auto& [key, node] : table) {
+    object.clear();
+    object[std::string(key.str())] = convert_value(node);
+    is_valid &= builder.check_status(get_line(node), convert_from_json(object, message));
+  }
+  return is_valid;
+}
+
+void read_vm(toml::table& table, InventoryBuilder& builder) {
+  const std::optional<std::string> xml_path = table[kXmlFileKey].value<std::string>();
+  if (xml_path) {
+    table.erase(kXmlFileKey);
+  }
+  cluster_pb::VmSpec vm;
+  if (read_fields(table, vm, builder) &&
+      builder.check_status(get_line(table), builder.load_libvirt_xml(xml_path.value_or(""), vm))) {
+    builder.add_vm(get_line(table), std::move(vm));
+  }
+}
+
+void read_rule(toml::table& table, InventoryBuilder& builder) {
+  if (cluster_pb::Rule rule; read_fields(table, rule, builder)) {
+    builder.add_rule(get_line(table), std::move(rule));
+  }
+}
+
+// Written key by key because toml++ would sort `name` into the middle. A JSON scalar or array is
+// also a TOML value, except that TOML requires DEL to be escaped.
+void append_table(std::string_view name, const google::protobuf::Message& message,
+                  std::string& text) {
+  text += fmt::format("{}[[{}]]\n", text.empty() ? "" : "\n", name);
+  const Json object = convert_to_json(message);
+  for (const auto& [key, value] : object.get_ref<const Json::object_t&>()) {
+    text +=
+        fmt::format("{} = {}\n", key, boost::replace_all_copy(dump_json(value), "\x7f", "\\u007f"));
+  }
+}
+
+}  // namespace
+
+Result<Inventory> parse_toml_inventory(std::string_view text, const std::string& source_name,
+                                       const FileLoader& load_file) {
+  // Refuses an oversized file before toml++ spends seconds on it.
+  if (count_vm_headers(text) > kMaxVmCount) {
+    return make_error(ErrorCode::kTooLarge, "{} exceeds the limit of {} VMs", source_name,
+                      kMaxVmCount);
+  }
+  Result<toml::table> document = parse_toml(text, source_name);
+  QFENCE_RETURN_IF_ERROR(document);
+  InventoryBuilder builder(source_name, load_file);
+  for (auto& [key, node] : *document) {
+    toml::array* const tables = node.as_array();
+    if ((key != "vms" && key != "rules") || tables == nullptr ||
+        !(tables->empty() || tables->is_array_of_tables())) {
+      builder.check_status(
+          get_line(node),
+          make_error(ErrorCode::kInvalidArgument,
+                     "unexpected '{}'; an inventory consists of [[vms]] and [[rules]] tables",
+                     key.str()));
+      continue;
+    }
+    const auto read_table = key == "vms" ? read_vm : read_rule;
+    for (toml::node& table : *tables) {
+      read_table(*table.as_table(), builder);
+      table.as_table()->clear();  // Frees it while it is in the processor's cache.
+    }
+  }
+  return builder.finish_inventory();
+}
+
+std::string format_toml_inventory(const Inventory& inventory) {
+  std::string text;
+  for (const cluster_pb::VmSpec& vm : inventory.vms) {
+    append_table("vms", vm, text);
+  }
+  for (const cluster_pb::Rule& rule : inventory.rules) {
+    append_table("rules", rule, text);
+  }
+  return text;
+}
+
+}  // namespace qfence

@@ -1,0 +1,103 @@
+#include "cli/setup/doctor.h"
+
+#include <nlohmann/json.hpp>
+
+#include "config/configured_keyring.h"
+#include "core/lease/timers.h"
+#include "cli/setup/cluster_checks.h"
+#include "cli/setup/credential_client.h"
+
+namespace qfence {
+namespace {
+
+// What the checks of a host need to know about its cluster.
+struct ClusterFacts {
+  Duration lease = kDefaultLease;
+  std::vector<std::string> vm_names;
+  std::vector<HostCheck> checks;
+};
+
+Result<ClusterFacts> inspect_cluster(ApiClient* client) {
+  const Result<Json> status = client->fetch_freshest_status();
+  QFENCE_RETURN_IF_ERROR(status);
+  const Result<Json> hosts = client->fetch_json({.target = "/v1/hosts?stale=true"});
+  QFENCE_RETURN_IF_ERROR(hosts);
+  const Result<Json> vms = client->fetch_json({.target = "/v1/vms?stale=true"});
+  QFENCE_RETURN_IF_ERROR(vms);
+  ClusterFacts facts{.lease = from_milliseconds(status->at("lease_ms").get<std::int64_t>()),
+                     .checks = check_cluster(*status, hosts->at("hosts"))};
+  for (const Json& vm : vms->at("vms")) {
+    facts.vm_names.push_back(vm.at("name"));
+  }
+  if (status->at("quorum").at("has_quorum") == true) {
+    const Result<security_pb::KeyInventory> inventory = fetch_key_inventory(*client);
+    QFENCE_RETURN_IF_ERROR(inventory);
+    facts.checks.push_back(check_key_rotation(*inventory));
+  }
+  return facts;
+}
+
+HostCheck check_keys(const DaemonConfig& config) {
+  using std::filesystem::perms;
+  const Result<KeyringPointer> keyring = load_configured_keyring(config);
+  if (!keyring) {
+    return {"keys", false, keyring.error().message,
+            "run as the user of qfenced; if the keys are lost, remove the host and add it again"};
+  }
+  const std::string directory = config.keys_directory;
+  if ((std::filesystem::status(directory).permissions() & (perms::group_all | perms::others_all)) !=
+      perms::none) {
+    return {"keys", false, "other users have access to " + directory,
+            "run `chmod -R go= " + directory + "`"};
+  }
+  return {"keys", true, "this host has the private key of " + (*keyring)->get_own_member().name()};
+}
+
+HostCheck check_state_directory(const std::filesystem::path& directory) {
+  constexpr std::uintmax_t kMinimumFreeMib = 256;
+  std::error_code error;
+  const std::uintmax_t free_mib = std::filesystem::space(directory, error).available >> 20U;
+  if (error) {
+    return {"state", false, fmt::format("{}: {}", directory.string(), error.message()),
+            "correct state_directory, or start qfenced, which creates it and recovers from peers"};
+  }
+  const bool has_passed = free_mib >= kMinimumFreeMib;
+  return {"state", has_passed, fmt::format("{} has {} MiB free", directory.string(), free_mib),
+          has_passed ? "" : fmt::format("free at least {} MiB", kMinimumFreeMib)};
+}
+
+std::vector<HostCheck> check_local_host(const std::filesystem::path& config_path,
+                                        const ClusterFacts& facts) {
+  const Result<DaemonConfig> config = load_daemon_config(config_path);
+  if (!config) {
+    return {{"configuration", false, config.error().message, "correct " + config_path.string()}};
+  }
+  std::vector<HostCheck> checks{check_keys(*config),
+                                check_state_directory(config->state_directory)};
+  if (std::optional<HostRuntimeOptions> options = config->runtime) {
+    options->host_name = "doctor";
+    std::ranges::move(run_host_checks(*options, facts.lease,
+                                      derive_lease_timers(facts.lease).stop_budget, facts.vm_names),
+                      std::back_inserter(checks));
+  }
+  return checks;
+}
+
+}  // namespace
+
+std::vector<HostCheck> run_doctor_checks(
+    const Result<ApiClient*>& client,
+    const std::optional<std::filesystem::path>& daemon_config_path) {
+  Result<ClusterFacts> facts = client.and_then(inspect_cluster);
+  if (!facts) {
+    facts = ClusterFacts{.checks = {{"cluster", false, facts.error().message,
+                                     "start qfenced, and check the client configuration"}}};
+  }
+  if (daemon_config_path) {
+    std::ranges::move(check_local_host(*daemon_config_path, *facts),
+                      std::back_inserter(facts->checks));
+  }
+  return facts->checks;
+}
+
+}  // namespace qfence

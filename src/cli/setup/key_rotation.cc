@@ -1,0 +1,157 @@
+#include "cli/setup/key_rotation.h"
+
+#include "cli/setup/credential_client.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+
+namespace qfence {
+namespace {
+
+using HostEntry = security_pb::KeyInventory::Entry;
+using RotationStep = std::function<Status(ApiClient&, const HostEntry&)>;
+
+constexpr Duration kHostTimeout = 15s;
+constexpr Duration kReportInterval = 2s;
+
+Status install_new_key(const CertificateAuthority& authority, ApiClient& client,
+                       const HostEntry& host) {
+  const Result<security_pb::PreparedKey> key =
+      client.fetch_bytes({"POST", "/v1/keys/prepare"})
+          .and_then(decode_message_json<security_pb::PreparedKey>);
+  QFENCE_RETURN_IF_ERROR(key);
+  const Result<std::string> chain =
+      authority.issue_certificate({.key_id = {host.credentials().identity(), key->generation()},
+                                   .host_name = host.name(),
+                                   .api_address = host.api_address(),
+                                   .public_key_pem = key->public_key_pem()});
+  QFENCE_RETURN_IF_ERROR(chain);
+  security_pb::PemDocument certificate;
+  certificate.set_pem(*chain);
+  QFENCE_RETURN_IF_ERROR(post_message(client, "/v1/keys/install", certificate));
+  return {};
+}
+
+RotationStep make_request_step(const char* method, const char* target) {
+  return [method, target](ApiClient& client, const HostEntry&) -> Status {
+    QFENCE_RETURN_IF_ERROR(client.fetch_bytes({method, target}));
+    return {};
+  };
+}
+
+// Every host accepts a key before its owner uses it, and stops using it before it is revoked.
+std::vector<std::pair<const char*, RotationStep>> make_rotation_steps(
+    const CertificateAuthority& authority) {
+  const RotationStep catch_up = make_request_step("GET", "/v1/settings");
+  return {{"install the new keys", std::bind_front(install_new_key, authority)},
+          {"replicate the new keys", catch_up},
+          {"activate the new keys", make_request_step("POST", "/v1/keys/activate")},
+          {"verify each host's quorum", catch_up},
+          {"revoke the old keys", make_request_step("POST", "/v1/keys/retire")}};
+}
+
+RotationResult rotate_hosts(ClientConfig config, const CertificateAuthority& authority,
+                            std::vector<HostEntry> hosts, const RotationReporter& report_progress) {
+  const auto steps = make_rotation_steps(authority);
+  RotationResult result;
+  for (std::size_t step_index = 0; step_index < steps.size(); ++step_index) {
+    MonotonicTime next_report_time = read_monotonic_time();
+    std::size_t host_number = 0;
+    std::erase_if(hosts, [&](const HostEntry& host) {
+      const auto& [description, run_step] = steps[step_index];
+      ++host_number;
+      if (const MonotonicTime now = read_monotonic_time(); now >= next_report_time) {
+        next_report_time = now + kReportInterval;
+        report_progress(fmt::format("step {} of {}, {}: host {} of {}", step_index + 1,
+                                    steps.size(), description, host_number, hosts.size()));
+      }
+      config.endpoints = {host.api_address()};
+      ApiClient client(config, kHostTimeout);
+      const Status status = host.is_silent() ? make_error(ErrorCode::kNoQuorum, "it is silent")
+                                             : run_step(client, host);
+      if (!status) {
+        result.failures.push_back(fmt::format("{}: {}", host.name(), status.error().message));
+      }
+      return !status;
+    });
+  }
+  std::ranges::transform(hosts, std::back_inserter(result.rotated_hosts), &HostEntry::name);
+  return result;
+}
+
+Status set_trusted_authorities(ApiClient& client, const std::string& ca_pem) {
+  security_pb::PemDocument document;
+  document.set_pem(ca_pem);
+  QFENCE_RETURN_IF_ERROR(post_message(client, "/v1/keys/trust", document));
+  return {};
+}
+
+// The new CA's key is durable before any host trusts it.
+Result<CertificateAuthority> load_or_generate_successor(const CertificateAuthority& authority,
+                                                        const std::filesystem::path& key_file) {
+  if (std::error_code error; !std::filesystem::exists(key_file, error)) {
+    QFENCE_RETURN_IF_ERROR(
+        write_file_atomically(key_file, authority.generate_successor().encode_key_file()));
+  }
+  return load_authority(key_file);
+}
+
+}  // namespace
+
+Result<RotationResult> rotate_host_keys(const ClientConfig& config,
+                                        const std::vector<std::string>& host_names,
+                                        const RotationReporter& report_progress) {
+  const Result<CertificateAuthority> authority = load_authority(config.ca_key_file);
+  QFENCE_RETURN_IF_ERROR(authority);
+  ApiClient client(config);
+  const Result<security_pb::KeyInventory> inventory = fetch_key_inventory(client);
+  QFENCE_RETURN_IF_ERROR(inventory);
+  QFENCE_RETURN_IF_ERROR(check_authority(*authority, *inventory));
+  std::vector<HostEntry> hosts(inventory->hosts().begin(), inventory->hosts().end());
+  for (const std::string& name : host_names) {
+    if (std::ranges::count(hosts, name, &HostEntry::name) == 0) {
+      return make_error(ErrorCode::kNotFound, "host {} does not exist", name);
+    }
+  }
+  std::erase_if(hosts, [&](const HostEntry& host) {
+    return !host_names.empty() && std::ranges::count(host_names, host.name()) == 0;
+  });
+  return rotate_hosts(config, *authority, std::move(hosts), report_progress);
+}
+
+Result<RotationResult> replace_authority(const ClientConfig& config,
+                                         const RotationReporter& report_progress) {
+  const Result<CertificateAuthority> authority = load_authority(config.ca_key_file);
+  QFENCE_RETURN_IF_ERROR(authority);
+  ApiClient client(config);
+  Result<security_pb::KeyInventory> inventory = fetch_key_inventory(client);
+  QFENCE_RETURN_IF_ERROR(inventory);
+  const std::filesystem::path successor_file = config.ca_key_file.string() + ".next";
+  const Result<CertificateAuthority> successor =
+      load_or_generate_successor(*authority, successor_file);
+  QFENCE_RETURN_IF_ERROR(successor);
+  const std::string successor_pem = successor->get_certificate_pem();
+  if (!check_authority(*successor, *inventory)) {
+    QFENCE_RETURN_IF_ERROR(check_authority(*authority, *inventory));
+    QFENCE_RETURN_IF_ERROR(set_trusted_authorities(client, inventory->ca_pem() + successor_pem));
+  }
+  RotationResult result = rotate_hosts(
+      config, *successor, {inventory->hosts().begin(), inventory->hosts().end()}, report_progress);
+
+  inventory = fetch_key_inventory(client);
+  QFENCE_RETURN_IF_ERROR(inventory);
+  for (const HostEntry& host : inventory->hosts()) {
+    if (result.failures.empty() && std::ranges::count(result.rotated_hosts, host.name()) == 0) {
+      result.failures.push_back(host.name() + ": it joined during the rotation");
+    }
+  }
+  if (result.failures.empty()) {
+    QFENCE_RETURN_IF_ERROR(set_trusted_authorities(client, successor_pem));
+    QFENCE_RETURN_IF_ERROR(write_file_atomically(config.ca_file, successor_pem, 0644));
+    if (std::rename(successor_file.c_str(), config.ca_key_file.c_str()) != 0) {
+      return make_errno_error("rename " + successor_file.string());
+    }
+  }
+  return result;
+}
+
+}  // namespace qfence

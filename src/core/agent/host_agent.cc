@@ -1,0 +1,163 @@
+#include "core/agent/host_agent.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace qfence {
+namespace {
+
+constexpr Duration kMinResendInterval = 750ms;
+
+template <typename Message>
+Message& identify_host(Message* message, const Host& host) {
+  message->set_host(host.id.get_value());
+  message->set_incarnation(host.incarnation.get_value());
+  return *message;
+}
+
+}  // namespace
+
+void HostAgent::handle_watchdog_reconnect() {
+  handle_watchdog_status({});
+  vm_agent_ = {};
+  sent_policy_.reset();
+}
+
+void HostAgent::handle_watchdog_status(const WatchdogStatus& status) {
+  if (status.incarnation != watchdog_.incarnation || status.join_token != watchdog_.join_token) {
+    vm_agent_ = {};
+  }
+  watchdog_ = status;
+  schedule_update();
+}
+
+void HostAgent::handle_instance_report(const InstanceReport& report) {
+  vm_agent_.handle_report(report);
+  schedule_update();
+}
+
+void HostAgent::handle_storage_health(bool is_reachable) {
+  has_storage_ = is_reachable;
+  schedule_update();
+}
+
+void HostAgent::handle_applied_entry(const ClusterState& state, const ApplyResult& result) {
+  const std::vector<VmId>& local_vms = state.get_vm_ids(self_);
+  const auto is_local = [&](VmId id) {
+    return std::ranges::binary_search(local_vms, id) || vm_agent_.has_instance(id);
+  };
+  if (result.have_settings_changed || result.has_membership_changed ||
+      std::ranges::binary_search(result.changed_hosts, self_) ||
+      std::ranges::any_of(result.changed_vms, is_local)) {
+    schedule_update();
+  }
+}
+
+void HostAgent::handle_leader_change() {
+  send_times_.clear();
+  schedule_update();
+}
+
+void HostAgent::begin_shutdown() {
+  is_shutting_down_ = true;
+  schedule_update();
+}
+
+HostAgentOutput HostAgent::take_output(const ClusterState& state, Duration round_trip,
+                                       MonotonicTime now) {
+  HostAgentOutput output;
+  if (now < next_wakeup_) {
+    return output;
+  }
+  next_wakeup_ = MonotonicTime::max();
+  if (const WatchdogPolicy policy = make_policy(state); policy != sent_policy_) {
+    output.watchdog_policy = sent_policy_ = policy;
+  }
+  const Host* host = state.find_host(self_);
+  if (host == nullptr) {
+    return output;
+  }
+  output.leader_commands = make_membership_commands(state, *host);
+  // Stops that follow a lost lease are not reported: those VMs wait for Fenced, so that they start
+  // elsewhere only after this host's deadline.
+  if (is_bound_to(*host) && host->state == HostState::kOnline &&
+      watchdog_.phase != WatchdogPhase::kFrozen) {
+    AgentOutput agent_output = vm_agent_.reconcile_instances(state, *host, now);
+    output.instance_commands = std::move(agent_output.instance_commands);
+    std::ranges::move(agent_output.reports, std::back_inserter(output.leader_commands));
+    next_wakeup_ = agent_output.next_wakeup;
+  }
+  remove_recently_sent(output.leader_commands, round_trip, now);
+  return output;
+}
+
+bool HostAgent::is_bound_to(const Host& host) const {
+  return watchdog_.phase != WatchdogPhase::kStopping &&
+         watchdog_.phase != WatchdogPhase::kUnbound && watchdog_.incarnation == host.incarnation &&
+         watchdog_.join_token == host.join_token;
+}
+
+WatchdogPolicy HostAgent::make_policy(const ClusterState& state) const {
+  const Host* host = state.find_host(self_);
+  if (host == nullptr ||
+      (watchdog_.incarnation.is_set() && watchdog_.join_token != host->join_token)) {
+    return {.join_token = watchdog_.join_token,
+            .incarnation = watchdog_.incarnation,
+            .is_revoked = true,
+            .revocation_reason = "the cluster has no record of this incarnation"};
+  }
+  return state.get_watchdog_policy(self_);
+}
+
+std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const ClusterState& state,
+                                                                     const Host& host) const {
+  std::vector<cluster_pb::Command> commands;
+  const bool is_unbound =
+      watchdog_.phase == WatchdogPhase::kUnbound && watchdog_.join_token != host.join_token;
+  // Sent before the previous incarnation is fenced, so that the leader can commit both together.
+  if (is_unbound && !host.is_retired && !is_shutting_down_) {
+    cluster_pb::Join& join = *commands.emplace_back().mutable_join();
+    join.set_host(self_.get_value());
+    join.set_join_token(watchdog_.join_token);
+    join.set_previous_incarnation(host.incarnation.get_value());
+    join.set_memory_mib(capacity_.memory_mib);
+    join.set_vcpus(capacity_.vcpus);
+    join.set_last_fence_reason(watchdog_.last_fence_reason);
+  }
+  const std::uint64_t generation = state.get_arm_generation();
+  const bool is_online = is_bound_to(host) && host.state == HostState::kOnline;
+  if ((is_unbound && host.may_be_disarmed) ||
+      (is_online && watchdog_.arm_generation == generation &&
+       host.acknowledged_arm_generation < generation)) {
+    auto& acknowledgement =
+        identify_host(commands.emplace_back().mutable_acknowledge_arming(), host);
+    acknowledgement.set_generation(generation);
+    acknowledgement.set_is_abandoned(is_unbound);
+  }
+  if (is_online && host.has_storage != has_storage_) {
+    identify_host(commands.emplace_back().mutable_report_storage(), host)
+        .set_is_reachable(has_storage_);
+  }
+  if (is_online && host.is_leaving != is_shutting_down_) {
+    identify_host(commands.emplace_back().mutable_leave(), host).set_cancel(!is_shutting_down_);
+  }
+  return commands;
+}
+
+void HostAgent::remove_recently_sent(std::vector<cluster_pb::Command>& commands,
+                                     Duration round_trip, MonotonicTime now) {
+  const std::map<std::string, MonotonicTime> previous_times = std::exchange(send_times_, {});
+  std::erase_if(commands, [&](const cluster_pb::Command& command) {
+    std::string key = command.SerializeAsString();
+    const auto previous = previous_times.find(key);
+    const Duration interval = kMinResendInterval + round_trip;
+    const bool is_recent = previous != previous_times.end() && now < previous->second + interval;
+    const MonotonicTime send_time = is_recent ? previous->second : now;
+    send_times_.emplace(std::move(key), send_time);
+    // The interval shrinks when a congestion ends, so it is evaluated again before then.
+    next_wakeup_ = std::min({next_wakeup_, send_time + interval, now + 2 * kMinResendInterval});
+    return is_recent;
+  });
+}
+
+}  // namespace qfence

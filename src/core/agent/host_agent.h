@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/state/cluster_state.h"
+#include "core/agent/vm_agent.h"
+
+namespace qfence {
+
+struct HostAgentOutput {
+  std::optional<WatchdogPolicy> watchdog_policy;
+  std::vector<InstanceCommand> instance_commands;
+  std::vector<cluster_pb::Command> leader_commands;
+};
+
+// Represents this host in the cluster: joins, passes the committed membership to the watchdog, runs
+// the VM agent, and repeats each report to the leader until the committed state reflects it.
+class HostAgent {
+ public:
+  explicit HostAgent(HostId self) : self_(self) {}
+
+  void handle_watchdog_reconnect();
+  void handle_watchdog_status(const WatchdogStatus& status);
+  void handle_instance_report(const InstanceReport& report);
+  void handle_storage_health(bool is_reachable);
+  void handle_applied_entry(const ClusterState& state, const ApplyResult& result);
+  // Also for an installed snapshot: evaluates everything again, and resends at once.
+  void handle_leader_change();
+  void set_detected_capacity(Resources capacity) { capacity_ = capacity; }
+  void begin_shutdown();
+
+  // Precondition: `state` was up to date at some time after this daemon started.
+  HostAgentOutput take_output(const ClusterState& state, Duration round_trip, MonotonicTime now);
+  MonotonicTime get_next_wakeup() const { return next_wakeup_; }
+  const WatchdogStatus& get_watchdog_status() const { return watchdog_; }
+  bool is_shutting_down() const { return is_shutting_down_; }
+
+ private:
+  void schedule_update() { next_wakeup_ = {}; }
+  bool is_bound_to(const Host& host) const;
+  WatchdogPolicy make_policy(const ClusterState& state) const;
+  std::vector<cluster_pb::Command> make_membership_commands(const ClusterState& state,
+                                                            const Host& host) const;
+  void remove_recently_sent(std::vector<cluster_pb::Command>& commands, Duration round_trip,
+                            MonotonicTime now);
+
+  HostId self_;
+  Resources capacity_;
+  WatchdogStatus watchdog_;
+  std::optional<WatchdogPolicy> sent_policy_;
+  VmAgent vm_agent_;
+  bool has_storage_ = true;
+  bool is_shutting_down_ = false;
+  std::map<std::string, MonotonicTime> send_times_;  // By serialized command.
+  MonotonicTime next_wakeup_;
+};
+
+}  // namespace qfence

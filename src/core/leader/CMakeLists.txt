@@ -1,0 +1,1 @@
+qfence_add_library(leader qfence_lease qfence_placement qfence_routing)

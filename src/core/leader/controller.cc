@@ -1,0 +1,229 @@
+#include "core/leader/controller.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "core/state/commands.h"
+#include "core/lease/timers.h"
+
+namespace qfence {
+namespace {
+
+// A report this old predates a stall of the leader, and its suspects may have renewed since.
+constexpr Duration kMaxReportAge = 1s;
+// Bounds the leader's share of time in the planner under a stream of requests.
+constexpr Duration kPlanIntervalPerItem = 25us;
+constexpr std::size_t kOversizedVmsPerItem = 16;
+constexpr Duration kMinFenceLeadTime = 75ms;
+constexpr Duration kFenceLeadTimePerHost = 750us;
+// Fences that follow within this fraction of the lead time share one entry, plan and commit.
+constexpr int kFenceBatchDivisor = 20;
+
+// A host repeats a report until it commits. Appending the repetitions would lengthen the log
+// fastest when commits are slowest.
+bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::Command& command) {
+  if (command.has_report_instance()) {
+    const cluster_pb::ReportInstance& report = command.report_instance();
+    return state.is_report_needed(origin, {VmId(report.vm()), Epoch(report.epoch()),
+                                           static_cast<InstancePhase>(report.phase())});
+  }
+  return (command.has_report_storage() || command.has_leave() ||
+          command.has_acknowledge_arming()) &&
+         !ClusterState(state)
+              .apply_speculatively(command, state.get_cluster_time_ms())
+              .changed_hosts.empty();
+}
+
+}  // namespace
+
+Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied)
+    : raft_(raft),
+      term_(raft.get_term()),
+      log_(raft, applied),
+      requests_(self, raft),
+      monitor_(self, [&raft](HostId host, MonotonicTime now) {
+        return raft.get_last_follower_contact(host) > now - 2 * raft.get_election_timeout();
+      }) {}
+
+void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
+                                 std::int64_t cluster_time_ms) {
+  if (Term(proposal.term()) != term_ || cluster_time_ms > proposal.expiry_cluster_time_ms()) {
+    return;
+  }
+  auto& commands = *proposal.mutable_entry()->mutable_commands();
+  if (commands.size() == 1 && is_operator_command(commands[0])) {
+    requests_.add_request(origin, std::move(proposal), cluster_time_ms);
+    return;
+  }
+  for (cluster_pb::Command& command : commands) {
+    if (command.has_join()) {
+      joins_[origin] = {std::move(command), proposal.expiry_cluster_time_ms()};
+    } else if (raft_.can_propose() && is_new_report(log_.get_state(), origin, command)) {
+      reports_.push_back(std::move(command));
+    }
+  }
+}
+
+void Controller::append_entries(const ClusterState& applied,
+                                const std::shared_ptr<const LeaseReport>& report,
+                                const LeaderTimes& times) {
+  if (!raft_.can_propose()) {
+    return;
+  }
+  log_.share_records_if_idle(applied, times.cluster_time_ms);
+  const LogIndex initial_index = raft_.get_last_index();
+  if (std::exchange(handled_report_, report) != report) {
+    const HostHealth previous_health = monitor_.get_health();
+    monitor_.handle_report(applied, *report);
+    if (monitor_.get_health() != previous_health) {
+      plan_time_ = std::min(plan_time_, earliest_plan_time_);
+    }
+    if (times.now - report->time <= kMaxReportAge) {
+      add_revocations(report->revocable);
+      add_revocations(monitor_.get_unresponsive_hosts());
+    }
+    fence_append_time_ = times.now;
+  }
+  if (!hold_end_time_ || times.now >= *hold_end_time_) {
+    hold_end_time_.reset();
+    if (!reports_.empty()) {
+      log_.append_commands(std::exchange(reports_, {}), times);
+    }
+    requests_.append_requests(log_, monitor_.get_health(), times);
+  }
+  if (times.now >= fence_append_time_ && add_fences(*report, times)) {
+    plan_time_ = times.now;
+    hold_proposals(times);
+  }
+  if (!commands_.empty()) {
+    log_.append_commands(std::exchange(commands_, {}), times);
+  }
+  append_joins(*report, times);
+
+  if (raft_.get_last_index() != initial_index) {
+    plan_time_ = std::min(plan_time_, earliest_plan_time_);
+  }
+  if (times.now >= plan_time_) {
+    append_plan(times);
+  }
+}
+
+MonotonicTime Controller::get_next_wakeup(const ClusterClock& clock) const {
+  const std::optional<std::int64_t> release_time_ms = log_.get_next_release_time_ms();
+  return std::min(release_time_ms ? clock.to_local_time(*release_time_ms) : MonotonicTime::max(),
+                  raft_.can_propose() ? std::min({plan_time_, fence_append_time_,
+                                                  hold_end_time_.value_or(MonotonicTime::max())})
+                                      : MonotonicTime::max());
+}
+
+const Host* Controller::find_incarnation(HostId id, Incarnation incarnation) const {
+  const Host* host = log_.get_state().find_host(id);
+  return host != nullptr && host->incarnation == incarnation ? host : nullptr;
+}
+
+void Controller::add_revocations(const std::vector<RevocableIncarnation>& revocable) {
+  for (const auto& [id, incarnation, reason] : revocable) {
+    const Host* host = find_incarnation(id, incarnation);
+    if (host != nullptr && host->state == HostState::kOnline && !log_.get_state().is_disarmed()) {
+      cluster_pb::Revoke& revoke = *commands_.emplace_back().mutable_revoke();
+      revoke.set_host(id.get_value());
+      revoke.set_incarnation(incarnation.get_value());
+      revoke.set_reason(reason);
+    }
+  }
+}
+
+// Time to plan a recovery and store it on a majority.
+Duration Controller::get_fence_lead_time() const {
+  const auto host_count = static_cast<std::int64_t>(log_.get_state().get_hosts().size());
+  return std::min<Duration>(kFenceMargin, kMinFenceLeadTime + host_count * kFenceLeadTimePerHost +
+                                              raft_.get_round_trip());
+}
+
+// Fenced and the plan are appended during the fence margin, and commit at its end.
+bool Controller::add_fences(const LeaseReport& report, const LeaderTimes& times) {
+  std::vector<FenceableIncarnation> fences = report.fenceable;
+  std::erase_if(fences, [&](const FenceableIncarnation& fence) {
+    const Host* host = find_incarnation(fence.host, fence.incarnation);
+    return host == nullptr || !host->may_be_fenced(times.cluster_time_ms);
+  });
+  std::ranges::stable_sort(fences, {}, &FenceableIncarnation::fence_time);
+
+  const Duration lead_time = get_fence_lead_time();
+  bool has_added = false;
+  fence_append_time_ = MonotonicTime::max();
+  for (const auto& [id, incarnation, fence_time] : fences) {
+    const Duration batch_window = has_added ? lead_time / kFenceBatchDivisor : Duration();
+    if (fence_time > times.now + lead_time + batch_window) {
+      fence_append_time_ = fence_time - lead_time;
+      break;
+    }
+    log_.delay_commits_until(times.to_cluster_time_ms(fence_time));
+    cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
+    fenced.set_host(id.get_value());
+    fenced.set_incarnation(incarnation.get_value());
+    has_added = true;
+  }
+  return has_added;
+}
+
+// Requests and reports behind a delayed recovery would commit with it, and every host would apply
+// them before its launches. A hold is never extended, so further fences cannot starve them.
+void Controller::hold_proposals(const LeaderTimes& times) {
+  const Duration commit_delay =
+      from_milliseconds(log_.get_entry_time_ms(times) - times.cluster_time_ms);
+  hold_end_time_ = hold_end_time_.value_or(times.now + commit_delay + get_fence_lead_time() / 2);
+}
+
+// A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a
+// power loss of every host, the plan therefore sees all hosts that are back.
+void Controller::append_joins(const LeaseReport& report, const LeaderTimes& times) {
+  std::vector<cluster_pb::Command> commands;
+  for (auto item = joins_.begin(); item != joins_.end();) {
+    auto& [id, pending] = *item;
+    const Host* host =
+        find_incarnation(id, Incarnation(pending.command.join().previous_incarnation()));
+    // A host that died or rebooted while it waited would join empty with a watchdog that no longer
+    // exists, and so attract recovered VMs that it cannot start.
+    const LeaseHostReport health =
+        id.get_value() < report.hosts.size() ? report.hosts[id.get_value()] : LeaseHostReport();
+    pending.was_announced |= health.pending_join_token != 0;
+    const bool is_outdated =
+        health.is_silent ||
+        (pending.was_announced && health.pending_join_token != pending.command.join().join_token());
+    if (host == nullptr || times.cluster_time_ms > pending.expiry_cluster_time_ms) {
+      item = joins_.erase(item);
+    } else if (host->state == HostState::kNew ||
+               (host->state == HostState::kFenced && !is_outdated)) {
+      commands.push_back(std::move(pending.command));
+      item = joins_.erase(item);
+    } else {
+      ++item;
+    }
+  }
+  if (!commands.empty()) {
+    log_.append_commands(std::move(commands), times);
+  }
+}
+
+void Controller::append_plan(const LeaderTimes& times) {
+  const ClusterState& state = log_.get_state();
+  Plan result = plan(state, monitor_.get_health(), log_.get_entry_time_ms(times));
+  const bool has_changed_vms =
+      !result.commands.empty() &&
+      !log_.append_commands(std::move(result.commands), times).changed_vms.empty();
+  const auto item_count = static_cast<std::int64_t>(
+      state.get_hosts().size() + state.count_vms(VmState::kQueued) - result.oversized_vm_count +
+      result.oversized_vm_count / kOversizedVmsPerItem);
+  earliest_plan_time_ = times.now + item_count * kPlanIntervalPerItem;
+  plan_time_ = MonotonicTime::max();
+  if (has_changed_vms) {
+    plan_time_ = earliest_plan_time_;
+  } else if (result.replan_time_ms) {
+    plan_time_ =
+        std::max(earliest_plan_time_,
+                 times.now + from_milliseconds(*result.replan_time_ms - times.cluster_time_ms));
+  }
+}
+
+}  // namespace qfence

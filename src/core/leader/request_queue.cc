@@ -1,0 +1,138 @@
+#include "core/leader/request_queue.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "core/state/commands.h"
+#include "core/state/request_log.h"
+
+namespace qfence {
+namespace {
+
+// Bounds the requests that a Revoke or Fenced can wait behind.
+constexpr std::uint64_t kMaxUncommittedEntryCount = 8192;
+// Another host can list a peer as silent one renewal interval before the leader does.
+constexpr std::int64_t kSilenceWaitMs = 1500;
+// A request that waits for its admission check is refused before its client's timeout.
+constexpr std::int64_t kMaxAdmissionWaitMs = 4000;
+constexpr std::size_t kMaxWaitingRequestCount = 256;
+
+}  // namespace
+
+void RequestQueue::add_request(HostId origin, node_pb::Proposal proposal,
+                               std::int64_t cluster_time_ms) {
+  remove_expired_requests(cluster_time_ms);
+  const RequestKey key{proposal.entry().origin_boot(), proposal.entry().request_id()};
+  const auto [seen, is_new] = seen_requests_.try_emplace(key);
+  if (is_new || QFENCE_MUTANT("node_duplicate_request_appended")) {
+    expiries_.emplace_back(proposal.expiry_cluster_time_ms(), key);
+    queue_.push_back({origin, std::move(proposal), cluster_time_ms});
+  } else if (seen->second) {
+    refusals_.emplace_back(origin, *seen->second);
+  }
+}
+
+void RequestQueue::remove_expired_requests(std::int64_t cluster_time_ms) {
+  for (; !expiries_.empty() && expiries_.front().first < cluster_time_ms; expiries_.pop_front()) {
+    seen_requests_.erase(expiries_.front().second);
+  }
+}
+
+void RequestQueue::append_requests(LeaderLog& log, const HostHealth& health,
+                                   const LeaderTimes& times) {
+  remove_expired_requests(times.cluster_time_ms);
+  needs_other_leader_ = false;
+  for (Request& request : std::exchange(queue_, {})) {
+    if (times.cluster_time_ms <= request.proposal.expiry_cluster_time_ms() &&
+        !process_request(request, log, health, times)) {
+      queue_.push_back(std::move(request));
+    }
+  }
+}
+
+bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostHealth& health,
+                                   const LeaderTimes& times) {
+  cluster_pb::Entry& entry = *request.proposal.mutable_entry();
+  const std::uint64_t uncommitted_count =
+      raft_.get_last_index().get_value() - raft_.get_commit_index().get_value();
+  Status status;
+  if (uncommitted_count >= kMaxUncommittedEntryCount) {
+    status = make_error(ErrorCode::kOverloaded,
+                        "the leader has {} uncommitted entries; retry later", uncommitted_count);
+  } else if (is_configuration_command(entry.commands(0))) {
+    const Configuration configuration = log.predict_configuration(entry, times);
+    needs_other_leader_ |= !configuration.has_voter(self_);
+    if (!raft_.can_change_configuration() || !configuration.has_voter(self_)) {
+      return false;
+    }
+  } else if (!find_earlier_outcome(log.get_state().get_data(), entry)) {
+    // Not for a retry, which must get its first outcome and not a refusal.
+    const auto verdict = obtain_verdict(request, log.get_state(), health, times.cluster_time_ms);
+    if (!verdict) {
+      return false;
+    }
+    status = verdict->and_then(
+        [&] { return prepare_request(log.get_state(), health, *entry.mutable_commands(0)); });
+    if (!status && entry.commands(0).has_confirm_powered_off() &&
+        times.cluster_time_ms < request.arrival_cluster_time_ms + kSilenceWaitMs) {
+      return false;
+    }
+  }
+  if (status) {
+    status = log.append_request(entry, times);
+  }
+  if (status) {
+    raft_.expedite_commit(request.origin, raft_.get_last_index());
+  } else {
+    refuse_request(request, status.error());
+  }
+  return true;
+}
+
+std::optional<Status> RequestQueue::obtain_verdict(Request& request, const ClusterState& state,
+                                                   const HostHealth& health,
+                                                   std::int64_t cluster_time_ms) {
+  const cluster_pb::Command& command = request.proposal.entry().commands(0);
+  if (request.has_check_started) {
+    return request.verdict;
+  }
+  if (!is_admission_check_needed(state, command)) {
+    return Status();
+  }
+  const std::int64_t wait_ms = cluster_time_ms - request.arrival_cluster_time_ms;
+  if (wait_ms > kMaxAdmissionWaitMs || queue_.size() >= kMaxWaitingRequestCount) {
+    return make_error(
+        ErrorCode::kOverloaded,
+        "the leader's queue of admission checks exceeds {} requests or {} ms; retry later",
+        kMaxWaitingRequestCount, kMaxAdmissionWaitMs);
+  }
+  if (!std::exchange(is_check_running_, true)) {
+    request.has_check_started = true;
+    due_check_ =
+        std::make_shared<AdmissionCheck>(AdmissionCheck{raft_.get_term(), state, health, command});
+  }
+  return std::nullopt;
+}
+
+void RequestQueue::handle_admission_verdict(Status verdict) {
+  is_check_running_ = false;
+  // The request may have expired. Otherwise it precedes every other request that needs a check.
+  if (const auto request = std::ranges::find_if(queue_, &Request::has_check_started);
+      request != queue_.end()) {
+    request->verdict = std::move(verdict);
+  }
+}
+
+void RequestQueue::refuse_request(const Request& request, const Error& error) {
+  node_pb::Refusal refusal;
+  refusal.set_term(request.proposal.term());
+  refusal.set_origin_boot(request.proposal.entry().origin_boot());
+  refusal.set_request_id(request.proposal.entry().request_id());
+  refusal.set_error_code(static_cast<std::uint32_t>(error.code));
+  refusal.set_message(error.message);
+  seen_requests_.at({refusal.origin_boot(), refusal.request_id()}) =
+      std::make_unique<node_pb::Refusal>(refusal);
+  refusals_.emplace_back(request.origin, std::move(refusal));
+}
+
+}  // namespace qfence

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "core/leader/admission_check.h"
+#include "core/leader/leader_log.h"
+#include "core/routing/node.pb.h"
+
+namespace qfence {
+
+// The leader's side of operator requests: appends or refuses each of them once in this term.
+//
+// Invariant: between the start of a request's admission check and its entry, no other request that
+// needs a check is appended. So each verdict accounts for all earlier ones. Other requests, and the
+// controller's own entries, never wait for a check.
+class RequestQueue {
+ public:
+  RequestQueue(HostId self, RaftNode& raft) : self_(self), raft_(raft) {}
+
+  void add_request(HostId origin, node_pb::Proposal proposal, std::int64_t cluster_time_ms);
+  // Precondition: raft.can_propose().
+  void append_requests(LeaderLog& log, const HostHealth& health, const LeaderTimes& times);
+  std::vector<std::pair<HostId, node_pb::Refusal>> take_refusals() {
+    return std::exchange(refusals_, {});
+  }
+  // Null unless a check is due. The next one starts only after handle_admission_verdict().
+  std::shared_ptr<const AdmissionCheck> take_admission_check() {
+    return std::exchange(due_check_, {});
+  }
+  void handle_admission_verdict(Status verdict);
+  // A queued request removes this host, which only another leader can do.
+  bool needs_other_leader() const { return needs_other_leader_; }
+  std::size_t count_seen_requests() const { return seen_requests_.size(); }
+
+ private:
+  using RequestKey = std::pair<std::uint64_t, std::uint64_t>;  // Origin boot and request id.
+  struct Request {
+    HostId origin;
+    node_pb::Proposal proposal;
+    std::int64_t arrival_cluster_time_ms = 0;
+    bool has_check_started = false;
+    std::optional<Status> verdict;
+  };
+
+  void remove_expired_requests(std::int64_t cluster_time_ms);
+  // Returns false if the request must wait.
+  bool process_request(Request& request, LeaderLog& log, const HostHealth& health,
+                       const LeaderTimes& times);
+  // Empty while the request must wait for its check, or for that of another request.
+  std::optional<Status> obtain_verdict(Request& request, const ClusterState& state,
+                                       const HostHealth& health, std::int64_t cluster_time_ms);
+  void refuse_request(const Request& request, const Error& error);
+
+  HostId self_;
+  RaftNode& raft_;
+  std::vector<Request> queue_;
+  // Each request of this term until it expires, and its refusal if there was one.
+  std::map<RequestKey, std::unique_ptr<const node_pb::Refusal>> seen_requests_;
+  std::deque<std::pair<std::int64_t, RequestKey>> expiries_;
+  std::vector<std::pair<HostId, node_pb::Refusal>> refusals_;
+  std::shared_ptr<const AdmissionCheck> due_check_;
+  bool is_check_running_ = false;
+  bool needs_other_leader_ = false;
+};
+
+}  // namespace qfence

@@ -1,0 +1,124 @@
+#include "core/lease/fence_proof.h"
+
+#include <span>
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+
+using lease_pb::Observation;
+
+bool FenceProver::is_unfenced(HostId host, Incarnation incarnation) const {
+  const LeaseHostView host_view = context_.view->get_host(host);
+  return host_view.state != IncarnationState::kNone && host_view.incarnation == incarnation;
+}
+
+void FenceProver::handle_view(MonotonicTime now) {
+  if (history_.empty() ||
+      history_.back().configuration.generation < context_.view->committed.generation) {
+    record_configuration(now);
+  }
+  std::erase_if(proofs_, [&](const auto& entry) {
+    return !is_unfenced(entry.first, entry.second.incarnation);
+  });
+}
+
+void FenceProver::record_configuration(MonotonicTime now) {
+  const LeaseView& view = *context_.view;
+  const MonotonicTime older_lease_expiry = now + view.longest_lease;
+  // No lease precedes the founding configuration, so it is covered without having been seen.
+  const std::uint64_t known_generation =
+      history_.empty() ? 1 : history_.back().configuration.generation;
+  if (view.committed.generation > known_generation + 1) {
+    QFENCE_PROBE("lease_configuration_skipped");
+    uncovered_lease_expiry_ = std::max(uncovered_lease_expiry_, older_lease_expiry);
+  }
+  std::erase_if(history_, [&](const CommittedConfiguration& entry) {
+    return entry.configuration.generation <= 1 || entry.older_lease_expiry + kFenceMargin < now;
+  });
+  history_.push_back({view.committed, older_lease_expiry});
+  for (auto& [host, proof] : proofs_) {
+    proof.is_outdated = true;
+  }
+}
+
+void FenceProver::handle_report(HostId voter, const lease_pb::VoterReport& report,
+                                MonotonicTime now) {
+  for (const Observation& observation : report.observations()) {
+    const HostId host(observation.host());
+    const Incarnation incarnation(observation.incarnation());
+    if (observation.kind() == Observation::NO_USABLE_LEASE || !is_unfenced(host, incarnation)) {
+      continue;
+    }
+    Proof& proof = proofs_[host];
+    proof.incarnation = incarnation;
+    // The report's time in transit only makes this bound later.
+    const MonotonicTime bound = now + from_milliseconds(observation.remaining_ms());
+    if (observation.kind() == Observation::FINAL_DEADLINE && bound < proof.final_deadline) {
+      QFENCE_PROBE("lease_final_deadline_reported");
+      proof.final_deadline = bound;
+      proof.is_outdated = true;
+    } else if (observation.kind() == Observation::GRANT_EXPIRY &&
+               bound < proof.grant_expiries[voter].value_or(kDistantFuture)) {
+      proof.grant_expiries[voter] = bound;
+      proof.is_outdated = true;
+    }
+  }
+}
+
+MonotonicTime FenceProver::find_deadline_bound(const Proof& proof) const {
+  const auto find_majority_expiry = [&](const LeaseConfiguration& configuration) {
+    const auto get_expiry = [&](HostId voter) {
+      if (voter == configuration.voters.back() && QFENCE_MUTANT("lease_minority_of_reports")) {
+        voter = context_.options.self;
+      }
+      return proof.grant_expiries.get_value(voter).value_or(kDistantFuture);
+    };
+    return find_majority_value(configuration, get_expiry, std::less<>());
+  };
+  MonotonicTime bound =
+      std::max(find_majority_expiry(history_.back().configuration), uncovered_lease_expiry_);
+  for (const CommittedConfiguration& earlier : std::span(history_).first(history_.size() - 1)) {
+    const MonotonicTime earlier_bound =
+        std::min(find_majority_expiry(earlier.configuration), earlier.older_lease_expiry);
+    if (earlier_bound > bound) {
+      QFENCE_PROBE("lease_proof_waits_for_earlier_configuration");
+      bound = earlier_bound;
+    }
+  }
+  return std::min(bound, proof.final_deadline);
+}
+
+void FenceProver::update_fence_times() {
+  for (auto& [host, proof] : proofs_) {
+    // history_ covers every lease of the incarnation only once this view includes the revocation.
+    if (proof.is_outdated && context_.view->get_host(host).state == IncarnationState::kRevoked) {
+      const Duration margin = QFENCE_MUTANT("lease_no_fence_margin") ? 0s : kFenceMargin;
+      // A complete proof stays valid, so later configuration changes cannot postpone the fence.
+      proof.fence_time = std::min(proof.fence_time, find_deadline_bound(proof) + margin);
+      proof.is_outdated = false;
+    }
+  }
+}
+
+std::vector<FenceableIncarnation> FenceProver::find_fenceable(MonotonicTime now) const {
+  std::vector<FenceableIncarnation> fenceable;
+  for (const auto& [host, proof] : proofs_) {
+    if (proof.fence_time - kFenceLookahead <= now && context_.is_leader()) {
+      fenceable.push_back({host, proof.incarnation, proof.fence_time});
+    }
+  }
+  return fenceable;
+}
+
+MonotonicTime FenceProver::find_next_fence_time(MonotonicTime now) const {
+  MonotonicTime next_time = kDistantFuture;
+  for (const auto& [host, proof] : proofs_) {
+    for (const MonotonicTime time : {proof.fence_time - kFenceLookahead, proof.fence_time}) {
+      next_time = time > now ? std::min(next_time, time) : next_time;
+    }
+  }
+  return next_time;
+}
+
+}  // namespace qfence

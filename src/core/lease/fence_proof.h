@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "core/lease/context.h"
+#include "core/lease/host_table.h"
+
+namespace qfence {
+
+// Derives, from the voters' reports, a time by which a revoked incarnation's deadline has passed.
+//
+// Every lease rests on a majority of some committed configuration, and one that rests only on
+// configurations before C was requested before C was committed (see LeaseHolder). Voters change one
+// at a time, so reports from a majority of C intersect each majority of C and of its predecessor.
+// The proof therefore needs a majority of the current configuration and, for each earlier one,
+// either a majority of it or the passing of one lease since its commit.
+class FenceProver {
+ public:
+  explicit FenceProver(const LeaseContext& context) : context_(context) {}
+
+  void handle_view(MonotonicTime now);
+  // Reports stay true forever, so their order and age do not matter.
+  void handle_report(HostId voter, const lease_pb::VoterReport& report, MonotonicTime now);
+  // Accounts for the views and reports since the previous call. O(revoked hosts * voters).
+  void update_fence_times();
+
+  std::vector<FenceableIncarnation> find_fenceable(MonotonicTime now) const;
+  // The earliest fence time, or start of its lookahead, after `now`.
+  MonotonicTime find_next_fence_time(MonotonicTime now) const;
+
+ private:
+  struct Proof {
+    Incarnation incarnation;
+    HostTable<std::optional<MonotonicTime>> grant_expiries;  // By voter; upper bounds.
+    MonotonicTime final_deadline = kDistantFuture;
+    MonotonicTime fence_time = kDistantFuture;
+    bool is_outdated = true;
+  };
+  struct CommittedConfiguration {
+    LeaseConfiguration configuration;
+    MonotonicTime older_lease_expiry;  // Of the leases requested before its commit.
+  };
+
+  bool is_unfenced(HostId host, Incarnation incarnation) const;
+  void record_configuration(MonotonicTime now);
+  MonotonicTime find_deadline_bound(const Proof& proof) const;
+
+  const LeaseContext& context_;
+  std::map<HostId, Proof> proofs_;
+  std::vector<CommittedConfiguration> history_;  // The current configuration is the last.
+  // Bounds the leases of the configurations that history_ does not cover.
+  MonotonicTime uncovered_lease_expiry_ = kDistantPast;
+};
+
+}  // namespace qfence

@@ -1,0 +1,159 @@
+#include "core/lease/grantor.h"
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+
+using lease_pb::Observation;
+
+void LeaseGrantor::HostRecord::start_incarnation(Incarnation new_incarnation,
+                                                 MonotonicTime deadline) {
+  incarnation = new_incarnation;
+  leased_renewal_time = kDistantPast;
+  usable_until = kDistantPast;
+  acquisition_deadline = deadline;
+}
+
+// The host learns of its incarnation from the log, so a tolerated blackout and an election may
+// both precede its first renewal.
+MonotonicTime LeaseGrantor::get_acquisition_deadline(MonotonicTime now) const {
+  return now + context_.timers.lease + context_.timers.silence_timeout;
+}
+
+void LeaseGrantor::handle_view(const LeaseView& previous, MonotonicTime now) {
+  const LeaseView& view = *context_.view;
+  if (!view.may_grant) {
+    return;
+  }
+  // The previous run may have granted a longer lease whose entry it had applied but not stored.
+  // This run learns of that entry before it applies any later revocation.
+  if (!assumed_expiry_ || !QFENCE_MUTANT("lease_assumed_lease_never_raised")) {
+    assumed_expiry_ = QFENCE_MUTANT("lease_no_assumed_lease_after_restart")
+                          ? kDistantPast
+                          : std::max(assumed_expiry_.value_or(kDistantPast),
+                                     context_.start_time + view.longest_lease);
+  }
+  for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
+    HostRecord& record = records_[host];
+    if (view.get_host(host).incarnation > record.incarnation) {
+      record.start_incarnation(view.get_host(host).incarnation, get_acquisition_deadline(now));
+    }
+    if (!previous.may_grant) {
+      // The host may hold a lease from an earlier run, or have waited for this voter's grant.
+      record.acquisition_deadline =
+          std::max(*assumed_expiry_, now + context_.timers.lease) - context_.timers.stop_budget;
+    }
+  }
+  has_changed_ |= !previous.may_grant || view.hosts != previous.hosts;
+}
+
+bool LeaseGrantor::handle_renewal(const RenewalRequest& request, MonotonicTime now) {
+  if (!request.incarnation.is_set()) {
+    return true;
+  }
+  if (request.incarnation <= context_.view->get_host(request.host).refused_through) {
+    QFENCE_PROBE("lease_renewal_of_revoked_incarnation");
+    return QFENCE_MUTANT("lease_grant_after_revoke");
+  }
+  HostRecord& record = records_[request.host];
+  update_usable_lease(record, request, now);
+  if (context_.view->may_grant) {
+    record.grant_expiry = std::max(record.grant_expiry, now - request.age + context_.timers.lease);
+  }
+  return true;
+}
+
+void LeaseGrantor::update_usable_lease(HostRecord& record, const RenewalRequest& request,
+                                       MonotonicTime now) {
+  if (request.incarnation < record.incarnation) {
+    return;
+  }
+  if (request.incarnation > record.incarnation) {
+    record.start_incarnation(request.incarnation, get_acquisition_deadline(now));
+  }
+  const bool was_suspected = record.get_suspicion_time() <= now;
+  if (request.holds_lease) {
+    // A majority may grant this very renewal, so the lease that its sender held is no upper bound.
+    has_changed_ |= record.leased_renewal_time == kDistantPast;
+    record.leased_renewal_time = now;
+    record.usable_until =
+        std::max(record.usable_until, now - request.age + context_.timers.get_usable_lease());
+    record.acquisition_deadline = kDistantPast;
+  } else if (now - record.leased_renewal_time > context_.timers.silence_timeout / 2) {
+    // The grants do not reach the host. The condition excludes a reordered earlier renewal.
+    record.usable_until = std::min(record.usable_until, now);
+  }
+  has_changed_ |= was_suspected != (record.get_suspicion_time() <= now);
+}
+
+void LeaseGrantor::handle_abandonment(HostId host, Incarnation incarnation,
+                                      MonotonicTime final_deadline) {
+  HostRecord& record = records_[host];
+  if (incarnation > record.abandoned_incarnation) {
+    record.abandoned_incarnation = incarnation;
+    record.final_deadline = final_deadline;
+    has_changed_ = true;
+  } else if (incarnation == record.abandoned_incarnation) {
+    record.final_deadline = std::min(record.final_deadline, final_deadline);
+  }
+}
+
+lease_pb::GrantTerms LeaseGrantor::get_terms() const {
+  const LeaseView& view = *context_.view;
+  lease_pb::GrantTerms terms;
+  if (view.may_grant || QFENCE_MUTANT("lease_grant_before_catch_up")) {
+    terms.set_lease_ms(static_cast<std::uint32_t>(to_milliseconds(context_.timers.lease)));
+    terms.set_generation(view.latest.generation);
+    terms.set_term(view.latest.term.get_value());
+  }
+  return terms;
+}
+
+MonotonicTime LeaseGrantor::get_grant_expiry(HostId host) const {
+  return std::max(records_.get_value(host).grant_expiry,
+                  assumed_expiry_.value_or(context_.start_time + context_.timers.lease));
+}
+
+ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) const {
+  const LeaseView& view = *context_.view;
+  ObservationSet result;
+  if (!view.may_grant) {
+    return result;
+  }
+  for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
+    const LeaseHostView host_view = view.get_host(host);
+    if (host_view.state == IncarnationState::kNone) {
+      continue;
+    }
+    const auto add_observation = [&](Observation::Kind kind, MonotonicTime time) {
+      Observation& observation = result.observations.emplace_back();
+      observation.set_host(static_cast<std::uint32_t>(host.get_value()));
+      observation.set_incarnation(host_view.incarnation.get_value());
+      observation.set_kind(kind);
+      // The lower limit bounds the interval over which clocks drift.
+      observation.set_remaining_ms(encode_milliseconds(std::max(time - now, -kFenceMargin)));
+    };
+    const HostRecord& record = records_.get_value(host);
+    if (record.abandoned_incarnation == host_view.incarnation) {
+      add_observation(Observation::FINAL_DEADLINE, record.final_deadline);
+    } else if (host_view.state == IncarnationState::kRevoked) {
+      if (host_view.reportable_through >= host_view.incarnation) {
+        add_observation(Observation::GRANT_EXPIRY, get_grant_expiry(host));
+      }
+    } else if (record.get_suspicion_time() <= now) {
+      add_observation(Observation::NO_USABLE_LEASE, now);
+    } else {
+      result.next_change = std::min(result.next_change, record.get_suspicion_time());
+    }
+  }
+  return result;
+}
+
+MonotonicTime LeaseGrantor::estimate_fence_time(HostId host) const {
+  const HostRecord& record = records_.get_value(host);
+  const bool is_abandoned =
+      record.abandoned_incarnation == context_.view->get_host(host).incarnation;
+  return (is_abandoned ? record.final_deadline : get_grant_expiry(host)) + kFenceMargin;
+}
+
+}  // namespace qfence

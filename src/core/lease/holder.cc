@@ -1,0 +1,179 @@
+#include "core/lease/holder.h"
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+namespace {
+
+// With this minimum, no lease of a longer length starts after a shorter one is committed.
+Duration get_own_lease(const LeaseView& view) {
+  return std::min(view.committed.lease, view.latest.lease);
+}
+
+}  // namespace
+
+void LeaseHolder::handle_view(const LeaseView& previous, MonotonicTime now) {
+  const LeaseView& view = *context_.view;
+  // A revoked holder must not count old grants toward a configuration committed after its
+  // revocation, because the fence proof does not cover that configuration's majorities.
+  const bool is_revoked =
+      view.watchdog.incarnation <= view.get_host(context_.options.self).refused_through;
+  const Incarnation incarnation = is_revoked ? Incarnation{} : view.watchdog.incarnation;
+  if (incarnation != incarnation_) {
+    incarnation_ = incarnation;
+    incarnation_start_ = now;
+    deadlines_ = {};
+    deadline_.reset();
+  } else if (get_own_lease(view) < get_own_lease(previous)) {
+    // A lagging voter may have granted the old length long after the change. After a restart it
+    // assumes only the new length, so that grant must not complete a later majority.
+    QFENCE_PROBE("lease_length_decreased");
+    deadlines_ = {};
+  }
+}
+
+lease_pb::Renewal LeaseHolder::start_renewal(bool requests_lease, MonotonicTime now) {
+  while (!renewals_.empty() && now - renewals_.front().send_time > context_.timers.lease) {
+    renewals_.pop_front();
+    ++first_sequence_;
+  }
+  sample_slack(now);
+
+  lease_pb::Renewal renewal;
+  renewal.set_run_id(context_.get_run_id());
+  renewal.set_sequence(first_sequence_ + renewals_.size());
+  const Incarnation incarnation =
+      requests_lease && !context_.view->watchdog.is_unresponsive ? incarnation_ : Incarnation();
+  renewal.set_incarnation(incarnation.get_value());
+  if (const auto& abandoned = context_.view->watchdog.abandoned_lease) {
+    renewal.set_abandoned_incarnation(abandoned->incarnation.get_value());
+    // Never negative: a disarmed host may have stopped its VMs long after the final deadline.
+    renewal.set_abandoned_remaining_ms(
+        QFENCE_MUTANT("lease_final_deadline_ignored")
+            ? 0
+            : encode_milliseconds(std::max(abandoned->final_deadline, now) - now));
+  }
+  renewals_.push_back({now, incarnation});
+  return renewal;
+}
+
+std::optional<SentRenewal> LeaseHolder::find_renewal(std::uint64_t run_id,
+                                                     std::uint64_t sequence) const {
+  if (run_id != context_.get_run_id()) {
+    QFENCE_PROBE("lease_grant_for_previous_run");
+    return std::nullopt;
+  }
+  if (sequence < first_sequence_ || sequence - first_sequence_ >= renewals_.size()) {
+    return std::nullopt;
+  }
+  return renewals_[sequence - first_sequence_];
+}
+
+void LeaseHolder::record_grant(HostId voter, const SentRenewal& renewal,
+                               const lease_pb::GrantTerms& terms, MonotonicTime now) {
+  if (!incarnation_.is_set() || renewal.incarnation != incarnation_ || terms.lease_ms() == 0) {
+    return;
+  }
+  const Duration lease =
+      std::min(from_milliseconds(terms.lease_ms()), get_own_lease(*context_.view));
+  const MonotonicTime start =
+      QFENCE_MUTANT("lease_deadline_from_acknowledgement") ? now : renewal.send_time;
+  if (deadlines_.raise_voter_time(voter, start + lease)) {
+    terms_[voter] = {lease, terms.generation(), Term(terms.term())};
+  }
+}
+
+// A voter that has appended a configuration unknown to this host does not count. So once a change
+// is committed, hosts that missed it cannot form a majority of the old configuration.
+bool LeaseHolder::is_countable(const AcceptedTerms& terms) const {
+  const LeaseView& view = *context_.view;
+  if (terms.generation <= view.committed.generation ||
+      (terms.generation == view.latest.generation && terms.term == view.latest.term)) {
+    return true;
+  }
+  QFENCE_PROBE("lease_grant_names_unknown_configuration");
+  return QFENCE_MUTANT("lease_configuration_ignored");
+}
+
+LeaseHolder::DeadlineAndLease LeaseHolder::find_majority_deadline(
+    const LeaseConfiguration& configuration) const {
+  return find_majority_value(configuration, [&](HostId voter) {
+    if (voter == configuration.voters.front() && QFENCE_MUTANT("lease_minority_of_grants")) {
+      voter = context_.options.self;
+    }
+    const AcceptedTerms& terms = terms_.get_value(voter);
+    return DeadlineAndLease(is_countable(terms) ? deadlines_.get_voter_time(voter) : kDistantPast,
+                            terms.lease);
+  });
+}
+
+std::optional<LeaseExtension> LeaseHolder::take_extension(MonotonicTime now) {
+  const LeaseView& view = *context_.view;
+  if (!deadlines_.may_advance(view.committed) && !QFENCE_MUTANT("lease_minority_of_grants")) {
+    return std::nullopt;
+  }
+  DeadlineAndLease majority = find_majority_deadline(view.committed);
+  if (view.latest.generation > view.committed.generation) {
+    QFENCE_PROBE("lease_renewal_during_configuration_change");
+    majority = std::min(majority, find_majority_deadline(view.latest));
+  }
+  const auto [deadline, lease] = majority;
+  if (!deadlines_.raise_watermark(deadline)) {
+    return std::nullopt;
+  }
+  sample_slack(now);
+  stop_budget_ = derive_lease_timers(lease).stop_budget;
+  deadline_ = std::max(deadline_.value_or(deadline), deadline);
+  return LeaseExtension{incarnation_, deadline, stop_budget_};
+}
+
+void LeaseHolder::sample_slack(MonotonicTime now) {
+  if (now - slack_window_start_ >= kSlackWindow) {
+    slack_window_start_ = now;
+    smallest_slack_ = {Duration::max(), smallest_slack_[0]};
+  }
+  if (deadline_) {
+    smallest_slack_[0] = std::min(smallest_slack_[0], get_slack(now).value_or(0s));
+  }
+}
+
+MonotonicTime LeaseHolder::get_stop_time() const {
+  if (!deadline_) {
+    return kDistantPast;
+  }
+  // Before its first lease, the watchdog does not know the budget for this lease length.
+  const WatchdogStatus& watchdog = context_.view->watchdog;
+  const Duration watchdog_budget =
+      watchdog.phase == WatchdogPhase::kBound ? 0s : watchdog.stop_budget;
+  return *deadline_ - std::max(stop_budget_, watchdog_budget);
+}
+
+std::optional<Duration> LeaseHolder::get_slack(MonotonicTime now) const {
+  const Duration slack = get_stop_time() - now;
+  return slack > 0s ? std::optional(slack) : std::nullopt;
+}
+
+bool LeaseHolder::has_grant_since(HostId voter, MonotonicTime time) const {
+  const AcceptedTerms& terms = terms_.get_value(voter);
+  return is_countable(terms) && deadlines_.get_voter_time(voter) - terms.lease > time;
+}
+
+std::optional<Duration> LeaseHolder::get_smallest_slack() const {
+  const Duration slack = std::ranges::min(smallest_slack_);
+  return slack == Duration::max() ? std::nullopt : std::optional(slack);
+}
+
+bool LeaseHolder::is_acquiring(MonotonicTime now) const {
+  return incarnation_.is_set() && !deadline_ &&
+         now - incarnation_start_ < context_.view->longest_lease;
+}
+
+bool LeaseHolder::holds_lease(MonotonicTime now) const {
+  if (context_.view->watchdog.is_unresponsive) {
+    return false;
+  }
+  return get_slack(now) ||
+         (is_acquiring(now) && context_.view->watchdog.phase == WatchdogPhase::kLeased);
+}
+
+}  // namespace qfence

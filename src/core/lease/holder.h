@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "core/lease/context.h"
+#include "core/lease/majority_watermark.h"
+
+namespace qfence {
+
+struct SentRenewal {
+  MonotonicTime send_time;
+  Incarnation incarnation;
+};
+
+// Derives this host's deadline from the grants for its renewals.
+//
+// Invariant: a majority of the committed configuration, and during a change also a majority of the
+// latest one, has recorded a grant expiry that is not earlier than the deadline. It holds because a
+// voter counts from its receive time, and the holder from the send time of the same renewal.
+class LeaseHolder {
+ public:
+  explicit LeaseHolder(const LeaseContext& context) : context_(context) {}
+
+  void handle_view(const LeaseView& previous, MonotonicTime now);
+  // Returns the next renewal, without health or routing fields. It is only a heartbeat unless
+  // `requests_lease`.
+  lease_pb::Renewal start_renewal(bool requests_lease, MonotonicTime now);
+  // Empty if the renewal belongs to another run of the daemon, or is older than any lease.
+  std::optional<SentRenewal> find_renewal(std::uint64_t run_id, std::uint64_t sequence) const;
+  void record_grant(HostId voter, const SentRenewal& renewal, const lease_pb::GrantTerms& terms,
+                    MonotonicTime now);
+  // Set if the recorded grants advance the deadline.
+  std::optional<LeaseExtension> take_extension(MonotonicTime now);
+
+  // When the watchdog stops the VMs. kDistantPast until this run has obtained a lease.
+  MonotonicTime get_stop_time() const;
+  // The time until the watchdog stops the VMs. Empty without a usable lease obtained by this run.
+  std::optional<Duration> get_slack(MonotonicTime now) const;
+  // True if `voter` granted a renewal that was sent after `time`.
+  bool has_grant_since(HostId voter, MonotonicTime time) const;
+  std::optional<Duration> get_smallest_slack() const;
+  // True for one lease after this run learned of an incarnation, until it obtains a lease for it.
+  bool is_acquiring(MonotonicTime now) const;
+  // Also true if the watchdog may still hold a lease that the previous daemon obtained.
+  bool holds_lease(MonotonicTime now) const;
+
+ private:
+  struct AcceptedTerms {
+    Duration lease{};
+    std::uint64_t generation = 0;
+    Term term;
+  };
+  using DeadlineAndLease = std::pair<MonotonicTime, Duration>;
+
+  bool is_countable(const AcceptedTerms& terms) const;
+  DeadlineAndLease find_majority_deadline(const LeaseConfiguration& configuration) const;
+  void sample_slack(MonotonicTime now);
+
+  const LeaseContext& context_;
+  std::deque<SentRenewal> renewals_;
+  std::uint64_t first_sequence_ = 1;  // Of renewals_.front().
+
+  Incarnation incarnation_;
+  MonotonicTime incarnation_start_;
+  MajorityWatermark deadlines_;
+  HostTable<AcceptedTerms> terms_;  // Of the grant behind each voter's time in deadlines_.
+  std::optional<MonotonicTime> deadline_;
+  Duration stop_budget_{};
+
+  // The minimum in the current and in the previous window.
+  std::array<Duration, 2> smallest_slack_{Duration::max(), Duration::max()};
+  MonotonicTime slack_window_start_ = kDistantPast;
+};
+
+}  // namespace qfence

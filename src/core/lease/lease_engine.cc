@@ -1,0 +1,271 @@
+#include "core/lease/lease_engine.h"
+
+#include "base/instrumentation.h"
+#include "core/lease/aggregation/collector.h"
+#include "core/lease/renewal_sender.h"
+#include "core/lease/report_publisher.h"
+#include "core/lease/aggregation/round_codec.h"
+#include "core/lease/voter_reporter.h"
+
+namespace qfence {
+
+// Routes inputs to the components and runs their timers.
+class LeaseEngine::Implementation {
+ public:
+  Implementation(const LeaseEngineOptions& options, MonotonicTime now)
+      : context_{.options = options, .start_time = now} {}
+
+  void handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now) {
+    if (view->committed.voters.empty()) {
+      return;
+    }
+    context_.timers = derive_lease_timers(view->committed.lease);
+    context_.all_voters.clear();
+    std::ranges::set_union(view->committed.voters, view->latest.voters,
+                           std::back_inserter(context_.all_voters));
+    const auto previous = std::exchange(context_.view, std::move(view));
+    holder_.handle_view(*previous, now);
+    grantor_.handle_view(*previous, now);
+    peers_.handle_view(*previous, now);
+    sender_.handle_view(*previous, now);
+    publisher_.handle_view(now);
+  }
+
+  void set_applied_index(LogIndex applied_index) { context_.applied_index = applied_index; }
+
+  void handle_datagram(HostId from, std::string_view bytes, MonotonicTime now) {
+    // A report or a health reply has about 100 nested messages.
+    google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
+    auto& datagram = *google::protobuf::Arena::CreateMessage<lease_pb::Datagram>(&arena);
+    if (has_voters() && from.is_set() && from.get_value() <= kMaxLeaseHostId &&
+        bytes.size() <= kMaxLeaseDatagramBytes &&
+        datagram.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) &&
+        datagram.version() == kLeaseProtocolVersion) {
+      peers_.detect_stall(now);
+      if (context_.schedule.adopt_reading(datagram.schedule_reading_us(), now) >
+          context_.timers.silence_timeout) {
+        sender_.request_renewal(now);  // Peers may have discarded the earlier ones as expired.
+        schedule_step_time_ = now;
+      }
+      sender_.record_peer_datagram(now);
+      dispatch_datagram(from, datagram, now);
+    }
+  }
+
+  LeaseOutput take_output(MonotonicTime now) {
+    LeaseOutput output;
+    if (!has_voters()) {
+      return output;
+    }
+    peers_.detect_stall(now);
+    bool has_sent_renewal = false;
+    do {
+      for (const lease_pb::Datagram& datagram : std::exchange(context_.loopback, {})) {
+        dispatch_datagram(context_.options.self, datagram, now);
+      }
+      contact_.update_majority(now);
+      if (const std::optional<LeaseExtension> extension = holder_.take_extension(now)) {
+        output.extension = extension;
+        sender_.record_extension(now);
+      }
+      has_sent_renewal |= send_due_renewal(now);
+      collector_.run_timers(now);
+      reporter_.run_timers(now);
+    } while (!context_.loopback.empty());
+    output.datagrams = context_.take_outgoing(now);
+    output.report = publisher_.take_report(has_sent_renewal, now);
+    return output;
+  }
+
+  MonotonicTime get_next_wakeup() const {
+    if (!has_voters()) {
+      return MonotonicTime::max();
+    }
+    return std::min({sender_.get_next_wakeup(), collector_.get_next_wakeup(),
+                     reporter_.get_next_wakeup(), publisher_.get_next_wakeup()});
+  }
+
+ private:
+  bool has_voters() const { return !context_.all_voters.empty(); }
+
+  bool send_due_renewal(MonotonicTime now) {
+    const std::vector<HostId> recipients = sender_.send_due_renewal(now);
+    if (!recipients.empty() && context_.is_leader()) {
+      peers_.send_query(recipients, now);
+    }
+    return !recipients.empty();
+  }
+
+  void dispatch_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now) {
+    const Duration delay = context_.schedule.estimate_delay(datagram.schedule_reading_us(), now);
+    // After a step of the schedule, the delay of each datagram in transit is overestimated.
+    if (std::min(delay, now - schedule_step_time_) > context_.view->longest_lease) {
+      return discard_expired_datagram(from, datagram);
+    }
+    switch (datagram.body_case()) {
+      case lease_pb::Datagram::kRenewal:
+        return handle_renewal(from, datagram.renewal(), now, delay);
+      case lease_pb::Datagram::kGrant:
+        return handle_grant(from, datagram.grant(), now);
+      case lease_pb::Datagram::kRound:
+        return handle_round(from, datagram.round(), now, delay);
+      case lease_pb::Datagram::kRoundGrant:
+        return collector_.handle_round_grant(from, datagram.round_grant(), now);
+      case lease_pb::Datagram::kTally:
+        return handle_tally(from, datagram.tally(), now);
+      case lease_pb::Datagram::kVoterReport:
+        return publisher_.handle_voter_report(from, datagram.voter_report(), now);
+      case lease_pb::Datagram::kHealthQuery:
+        return peers_.handle_query(from, datagram.health_query(), now);
+      case lease_pb::Datagram::kHealthReply:
+        return peers_.handle_reply(datagram.health_reply(), now, delay);
+      case lease_pb::Datagram::BODY_NOT_SET:
+        return;
+    }
+  }
+
+  // A renewal that is older than a lease gives its host no deadline, but a grant would postpone the
+  // fence. The empty answer carries the schedule, in case the sender has only not adopted it yet.
+  void discard_expired_datagram(HostId from, const lease_pb::Datagram& datagram) {
+    QFENCE_PROBE("lease_expired_datagram_discarded");
+    if (datagram.has_renewal() || datagram.has_round()) {
+      context_.send_datagram({from}, {});
+    }
+  }
+
+  // A frozen host never abandons its incarnation, so each grant that it cannot receive postpones
+  // its fence. It cannot distinguish that from a blackout, but a host that heard it throughout can.
+  bool is_send_only(HostId host, const lease_pb::Renewal& renewal) const {
+    const bool is_own_grant = host == context_.options.self && !renewal.is_for_collector();
+    return renewal.may_be_send_only() && !is_own_grant &&
+           peers_.get_contact_duration(host) >= context_.timers.get_send_only_timeout();
+  }
+
+  void handle_renewal(HostId from, const lease_pb::Renewal& renewal, MonotonicTime now,
+                      Duration delay) {
+    const Duration abandoned_remaining = from_milliseconds(renewal.abandoned_remaining_ms());
+    if (renewal.incarnation() > kMaxEncodedIncarnation || abandoned_remaining > kMaximumLease) {
+      return;
+    }
+    peers_.record_health(from, renewal.health(), now, delay);
+    if (renewal.abandoned_incarnation() != 0) {
+      grantor_.handle_abandonment(from, Incarnation(renewal.abandoned_incarnation()),
+                                  now + abandoned_remaining);
+    }
+    const RenewalRequest request{
+        from, Incarnation(is_send_only(from, renewal) ? 0 : renewal.incarnation()),
+        renewal.health().holds_lease()};
+    if (renewal.is_for_collector()) {
+      if (renewal.is_for_reserve() && sender_.has_responsive_candidate(now)) {
+        QFENCE_PROBE("lease_reserve_declined");
+      } else {
+        collector_.handle_renewal(request, renewal, now);
+      }
+      return;
+    }
+    if (renewal.is_last_resort()) {
+      sender_.record_last_resort_renewal(from, now);
+    }
+    lease_pb::Datagram answer;
+    lease_pb::Grant& grant = *answer.mutable_grant();
+    grant.set_run_id(renewal.run_id());
+    grant.set_sequence(renewal.sequence());
+    if (request.incarnation.is_set() && grantor_.handle_renewal(request, now)) {
+      *grant.mutable_terms() = grantor_.get_terms();
+    }
+    if (HostId(renewal.surplus_voter()) != context_.options.self) {
+      context_.send_datagram({from}, std::move(answer));
+    }
+  }
+
+  void handle_round(HostId collector, const lease_pb::Round& round, MonotonicTime now,
+                    Duration delay) {
+    const std::vector<RenewalRequest> requests = decode_renewals(round);
+    if (requests.empty()) {
+      return;
+    }
+    sender_.record_round(collector, now);
+    lease_pb::Datagram answer;
+    lease_pb::RoundGrant& grant = *answer.mutable_round_grant();
+    grant.set_run_id(round.run_id());
+    grant.set_sequence(round.sequence());
+    *grant.mutable_terms() = grantor_.get_terms();
+    std::uint32_t previous_host = round.first_host();
+    for (const RenewalRequest& request : requests) {
+      const auto host = static_cast<std::uint32_t>(request.host.get_value());
+      const bool is_stale =
+          std::ranges::binary_search(round.stale_offsets(), host - round.first_host());
+      peers_.record_heartbeat(request.host, request.holds_lease, now,
+                              is_stale ? context_.timers.lease : delay);
+      if (!grantor_.handle_renewal(request, now)) {
+        grant.add_refused_offsets(host - std::exchange(previous_host, host));
+      }
+    }
+    context_.send_datagram({collector}, std::move(answer));
+  }
+
+  void handle_grant(HostId voter, const lease_pb::Grant& grant, MonotonicTime now) {
+    if (const auto renewal = holder_.find_renewal(grant.run_id(), grant.sequence())) {
+      sender_.record_direct_answer(voter, renewal->send_time, now);
+      record_answer(voter, *renewal, grant.terms(), now);
+    }
+  }
+
+  void handle_tally(HostId collector, const lease_pb::Tally& tally, MonotonicTime now) {
+    const lease_pb::Grant& grant = tally.grant();
+    if (const auto renewal = holder_.find_renewal(grant.run_id(), grant.sequence())) {
+      const std::vector<HostId> voters = decode_voters(tally);
+      sender_.record_tally(collector, voters.size(), now);
+      if (tally.is_health_forwarded()) {
+        sender_.record_health_sent_to_leader(now);
+      }
+      for (const HostId voter : voters) {
+        record_answer(voter, *renewal, grant.terms(), now);
+      }
+    }
+  }
+
+  void record_answer(HostId voter, const SentRenewal& renewal, const lease_pb::GrantTerms& terms,
+                     MonotonicTime now) {
+    contact_.record_answer(voter, renewal.send_time, now);
+    holder_.record_grant(voter, renewal, terms, now);
+  }
+
+  std::vector<char> arena_block_ = std::vector<char>(16 * kMaxLeaseDatagramBytes);
+  MonotonicTime schedule_step_time_ = kDistantPast;
+  LeaseContext context_;
+  PeerHealth peers_{context_};
+  VoterContact contact_{context_, peers_};
+  LeaseHolder holder_{context_};
+  RenewalSender sender_{context_, holder_, contact_, peers_};
+  RenewalCollector collector_{context_, peers_};
+  LeaseGrantor grantor_{context_};
+  VoterReporter reporter_{context_, grantor_};
+  LeaseReportPublisher publisher_{context_, contact_, peers_, holder_, grantor_};
+};
+
+LeaseEngine::LeaseEngine(const LeaseEngineOptions& options, MonotonicTime now)
+    : implementation_(std::make_unique<Implementation>(options, now)) {}
+LeaseEngine::LeaseEngine(LeaseEngine&&) noexcept = default;
+LeaseEngine& LeaseEngine::operator=(LeaseEngine&&) noexcept = default;
+LeaseEngine::~LeaseEngine() = default;
+
+void LeaseEngine::handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now) {
+  implementation_->handle_view(std::move(view), now);
+}
+
+void LeaseEngine::set_applied_index(LogIndex applied_index) {
+  implementation_->set_applied_index(applied_index);
+}
+
+void LeaseEngine::handle_datagram(HostId from, std::string_view bytes, MonotonicTime now) {
+  implementation_->handle_datagram(from, bytes, now);
+}
+
+LeaseOutput LeaseEngine::take_output(MonotonicTime now) {
+  return implementation_->take_output(now);
+}
+
+MonotonicTime LeaseEngine::get_next_wakeup() const { return implementation_->get_next_wakeup(); }
+
+}  // namespace qfence

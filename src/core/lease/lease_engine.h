@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/lease/lease_report.h"
+#include "core/lease/lease_view.h"
+#include "core/lease/timers.h"
+
+namespace qfence {
+
+constexpr std::size_t kMaxLeaseDatagramBytes = 1200;
+
+struct LeaseEngineOptions {
+  HostId self;
+  std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: it identifies the run.
+};
+
+// Plaintext, to be sent to each recipient on all of its links. This host is never a recipient.
+struct LeaseDatagram {
+  std::vector<HostId> recipients;
+  std::string bytes;  // At most kMaxLeaseDatagramBytes.
+};
+
+// Effects of the inputs since the previous output.
+struct [[nodiscard]] LeaseOutput {
+  std::optional<LeaseExtension> extension;  // For the watchdog.
+  std::vector<LeaseDatagram> datagrams;
+  // For the node. Set at once if `revocable`, `fenceable` or the quorum changed or a silent host
+  // returned, and otherwise about once in each renewal interval.
+  std::shared_ptr<const LeaseReport> report;
+};
+
+// One host's part of the lease protocol: holder, grantor and, on the leader, suspicion and fence
+// proof. Performs no I/O and reads no clock. Not thread-safe. After any number of inputs call
+// take_output, and again at get_next_wakeup(). `now` never decreases.
+//
+// The caller has three safety obligations:
+// - The previous daemon of this host has exited before the engine is constructed.
+// - `now` is read after a datagram is received, and before the output's datagrams are sent.
+// - The node publishes a view before it sends the peer messages of the same output, and a published
+//   view is handled before any datagram that is received later.
+class LeaseEngine {
+ public:
+  // The engine is idle until its first view.
+  LeaseEngine(const LeaseEngineOptions& options, MonotonicTime now);
+  LeaseEngine(LeaseEngine&&) noexcept;
+  LeaseEngine& operator=(LeaseEngine&&) noexcept;
+  ~LeaseEngine();
+
+  // Views arrive in order; intermediate ones may be skipped. O(hosts).
+  void handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now);
+  // Carried by the next renewal; needs no take_output.
+  void set_applied_index(LogIndex applied_index);
+  // `from` is authenticated. Ignores malformed bytes. Datagrams may be lost, duplicated, delayed
+  // and reordered.
+  void handle_datagram(HostId from, std::string_view bytes, MonotonicTime now);
+
+  LeaseOutput take_output(MonotonicTime now);
+  // Valid after take_output.
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,204 @@
+#include "core/lease/peer_health.h"
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+namespace {
+
+// The divisors are the largest encoded sizes of one element.
+constexpr std::size_t kMaxQueryHosts = kLeasePayloadBytes / 3;
+constexpr std::size_t kMaxReplyEntries = kLeasePayloadBytes / 46;
+// The time for a host to learn of its join, which a congested log stream can delay regardless of
+// the lease length. A failure, this timeout and the fence take 106 s at the default lease.
+constexpr Duration kJoinTimeout = 60s;
+
+}  // namespace
+
+// A host that just joined is not silent.
+void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
+  const LeaseView& view = *context_.view;
+  for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
+    if (view.get_host(host).state == IncarnationState::kActive &&
+        view.get_host(host).incarnation != previous.get_host(host).incarnation) {
+      Peer& peer = peers_[host];
+      peer.holds_lease = claims_lease(host, now);
+      peer.was_heard &= !is_stale(host, now);
+      announcements_[host].join_time = now;
+      peer.heard_time = now;
+      raise_alive_time(peer, now, now);
+    }
+  }
+}
+
+// This run must have had time to hear the host. The view is no evidence, because it may be stale.
+bool PeerHealth::is_silent(const Peer& peer, MonotonicTime now) const {
+  return now - std::max(peer.alive_time, context_.start_time) >= context_.timers.silence_timeout;
+}
+
+bool PeerHealth::is_stale(HostId host, MonotonicTime now) const {
+  return now - peers_.get_value(host).alive_time >= context_.timers.silence_timeout;
+}
+
+void PeerHealth::raise_alive_time(Peer& peer, MonotonicTime alive_time, MonotonicTime now) {
+  const bool was_silent = is_silent(peer, now);
+  peer.alive_time = std::max(peer.alive_time, alive_time);
+  return_count_ += was_silent && !is_silent(peer, now) ? 1 : 0;
+}
+
+void PeerHealth::detect_stall(MonotonicTime now) {
+  if (now - std::exchange(activity_time_, now) > 2 * context_.timers.renewal_interval) {
+    backlog_end_time_ = now + context_.timers.retry_interval;
+    for (const HostId voter : context_.all_voters) {
+      peers_[voter].was_heard = false;
+    }
+  }
+}
+
+void PeerHealth::record_heartbeat(HostId host, bool holds_lease, MonotonicTime time,
+                                  Duration delay) {
+  Peer& peer = peers_[host];
+  peer.contact.record_arrival(time, context_.timers.silence_timeout);
+  // A burst of delayed renewals after a gap proves only that the host was alive when it sent them.
+  // The correction decreases while renewals keep arriving, so that a slow path is not silence.
+  const Duration correction = std::min(delay, context_.timers.lease) - peer.contact.get_duration();
+  raise_alive_time(peer, time - std::max<Duration>(correction, 0s), time);
+  peer.was_heard |= !may_be_backlog(time) && !is_stale(host, time);
+  if (time >= peer.heard_time) {
+    peer.heard_time = time;
+    peer.holds_lease = holds_lease;
+  }
+}
+
+void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health, MonotonicTime time,
+                               Duration delay) {
+  record_heartbeat(host, health.holds_lease(), time, delay);
+  Announcement& announcement = announcements_[host];
+  if (time < announcement.health_time) {
+    return;
+  }
+  announcement.health_time = time;
+  announcement.health = health;
+  peers_[host].has_health = true;
+  // Unknown fields would make a relayed entry arbitrarily large.
+  if (!health.GetReflection()->GetUnknownFields(health).empty()) {
+    announcement.health.DiscardUnknownFields();
+  }
+  const bool awaits_incarnation =
+      health.pending_join_token() != 0 &&
+      health.pending_join_token() == context_.view->get_host(host).join_token &&
+      time - announcement.join_time < kJoinTimeout;
+  if ((awaits_incarnation || health.awaits_first_lease()) && !health.lacks_quorum()) {
+    announcement.joining_announcement_time = time;
+  }
+}
+
+bool PeerHealth::was_joining_since(HostId host, MonotonicTime time) const {
+  return announcements_.get_value(host).joining_announcement_time > time;
+}
+
+bool PeerHealth::has_recent_health(HostId host, MonotonicTime now) const {
+  return now - announcements_.get_value(host).health_time < 2 * context_.timers.renewal_interval;
+}
+
+void PeerHealth::truncate_hosts(std::vector<HostId>& hosts, std::size_t limit) {
+  if (hosts.size() > limit) {
+    std::ranges::rotate(hosts,
+                        hosts.begin() + static_cast<std::ptrdiff_t>(random_() % hosts.size()));
+    hosts.resize(limit);
+  }
+}
+
+void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime now) {
+  std::vector<HostId> hosts;
+  for (const HostId host : context_.view->committed.voters) {
+    if (!has_recent_health(host, now)) {
+      hosts.push_back(host);
+    }
+  }
+  if (hosts.empty()) {
+    return;
+  }
+  truncate_hosts(hosts, kMaxQueryHosts);
+  lease_pb::Datagram datagram;
+  for (const HostId host : hosts) {
+    datagram.mutable_health_query()->add_hosts(static_cast<std::uint32_t>(host.get_value()));
+  }
+  context_.send_datagram(recipients, std::move(datagram));
+}
+
+bool PeerHealth::may_relay_health(HostId host, MonotonicTime now) const {
+  return has_recent_health(host, now) && !is_stale(host, now) &&
+         !may_be_backlog(announcements_.get_value(host).health_time);
+}
+
+void PeerHealth::handle_query(HostId from, const lease_pb::HealthQuery& query, MonotonicTime now) {
+  std::vector<HostId> hosts(query.hosts().begin(), query.hosts().end());
+  std::erase_if(hosts, [&](HostId host) { return !may_relay_health(host, now); });
+  truncate_hosts(hosts, kMaxReplyEntries);
+  send_health(from, hosts, now);
+}
+
+void PeerHealth::send_health(HostId recipient, const std::vector<HostId>& hosts,
+                             MonotonicTime now) {
+  for (auto next = hosts.begin(); next != hosts.end();) {
+    lease_pb::Datagram datagram;
+    for (std::size_t size = 0; next != hosts.end() && size < kLeasePayloadBytes; ++next) {
+      if (may_relay_health(*next, now)) {
+        const Announcement& announcement = announcements_.get_value(*next);
+        lease_pb::HealthReply::Entry& entry = *datagram.mutable_health_reply()->add_entries();
+        entry.set_host(static_cast<std::uint32_t>(next->get_value()));
+        entry.set_age_ms(encode_milliseconds(now - announcement.health_time));
+        *entry.mutable_health() = announcement.health;
+        size += entry.ByteSizeLong() + kFieldHeaderBytes;
+      }
+    }
+    if (datagram.has_health_reply()) {
+      context_.send_datagram({recipient}, std::move(datagram));
+    }
+  }
+}
+
+void PeerHealth::handle_reply(const lease_pb::HealthReply& reply, MonotonicTime now,
+                              Duration delay) {
+  QFENCE_PROBE("lease_health_relayed");
+  for (const lease_pb::HealthReply::Entry& entry : reply.entries()) {
+    if (entry.host() < context_.view->hosts.size()) {
+      record_health(HostId(entry.host()), entry.health(), now - from_milliseconds(entry.age_ms()),
+                    delay);
+    }
+  }
+}
+
+bool PeerHealth::claims_lease(HostId host, MonotonicTime now) const {
+  const Peer& peer = peers_.get_value(host);
+  return peer.holds_lease && now - peer.heard_time < 2 * context_.timers.renewal_interval;
+}
+
+std::size_t PeerHealth::count_voters_heard_since(MonotonicTime time) const {
+  return std::ranges::count_if(context_.view->committed.voters, [&](HostId voter) {
+    return peers_.get_value(voter).heard_time >= time;
+  });
+}
+
+LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) const {
+  const Peer& peer = peers_.get_value(host);
+  LeaseHostReport report{.is_silent = is_silent(peer, now), .is_presumed_alive = !peer.was_heard};
+  if (!peer.has_health) {
+    return report;
+  }
+  const Announcement& announcement = announcements_.get_value(host);
+  const lease_pb::HostHealth& health = announcement.health;
+  const Duration age_when_heard = peer.heard_time - announcement.health_time;
+  report.lacks_quorum = health.lacks_quorum() && age_when_heard < context_.timers.silence_timeout;
+  // Relayed health is up to three intervals old.
+  report.renews_promptly = health.renews_promptly() &&
+                           now - announcement.health_time < 4 * context_.timers.renewal_interval;
+  report.pending_join_token = has_recent_health(host, now) ? health.pending_join_token() : 0;
+  report.applied_index = LogIndex(health.applied_index());
+  if (health.has_smallest_slack_ms() && age_when_heard < kSlackWindow) {
+    report.smallest_slack = from_milliseconds(health.smallest_slack_ms());
+  }
+  return report;
+}
+
+}  // namespace qfence

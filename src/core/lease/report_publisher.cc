@@ -1,0 +1,121 @@
+#include "core/lease/report_publisher.h"
+
+namespace qfence {
+namespace {
+
+// Batches the evaluation of reports, which all voters send at about the same time.
+constexpr Duration kEvaluationInterval = 10ms;
+// Limits the rate of the reports that announce the return of a silent host.
+constexpr Duration kReturnReportInterval = 50ms;
+
+}  // namespace
+
+void LeaseReportPublisher::handle_view(MonotonicTime now) {
+  prover_.handle_view(now);
+  next_evaluation_time_ = now;
+}
+
+void LeaseReportPublisher::handle_voter_report(HostId voter, const lease_pb::VoterReport& report,
+                                               MonotonicTime now) {
+  suspicions_.handle_report(voter, report, now);
+  prover_.handle_report(voter, report, now);
+  next_evaluation_time_ =
+      std::min(next_evaluation_time_, last_evaluation_time_ + kEvaluationInterval);
+}
+
+bool LeaseReportPublisher::update_decisions(MonotonicTime now) {
+  bool has_changed = now >= next_fence_time_;
+  if (now >= next_evaluation_time_) {
+    last_evaluation_time_ = now;
+    next_evaluation_time_ = kDistantFuture;
+    const auto previous = std::exchange(revocable_, suspicions_.find_revocable(now));
+    has_changed = previous != revocable_;
+    prover_.update_fence_times();
+    next_fence_time_ = now;
+  }
+  if (now >= next_fence_time_) {
+    const auto previous = std::exchange(fenceable_, prover_.find_fenceable(now));
+    has_changed |= previous != fenceable_;
+    next_fence_time_ = prover_.find_next_fence_time(now);
+  }
+  return has_changed;
+}
+
+Duration LeaseReportPublisher::get_contact_timeout() const {
+  // The replacement of both active collectors takes two more rounds.
+  const Duration failover_time =
+      context_.uses_aggregated_rounds() ? 2 * context_.timers.round_interval : 0s;
+  return context_.timers.contact_timeout + contact_.get_round_trip() + failover_time;
+}
+
+MonotonicTime LeaseReportPublisher::get_return_report_time() const {
+  return peers_.get_return_count() == reported_return_count_ ? kDistantFuture
+                                                             : report_time_ + kReturnReportInterval;
+}
+
+std::shared_ptr<const LeaseReport> LeaseReportPublisher::take_report(bool has_sent_renewal,
+                                                                     MonotonicTime now) {
+  const bool is_periodic =
+      has_sent_renewal && now - report_time_ >= context_.timers.renewal_interval * 3 / 4;
+  if (is_periodic) {
+    next_evaluation_time_ = now;
+  }
+  const bool have_decisions_changed = update_decisions(now);
+  const bool had_quorum =
+      std::exchange(has_quorum_, now < contact_.get_progress_time() + get_contact_timeout());
+  if (!is_periodic && !have_decisions_changed && had_quorum == has_quorum_ &&
+      now < get_return_report_time()) {
+    return nullptr;
+  }
+  report_time_ = now;
+  reported_return_count_ = peers_.get_return_count();
+  return build_report(now);
+}
+
+MonotonicTime LeaseReportPublisher::get_next_wakeup() const {
+  const MonotonicTime quorum_loss_time =
+      has_quorum_ ? contact_.get_progress_time() + get_contact_timeout() : kDistantFuture;
+  return std::min(
+      {next_evaluation_time_, next_fence_time_, quorum_loss_time, get_return_report_time()});
+}
+
+std::size_t LeaseReportPublisher::count_reached_voters(MonotonicTime now) const {
+  const MonotonicTime oldest_time = now - get_contact_timeout() + 1ns;
+  if (!has_quorum_) {
+    return contact_.count_answers_since(oldest_time);
+  }
+  // A tally omits the voters that answer after the majority, and a direct renewal the surplus ones.
+  if (context_.uses_aggregated_rounds()) {
+    return std::max(contact_.count_answers_since(oldest_time),
+                    peers_.count_voters_heard_since(oldest_time));
+  }
+  return contact_.count_answers_since(
+      std::min(oldest_time, now - context_.timers.get_grant_period()));
+}
+
+std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicTime now) const {
+  const LeaseView& view = *context_.view;
+  auto report = std::make_shared<LeaseReport>(LeaseReport{
+      .time = now,
+      .reached_voter_count = count_reached_voters(now),
+      .needed_voter_count = view.committed.get_majority(),
+      .round_trip = contact_.get_round_trip(),
+      .slack = holder_.get_slack(now),
+      .uses_aggregated_rounds = context_.uses_aggregated_rounds(),
+      .hosts = std::vector<LeaseHostReport>(view.hosts.size()),
+      .revocable = revocable_,
+      .fenceable = fenceable_,
+  });
+  for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
+    LeaseHostReport& host_report = report->hosts[host.get_value()];
+    host_report = peers_.build_host_report(host, now);
+    const IncarnationState state = view.get_host(host).state;
+    if (state == IncarnationState::kRevoked ||
+        (state == IncarnationState::kActive && host_report.is_silent)) {
+      host_report.estimated_fence_time = grantor_.estimate_fence_time(host);
+    }
+  }
+  return report;
+}
+
+}  // namespace qfence

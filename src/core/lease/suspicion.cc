@@ -1,0 +1,91 @@
+#include "core/lease/suspicion.h"
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+
+using lease_pb::Observation;
+
+bool SuspicionTable::is_active(HostId host, Incarnation incarnation) const {
+  const LeaseHostView host_view = context_.view->get_host(host);
+  return host_view.state == IncarnationState::kActive && host_view.incarnation == incarnation;
+}
+
+// A voter repeats its report in each renewal interval, so this tolerates three consecutive losses.
+Duration SuspicionTable::get_report_lifetime() const {
+  return 4 * context_.timers.renewal_interval;
+}
+
+void SuspicionTable::handle_report(HostId voter, const lease_pb::VoterReport& report,
+                                   MonotonicTime now) {
+  ReportPosition& position = positions_[voter];
+  if (report.run_id() == position.run_id && report.sequence() < position.sequence) {
+    QFENCE_PROBE("lease_reordered_report");
+    return;
+  }
+  position = {report.run_id(), report.sequence()};
+  for (auto entry = suspects_.lower_bound(HostId(report.first_host()));
+       entry != suspects_.end() && entry->first <= HostId(report.last_host()); ++entry) {
+    entry->second.report_times[voter].reset();
+  }
+  for (const Observation& observation : report.observations()) {
+    const HostId host(observation.host());
+    const Incarnation incarnation(observation.incarnation());
+    if (!is_active(host, incarnation)) {
+      continue;
+    }
+    Suspect& suspect = suspects_[host];
+    if (suspect.incarnation != incarnation) {
+      suspect = {.incarnation = incarnation};
+    }
+    suspect.is_abandoned |= observation.kind() == Observation::FINAL_DEADLINE;
+    suspect.last_report_time = now;
+    suspect.report_times[voter] = now;
+  }
+}
+
+bool SuspicionTable::has_lost_lease(HostId host, const Suspect& suspect, MonotonicTime now) const {
+  const LeaseView& view = *context_.view;
+  const std::optional<MonotonicTime> contact_start = contact_.get_contact_start(now);
+  // The voters learn of a first lease, and retract, up to one round trip later than this host.
+  const bool is_joining = peers_.was_joining_since(
+      host, now - context_.timers.silence_timeout - contact_.get_round_trip());
+  if (view.is_disarmed || !contact_start || peers_.claims_lease(host, now) || is_joining) {
+    return false;
+  }
+  // Reports that arrive right after an outage of this host may have been queued during it. An
+  // incarnation that outlives its lease also needs time to renew, and its voters time to retract.
+  const bool outlives_lease = view.pauses_on_lease_loss || view.get_host(host).may_be_disarmed;
+  const Duration grace_period = outlives_lease
+                                    ? context_.timers.lease / 2 + 2 * contact_.get_round_trip()
+                                    : context_.timers.retry_interval;
+  const MonotonicTime oldest_valid_time =
+      std::max(*contact_start + grace_period, now - get_report_lifetime());
+  const std::size_t report_count = std::ranges::count_if(view.committed.voters, [&](HostId voter) {
+    return suspect.report_times.get_value(voter) >= oldest_valid_time;
+  });
+  return report_count >= view.committed.get_majority();
+}
+
+std::vector<RevocableIncarnation> SuspicionTable::find_revocable(MonotonicTime now) {
+  std::erase_if(suspects_, [&](const auto& entry) {
+    return !is_active(entry.first, entry.second.incarnation) ||
+           now - entry.second.last_report_time > get_report_lifetime();
+  });
+  std::vector<RevocableIncarnation> revocable;
+  if (!context_.is_leader()) {
+    return revocable;
+  }
+  for (const auto& [host, suspect] : suspects_) {
+    if (suspect.is_abandoned) {
+      revocable.push_back(
+          {host, suspect.incarnation, "its watchdog stopped the VMs and abandoned the lease"});
+    } else if (has_lost_lease(host, suspect, now)) {
+      revocable.push_back(
+          {host, suspect.incarnation, "it did not renew its lease with a majority of the voters"});
+    }
+  }
+  return revocable;
+}
+
+}  // namespace qfence

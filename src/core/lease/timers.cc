@@ -1,0 +1,31 @@
+#include "core/lease/timers.h"
+
+#include <algorithm>
+
+namespace qfence {
+
+// The tolerated blackout is lease - stop_budget - renewal_interval - retry_interval - round trip.
+LeaseTimers derive_lease_timers(Duration lease) {
+  const Duration renewal_interval = std::min<Duration>(lease / 16, 1s);
+  return {
+      .lease = lease,
+      .stop_budget = std::min<Duration>(lease / 8, 5s),
+      .renewal_interval = renewal_interval,
+      .retry_interval = renewal_interval / 4,
+      .round_interval = std::min<Duration>(lease / 32, 625ms),
+      .silence_timeout = lease / 4,
+      .contact_timeout = std::min<Duration>(lease / 5, 2s),
+  };
+}
+
+Status validate_lease_ms(std::int64_t lease_ms) {
+  if (lease_ms < to_milliseconds(kMinimumLease) || lease_ms > to_milliseconds(kMaximumLease)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "lease_ms={} must be between {} and {}: a shorter lease leaves no time to "
+                      "stop the VMs, and a longer one no time to recover them within 2 minutes",
+                      lease_ms, to_milliseconds(kMinimumLease), to_milliseconds(kMaximumLease));
+  }
+  return {};
+}
+
+}  // namespace qfence

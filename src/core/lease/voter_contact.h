@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/lease/context.h"
+#include "core/lease/majority_watermark.h"
+#include "core/lease/peer_health.h"
+
+namespace qfence {
+
+// Tracks which voters answer this host's renewals, whether or not they grant them.
+class VoterContact {
+ public:
+  VoterContact(const LeaseContext& context, const PeerHealth& peers)
+      : context_(context), peers_(peers) {}
+
+  void record_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
+  // Accounts for the answers recorded since the previous call.
+  void update_majority(MonotonicTime now);
+
+  std::size_t count_answers_since(MonotonicTime time) const;
+  // When a majority last completed its answer to a newer renewal.
+  MonotonicTime get_progress_time() const { return progress_time_; }
+  // The first progress after the last gap longer than silence_timeout. Empty during such a gap.
+  std::optional<MonotonicTime> get_contact_start(MonotonicTime now) const;
+  Duration get_round_trip() const { return round_trip_; }
+
+ private:
+  const LeaseContext& context_;
+  const PeerHealth& peers_;
+  MajorityWatermark send_times_;  // Of the newest renewal that each voter answered.
+  HostTable<std::optional<MonotonicTime>> receive_times_;
+  MonotonicTime progress_time_ = kDistantPast;
+  MonotonicTime contact_start_;
+  Duration round_trip_{};
+};
+
+}  // namespace qfence

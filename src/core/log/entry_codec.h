@@ -1,0 +1,20 @@
+#pragma once
+
+// The payloads of log entries. The leader sends each one to every voter, so a large
+// payload is compressed: a zero byte, which starts no protobuf message, then a Zstandard frame.
+
+#include <memory>
+#include <string>
+
+#include "core/state/cluster.pb.h"
+#include "core/raft/raft_types.h"
+
+namespace qfence {
+
+std::string encode_entry(const cluster_pb::Entry& entry);
+// Raft's own barrier entries decode to an entry without commands.
+std::shared_ptr<const cluster_pb::Entry> decode_entry(const LogEntry& log_entry);
+// The result lives as long as `arena`.
+const cluster_pb::Entry& decode_entry(const LogEntry& log_entry, google::protobuf::Arena& arena);
+
+}  // namespace qfence

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "core/state/cluster_state.h"
+#include "core/raft/raft_node.h"
+
+namespace qfence {
+
+// Moves the leadership away from a host that should not lead. The interval between attempts grows,
+// because in a partial partition this host may be the only possible leader.
+class LeadershipTransfer {
+ public:
+  LeadershipTransfer(HostId self, RaftNode& raft) : self_(self), raft_(raft) {}
+
+  void start_attempt_if_due(const ClusterState& state, MonotonicTime now);
+  void reset_backoff() { backoff_ = {}; }
+
+ private:
+  HostId self_;
+  RaftNode& raft_;
+  MonotonicTime next_attempt_time_;
+  Duration backoff_{};
+};
+
+}  // namespace qfence

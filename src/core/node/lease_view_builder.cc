@@ -1,0 +1,135 @@
+#include "core/node/lease_view_builder.h"
+
+#include <algorithm>
+#include <string_view>
+#include <unordered_map>
+
+#include "base/instrumentation.h"
+#include "core/log/entry_codec.h"
+
+namespace qfence {
+namespace {
+
+LeaseConfiguration make_lease_configuration(const ConfigurationRecord& record) {
+  return {.generation = record.configuration.voters.empty() ? 0 : record.configuration.generation,
+          .term = record.position.term,
+          .voters = record.configuration.voters,
+          .lease = from_milliseconds(record.configuration.lease_ms)};
+}
+
+IncarnationState get_incarnation_state(const Host& host) {
+  if (host.state == HostState::kOnline) {
+    return IncarnationState::kActive;
+  }
+  return host.state == HostState::kRevoked ? IncarnationState::kRevoked : IncarnationState::kNone;
+}
+
+RenewalMode get_renewal_mode(const cluster_pb::Settings& settings) {
+  switch (settings.renewal_mode()) {
+    case cluster_pb::Settings::ALL_TO_ALL:
+      return RenewalMode::kAllToAll;
+    case cluster_pb::Settings::AGGREGATED:
+      return RenewalMode::kAggregated;
+    default:
+      return RenewalMode::kAutomatic;
+  }
+}
+
+Incarnation get_newest_revoked_incarnation(const Host& host) {
+  return host.state == HostState::kOnline ? Incarnation(host.incarnation.get_value() - 1)
+                                          : host.incarnation;
+}
+
+}  // namespace
+
+LeaseViewBuilder::LeaseViewBuilder(const RaftNode& raft)
+    : raft_(raft),
+      stored_last_index_(raft.has_skipped_recovery() ? raft.get_last_index() : LogIndex()) {}
+
+std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState& state,
+                                                             const WatchdogStatus& watchdog) {
+  if (!is_outdated_ && view_->may_grant != raft_.is_recovering() &&
+      view_->leader == raft_.get_last_known_leader() && view_->watchdog == watchdog &&
+      latest_configuration_ == raft_.get_latest_configuration().position &&
+      committed_configuration_ == raft_.get_committed_configuration().position &&
+      (!awaits_durability_ || durable_commit_index_ == get_durable_commit_index()) &&
+      (!stored_last_index_.is_set() || applied_index_ == raft_.get_commit_index())) {
+    return nullptr;
+  }
+  is_outdated_ = false;
+  durable_commit_index_ = get_durable_commit_index();
+  applied_index_ = raft_.get_commit_index();
+  latest_configuration_ = raft_.get_latest_configuration().position;
+  committed_configuration_ = raft_.get_committed_configuration().position;
+  if (applied_index_ >= std::min(stored_last_index_, raft_.get_last_index())) {
+    stored_last_index_ = {};
+  }
+
+  LeaseView view{
+      .may_grant = !raft_.is_recovering(),
+      .committed = make_lease_configuration(raft_.get_committed_configuration()),
+      .latest = make_lease_configuration(raft_.get_latest_configuration()),
+      .leader = raft_.get_last_known_leader(),
+      .watchdog = watchdog,
+      .renewal_mode = get_renewal_mode(state.get_settings()),
+      .pauses_on_lease_loss = state.get_settings().on_lease_loss() == cluster_pb::Settings::PAUSE,
+      .is_disarmed = state.is_disarmed()};
+  view.longest_lease = std::max({view.committed.lease, view.latest.lease,
+                                 from_milliseconds(state.get_data().metadata->longest_lease_ms)});
+  add_hosts(state, view);
+  refuse_stored_revocations(state, view);
+  if (view_ && *view_ == view) {
+    return nullptr;
+  }
+  view_ = std::make_shared<const LeaseView>(std::move(view));
+  return view_;
+}
+
+// An entry can commit in a later term than its own. If a restart loses that term, the leader of a
+// term in between can still overwrite the stored entry.
+LogIndex LeaseViewBuilder::get_durable_commit_index() const {
+  return std::min(raft_.get_durable_index(),
+                  raft_.is_term_durable() ? raft_.get_commit_index() : durable_commit_index_);
+}
+
+void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
+  awaits_durability_ = false;
+  std::unordered_map<std::string_view, std::uint32_t> rack_indexes;
+  // An id without a host was removed, so all of its incarnations are refused.
+  view.hosts.assign(state.get_next_host_id().get_value(),
+                    {.refused_through = Incarnation(UINT64_MAX)});
+  for (const Host& host : state.get_hosts()) {
+    const Incarnation revoked = get_newest_revoked_incarnation(host);
+    const bool is_durable = host.revoked_revision <= durable_commit_index_;
+    awaits_durability_ |= !is_durable;
+    view.hosts[host.id.get_value()] = {
+        .incarnation = host.incarnation,
+        .state = get_incarnation_state(host),
+        .refused_through = revoked,
+        .reportable_through = is_durable ? revoked : Incarnation(),
+        .rack_index =
+            rack_indexes.try_emplace(host.spec->rack(), rack_indexes.size()).first->second,
+        .may_be_disarmed = host.may_be_disarmed,
+        .join_token = host.join_token};
+  }
+}
+
+// A daemon that skips recovery grants before it learns the commit index. Its previous run may have
+// reported a revocation that is stored but not applied yet, so it refuses every stored one.
+// Several commands revoke, so the entries are applied to a copy instead of being inspected.
+void LeaseViewBuilder::refuse_stored_revocations(ClusterState state, LeaseView& view) const {
+  const LogIndex last_index = std::min(stored_last_index_, raft_.get_last_index());
+  for (LogIndex index = applied_index_.get_next(); index <= last_index; index = index.get_next()) {
+    for (const HostId id :
+         state.apply(index, *decode_entry(raft_.get_entry(index))).changed_hosts) {
+      if (const Host* host = state.find_host(id);
+          host != nullptr && host->state != HostState::kOnline) {
+        QFENCE_PROBE("node_stored_revocation_refused");
+        view.hosts.resize(std::max(view.hosts.size(), id.get_value() + 1));
+        view.hosts[id.get_value()].refused_through = get_newest_revoked_incarnation(*host);
+      }
+    }
+  }
+}
+
+}  // namespace qfence

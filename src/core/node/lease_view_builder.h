@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "core/state/cluster_state.h"
+#include "core/lease/lease_view.h"
+#include "core/raft/raft_node.h"
+
+namespace qfence {
+
+// Derives the lease engine's view from the log, the applied state and the watchdog.
+class LeaseViewBuilder {
+ public:
+  // Call before the first output of `raft`, while its log is still the stored one.
+  explicit LeaseViewBuilder(const RaftNode& raft);
+
+  void handle_host_change() { is_outdated_ = true; }
+  // Returns null if the view is unchanged.
+  std::shared_ptr<const LeaseView> take_view(const ClusterState& state,
+                                             const WatchdogStatus& watchdog);
+  // Whether a fence proof lacks this voter's report until an applied Revoke is durable here.
+  bool awaits_durability() const { return awaits_durability_; }
+
+ private:
+  LogIndex get_durable_commit_index() const;
+  void add_hosts(const ClusterState& state, LeaseView& view);
+  void refuse_stored_revocations(ClusterState state, LeaseView& view) const;
+
+  const RaftNode& raft_;
+  LogIndex stored_last_index_;  // Unset once the applied index has passed it.
+  bool is_outdated_ = true;
+  bool awaits_durability_ = false;
+  LogIndex durable_commit_index_;
+  LogIndex applied_index_;
+  LogPosition latest_configuration_;
+  LogPosition committed_configuration_;
+  std::shared_ptr<const LeaseView> view_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,295 @@
+#include "core/node/node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+namespace {
+
+// The read with which a daemon learns, once, that its state is up to date.
+constexpr RequestId kSynchronizationRead{UINT64_MAX};
+constexpr std::size_t kMaxUncompactedBytes = std::size_t{16} << 20;
+constexpr std::size_t kTypicalEntryBytes = 100;
+constexpr Duration kJoinLifetime = 3s;
+
+}  // namespace
+
+Node::Node(const NodeOptions& options, const StoredState& stored,
+           const std::optional<DurableMark>& mark, MonotonicTime now)
+    : options_(options),
+      raft_({.self = options.self,
+             .random_seed = options.random_seed,
+             .retained_entry_count = options.snapshot_entry_count,
+             .max_retained_snapshot_bytes = options.snapshot_entry_count * kTypicalEntryBytes,
+             .pacing = options.pacing,
+             .find_payload_relay = std::bind_front(&RackRouter::find_payload_relay, &rack_router_)},
+            stored, mark, now),
+      applier_(raft_),
+      router_(options.self, raft_, options.random_seed),
+      rack_router_(options.self, raft_, options.rack_relays, router_),
+      requests_(options.random_seed | 1, raft_, clock_),
+      agent_(options.self),
+      view_builder_(raft_),
+      leadership_transfer_(options.self, raft_) {
+  raft_.request_read(kSynchronizationRead, now);
+}
+
+Node::~Node() = default;
+
+void Node::handle_message(HostId from, std::string_view bytes, MonotonicTime now) {
+  for (auto& [origin, envelope] : rack_router_.receive_message(from, bytes, now)) {
+    handle_envelope(origin, envelope, now);
+  }
+}
+
+void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, MonotonicTime now) {
+  if (envelope.has_leader_time()) {
+    clock_.observe_time(Term(envelope.leader_time().term()),
+                        envelope.leader_time().cluster_time_ms(), now);
+  }
+  if (envelope.has_raft()) {
+    raft_.handle_message(origin, envelope.raft(), now);
+  } else if (envelope.has_refusal()) {
+    requests_.handle_refusal(envelope.refusal());
+  } else if (envelope.has_proposal() && controller_) {
+    controller_->handle_proposal(origin, std::move(*envelope.mutable_proposal()),
+                                 clock_.get_time_ms(now));
+  }
+}
+
+NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
+  NodeOutput output;
+  if (controller_) {
+    controller_->get_log().release_commits(clock_.get_time_ms(now));
+  }
+  process_raft_output(now, output);
+  run_agent(now, output);
+  const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count};
+  for (node_pb::Proposal& proposal :
+       requests_.take_proposals(applier_.get_position(), voters, now)) {
+    send_proposal(std::move(proposal), now);
+  }
+  if (controller_) {
+    run_controller({now, clock_.get_time_ms(now), wall_time_ms});
+    output.admission_check = controller_->get_request_queue().take_admission_check();
+  }
+  if (compact_log_if_due() || controller_) {
+    process_raft_output(now, output);
+  }
+
+  applier_.prepare_delayed_entries(now);
+  router_.update_routes(voters.has_majority(), now);
+  output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
+  output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
+  if (view_builder_.awaits_durability()) {
+    raft_.end_write_delay();
+  }
+  output.messages = rack_router_.take_messages(now);
+  return output;
+}
+
+void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
+  RaftOutput raft_output = raft_.take_output(now);
+  if (raft_output.write) {
+    output.write = std::move(raft_output.write);
+  }
+  if (raft_output.snapshot) {
+    install_snapshot(*raft_output.snapshot, now, output);
+  }
+  output.events.append_events(applier_.apply_entries(
+      raft_output.committed_entries, now,
+      [&](const auto&... applied) { handle_applied_entry(applied..., now, output); }));
+  for (const ReadResult& result : raft_output.reads) {
+    if (result.id == kSynchronizationRead) {
+      synchronization_index_ = result.index;
+    }
+    requests_.handle_read_result(result);
+  }
+  update_leadership(now, output);
+  for (RaftMessage& message : raft_output.messages) {
+    node_pb::Envelope envelope;
+    if (controller_) {
+      envelope.mutable_leader_time()->set_term(controller_->get_term().get_value());
+      envelope.mutable_leader_time()->set_cluster_time_ms(clock_.get_time_ms(now));
+    }
+    rack_router_.send_raft_message(std::move(message), std::move(envelope), now);
+  }
+}
+
+void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output) {
+  applier_.install_snapshot(snapshot);
+  uncompacted_bytes_ = 0;
+  clock_.observe_time(applier_.get_position().term, get_state().get_cluster_time_ms(), now);
+  requests_.handle_installed_snapshot();
+  output.events = {};
+  output.snapshot_revision = applier_.get_position().index;
+  agent_.handle_leader_change();
+  view_builder_.handle_host_change();
+  output.has_state_changed = true;
+  output.have_credentials_changed = true;
+}
+
+void Node::handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
+                                const ApplyResult& result, MonotonicTime now, NodeOutput& output) {
+  uncompacted_bytes_ += log_entry.payload.size();
+  clock_.observe_time(log_entry.term, get_state().get_cluster_time_ms(), now);
+  requests_.handle_applied_entry(entry, result);
+  agent_.handle_applied_entry(get_state(), result);
+  if (!result.changed_hosts.empty() || result.has_membership_changed ||
+      result.have_settings_changed) {
+    view_builder_.handle_host_change();
+  }
+  if (controller_ && result.has_membership_changed) {
+    rack_router_.group_followers(get_state(), now);
+  }
+  output.has_state_changed = true;
+  output.have_credentials_changed |= result.have_credentials_changed;
+}
+
+void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
+  output.are_events_from_leader |= controller_ || raft_.is_leader();
+  if (controller_ && controller_->get_term() != raft_.get_term()) {
+    controller_.reset();
+    rack_router_.end_leadership();
+  }
+  if (!controller_ && raft_.is_leader()) {
+    controller_.emplace(options_.self, raft_, get_state());
+    clock_.observe_time(raft_.get_term(), controller_->get_log().get_initial_time_ms(), now);
+    rack_router_.group_followers(get_state(), now);
+    output.elected_term = raft_.get_term();
+  }
+  const std::pair leadership{raft_.get_term(), raft_.get_leader()};
+  if (std::exchange(leadership_, leadership) != leadership) {
+    agent_.handle_leader_change();
+  }
+}
+
+void Node::run_agent(MonotonicTime now, NodeOutput& output) {
+  if (!is_synchronized()) {
+    return;
+  }
+  HostAgentOutput agent_output = agent_.take_output(get_state(), raft_.get_round_trip(), now);
+  output.watchdog_policy = std::move(agent_output.watchdog_policy);
+  output.instance_commands = std::move(agent_output.instance_commands);
+  if (agent_output.leader_commands.empty()) {
+    return;
+  }
+  node_pb::Proposal proposal;
+  proposal.set_term(raft_.get_term().get_value());
+  // Reports stay true however late they arrive. A late Join could admit a host that has died since.
+  const bool has_join = agent_output.leader_commands.front().has_join();
+  const Duration round_trip = std::max(raft_.get_round_trip(), report_->round_trip);
+  proposal.set_expiry_cluster_time_ms(
+      has_join ? clock_.get_time_ms(now + kJoinLifetime + 4 * round_trip) : INT64_MAX);
+  for (cluster_pb::Command& command : agent_output.leader_commands) {
+    *proposal.mutable_entry()->add_commands() = std::move(command);
+  }
+  send_proposal(std::move(proposal), now);
+}
+
+void Node::send_proposal(node_pb::Proposal proposal, MonotonicTime now) {
+  if (controller_) {
+    controller_->handle_proposal(options_.self, std::move(proposal), clock_.get_time_ms(now));
+  } else if (raft_.get_leader().is_set()) {
+    node_pb::Envelope envelope;
+    *envelope.mutable_proposal() = std::move(proposal);
+    rack_router_.send_envelope(raft_.get_leader(), std::move(envelope), now);
+  }
+}
+
+void Node::run_controller(const LeaderTimes& times) {
+  controller_->append_entries(get_state(), report_, times);
+  if (std::optional<PreparedBatch> batch = controller_->get_log().take_prepared_batch()) {
+    applier_.add_prepared_batch(std::move(*batch));
+  }
+  for (auto& [origin, refusal] : controller_->get_request_queue().take_refusals()) {
+    if (origin == options_.self) {
+      requests_.handle_refusal(refusal);
+      continue;
+    }
+    node_pb::Envelope envelope;
+    *envelope.mutable_refusal() = std::move(refusal);
+    rack_router_.send_envelope(origin, std::move(envelope), times.now);
+  }
+  transfer_leadership_if_unfit(times.now);
+}
+
+void Node::transfer_leadership_if_unfit(MonotonicTime now) {
+  const Host* self = get_state().find_host(options_.self);
+  // Relays can keep a leader in office that has no direct majority, and so no proof for a fence.
+  const bool lacks_majority = report_->time - majority_time_ > 3 * raft_.get_election_timeout();
+  if (!lacks_majority && !agent_.is_shutting_down() &&
+      (self == nullptr || !self->spec->is_witness()) &&
+      !controller_->get_request_queue().needs_other_leader()) {
+    leadership_transfer_.reset_backoff();
+  } else if (!controller_->get_log().get_next_release_time_ms()) {
+    leadership_transfer_.start_attempt_if_due(get_state(), now);
+  }
+}
+
+bool Node::compact_log_if_due() {
+  // The threshold differs between hosts, so that a majority never encodes a snapshot at once.
+  const std::size_t base_count =
+      std::max(options_.snapshot_entry_count, get_state().get_vms().size());
+  const std::size_t threshold = base_count + options_.random_seed % base_count;
+  if (applier_.get_position().index.get_value() <
+          raft_.get_snapshot_index().get_value() + threshold &&
+      uncompacted_bytes_ < kMaxUncompactedBytes && !raft_.needs_snapshot()) {
+    return false;
+  }
+  raft_.compact_log(applier_.get_position().index, get_state().encode_snapshot());
+  uncompacted_bytes_ = 0;
+  return true;
+}
+
+void Node::handle_lease_report(std::shared_ptr<const LeaseReport> report) {
+  report_ = std::move(report);
+  if (report_->reached_voter_count >= report_->needed_voter_count || !controller_) {
+    majority_time_ = report_->time;
+  }
+}
+
+void Node::handle_admission_verdict(Term term, Status verdict) {
+  if (controller_ && controller_->get_term() == term) {
+    controller_->get_request_queue().handle_admission_verdict(std::move(verdict));
+  }
+}
+
+bool Node::is_synchronized() const {
+  return synchronization_index_ && applier_.get_position().index >= *synchronization_index_ &&
+         !raft_.is_recovering();
+}
+
+bool Node::is_host_shutdown_complete() const {
+  if (!agent_.is_shutting_down()) {
+    return false;
+  }
+  const Host* self = get_state().find_host(options_.self);
+  const bool has_left = self == nullptr || self->state != HostState::kOnline ||
+                        agent_.get_watchdog_status().phase == WatchdogPhase::kUnbound ||
+                        (self->is_leaving && get_state().get_vm_ids(options_.self).empty());
+  const bool has_successor = std::ranges::any_of(get_state().get_hosts(), [&](const Host& host) {
+    return host.id != options_.self && host.state == HostState::kOnline && !host.is_leaving &&
+           !host.spec->is_witness();
+  });
+  return has_left && !(raft_.is_leader() && has_successor);
+}
+
+MonotonicTime Node::get_next_wakeup() const {
+  return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
+                   rack_router_.get_next_wakeup(), applier_.get_next_wakeup(),
+                   requests_.get_next_wakeup(),
+                   is_synchronized() ? agent_.get_next_wakeup() : MonotonicTime::max(),
+                   controller_ ? controller_->get_next_wakeup(clock_) : MonotonicTime::max()});
+}
+
+NodeStatus Node::get_status() const {
+  return {.raft = raft_.get_status(),
+          .is_synchronized = is_synchronized(),
+          .relay = controller_ ? HostId() : router_.get_relay(raft_.get_leader()),
+          .pending_request_count = requests_.count_requests()};
+}
+
+}  // namespace qfence

@@ -1,0 +1,154 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/state/cluster_state.h"
+#include "core/lease/lease_engine.h"
+#include "core/leader/controller.h"
+#include "core/log/entry_applier.h"
+#include "core/agent/host_agent.h"
+#include "core/node/leadership_transfer.h"
+#include "core/node/lease_view_builder.h"
+#include "core/routing/node_types.h"
+#include "core/routing/rack_router.h"
+#include "core/routing/request_tracker.h"
+#include "core/raft/raft_node.h"
+
+namespace qfence {
+
+struct NodeOptions {
+  HostId self;
+  std::uint64_t random_seed = 0;  // Must differ in each run of a daemon.
+  // The log is compacted after this many entries, or more in proportion to the size of the state.
+  std::size_t snapshot_entry_count = 5000;
+  RackRelayOptions rack_relays;
+  PacingOptions pacing;
+};
+
+// Effects of the inputs since the previous output. The caller logs `events` before it sends
+// `messages`, applies watchdog_policy before instance_commands, and publishes get_state() before it
+// answers `outcomes`.
+struct [[nodiscard]] NodeOutput {
+  // At most one batch is outstanding. Retry it until it is durable, give its mark to the watchdog,
+  // then call handle_persisted.
+  std::optional<WriteBatch> write;
+  std::vector<PeerMessage> messages;
+  std::shared_ptr<const LeaseView> lease_view;  // Set if it changed.
+  std::optional<WatchdogPolicy> watchdog_policy;
+  std::vector<InstanceCommand> instance_commands;
+  std::vector<RequestOutcome> outcomes;
+  // If set, compute its verdict on another thread, then call handle_admission_verdict.
+  std::shared_ptr<const AdmissionCheck> admission_check;
+
+  LogIndex snapshot_revision;  // Set if a snapshot skipped the events through this revision.
+  EventList events;
+  bool are_events_from_leader = false;  // This host committed them, so it writes the event log.
+  std::optional<Term> elected_term;     // Set if this host became the leader.
+  bool has_state_changed = false;       // Also give the new revision to the lease engine.
+  // Hosts, addresses, credentials or tokens may have changed.
+  bool have_credentials_changed = false;
+};
+
+// The local view of one host; possibly stale.
+struct NodeStatus {
+  RaftStatus raft;
+  // The state was up to date at some time after this daemon started.
+  bool is_synchronized = false;
+  HostId relay;  // Set while traffic to the leader passes through another host.
+  std::size_t pending_request_count = 0;
+};
+
+// One host's control logic: log replica, request handling, VM agent and, while it leads, the
+// cluster's controller. Performs no I/O and reads no clock. Not thread-safe. After any number of
+// inputs call take_output, and again at get_next_wakeup(). `now` never decreases.
+class Node {
+ public:
+  // `mark` is what this host's running watchdog remembers, if anything.
+  Node(const NodeOptions& options, const StoredState& stored,
+       const std::optional<DurableMark>& mark, MonotonicTime now);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+  ~Node();
+
+  // `from` is authenticated. Ignores malformed bytes.
+  void handle_message(HostId from, std::string_view bytes, MonotonicTime now);
+  void handle_persisted(std::uint64_t sequence, MonotonicTime now) {
+    raft_.handle_persisted(sequence, now);
+  }
+  void handle_lease_report(std::shared_ptr<const LeaseReport> report);
+
+  // The watchdog connection was made anew or lost. The node forgets the status and the instances.
+  void handle_watchdog_reconnect() { agent_.handle_watchdog_reconnect(); }
+  void handle_watchdog_status(const WatchdogStatus& status) {
+    agent_.handle_watchdog_status(status);
+  }
+  void handle_instance_report(const InstanceReport& report) {
+    agent_.handle_instance_report(report);
+  }
+  void handle_storage_health(bool is_reachable) { agent_.handle_storage_health(is_reachable); }
+  // Call before the first watchdog status, if the hypervisor detects a capacity.
+  void set_detected_capacity(Resources capacity) { agent_.set_detected_capacity(capacity); }
+
+  // Each request gets exactly one RequestOutcome, within at most 60 s.
+  void submit_change(RequestId id, ChangeRequest request, MonotonicTime now) {
+    requests_.submit_change(id, std::move(request), now);
+  }
+  // After a successful outcome, get_state() is linearizable for this read.
+  void submit_read(RequestId id, MonotonicTime now) { requests_.submit_read(id, now); }
+  void handle_admission_verdict(Term term, Status verdict);
+  Status accept_bare_majority(MonotonicTime now) { return raft_.accept_bare_majority(now); }
+
+  // Clean shutdown of the host: moves its VMs and the leadership to other hosts.
+  void begin_host_shutdown() { agent_.begin_shutdown(); }
+  bool is_host_shutdown_complete() const;
+
+  // wall_time_ms is Unix time, stamped on entries for display only.
+  NodeOutput take_output(MonotonicTime now, std::int64_t wall_time_ms);
+  // Valid after take_output. May be in the past.
+  MonotonicTime get_next_wakeup() const;
+
+  // The applied state. The stored state is loaded by the first take_output.
+  const ClusterState& get_state() const { return applier_.get_state(); }
+  // A lower bound of the leader's cluster time.
+  std::int64_t get_cluster_time_ms(MonotonicTime now) const { return clock_.get_time_ms(now); }
+  NodeStatus get_status() const;  // O(voters) without a leader.
+  const RaftNode& get_raft() const { return raft_; }
+
+ private:
+  void handle_envelope(HostId origin, node_pb::Envelope& envelope, MonotonicTime now);
+  void process_raft_output(MonotonicTime now, NodeOutput& output);
+  void install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output);
+  void handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
+                            const ApplyResult& result, MonotonicTime now, NodeOutput& output);
+  void update_leadership(MonotonicTime now, NodeOutput& output);
+  void run_agent(MonotonicTime now, NodeOutput& output);
+  void send_proposal(node_pb::Proposal proposal, MonotonicTime now);
+  void run_controller(const LeaderTimes& times);
+  void transfer_leadership_if_unfit(MonotonicTime now);
+  bool compact_log_if_due();
+  bool is_synchronized() const;
+
+  NodeOptions options_;
+  RaftNode raft_;
+  EntryApplier applier_;
+  std::size_t uncompacted_bytes_ = 0;
+  std::optional<LogIndex> synchronization_index_;
+  ClusterClock clock_;
+  Router router_;
+  RackRouter rack_router_;
+  RequestTracker requests_;
+  HostAgent agent_;
+  LeaseViewBuilder view_builder_;
+  std::shared_ptr<const LeaseReport> report_ = std::make_shared<LeaseReport>();
+  std::pair<Term, HostId> leadership_;
+  std::optional<Controller> controller_;  // From this host's election to the end of that term.
+  MonotonicTime majority_time_;           // When this leader last reached a majority directly.
+  LeadershipTransfer leadership_transfer_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,36 @@
+#pragma once
+
+// Evaluates an operator command before it is stored.
+
+#include <string>
+#include <vector>
+
+#include "core/placement/what_if.h"
+
+namespace qfence {
+
+using Warnings = std::vector<std::string>;
+
+// O(1). If false, list_request_warnings() returns none.
+bool can_reduce_headroom(const ClusterState& state, const cluster_pb::Command& command);
+// O(1). Whether `command` concerns one VM that is small compared with the margin of `headroom`.
+bool is_within_margin(const ClusterState& state, const Headroom& headroom,
+                      const cluster_pb::Command& command);
+// O(hosts). Whether a host that accepts VMs has the size of `spec` free.
+bool has_free_capacity(const ClusterState& state, const cluster_pb::VmSpec& spec);
+// O(1). If false, check_admission() returns no error.
+bool is_admission_check_needed(const ClusterState& state, const cluster_pb::Command& command);
+
+// Both functions below can cost as much as compute_headroom(); call them off the node's thread.
+// They have nothing to report about a command that the state would refuse.
+
+// Reports that the command would create or enlarge a shortfall of the headroom, or leave one of its
+// VMs without a host.
+Warnings list_request_warnings(const ClusterState& state, const HostHealth& health,
+                               const cluster_pb::Command& command);
+// Returns kConflict for rules that contradict each other in combination. With admission control,
+// returns kNoCapacity if the command would create or enlarge a shortfall.
+Status check_admission(const ClusterState& state, const HostHealth& health,
+                       const cluster_pb::Command& command);
+
+}  // namespace qfence

@@ -1,0 +1,95 @@
+#include <algorithm>
+
+#include "base/text.h"
+#include "core/state/validation.h"
+#include "core/placement/queue.h"
+#include "core/placement/quorum.h"
+#include "core/placement/service_order.h"
+#include "core/placement/speculation.h"
+#include "core/placement/what_if.h"
+
+namespace qfence {
+namespace {
+
+Result<std::set<HostId>> resolve_selectors(const ClusterState& state,
+                                           const std::set<std::string>& selectors) {
+  std::set<HostId> ids;
+  for (const std::string& selector : selectors) {
+    bool is_known = false;
+    for (const Host& host : state.get_hosts()) {
+      if (!selector.empty() && (host.get_name() == selector || host.spec->rack() == selector)) {
+        ids.insert(host.id);
+        is_known = true;
+      }
+    }
+    if (!is_known) {
+      return make_error(ErrorCode::kNotFound, "\"{}\" is neither a host nor a rack",
+                        sanitize_text(selector, kMaxNameLength));
+    }
+  }
+  return ids;
+}
+
+ClusterState fence_hosts(const ClusterState& state, const std::set<HostId>& ids) {
+  ClusterState outcome = state;
+  cluster_pb::Entry fences;
+  for (const HostId id : ids) {
+    const Host& host = *state.find_host(id);
+    cluster_pb::Command revocation;  // Unlike Revoke, it also works in a disarmed cluster.
+    revocation.mutable_confirm_powered_off()->set_host(host.get_name());
+    outcome.apply_speculatively(revocation, state.get_cluster_time_ms());
+    fences.set_cluster_time_ms(
+        std::max(fences.cluster_time_ms(), outcome.find_host(id)->earliest_fence_ms));
+    cluster_pb::Fenced& fenced = *fences.add_commands()->mutable_fenced();
+    fenced.set_host(id.get_value());
+    fenced.set_incarnation(host.incarnation.get_value());
+  }
+  outcome.apply(outcome.get_revision().get_next(), fences);
+  return outcome;
+}
+
+PredictedPlacement predict_placement(const ClusterState& outcome, const HostHealth& health,
+                                     const Vm& vm, HostId source) {
+  PredictedPlacement placement{vm.id, source, vm.get_final_host()};
+  if (!placement.destination.is_set()) {
+    placement.state = vm.is_active() ? VmState::kQueued : VmState::kStopped;
+    placement.reason = explain_vm_state(outcome, health, vm);
+  }
+  return placement;
+}
+
+}  // namespace
+
+Result<FailurePrediction> predict_failure(const ClusterState& state, const HostHealth& health,
+                                          const std::vector<std::string>& selectors) {
+  const auto failed_hosts = resolve_selectors(state, {selectors.begin(), selectors.end()});
+  QFENCE_RETURN_IF_ERROR(failed_hosts);
+  ClusterState outcome = fence_hosts(state, *failed_hosts);
+  settle_placements(outcome, health);
+
+  std::set<HostId> absent_hosts = health.silent_hosts;
+  absent_hosts.insert(failed_hosts->begin(), failed_hosts->end());
+  FailurePrediction prediction{.failed_hosts = {failed_hosts->begin(), failed_hosts->end()},
+                               .has_quorum = has_quorum_without(state, absent_hosts)};
+  for (const Vm& vm : outcome.get_vms()) {
+    const Vm& current = *state.find_vm(vm.id);
+    const bool is_preempted = vm.cause == VmCause::kPreempted && vm.version != current.version;
+    if (!current.is_active() || !(is_preempted || failed_hosts->contains(current.host) ||
+                                  failed_hosts->contains(current.target_host))) {
+      continue;
+    }
+    prediction.placements.push_back(
+        predict_placement(outcome, health, vm, current.get_assigned_host()));
+    if (prediction.placements.back().state == VmState::kQueued) {
+      ++prediction.queued_vm_count;
+      prediction.missing += vm.get_size();
+    }
+  }
+  std::ranges::sort(prediction.placements, {}, [&](const PredictedPlacement& placement) {
+    return std::pair(get_service_order(outcome, *outcome.find_vm(placement.vm)).negated_priority,
+                     placement.vm);
+  });
+  return prediction;
+}
+
+}  // namespace qfence

@@ -1,0 +1,82 @@
+#include "core/placement/headroom_loss.h"
+
+#include <algorithm>
+
+#include "core/placement/what_if.h"
+
+namespace qfence {
+namespace {
+
+struct ResourceTotals {
+  Resources ha_demand;
+  Resources free;
+};
+
+ResourceTotals sum_resources(const ClusterState& state) {
+  ResourceTotals totals;
+  for (const Host& host : state.get_hosts()) {
+    totals.free += host.accepts_vms() ? host.capacity : Resources();
+  }
+  for (const Vm& vm : state.get_vms()) {
+    if (vm.is_active()) {
+      totals.free -= vm.get_latest_size();
+      totals.ha_demand += vm.spec->ha() ? vm.get_latest_size() : Resources();
+    }
+  }
+  return totals;
+}
+
+// If not, as after a move, a shortfall only shifts between domains or varies with the packing.
+bool is_more_constrained(const ClusterState& before, const ClusterState& after) {
+  const ResourceTotals previous = sum_resources(before);
+  const ResourceTotals totals = sum_resources(after);
+  const auto encode_rule = [](const ResolvedRule& rule) {
+    return rule.definition.SerializeAsString();
+  };
+  return !totals.ha_demand.fits_in(previous.ha_demand) || !previous.free.fits_in(totals.free) ||
+         !std::ranges::equal(before.get_rule_set().rules, after.get_rule_set().rules, {},
+                             encode_rule, encode_rule);
+}
+
+std::optional<std::string> describe_worse_shortfall(std::string_view domain,
+                                                    const std::vector<HeadroomShortfall>& before,
+                                                    const std::vector<HeadroomShortfall>& after,
+                                                    bool reports_growth) {
+  for (const HeadroomShortfall& shortfall : after) {
+    const auto previous = std::ranges::find(before, shortfall.name, &HeadroomShortfall::name);
+    // No capacity makes such a loss survivable, as in a cluster of one rack.
+    if (previous != before.end() && !previous->has_quorum) {
+      continue;
+    }
+    std::string text = "after this request, " + describe_shortfall(domain, shortfall);
+    // A VM that a rule binds to this domain must not end the protection of the other VMs.
+    if (previous == before.end() || !shortfall.has_quorum ||
+        (shortfall.lacks_capacity && !previous->lacks_capacity)) {
+      return text;
+    }
+    if (reports_growth && !shortfall.missing.fits_in(previous->missing)) {
+      return fmt::format("{}, up from memory_mib={}, vcpus={}", text, previous->missing.memory_mib,
+                         previous->missing.vcpus);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::string> describe_lost_headroom(const ClusterState& before,
+                                                  const ClusterState& after) {
+  const Headroom headroom = compute_headroom(after);
+  if (headroom.host_shortfalls.empty() && headroom.rack_shortfalls.empty()) {
+    return std::nullopt;
+  }
+  const Headroom previous = compute_headroom(before);
+  const bool reports_growth = is_more_constrained(before, after);
+  const auto text = describe_worse_shortfall("host", previous.host_shortfalls,
+                                             headroom.host_shortfalls, reports_growth);
+  return text ? text
+              : describe_worse_shortfall("rack", previous.rack_shortfalls, headroom.rack_shortfalls,
+                                         reports_growth);
+}
+
+}  // namespace qfence

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "core/raft/raft_context.h"
+
+namespace qfence {
+
+// The responses to one pre-vote or one vote.
+class Ballot {
+ public:
+  Ballot(std::uint64_t round, QuorumTally tally) : round_(round), tally_(tally) {}
+
+  // A grant is final. A later response replaces a refusal.
+  void record_response(HostId voter, DiskTrust trust, bool is_granted) {
+    Response& response = responses_[voter];
+    if (response.is_granted) {
+      return;
+    }
+    response = {trust, is_granted};
+    if (is_granted) {
+      tally_.add_voter(trust);
+    }
+  }
+
+  std::uint64_t get_round() const { return round_; }
+  const QuorumTally& get_tally() const { return tally_; }
+  std::size_t get_response_count() const { return responses_.size(); }
+
+  bool has_grant(HostId voter) const {
+    const auto found = responses_.find(voter);
+    return found != responses_.end() && found->second.is_granted;
+  }
+
+  std::optional<DiskTrust> find_trust(HostId voter) const {
+    const auto found = responses_.find(voter);
+    return found == responses_.end() ? std::nullopt : std::optional(found->second.trust);
+  }
+
+  // Whether a voter with a usable disk refused, because it has a newer log or hears a leader.
+  bool has_veto() const {
+    return std::ranges::any_of(responses_, [](const auto& element) {
+      return !element.second.is_granted && element.second.trust != DiskTrust::kIncomplete;
+    });
+  }
+
+ private:
+  struct Response {
+    DiskTrust trust = DiskTrust::kIncomplete;
+    bool is_granted = false;
+  };
+
+  std::uint64_t round_;
+  QuorumTally tally_;
+  std::map<HostId, Response> responses_;
+};
+
+}  // namespace qfence

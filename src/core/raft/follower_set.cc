@@ -1,0 +1,192 @@
+#include "core/raft/follower_set.h"
+
+#include <limits>
+
+namespace qfence {
+namespace {
+
+// An index or a round that one voter has reached.
+struct VoterProgress {
+  std::uint64_t value = 0;
+  DiskTrust trust = DiskTrust::kIncomplete;
+};
+
+// The highest value that a set of voters which satisfies `is_quorum` has reached, or 0.
+template <typename Predicate>
+std::uint64_t find_quorum_value(std::vector<VoterProgress> voters, QuorumTally tally,
+                                Predicate is_quorum) {
+  std::ranges::sort(voters, std::greater(), &VoterProgress::value);
+  for (const VoterProgress& voter : voters) {
+    tally.add_voter(voter.trust);
+    if (is_quorum(tally)) {
+      return voter.value;
+    }
+  }
+  return 0;
+}
+
+std::vector<HostId> list_changed_voters(const Configuration& before, const Configuration& after) {
+  std::vector<HostId> changed_voters;
+  std::ranges::set_symmetric_difference(before.voters, after.voters,
+                                        std::back_inserter(changed_voters));
+  return changed_voters;
+}
+
+}  // namespace
+
+FollowerSet::FollowerSet(RaftContext& context, bool is_cold_start)
+    : context_(context),
+      cold_start_end_time_(is_cold_start ? context.now + context.get_election_timeout()
+                                         : MonotonicTime::min()) {
+  change_configuration(context.get_configuration());
+}
+
+Status FollowerSet::validate_configuration(const Configuration& configuration) const {
+  const Configuration& current = context_.get_configuration();
+  const std::size_t changed_count = list_changed_voters(current, configuration).size();
+  if (changed_count > 1 || configuration.has_voter(HostId()) ||
+      std::ranges::adjacent_find(configuration.voters) != configuration.voters.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot change {} voters: add or remove one distinct voter at a time",
+                      changed_count);
+  }
+  if (!configuration.has_voter(context_.options.self)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot remove voter {}: it is the leader; transfer leadership first",
+                      context_.options.self);
+  }
+  QuorumTally tally(configuration.voters.size(), false);
+  for (const HostId voter : configuration.voters) {
+    if (current.voters.size() == 1 || find_responsive_trust(voter) == DiskTrust::kVerified) {
+      tally.add_voter(DiskTrust::kVerified);
+    }
+  }
+  if (!tally.has_majority()) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot change the configuration: {} voters need a majority of {}, but only "
+                      "{} are reachable and recovered; start the missing hosts first",
+                      configuration.voters.size(), tally.get_majority_size(),
+                      tally.get_usable_count());
+  }
+  return {};
+}
+
+void FollowerSet::change_configuration(const Configuration& configuration) {
+  const std::size_t voter_count = configuration.voters.size();
+  joining_voter_ = voter_count > context_.get_voters().size() && voter_count % 2 == 0
+                       ? list_changed_voters(context_.get_configuration(), configuration).front()
+                       : HostId();
+  std::erase_if(replicators_,
+                [&](const auto& element) { return !configuration.has_voter(element.first); });
+  for (const HostId voter : configuration.voters) {
+    if (voter != context_.options.self) {
+      replicators_.try_emplace(voter, context_, voter);
+    }
+  }
+}
+
+void FollowerSet::end_credit_if_recovered(HostId follower) {
+  if (follower == joining_voter_ && find_responsive_trust(follower) > DiskTrust::kIncomplete) {
+    joining_voter_ = {};
+  }
+}
+
+DiskTrust FollowerSet::get_counted_trust(HostId follower, const Replicator& replicator) const {
+  return follower == joining_voter_ ? DiskTrust::kVerified : replicator.get_trust();
+}
+
+// The delay lets a voter that knows a higher term depose this leader before it commits on disks
+// that may have forgotten that term.
+DiskTrust FollowerSet::get_commit_trust(const Replicator& replicator) const {
+  const DiskTrust trust = replicator.get_trust();
+  const MonotonicTime contact_time = replicator.get_boot_contact_time();
+  const bool is_delayed = trust == DiskTrust::kUnverified && contact_time >= cold_start_end_time_ &&
+                          context_.now < contact_time + context_.get_cold_start_delay();
+  return is_delayed ? DiskTrust::kIncomplete : trust;
+}
+
+LogIndex FollowerSet::find_quorum_index() const {
+  return std::max(find_quorum_index(HostId()),
+                  joining_voter_.is_set() ? find_quorum_index(joining_voter_) : LogIndex());
+}
+
+LogIndex FollowerSet::find_quorum_index(HostId credited_voter) const {
+  const LogIndex commit_index = context_.log.get_commit_index();
+  std::vector<VoterProgress> voters;
+  voters.reserve(replicators_.size() + 2);
+  voters.push_back({context_.log.get_durable_index().get_value(), context_.get_trust()});
+  if (QFENCE_MUTANT("raft_commit_on_minority")) {
+    voters.push_back(voters.front());
+  }
+  for (const auto& [follower, replicator] : replicators_) {
+    const LogIndex index =
+        std::max(replicator.get_durable_index(),
+                 follower == credited_voter ? context_.log.get_latest_configuration().position.index
+                                            : LogIndex());
+    if (index > commit_index) {
+      voters.push_back({index.get_value(), follower == credited_voter
+                                               ? DiskTrust::kVerified
+                                               : get_commit_trust(replicator)});
+    }
+  }
+  const auto is_quorum =
+      credited_voter.is_set() ? &QuorumTally::has_majority : &QuorumTally::has_any_quorum;
+  return std::max(commit_index, LogIndex(find_quorum_value(std::move(voters), context_.make_tally(),
+                                                           std::mem_fn(is_quorum))));
+}
+
+std::uint64_t FollowerSet::find_confirmed_round() const {
+  std::vector<VoterProgress> voters{
+      {std::numeric_limits<std::uint64_t>::max(), context_.get_trust()}};
+  for (const auto& [follower, replicator] : replicators_) {
+    voters.push_back({replicator.get_answered_round(), get_counted_trust(follower, replicator)});
+  }
+  return find_quorum_value(std::move(voters), context_.make_tally(),
+                           std::mem_fn(&QuorumTally::has_majority));
+}
+
+std::size_t FollowerSet::count_missing_responses(
+    const std::function<bool(const Replicator&)>& predicate) const {
+  const std::size_t required_count =
+      context_.make_tally().get_majority_size() - (joining_voter_.is_set() ? 2 : 1);
+  const std::size_t present_count = std::ranges::count_if(
+      replicators_, [&](const auto& element) { return predicate(element.second); });
+  return required_count > present_count ? required_count - present_count : 1;
+}
+
+QuorumTally FollowerSet::count_responsive_voters(QuorumTally tally) const {
+  tally.add_voter(context_.get_trust());
+  for (const auto& [follower, replicator] : replicators_) {
+    if (replicator.has_responded() && replicator.is_responsive()) {
+      follower == joining_voter_ ? tally.add_joining_voter()
+                                 : tally.add_voter(replicator.get_trust());
+    }
+  }
+  return tally;
+}
+
+std::optional<DiskTrust> FollowerSet::find_responsive_trust(HostId voter) const {
+  if (voter == context_.options.self) {
+    return context_.get_trust();
+  }
+  const auto found = replicators_.find(voter);
+  if (found == replicators_.end() || !found->second.has_responded() ||
+      !found->second.is_responsive()) {
+    return std::nullopt;
+  }
+  return found->second.get_trust();
+}
+
+HostId FollowerSet::select_successor(const std::vector<HostId>& targets) const {
+  HostId successor;
+  for (const HostId target : targets.empty() ? context_.get_voters() : targets) {
+    if (target != context_.options.self && find_responsive_trust(target) == DiskTrust::kVerified &&
+        (!successor.is_set() || replicators_.at(target).get_durable_index() >
+                                    replicators_.at(successor).get_durable_index())) {
+      successor = target;
+    }
+  }
+  return successor;
+}
+
+}  // namespace qfence

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "base/result.h"
+#include "core/raft/replicator.h"
+
+namespace qfence {
+
+// A leader's followers, and the quorums that they form together with it. Queries are O(voters).
+class FollowerSet {
+ public:
+  // `is_cold_start`: the election has already waited for objections to unverified disks.
+  FollowerSet(RaftContext& context, bool is_cold_start);
+
+  std::map<HostId, Replicator>& get_replicators() { return replicators_; }
+  const std::map<HostId, Replicator>& get_replicators() const { return replicators_; }
+
+  // Checks that `configuration` may follow the latest one.
+  Status validate_configuration(const Configuration& configuration) const;
+  // Precondition: `configuration` is valid, and its entry is appended next.
+  void change_configuration(const Configuration& configuration);
+
+  // The highest index that is durable on a quorum; at least the commit index.
+  LogIndex find_quorum_index() const;
+  // The highest round that a majority of recovered voters has answered.
+  std::uint64_t find_confirmed_round() const;
+  // A lower bound on the responses that must arrive before a majority satisfies `predicate`.
+  std::size_t count_missing_responses(
+      const std::function<bool(const Replicator&)>& predicate) const;
+  // Adds this host and its responsive followers to `tally`.
+  QuorumTally count_responsive_voters(QuorumTally tally) const;
+  // Nothing if `voter` is not responsive.
+  std::optional<DiskTrust> find_responsive_trust(HostId voter) const;
+  // Unset if none of `targets` (empty: of all followers) is responsive and recovered.
+  HostId select_successor(const std::vector<HostId>& targets) const;
+  // A joining voter becomes an ordinary one once its disk is usable.
+  void end_credit_if_recovered(HostId follower);
+
+ private:
+  // credited_voter is joining_voter_, or unset.
+  LogIndex find_quorum_index(HostId credited_voter) const;
+  DiskTrust get_counted_trust(HostId follower, const Replicator& replicator) const;
+  DiskTrust get_commit_trust(const Replicator& replicator) const;
+
+  RaftContext& context_;
+  std::map<HostId, Replicator> replicators_;
+  // Unverified boots that first respond before this time count without a delay.
+  MonotonicTime cold_start_end_time_;
+  // The voter whose addition by this leader made the latest configuration even-sized. It starts
+  // only after that entry commits, so the entry does not wait for it; and it counts before it has
+  // recovered, or one voter could never add a second. This is safe because the other members of
+  // such a quorum are a majority of the previous configuration, and so intersect every majority, of
+  // either configuration, that can elect the next leader. That argument needs verified disks, so
+  // the credit never completes the cold quorum of a commit.
+  HostId joining_voter_;
+};
+
+}  // namespace qfence

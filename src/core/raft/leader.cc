@@ -1,0 +1,262 @@
+#include "core/raft/leader.h"
+
+#include <ranges>
+#include <utility>
+
+namespace qfence {
+namespace {
+
+// Group commit: a token bucket limits the leader to 20,000 requests per second, and each round
+// carries all entries since the previous one. An idle leader sends kBurstRoundCount rounds at once.
+constexpr Duration kRequestCost = 50us;
+constexpr int kBurstRoundCount = 3;
+constexpr std::size_t kVotersPerReserveWriter = 16;
+constexpr std::size_t kIdleReserveWriterCount = 64;
+constexpr std::size_t kMaxPendingReads = 100'000;
+
+}  // namespace
+
+Leader::Leader(RaftContext& context, bool is_cold_start)
+    : context_(context),
+      followers_(context, is_cold_start),
+      election_time_(context.now),
+      first_index_(context.log.get_last_index().get_next()),
+      next_heartbeat_time_(context.now) {
+  append_entry({});
+}
+
+LogIndex Leader::append_entry(std::string payload, std::optional<Configuration> configuration) {
+  const LogIndex index = context_.log.get_last_index().get_next();
+  context_.log.append_entry(std::make_shared<const LogEntry>(
+      LogEntry{index, context_.hard_state.term, std::move(payload), std::move(configuration)}));
+  needs_round_ = true;
+  return index;
+}
+
+Result<LogIndex> Leader::append_configuration(Configuration configuration, std::string payload) {
+  std::ranges::sort(configuration.voters);
+  configuration.generation = context_.get_configuration().generation + 1;
+  QFENCE_RETURN_IF_ERROR(followers_.validate_configuration(configuration));
+  followers_.change_configuration(configuration);
+  responses_until_commit_check_ = responses_until_read_check_ = 0;
+  return append_entry(std::move(payload), std::move(configuration));
+}
+
+Status Leader::start_transfer(const std::vector<HostId>& targets) {
+  if (is_transferring()) {
+    return {};
+  }
+  transfer_target_ = followers_.select_successor(targets);
+  if (!transfer_target_.is_set()) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot transfer leadership: no target is reachable and recovered");
+  }
+  transfer_expiry_ = context_.now + context_.get_election_timeout();
+  needs_round_ = true;
+  return {};
+}
+
+void Leader::handle_append_response(HostId from, const raft_pb::Message& message) {
+  const auto found = followers_.get_replicators().find(from);
+  if (found == followers_.get_replicators().end()) {
+    return;
+  }
+  Replicator& replicator = found->second;
+  replicator.handle_response(message);
+  followers_.end_credit_if_recovered(from);
+  needs_barrier_ |= replicator.needs_barrier();
+  needs_round_ |=
+      replicator.has_pending_request() || (is_transferring() && from == transfer_target_);
+  responses_until_commit_check_ -= responses_until_commit_check_ > 0 ? 1 : 0;
+  responses_until_read_check_ -= responses_until_read_check_ > 0 ? 1 : 0;
+}
+
+void Leader::handle_read_request(HostId from, const raft_pb::RequestTag& tag) {
+  if (reads_.empty()) {
+    responses_until_read_check_ = 0;
+  }
+  if (has_quorum_ && reads_.size() < kMaxPendingReads) {
+    reads_.push_back({from, tag, context_.last_round});
+    needs_round_ = needs_read_round_ = true;
+  }
+}
+
+void Leader::run_timers() {
+  const bool is_heartbeat = context_.now >= next_heartbeat_time_;
+  if (std::exchange(needs_barrier_, false)) {
+    append_recovery_barrier();
+  }
+  if (is_heartbeat || (!has_quorum_ && responses_until_commit_check_ == 0)) {
+    check_quorum();
+  }
+  if (is_heartbeat || responses_until_commit_check_ == 0) {
+    advance_commit_index();
+  }
+  if (!reads_.empty() && has_committed_in_term() &&
+      (is_heartbeat || responses_until_read_check_ == 0)) {
+    answer_reads();
+  }
+  notify_commit_waiters();
+  if (is_heartbeat || (needs_round_ && context_.now >= get_round_time())) {
+    send_round(is_heartbeat);
+  }
+}
+
+MonotonicTime Leader::get_next_wakeup() const {
+  return needs_round_ ? std::min(get_round_time(), next_heartbeat_time_) : next_heartbeat_time_;
+}
+
+// A restarted voter may have forgotten a vote. The barrier is appended after that restart, so the
+// candidate that holds the vote lacks it, and cannot win once a quorum has stored it.
+void Leader::append_recovery_barrier() {
+  QFENCE_PROBE("raft_recovery_barrier");
+  const LogIndex index = QFENCE_MUTANT("raft_recover_without_barrier")
+                             ? context_.log.get_last_index()
+                             : append_entry({});
+  for (auto& [follower, replicator] : followers_.get_replicators()) {
+    if (replicator.needs_barrier()) {
+      replicator.set_recovery_index(index);
+    }
+  }
+}
+
+void Leader::check_quorum() {
+  if (context_.accepts_bare_majority() &&
+      followers_.count_responsive_voters({context_.get_voters().size(), false}).has_majority()) {
+    context_.override_expiry = MonotonicTime::min();
+  }
+  const bool had_quorum = has_quorum_;
+  has_quorum_ = followers_.count_responsive_voters(context_.make_tally()).has_any_quorum() ||
+                (had_quorum && context_.now < election_time_ + context_.get_election_timeout());
+  if (!has_quorum_) {
+    reads_.clear();
+  } else if (!had_quorum) {
+    QFENCE_PROBE("raft_leader_resumed");
+  }
+}
+
+void Leader::advance_commit_index() {
+  RaftLog& log = context_.log;
+  const LogIndex quorum_index = followers_.find_quorum_index();
+  const LogIndex index = std::min(quorum_index, commit_limit_.value_or(quorum_index));
+  // An entry of an earlier term can be on a majority and still be replaced (Raft paper, Figure 8).
+  if (index > log.get_commit_index() &&
+      (index >= first_index_ || QFENCE_MUTANT("raft_commit_old_term_by_count"))) {
+    log.commit_through(index);
+    needs_round_ = has_unsent_commit_ = true;
+  }
+  is_sent_index_on_quorum_ = quorum_index >= sent_index_;
+  responses_until_commit_check_ =
+      followers_.count_missing_responses([&](const Replicator& replicator) {
+        return replicator.get_durable_index() > log.get_commit_index();
+      });
+}
+
+void Leader::answer_reads() {
+  const std::uint64_t confirmed_round = followers_.find_confirmed_round();
+  while (!reads_.empty() && (reads_.front().preceding_round < confirmed_round ||
+                             QFENCE_MUTANT("raft_read_without_quorum"))) {
+    context_.send_response(reads_.front().requester, reads_.front().tag)
+        .mutable_read_response()
+        ->set_read_index(context_.log.get_commit_index().get_value());
+    expedite_commit(reads_.front().requester, context_.log.get_commit_index());
+    reads_.pop_front();
+  }
+  if (!reads_.empty()) {
+    responses_until_read_check_ =
+        followers_.count_missing_responses([&](const Replicator& replicator) {
+          return replicator.get_answered_round() > reads_.front().preceding_round;
+        });
+  }
+}
+
+void Leader::notify_commit_waiters() {
+  const auto end = commit_waiters_.upper_bound(context_.log.get_commit_index());
+  if (end == commit_waiters_.begin()) {
+    return;
+  }
+  ReplicationRound round{.number = ++context_.last_round,
+                         .has_quorum = has_quorum_,
+                         .commit_limit = get_commit_limit()};
+  for (const auto& [index, follower] : std::ranges::subrange(commit_waiters_.begin(), end)) {
+    if (const auto found = followers_.get_replicators().find(follower);
+        found != followers_.get_replicators().end()) {
+      found->second.send_commit_index(round);
+      notification_time_ = context_.now;
+    }
+  }
+  commit_waiters_.erase(commit_waiters_.begin(), end);
+}
+
+MonotonicTime Leader::get_round_time() const {
+  // Notifications leave in an output of their own, before the round is built.
+  const MonotonicTime time = std::max(next_round_time_, notification_time_ + 1ns);
+  return is_sent_index_on_quorum_ || has_unsent_commit_ ? time : std::max(time, quorum_wait_end_);
+}
+
+// A majority and a reserve store each round at once, and the other voters store several together.
+// The reserve is larger after a pause. All voters write at once during a recovery, and if the
+// quorum is late although they could have helped.
+std::size_t Leader::count_immediate_writers(bool sends_entries) const {
+  const bool has_wait_ended = context_.now >= quorum_wait_end_;
+  const bool is_overloaded = sends_entries && !has_postponed_writes_;
+  if ((has_wait_ended && !is_sent_index_on_quorum_ && !is_overloaded) ||
+      context_.log.get_commit_index() < urgent_index_ || is_transferring()) {
+    return SIZE_MAX;
+  }
+  const std::size_t voter_count = context_.get_voters().size();
+  const std::size_t min_reserve_count = has_wait_ended && is_sent_index_on_quorum_
+                                            ? kIdleReserveWriterCount
+                                            : context_.options.pacing.min_reserve_writer_count;
+  return voter_count / 2 + std::max(min_reserve_count, voter_count / kVotersPerReserveWriter);
+}
+
+void Leader::send_round(bool is_heartbeat) {
+  const bool sends_entries = sent_index_ < context_.log.get_last_index() &&
+                             (is_sent_index_on_quorum_ || context_.now >= quorum_wait_end_);
+  const LogIndex overdue_index = previous_sent_index_;
+  if (sends_entries) {
+    previous_sent_index_ = std::exchange(sent_index_, context_.log.get_last_index());
+  }
+  if (commit_limit_) {
+    urgent_index_ = sent_index_;
+  }
+  ReplicationRound round{.number = ++context_.last_round,
+                         .is_heartbeat = is_heartbeat,
+                         .confirms_reads = std::exchange(needs_read_round_, false),
+                         .has_quorum = has_quorum_,
+                         .transfer_target = is_transferring() ? transfer_target_ : HostId(),
+                         .commit_limit = get_commit_limit(),
+                         .last_index = sent_index_,
+                         .has_new_entries = sends_entries,
+                         .awaits_quorum = sends_entries || !is_sent_index_on_quorum_,
+                         .overdue_index = overdue_index,
+                         .immediate_writer_count = count_immediate_writers(sends_entries)};
+  const std::int64_t queued_count = std::ssize(context_.outbox);
+  context_.outbox.reserve(queued_count + context_.get_voters().size());
+  needs_round_ = has_unsent_commit_ = false;
+  LogIndex replicated_index = context_.log.get_snapshot_index();
+  for (auto& [follower, replicator] : followers_.get_replicators()) {
+    replicated_index = std::min(replicated_index, replicator.get_durable_index());
+    LogIndex& acknowledged_index = context_.acknowledged_indexes[follower];
+    acknowledged_index = std::max(acknowledged_index, std::min(replicator.get_durable_index(),
+                                                               context_.log.get_commit_index()));
+    replicator.send_request(round);
+    needs_round_ |= replicator.has_pending_request();
+  }
+  context_.log.discard_through(replicated_index);
+  const Duration burst = kBurstRoundCount * std::ssize(context_.get_voters()) * kRequestCost;
+  next_round_time_ = std::max(next_round_time_, context_.now - burst) +
+                     (1 + std::ssize(context_.outbox) - queued_count) * kRequestCost;
+  if (sends_entries) {
+    is_sent_index_on_quorum_ = false;
+    has_postponed_writes_ = round.immediate_writer_count == 0;
+    needs_round_ |= has_postponed_writes_;
+    quorum_wait_end_ = context_.now + context_.get_max_quorum_wait();
+  }
+  if (is_heartbeat) {
+    next_heartbeat_time_ = context_.now + context_.get_heartbeat_interval();
+  }
+}
+
+}  // namespace qfence

@@ -1,0 +1,87 @@
+#pragma once
+
+// The options, effects and status of a RaftNode.
+
+#include <functional>
+
+#include "core/raft/raft.pb.h"
+#include "core/raft/stored_state.h"
+
+namespace qfence {
+
+struct PacingOptions {
+  // New entries wait, at most this long, until a quorum has stored the previous ones. They would
+  // only queue behind the followers' fsyncs, and their round then carries the commit index too.
+  Duration quorum_wait_per_voter = 200us;
+  // Under load, at least this many voters beyond a majority store each round at once.
+  std::size_t min_reserve_writer_count = 6;
+};
+
+struct RaftOptions {
+  HostId self;
+  std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: boot ids derive from it.
+  // Limits a snapshot chunk and a batch of entries. A larger entry is sent alone.
+  std::size_t max_message_bytes = std::size_t{512} * 1024;
+  // Entries kept in memory before the snapshot, for followers that lag slightly.
+  std::size_t retained_entry_count = 5000;
+  // A larger snapshot stays in memory only while followers need it; see RaftNode::needs_snapshot.
+  std::size_t max_retained_snapshot_bytes = SIZE_MAX;
+  PacingOptions pacing;
+  // The host that forwards a large payload to a follower; unset if the leader sends it directly.
+  std::function<HostId(HostId, MonotonicTime)> find_payload_relay = [](HostId, MonotonicTime) {
+    return HostId();
+  };
+};
+
+using PayloadPointer = std::shared_ptr<const std::string>;
+
+struct RaftMessage {
+  HostId to;
+  raft_pb::Message message;
+  // Entries or a snapshot chunk, shared by the messages of one round. `message` lacks it until
+  // insert_payload is called.
+  PayloadPointer payload;
+};
+
+// The read is linearizable once the entry at `index` is applied.
+struct ReadResult {
+  RequestId id;
+  LogIndex index;
+};
+
+struct [[nodiscard]] RaftOutput {
+  // At most one batch is outstanding. Retry it until it is durable, then call handle_persisted.
+  std::optional<WriteBatch> write;
+  std::vector<RaftMessage> messages;  // May be sent at once, before `write` is durable.
+  // If set, replaces the application's state, before committed_entries apply. The first output
+  // carries the stored snapshot and the stored entries that are known to be committed.
+  SnapshotPointer snapshot;
+  std::vector<LogEntryPointer> committed_entries;  // Consecutive; possibly not yet durable here.
+  std::vector<ReadResult> reads;
+};
+
+enum class RaftRole { kFollower, kCandidate, kLeader };
+
+// What the most recent election attempt that this host knows of lacked.
+struct ColdStartStatus {
+  std::size_t required_count = 0;     // Three quarters of the voters; a majority if overridden.
+  std::size_t counted_count = 0;      // Voters that answered and have a usable disk.
+  std::vector<HostId> missing_hosts;  // No answer, or an empty, corrupt or stale disk.
+};
+
+struct RaftStatus {
+  RaftRole role = RaftRole::kFollower;
+  Term term;
+  HostId leader;
+  DiskTrust trust = DiskTrust::kIncomplete;
+  bool is_recovering = true;
+  bool accepts_bare_majority = false;
+  LogIndex last_index;
+  LogIndex commit_index;
+  LogIndex durable_index;
+  LogIndex snapshot_index;
+  // Set while there is no leader and restarted voters prevent an ordinary majority.
+  std::optional<ColdStartStatus> cold_start;
+};
+
+}  // namespace qfence

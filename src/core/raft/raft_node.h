@@ -1,0 +1,97 @@
+#pragma once
+
+#include "base/result.h"
+#include "base/time.h"
+#include "core/raft/raft_io.h"
+
+namespace qfence {
+
+// One voter of the replicated log. Performs no I/O and reads no clock. Not thread-safe.
+// After any number of inputs call take_output, and again at get_next_wakeup(). `now` never
+// decreases. Messages may be lost, duplicated, delayed and reordered.
+class RaftNode {
+ public:
+  // `mark` is what this host's running watchdog remembers, if anything.
+  RaftNode(const RaftOptions& options, const StoredState& stored,
+           const std::optional<DurableMark>& mark, MonotonicTime now);
+  RaftNode(RaftNode&&) noexcept;
+  RaftNode& operator=(RaftNode&&) noexcept;
+  ~RaftNode();
+
+  // Ignores a malformed message. `from` need not be a known voter.
+  void handle_message(HostId from, const raft_pb::Message& message, MonotonicTime now);
+  void handle_persisted(std::uint64_t sequence, MonotonicTime now);
+  // Writes the entries whose write the leader allowed this follower to postpone.
+  void end_write_delay();
+  RaftOutput take_output(MonotonicTime now);
+  // Valid after take_output.
+  MonotonicTime get_next_wakeup() const;
+
+  // Appends an entry in get_term(). It took effect if the entry committed at the returned index has
+  // that term. Fails with kNoQuorum, and stores nothing, unless can_propose().
+  Result<LogIndex> propose(std::string payload, MonotonicTime now);
+  // As propose. Fails with kConflict unless can_change_configuration() and the responsive,
+  // recovered voters would still form a majority. Fails with kInvalidArgument if more than one
+  // voter differs or the leader itself is removed (transfer leadership first).
+  Result<LogIndex> propose_configuration(Configuration configuration, std::string payload,
+                                         MonotonicTime now);
+  // This leader replicates the entries after `limit`, but does not commit them. The limit ends with
+  // the term; a new leader commits nothing in the take_output that elects it.
+  void set_commit_limit(std::optional<LogIndex> limit);
+  // This leader tells `follower` of the commit of `index` at once, ahead of the next round.
+  void expedite_commit(HostId follower, LogIndex index);
+  // Works on any host. Retried across leader changes until it yields a ReadResult or is cancelled.
+  void request_read(RequestId id, MonotonicTime now);
+  void cancel_read(RequestId id);
+  // Hands over to the most up-to-date responsive, recovered voter of `targets` (empty: of all).
+  // Proposals are refused until that succeeds or one election timeout passes.
+  Status transfer_leadership(const std::vector<HostId>& targets, MonotonicTime now);
+  // Replaces the log through `index`, which was delivered as committed, with `payload`.
+  void compact_log(LogIndex index, std::string payload);
+  // A follower waits for a snapshot, and the previous one has left memory. Call compact_log().
+  bool needs_snapshot() const;
+  // The operator's override, on any one host with a usable disk: for the current cold start,
+  // restarted voters count toward an ordinary majority. Fails with kConflict if there is a leader.
+  Status accept_bare_majority(MonotonicTime now);
+
+  // False while a leader hears no quorum. It can become true again in the same term.
+  bool is_leader() const;
+  // is_leader(), and no transfer is in progress.
+  bool can_propose() const;
+  // can_propose(), an entry of this term is committed, and so is the latest configuration.
+  bool can_change_configuration() const;
+  // A hint: the leader delays the commit of the entry after get_commit_index().
+  bool is_commit_delayed() const;
+  // Unset if no leader with a quorum was heard within the election timeout.
+  HostId get_leader() const;
+  HostId get_last_known_leader() const;
+  // On the leader: when `follower` last responded in this term.
+  std::optional<MonotonicTime> get_last_follower_contact(HostId follower) const;
+  Term get_term() const;
+  bool is_term_durable() const;
+  // While true, the host must not grant leases.
+  bool is_recovering() const;
+  // True if the disk matched the watchdog's mark, so that this run never was recovering.
+  bool has_skipped_recovery() const;
+  // The median round trip between voters.
+  Duration get_round_trip() const;
+  Duration get_heartbeat_interval() const;
+  Duration get_election_timeout() const;
+  RaftStatus get_status() const;  // O(voters) without a leader.
+
+  // Both have no voters on an empty disk.
+  const ConfigurationRecord& get_latest_configuration() const;
+  const ConfigurationRecord& get_committed_configuration() const;
+  LogIndex get_snapshot_index() const;
+  LogIndex get_commit_index() const;
+  LogIndex get_durable_index() const;
+  LogIndex get_last_index() const;
+  // Precondition: get_snapshot_index() < index <= get_last_index().
+  const LogEntry& get_entry(LogIndex index) const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <map>
+
+#include "core/raft/raft_context.h"
+#include "core/raft/round_budget.h"
+
+namespace qfence {
+
+// One pass of a leader over its followers, which sends each of them at most one request.
+struct ReplicationRound {
+  struct EncodedEntries {
+    LogIndex end_index;
+    PayloadPointer entry_list;
+  };
+
+  std::uint64_t number = 0;
+  bool is_heartbeat = false;
+  bool confirms_reads = false;
+  bool has_quorum = false;
+  HostId transfer_target;
+  LogIndex commit_limit;
+  LogIndex last_index;  // A follower that has this entry gets no later one.
+  bool has_new_entries = false;
+  bool awaits_quorum = false;  // If so, another round follows.
+  LogIndex overdue_index;      // An immediate writer that has not stored this entry is replaced.
+  // How many more followers must write at once, before the others may postpone their writes.
+  std::size_t immediate_writer_count = SIZE_MAX;
+  RoundBudget budget;
+  std::map<LogIndex, EncodedEntries> encoded_entries;  // By first index; most followers share one.
+  std::map<std::pair<LogIndex, std::size_t>, PayloadPointer> chunks;  // By snapshot and offset.
+};
+
+// A leader's view of one follower, and the flow control of the requests to it.
+class Replicator {
+ public:
+  // Starts by sending the entries that are appended after this call.
+  Replicator(RaftContext& context, HostId follower);
+
+  void handle_response(const raft_pb::Message& message);
+  void send_request(ReplicationRound& round);
+  // Sends the commit index and the entries before it, if the follower lacks them.
+  void send_commit_index(ReplicationRound& round);
+  // Whether the follower lacks entries, a chunk or a commit index that can be sent now.
+  bool has_pending_request() const;
+
+  // Whether the follower is recovering and has no barrier entry for its current boot.
+  bool needs_barrier() const {
+    return boot_id_ && trust_ != DiskTrust::kVerified && !recovery_index_.is_set();
+  }
+  void set_recovery_index(LogIndex index) { recovery_index_ = index; }
+
+  // A new follower counts as responsive for one election timeout.
+  bool is_responsive() const {
+    return context_.now < contact_time_ + context_.get_election_timeout();
+  }
+  bool has_responded() const { return boot_id_.has_value(); }
+  MonotonicTime get_contact_time() const { return contact_time_; }
+  // When the follower's current boot first responded.
+  MonotonicTime get_boot_contact_time() const { return boot_contact_time_; }
+  DiskTrust get_trust() const { return trust_; }
+  LogIndex get_durable_index() const { return durable_index_; }
+  std::uint64_t get_answered_round() const { return answered_round_; }
+
+ private:
+  // One chunk is outstanding at a time.
+  struct SnapshotTransfer {
+    SnapshotPointer snapshot;
+    std::size_t offset = 0;
+    bool awaits_response = false;
+  };
+
+  void handle_new_boot(std::uint64_t boot_id);
+  void update_send_position(const raft_pb::AppendResponse& response);
+  bool needs_snapshot() const { return next_index_ <= context_.log.get_base_index(); }
+  // Entries may be compacted while they are in flight. If they were lost, a retry rewinds to them.
+  LogIndex get_window_index() const {
+    return std::max(window_index_, context_.log.get_base_index().get_next());
+  }
+  bool can_send_data() const;
+  bool lacks_commit_index() const;
+  void choose_write_delay(ReplicationRound& round);
+  bool try_send_data(ReplicationRound& round, LogIndex last_index);
+  void send_entries(ReplicationRound& round, LogIndex first_index);
+  void send_snapshot_chunk(ReplicationRound& round);
+  void send_heartbeat(ReplicationRound& round);
+  raft_pb::AppendRequest& send_append(const ReplicationRound& round, LogIndex first_index);
+  void encode_leader_state(const ReplicationRound& round, raft_pb::LeaderState& state);
+
+  RaftContext& context_;
+  HostId follower_;
+  std::optional<std::uint64_t> boot_id_;
+  DiskTrust trust_ = DiskTrust::kIncomplete;
+  MonotonicTime contact_time_;
+  MonotonicTime boot_contact_time_;
+  std::uint64_t answered_round_ = 0;
+  LogIndex recovery_index_;
+
+  // Invariant: durable_index_ <= received_index_ < window_index_ <= next_index_.
+  // The entries in [window_index_, next_index_) are in flight.
+  LogIndex durable_index_;
+  LogIndex received_index_;
+  LogIndex window_index_;
+  LogIndex next_index_;
+  LogIndex next_index_at_heartbeat_;
+  LogIndex sent_commit_index_;
+  // Responses to rounds up to this one predate the latest rewind or chunk, and cause no resend.
+  std::uint64_t superseded_round_ = 0;
+  SnapshotTransfer transfer_;
+  Duration write_delay_{};     // That of the latest request.
+  std::uint64_t batch_phase_;  // Advances with each round that has new entries.
+};
+
+}  // namespace qfence

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/host_runtime.h"
+#include "core/raft/raft_types.h"
+
+namespace qfence {
+
+struct HardState {
+  Term term;
+  HostId vote;
+  LogIndex commit_index;  // A lower bound: a new commit index alone causes no write.
+  std::uint64_t boot_id = 0;
+  std::uint64_t write_sequence = 0;  // WriteBatch::sequence of the batch that stored this value.
+  DiskTrust trust = DiskTrust::kIncomplete;
+
+  bool operator==(const HardState&) const = default;
+};
+
+// The content of a state directory. The default value is an empty directory. Copies share entries.
+struct StoredState {
+  HardState hard_state;
+  SnapshotPointer snapshot;              // Null only if `entries` is empty.
+  std::vector<LogEntryPointer> entries;  // Consecutive, from the index after the snapshot.
+};
+
+// One atomic, idempotent write. The members apply in declaration order.
+struct WriteBatch {
+  std::uint64_t sequence = 0;
+  HardState hard_state;
+  SnapshotPointer snapshot;  // If set, replaces the snapshot and all entries through its index.
+  LogIndex first_index;      // Deletes all entries from this index on.
+  std::vector<LogEntryPointer> entries;  // Consecutive, from first_index.
+  DurableMark mark;  // For the watchdog: after the fsync, before RaftNode::handle_persisted.
+};
+
+// The in-memory equivalent of StateStore::write_batch.
+void apply_write_batch(StoredState& state, const WriteBatch& batch);
+
+// The state of each founder of a new cluster: `payload` as a snapshot at `index` in term 1.
+StoredState make_founding_state(Configuration configuration, std::string payload,
+                                LogIndex index = LogIndex(1));
+
+}  // namespace qfence

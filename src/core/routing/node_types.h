@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "core/state/cluster.pb.h"
+#include "core/agent/instance_command.h"
+
+namespace qfence {
+
+// The transport may lose, duplicate, delay and reorder messages.
+struct PeerMessage {
+  HostId to;
+  std::string bytes;
+  // Keep a stream to `to` open and working, so that a large message never waits for a handshake.
+  bool maintains_stream = false;
+};
+
+struct ChangeRequest {
+  cluster_pb::Command command;  // An operator command.
+  std::string actor;
+  std::string idempotency_key;  // Optional.
+};
+
+struct RequestOutcome {
+  RequestId id;
+  // After any error except ErrorCode::kUnknownOutcome, the change never takes effect.
+  Status status;
+  LogIndex revision;
+};
+
+}  // namespace qfence

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "core/state/cluster_state.h"
+#include "formats/domain_xml/active_disks.h"
+
+namespace qfence {
+
+// Of two VMs whose instances overlap in time, the later start finds the other's disks here. A VM
+// that only has a reservation is listed too, so that no other VM takes its disks during a recovery.
+std::vector<ActiveDisk> list_active_disks(const ClusterState& state);
+
+}  // namespace qfence

@@ -1,0 +1,216 @@
+#include "core/state/cluster_state.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "core/state/commands.h"
+#include "core/state/commands/handlers.h"
+#include "core/state/prefetch.h"
+#include "core/state/request_log.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::Command;
+
+Status dispatch_command(Transaction& transaction, const Command& command) {
+  switch (command.kind_case()) {
+    case Command::kApplyVms:
+      return apply_command(transaction, command.apply_vms());
+    case Command::kRemoveVm:
+      return apply_command(transaction, command.remove_vm());
+    case Command::kEnableVm:
+      return apply_command(transaction, command.enable_vm());
+    case Command::kDisableVm:
+      return apply_command(transaction, command.disable_vm());
+    case Command::kRelocateVm:
+      return apply_command(transaction, command.relocate_vm(), command.move_hints());
+    case Command::kMigrateVm:
+      return apply_command(transaction, command.migrate_vm(), command.move_hints());
+    case Command::kSetRule:
+      return apply_command(transaction, command.set_rule());
+    case Command::kRemoveRule:
+      return apply_command(transaction, command.remove_rule());
+    case Command::kDrainHost:
+      return apply_command(transaction, command.drain_host());
+    case Command::kUndrainHost:
+      return apply_command(transaction, command.undrain_host());
+    case Command::kAddHost:
+      return apply_command(transaction, command.add_host());
+    case Command::kRetireHost:
+      return apply_command(transaction, command.retire_host());
+    case Command::kRemoveHost:
+      return apply_command(transaction, command.remove_host());
+    case Command::kSetLease:
+      return apply_command(transaction, command.set_lease());
+    case Command::kUpdateSettings:
+      return apply_command(transaction, command.update_settings());
+    case Command::kDisarm:
+      return apply_command(transaction, command.disarm());
+    case Command::kArm:
+      return apply_command(transaction, command.arm());
+    case Command::kConfirmPoweredOff:
+      return apply_command(transaction, command.confirm_powered_off());
+    case Command::kCreateApiToken:
+      return apply_command(transaction, command.create_api_token());
+    case Command::kRemoveApiToken:
+      return apply_command(transaction, command.remove_api_token());
+    case Command::kCreateJoinToken:
+      return apply_command(transaction, command.create_join_token());
+    case Command::kSetHostCredentials:
+      return apply_command(transaction, command.set_host_credentials());
+    case Command::kSetClusterCredentials:
+      return apply_command(transaction, command.set_cluster_credentials());
+    case Command::kJoin:
+      return apply_command(transaction, command.join());
+    case Command::kRevoke:
+      return apply_command(transaction, command.revoke());
+    case Command::kFenced:
+      return apply_command(transaction, command.fenced());
+    case Command::kLeave:
+      return apply_command(transaction, command.leave());
+    case Command::kAcknowledgeArming:
+      return apply_command(transaction, command.acknowledge_arming());
+    case Command::kReportStorage:
+      return apply_command(transaction, command.report_storage());
+    case Command::kReportInstance:
+      return apply_command(transaction, command.report_instance());
+    case Command::kPlanAction:
+      return apply_command(transaction, command.plan_action());
+    case Command::KIND_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the command is empty or unknown to qfence {}",
+                    QFENCE_VERSION);
+}
+
+Status apply_request(Transaction& transaction, const cluster_pb::Entry& entry) {
+  if (entry.idempotency_key().size() > kMaxIdempotencyKeyBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "idempotency key has {} bytes; the limit is {}",
+                      entry.idempotency_key().size(), kMaxIdempotencyKeyBytes);
+  }
+  if (const auto outcome = find_earlier_outcome(transaction.get_data(), entry)) {
+    transaction.get_result().revision = outcome->revision;
+    return outcome->status;
+  }
+  Status status = dispatch_command(transaction, entry.commands(0));
+  record_request(transaction.get_data(), entry, status);
+  return status;
+}
+
+Status apply_internal_commands(Transaction& transaction, const cluster_pb::Entry& entry) {
+  if (std::ranges::any_of(entry.commands(), is_operator_command)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an operator command must be the only command of its entry");
+  }
+  Status first_error;
+  const std::span commands(entry.commands().data(), entry.commands_size());
+  for (std::size_t index = 0; index < commands.size(); ++index) {
+    if (commands.size() > kPrefetchCommandCount && index % kPrefetchCommandCount == 0) {
+      prefetch_records(
+          transaction.get_state(),
+          commands.subspan(index, std::min(kPrefetchCommandCount, commands.size() - index)));
+    }
+    Status status = dispatch_command(transaction, *commands[index]);
+    if (!status && first_error) {
+      first_error = std::move(status);
+    }
+  }
+  return first_error;
+}
+
+template <typename Id>
+void sort_and_deduplicate(std::vector<Id>& ids) {
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+}
+
+// A bitmap sorts the thousands of VMs of a recovery in linear time.
+void sort_changed_vms(std::vector<VmId>& ids) {
+  constexpr std::size_t kMinBitmapIdCount = 256;
+  if (ids.size() < kMinBitmapIdCount) {
+    sort_and_deduplicate(ids);
+    return;
+  }
+  VmIdSet id_set;
+  for (const VmId id : ids) {
+    id_set.set_membership(id, true);
+  }
+  ids = id_set.list_ids();
+}
+
+}  // namespace
+
+ClusterState::ClusterState() { data_.metadata.get_mutable().settings = get_default_settings(); }
+
+ClusterState::ClusterState(StateData data) : data_(std::move(data)) {}
+
+ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry,
+                                ApplyResult previous) {
+  data_.revision = index;
+  data_.cluster_time_ms =
+      std::max(data_.cluster_time_ms, std::min(entry.cluster_time_ms(), kMaxTimeMs));
+  if (entry.wall_time_ms() > 0) {
+    data_.wall_time_ms = std::min(entry.wall_time_ms(), kMaxTimeMs);
+  }
+  ApplyResult result{.revision = index,
+                     .events = std::move(previous.events),
+                     .changed_vms = std::move(previous.changed_vms)};
+  result.changed_vms.clear();
+  Transaction transaction(*this, data_, result);
+  const bool is_request = entry.commands_size() == 1 && is_operator_command(entry.commands(0));
+  result.status =
+      is_request ? apply_request(transaction, entry) : apply_internal_commands(transaction, entry);
+  reconcile_after_moves(transaction);
+  sort_changed_vms(result.changed_vms);
+  sort_and_deduplicate(result.changed_hosts);
+  return result;
+}
+
+ApplyResult ClusterState::apply_speculatively(Command command, std::int64_t cluster_time_ms) {
+  cluster_pb::Entry entry;
+  entry.set_cluster_time_ms(cluster_time_ms);
+  *entry.add_commands() = std::move(command);
+  return apply(data_.revision.get_next(), entry);
+}
+
+std::vector<AuditRecord> ClusterState::list_audit_records() const {
+  std::vector<AuditRecord> records(data_.audit_records.size());
+  std::ranges::copy(data_.audit_records.view_records(), records.begin());
+  return records;
+}
+
+std::size_t ClusterState::count_vms(VmState state) const {
+  return data_.vm_counts[static_cast<std::size_t>(state)];
+}
+
+std::vector<VmId> ClusterState::list_vm_ids(VmState state) const {
+  if (count_vms(state) == 0) {
+    return {};
+  }
+  return data_.vm_ids_by_state[static_cast<std::size_t>(state)].list_ids();
+}
+
+const std::vector<VmId>& ClusterState::get_vm_ids(HostId host) const {
+  static const std::vector<VmId> no_vm_ids;
+  const Host* record = find_host(host);
+  return record != nullptr ? *record->vm_ids : no_vm_ids;
+}
+
+WatchdogPolicy ClusterState::get_watchdog_policy(HostId host) const {
+  const Host* record = find_host(host);
+  QFENCE_CHECK(record != nullptr, "host id {} does not exist", host);
+  const bool is_revoked =
+      record->state == HostState::kRevoked || record->state == HostState::kFenced;
+  return {.join_token = record->join_token,
+          .incarnation = record->incarnation,
+          .is_revoked = is_revoked,
+          .revocation_reason = is_revoked ? record->fences->back().revocation_reason : "",
+          .arm_generation = get_arm_generation(),
+          .is_disarmed = is_disarmed() && record->state == HostState::kOnline,
+          .pauses_on_lease_loss = get_settings().on_lease_loss() == cluster_pb::Settings::PAUSE};
+}
+
+}  // namespace qfence

@@ -1,0 +1,75 @@
+#pragma once
+
+// One handler for each command. A handler that returns an error has changed nothing.
+
+#include "core/state/transaction.h"
+
+namespace qfence {
+
+// inventory_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveVm& command);
+
+// rule_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::SetRule& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveRule& command);
+// Creates or replaces `rules`, and refreshes what the rule set derives from the VMs.
+Status merge_rules(Transaction& transaction, const std::vector<cluster_pb::Rule>& rules,
+                   bool is_create_only);
+// Brings Vm::is_misplaced up to date with the placements that the transaction has changed.
+void reconcile_after_moves(Transaction& transaction);
+Status remove_vm_from_rules(Transaction& transaction, const std::string& vm_name);
+
+// vm_request_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::EnableVm& command);
+Status apply_command(Transaction& transaction, const cluster_pb::DisableVm& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& command,
+                     const cluster_pb::MoveHints& hints);
+Status apply_command(Transaction& transaction, const cluster_pb::MigrateVm& command,
+                     const cluster_pb::MoveHints& hints);
+// Queues an inactive VM. A VM whose adoption was never confirmed is adopted instead of launched.
+Status activate_vm(Transaction& transaction, VmId id, VmCause cause);
+
+// instance_handlers.cc and plan_action_handler.cc
+Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance& command);
+Status apply_command(Transaction& transaction, const cluster_pb::PlanAction& command);
+
+// membership_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::AddHost& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RetireHost& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& command);
+Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command);
+Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& command);
+
+// incarnation_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::Join& command);
+Status apply_command(Transaction& transaction, const cluster_pb::Revoke& command);
+Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command);
+Status apply_command(Transaction& transaction, const cluster_pb::Leave& command);
+Status apply_command(Transaction& transaction, const cluster_pb::ReportStorage& command);
+// Precondition: the host is online.
+void revoke_host(Transaction& transaction, HostId host_id, std::string_view reason);
+// Cancels every relocation, migration and delayed start whose destination is the host.
+void release_reservations(Transaction& transaction, HostId host_id);
+
+// arming_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::Disarm& command);
+Status apply_command(Transaction& transaction, const cluster_pb::Arm& command);
+Status apply_command(Transaction& transaction, const cluster_pb::AcknowledgeArming& command);
+Status apply_command(Transaction& transaction, const cluster_pb::ConfirmPoweredOff& command);
+
+// settings_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::SetLease& command);
+Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings& command);
+// Refuses on_lease_loss=pause together with a VM whose storage does not enforce epochs.
+Status check_pause_mode(const cluster_pb::Settings& settings, const cluster_pb::VmSpec& spec);
+
+// credential_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::CreateApiToken& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveApiToken& command);
+Status apply_command(Transaction& transaction, const cluster_pb::CreateJoinToken& command);
+Status apply_command(Transaction& transaction, const cluster_pb::SetHostCredentials& command);
+Status apply_command(Transaction& transaction, const cluster_pb::SetClusterCredentials& command);
+Status consume_join_token(Transaction& transaction, std::string_view secret_hash);
+
+}  // namespace qfence

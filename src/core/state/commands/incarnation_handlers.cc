@@ -1,0 +1,207 @@
+// The life of an incarnation: Join, Leave, storage reports, Revoke and Fenced.
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "base/text.h"
+#include "core/state/rules/constraints.h"
+#include "core/state/commands/handlers.h"
+#include "core/state/validation.h"
+#include "core/state/vm_lifecycle.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kMaxFenceRecordCount = 4;
+// A host that stays online and out of quarantine this long starts a new series of fences.
+constexpr std::int64_t kStableOnlineMs = 600'000;
+constexpr std::uint32_t kFenceCountForQuarantine = 3;
+constexpr std::int64_t kInitialQuarantineMs = 120'000;
+constexpr std::uint32_t kMaxQuarantineDoublings = 5;
+
+Resources get_capacity(const cluster_pb::HostSpec& spec, const cluster_pb::Join& command) {
+  if (spec.is_witness()) {
+    return {};
+  }
+  const std::uint64_t memory_mib =
+      spec.memory_mib() != 0 ? spec.memory_mib() : command.memory_mib();
+  const std::uint32_t vcpus = spec.vcpus() != 0 ? spec.vcpus() : command.vcpus();
+  return {static_cast<std::int64_t>(std::min(memory_mib, kMaxMemoryMib)),
+          std::min(vcpus, kMaxVcpus)};
+}
+
+void quarantine_host(Transaction& transaction, Host& host) {
+  QFENCE_PROBE("host_quarantined");
+  const std::int64_t duration_ms = kInitialQuarantineMs
+                                   << std::min(host.recent_fence_count - kFenceCountForQuarantine,
+                                               kMaxQuarantineDoublings);
+  host.quarantine_end_ms = transaction.get_time_ms() + duration_ms;
+  transaction.emit_host_event(ClusterEventKind::kHostQuarantined, host.id,
+                              fmt::format("fenced {} times in succession; quarantined for {} s",
+                                          host.recent_fence_count, duration_ms / 1000));
+}
+
+void count_fence(Host& host, std::int64_t now_ms) {
+  const bool was_stable =
+      now_ms - std::max(host.state_since_ms, host.quarantine_end_ms) >= kStableOnlineMs;
+  if (host.is_leaving || host.is_retired) {
+    host.recent_fence_count = 0;
+  } else {
+    host.recent_fence_count = was_stable ? 1 : host.recent_fence_count + 1;
+  }
+}
+
+// Returns the start of the failure that a fence at the current time belongs to.
+std::int64_t open_failure_window(Transaction& transaction) {
+  StateData& data = transaction.get_data();
+  if (data.cluster_time_ms >= data.failure_window_end_ms) {
+    data.failure_window_start_ms = data.cluster_time_ms;
+    data.failure_window_end_ms =
+        data.cluster_time_ms + get_detection_time_ms(transaction.get_state());
+  }
+  return data.failure_window_start_ms;
+}
+
+}  // namespace
+
+void release_reservations(Transaction& transaction, HostId host_id) {
+  const ClusterState& state = transaction.get_state();
+  for (const VmId id : std::vector(state.get_vm_ids(host_id))) {
+    if (state.find_vm(id)->target_host == host_id) {
+      transaction.update_vm(id, release_target);
+    }
+  }
+}
+
+void revoke_host(Transaction& transaction, HostId host_id, std::string_view reason) {
+  const ClusterState& state = transaction.get_state();
+  Host& host = transaction.get_mutable_host(host_id);
+  count_fence(host, transaction.get_time_ms());
+  host.state = HostState::kRevoked;
+  host.state_since_ms = transaction.get_time_ms();
+  host.revoked_revision = state.get_revision();
+  std::vector<FenceRecord>& fences = host.fences.get_mutable();
+  if (fences.size() >= kMaxFenceRecordCount) {
+    fences.erase(fences.begin());
+  }
+  fences.push_back({host.incarnation, sanitize_text(reason), state.get_wall_time_ms()});
+  transaction.emit_host_event(ClusterEventKind::kHostRevoked, host_id,
+                              fences.back().revocation_reason);
+  release_reservations(transaction, host_id);
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::Join& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId host_id(command.host());
+  const Incarnation previous(command.previous_incarnation());
+  QFENCE_RETURN_IF_ERROR(check_incarnation(
+      state, host_id, previous, previous.is_set() ? HostState::kFenced : HostState::kNew));
+  if (const Host& current = *state.find_host(host_id); current.is_retired ||
+                                                       command.join_token() == 0 ||
+                                                       command.join_token() == current.join_token) {
+    return make_error(ErrorCode::kConflict, "host {} is retired, or its join token is not new",
+                      current.get_name());
+  }
+  Host& host = transaction.get_mutable_host(host_id);
+  host.state = HostState::kOnline;
+  host.state_since_ms = transaction.get_time_ms();
+  host.incarnation = previous.get_next();
+  host.join_token = command.join_token();
+  host.joined_revision = state.get_revision();
+  host.capacity = get_capacity(*host.spec, command);
+  host.is_leaving = false;
+  host.may_be_disarmed = state.is_disarmed();
+  host.acknowledged_arm_generation = state.is_disarmed() ? 0 : state.get_arm_generation();
+  const std::string fence_reason = sanitize_text(command.last_fence_reason());
+  if (previous.is_set()) {
+    host.fences.get_mutable().back().watchdog_reason = fence_reason;
+  }
+  transaction.emit_host_event(ClusterEventKind::kHostJoined, host_id, fence_reason);
+  if (host.recent_fence_count >= kFenceCountForQuarantine) {
+    quarantine_host(transaction, host);
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::Revoke& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId host_id(command.host());
+  QFENCE_RETURN_IF_ERROR(
+      check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kOnline));
+  if (state.is_disarmed() && !QFENCE_MUTANT("fence_while_disarmed")) {
+    QFENCE_PROBE("revoke_refused_while_disarmed");
+    return make_error(ErrorCode::kConflict, "cannot revoke host id {}: the cluster is disarmed",
+                      host_id);
+  }
+  revoke_host(transaction, host_id, command.reason());
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId host_id(command.host());
+  QFENCE_RETURN_IF_ERROR(
+      check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kRevoked));
+  if (!state.find_host(host_id)->may_be_fenced(transaction.get_time_ms())) {
+    QFENCE_PROBE("fenced_refused_for_disarmed_host");
+    return make_error(ErrorCode::kConflict,
+                      "cannot fence host id {}: it may be disarmed, or was within the fence margin",
+                      host_id);
+  }
+  Host& host = transaction.get_mutable_host(host_id);
+  host.state = HostState::kFenced;
+  host.state_since_ms = transaction.get_time_ms();
+  FenceRecord& fence = host.fences.get_mutable().back();
+  fence.fenced_revision = state.get_revision();
+  fence.fenced_wall_time_ms = state.get_wall_time_ms();
+  transaction.emit_host_event(ClusterEventKind::kHostFenced, host_id, fence.revocation_reason);
+  const std::int64_t failure_start_ms = open_failure_window(transaction);
+  for (const VmId id : std::vector(*host.vm_ids)) {
+    transaction.update_vm(id, [&](Vm& vm) {
+      if (vm.host == host_id) {
+        handle_host_fenced(vm, state.get_settings().io_drain_ms(), transaction.get_time_ms());
+        vm.queued_since_ms = failure_start_ms;
+      } else {
+        finish_migration_abort(vm, transaction.get_time_ms());
+      }
+    });
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::Leave& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId host_id(command.host());
+  QFENCE_RETURN_IF_ERROR(
+      check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kOnline));
+  const bool is_leaving = !command.cancel();
+  if (state.find_host(host_id)->is_leaving == is_leaving) {
+    return {};
+  }
+  transaction.get_mutable_host(host_id).is_leaving = is_leaving;
+  transaction.emit_host_event(ClusterEventKind::kHostLeaving, host_id,
+                              is_leaving ? "" : "cancelled");
+  if (is_leaving) {
+    release_reservations(transaction, host_id);
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::ReportStorage& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId host_id(command.host());
+  QFENCE_RETURN_IF_ERROR(
+      check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kOnline));
+  if (state.find_host(host_id)->has_storage == command.is_reachable()) {
+    return {};
+  }
+  Host& host = transaction.get_mutable_host(host_id);
+  host.has_storage = command.is_reachable();
+  host.storage_changed_ms = transaction.get_time_ms();
+  transaction.emit_host_event(host.has_storage ? ClusterEventKind::kHostStorageRestored
+                                               : ClusterEventKind::kHostStorageLost,
+                              host_id);
+  return {};
+}
+
+}  // namespace qfence

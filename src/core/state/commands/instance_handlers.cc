@@ -1,0 +1,197 @@
+// The protocol between the state and a host's agent: goals out, reports in.
+
+#include "base/instrumentation.h"
+#include "base/text.h"
+#include "core/state/commands/handlers.h"
+#include "core/state/vm_lifecycle.h"
+
+namespace qfence {
+namespace {
+
+enum class ReportEffect {
+  kNone,
+  kStartConfirmed,
+  kStopConfirmed,
+  kInstanceFailed,
+  kTargetReady,
+  kTargetStopped,
+  kSendCompleted,
+  kSendFailed,
+};
+
+ReportEffect classify_target_report(const Vm& vm, const InstanceReport& report) {
+  if (report.phase == InstancePhase::kStandby && vm.migration_phase == MigrationPhase::kPreparing) {
+    return ReportEffect::kTargetReady;
+  }
+  return report.phase == InstancePhase::kStopped ? ReportEffect::kTargetStopped
+                                                 : ReportEffect::kNone;
+}
+
+ReportEffect classify_report(const Vm* vm, HostId host, const InstanceReport& report) {
+  if (vm == nullptr) {
+    return ReportEffect::kNone;
+  }
+  if (vm->migration_phase != MigrationPhase::kNone && host == vm->target_host &&
+      report.epoch == vm->highest_epoch) {
+    return classify_target_report(*vm, report);
+  }
+  if (host != vm->host || report.epoch != vm->epoch) {
+    return ReportEffect::kNone;
+  }
+  const bool is_sending = vm->migration_phase == MigrationPhase::kSending;
+  switch (report.phase) {
+    case InstancePhase::kRunning:
+      return vm->state == VmState::kStarting ? ReportEffect::kStartConfirmed : ReportEffect::kNone;
+    case InstancePhase::kSendFailed:
+      return is_sending ? ReportEffect::kSendFailed : ReportEffect::kNone;
+    case InstancePhase::kStopped:
+      if (is_sending && report.stop_cause == StopCause::kMigrated) {
+        return ReportEffect::kSendCompleted;
+      }
+      return vm->state == VmState::kStopping ? ReportEffect::kStopConfirmed
+                                             : ReportEffect::kInstanceFailed;
+    default:
+      return ReportEffect::kNone;
+  }
+}
+
+VmCause get_failure_cause(StopCause cause) {
+  switch (cause) {
+    case StopCause::kStartFailed:
+      return VmCause::kStartFailed;
+    case StopCause::kLeaseLost:
+      return VmCause::kLeaseLost;
+    case StopCause::kMigrated:
+      return VmCause::kMigrationAborted;
+    default:
+      return VmCause::kCrashed;
+  }
+}
+
+void apply_effect(ReportEffect effect, Vm& vm, const Host& host, const InstanceReport& report,
+                  std::int64_t now_ms) {
+  switch (effect) {
+    case ReportEffect::kStartConfirmed:
+      vm.state = VmState::kRunning;
+      vm.origin = InstanceOrigin::kLaunch;
+      break;
+    case ReportEffect::kStopConfirmed:
+      finish_stop(vm, now_ms);
+      break;
+    case ReportEffect::kInstanceFailed:
+      set_cause(vm, get_failure_cause(report.stop_cause), report.detail);
+      handle_instance_failure(vm, host, now_ms);
+      break;
+    case ReportEffect::kTargetReady:
+      vm.migration_phase = MigrationPhase::kSending;
+      vm.migration_address.get_mutable() = sanitize_text(report.detail);
+      break;
+    case ReportEffect::kTargetStopped:
+      if (vm.state == VmState::kMigrating && vm.failure_detail->empty()) {
+        set_cause(vm, VmCause::kMigrationAborted, report.detail);
+      }
+      finish_migration_abort(vm, now_ms);
+      break;
+    case ReportEffect::kSendCompleted:
+      complete_migration(vm);
+      break;
+    case ReportEffect::kSendFailed:
+      set_cause(vm, VmCause::kMigrationAborted, report.detail);
+      release_target(vm);
+      break;
+    case ReportEffect::kNone:
+      break;
+  }
+}
+
+DesiredInstance get_desired_target(const Vm& vm) {
+  DesiredInstance desired{
+      .epoch = vm.highest_epoch,
+      .goal = InstanceGoal::kStop,
+      .is_confirmation_pending = vm.migration_phase != MigrationPhase::kSending};
+  if (vm.migration_phase == MigrationPhase::kPreparing ||
+      vm.migration_phase == MigrationPhase::kSending) {
+    desired.goal = InstanceGoal::kReceive;
+    desired.migration_peer = vm.host;
+  }
+  if (vm.migration_phase == MigrationPhase::kSending &&
+      QFENCE_MUTANT("migration_resume_before_stop")) {
+    desired.goal = InstanceGoal::kResume;
+  }
+  return desired;
+}
+
+DesiredInstance get_desired_owner(const Vm& vm) {
+  DesiredInstance desired{
+      .epoch = vm.epoch,
+      .is_confirmation_pending = vm.state == VmState::kStarting || vm.state == VmState::kStopping};
+  if (vm.state == VmState::kStopping) {
+    desired.goal = InstanceGoal::kStop;
+  } else if (vm.migration_phase == MigrationPhase::kSending ||
+             vm.migration_phase == MigrationPhase::kAborting) {
+    desired.goal = InstanceGoal::kSend;
+    desired.migration_peer = vm.target_host;
+    desired.migration_epoch = vm.highest_epoch;
+    desired.migration_address = *vm.migration_address;
+    desired.migration_bandwidth_mib_s = vm.migration_bandwidth_mib_s;
+  } else if (vm.origin == InstanceOrigin::kMigration) {
+    desired.goal = InstanceGoal::kResume;
+  } else {
+    desired.is_adoption = vm.origin == InstanceOrigin::kAdoption;
+  }
+  return desired;
+}
+
+}  // namespace
+
+std::optional<DesiredInstance> ClusterState::get_desired_instance(HostId host, VmId vm) const {
+  const Vm* record = find_vm(vm);
+  if (record == nullptr || !host.is_set()) {
+    return std::nullopt;
+  }
+  if (record->host == host) {
+    return get_desired_owner(*record);
+  }
+  if (record->target_host == host && record->migration_phase != MigrationPhase::kNone) {
+    return get_desired_target(*record);
+  }
+  return std::nullopt;
+}
+
+bool ClusterState::is_report_needed(HostId host, const InstanceReport& report) const {
+  const Host* record = find_host(host);
+  return record != nullptr && record->state == HostState::kOnline &&
+         classify_report(find_vm(report.vm), host, report) != ReportEffect::kNone;
+}
+
+// A revoked host's reports are ignored: its VMs start elsewhere only after its deadline.
+Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId host_id(command.host());
+  QFENCE_RETURN_IF_ERROR(
+      check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kOnline));
+  const InstanceReport report{VmId(command.vm()), Epoch(command.epoch()),
+                              static_cast<InstancePhase>(command.phase()),
+                              static_cast<StopCause>(command.stop_cause()), command.detail()};
+  const ReportEffect effect = classify_report(state.find_vm(report.vm), host_id, report);
+  if (effect == ReportEffect::kNone) {
+    return make_error(ErrorCode::kConflict, "the report for VM id {} at epoch {} is stale",
+                      report.vm, report.epoch);
+  }
+  if (const Vm& vm = *state.find_vm(report.vm);
+      vm.origin == InstanceOrigin::kAdoption && report.phase == InstancePhase::kStopped) {
+    Host& host = transaction.get_mutable_host(host_id);
+    host.capacity -= host.select_detected_resources(vm.get_size());  // It stays unmanaged.
+  }
+  transaction.update_vm(report.vm, [&](Vm& vm) {
+    const Host& host = *state.find_host(host_id);
+    // A write can still be in flight on a failed storage path after the process is gone.
+    if (report.phase == InstancePhase::kStopped && !host.has_storage && needs_io_drain(*vm.spec)) {
+      vm.io_drain_end_ms = transaction.get_time_ms() + state.get_settings().io_drain_ms();
+    }
+    apply_effect(effect, vm, host, report, transaction.get_time_ms());
+  });
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,179 @@
+// Adding, changing and removing VM definitions.
+
+#include <unordered_set>
+
+#include "base/text.h"
+#include "core/state/commands/handlers.h"
+#include "core/state/validation.h"
+#include "core/state/vm_lifecycle.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::VmSpec;
+using NameSet = std::unordered_set<std::string_view>;
+
+NameSet collect_selectors(const ClusterState& state) {
+  NameSet selectors = {"all"};
+  for (const Host& host : state.get_hosts()) {
+    if (!host.spec->is_witness()) {
+      selectors.insert({host.get_name(), host.spec->rack()});
+    }
+  }
+  return selectors;
+}
+
+Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_create_only,
+                        const NameSet& selectors) {
+  QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
+  QFENCE_RETURN_IF_ERROR(check_pause_mode(state.get_settings(), spec));
+  const Vm* existing = state.find_vm(spec.name());
+  if (existing != nullptr && existing->is_removed) {
+    return make_error(ErrorCode::kConflict,
+                      "VM {} is being removed; add it again once its stop is confirmed",
+                      spec.name());
+  }
+  if (existing != nullptr && is_create_only) {
+    return make_error(ErrorCode::kConflict, "VM {} already exists", spec.name());
+  }
+  // The VM would keep running, and fail only at its next start, such as a failover.
+  if (existing != nullptr && spec.libvirt_xml().empty() &&
+      !existing->get_latest_spec().libvirt_xml().empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "VM {} is a libvirt guest, but its new definition has no libvirt_xml; edit "
+                      "the output of `qfence vm export`, or use `qfence vm set`",
+                      spec.name());
+  }
+  for (const std::string& selector : spec.initial_hosts()) {
+    if (existing == nullptr && !selectors.contains(selector)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "VM {}: initial_hosts entry \"{}\" is neither a host nor a rack",
+                        spec.name(), selector);
+    }
+  }
+  return {};
+}
+
+Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& command) {
+  const bool has_selectors = std::ranges::any_of(command.vms(), &VmSpec::initial_hosts_size);
+  const NameSet selectors = has_selectors ? collect_selectors(state) : NameSet();
+  const std::uint64_t last_vm_id = state.get_data().last_vm_id.get_value() + command.vms_size();
+  QFENCE_RETURN_IF_ERROR(validate_range("number of VMs ever added", last_vm_id, 0, kMaxId));
+  NameSet names;
+  std::size_t vm_count = state.get_vms().size();
+  for (const VmSpec& spec : command.vms()) {
+    QFENCE_RETURN_IF_ERROR(check_definition(state, spec, command.create_only(), selectors));
+    if (!names.insert(spec.name()).second) {
+      return make_error(ErrorCode::kInvalidArgument, "VM {} is defined twice", spec.name());
+    }
+    vm_count += state.find_vm(spec.name()) == nullptr ? 1 : 0;
+    if (vm_count > kMaxVmCount) {
+      return make_error(ErrorCode::kTooLarge, "cannot add VM {}: the limit is {} VMs", spec.name(),
+                        kMaxVmCount);
+    }
+  }
+  return {};
+}
+
+Status check_disk_claims(const ClusterState& state, VmId id, const VmSpec& spec) {
+  for (const WritableDisk& disk : collect_writable_disks(spec)) {
+    if (const VmId other = state.get_data().disk_claims.find_conflict(id, disk); other.is_set()) {
+      return make_error(ErrorCode::kConflict,
+                        "VM {0}: disk {1} is also writable by VM {2}; use another disk, stop {2} "
+                        "and remove the disk from its libvirt_xml first, or, outside the block "
+                        "service, mark it <shareable/> in both VMs",
+                        spec.name(), sanitize_text(disk.identity),
+                        state.find_vm(other)->get_name());
+    }
+  }
+  return {};
+}
+
+std::shared_ptr<const VmSpec> make_stored_spec(const VmSpec& spec) {
+  auto stored = std::make_shared<VmSpec>(fill_vm_defaults(spec));
+  stored->clear_enabled();
+  return stored;
+}
+
+// An instance keeps its size and domain definition; the other fields apply at once.
+void replace_spec(Vm& vm, const std::shared_ptr<const VmSpec>& spec) {
+  const Resources reserved_size = vm.get_size();
+  auto effective = std::make_shared<VmSpec>(*spec);
+  if (vm.host.is_set()) {
+    effective->set_memory_mib(vm.spec->memory_mib());
+    effective->set_vcpus(vm.spec->vcpus());
+    effective->set_libvirt_xml(vm.spec->libvirt_xml());
+    effective->set_storage_enforces_epochs(vm.spec->storage_enforces_epochs());
+  }
+  vm.pending_spec = effective->SerializeAsString() == spec->SerializeAsString() ? nullptr : spec;
+  vm.spec = std::move(effective);
+  if (!vm.get_size().fits_in(reserved_size)) {
+    release_target(vm);
+  }
+}
+
+Status change_vm(Transaction& transaction, const Vm& existing, const VmSpec& spec) {
+  const VmId id = existing.id;
+  const bool is_toggled = spec.has_enabled() && spec.enabled() != existing.is_enabled;
+  const std::shared_ptr<const VmSpec> stored = make_stored_spec(spec);
+  if (stored->SerializeAsString() != existing.get_latest_spec().SerializeAsString()) {
+    transaction.redefine_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
+  }
+  if (is_toggled && spec.enabled()) {
+    return activate_vm(transaction, id, VmCause::kEnabled);
+  }
+  if (is_toggled) {
+    transaction.update_vm(id, [](Vm& vm) { disable_vm(vm, VmCause::kDisabled); });
+  }
+  return {};
+}
+
+Status create_vm(Transaction& transaction, const VmSpec& spec) {
+  const VmId id = transaction.insert_vm(make_stored_spec(spec));
+  if (!spec.has_enabled() || spec.enabled()) {
+    return activate_vm(transaction, id, VmCause::kAdded);
+  }
+  transaction.update_vm(id, [](Vm& vm) { disable_vm(vm, VmCause::kAdded); });
+  return {};
+}
+
+Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  for (const VmSpec& spec : command.vms()) {
+    const Vm* existing = transaction.get_state().find_vm(spec.name());
+    QFENCE_RETURN_IF_ERROR(check_disk_claims(transaction.get_state(),
+                                             existing != nullptr ? existing->id : VmId(), spec));
+    QFENCE_RETURN_IF_ERROR(existing != nullptr ? change_vm(transaction, *existing, spec)
+                                               : create_vm(transaction, spec));
+  }
+  return merge_rules(transaction, {command.rules().begin(), command.rules().end()},
+                     command.create_only());
+}
+
+}  // namespace
+
+Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  QFENCE_RETURN_IF_ERROR(check_definitions(transaction.get_state(), command));
+  // Disks, adoptions and rules are checked against the changed state, so a refusal rolls back.
+  StateData previous_data = transaction.get_data();
+  ApplyResult previous_result = transaction.get_result();
+  Status status = apply_definitions(transaction, command);
+  if (!status) {
+    transaction.get_data() = std::move(previous_data);
+    transaction.get_result() = std::move(previous_result);
+  }
+  return status;
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveVm& command) {
+  const Result<const Vm*> current = resolve_vm(transaction.get_state(), command.vm());
+  QFENCE_RETURN_IF_ERROR(current);
+  const VmId id = (*current)->id;
+  QFENCE_RETURN_IF_ERROR(remove_vm_from_rules(transaction, command.vm()));
+  transaction.update_vm(id, [](Vm& vm) {
+    disable_vm(vm, VmCause::kRemoved);
+    vm.is_removed = true;
+  });
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,135 @@
+// The operator's commands for hosts: add, retire, remove, drain and undrain.
+
+#include <algorithm>
+
+#include "core/state/commands/handlers.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+namespace {
+
+Status check_distinct(const cluster_pb::HostSpec& added, const cluster_pb::HostSpec& existing) {
+  if (added.name() == existing.name()) {
+    return make_error(ErrorCode::kConflict, "host {} already exists", added.name());
+  }
+  if (added.name() == existing.rack() || added.rack() == existing.name()) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot add host {} in rack {}: host {} is in rack {}, and a host and a rack "
+                      "must not share a name",
+                      added.name(), added.rack(), existing.name(), existing.rack());
+  }
+  const auto shared = std::ranges::find_first_of(added.addresses(), existing.addresses());
+  if (shared != added.addresses().end()) {
+    return make_error(ErrorCode::kConflict, "cannot add host {}: host {} already has address {}",
+                      added.name(), existing.name(), *shared);
+  }
+  return {};
+}
+
+Status check_removable(const ClusterState& state, const Host& host) {
+  if (state.get_hosts().size() == 1) {
+    return make_error(ErrorCode::kConflict, "cannot remove host {}: it is the only voter",
+                      host.get_name());
+  }
+  if (!host.vm_ids->empty()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "cannot remove host {0}: it holds {1} VMs; run `qfence host drain {0}` first, "
+        "or wait until it is fenced",
+        host.get_name(), host.vm_ids->size());
+  }
+  for (const ResolvedRule& rule : state.get_rule_set().rules) {
+    if (std::ranges::count(rule.definition.hosts(), host.get_name()) != 0) {
+      return make_error(ErrorCode::kConflict,
+                        "cannot remove host {}: rule {} names it; change or remove the rule first",
+                        host.get_name(), rule.definition.name());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status apply_command(Transaction& transaction, const cluster_pb::AddHost& command) {
+  StateData& data = transaction.get_data();
+  QFENCE_RETURN_IF_ERROR(validate_host_spec(command.host()));
+  if (data.hosts.size() >= kMaxHostCount) {
+    return make_error(ErrorCode::kTooLarge, "cannot add host {}: the limit is {} hosts",
+                      command.host().name(), kMaxHostCount);
+  }
+  for (const Host& existing : data.hosts) {
+    QFENCE_RETURN_IF_ERROR(check_distinct(command.host(), *existing.spec));
+  }
+  if (!command.join_token_hash().empty()) {
+    QFENCE_RETURN_IF_ERROR(consume_join_token(transaction, command.join_token_hash()));
+  }
+  data.last_host_id = data.last_host_id.get_next();
+  Host& host = transaction.get_mutable_host(data.last_host_id);
+  host.id = data.last_host_id;
+  host.spec = std::make_shared<const cluster_pb::HostSpec>(command.host());
+  data.host_ids.insert(host.get_name(), host.id.get_value());
+  transaction.emit_host_event(ClusterEventKind::kHostAdded, host.id);
+  transaction.get_result().has_membership_changed = true;
+  transaction.get_result().have_credentials_changed = true;
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::RetireHost& command) {
+  const Result<const Host*> current = resolve_host(transaction.get_state(), command.host());
+  QFENCE_RETURN_IF_ERROR(current);
+  QFENCE_RETURN_IF_ERROR(check_removable(transaction.get_state(), **current));
+  Host& host = transaction.get_mutable_host((*current)->id);
+  host.is_retired = true;
+  if (host.state == HostState::kOnline) {
+    revoke_host(transaction, host.id, "an operator is removing the host");
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& command) {
+  const Result<const Host*> host = resolve_host(transaction.get_state(), command.host());
+  QFENCE_RETURN_IF_ERROR(host);
+  QFENCE_RETURN_IF_ERROR(check_removable(transaction.get_state(), **host));
+  if ((*host)->state == HostState::kOnline || (*host)->state == HostState::kRevoked) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot remove host {}: it is {} and may hold a lease; retire it or shut it "
+                      "down, and wait until it is fenced",
+                      command.host(), get_state_name((*host)->state));
+  }
+  const HostId host_id = (*host)->id;
+  transaction.emit_host_event(ClusterEventKind::kHostRemoved, host_id);
+  transaction.get_data().metadata.get_mutable().removed_credentials.push_back(
+      (*host)->spec->credentials());
+  transaction.get_data().host_ids.erase(command.host(), host_id.get_value());
+  transaction.get_data().hosts.erase(host_id.get_value());
+  ApplyResult& result = transaction.get_result();
+  result.changed_hosts.push_back(host_id);
+  result.has_membership_changed = true;
+  result.have_credentials_changed = true;
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command) {
+  const Result<const Host*> host = resolve_host(transaction.get_state(), command.host());
+  QFENCE_RETURN_IF_ERROR(host);
+  if (const HostId host_id = (*host)->id; !(*host)->is_drained) {
+    transaction.get_mutable_host(host_id).is_drained = true;
+    transaction.emit_host_event(ClusterEventKind::kHostDrained, host_id);
+    release_reservations(transaction, host_id);
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& command) {
+  const Result<const Host*> current = resolve_host(transaction.get_state(), command.host());
+  QFENCE_RETURN_IF_ERROR(current);
+  Host& host = transaction.get_mutable_host((*current)->id);
+  host.is_drained = false;
+  host.is_retired = false;
+  host.recent_fence_count = 0;
+  host.quarantine_end_ms = 0;
+  transaction.emit_host_event(ClusterEventKind::kHostUndrained, host.id);
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,103 @@
+// Validates a decision of the planner against the state that it is applied to.
+
+#include "base/instrumentation.h"
+#include "core/state/rules/constraints.h"
+#include "core/state/commands/handlers.h"
+#include "core/state/vm_lifecycle.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::PlanAction;
+
+bool is_action_permitted(const ClusterState& state, const Vm& vm, PlanAction::Kind kind) {
+  switch (kind) {
+    case PlanAction::START:
+      return vm.awaits_start() && get_earliest_start_ms(state, vm) <= state.get_cluster_time_ms() &&
+             find_unmet_dependency(state, vm) == nullptr;
+    case PlanAction::RESERVE:
+      return vm.awaits_start();
+    case PlanAction::RELOCATE:
+      return vm.is_movable();
+    case PlanAction::MIGRATE:
+      return vm.state == VmState::kRunning;
+    case PlanAction::REQUEUE:
+    case PlanAction::PREEMPT:
+      return vm.is_movable() || vm.state == VmState::kWaiting;
+    case PlanAction::ABORT_MIGRATION:
+      return vm.state == VmState::kMigrating;
+    default:
+      return false;
+  }
+}
+
+Status check_action(const ClusterState& state, const PlanAction& action) {
+  const Vm* vm = state.find_vm(VmId(action.vm()));
+  if (vm == nullptr || vm->version != action.vm_version() ||
+      !is_action_permitted(state, *vm, action.kind())) {
+    return make_error(ErrorCode::kConflict, "plan action {} for VM id {} is stale",
+                      PlanAction::Kind_Name(action.kind()), action.vm());
+  }
+  const bool has_destination = action.kind() <= PlanAction::MIGRATE;
+  if (!has_destination) {
+    return {};
+  }
+  const HostId host_id(action.host());
+  QFENCE_RETURN_IF_ERROR(
+      check_incarnation(state, host_id, Incarnation(action.incarnation()), HostState::kOnline));
+  // The rules were checked for a reservation when it was made, and at each change since.
+  if (host_id == vm->target_host && state.find_host(host_id)->accepts_vms()) {
+    return {};
+  }
+  return check_destination(state, {&vm->id, 1}, *state.find_host(host_id), RuleFilter(state, *vm));
+}
+
+VmCause get_evacuation_cause(const Host& source) {
+  if (!source.has_storage) {
+    return VmCause::kStorageLost;
+  }
+  if (source.is_leaving) {
+    return VmCause::kHostLeaving;
+  }
+  return source.is_drained ? VmCause::kHostDrained : VmCause::kRuleViolated;
+}
+
+void apply_action(const ClusterState& state, const PlanAction& action, Vm& vm) {
+  const HostId destination(action.host());
+  if (action.kind() == PlanAction::PREEMPT) {
+    set_cause(vm, VmCause::kPreempted);
+  } else if (vm.is_movable()) {
+    set_cause(vm, get_evacuation_cause(*state.find_host(vm.host)));
+  }
+  switch (action.kind()) {
+    case PlanAction::START:
+      start_instance(vm, destination);
+      break;
+    case PlanAction::RESERVE:
+    case PlanAction::RELOCATE:
+      reassign_vm(vm, destination);
+      break;
+    case PlanAction::MIGRATE:
+      begin_migration(vm, destination, state.get_settings().migration_bandwidth_mib_s());
+      break;
+    case PlanAction::ABORT_MIGRATION:
+      release_target(vm);
+      break;
+    default:
+      reassign_vm(vm, HostId());
+  }
+}
+
+}  // namespace
+
+Status apply_command(Transaction& transaction, const PlanAction& command) {
+  const ClusterState& state = transaction.get_state();
+  if (Status status = check_action(state, command); !status) {
+    QFENCE_PROBE("plan_action_stale");
+    return status;
+  }
+  transaction.update_vm(VmId(command.vm()), [&](Vm& vm) { apply_action(state, command, vm); });
+  return {};
+}
+
+}  // namespace qfence

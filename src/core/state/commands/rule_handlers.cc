@@ -1,0 +1,186 @@
+#include <algorithm>
+#include <map>
+
+#include "base/instrumentation.h"
+#include "base/text.h"
+#include "core/state/rules/constraints.h"
+#include "core/state/commands/handlers.h"
+#include "core/state/rules/rule_conflicts.h"
+#include "core/state/validation.h"
+#include "core/state/vm_lifecycle.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::Rule;
+using RulesByName = std::map<std::string, Rule>;
+
+RulesByName copy_rules(const ClusterState& state) {
+  RulesByName rules;
+  for (const ResolvedRule& rule : state.get_rule_set().rules) {
+    rules.emplace(rule.definition.name(), rule.definition);
+  }
+  return rules;
+}
+
+// Marks those of `ids` that must move, and releases the reservations that the rules forbid. Of two
+// VMs in conflict, the one of higher priority stays.
+void reconcile_placements(Transaction& transaction, std::vector<VmId> ids) {
+  const ClusterState& state = transaction.get_state();
+  std::ranges::sort(ids, {}, [&](VmId id) {
+    return std::pair(kMaxPriority - state.find_vm(id)->spec->priority(), id);
+  });
+  PlacementAssumptions assumptions{.departing_vms = {ids.begin(), ids.end()}};
+  for (const VmId id : ids) {
+    const Vm& current = *state.find_vm(id);
+    const RuleFilter filter(state, current, assumptions);
+    const auto is_forbidden = [&](HostId host) {
+      return host.is_set() && filter.find_violated_rule(*state.find_host(host)) != nullptr;
+    };
+    const bool is_misplaced = is_forbidden(current.host);
+    const bool is_target_forbidden = is_forbidden(current.target_host);
+    if (!is_misplaced || (current.target_host.is_set() && !is_target_forbidden)) {
+      assumptions.departing_vms.erase(id);
+    }
+    if (is_misplaced != current.is_misplaced || is_target_forbidden) {
+      transaction.update_vm(id, [&](Vm& vm) {
+        vm.is_misplaced = is_misplaced;
+        if (is_target_forbidden) {
+          release_target(vm);
+        }
+      });
+    }
+  }
+}
+
+void reconcile_all_placements(Transaction& transaction) {
+  VmIdSet ids = transaction.get_data().misplaced_vm_ids;
+  for (const auto& [id, rule_indexes] : transaction.get_state().get_rule_set().rule_indexes) {
+    ids.set_membership(id, true);
+  }
+  reconcile_placements(transaction, ids.list_ids());
+}
+
+// Whether the moves of the VM's affinity group have ended, some by failing, on different hosts.
+bool is_group_split(const ClusterState& state, VmId id) {
+  std::set<HostId> hosts;
+  for (const VmId member_id : state.get_rule_set().get_affinity_group(id)) {
+    const Vm& member = *state.find_vm(member_id);
+    if (member.host.is_set() && member.target_host.is_set()) {
+      return false;
+    }
+    if (member.get_final_host().is_set() && !member.is_misplaced) {
+      hosts.insert(member.get_final_host());
+    }
+  }
+  return hosts.size() > 1;
+}
+
+Status install_rules(Transaction& transaction, const RulesByName& rules,
+                     const std::set<std::string>& changed_names) {
+  std::vector<Rule> definitions;
+  for (const auto& [name, rule] : rules) {
+    definitions.push_back(rule);
+  }
+  StateData& data = transaction.get_data();
+  Result<RuleSet> rule_set = build_rule_set(data, std::move(definitions));
+  QFENCE_RETURN_IF_ERROR(rule_set);
+  QFENCE_RETURN_IF_ERROR(check_rule_conflicts(transaction.get_state(), *rule_set, changed_names));
+  data.rule_set = {};  // Avoids a copy of the previous rule set.
+  data.rule_set.get_mutable() = std::move(*rule_set);
+  return {};
+}
+
+bool erase_name(google::protobuf::RepeatedPtrField<std::string>& names, const std::string& name) {
+  const auto entry = std::find(names.begin(), names.end(), name);
+  if (entry == names.end()) {
+    return false;
+  }
+  names.erase(entry);
+  return true;
+}
+
+}  // namespace
+
+void reconcile_after_moves(Transaction& transaction) {
+  const ClusterState& state = transaction.get_state();
+  const std::vector<VmId>& changed_vms = transaction.get_result().changed_vms;
+  const auto has_rules = [&](VmId id) { return state.get_rule_set().has_rules(id); };
+  if (std::ranges::none_of(changed_vms, has_rules)) {
+    return;
+  }
+  if (std::ranges::any_of(changed_vms, [&](VmId id) { return is_group_split(state, id); })) {
+    QFENCE_PROBE("affinity_group_split_by_partial_move");
+    reconcile_all_placements(transaction);
+  } else {
+    reconcile_placements(transaction, state.get_data().misplaced_vm_ids.list_ids());
+  }
+}
+
+Status merge_rules(Transaction& transaction, const std::vector<Rule>& rules, bool is_create_only) {
+  RulesByName merged = copy_rules(transaction.get_state());
+  std::set<std::string> names;
+  std::set<std::string> changed_names;
+  for (const Rule& rule : rules) {
+    QFENCE_RETURN_IF_ERROR(validate_rule(rule));
+    if (!names.insert(rule.name()).second) {
+      return make_error(ErrorCode::kInvalidArgument, "rule {} is defined twice", rule.name());
+    }
+    if (is_create_only && merged.contains(rule.name())) {
+      return make_error(ErrorCode::kConflict, "rule {} already exists", rule.name());
+    }
+    if (Rule& stored = merged[rule.name()];
+        stored.SerializeAsString() != rule.SerializeAsString()) {
+      stored = rule;
+      changed_names.insert(rule.name());
+    }
+    if (merged.size() > kMaxRuleCount) {
+      return make_error(ErrorCode::kTooLarge, "cannot add rule {}: the limit is {} rules",
+                        rule.name(), kMaxRuleCount);
+    }
+  }
+  QFENCE_RETURN_IF_ERROR(install_rules(transaction, merged, changed_names));
+  for (const std::string& name : changed_names) {
+    transaction.emit_event(ClusterEventKind::kRulesChanged, "set rule " + name);
+  }
+  if (!changed_names.empty()) {
+    reconcile_all_placements(transaction);
+  }
+  return {};
+}
+
+Status remove_vm_from_rules(Transaction& transaction, const std::string& vm_name) {
+  RulesByName remaining;
+  bool was_listed = false;
+  for (auto& [name, rule] : copy_rules(transaction.get_state())) {
+    was_listed |= erase_name(*rule.mutable_vms(), vm_name);
+    was_listed |= erase_name(*rule.mutable_after(), vm_name);
+    if (validate_rule(rule)) {  // A rule with too few VMs left is dropped.
+      remaining.emplace(name, std::move(rule));
+    }
+  }
+  if (was_listed) {
+    QFENCE_RETURN_IF_ERROR(install_rules(transaction, remaining, {}));
+    transaction.emit_event(ClusterEventKind::kRulesChanged, "removed VM " + vm_name);
+    reconcile_all_placements(transaction);
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::SetRule& command) {
+  return merge_rules(transaction, {command.rule()}, false);
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveRule& command) {
+  RulesByName rules = copy_rules(transaction.get_state());
+  if (rules.erase(command.name()) == 0) {
+    return make_error(ErrorCode::kNotFound, "rule \"{}\" does not exist",
+                      sanitize_text(command.name(), kMaxNameLength));
+  }
+  QFENCE_RETURN_IF_ERROR(install_rules(transaction, rules, {}));
+  transaction.emit_event(ClusterEventKind::kRulesChanged, "removed rule " + command.name());
+  reconcile_all_placements(transaction);
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,56 @@
+#include <algorithm>
+
+#include "base/text.h"
+#include "core/state/commands/handlers.h"
+#include "core/state/validation.h"
+#include "core/state/vm_lifecycle.h"
+
+namespace qfence {
+namespace {
+
+Status merge_settings(Transaction& transaction, const cluster_pb::Settings& changes) {
+  QFENCE_RETURN_IF_ERROR(validate_settings(changes));
+  ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
+  metadata.settings.MergeFrom(changes);
+  metadata.longest_lease_ms = std::max(metadata.longest_lease_ms, metadata.settings.lease_ms());
+  transaction.get_result().have_settings_changed = true;
+  transaction.emit_event(ClusterEventKind::kSettingsChanged,
+                         sanitize_text(changes.ShortDebugString()));
+  return {};
+}
+
+}  // namespace
+
+Status check_pause_mode(const cluster_pb::Settings& settings, const cluster_pb::VmSpec& spec) {
+  if (settings.on_lease_loss() == cluster_pb::Settings::PAUSE && needs_io_drain(spec)) {
+    return make_error(ErrorCode::kConflict,
+                      "on_lease_loss=\"pause\" needs storage that enforces epochs, but VM {} has "
+                      "storage_enforces_epochs=false; use on_lease_loss=\"kill\"",
+                      spec.name());
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::SetLease& command) {
+  cluster_pb::Settings changes;
+  changes.set_lease_ms(command.lease_ms());
+  return merge_settings(transaction, changes);
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings& command) {
+  const ClusterState& state = transaction.get_state();
+  const cluster_pb::Settings& changes = command.settings();
+  if (changes.has_lease_ms() && changes.lease_ms() != state.get_settings().lease_ms()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "lease_ms={} must be set in a request of its own", changes.lease_ms());
+  }
+  if (changes.has_on_lease_loss()) {
+    for (const Vm& vm : state.get_vms()) {
+      QFENCE_RETURN_IF_ERROR(check_pause_mode(changes, *vm.spec));
+      QFENCE_RETURN_IF_ERROR(check_pause_mode(changes, vm.get_latest_spec()));
+    }
+  }
+  return merge_settings(transaction, changes);
+}
+
+}  // namespace qfence

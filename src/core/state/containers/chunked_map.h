@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "core/state/containers/chunked_table.h"
+
+namespace qfence {
+
+// A hash map with string keys and the copy costs of ChunkedTable, for up to about 100,000 keys.
+template <typename Value>
+class ChunkedMap {
+ public:
+  const Value* find(std::string_view key) const {
+    if (const Bucket* bucket = buckets_.find(get_bucket_index(key))) {
+      for (const auto& [stored_key, value] : **bucket) {
+        if (stored_key == key) {
+          return &value;
+        }
+      }
+    }
+    return nullptr;
+  }
+
+  // Calls visit(key, value) in an unspecified order.
+  void for_each_entry(const auto& visit) const {
+    for (const Bucket& bucket : buckets_) {
+      for (const auto& [key, value] : *bucket) {
+        visit(key, value);
+      }
+    }
+  }
+
+  // Inserts a default value if `key` is absent.
+  Value& get_mutable(std::string_view key) {
+    auto& entries = buckets_.get_mutable(get_bucket_index(key)).get_mutable();
+    for (auto& [stored_key, value] : entries) {
+      if (stored_key == key) {
+        return value;
+      }
+    }
+    return entries.emplace_back(key, Value()).second;
+  }
+
+  void erase(std::string_view key) {
+    std::erase_if(buckets_.get_mutable(get_bucket_index(key)).get_mutable(),
+                  [&](const auto& entry) { return entry.first == key; });
+  }
+
+ private:
+  static constexpr std::size_t kBucketCount = 4096;
+  using Bucket = CopyOnWrite<std::vector<std::pair<std::string, Value>>>;
+
+  static std::size_t get_bucket_index(std::string_view key) {
+    return std::hash<std::string_view>{}(key) % kBucketCount;
+  }
+
+  ChunkedTable<Bucket> buckets_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <iterator>
+#include <vector>
+
+#include "core/state/containers/copy_on_write.h"
+
+namespace qfence {
+
+// A sparse array. A copy costs O(1), and a modification duplicates only the value and its branch.
+// A modification invalidates pointers to const values; a copy invalidates mutable references.
+template <typename Value>
+class ChunkedTable {
+ public:
+  // Visits the values in index order.
+  class Iterator {
+   public:
+    using iterator_category = std::forward_iterator_tag;
+    using value_type = Value;
+    using difference_type = std::ptrdiff_t;
+
+    Iterator() = default;
+    explicit Iterator(const ChunkedTable* table) : table_(table) { skip_empty_slots(); }
+    const Value& operator*() const { return *value_; }
+    const Value* operator->() const { return value_; }
+    Iterator& operator++() {
+      ++index_;
+      skip_empty_slots();
+      return *this;
+    }
+    Iterator operator++(int) {
+      Iterator previous = *this;
+      ++*this;
+      return previous;
+    }
+    bool operator==(const Iterator& other) const { return value_ == other.value_; }
+
+   private:
+    void skip_empty_slots() {
+      value_ = table_->find(index_);
+      while (value_ == nullptr && index_ < table_->end_index_) {
+        value_ = table_->find(++index_);
+      }
+    }
+
+    const ChunkedTable* table_ = nullptr;
+    std::size_t index_ = 0;
+    const Value* value_ = nullptr;
+  };
+
+  Iterator begin() const { return Iterator(this); }
+  Iterator end() const { return {}; }
+  std::size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+
+  const Value* find(std::size_t index) const {
+    return index < end_index_ ? (*(*root_)[index / kBranchSize])[index % kBranchSize].find_value()
+                              : nullptr;
+  }
+
+  void prefetch_slot(std::size_t index) const {
+    if (index < end_index_) {
+      prefetch_bytes(&(*(*root_)[index / kBranchSize])[index % kBranchSize], 0);
+    }
+  }
+
+  // Inserts Value{} if `index` is absent.
+  Value& get_mutable(std::size_t index) {
+    CopyOnWrite<Value>& slot = get_mutable_slot(index);
+    if (slot.find_value() == nullptr) {
+      ++size_;
+    }
+    return slot.get_mutable();
+  }
+
+  void erase(std::size_t index) {
+    if (find(index) == nullptr) {
+      return;
+    }
+    get_mutable_slot(index) = {};
+    --size_;
+    CopyOnWrite<Branch>& branch = root_.get_mutable()[index / kBranchSize];
+    if (std::ranges::none_of(*branch, &CopyOnWrite<Value>::find_value)) {
+      branch = {};
+    }
+  }
+
+ private:
+  static constexpr std::size_t kBranchSize = 64;
+  using Branch = std::array<CopyOnWrite<Value>, kBranchSize>;
+
+  CopyOnWrite<Value>& get_mutable_slot(std::size_t index) {
+    auto& branches = root_.get_mutable();
+    if (index >= end_index_) {
+      end_index_ = index + 1;
+      branches.resize(index / kBranchSize + 1);
+    }
+    CopyOnWrite<Branch>& branch = branches[index / kBranchSize];
+    // The copy's atomic increments would wait for one cache miss after the other.
+    if (branch.is_shared()) [[unlikely]] {
+      std::ranges::for_each(*branch, &CopyOnWrite<Value>::prefetch_reference_count);
+    }
+    return branch.get_mutable()[index % kBranchSize];
+  }
+
+  CopyOnWrite<std::vector<CopyOnWrite<Branch>>> root_;
+  std::size_t size_ = 0;
+  std::size_t end_index_ = 0;  // One past the highest index ever inserted.
+};
+
+}  // namespace qfence

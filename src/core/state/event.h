@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "core/state/vm.h"
+
+namespace qfence {
+
+enum class ClusterEventKind : std::uint8_t {
+  kVmChanged,  // The VM's state, host or epoch changed: one row of placements.csv.
+  kVmRemoved,
+  kHostAdded,
+  kHostRemoved,
+  kHostJoined,
+  kHostRevoked,
+  kHostFenced,
+  kHostLeaving,
+  kHostDrained,
+  kHostUndrained,
+  kHostQuarantined,
+  kHostStorageLost,
+  kHostStorageRestored,
+  kHostDisarmed,
+  kHostArmed,
+  kClusterDisarmed,
+  kClusterArmed,
+  kSettingsChanged,
+  kRulesChanged,
+};
+
+// One committed change. Every replica produces the same events in the same order.
+template <typename Text>
+struct BasicClusterEvent {
+  ClusterEventKind kind = ClusterEventKind::kVmChanged;
+  LogIndex revision;
+  std::int64_t wall_time_ms = 0;
+  Text host;                // A name; empty for a cluster event and for a VM without a host.
+  Incarnation incarnation;  // Host events only.
+  Text vm;                  // A name. This field and the next three are for VM events only.
+  VmState state = VmState::kStopped;
+  VmCause cause = VmCause::kAdded;
+  Epoch epoch;
+  Text detail;
+};
+using ClusterEvent = BasicClusterEvent<std::string>;
+using ClusterEventView = BasicClusterEvent<std::string_view>;
+
+// "vm_changed", "joined", "revoked", "fenced", "cluster_disarmed" and so on.
+std::string_view get_event_name(ClusterEventKind kind);
+// The cause and the detail as one text; possibly empty.
+std::string describe_reason(const ClusterEvent& event);
+
+}  // namespace qfence

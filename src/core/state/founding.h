@@ -1,0 +1,29 @@
+#pragma once
+
+// The two origins of a cluster: `cluster init` and a restore from a backup.
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "core/state/cluster_state.h"
+
+namespace qfence {
+
+// Returns the state at revision 1. Its encode_snapshot() is the founding snapshot.
+Result<ClusterState> make_founding_state(const cluster_pb::Founding& founding,
+                                         std::int64_t wall_time_ms);
+
+std::string encode_backup(const ClusterState& state);
+Result<cluster_pb::Backup> decode_backup(std::string_view bytes);
+
+// Like make_founding_state, plus the backup's VMs, rules and settings (founding.settings overrides
+// them). founding.cluster_id must be new. Every epoch exceeds both the backup's highest epoch and
+// a bound derived from wall_time_ms, so it also exceeds those assigned after the backup was taken.
+// No VM starts until the longest lease has passed. The caller must have the operator's
+// confirmation that the old hosts are stopped.
+Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
+                                         const cluster_pb::Backup& backup,
+                                         std::int64_t wall_time_ms);
+
+}  // namespace qfence

@@ -1,0 +1,82 @@
+#include "core/state/request_log.h"
+
+#include "base/instrumentation.h"
+#include "base/text.h"
+#include "core/state/checksum.h"
+#include "core/state/commands.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kMaxActorLength = 128;
+
+std::string make_scoped_key(const cluster_pb::Entry& entry) {
+  return sanitize_text(entry.actor(), kMaxActorLength) + '\n' + entry.idempotency_key();
+}
+
+std::uint64_t hash_command(const cluster_pb::Command& command) {
+  if (!command.has_move_hints()) {
+    return compute_checksum(command);
+  }
+  cluster_pb::Command request = command;
+  request.clear_move_hints();
+  return compute_checksum(request);
+}
+
+Status get_status(const IdempotencyRecord& record) {
+  if (record.error_code == 0) {
+    return {};
+  }
+  return make_error(static_cast<ErrorCode>(record.error_code), "{}", record.error_message);
+}
+
+}  // namespace
+
+std::optional<RecordedOutcome> find_earlier_outcome(const StateData& data,
+                                                    const cluster_pb::Entry& entry) {
+  if (entry.idempotency_key().empty()) {
+    return std::nullopt;
+  }
+  const auto slot = data.idempotency_slots.find(make_scoped_key(entry), [&](std::size_t candidate) {
+    return data.idempotency_records.read_record(candidate).scoped_key;
+  });
+  if (!slot) {
+    return std::nullopt;
+  }
+  QFENCE_PROBE("idempotency_key_repeated");
+  const IdempotencyRecord record = data.idempotency_records.read_record(*slot);
+  if (record.command_hash == hash_command(entry.commands(0))) {
+    return RecordedOutcome{get_status(record), record.revision};
+  }
+  return RecordedOutcome{
+      make_error(ErrorCode::kConflict,
+                 "idempotency key \"{}\" was used for a different request at revision {}; use a "
+                 "new key",
+                 sanitize_text(entry.idempotency_key()), record.revision),
+      data.revision};
+}
+
+void record_request(StateData& data, const cluster_pb::Entry& entry, const Status& status) {
+  const cluster_pb::Command& command = entry.commands(0);
+  data.audit_records.append_record({data.revision, data.wall_time_ms,
+                                    sanitize_text(entry.actor(), kMaxActorLength),
+                                    get_operation_name(command), describe_subject(command),
+                                    status ? "" : sanitize_text(status.error().message)});
+  if (!entry.idempotency_key().empty()) {
+    append_idempotency_record(data, {make_scoped_key(entry), hash_command(command), data.revision,
+                                     status ? 0 : static_cast<std::uint32_t>(status.error().code),
+                                     status ? std::string_view() : status.error().message});
+  }
+}
+
+void append_idempotency_record(StateData& data, const IdempotencyRecord& record) {
+  auto& records = data.idempotency_records;
+  if (records.size() == kIdempotencyCapacity) {
+    const std::size_t evicted_slot = records.get_slot(kIdempotencyCapacity - 1);
+    data.idempotency_slots.erase(records.read_record(evicted_slot).scoped_key, evicted_slot);
+  }
+  records.append_record(record);
+  data.idempotency_slots.insert(record.scoped_key, records.get_slot(0));
+}
+
+}  // namespace qfence

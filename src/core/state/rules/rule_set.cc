@@ -1,0 +1,205 @@
+#include "core/state/rules/rule_set.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "core/state/state_data.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::Rule;
+
+Result<std::vector<VmId>> resolve_names(
+    const StateData& data, const Rule& rule,
+    const google::protobuf::RepeatedPtrField<std::string>& names) {
+  std::vector<VmId> ids;
+  for (const std::string& name : names) {
+    const Vm* vm = data.find_vm(name);
+    if (vm == nullptr || vm->is_removed) {
+      return make_error(ErrorCode::kInvalidArgument, "rule {}: VM {} does not exist", rule.name(),
+                        name);
+    }
+    ids.push_back(vm->id);
+  }
+  return ids;
+}
+
+// Adds the connected component of `first`, by breadth-first search.
+void add_affinity_group(RuleSet& rule_set, VmId first) {
+  const auto group_index = static_cast<std::uint32_t>(rule_set.affinity_groups.size());
+  std::vector<VmId> group = {first};
+  rule_set.affinity_group_indexes.emplace(first, group_index);
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    for (const std::uint32_t rule_index : rule_set.get_rule_indexes(group[index])) {
+      const ResolvedRule& rule = rule_set.rules[rule_index];
+      if (rule.definition.kind() == Rule::AFFINITY) {
+        std::ranges::copy_if(rule.vms, std::back_inserter(group), [&](VmId member) {
+          return rule_set.affinity_group_indexes.try_emplace(member, group_index).second;
+        });
+      }
+    }
+  }
+  rule_set.affinity_groups.push_back(std::move(group));
+}
+
+// The graph of START_AFTER rules: an edge leads from a rule to each rule that delays one of its
+// `after` VMs.
+std::vector<std::set<std::uint32_t>> build_dependency_graph(const RuleSet& rule_set) {
+  std::vector<std::set<std::uint32_t>> successors(rule_set.rules.size());
+  for (std::size_t index = 0; index < rule_set.rules.size(); ++index) {
+    for (const VmId dependency : rule_set.rules[index].after) {
+      for (const std::uint32_t successor : rule_set.get_rule_indexes(dependency)) {
+        if (!rule_set.rules[successor].after.empty()) {
+          successors[index].insert(successor);
+        }
+      }
+    }
+  }
+  return successors;
+}
+
+// Every rule that a topological sort left has a predecessor that it left too, so following
+// predecessors reaches a cycle.
+std::set<std::string> find_cycle(const RuleSet& rule_set,
+                                 const std::vector<std::set<std::uint32_t>>& successors,
+                                 const std::vector<std::size_t>& predecessor_counts) {
+  std::vector<std::size_t> predecessors(successors.size());
+  std::size_t current = 0;
+  for (std::size_t index = 0; index < successors.size(); ++index) {
+    if (predecessor_counts[index] != 0) {
+      current = index;
+      for (const std::uint32_t successor : successors[index]) {
+        predecessors[successor] = index;
+      }
+    }
+  }
+  for (std::size_t step = 0; step < successors.size(); ++step) {
+    current = predecessors[current];
+  }
+  std::set<std::string> names;
+  while (names.insert(rule_set.rules[current].definition.name()).second) {
+    current = predecessors[current];
+  }
+  return names;
+}
+
+// Returns the rule indexes with dependents before their dependencies.
+Result<std::vector<std::size_t>> sort_topologically(const RuleSet& rule_set) {
+  const auto successors = build_dependency_graph(rule_set);
+  std::vector<std::size_t> predecessor_counts(successors.size());
+  for (const auto& targets : successors) {
+    for (const std::uint32_t successor : targets) {
+      ++predecessor_counts[successor];
+    }
+  }
+  std::vector<std::size_t> order;
+  for (std::size_t index = 0; index < successors.size(); ++index) {
+    if (predecessor_counts[index] == 0) {
+      order.push_back(index);
+    }
+  }
+  for (std::size_t index = 0; index < order.size(); ++index) {
+    for (const std::uint32_t successor : successors[order[index]]) {
+      if (--predecessor_counts[successor] == 0) {
+        order.push_back(successor);
+      }
+    }
+  }
+  if (order.size() < successors.size()) {
+    return make_error(ErrorCode::kConflict, "start_after rules form a cycle: {}",
+                      fmt::join(find_cycle(rule_set, successors, predecessor_counts), ", "));
+  }
+  return order;
+}
+
+void inherit_priority(const StateData& data, const ResolvedRule& rule, RuleSet& rule_set) {
+  const auto get_priority = [&](VmId id) {
+    return rule_set.get_effective_priority(*data.vms.find(id.get_value()));
+  };
+  const std::uint32_t priority = get_priority(std::ranges::max(rule.vms, {}, get_priority));
+  for (const VmId dependency : rule.after) {
+    const std::uint32_t inherited = std::max(priority, get_priority(dependency));
+    rule_set.inherited_priorities[dependency] = inherited;
+  }
+}
+
+}  // namespace
+
+const ResolvedRule* RuleSet::find_rule(const std::string& name) const {
+  const auto matches = std::ranges::equal_range(
+      rules, name, {},
+      [](const ResolvedRule& rule) -> const std::string& { return rule.definition.name(); });
+  return matches.empty() ? nullptr : &matches.front();
+}
+
+std::span<const std::uint32_t> RuleSet::get_rule_indexes(VmId vm) const {
+  const auto entry = rule_indexes.find(vm);
+  return entry != rule_indexes.end() ? entry->second : std::span<const std::uint32_t>();
+}
+
+std::span<const VmId> RuleSet::get_affinity_group(VmId vm) const {
+  const auto entry = affinity_group_indexes.find(vm);
+  return entry != affinity_group_indexes.end() ? affinity_groups[entry->second]
+                                               : std::span<const VmId>();
+}
+
+VmId RuleSet::get_group_representative(VmId vm) const {
+  const std::span<const VmId> group = get_affinity_group(vm);
+  return group.empty() ? vm : group.front();
+}
+
+std::vector<VmId> RuleSet::list_colocated_vms(VmId vm) const {
+  const std::span<const VmId> group = get_affinity_group(vm);
+  return group.empty() ? std::vector{vm} : std::vector(group.begin(), group.end());
+}
+
+std::vector<VmId> RuleSet::list_dependencies(VmId vm) const {
+  std::vector<VmId> dependencies;
+  for (const std::uint32_t index : get_rule_indexes(vm)) {
+    std::ranges::copy(rules[index].after, std::back_inserter(dependencies));
+  }
+  return dependencies;
+}
+
+std::uint32_t RuleSet::get_effective_priority(const Vm& vm) const {
+  const auto entry = inherited_priorities.find(vm.id);
+  return entry != inherited_priorities.end() ? entry->second : vm.spec->priority();
+}
+
+Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
+  std::ranges::sort(rules, {}, &Rule::name);
+  RuleSet rule_set;
+  for (Rule& rule : rules) {
+    auto vms = resolve_names(data, rule, rule.vms());
+    auto after = resolve_names(data, rule, rule.after());
+    QFENCE_RETURN_IF_ERROR(vms);
+    QFENCE_RETURN_IF_ERROR(after);
+    for (const VmId vm : *vms) {
+      rule_set.rule_indexes[vm].push_back(rule_set.rules.size());
+    }
+    rule_set.rules.push_back({std::move(rule), std::move(*vms), std::move(*after)});
+  }
+  const auto order = sort_topologically(rule_set);
+  QFENCE_RETURN_IF_ERROR(order);
+  for (const std::size_t index : *order) {
+    const ResolvedRule& rule = rule_set.rules[index];
+    if (rule.definition.kind() == Rule::START_AFTER) {
+      inherit_priority(data, rule, rule_set);
+    } else if (rule.definition.kind() == Rule::AFFINITY &&
+               !rule_set.affinity_group_indexes.contains(rule.vms.front())) {
+      add_affinity_group(rule_set, rule.vms.front());
+    }
+  }
+  return rule_set;
+}
+
+bool matches_location(const Rule& rule, const cluster_pb::HostSpec& host) {
+  return std::ranges::find(rule.racks(), host.rack()) != rule.racks().end() ||
+         std::ranges::find(rule.hosts(), host.name()) != rule.hosts().end();
+}
+
+}  // namespace qfence

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "core/state/records.pb.h"
+#include "core/state/vm.h"
+
+namespace qfence {
+
+// A rule with its VM names resolved.
+struct ResolvedRule {
+  cluster_pb::Rule definition;
+  std::vector<VmId> vms;
+  std::vector<VmId> after;
+};
+
+struct RuleSet {
+  std::vector<ResolvedRule> rules;  // Ordered by name.
+  // For each VM, the indexes of the rules that list it in `vms`.
+  std::unordered_map<VmId, std::vector<std::uint32_t>> rule_indexes;
+  // The connected components of the AFFINITY rules.
+  std::vector<std::vector<VmId>> affinity_groups;
+  std::unordered_map<VmId, std::uint32_t> affinity_group_indexes;
+  // For each VM that others start after: the highest priority among it and its dependents.
+  std::unordered_map<VmId, std::uint32_t> inherited_priorities;
+
+  const ResolvedRule* find_rule(const std::string& name) const;
+  std::span<const std::uint32_t> get_rule_indexes(VmId vm) const;
+  bool has_rules(VmId vm) const { return !get_rule_indexes(vm).empty(); }
+  // Includes `vm` itself; empty if it has no AFFINITY rule.
+  std::span<const VmId> get_affinity_group(VmId vm) const;
+  // The same VM for all members of an affinity group; otherwise `vm`.
+  VmId get_group_representative(VmId vm) const;
+  // The affinity group of `vm`, or `vm` alone.
+  std::vector<VmId> list_colocated_vms(VmId vm) const;
+  // The VMs that `vm` directly starts after.
+  std::vector<VmId> list_dependencies(VmId vm) const;
+  std::uint32_t get_effective_priority(const Vm& vm) const;
+};
+
+struct StateData;
+
+// Resolves the VM names of `rules`. Refuses an unknown VM and a START_AFTER cycle.
+Result<RuleSet> build_rule_set(const StateData& data, std::vector<cluster_pb::Rule> rules);
+
+// Whether a location rule names `host` or its rack.
+bool matches_location(const cluster_pb::Rule& rule, const cluster_pb::HostSpec& host);
+
+}  // namespace qfence

@@ -1,0 +1,187 @@
+#include <google/protobuf/io/coded_stream.h>
+
+#include <utility>
+
+#include "core/state/record_codec.h"
+#include "core/state/request_log.h"
+#include "core/state/transaction.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::Snapshot;
+
+constexpr std::uint32_t kSnapshotFormatVersion = 1;
+// More than a typical record needs, because unused capacity is not resident.
+constexpr std::size_t kReservedBytesPerRecord = 512;
+
+// Appends one element of a repeated field to the encoded message `bytes`.
+void append_field(int field_number, const google::protobuf::MessageLite& element,
+                  std::string& bytes) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr int kLengthDelimitedWireType = 2;
+  std::array<std::uint8_t, 16> prefix{};
+  std::uint8_t* end = CodedOutputStream::WriteTagToArray(
+      (field_number << 3) | kLengthDelimitedWireType, prefix.data());
+  end = CodedOutputStream::WriteVarint64ToArray(element.ByteSizeLong(), end);
+  bytes.append(prefix.data(), end);
+  element.AppendToString(&bytes);
+}
+
+// Holds one record at a time as a message: all of them would take several times their encoded size.
+template <typename Stored>
+void append_records(int field_number, const auto& records, std::string& bytes) {
+  Stored stored;
+  for (const auto& record : records) {
+    stored.Clear();
+    encode_record(record, stored);
+    append_field(field_number, stored, bytes);
+  }
+}
+
+void encode_scalars(const StateData& data, Snapshot& snapshot) {
+  snapshot.set_revision(data.revision.get_value());
+  snapshot.set_cluster_time_ms(data.cluster_time_ms);
+  snapshot.set_wall_time_ms(data.wall_time_ms);
+  snapshot.set_last_host_id(data.last_host_id.get_value());
+  snapshot.set_last_vm_id(data.last_vm_id.get_value());
+  snapshot.set_epoch_floor(data.epoch_floor.get_value());
+  snapshot.set_io_drain_floor_ms(data.io_drain_floor_ms);
+  snapshot.set_restore_wait_end_ms(data.restore_wait_end_ms);
+  snapshot.set_failure_window_start_ms(data.failure_window_start_ms);
+  snapshot.set_failure_window_end_ms(data.failure_window_end_ms);
+}
+
+Status decode_scalars(const Snapshot& snapshot, StateData& data) {
+  QFENCE_RETURN_IF_ERROR(validate_range("last_host_id", snapshot.last_host_id(), 0, kMaxId));
+  QFENCE_RETURN_IF_ERROR(validate_range("last_vm_id", snapshot.last_vm_id(), 0, kMaxId));
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("cluster_time_ms", snapshot.cluster_time_ms(), 0, kMaxTimeMs));
+  QFENCE_RETURN_IF_ERROR(validate_range("wall_time_ms", snapshot.wall_time_ms(), 0, kMaxTimeMs));
+  data.revision = LogIndex(snapshot.revision());
+  data.cluster_time_ms = snapshot.cluster_time_ms();
+  data.wall_time_ms = snapshot.wall_time_ms();
+  data.last_host_id = HostId(snapshot.last_host_id());
+  data.last_vm_id = VmId(snapshot.last_vm_id());
+  data.epoch_floor = Epoch(snapshot.epoch_floor());
+  data.io_drain_floor_ms = snapshot.io_drain_floor_ms();
+  data.restore_wait_end_ms = snapshot.restore_wait_end_ms();
+  data.failure_window_start_ms = snapshot.failure_window_start_ms();
+  data.failure_window_end_ms = snapshot.failure_window_end_ms();
+  return {};
+}
+
+Status decode_hosts(const Snapshot& snapshot, StateData& data) {
+  for (const cluster_pb::StoredHost& stored : snapshot.hosts()) {
+    QFENCE_RETURN_IF_ERROR(validate_range("host id", stored.id(), 1, snapshot.last_host_id()));
+    Result<Host> host = decode_record(stored);
+    QFENCE_RETURN_IF_ERROR(host);
+    if (data.hosts.find(stored.id()) != nullptr || data.find_host(host->get_name()) != nullptr) {
+      return make_error(ErrorCode::kCorruptData, "host {} is stored twice", host->get_name());
+    }
+    data.host_ids.insert(host->get_name(), stored.id());
+    data.hosts.get_mutable(stored.id()) = std::move(*host);
+  }
+  return {};
+}
+
+Status insert_decoded_vm(Vm vm, StateData& data) {
+  if (data.vms.find(vm.id.get_value()) != nullptr || data.find_vm(vm.get_name()) != nullptr) {
+    return make_error(ErrorCode::kCorruptData, "VM {} is stored twice", vm.get_name());
+  }
+  for (const HostId host : {vm.host, vm.target_host}) {
+    if (host.is_set() && data.hosts.find(host.get_value()) == nullptr) {
+      return make_error(ErrorCode::kCorruptData, "VM {} refers to unknown host id {}",
+                        vm.get_name(), host);
+    }
+  }
+  index_vm(data, vm);
+  Vm& slot = data.vms.get_mutable(vm.id.get_value());
+  slot = std::move(vm);
+  return {};
+}
+
+Status decode_vms(const Snapshot& snapshot, StateData& data) {
+  cluster_pb::StoredVm stored;
+  for (const std::string& bytes : snapshot.vms()) {
+    if (!stored.ParseFromString(bytes)) {
+      return make_error(ErrorCode::kCorruptData, "a VM record is malformed");
+    }
+    QFENCE_RETURN_IF_ERROR(validate_range("VM id", stored.id(), 1, snapshot.last_vm_id()));
+    Result<Vm> vm = decode_record(stored);
+    QFENCE_RETURN_IF_ERROR(vm);
+    QFENCE_RETURN_IF_ERROR(insert_decoded_vm(std::move(*vm), data));
+  }
+  return {};
+}
+
+Status decode_rules(const Snapshot& snapshot, StateData& data) {
+  for (const cluster_pb::Rule& rule : snapshot.rules()) {
+    QFENCE_RETURN_IF_ERROR(validate_rule(rule));
+  }
+  Result<RuleSet> rule_set =
+      build_rule_set(data, {snapshot.rules().begin(), snapshot.rules().end()});
+  QFENCE_RETURN_IF_ERROR(rule_set);
+  data.rule_set.get_mutable() = std::move(*rule_set);
+  return {};
+}
+
+Result<ClusterState> decode_state(std::string_view bytes) {
+  Snapshot snapshot;
+  if (!snapshot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kCorruptData, "its {} bytes are malformed", bytes.size());
+  }
+  if (snapshot.format_version() != kSnapshotFormatVersion) {
+    return make_error(ErrorCode::kCorruptData, "format_version={}; expected {}",
+                      snapshot.format_version(), kSnapshotFormatVersion);
+  }
+  Result<ClusterMetadata> metadata = decode_record(snapshot.metadata());
+  QFENCE_RETURN_IF_ERROR(metadata);
+  StateData data;
+  data.metadata.get_mutable() = std::move(*metadata);
+  for (const auto decode_part : {decode_scalars, decode_hosts, decode_vms, decode_rules}) {
+    QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
+  }
+  for (const cluster_pb::StoredAuditRecord& stored : snapshot.audit_records()) {
+    data.audit_records.append_record(decode_record(stored));
+  }
+  for (const cluster_pb::StoredOutcome& stored : snapshot.outcomes()) {
+    append_idempotency_record(data, decode_record(stored));
+  }
+  ClusterState state(std::move(data));
+  QFENCE_RETURN_IF_ERROR(state.check_invariants());
+  return state;
+}
+
+}  // namespace
+
+std::string ClusterState::encode_snapshot() const {
+  Snapshot header;
+  header.set_format_version(kSnapshotFormatVersion);
+  encode_scalars(data_, header);
+  encode_record(*data_.metadata, *header.mutable_metadata());
+  std::string bytes = header.SerializeAsString();
+  bytes.reserve(kReservedBytesPerRecord *
+                (data_.hosts.size() + data_.vms.size() + data_.audit_records.size() +
+                 data_.idempotency_records.size()));
+
+  append_records<cluster_pb::StoredHost>(Snapshot::kHostsFieldNumber, data_.hosts, bytes);
+  append_records<cluster_pb::StoredVm>(Snapshot::kVmsFieldNumber, data_.vms, bytes);
+  for (const ResolvedRule& rule : data_.rule_set->rules) {
+    append_field(Snapshot::kRulesFieldNumber, rule.definition, bytes);
+  }
+  append_records<cluster_pb::StoredAuditRecord>(Snapshot::kAuditRecordsFieldNumber,
+                                                data_.audit_records.view_records(), bytes);
+  append_records<cluster_pb::StoredOutcome>(Snapshot::kOutcomesFieldNumber,
+                                            data_.idempotency_records.view_records(), bytes);
+  return bytes;
+}
+
+Result<ClusterState> ClusterState::decode_snapshot(std::string_view bytes) {
+  return decode_state(bytes).map_error([](const Error& error) {
+    return Error{ErrorCode::kCorruptData, "cannot decode the snapshot: " + error.message};
+  });
+}
+
+}  // namespace qfence

@@ -1,0 +1,209 @@
+#include "core/state/transaction.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/text.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+namespace {
+
+void remove_reservation(StateData& data, HostId host_id, VmId vm_id, const Resources& size) {
+  Host& host = data.hosts.get_mutable(host_id.get_value());
+  host.reserved -= size;
+  std::vector<VmId>& vm_ids = host.vm_ids.get_mutable();
+  vm_ids.erase(std::ranges::lower_bound(vm_ids, vm_id));
+}
+
+void add_reservation(StateData& data, HostId host_id, const Vm& vm) {
+  Host& host = data.hosts.get_mutable(host_id.get_value());
+  host.reserved += vm.get_size();
+  std::vector<VmId>& vm_ids = host.vm_ids.get_mutable();
+  vm_ids.insert(std::ranges::lower_bound(vm_ids, vm.id), vm.id);
+}
+
+void set_state_membership(StateData& data, VmState state, VmId id, bool is_member) {
+  const auto state_index = static_cast<std::size_t>(state);
+  data.vm_ids_by_state[state_index].set_membership(id, is_member);
+  std::size_t& vm_count = data.vm_counts[state_index];
+  vm_count = is_member ? vm_count + 1 : vm_count - 1;
+}
+
+void remove_size(StateData& data, const Resources& size) {
+  auto& vm_counts = data.vm_counts_by_size.get_mutable();
+  if (--vm_counts[size] == 0) {
+    vm_counts.erase(size);
+  }
+}
+
+void add_reservations(StateData& data, const Vm& vm) {
+  for (const HostId host : {vm.host, vm.target_host}) {
+    if (host.is_set()) {
+      add_reservation(data, host, vm);
+    }
+  }
+}
+
+}  // namespace
+
+void index_vm(StateData& data, const Vm& vm) {
+  data.vm_ids.insert(vm.get_name(), vm.id.get_value());
+  data.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  set_state_membership(data, vm.state, vm.id, true);
+  data.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
+  ++data.vm_counts_by_size.get_mutable()[vm.get_size()];
+  add_reservations(data, vm);
+}
+
+VmId Transaction::insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec) {
+  data_.last_vm_id = data_.last_vm_id.get_next();
+  Vm& vm = data_.vms.get_mutable(data_.last_vm_id.get_value());
+  vm.id = data_.last_vm_id;
+  vm.spec = std::move(spec);
+  vm.origin = vm.spec->adopt_host().empty() ? InstanceOrigin::kLaunch : InstanceOrigin::kAdoption;
+  vm.highest_epoch = data_.epoch_floor;
+  vm.io_drain_end_ms = data_.io_drain_floor_ms;
+  index_vm(data_, vm);
+  return vm.id;
+}
+
+Host& Transaction::get_mutable_host(HostId id) {
+  result_.changed_hosts.push_back(id);
+  return data_.hosts.get_mutable(id.get_value());
+}
+
+void Transaction::emit_event(ClusterEventKind kind, std::string_view detail) {
+  append_event({.kind = kind, .detail = detail});
+}
+
+void Transaction::emit_host_event(ClusterEventKind kind, HostId id, std::string_view detail) {
+  const Host& host = *state_.find_host(id);
+  append_event(
+      {.kind = kind, .host = host.get_name(), .incarnation = host.incarnation, .detail = detail});
+}
+
+void Transaction::emit_vm_event(ClusterEventKind kind, const Vm& vm) {
+  const Host* host = state_.find_host(vm.get_assigned_host());
+  append_event({.kind = kind,
+                .host = host != nullptr ? std::string_view(host->get_name()) : "",
+                .vm = vm.get_name(),
+                .state = vm.state,
+                .cause = vm.cause,
+                .epoch = vm.epoch,
+                .detail = *vm.failure_detail});
+}
+
+void Transaction::append_event(ClusterEventView event) {
+  event.revision = data_.revision;
+  event.wall_time_ms = data_.wall_time_ms;
+  result_.events.append_event(event);
+}
+
+void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
+  const bool is_new = vm.version == 0;
+  ++vm.version;
+  result_.changed_vms.push_back(vm.id);
+  update_reservations(previous, vm);
+  update_disk_claims(previous, vm);
+  data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
+  if (vm.state != previous.state) {
+    set_state_membership(data_, previous.state, vm.id, false);
+    set_state_membership(data_, vm.state, vm.id, true);
+  }
+  const HostId previous_host = previous.host.is_set() ? previous.host : previous.target_host;
+  if (is_new || vm.state != previous.state || vm.epoch != previous.epoch ||
+      vm.get_assigned_host() != previous_host) {
+    record_transition(vm);
+  }
+  if (vm.is_removed && !vm.get_assigned_host().is_set()) {
+    delete_vm(vm);
+  }
+}
+
+void Transaction::update_reservations(const Assignment& previous, const Vm& vm) {
+  if (vm.host == previous.host && vm.target_host == previous.target_host &&
+      vm.get_size() == previous.size) {
+    return;
+  }
+  for (const HostId host : {previous.host, previous.target_host}) {
+    if (host.is_set()) {
+      remove_reservation(data_, host, vm.id, previous.size);
+    }
+  }
+  add_reservations(data_, vm);
+  if (vm.get_size() != previous.size) {
+    remove_size(data_, previous.size);
+    ++data_.vm_counts_by_size.get_mutable()[vm.get_size()];
+  }
+}
+
+void Transaction::update_disk_claims(const Assignment& previous, Vm& vm) {
+  if (!previous.spec || (vm.spec == previous.spec && vm.pending_spec == previous.pending_spec)) {
+    return;
+  }
+  data_.disk_claims.remove_claims(
+      vm.id, collect_writable_disks(*previous.spec, previous.pending_spec.get()));
+  data_.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  if (collect_writable_disks(*vm.spec) == collect_writable_disks(*previous.spec)) {
+    return;
+  }
+  // The disks change only between instances, so an instance in vm.host was assigned by this update.
+  const Epoch epoch_floor = data_.epoch_floor;
+  raise_disk_floors(vm);
+  vm.io_drain_end_ms = data_.io_drain_floor_ms;
+  vm.highest_epoch = data_.epoch_floor;
+  if (vm.host.is_set()) {
+    vm.epoch = vm.highest_epoch = std::max(vm.epoch, epoch_floor.get_next());
+  }
+}
+
+void Transaction::raise_disk_floors(const Vm& vm) {
+  data_.epoch_floor = std::max(data_.epoch_floor, vm.highest_epoch);
+  data_.io_drain_floor_ms = std::max(data_.io_drain_floor_ms, vm.io_drain_end_ms);
+}
+
+void Transaction::record_transition(Vm& vm) {
+  vm.state_since_ms = data_.cluster_time_ms;
+  vm.history.append_transition(
+      {data_.revision, data_.wall_time_ms, vm.get_assigned_host(), vm.epoch, vm.state, vm.cause});
+  emit_vm_event(ClusterEventKind::kVmChanged, vm);
+}
+
+void Transaction::delete_vm(const Vm& vm) {
+  emit_vm_event(ClusterEventKind::kVmRemoved, vm);
+  raise_disk_floors(vm);
+  data_.disk_claims.remove_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  set_state_membership(data_, vm.state, vm.id, false);
+  remove_size(data_, vm.get_size());
+  data_.vm_ids.erase(vm.get_name(), vm.id.get_value());
+  data_.vms.erase(vm.id.get_value());
+}
+
+Result<const Vm*> resolve_vm(const ClusterState& state, std::string_view name) {
+  if (const Vm* vm = state.find_vm(name)) {
+    return vm;
+  }
+  return make_error(ErrorCode::kNotFound, "VM \"{}\" does not exist",
+                    sanitize_text(name, kMaxNameLength));
+}
+
+Result<const Host*> resolve_host(const ClusterState& state, std::string_view name) {
+  if (const Host* host = state.find_host(name)) {
+    return host;
+  }
+  return make_error(ErrorCode::kNotFound, "host \"{}\" does not exist",
+                    sanitize_text(name, kMaxNameLength));
+}
+
+Status check_incarnation(const ClusterState& state, HostId host_id, Incarnation incarnation,
+                         HostState expected_state) {
+  const Host* host = state.find_host(host_id);
+  if (host == nullptr || host->incarnation != incarnation || host->state != expected_state) {
+    return make_error(ErrorCode::kConflict, "incarnation {} of host id {} is not {}", incarnation,
+                      host_id, get_state_name(expected_state));
+  }
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "core/state/cluster_state.h"
+
+namespace qfence {
+
+// Write access to the state while one entry is applied. It keeps the indexes, reservations, history
+// and events consistent with each change. There is no rollback: a command validates first.
+// Each modification invalidates references to the modified table, so callers keep ids.
+class Transaction {
+ public:
+  Transaction(const ClusterState& state, StateData& data, ApplyResult& result)
+      : state_(state), data_(data), result_(result) {}
+
+  const ClusterState& get_state() const { return state_; }
+  StateData& get_data() { return data_; }
+  ApplyResult& get_result() { return result_; }
+  std::int64_t get_time_ms() const { return data_.cluster_time_ms; }
+
+  // Calls modify(Vm&), which may activate the pending definition but not set a new one. Deletes the
+  // VM if it is then removed and has no instance.
+  template <typename Modifier>
+  void update_vm(VmId id, Modifier&& modify) {
+    Vm& vm = data_.vms.get_mutable(id.get_value());
+    modify_vm(vm, vm.pending_spec != nullptr, modify);
+  }
+  // Like update_vm(), but `modify` may set new definitions.
+  template <typename Modifier>
+  void redefine_vm(VmId id, Modifier&& modify) {
+    modify_vm(data_.vms.get_mutable(id.get_value()), true, modify);
+  }
+
+  // Inserts a stopped VM. The caller's first update_vm() emits its first event.
+  VmId insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec);
+  Host& get_mutable_host(HostId id);
+  void emit_host_event(ClusterEventKind kind, HostId id, std::string_view detail = {});
+  void emit_event(ClusterEventKind kind, std::string_view detail = {});
+
+ private:
+  struct Assignment {
+    VmState state;
+    HostId host;
+    HostId target_host;
+    Epoch epoch;
+    Resources size;
+    std::shared_ptr<const cluster_pb::VmSpec> spec;  // Null if the definitions cannot change.
+    std::shared_ptr<const cluster_pb::VmSpec> pending_spec;
+  };
+
+  // Copying `spec` takes two atomic operations, which wait for all earlier cache misses.
+  void modify_vm(Vm& vm, bool may_change_spec, auto& modify) {
+    const Assignment previous{vm.state,       vm.host,       vm.target_host,
+                              vm.epoch,       vm.get_size(), may_change_spec ? vm.spec : nullptr,
+                              vm.pending_spec};
+    modify(vm);
+    finish_vm_update(previous, vm);
+  }
+
+  void finish_vm_update(const Assignment& previous, Vm& vm);
+  void update_reservations(const Assignment& previous, const Vm& vm);
+  void update_disk_claims(const Assignment& previous, Vm& vm);
+  void raise_disk_floors(const Vm& vm);
+  void record_transition(Vm& vm);
+  void emit_vm_event(ClusterEventKind kind, const Vm& vm);
+  void append_event(ClusterEventView event);
+  void delete_vm(const Vm& vm);
+
+  const ClusterState& state_;
+  StateData& data_;
+  ApplyResult& result_;
+};
+
+// Adds a new record of data.vms to the indexes and to its hosts' reservations.
+void index_vm(StateData& data, const Vm& vm);
+
+// Each returns kNotFound for an unknown name.
+Result<const Vm*> resolve_vm(const ClusterState& state, std::string_view name);
+Result<const Host*> resolve_host(const ClusterState& state, std::string_view name);
+
+// Succeeds if `incarnation` is the host's latest one and is in `expected_state`.
+Status check_incarnation(const ClusterState& state, HostId host_id, Incarnation incarnation,
+                         HostState expected_state);
+
+}  // namespace qfence

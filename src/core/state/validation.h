@@ -1,0 +1,47 @@
+#pragma once
+
+// Limits, defaults and the checks that need no cluster state.
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "core/state/records.pb.h"
+
+namespace qfence {
+
+inline constexpr std::size_t kMaxNameLength = 63;
+inline constexpr std::size_t kMaxHostCount = 2048;
+inline constexpr std::size_t kMaxVmCount = 100'000;
+inline constexpr std::size_t kMaxRuleCount = 10'000;
+// Of the `vms` of an affinity or anti-affinity rule, of `after`, and of an affinity group.
+inline constexpr std::size_t kMaxRulePeerCount = 256;
+inline constexpr std::size_t kMaxTokenCount = 1024;
+inline constexpr std::size_t kMaxLibvirtXmlBytes = 65'536;
+inline constexpr std::size_t kMaxCredentialBytes = 65'536;
+inline constexpr std::size_t kMaxIdempotencyKeyBytes = 128;
+inline constexpr std::uint64_t kMaxMemoryMib = 1U << 30U;
+inline constexpr std::uint32_t kMaxVcpus = 1'000'000;
+inline constexpr std::uint32_t kMaxPriority = 1000;
+// Ids index tables and bitmaps, and are never reused.
+inline constexpr std::uint64_t kMaxId = 100'000'000;
+// Adding a duration to a time up to this bound cannot overflow.
+inline constexpr std::int64_t kMaxTimeMs = std::int64_t{1} << 53;
+
+// `field` names the value in the error message, for example "VM name".
+Status validate_name(std::string_view field, std::string_view name);
+Status validate_range(std::string_view field, std::uint64_t value, std::uint64_t minimum,
+                      std::uint64_t maximum);
+Status validate_vm_spec(const cluster_pb::VmSpec& spec);
+Status validate_host_spec(const cluster_pb::HostSpec& spec);
+Status validate_rule(const cluster_pb::Rule& rule);
+// Checks the fields that are set.
+Status validate_settings(const cluster_pb::Settings& settings);
+
+// Sets each unset optional field, except `enabled`, to its default.
+cluster_pb::VmSpec fill_vm_defaults(const cluster_pb::VmSpec& spec);
+cluster_pb::Settings get_default_settings();
+
+}  // namespace qfence

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "core/state/containers/copy_on_write.h"
+#include "core/state/records.pb.h"
+#include "core/state/resources.h"
+#include "core/state/vm_history.h"
+
+namespace qfence {
+
+// The numeric values of this file's enumerations are stored in snapshots; do not renumber them.
+enum class VmState : std::uint8_t {
+  kStopped = 0,    // No instance: disabled, or failed without HA.
+  kQueued = 1,     // No instance and no reservation.
+  kWaiting = 2,    // Has a reservation; waits for a back-off, I/O drain, dependency or throttle.
+  kStarting = 3,   // Has a host and an epoch.
+  kRunning = 4,    // Has opened its disk.
+  kStopping = 5,   // Waits for the confirmed stop or for Fenced.
+  kMigrating = 6,  // Runs on `host`, with a paused target on `target_host`.
+  kError = 7,      // No instance: max_restart and max_relocate are used up, or an adoption failed.
+};
+inline constexpr std::size_t kVmStateCount = 8;
+
+// Why a VM entered its state. It persists through the following states up to kRunning.
+enum class VmCause : std::uint8_t {
+  kAdded = 0,
+  kEnabled = 1,
+  kDisabled = 2,
+  kRemoved = 3,
+  kRelocated = 4,
+  kMigrated = 5,
+  kMigrationAborted = 6,
+  kHostFenced = 7,
+  kCrashed = 8,
+  kStartFailed = 9,
+  kLeaseLost = 10,
+  kHostDrained = 11,
+  kHostLeaving = 12,
+  kStorageLost = 13,
+  kRuleViolated = 14,
+  kPreempted = 15,
+  kAdopted = 16,
+  kAdoptionFailed = 17,
+};
+inline constexpr std::size_t kVmCauseCount = 18;
+
+enum class MigrationPhase : std::uint8_t {
+  kNone = 0,
+  kPreparing = 1,   // Waits for the target's kStandby.
+  kSending = 2,     // Waits for the source's confirmed stop.
+  kAborting = 3,    // Waits for the target's confirmed stop.
+  kCancelling = 4,  // Like kAborting, but the source was never told to send.
+};
+
+// How the instance came to exist. It becomes kLaunch once the instance is running.
+// kAdoption persists without an instance, so that an unadopted domain is never launched again.
+enum class InstanceOrigin : std::uint8_t { kLaunch = 0, kMigration = 1, kAdoption = 2 };
+
+struct VmTransition {
+  LogIndex revision;
+  std::int64_t wall_time_ms = 0;
+  HostId host;  // Vm::get_assigned_host() after the transition.
+  Epoch epoch;
+  VmState state = VmState::kStopped;
+  VmCause cause = VmCause::kAdded;
+
+  bool operator==(const VmTransition&) const = default;
+};
+
+inline Resources get_spec_size(const cluster_pb::VmSpec& spec) {
+  return {static_cast<std::int64_t>(spec.memory_mib()), spec.vcpus()};
+}
+
+// Times are cluster time unless named otherwise.
+struct Vm {
+  VmId id;
+  std::shared_ptr<const cluster_pb::VmSpec> spec;
+  // A new size or domain definition. It replaces `spec` when the current instance ends.
+  std::shared_ptr<const cluster_pb::VmSpec> pending_spec;
+  std::uint64_t version = 0;  // Increases with each change, so that a stale PlanAction is ignored.
+
+  VmState state = VmState::kStopped;
+  VmCause cause = VmCause::kAdded;
+  InstanceOrigin origin = InstanceOrigin::kLaunch;
+  MigrationPhase migration_phase = MigrationPhase::kNone;
+  bool is_enabled = false;
+  bool is_removed = false;    // It is deleted once its stop is confirmed.
+  bool is_misplaced = false;  // Its host violates a rule that was set after it started.
+  bool avoids_previous_host = false;
+
+  HostId host;  // Set exactly in kStarting, kRunning, kStopping and kMigrating.
+  Epoch epoch;  // Of the current or latest instance; unset before the first start.
+  // Holds a reservation: the destination of a relocation or migration, or the host in kWaiting.
+  HostId target_host;
+  Epoch highest_epoch;   // During a migration, the target's epoch.
+  HostId previous_host;  // Of the latest instance that ended.
+
+  std::int64_t state_since_ms = 0;
+  std::int64_t queued_since_ms = 0;  // Orders the queue within one priority.
+  std::int64_t backoff_end_ms = 0;
+  std::int64_t io_drain_end_ms = 0;
+  std::uint32_t restart_count = 0;  // Consecutive failures on the current host.
+  std::uint32_t relocate_count = 0;
+  std::uint32_t migration_bandwidth_mib_s = 0;
+
+  CopyOnWrite<std::string> migration_address;
+  CopyOnWrite<std::string> failure_detail;  // The hypervisor's latest error text.
+  VmHistory history;
+
+  const std::string& get_name() const { return spec->name(); }
+  // The definition that the operator applied last.
+  const cluster_pb::VmSpec& get_latest_spec() const { return pending_spec ? *pending_spec : *spec; }
+  Resources get_size() const { return get_spec_size(*spec); }
+  // The size of the next instance that is launched.
+  Resources get_latest_size() const { return get_spec_size(get_latest_spec()); }
+  // Whether the cluster tries to keep the VM running.
+  bool is_active() const {
+    return is_enabled && state != VmState::kStopped && state != VmState::kError;
+  }
+  bool awaits_start() const { return state == VmState::kQueued || state == VmState::kWaiting; }
+  // Whether the planner may stop the instance.
+  bool is_movable() const {
+    return state == VmState::kRunning ||
+           (state == VmState::kStarting && origin == InstanceOrigin::kLaunch);
+  }
+  // The host of the instance, or else of the reservation.
+  HostId get_assigned_host() const { return host.is_set() ? host : target_host; }
+  // Where the VM will run once the stop or move in progress has ended; unset if nowhere.
+  HostId get_final_host() const {
+    if (state == VmState::kStopping) {
+      return migration_phase == MigrationPhase::kNone ? target_host : HostId();
+    }
+    return target_host.is_set() ? target_host : host;
+  }
+};
+
+// "stopped", "queued", "waiting", "starting", "running", "stopping", "migrating" or "error".
+std::string_view get_state_name(VmState state);
+// A phrase such as "its host was fenced".
+std::string_view describe_cause(VmCause cause);
+
+}  // namespace qfence

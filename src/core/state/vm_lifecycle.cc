@@ -1,0 +1,245 @@
+#include "core/state/vm_lifecycle.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/instrumentation.h"
+#include "base/text.h"
+
+namespace qfence {
+namespace {
+
+// A VM that ran this long before it failed starts a new series of failures.
+constexpr std::int64_t kStableRunMs = 60'000;
+constexpr std::int64_t kImmediateRestartCount = 3;
+constexpr std::int64_t kInitialBackoffMs = 500;
+constexpr std::int64_t kMaxBackoffDoublings = 6;
+constexpr std::int64_t kMigrationRetryMs = 10'000;
+
+// Invariant: an epoch starts at most one instance, also on the same host. It holds across leader
+// changes because only committed entries, applied in index order, call this function.
+Epoch allocate_epoch(Vm& vm) {
+  if (!(QFENCE_MUTANT("epoch_reuse") && vm.epoch.is_set())) {
+    vm.highest_epoch = vm.highest_epoch.get_next();
+  }
+  return vm.highest_epoch;
+}
+
+void clear_target(Vm& vm) {
+  vm.target_host = {};
+  vm.migration_phase = MigrationPhase::kNone;
+  vm.migration_address = {};
+}
+
+void detach_instance(Vm& vm) {
+  vm.previous_host = std::exchange(vm.host, {});
+  vm.is_misplaced = false;
+  vm.origin = InstanceOrigin::kLaunch;
+}
+
+// Makes the migration target the VM's instance. The source must be gone.
+void promote_target(Vm& vm, VmState state) {
+  detach_instance(vm);
+  vm.host = vm.target_host;
+  vm.epoch = vm.highest_epoch;
+  vm.origin = InstanceOrigin::kMigration;
+  vm.state = state;
+  clear_target(vm);
+}
+
+void deactivate_vm(Vm& vm, VmState state) {
+  clear_target(vm);
+  vm.state = state;
+}
+
+void activate_pending_spec(Vm& vm) {
+  const Resources reserved_size = vm.get_size();
+  vm.spec = std::exchange(vm.pending_spec, nullptr);
+  if (!vm.get_size().fits_in(reserved_size)) {
+    clear_target(vm);
+  }
+}
+
+std::int64_t compute_backoff_ms(const Vm& vm) {
+  const std::int64_t failure_count =
+      std::int64_t{vm.relocate_count} * (vm.spec->max_restart() + 1) + vm.restart_count;
+  if (failure_count <= kImmediateRestartCount) {
+    return 0;
+  }
+  return kInitialBackoffMs << std::min(failure_count - kImmediateRestartCount - 1,
+                                       kMaxBackoffDoublings);
+}
+
+// Applies max_restart and max_relocate to a VM whose instance has ended.
+void count_failure(Vm& vm, std::int64_t now_ms) {
+  if (vm.restart_count < vm.spec->max_restart()) {
+    ++vm.restart_count;
+  } else if (vm.relocate_count < vm.spec->max_relocate()) {
+    QFENCE_PROBE("vm_relocated_after_failures");
+    ++vm.relocate_count;
+    vm.restart_count = 0;
+    vm.avoids_previous_host = true;
+    deactivate_vm(vm, VmState::kQueued);
+  } else {
+    QFENCE_PROBE("vm_error_state");
+    deactivate_vm(vm, VmState::kError);
+  }
+  vm.backoff_end_ms = now_ms + compute_backoff_ms(vm);
+}
+
+}  // namespace
+
+bool needs_io_drain(const cluster_pb::VmSpec& spec) {
+  return !spec.libvirt_xml().empty() && !spec.storage_enforces_epochs();
+}
+
+void set_cause(Vm& vm, VmCause cause, std::string_view failure_detail) {
+  vm.cause = cause;
+  vm.failure_detail = {};
+  if (!failure_detail.empty()) {
+    vm.failure_detail.get_mutable() = sanitize_text(failure_detail);
+  }
+}
+
+void start_instance(Vm& vm, HostId host) {
+  clear_target(vm);
+  vm.host = host;
+  vm.epoch = allocate_epoch(vm);
+  vm.state = VmState::kStarting;
+  vm.avoids_previous_host = false;
+}
+
+void enable_vm(Vm& vm, VmCause cause, std::int64_t now_ms) {
+  vm.is_enabled = true;
+  vm.restart_count = 0;
+  vm.relocate_count = 0;
+  vm.backoff_end_ms = 0;
+  set_cause(vm, cause);
+  if (vm.state != VmState::kStopping) {
+    vm.state = VmState::kQueued;
+    vm.queued_since_ms = now_ms;
+  }
+}
+
+void disable_vm(Vm& vm, VmCause cause) {
+  vm.is_enabled = false;
+  release_target(vm);
+  set_cause(vm, cause);
+  vm.state = vm.host.is_set() ? VmState::kStopping : VmState::kStopped;
+}
+
+void reassign_vm(Vm& vm, HostId target_host) {
+  if (QFENCE_MUTANT("move_without_confirmed_stop") && vm.host.is_set()) {
+    detach_instance(vm);
+  }
+  vm.target_host = target_host;
+  if (vm.host.is_set()) {
+    vm.state = VmState::kStopping;
+  } else {
+    vm.state = target_host.is_set() ? VmState::kWaiting : VmState::kQueued;
+  }
+}
+
+void release_target(Vm& vm) {
+  if (vm.migration_phase == MigrationPhase::kPreparing) {
+    vm.migration_phase = MigrationPhase::kCancelling;
+  } else if (vm.migration_phase == MigrationPhase::kSending) {
+    vm.migration_phase = MigrationPhase::kAborting;
+  } else if (vm.migration_phase == MigrationPhase::kNone) {
+    deactivate_vm(vm, vm.state == VmState::kWaiting ? VmState::kQueued : vm.state);
+  }
+}
+
+void finish_stop(Vm& vm, std::int64_t now_ms) {
+  if (vm.migration_phase != MigrationPhase::kNone) {
+    QFENCE_PROBE("migration_source_lost");
+    promote_target(vm, VmState::kStopping);
+    return;
+  }
+  // No watchdog controls a domain whose adoption was not confirmed, so it may still run.
+  const bool was_adopting = vm.origin == InstanceOrigin::kAdoption;
+  detach_instance(vm);
+  vm.backoff_end_ms = 0;
+  if (vm.pending_spec) {
+    activate_pending_spec(vm);
+  }
+  if (was_adopting) {
+    vm.origin = InstanceOrigin::kAdoption;
+    vm.cause = VmCause::kAdoptionFailed;
+    deactivate_vm(vm, VmState::kError);
+  } else if (!vm.is_enabled) {
+    deactivate_vm(vm, VmState::kStopped);
+  } else {
+    vm.queued_since_ms = now_ms;
+    reassign_vm(vm, vm.target_host);
+  }
+}
+
+void handle_instance_failure(Vm& vm, const Host& host, std::int64_t now_ms) {
+  if (vm.state == VmState::kRunning && now_ms - vm.state_since_ms >= kStableRunMs) {
+    vm.restart_count = 0;
+    vm.relocate_count = 0;
+  }
+  // After a lost lease the VM stays on its host: it may start elsewhere only after Fenced.
+  const bool has_lost_lease = vm.cause == VmCause::kLeaseLost;
+  const bool keeps_host =
+      has_lost_lease || !(host.is_drained || host.is_leaving || vm.is_misplaced);
+  const bool was_misplaced = vm.is_misplaced;
+  if (keeps_host && !vm.target_host.is_set()) {
+    vm.target_host = host.id;
+  }
+  finish_stop(vm, now_ms);
+  if (!vm.awaits_start()) {
+    return;
+  }
+  if (!has_lost_lease && !vm.spec->ha()) {
+    deactivate_vm(vm, VmState::kStopped);
+  } else if (!has_lost_lease && host.has_storage) {
+    count_failure(vm, now_ms);
+  }
+  if (has_lost_lease && vm.state == VmState::kWaiting) {
+    start_instance(vm, host.id);
+    vm.is_misplaced = was_misplaced;
+  }
+}
+
+void handle_host_fenced(Vm& vm, std::int64_t io_drain_ms, std::int64_t now_ms) {
+  if (needs_io_drain(*vm.spec)) {
+    vm.io_drain_end_ms = now_ms + io_drain_ms;
+  }
+  const bool was_stop_requested = vm.state == VmState::kStopping;
+  if (vm.is_enabled) {
+    set_cause(vm, VmCause::kHostFenced);
+  }
+  finish_stop(vm, now_ms);
+  if (!vm.spec->ha() && !was_stop_requested && vm.awaits_start()) {
+    deactivate_vm(vm, VmState::kStopped);
+  }
+}
+
+void begin_migration(Vm& vm, HostId target_host, std::uint32_t bandwidth_mib_s) {
+  allocate_epoch(vm);
+  vm.state = VmState::kMigrating;
+  vm.migration_phase = MigrationPhase::kPreparing;
+  vm.target_host = target_host;
+  vm.migration_bandwidth_mib_s = bandwidth_mib_s;
+}
+
+void complete_migration(Vm& vm) {
+  QFENCE_PROBE("migration_completed");
+  promote_target(vm, VmState::kStarting);
+}
+
+void finish_migration_abort(Vm& vm, std::int64_t now_ms) {
+  QFENCE_PROBE("migration_aborted");
+  const bool may_be_paused = vm.migration_phase == MigrationPhase::kSending ||
+                             vm.migration_phase == MigrationPhase::kAborting;
+  clear_target(vm);
+  if (vm.state == VmState::kMigrating) {
+    vm.state = may_be_paused ? VmState::kStarting : VmState::kRunning;
+    vm.cause = VmCause::kMigrationAborted;
+    vm.backoff_end_ms = now_ms + kMigrationRetryMs;
+  }
+}
+
+}  // namespace qfence

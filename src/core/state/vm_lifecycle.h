@@ -1,0 +1,40 @@
+#pragma once
+
+// The transitions of one VM record. Call them inside Transaction::update_vm().
+
+#include <cstdint>
+#include <string_view>
+
+#include "core/state/host.h"
+#include "core/state/vm.h"
+
+namespace qfence {
+
+void set_cause(Vm& vm, VmCause cause, std::string_view failure_detail = {});
+
+// Precondition: the VM has no instance.
+void start_instance(Vm& vm, HostId host);
+void enable_vm(Vm& vm, VmCause cause, std::int64_t now_ms);
+void disable_vm(Vm& vm, VmCause cause);
+// Stops the instance, if any, and reserves `target_host` for the next one. With an unset
+// target_host the VM is queued. Precondition: no migration is in progress.
+void reassign_vm(Vm& vm, HostId target_host);
+// Gives up target_host. A migration target keeps its reservation until its stop is confirmed.
+void release_target(Vm& vm);
+
+// Each of these three needs the instance's confirmed stop, or Fenced for its host.
+void finish_stop(Vm& vm, std::int64_t now_ms);
+void handle_instance_failure(Vm& vm, const Host& host, std::int64_t now_ms);
+void handle_host_fenced(Vm& vm, std::int64_t io_drain_ms, std::int64_t now_ms);
+
+// Invariant: a migration target is told to resume only by complete_migration(), after the source's
+// confirmed stop. A source that was told to send is told to resume only by
+// finish_migration_abort(), after the target's confirmed stop or Fenced.
+void begin_migration(Vm& vm, HostId target_host, std::uint32_t bandwidth_mib_s);
+void complete_migration(Vm& vm);
+void finish_migration_abort(Vm& vm, std::int64_t now_ms);
+
+// Whether only self-fencing, and no epoch check, protects the VM's disks.
+bool needs_io_drain(const cluster_pb::VmSpec& spec);
+
+}  // namespace qfence

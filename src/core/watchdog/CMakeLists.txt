@@ -1,0 +1,1 @@
+qfence_add_library(watchdog_core qfence_base)

@@ -1,0 +1,226 @@
+#include "core/watchdog/instance_table.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+
+void InstanceTable::handle_request(const InstanceRequest& request) {
+  const auto position = instances_.find({request.vm, request.epoch});
+  if (position == instances_.end()) {
+    admit_instance(request);
+    return;
+  }
+  Instance& instance = position->second;
+  if (request.goal == InstanceGoal::kStop && request.is_forced) {
+    stop_instance(position, StopCause::kRequested, InstanceOperation::kKill);
+    return;
+  }
+  if (instance.stop_cause != StopCause::kNone) {
+    return;
+  }
+  // A standby that was never launched has received no state, so it cannot resume.
+  const bool resumes_unlaunched_standby = instance.state == State::kPending &&
+                                          instance.needs_resume &&
+                                          request.goal != InstanceGoal::kReceive;
+  if (request.goal == InstanceGoal::kStop || resumes_unlaunched_standby) {
+    stop_instance(position, StopCause::kRequested, InstanceOperation::kShutDown);
+    return;
+  }
+  instance.request.goal = request.goal;
+  instance.request.target_epoch = request.target_epoch;
+  instance.request.send_arguments = request.send_arguments;
+}
+
+void InstanceTable::admit_instance(const InstanceRequest& request) {
+  const bool is_launch =
+      request.goal == InstanceGoal::kRun || request.goal == InstanceGoal::kReceive;
+  const bool is_new_epoch =
+      request.epoch > get_highest_epoch(request.vm) || QFENCE_MUTANT("watchdog_relaunches_epoch");
+  if (!is_launch || !is_new_epoch) {
+    QFENCE_PROBE("watchdog_refuses_epoch");
+    record_stop({request.vm, request.epoch, InstancePhase::kStopped, StopCause::kRequested});
+    return;
+  }
+  auto older = instances_.lower_bound({request.vm, Epoch()});
+  while (older != instances_.end() && older->first.first == request.vm) {
+    stop_instance(older++, StopCause::kRequested, InstanceOperation::kKill);
+  }
+  const Instance instance{.request = request,
+                          .report = {request.vm, request.epoch},
+                          .needs_resume = request.goal == InstanceGoal::kReceive};
+  instances_.emplace(std::pair(request.vm, request.epoch), instance);
+  reports_.push_back(instance.report);
+}
+
+void InstanceTable::handle_report(const InstanceReport& report) {
+  const auto position = instances_.find({report.vm, report.epoch});
+  if (position == instances_.end()) {
+    return;
+  }
+  Instance& instance = position->second;
+  instance.report = report;
+  if (report.phase != InstancePhase::kStopped) {
+    reports_.push_back(report);
+    return;
+  }
+  if (instance.stop_cause != StopCause::kNone) {
+    instance.report.stop_cause = instance.stop_cause;
+    instance.report.detail.clear();
+  }
+  record_stop(instance.report);
+  instances_.erase(position);
+}
+
+void InstanceTable::handle_frozen(VmId vm, Epoch epoch) {
+  const auto position = instances_.find({vm, epoch});
+  if (position != instances_.end() && position->second.state == State::kFreezing) {
+    position->second.state = State::kFrozen;
+  }
+}
+
+void InstanceTable::handle_exit(VmId vm, Epoch epoch) {
+  if (const auto position = instances_.find({vm, epoch}); position != instances_.end()) {
+    position->second.state = State::kExited;
+  }
+}
+
+void InstanceTable::start_pending_operations() {
+  VmId previous_vm;
+  for (auto& [key, instance] : instances_) {
+    const bool has_older_instance = std::exchange(previous_vm, key.first) == key.first;
+    if (!has_older_instance && instance.stop_cause == StopCause::kNone) {
+      start_next_operation(instance);
+    }
+  }
+}
+
+void InstanceTable::start_next_operation(Instance& instance) {
+  const InstanceRequest& request = instance.request;
+  if (instance.state == State::kPending) {
+    instance.state = State::kActive;
+    actions_.push_back(
+        {instance.needs_resume ? InstanceOperation::kLaunchStandby : InstanceOperation::kLaunch,
+         request});
+    instance.request.launch.arguments.clear();
+    return;
+  }
+  if (instance.report.phase == InstancePhase::kStarting) {
+    return;
+  }
+  const bool should_run =
+      request.goal == InstanceGoal::kRun || request.goal == InstanceGoal::kResume;
+  if (instance.needs_resume && (should_run || (request.goal == InstanceGoal::kReceive &&
+                                               QFENCE_MUTANT("watchdog_resumes_standby_early")))) {
+    instance.needs_resume = false;
+    actions_.push_back({InstanceOperation::kResume, request});
+  } else if (request.goal == InstanceGoal::kSend &&
+             request.target_epoch > instance.last_target_epoch &&
+             instance.report.phase != InstancePhase::kStandby) {
+    if (std::exchange(instance.needs_resume, true)) {
+      actions_.push_back({InstanceOperation::kResume, request});  // Ends the previous transfer.
+    }
+    instance.last_target_epoch = request.target_epoch;
+    actions_.push_back({InstanceOperation::kSend, request});
+  }
+}
+
+void InstanceTable::stop_instance(Instances::iterator position, StopCause cause,
+                                  InstanceOperation operation) {
+  Instance& instance = position->second;
+  if (instance.state == State::kKilled) {
+    return;
+  }
+  if (instance.stop_cause == StopCause::kNone) {
+    instance.stop_cause = cause;
+  }
+  const InstanceReport stopped{instance.report.vm, instance.report.epoch, InstancePhase::kStopped};
+  if (instance.state == State::kPending || (instance.report.phase == InstancePhase::kStarting &&
+                                            QFENCE_MUTANT("watchdog_forgets_unfinished_launch"))) {
+    handle_report(stopped);
+    return;
+  }
+  // Only a guest that executes can shut down.
+  if (instance.state != State::kActive || instance.needs_resume ||
+      instance.report.phase != InstancePhase::kRunning) {
+    operation = InstanceOperation::kKill;
+  }
+  if (operation == InstanceOperation::kKill) {
+    instance.state = State::kKilled;
+  }
+  actions_.push_back({operation, instance.request});
+  if (QFENCE_MUTANT("watchdog_trusts_unverified_stop")) {
+    handle_report(stopped);
+  }
+}
+
+void InstanceTable::record_stop(const InstanceReport& report) {
+  InstanceReport& last_stop = last_stops_[report.vm];
+  if (report.epoch > last_stop.epoch) {
+    last_stop = report;
+  }
+  reports_.push_back(report.epoch == last_stop.epoch ? last_stop : report);
+}
+
+void InstanceTable::kill_all() {
+  for (auto position = instances_.begin(); position != instances_.end();) {
+    stop_instance(position++, StopCause::kLeaseLost, InstanceOperation::kKill);
+  }
+}
+
+void InstanceTable::freeze_all() {
+  for (auto next = instances_.begin(); next != instances_.end();) {
+    const auto position = next++;
+    Instance& instance = position->second;
+    if (instance.state != State::kActive) {
+      continue;
+    }
+    if (instance.request.launch.can_freeze && instance.stop_cause == StopCause::kNone) {
+      instance.state = State::kFreezing;
+      actions_.push_back({InstanceOperation::kFreeze, instance.request});
+    } else {
+      stop_instance(position, StopCause::kLeaseLost, InstanceOperation::kKill);
+    }
+  }
+}
+
+void InstanceTable::thaw_all() {
+  for (auto& [key, instance] : instances_) {
+    if (instance.state == State::kFreezing || instance.state == State::kFrozen) {
+      instance.state = State::kActive;
+      actions_.push_back({InstanceOperation::kThaw, instance.request});
+    }
+  }
+}
+
+bool InstanceTable::are_all_frozen() const {
+  return std::ranges::all_of(instances_, [](const auto& entry) {
+    const State state = entry.second.state;
+    return state == State::kFrozen || state == State::kPending || state == State::kExited;
+  });
+}
+
+std::vector<InstanceReport> InstanceTable::get_reports() const {
+  std::vector<InstanceReport> reports;
+  reports.reserve(last_stops_.size() + instances_.size());
+  for (const auto& [vm, report] : last_stops_) {
+    reports.push_back(report);
+  }
+  for (const auto& [key, instance] : instances_) {
+    reports.push_back(instance.report);
+  }
+  return reports;
+}
+
+Epoch InstanceTable::get_highest_epoch(VmId vm) const {
+  const auto last_stop = last_stops_.find(vm);
+  const Epoch stopped_epoch = last_stop == last_stops_.end() ? Epoch() : last_stop->second.epoch;
+  auto newest = instances_.lower_bound({vm.get_next(), Epoch()});
+  if (newest == instances_.begin() || (--newest)->first.first != vm) {
+    return stopped_epoch;
+  }
+  return std::max(stopped_epoch, newest->first.second);
+}
+
+}  // namespace qfence

@@ -1,0 +1,212 @@
+#include "core/watchdog/watchdog_core.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+
+namespace qfence {
+namespace {
+
+// In force until the first LeaseExtension. Only a disarmed host can have VMs before that.
+constexpr Duration kInitialStopBudget = 5s;
+// An arm waits this many stop budgets, about one lease, for a renewal.
+constexpr int kArmTimeoutInStopBudgets = 8;
+
+}  // namespace
+
+WatchdogCore::WatchdogCore(const WatchdogCoreConfig& config) : config_(config) {
+  status_.stop_budget = kInitialStopBudget + config.extra_stop_budget;
+  status_.last_fence_reason = config.last_fence_reason;
+}
+
+void WatchdogCore::handle_earlier_instances_gone() { are_earlier_instances_gone_ = true; }
+
+void WatchdogCore::handle_member(const std::string& member_identity, MonotonicTime now) {
+  if (std::exchange(member_identity_, member_identity) != member_identity) {
+    abandon_incarnation("the host has a new identity or belongs to another cluster", now);
+    policy_ = {};
+    status_.abandoned_lease.reset();
+  }
+}
+
+void WatchdogCore::handle_policy(const WatchdogPolicy& policy, MonotonicTime now) {
+  if (policy.join_token != status_.join_token && !QFENCE_MUTANT("watchdog_ignores_join_token")) {
+    return;
+  }
+  if (status_.phase == WatchdogPhase::kUnbound && policy.incarnation.is_set()) {
+    bind_incarnation(policy);
+  }
+  if (!is_bound() || policy.incarnation != status_.incarnation) {
+    return;
+  }
+  if (policy.is_revoked) {
+    abandon_incarnation("revoked by the cluster: " + policy.revocation_reason, now);
+  } else if (policy.arm_generation >= policy_.arm_generation) {
+    policy_ = policy;
+  }
+}
+
+void WatchdogCore::bind_incarnation(const WatchdogPolicy& policy) {
+  policy_ = policy;
+  status_.phase = WatchdogPhase::kBound;
+  status_.incarnation = policy.incarnation;
+  // An epoch is assigned to one incarnation, so the epochs of earlier ones need no record.
+  instances_ = InstanceTable();
+}
+
+void WatchdogCore::handle_extension(const LeaseExtension& extension, MonotonicTime now) {
+  const Duration stop_budget = extension.stop_budget + config_.extra_stop_budget;
+  if (!is_bound() || extension.incarnation != status_.incarnation) {
+    return;
+  }
+  if (extension.deadline <= deadline_) {
+    // After lease_ms decreases, the old budget could stop the VMs before the deadline advances.
+    status_.stop_budget = std::min(status_.stop_budget, stop_budget);
+    return;
+  }
+  const Duration usable_time = extension.deadline - stop_budget - now;
+  is_device_too_slow_ =
+      !deadline_ && config_.extra_stop_budget > 0s && usable_time < extension.stop_budget;
+  if (usable_time <= 0s || is_device_too_slow_) {
+    return;
+  }
+  deadline_ = extension.deadline;
+  status_.stop_budget = stop_budget;
+  extensions_.push_back(extension);
+}
+
+void WatchdogCore::handle_suspend(MonotonicTime now) {
+  abandon_incarnation("the host was suspended", now);
+}
+
+void WatchdogCore::abandon_incarnation(const std::string& reason, MonotonicTime now) {
+  if (!is_bound()) {
+    return;
+  }
+  status_.last_fence_reason = fmt::format("incarnation {}: {}", status_.incarnation, reason);
+  if (std::exchange(is_device_too_slow_, false)) {
+    status_.last_fence_reason +=
+        fmt::format("; lease_ms is too short for the watchdog device, which needs {} ms to reset",
+                    to_milliseconds(config_.reset_latency));
+  }
+  status_.phase = WatchdogPhase::kStopping;
+  status_.incarnation = Incarnation();
+  arm_timeout_.reset();
+  start_reset_timer(now);
+  instances_.kill_all();
+}
+
+void WatchdogCore::handle_request(const InstanceRequest& request) {
+  if (is_bound() && request.incarnation == status_.incarnation) {
+    instances_.handle_request(request);
+  }
+}
+
+WatchdogOutput WatchdogCore::take_output(MonotonicTime now) {
+  if (is_bound()) {
+    update_arming(now);
+    update_lease_phase(now);
+  }
+  verify_stop(now);
+  if (status_.phase == WatchdogPhase::kLeased ||
+      (status_.phase == WatchdogPhase::kBound &&
+       QFENCE_MUTANT("watchdog_launches_without_lease"))) {
+    instances_.start_pending_operations();
+  }
+  WatchdogOutput output{std::exchange(extensions_, {}), reset_time_, instances_.take_actions(),
+                        instances_.take_reports()};
+  if (published_status_ != status_) {
+    output.status = published_status_ = status_;
+  }
+  return output;
+}
+
+std::optional<MonotonicTime> WatchdogCore::get_next_wakeup() const {
+  if (status_.phase == WatchdogPhase::kLeased && !status_.is_disarmed) {
+    return *deadline_ - status_.stop_budget;
+  }
+  return arm_timeout_;
+}
+
+bool WatchdogCore::is_bound() const { return status_.incarnation.is_set(); }
+
+bool WatchdogCore::is_lease_usable(MonotonicTime now) const {
+  return deadline_ && now < *deadline_ - status_.stop_budget;
+}
+
+void WatchdogCore::update_arming(MonotonicTime now) {
+  if (status_.is_disarmed && !policy_.is_disarmed && !is_lease_usable(now)) {
+    QFENCE_PROBE("watchdog_arms_without_lease");
+    arm_timeout_ = arm_timeout_.value_or(now + kArmTimeoutInStopBudgets * status_.stop_budget);
+    if (now < *arm_timeout_) {
+      return;
+    }
+  }
+  arm_timeout_.reset();
+  status_.is_disarmed = policy_.is_disarmed;
+}
+
+void WatchdogCore::update_lease_phase(MonotonicTime now) {
+  if (status_.is_disarmed || is_lease_usable(now)) {
+    if (status_.phase == WatchdogPhase::kFrozen) {
+      QFENCE_PROBE("watchdog_thaws");
+      instances_.thaw_all();
+    }
+    status_.phase = WatchdogPhase::kLeased;
+    reset_time_ =
+        status_.is_disarmed ? std::nullopt : std::optional(*deadline_ - config_.reset_latency);
+    if (!arm_timeout_ || QFENCE_MUTANT("watchdog_acknowledges_arm_early")) {
+      status_.arm_generation = policy_.arm_generation;
+    }
+  } else if (status_.phase == WatchdogPhase::kBound) {
+    status_.arm_generation = policy_.arm_generation;
+  } else {
+    handle_lease_loss(now);
+  }
+}
+
+void WatchdogCore::handle_lease_loss(MonotonicTime now) {
+  if (!policy_.pauses_on_lease_loss) {
+    abandon_incarnation("no majority of the voters renewed the lease in time", now);
+  } else if (status_.phase == WatchdogPhase::kLeased) {
+    status_.phase = WatchdogPhase::kFrozen;
+    start_reset_timer(now);
+    instances_.freeze_all();
+  }
+}
+
+// The timer is off while the host is disarmed or its VMs are frozen. The cluster relies on no
+// deadline in either state, so the stop gets a full budget.
+void WatchdogCore::start_reset_timer(MonotonicTime now) {
+  reset_time_ = reset_time_.value_or(now + status_.stop_budget - config_.reset_latency);
+}
+
+void WatchdogCore::verify_stop(MonotonicTime now) {
+  if (status_.phase == WatchdogPhase::kFrozen && instances_.are_all_frozen()) {
+    reset_time_.reset();
+    status_.arm_generation = policy_.arm_generation;
+  }
+  if (status_.phase != WatchdogPhase::kStopping) {
+    return;
+  }
+  if (QFENCE_MUTANT("watchdog_cancels_reset_on_kill")) {
+    reset_time_.reset();
+  }
+  if (!instances_.is_empty() || !are_earlier_instances_gone_) {
+    return;
+  }
+  if (policy_.incarnation.is_set()) {
+    status_.abandoned_lease = {policy_.incarnation, std::max(now, deadline_.value_or(now))};
+  }
+  // A full-period linear congruential generator: one run never repeats a token.
+  do {
+    config_.seed = config_.seed * 6364136223846793005U + 1442695040888963407U;
+  } while (config_.seed == 0);
+  status_.join_token = config_.seed;
+  status_.phase = WatchdogPhase::kUnbound;
+  status_.is_disarmed = false;
+  deadline_.reset();
+  reset_time_.reset();
+}
+
+}  // namespace qfence

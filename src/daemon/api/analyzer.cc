@@ -1,0 +1,87 @@
+#include "daemon/api/analyzer.h"
+
+namespace qfence {
+namespace {
+
+constexpr double kSpareCpuFraction = 0.02;
+constexpr Duration kSpareCpuBurst = 100ms;
+// One long analysis must not suspend the headroom's refresh for minutes.
+constexpr Duration kMaxChargedCpuTime = 500ms;
+constexpr Duration kRecoveryYieldTime = 1500ms;
+
+}  // namespace
+
+Analyzer::Analyzer(Scheduler& scheduler, const ApiLimits& limits)
+    : scheduler_(scheduler),
+      max_pending_count_(limits.max_pending_analyses),
+      cpu_seconds_(kSpareCpuFraction, to_seconds(kSpareCpuBurst)) {}
+
+Status Analyzer::check_capacity() const {
+  if (pending_count_ >= max_pending_count_) {
+    return make_error(ErrorCode::kOverloaded,
+                      "{} plans, dry runs or headroom checks are pending on this host; retry later",
+                      max_pending_count_);
+  }
+  return {};
+}
+
+bool Analyzer::has_spare_time() {
+  const MonotonicTime now = scheduler_.get_time();
+  return now >= yield_end_time_ && cpu_seconds_.has_balance(now);
+}
+
+void Analyzer::handle_host_failure(LogIndex revision) {
+  failure_revision_ = revision;
+  yield_end_time_ = scheduler_.get_time() + kRecoveryYieldTime;
+}
+
+void Analyzer::run_analysis(std::function<Task()> analyze) {
+  ++pending_count_;
+  scheduler_.post_background_task([this, analyze = std::move(analyze)] {
+    const Duration start = scheduler_.get_cpu_time();
+    Task complete = analyze();
+    const Duration cost = std::min(scheduler_.get_cpu_time() - start, kMaxChargedCpuTime);
+    scheduler_.post_task(
+        [this, cost, complete = std::move(complete)] {
+          --pending_count_;
+          if (cpu_seconds_.has_balance(scheduler_.get_time())) {
+            cpu_seconds_.charge_cost(to_seconds(cost));
+          }
+          complete();
+        },
+        {});
+  });
+}
+
+bool Analyzer::is_refresh_due(const ClusterState& state) {
+  if (has_valid_headroom()) {
+    return headroom_->revision < state.get_revision() && has_spare_time();
+  }
+  return scheduler_.get_time() >= yield_end_time_ ||
+         (state.count_vms(VmState::kStarting) == 0 &&
+          std::ranges::count(state.get_hosts(), HostState::kRevoked, &Host::state) == 0);
+}
+
+void Analyzer::refresh_headroom(const StatePointer& state, Task done) {
+  const bool is_running = !refresh_waiters_.empty();
+  if (!is_running && !is_refresh_due(*state)) {
+    done();
+    return;
+  }
+  refresh_waiters_.push_back(std::move(done));
+  if (is_running) {
+    return;
+  }
+  run_analysis([this, state, now = scheduler_.get_time()] {
+    auto headroom = std::make_shared<const CachedHeadroom>(
+        CachedHeadroom{compute_headroom(*state), state->get_revision(), now});
+    return [this, headroom = std::move(headroom)] {
+      headroom_ = headroom;
+      for (const Task& waiter : std::exchange(refresh_waiters_, {})) {
+        waiter();
+      }
+    };
+  });
+}
+
+}  // namespace qfence

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "daemon/api/limits.h"
+#include "daemon/api/scheduler.h"
+#include "daemon/api/http/token_bucket.h"
+#include "core/placement/what_if.h"
+
+namespace qfence {
+
+using StatePointer = std::shared_ptr<const ClusterState>;
+
+struct CachedHeadroom {
+  Headroom headroom;
+  LogIndex revision;
+  MonotonicTime time;  // When its state was current.
+};
+using HeadroomPointer = std::shared_ptr<const CachedHeadroom>;
+
+// Runs planner calls on the background thread, and caches the failover headroom. Nothing is
+// computed unless a request asks for it. Use on the API thread only.
+class Analyzer {
+ public:
+  Analyzer(Scheduler& scheduler, const ApiLimits& limits);
+
+  std::size_t get_pending_count() const { return pending_count_; }
+  // Fails with kOverloaded if too many analyses are pending.
+  Status check_capacity() const;
+  // Whether analyses that a request can do without are within their share of CPU time.
+  bool has_spare_time();
+  // A host was revoked or fenced at `revision`. There is no spare time while its VMs start.
+  void handle_host_failure(LogIndex revision);
+  // Runs `analyze` on the background thread, then the task that it returns on the API thread.
+  void run_analysis(std::function<Task()> analyze);
+
+  // Null until the first refresh has ended.
+  const HeadroomPointer& get_headroom() const { return headroom_; }
+  // Whether there is a headroom that reflects the latest host failure.
+  bool has_valid_headroom() const { return headroom_ && headroom_->revision >= failure_revision_; }
+  // Recomputes an invalid headroom once the recovery has ended, and one of an older revision if
+  // there is spare time. Calls `done` once no refresh is in progress.
+  void refresh_headroom(const StatePointer& state, Task done);
+
+ private:
+  bool is_refresh_due(const ClusterState& state);
+
+  Scheduler& scheduler_;
+  std::size_t max_pending_count_;
+  std::size_t pending_count_ = 0;
+  TokenBucket cpu_seconds_;
+  LogIndex failure_revision_;
+  MonotonicTime yield_end_time_;
+  HeadroomPointer headroom_;
+  std::vector<Task> refresh_waiters_;  // Non-empty exactly while a refresh is in progress.
+};
+
+}  // namespace qfence

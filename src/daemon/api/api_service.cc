@@ -1,0 +1,194 @@
+#include "daemon/api/api_service.h"
+
+#include <algorithm>
+
+#include "daemon/api/authentication.h"
+#include "daemon/api/responses.h"
+#include "daemon/api/routes.h"
+#include "base/check.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::string_view kNameSegment = "{name}";
+constexpr Duration kUpdateDelay = 50ms;
+
+Status check_query_parameters(const Route& route, const Query& query) {
+  for (const auto& [name, value] : query) {
+    if (std::ranges::count(route.query_parameters, name) == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "unknown query parameter '{:.64}'; valid parameters: [{}]", name,
+                        fmt::join(route.query_parameters, ", "));
+    }
+  }
+  return {};
+}
+
+std::size_t get_body_limit(const Route& route, const ApiLimits& limits) {
+  if (route.access != Access::kAdmin) {
+    return limits.max_small_body_bytes;
+  }
+  return route.accepts_bulk_body ? limits.max_bulk_body_bytes : limits.max_body_bytes;
+}
+
+}  // namespace
+
+ApiService::ApiService(ApiBackend& backend, Scheduler& scheduler, const ApiLimits& limits)
+    : context_{backend, scheduler, limits} {
+  for (const std::vector<Route>& group :
+       {make_change_routes(context_, changes_), make_read_routes(context_),
+        make_event_routes(context_), make_monitoring_routes(context_), make_asset_routes()}) {
+    for (const Route& route : group) {
+      add_route(route);
+    }
+  }
+}
+
+void ApiService::add_route(Route route) {
+  route_segments_.push_back(parse_request_target(route.path).value().segments);
+  routes_.push_back(std::move(route));
+}
+
+void ApiService::publish_events(EventList events) {
+  defer_update([this, events = std::move(events)]() mutable { record_events(std::move(events)); });
+}
+
+void ApiService::record_events(EventList events) {
+  if (events.get_failure_revision().is_set()) {
+    context_.analyzer.handle_host_failure(events.get_failure_revision());
+  }
+  context_.last_event_time = context_.scheduler.get_time();
+  context_.events.append_events(std::move(events));
+}
+
+void ApiService::publish_snapshot(LogIndex revision) {
+  defer_update([this, revision] {
+    context_.events.record_snapshot(revision,
+                                    context_.backend.get_local_state()->get_wall_time_ms());
+  });
+}
+
+void ApiService::defer_update(Task update) {
+  const std::lock_guard lock(updates_mutex_);
+  deferred_updates_.push_back(std::move(update));
+  if (deferred_updates_.size() == 1) {
+    context_.scheduler.post_task([this] { run_deferred_updates(); }, kUpdateDelay);
+  }
+}
+
+void ApiService::run_deferred_updates() {
+  std::unique_lock lock(updates_mutex_);
+  const std::vector<Task> updates = std::exchange(deferred_updates_, {});
+  lock.unlock();
+  for (const Task& update : updates) {
+    update();
+  }
+}
+
+Result<std::size_t> ApiService::admit_request(const HttpRequest& request) {
+  RouteCall call{.request = request};
+  const Result<const Route*> route = resolve_route(call);
+  Result<std::size_t> body_limit = check_load(call.actor).and_then([&] {
+    return route.map([&](const Route* match) { return get_body_limit(*match, context_.limits); });
+  });
+  if (!body_limit) {
+    ++context_.response_counts[get_http_status(body_limit.error().code)];
+  }
+  return body_limit;
+}
+
+void ApiService::handle_request(HttpRequest request, Responder respond) {
+  run_deferred_updates();
+  const std::uint64_t request_number = ++request_count_;
+  pending_responders_.emplace(request_number, std::move(respond));
+  const auto call = std::make_shared<RouteCall>(RouteCall{.request = std::move(request)});
+  call->respond = [this, request_number](Result<HttpResponse> result) {
+    context_.scheduler.post_task(
+        [this, request_number, result = std::move(result)]() mutable {
+          complete_request(request_number, std::move(result));
+        },
+        {});
+  };
+  // The token is checked again, because it may have been removed while the body arrived.
+  if (const Result<const Route*> route = resolve_route(*call)) {
+    (*route)->handle(call);
+    if ((*route)->accepts_bulk_body) {
+      std::string().swap(call->request.body);
+    }
+  } else {
+    call->respond(tl::unexpected(route.error()));
+  }
+}
+
+Result<const Route*> ApiService::match_route(RouteCall& call) const {
+  Result<RequestTarget> target = parse_request_target(call.request.target);
+  QFENCE_RETURN_IF_ERROR(target);
+  call.query = std::move(target->query);
+  const auto match_segment = [&](const std::string& pattern, const std::string& segment) {
+    if (pattern != kNameSegment) {
+      return pattern == segment;
+    }
+    call.name = segment;
+    return true;
+  };
+  // HttpConnection omits the body of a response to HEAD.
+  const std::string method = call.request.method == "HEAD" ? "GET" : call.request.method;
+  for (std::size_t index = 0; index < routes_.size(); ++index) {
+    call.name.clear();
+    if (routes_[index].method == method &&
+        std::ranges::equal(route_segments_[index], target->segments, match_segment)) {
+      return &routes_[index];
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "no route matches {:.16} {:.128}; see /openapi.json",
+                    call.request.method, call.request.target);
+}
+
+Result<const Route*> ApiService::resolve_route(RouteCall& call) const {
+  Result<const Route*> match = match_route(call);
+  QFENCE_RETURN_IF_ERROR(match);
+  const Route& route = **match;
+  if (route.access != Access::kPublic) {
+    const StatePointer state = context_.backend.get_local_state();
+    const auto token = authenticate_request(*state, call.request.authorization);
+    QFENCE_RETURN_IF_ERROR(token);
+    call.actor = (*token)->name();
+    if (route.access == Access::kAdmin && (*token)->role() != cluster_pb::ApiToken::ADMIN) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "token {} is read-only, and {} {} needs an admin token", call.actor,
+                        route.method, route.path);
+    }
+  }
+  QFENCE_RETURN_IF_ERROR(check_query_parameters(route, call.query));
+  if (route.path.find(kNameSegment) != std::string::npos) {
+    QFENCE_RETURN_IF_ERROR(validate_name("name", call.name));
+  }
+  return match;
+}
+
+Status ApiService::check_load(const std::string& actor) {
+  const ApiLimits& limits = context_.limits;
+  if (pending_responders_.size() >= limits.max_pending_requests) {
+    return make_error(ErrorCode::kOverloaded, "{} requests are pending on this host; retry later",
+                      pending_responders_.size());
+  }
+  const double rate = limits.requests_per_second;
+  TokenBucket& bucket = rate_limits_.try_emplace(actor, rate, rate).first->second;
+  if (!bucket.has_balance(context_.scheduler.get_time())) {
+    return make_error(ErrorCode::kOverloaded,
+                      "the limit of {} requests per second is exceeded; retry later", rate);
+  }
+  bucket.charge_cost(1);
+  return {};
+}
+
+void ApiService::complete_request(std::uint64_t request_number, Result<HttpResponse> result) {
+  const auto pending = pending_responders_.extract(request_number);
+  QFENCE_CHECK(!pending.empty(), "request {} was answered twice", request_number);
+  HttpResponse response = result ? std::move(*result) : make_error_response(result.error());
+  ++context_.response_counts[response.status];
+  pending.mapped()(std::move(response));
+}
+
+}  // namespace qfence

@@ -1,0 +1,154 @@
+// The routes that turn a request into an operator command.
+
+#include "daemon/api/change_submitter.h"
+#include "daemon/api/request_bodies.h"
+#include "daemon/api/routes.h"
+#include "core/state/validation.h"
+#include "core/lease/timers.h"
+#include "security/tokens.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::Command;
+using google::protobuf::Message;
+using CommandParser = std::function<Status(const RouteCall&, Command&)>;
+
+// Parses the body into `message`, whose first field takes the path's {name}, if it has one.
+Status parse_named_body(const RouteCall& call, Message& message) {
+  QFENCE_RETURN_IF_ERROR(parse_body(call.request.body, message));
+  if (call.name.empty()) {
+    return {};
+  }
+  const auto* name_field = message.GetDescriptor()->field(0);
+  const std::string body_name = message.GetReflection()->GetString(message, name_field);
+  if (!body_name.empty() && body_name != call.name) {
+    return make_error(ErrorCode::kInvalidArgument, "{}: '{:.64}' differs from '{}' in the path",
+                      name_field->name(), body_name, call.name);
+  }
+  message.GetReflection()->SetString(&message, name_field, call.name);
+  return {};
+}
+
+// For a route whose body has the fields of the command itself.
+CommandParser make_parser(int command_field_number) {
+  return [=](const RouteCall& call, Command& command) {
+    const auto* field = Command::GetDescriptor()->FindFieldByNumber(command_field_number);
+    return parse_named_body(call, *Command::GetReflection()->MutableMessage(&command, field));
+  };
+}
+
+Status parse_new_vm(const RouteCall& call, Command& command) {
+  command.mutable_apply_vms()->set_create_only(true);
+  cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms();
+  QFENCE_RETURN_IF_ERROR(parse_body(call.request.body, spec));
+  return validate_vm_spec(spec);
+}
+
+Status parse_rule(const RouteCall& call, Command& command) {
+  cluster_pb::Rule& rule = *command.mutable_set_rule()->mutable_rule();
+  QFENCE_RETURN_IF_ERROR(parse_named_body(call, rule));
+  return validate_rule(rule);
+}
+
+// lease_ms alone is a configuration change. Beside other settings, the state accepts it only if it
+// is unchanged.
+Status parse_settings(const RouteCall& call, Command& command) {
+  cluster_pb::Settings settings;
+  QFENCE_RETURN_IF_ERROR(parse_body(call.request.body, settings));
+  QFENCE_RETURN_IF_ERROR(validate_settings(settings));
+  cluster_pb::Settings other_settings = settings;
+  other_settings.clear_lease_ms();
+  if (settings.has_lease_ms() && other_settings.ByteSizeLong() == 0) {
+    command.mutable_set_lease()->set_lease_ms(settings.lease_ms());
+    return validate_lease_ms(settings.lease_ms());
+  }
+  *command.mutable_update_settings()->mutable_settings() = settings;
+  return {};
+}
+
+void apply_inventory(ChangeSubmitter& changes, const RouteCallPointer& call) {
+  Result<ParsedInventory> inventory = parse_inventory_body(call->request.body);
+  if (!inventory) {
+    call->respond(tl::unexpected(inventory.error()));
+    return;
+  }
+  if (const std::vector<ErrorDetail>& details = inventory->invalid_vms; !details.empty()) {
+    const std::string message =
+        fmt::format("{} of {} VMs are invalid; vms[{}]: {}", details.size(),
+                    inventory->command.vms_size(), details.front().index, details.front().message);
+    call->respond(make_error_response({ErrorCode::kInvalidArgument, message}, details));
+    return;
+  }
+  Command command;
+  *command.mutable_apply_vms() = std::move(inventory->command);
+  changes.submit_command(call, std::move(command));
+}
+
+void create_token(ChangeSubmitter& changes, const RouteCallPointer& call) {
+  Command command;
+  cluster_pb::ApiToken& token = *command.mutable_create_api_token()->mutable_token();
+  if (const Status status = parse_body(call->request.body, token); !status) {
+    call->respond(tl::unexpected(status.error()));
+    return;
+  }
+  const std::string secret = generate_token();
+  token.set_secret_hash(hash_token(secret));
+  changes.submit_command(call, std::move(command), {.token = secret});
+}
+
+void accept_bare_majority(ApiContext& context, const RouteCallPointer& call) {
+  context.backend.accept_bare_majority([call](const Status& status) {
+    call->respond(status.map([] { return HttpResponse{.body = "{}\n"}; }));
+  });
+}
+
+}  // namespace
+
+std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& changes) {
+  std::vector<Route> routes = {{"POST",
+                                "/v1/vms/apply",
+                                Access::kAdmin,
+                                std::bind_front(apply_inventory, std::ref(changes)),
+                                {"dry_run"},
+                                /*accepts_bulk_body=*/true},
+                               {"POST",
+                                "/v1/tokens",
+                                Access::kAdmin,
+                                std::bind_front(create_token, std::ref(changes)),
+                                {"dry_run"}},
+                               {"POST", "/v1/cluster/accept-bare-majority", Access::kAdmin,
+                                std::bind_front(accept_bare_majority, std::ref(context))}};
+  const auto add_route = [&](const char* method, const char* path, const CommandParser& parse) {
+    const auto handle = [&changes, parse](const RouteCallPointer& call) {
+      Command command;
+      if (const Status status = parse(*call, command)) {
+        changes.submit_command(call, std::move(command));
+      } else {
+        call->respond(tl::unexpected(status.error()));
+      }
+    };
+    routes.push_back({method, path, Access::kAdmin, handle, {"dry_run"}});
+  };
+  add_route("POST", "/v1/vms", parse_new_vm);
+  add_route("DELETE", "/v1/vms/{name}", make_parser(Command::kRemoveVmFieldNumber));
+  add_route("POST", "/v1/vms/{name}/enable", make_parser(Command::kEnableVmFieldNumber));
+  add_route("POST", "/v1/vms/{name}/disable", make_parser(Command::kDisableVmFieldNumber));
+  add_route("POST", "/v1/vms/{name}/relocate", make_parser(Command::kRelocateVmFieldNumber));
+  add_route("POST", "/v1/vms/{name}/migrate", make_parser(Command::kMigrateVmFieldNumber));
+  add_route("DELETE", "/v1/hosts/{name}", make_parser(Command::kRemoveHostFieldNumber));
+  add_route("POST", "/v1/hosts/{name}/drain", make_parser(Command::kDrainHostFieldNumber));
+  add_route("POST", "/v1/hosts/{name}/undrain", make_parser(Command::kUndrainHostFieldNumber));
+  add_route("POST", "/v1/hosts/{name}/retire", make_parser(Command::kRetireHostFieldNumber));
+  add_route("POST", "/v1/hosts/{name}/confirm-off",
+            make_parser(Command::kConfirmPoweredOffFieldNumber));
+  add_route("PUT", "/v1/rules/{name}", parse_rule);
+  add_route("DELETE", "/v1/rules/{name}", make_parser(Command::kRemoveRuleFieldNumber));
+  add_route("PATCH", "/v1/settings", parse_settings);
+  add_route("POST", "/v1/cluster/disarm", make_parser(Command::kDisarmFieldNumber));
+  add_route("POST", "/v1/cluster/arm", make_parser(Command::kArmFieldNumber));
+  add_route("DELETE", "/v1/tokens/{name}", make_parser(Command::kRemoveApiTokenFieldNumber));
+  return routes;
+}
+
+}  // namespace qfence

@@ -1,0 +1,147 @@
+#include "daemon/api/cluster_summary.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kMaxListedNameCount = 8;
+
+void count_conditions(const ClusterView& view, const Host& host, ClusterSummary& summary) {
+  const bool is_silent = view.get_lease_report(host).is_silent;
+  const bool are_links_up =
+      std::ranges::all_of(std::views::iota(0, host.spec->addresses_size()),
+                          [&](int link_index) { return view.is_link_up(host, link_index); });
+  const std::pair<std::string_view, bool> conditions[] = {
+      {"silent", is_silent},
+      {"draining", host.is_drained || host.is_leaving},
+      {"quarantined", host.is_quarantined(view.get_cluster_time_ms())},
+      {"storage_failed", host.state == HostState::kOnline && !host.has_storage},
+      {"link_down", !is_silent && host.spec->addresses_size() > 1 && !are_links_up}};
+  for (const auto& [name, applies] : conditions) {
+    summary.host_counts_by_condition[name] += applies ? 1 : 0;
+  }
+}
+
+void add_to_rack(const ClusterView& view, const Host& host, std::vector<RackSummary>& racks) {
+  const auto existing = std::ranges::find(racks, host.spec->rack(), &RackSummary::name);
+  RackSummary& rack =
+      existing != racks.end() ? *existing : racks.emplace_back(RackSummary{host.spec->rack()});
+  const LeaseHostReport& report = view.get_lease_report(host);
+  ++rack.host_count;
+  rack.silent_count += report.is_silent ? 1 : 0;
+  rack.vm_count += host.vm_ids->size();
+  if (host.state != HostState::kOnline || report.is_silent) {
+    return;
+  }
+  ++rack.online_count;
+  rack.capacity += host.capacity;
+  rack.reserved += host.reserved;
+  if (report.smallest_slack) {
+    rack.smallest_slack =
+        std::min(*report.smallest_slack, rack.smallest_slack.value_or(Duration::max()));
+  }
+}
+
+void add_fencing_warnings(const ClusterView& view, const ClusterSummary& summary,
+                          std::vector<std::string>& warnings) {
+  const bool is_disarmed = view.get_state().is_disarmed();
+  if (is_disarmed) {
+    warnings.emplace_back(
+        "the cluster is DISARMED: no host fences itself and no VM is recovered; "
+        "run `qfence cluster arm`");
+  }
+  if (!summary.unconfirmed_arming_hosts.empty()) {
+    warnings.push_back(fmt::format(
+        "hosts that have not confirmed the {}: {}",
+        is_disarmed ? "disarm, and may still fence themselves" : "arm, and cannot be fenced yet",
+        format_names(summary.unconfirmed_arming_hosts, kMaxListedNameCount)));
+  }
+  if (!view.get_local().watchdog && !view.is_witness()) {
+    warnings.emplace_back("this host's daemon is not connected to qfence-watchdog");
+  } else if (const Host* self = view.get_state().find_host(view.get_local().self);
+             self != nullptr && !self->vm_ids->empty() &&
+             view.get_local().watchdog->phase != WatchdogPhase::kLeased) {
+    warnings.emplace_back("this host has no lease: the VMs that are listed on it do not run here");
+  }
+}
+
+void add_headroom_warning(std::string_view domain, const std::vector<HeadroomShortfall>& shortfalls,
+                          std::vector<std::string>& warnings) {
+  if (!shortfalls.empty()) {
+    warnings.push_back(describe_shortfall(domain, shortfalls.front()));
+  }
+}
+
+}  // namespace
+
+ClusterSummary summarize_cluster(const ClusterView& view) {
+  ClusterSummary summary;
+  for (const HostState state :
+       {HostState::kNew, HostState::kOnline, HostState::kRevoked, HostState::kFenced}) {
+    summary.host_counts_by_state[get_state_name(state)] = 0;
+  }
+  for (const Host& host : view.get_state().get_hosts()) {
+    ++summary.host_counts_by_state[get_state_name(host.state)];
+    count_conditions(view, host, summary);
+    if (!host.spec->is_witness()) {
+      add_to_rack(view, host, summary.racks);
+    } else if (view.get_lease_report(host).is_silent) {
+      ++summary.silent_witness_count;
+    }
+    if (view.is_failing(host)) {
+      summary.failing_hosts.push_back(&host);
+      summary.failing_vm_count += host.vm_ids->size();
+    }
+    if (!view.has_confirmed_arming(host)) {
+      summary.unconfirmed_arming_hosts.push_back(host.get_name());
+    }
+  }
+  return summary;
+}
+
+std::optional<std::string> describe_cold_start(const ClusterView& view) {
+  const std::optional<ColdStartStatus>& cold_start = view.get_local().node.raft.cold_start;
+  if (!cold_start) {
+    return std::nullopt;
+  }
+  std::vector<std::string> names(cold_start->missing_hosts.size());
+  std::ranges::transform(cold_start->missing_hosts, names.begin(), [&](HostId id) {
+    return view.find_host_name(id).value_or(fmt::format("host id {}", id));
+  });
+  return fmt::format(
+      "a cold start needs {} voters with a usable state directory, and has {}; missing: {}; start "
+      "them, or run `qfence cluster accept-bare-majority`",
+      cold_start->required_count, cold_start->counted_count,
+      format_names(names, kMaxListedNameCount));
+}
+
+std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSummary& summary,
+                                       const Headroom* headroom) {
+  std::vector<std::string> warnings;
+  add_fencing_warnings(view, summary, warnings);
+  const auto& conditions = summary.host_counts_by_condition;
+  const std::pair<std::string_view, std::size_t> counts[] = {
+      {"VMs in the error state", view.get_state().count_vms(VmState::kError)},
+      {"VMs whose host violates a hard rule",
+       view.get_state().get_data().misplaced_vm_ids.list_ids().size()},
+      {"witnesses that are silent", summary.silent_witness_count},
+      {"hosts that cannot reach storage", conditions.at("storage_failed")},
+      {"hosts with a link down", conditions.at("link_down")},
+      {"hosts in quarantine after repeated fences", conditions.at("quarantined")}};
+  for (const auto& [description, count] : counts) {
+    if (count > 0) {
+      warnings.push_back(fmt::format("{}: {}", description, count));
+    }
+  }
+  if (headroom != nullptr) {
+    add_headroom_warning("host", headroom->host_shortfalls, warnings);
+    add_headroom_warning("rack", headroom->rack_shortfalls, warnings);
+  }
+  return warnings;
+}
+
+}  // namespace qfence

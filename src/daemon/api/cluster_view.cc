@@ -1,0 +1,86 @@
+#include "daemon/api/cluster_view.h"
+
+#include <algorithm>
+
+namespace qfence {
+
+ClusterView::ClusterView(LocalView local, MonotonicTime now, bool is_stale)
+    : local_(std::move(local)), now_(now), is_stale_(is_stale) {
+  for (const Host& host : get_state().get_hosts()) {
+    if (get_lease_report(host).is_silent) {
+      health_.silent_hosts.insert(host.id);
+    }
+  }
+}
+
+std::int64_t ClusterView::get_cluster_time_ms() const {
+  return std::max(local_.cluster_time_ms, get_state().get_cluster_time_ms());
+}
+
+std::int64_t ClusterView::get_wall_time_ms() const {
+  return get_state().get_wall_time_ms() + get_cluster_time_ms() - get_state().get_cluster_time_ms();
+}
+
+bool ClusterView::reaches_majority() const {
+  const LeaseReport& lease = *local_.lease;
+  return lease.needed_voter_count > 0 && lease.reached_voter_count >= lease.needed_voter_count;
+}
+
+bool ClusterView::is_witness() const {
+  const Host* self = get_state().find_host(local_.self);
+  return self != nullptr && self->spec->is_witness();
+}
+
+Duration ClusterView::get_own_slack() const {
+  const LeaseReport& lease = *local_.lease;
+  return lease.slack ? std::max(lease.time + *lease.slack - now_, Duration::zero())
+                     : Duration::zero();
+}
+
+std::optional<std::string> ClusterView::find_host_name(HostId id) const {
+  const Host* host = get_state().find_host(id);
+  return host == nullptr ? std::nullopt : std::optional(host->get_name());
+}
+
+const LeaseHostReport& ClusterView::get_lease_report(const Host& host) const {
+  static const LeaseHostReport kUnknown;
+  const std::vector<LeaseHostReport>& reports = local_.lease->hosts;
+  return host.id.get_value() < reports.size() ? reports[host.id.get_value()] : kUnknown;
+}
+
+bool ClusterView::is_failing(const Host& host) const {
+  return host.state == HostState::kRevoked ||
+         (host.state == HostState::kOnline && get_lease_report(host).is_silent);
+}
+
+bool ClusterView::is_link_up(const Host& host, int link_index) const {
+  const std::size_t index = host.id.get_value();
+  return host.id == local_.self ||
+         (index < local_.link_masks.size() && (local_.link_masks[index] >> link_index & 1) != 0);
+}
+
+bool ClusterView::has_confirmed_arming(const Host& host) const {
+  if (!get_state().is_disarmed()) {
+    return !host.may_be_disarmed;
+  }
+  return host.state != HostState::kOnline ||
+         host.acknowledged_arm_generation == get_state().get_arm_generation();
+}
+
+std::optional<Duration> ClusterView::get_time_until_fence(const Host& host) const {
+  const std::optional<MonotonicTime>& fence_time = get_lease_report(host).estimated_fence_time;
+  if (!fence_time || !is_failing(host) || host.may_be_disarmed || !reaches_majority()) {
+    return std::nullopt;
+  }
+  return std::max(*fence_time - now_, Duration::zero());
+}
+
+std::string describe_fence(const FenceRecord& fence) {
+  if (fence.watchdog_reason.empty()) {
+    return fence.revocation_reason;
+  }
+  return fmt::format("{}; its watchdog reports: {}", fence.revocation_reason,
+                     fence.watchdog_reason);
+}
+
+}  // namespace qfence

@@ -1,0 +1,96 @@
+#include <algorithm>
+
+#include "daemon/api/api_context.h"
+#include "daemon/api/authentication.h"
+#include "daemon/api/resource_documents.h"
+#include "daemon/api/routes.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kDefaultRecentEventCount = 100;
+constexpr Duration kKeepaliveInterval = 2s;
+
+EventBatch read_matching_events(const EventBuffer& buffer, LogIndex after, const Query& query) {
+  EventBatch batch = buffer.read_events(after);
+  std::erase_if(batch.events, [&](const ClusterEvent& event) {
+    return !matches_parameter(query, "vm", event.vm) ||
+           !matches_parameter(query, "host", event.host);
+  });
+  return batch;
+}
+
+// With `after`, the oldest events after it, up to the end of the revision that reaches the limit.
+// Without it, the latest ones.
+EventBatch select_events(const EventBuffer& buffer, const Query& query) {
+  const std::optional<std::uint64_t> after = find_integer(query, "after");
+  EventBatch batch = read_matching_events(buffer, LogIndex(after.value_or(0)), query);
+  std::vector<ClusterEvent>& events = batch.events;
+  const auto count = static_cast<std::ptrdiff_t>(std::min(
+      events.size(),
+      find_integer(query, "limit").value_or(after ? events.size() : kDefaultRecentEventCount)));
+  if (!after) {
+    events.erase(events.begin(), events.end() - count);
+    batch.gap.reset();
+  } else if (count < std::ssize(events)) {
+    batch.revision = events[count - 1].revision;
+    events.erase(std::ranges::upper_bound(events, batch.revision, {}, &ClusterEvent::revision),
+                 events.end());
+  }
+  return batch;
+}
+
+// The source of one streaming response's chunks.
+struct EventStream {
+  ApiContext& context;
+  RouteCallPointer call;
+  LogIndex revision;
+  MonotonicTime last_send_time;
+  std::shared_ptr<const void> stream_counter;
+
+  std::optional<std::string> operator()() {
+    if (!authenticate_request(*context.backend.get_local_state(), call->request.authorization)) {
+      return std::nullopt;
+    }
+    const EventBatch batch = read_matching_events(context.events, revision, call->query);
+    revision = batch.revision;
+    std::string lines = render_event_lines(batch);
+    const MonotonicTime now = context.scheduler.get_time();
+    if (lines.empty() && now - last_send_time < kKeepaliveInterval) {
+      return "";
+    }
+    last_send_time = now;
+    return lines.empty() ? "\n" : std::move(lines);
+  }
+};
+
+// Each open stream shares stream_counter, so its use count tells how many there are.
+Result<HttpResponse> get_events(ApiContext& context,
+                                const std::shared_ptr<const void>& stream_counter,
+                                const RouteCallPointer& call) {
+  const EventBatch batch = select_events(context.events, call->query);
+  if (!find_flag(call->query, "follow").value_or(false)) {
+    return render_events(batch);
+  }
+  if (std::cmp_greater(stream_counter.use_count(), context.limits.max_event_streams)) {
+    return make_error(ErrorCode::kOverloaded, "this host serves {} event streams; use another host",
+                      context.limits.max_event_streams);
+  }
+  return HttpResponse{.content_type = "application/x-ndjson",
+                      .body = render_event_lines(batch),
+                      .read_next_chunk = EventStream{context, call, batch.revision,
+                                                     context.scheduler.get_time(), stream_counter}};
+}
+
+}  // namespace
+
+std::vector<Route> make_event_routes(ApiContext& context) {
+  const std::shared_ptr<const void> stream_counter = std::make_shared<char>();
+  const auto handle = [&context, stream_counter](const RouteCallPointer& call) {
+    call->respond(context.build_list([&] { return get_events(context, stream_counter, call); }));
+  };
+  return {
+      {"GET", "/v1/events", Access::kReadOnly, handle, {"after", "limit", "vm", "host", "follow"}}};
+}
+
+}  // namespace qfence

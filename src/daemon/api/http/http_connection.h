@@ -1,0 +1,29 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/context.hpp>
+#include <list>
+
+#include "daemon/api/http/http_server.h"
+
+namespace qfence {
+
+class HttpConnection;
+
+// Shared by the connections of one server, and used only on its thread.
+struct HttpServerState {
+  HttpHandler& handler;
+  ApiLimits limits;
+  // Every open connection is in one list. Idle ones have no admitted request; oldest first.
+  std::list<HttpConnection*> idle_connections;
+  std::list<HttpConnection*> busy_connections;
+  std::size_t unsent_byte_count = 0;
+};
+
+// Starts to serve the requests of `socket`. At server.limits.max_connections it first closes the
+// longest idle connection, so idle clients cannot lock out others; if none is idle, it closes
+// `socket`.
+void serve_http_connection(HttpServerState& server, boost::asio::ip::tcp::socket socket,
+                           boost::asio::ssl::context& tls_context);
+
+}  // namespace qfence

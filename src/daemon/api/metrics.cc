@@ -1,0 +1,169 @@
+#include "daemon/api/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <algorithm>
+
+#include "daemon/api/cluster_summary.h"
+
+namespace qfence {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricSet {
+ public:
+  // A name that ends in "_total" is a counter, any other a gauge.
+  template <typename Number>
+  void add_sample(std::string_view name, const std::string& help, Number value,
+                  const Labels& labels = {}) {
+    prometheus::ClientMetric& metric = get_family(name, help).metric.emplace_back();
+    metric.label = labels;
+    metric.gauge.value = metric.counter.value = static_cast<double>(value);
+  }
+
+  std::string serialize_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  prometheus::MetricFamily& get_family(std::string_view name, const std::string& help) {
+    const std::string full_name = fmt::format("qfence_{}", name);
+    const auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family != families_.end()) {
+      return *family;
+    }
+    using enum prometheus::MetricType;
+    return *families_.insert(family, {full_name, help, name.ends_with("_total") ? Counter : Gauge});
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_consensus_metrics(const ClusterView& view, MetricSet& metrics) {
+  const LocalView& local = view.get_local();
+  const RaftStatus& raft = local.node.raft;
+  metrics.add_sample("voters", "Voters in the cluster.", view.get_state().get_hosts().size());
+  metrics.add_sample("voters_reached", "Voters that answer this host.",
+                     local.lease->reached_voter_count);
+  metrics.add_sample("voters_needed", "Voters in a majority.", view.get_majority_size());
+  metrics.add_sample("is_leader", "1 if this host leads.", raft.role == RaftRole::kLeader);
+  metrics.add_sample("has_leader", "1 if this host knows a leader.", raft.leader.is_set());
+  metrics.add_sample("recovering", "1 until this host has caught up after a restart.",
+                     raft.is_recovering);
+  metrics.add_sample("raft_term", "Current Raft term.", raft.term.get_value());
+  metrics.add_sample("revision", "Latest applied log index.",
+                     view.get_state().get_revision().get_value());
+  metrics.add_sample("durable_revision", "Latest log index on this host's disk.",
+                     raft.durable_index.get_value());
+  metrics.add_sample("pending_requests", "Changes and reads that wait for the cluster.",
+                     local.node.pending_request_count);
+}
+
+void add_own_host_metrics(const ClusterView& view, const Host& host, MetricSet& metrics) {
+  metrics.add_sample("info", "Identity of this daemon.", 1,
+                     {{"cluster_name", view.get_state().get_cluster_name()},
+                      {"host", host.get_name()},
+                      {"rack", host.spec->rack()},
+                      {"version", QFENCE_VERSION}});
+  if (host.spec->is_witness()) {
+    return;
+  }
+  metrics.add_sample("watchdog_connected", "1 if the daemon is connected to its watchdog.",
+                     view.get_local().watchdog.has_value());
+  metrics.add_sample("host_incarnation", "Increases each time this host joins.",
+                     host.incarnation.get_value());
+  metrics.add_sample("host_vms", "VMs assigned to this host.", host.vm_ids->size());
+  metrics.add_sample("lease_slack_seconds", "Time until this host stops its VMs unless it renews.",
+                     to_seconds(view.get_own_slack()));
+  if (const auto slack = view.get_lease_report(host).smallest_slack) {
+    metrics.add_sample("lease_slack_min_seconds",
+                       "This host's smallest slack in the last one to two minutes.",
+                       to_seconds(*slack));
+  }
+}
+
+void add_resource_metrics(std::string_view prefix, const Resources& resources, const Labels& labels,
+                          const std::string& help, MetricSet& metrics) {
+  metrics.add_sample(fmt::format("{}_memory_bytes", prefix), "Memory " + help,
+                     resources.memory_mib << 20, labels);
+  metrics.add_sample(fmt::format("{}_vcpus", prefix), "vCPUs " + help, resources.vcpus, labels);
+}
+
+void add_fleet_metrics(const ClusterView& view, MetricSet& metrics) {
+  const ClusterState& state = view.get_state();
+  const ClusterSummary summary = summarize_cluster(view);
+  metrics.add_sample("lease_seconds", "Lease length.",
+                     to_seconds(from_milliseconds(state.get_settings().lease_ms())));
+  metrics.add_sample("disarmed", "1 while the cluster is disarmed.", state.is_disarmed());
+  metrics.add_sample("arming_unconfirmed_hosts",
+                     "Hosts that have not confirmed the latest disarm or arm.",
+                     summary.unconfirmed_arming_hosts.size());
+  for (const auto& [name, count] : summary.host_counts_by_state) {
+    metrics.add_sample("hosts", "Hosts by state.", count, {{"state", std::string(name)}});
+  }
+  for (const auto& [name, count] : summary.host_counts_by_condition) {
+    metrics.add_sample("host_conditions", "Hosts in each condition.", count,
+                       {{"condition", std::string(name)}});
+  }
+  for (const RackSummary& rack : summary.racks) {
+    add_resource_metrics("rack_capacity", rack.capacity, {{"rack", rack.name}},
+                         "of the online hosts.", metrics);
+    add_resource_metrics("rack_reserved", rack.reserved, {{"rack", rack.name}},
+                         "reserved on the online hosts.", metrics);
+  }
+  metrics.add_sample("vms_awaiting_fence", "VMs on silent or revoked hosts.",
+                     summary.failing_vm_count);
+}
+
+void add_vm_metrics(const ClusterView& view, MetricSet& metrics) {
+  const ClusterState& state = view.get_state();
+  for (std::size_t index = 0; index < kVmStateCount; ++index) {
+    const auto vm_state = static_cast<VmState>(index);
+    metrics.add_sample("vms", "VMs by state.", state.count_vms(vm_state),
+                       {{"state", std::string(get_state_name(vm_state))}});
+  }
+  std::int64_t oldest_ms = view.get_cluster_time_ms();
+  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
+    oldest_ms = std::min(oldest_ms, state.find_vm(id)->queued_since_ms);
+  }
+  metrics.add_sample("queue_wait_max_seconds", "Longest waiting time of a queued VM.",
+                     to_seconds(from_milliseconds(view.get_cluster_time_ms() - oldest_ms)));
+}
+
+void add_headroom_metrics(const char* domain, const std::vector<HeadroomShortfall>& shortfalls,
+                          MetricSet& metrics) {
+  const Labels labels = {{"domain", domain}};
+  const HeadroomShortfall worst =
+      shortfalls.empty() ? HeadroomShortfall{}
+                         : std::ranges::max(shortfalls, {}, &HeadroomShortfall::queued_vm_count);
+  metrics.add_sample("loss_survivable", "1 if the loss of any one host or rack is survivable.",
+                     shortfalls.empty(), labels);
+  metrics.add_sample("loss_queued_vms", "VMs that the worst such loss would leave queued.",
+                     worst.queued_vm_count, labels);
+  add_resource_metrics("loss_missing", worst.missing, labels,
+                       "of the VMs in qfence_loss_queued_vms.", metrics);
+}
+
+}  // namespace
+
+std::string render_metrics(const ClusterView& view, const HeadroomPointer& headroom,
+                           const std::map<int, std::uint64_t>& response_counts) {
+  MetricSet metrics;
+  if (const Host* self = view.get_state().find_host(view.get_local().self)) {
+    add_own_host_metrics(view, *self, metrics);
+  }
+  add_consensus_metrics(view, metrics);
+  add_fleet_metrics(view, metrics);
+  add_vm_metrics(view, metrics);
+  if (headroom) {
+    add_headroom_metrics("host", headroom->headroom.host_shortfalls, metrics);
+    add_headroom_metrics("rack", headroom->headroom.rack_shortfalls, metrics);
+  }
+  for (const auto& [status, count] : response_counts) {
+    metrics.add_sample("api_responses_total", "API responses by HTTP status.", count,
+                       {{"code", std::to_string(status)}});
+  }
+  return metrics.serialize_text();
+}
+
+}  // namespace qfence

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "daemon/api/analyzer.h"
+#include "daemon/api/cluster_view.h"
+
+namespace qfence {
+
+// The Prometheus text of docs/monitoring.md. No series has a host or VM label, so scraping every
+// host does not cost O(hosts^2). `headroom` may be null.
+std::string render_metrics(const ClusterView& view, const HeadroomPointer& headroom,
+                           const std::map<int, std::uint64_t>& response_counts);
+
+}  // namespace qfence

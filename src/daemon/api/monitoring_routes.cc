@@ -1,0 +1,93 @@
+#include "daemon/api/api_context.h"
+#include "daemon/api/metrics.h"
+#include "daemon/api/routes.h"
+#include "daemon/api/status_documents.h"
+
+namespace qfence {
+namespace {
+
+// After these timeouts, the answer uses the local state and the previous headroom.
+constexpr Duration kReadTimeout = 1s;
+constexpr Duration kHeadroomTimeout = 40ms;
+constexpr Duration kInvalidHeadroomTimeout = 200ms;
+
+// Returns a function that forwards to `done`. If `timeout` passes first, calls done(false) instead.
+std::function<void(bool)> race_with_timeout(ApiContext& context, Duration timeout,
+                                            std::function<void(bool)> done) {
+  auto complete =
+      [pending = std::make_shared<std::function<void(bool)>>(std::move(done))](bool is_success) {
+        if (*pending) {
+          std::exchange(*pending, nullptr)(is_success);
+        }
+      };
+  context.scheduler.post_task([complete] { complete(false); }, timeout);
+  return complete;
+}
+
+void wait_for_headroom(ApiContext& context, const Task& done) {
+  const Duration timeout =
+      context.analyzer.has_valid_headroom() ? kHeadroomTimeout : kInvalidHeadroomTimeout;
+  const auto complete =
+      race_with_timeout(context, timeout, [done](bool /*is_success*/) { done(); });
+  context.analyzer.refresh_headroom(context.backend.get_local_state(),
+                                    [complete] { complete(true); });
+}
+
+void get_status(ApiContext& context, const RouteCallPointer& call) {
+  const auto respond = [&context, call](bool is_linearizable) {
+    wait_for_headroom(context, [&context, call, is_linearizable] {
+      call->respond(render_status(
+          context.make_view(!is_linearizable),
+          context.analyzer.has_valid_headroom() ? context.analyzer.get_headroom() : nullptr));
+    });
+  };
+  if (find_flag(call->query, "stale").value_or(false) ||
+      !context.make_view(true).reaches_majority()) {
+    respond(false);
+    return;
+  }
+  const auto complete = race_with_timeout(context, kReadTimeout, respond);
+  context.backend.submit_read(context.bind_to_api_thread(
+      [complete](const Status& status) { complete(status.has_value()); }));
+}
+
+void get_metrics(ApiContext& context, const RouteCallPointer& call) {
+  wait_for_headroom(context, [&context, call] {
+    call->respond(HttpResponse{
+        .content_type = "text/plain; version=0.0.4; charset=utf-8",
+        .body = render_metrics(context.make_view(true), context.analyzer.get_headroom(),
+                               context.response_counts)});
+  });
+}
+
+HttpResponse make_healthy_response() { return {.content_type = "text/plain", .body = "ok\n"}; }
+
+Result<HttpResponse> check_readiness(const ClusterView& view) {
+  const LocalView& local = view.get_local();
+  if (!view.reaches_majority()) {
+    return make_error(ErrorCode::kNoQuorum, "this host reaches {} voters and needs {}",
+                      local.lease->reached_voter_count, local.lease->needed_voter_count);
+  }
+  if (!local.node.is_synchronized || local.node.raft.is_recovering) {
+    return make_error(ErrorCode::kNoQuorum, "this host has not caught up since its restart");
+  }
+  return make_healthy_response();
+}
+
+}  // namespace
+
+std::vector<Route> make_monitoring_routes(ApiContext& context) {
+  return {{"GET",
+           "/v1/status",
+           Access::kReadOnly,
+           std::bind_front(get_status, std::ref(context)),
+           {"stale"}},
+          {"GET", "/metrics", Access::kReadOnly, std::bind_front(get_metrics, std::ref(context))},
+          {"GET", "/healthz", Access::kPublic,
+           [](const RouteCallPointer& call) { call->respond(make_healthy_response()); }},
+          {"GET", "/readyz", Access::kPublic, [&context](const RouteCallPointer& call) {
+             call->respond(check_readiness(context.make_view(true)));
+           }}};
+}
+
+}  // namespace qfence

@@ -1,0 +1,215 @@
+// The routes that read the replicated state.
+
+#include <cstring>
+#include <ranges>
+
+#include "daemon/api/api_context.h"
+#include "daemon/api/request_bodies.h"
+#include "daemon/api/resource_documents.h"
+#include "daemon/api/routes.h"
+#include "daemon/api/status_documents.h"
+#include "core/state/founding.h"
+
+namespace qfence {
+namespace {
+
+using Reader = std::function<Result<HttpResponse>(const ClusterView&, const RouteCall&)>;
+
+// Calls `use_view` with a linearizable view, or with the local one if the call accepts a stale one.
+void read_view(ApiContext& context, const RouteCallPointer& call,
+               const std::function<void(const ClusterView&)>& use_view) {
+  if (find_flag(call->query, "stale").value_or(false)) {
+    use_view(context.make_view(true));
+    return;
+  }
+  context.backend.submit_read(
+      context.bind_to_api_thread([&context, call, use_view](const Status& status) {
+        if (status) {
+          use_view(context.make_view(false));
+        } else {
+          call->respond(tl::unexpected(status.error()));
+        }
+      }));
+}
+
+// A misspelled state must not look like an empty list.
+template <typename State>
+Status validate_state_filter(const Query& query, State last_state) {
+  std::vector<std::string_view> names;
+  for (int value = 0; value <= static_cast<int>(last_state); ++value) {
+    if (matches_parameter(query, "state",
+                          names.emplace_back(get_state_name(static_cast<State>(value))))) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "query parameter state: expected one of {}, found '{:.64}'",
+                    fmt::join(names, ", "), *find_text(query, "state"));
+}
+
+Status validate_location_filters(const ClusterState& state, const Query& query) {
+  if (const auto name = find_text(query, "host"); name && state.find_host(*name) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "host {:.64} does not exist", *name);
+  }
+  for (const Host& host : state.get_hosts()) {
+    if (matches_parameter(query, "rack", host.spec->rack())) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "rack {:.64} does not exist",
+                    find_text(query, "rack").value_or(""));
+}
+
+// The query parameters that the lists of VMs and hosts share.
+class ListFilter {
+ public:
+  explicit ListFilter(const Query& query)
+      : state_(find_text(query, "state")),
+        host_(find_text(query, "host")),
+        rack_(find_text(query, "rack")),
+        search_(find_text(query, "search").value_or("")) {}
+
+  // `host` is null for a VM that is on no host.
+  bool matches_item(const std::string& name, std::string_view state, const Host* host) const {
+    return (!state_ || state_ == state) &&
+           (!host_ || (host != nullptr && host_ == host->get_name())) &&
+           (!rack_ || (host != nullptr && rack_ == host->spec->rack())) &&
+           (search_.empty() || strcasestr(name.c_str(), search_.c_str()) != nullptr);
+  }
+
+ private:
+  std::optional<std::string_view> state_;
+  std::optional<std::string_view> host_;
+  std::optional<std::string_view> rack_;
+  std::string search_;
+};
+
+Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
+  const ClusterState& state = view.get_state();
+  const Query& query = call.query;
+  QFENCE_RETURN_IF_ERROR(validate_state_filter(query, static_cast<VmState>(kVmStateCount - 1)));
+  QFENCE_RETURN_IF_ERROR(validate_location_filters(state, query));
+  if (!matches_parameter(query, "view", "spec")) {
+    return make_error(ErrorCode::kInvalidArgument, "query parameter view: expected spec");
+  }
+  const bool lists_specs = query.contains("view");
+  const std::optional<bool> enabled = find_flag(query, "enabled");
+  const ListFilter filter(query);
+  Page<Vm> page(query);
+  for (const Vm& vm : state.get_vms()) {
+    if (filter.matches_item(vm.get_name(), get_state_name(vm.state),
+                            state.find_host(vm.get_assigned_host())) &&
+        enabled.value_or(vm.is_enabled) == vm.is_enabled && !(lists_specs && vm.is_removed)) {
+      page.add_match(vm.id.get_value(), vm);
+    }
+  }
+  return lists_specs ? render_vm_specs(view, page) : render_vm_list(view, page);
+}
+
+Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) {
+  const Query& query = call.query;
+  QFENCE_RETURN_IF_ERROR(validate_state_filter(query, HostState::kFenced));
+  QFENCE_RETURN_IF_ERROR(validate_location_filters(view.get_state(), query));
+  const ListFilter filter(query);
+  const std::optional<bool> silent = find_flag(query, "silent");
+  Page<Host> page(query);
+  for (const Host& host : view.get_state().get_hosts()) {
+    if ((!silent || *silent == view.get_lease_report(host).is_silent) &&
+        filter.matches_item(host.get_name(), get_state_name(host.state), &host)) {
+      page.add_match(host.id.get_value(), host);
+    }
+  }
+  return render_host_list(view, page);
+}
+
+Result<HttpResponse> list_audit_records(const ClusterView& view, const RouteCall& call) {
+  const auto records = view.get_state().list_audit_records();
+  Page<AuditRecord> page(call.query);
+  for (const AuditRecord& record : std::views::reverse(records)) {
+    // The complement ascends from the newest record.
+    page.add_match(~record.revision.get_value(), record);
+  }
+  return render_audit_trail(view, page);
+}
+
+Result<HttpResponse> get_host(const ClusterView& view, const RouteCall& call) {
+  const Host* host = view.get_state().find_host(call.name);
+  if (host == nullptr) {
+    return make_error(ErrorCode::kNotFound, "host {} does not exist", call.name);
+  }
+  return render_host(view, *host);
+}
+
+HttpResponse render_backup(const ClusterView& view) {
+  return {.content_type = "application/octet-stream", .body = encode_backup(view.get_state())};
+}
+
+Reader make_vm_reader(HttpResponse (*render)(const ClusterView&, const Vm&)) {
+  return [render](const ClusterView& view, const RouteCall& call) -> Result<HttpResponse> {
+    const Vm* vm = view.get_state().find_vm(call.name);
+    if (vm == nullptr) {
+      return make_error(ErrorCode::kNotFound, "VM {} does not exist", call.name);
+    }
+    return render(view, *vm);
+  };
+}
+
+Reader make_reader(HttpResponse (*render)(const ClusterView&)) {
+  return [render](const ClusterView& view, const RouteCall& /*call*/) { return render(view); };
+}
+
+void plan_failure(ApiContext& context, const RouteCallPointer& call, const ClusterView& view) {
+  const auto selectors = context.analyzer.check_capacity().and_then(
+      [&] { return parse_plan_body(call->request.body); });
+  if (!selectors) {
+    call->respond(tl::unexpected(selectors.error()));
+    return;
+  }
+  context.analyzer.run_analysis([call, view, selectors] {
+    auto response = predict_failure(view.get_state(), view.get_health(), *selectors)
+                        .map([&](const FailurePrediction& prediction) {
+                          return render_prediction(view, prediction);
+                        });
+    return [call, response = std::move(response)]() mutable { call->respond(std::move(response)); };
+  });
+}
+
+}  // namespace
+
+std::vector<Route> make_read_routes(ApiContext& context) {
+  const auto handle_plan = [&context](const RouteCallPointer& call) {
+    read_view(context, call, std::bind_front(plan_failure, std::ref(context), call));
+  };
+  std::vector<Route> routes = {{"POST", "/v1/plan", Access::kReadOnly, handle_plan, {"stale"}}};
+  const auto add_route = [&](const char* path, const Reader& read,
+                             std::vector<std::string> parameters = {},
+                             Access access = Access::kReadOnly) {
+    const auto handle = [&context, read](const RouteCallPointer& call) {
+      read_view(context, call,
+                [call, read](const ClusterView& view) { call->respond(read(view, *call)); });
+    };
+    parameters.emplace_back("stale");
+    routes.push_back({"GET", path, access, handle, std::move(parameters)});
+  };
+  const auto limit_time = [&context](const Reader& read) -> Reader {
+    return [&context, read](const ClusterView& view, const RouteCall& call) {
+      return context.build_list([&] { return read(view, call); });
+    };
+  };
+  add_route("/v1/vms", limit_time(list_vms),
+            {"state", "host", "rack", "enabled", "search", "view", "limit", "cursor"});
+  add_route("/v1/vms/{name}", make_vm_reader(render_vm));
+  add_route("/v1/vms/{name}/explain", make_vm_reader(render_vm_explanation));
+  add_route("/v1/hosts", limit_time(list_hosts),
+            {"state", "silent", "rack", "search", "limit", "cursor"});
+  add_route("/v1/hosts/{name}", get_host);
+  add_route("/v1/recovery", make_reader(render_recovery));
+  add_route("/v1/settings", make_reader(render_settings));
+  add_route("/v1/rules", limit_time(make_reader(render_rules)));
+  add_route("/v1/audit", limit_time(list_audit_records), {"limit", "cursor"});
+  add_route("/v1/tokens", make_reader(render_tokens), {}, Access::kAdmin);
+  add_route("/v1/backup", limit_time(make_reader(render_backup)), {}, Access::kAdmin);
+  return routes;
+}
+
+}  // namespace qfence

@@ -1,0 +1,29 @@
+#pragma once
+
+// The JSON documents of VMs, hosts, events and the other records. See docs/api.md.
+
+#include <string>
+#include <vector>
+
+#include "daemon/api/cluster_view.h"
+#include "daemon/api/event_buffer.h"
+#include "daemon/api/http/http_message.h"
+#include "daemon/api/page.h"
+
+namespace qfence {
+
+HttpResponse render_vm(const ClusterView& view, const Vm& vm);
+HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm);
+HttpResponse render_vm_list(const ClusterView& view, const Page<Vm>& page);
+HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page);
+HttpResponse render_host(const ClusterView& view, const Host& host);
+HttpResponse render_host_list(const ClusterView& view, const Page<Host>& page);
+HttpResponse render_audit_trail(const ClusterView& view, const Page<AuditRecord>& page);
+HttpResponse render_settings(const ClusterView& view);
+HttpResponse render_rules(const ClusterView& view);
+HttpResponse render_tokens(const ClusterView& view);
+HttpResponse render_events(const EventBatch& batch);
+// One JSON object a line, preceded by a "gap" event if the batch has a gap.
+std::string render_event_lines(const EventBatch& batch);
+
+}  // namespace qfence

@@ -1,0 +1,91 @@
+#include "daemon/api/responses.h"
+
+#include <nlohmann/json.hpp>
+
+namespace qfence {
+namespace {
+
+struct ErrorClass {
+  int http_status;
+  std::string_view name;
+};
+
+ErrorClass classify_error(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalidArgument:
+      return {400, "invalid_argument"};
+    case ErrorCode::kUnauthenticated:
+      return {401, "unauthenticated"};
+    case ErrorCode::kPermissionDenied:
+      return {403, "permission_denied"};
+    case ErrorCode::kNotFound:
+      return {404, "not_found"};
+    case ErrorCode::kConflict:
+      return {409, "conflict"};
+    case ErrorCode::kNoCapacity:
+      return {409, "no_capacity"};
+    case ErrorCode::kTooLarge:
+      return {413, "too_large"};
+    case ErrorCode::kOverloaded:
+      return {429, "overloaded"};
+    case ErrorCode::kNoQuorum:
+      return {503, "no_quorum"};
+    case ErrorCode::kUnknownOutcome:
+      return {504, "unknown_outcome"};
+    default:
+      return {500, "internal"};
+  }
+}
+
+}  // namespace
+
+int get_http_status(ErrorCode code) { return classify_error(code).http_status; }
+
+HttpResponse make_json_response(const Json& document) {
+  return {.body = dump_json(document) + '\n'};
+}
+
+HttpResponse make_error_response(const Error& error, const std::vector<ErrorDetail>& details) {
+  Json detail_array = Json::array();
+  for (const ErrorDetail& detail : details) {
+    detail_array.push_back(
+        {{"field", detail.field}, {"index", detail.index}, {"message", detail.message}});
+  }
+  const ErrorClass error_class = classify_error(error.code);
+  HttpResponse response = make_json_response(
+      {{"error",
+        {{"code", error_class.name},
+         {"outcome", error.code == ErrorCode::kUnknownOutcome ? "unknown" : "refused"},
+         {"message", error.message},
+         {"details", std::move(detail_array)}}}});
+  response.status = error_class.http_status;
+  if (error.code == ErrorCode::kOverloaded) {
+    response.headers.emplace_back("Retry-After", "1");
+  } else if (error.code == ErrorCode::kUnauthenticated) {
+    response.headers.emplace_back("WWW-Authenticate", "Bearer");
+  }
+  return response;
+}
+
+HttpResponse make_error_response(const Error& error) { return make_error_response(error, {}); }
+
+HttpResponse make_change_response(const ChangeReceipt& receipt) {
+  Json document = {{"revision", receipt.revision.get_value()}, {"warnings", receipt.warnings}};
+  if (receipt.is_check_skipped) {
+    document["headroom_check_skipped"] = true;
+  }
+  if (receipt.is_dry_run) {
+    document["dry_run"] = true;
+  }
+  if (receipt.difference) {
+    document["unchanged_count"] = receipt.difference->unchanged_count;
+    document["updated"] = receipt.difference->updated;
+    document["added"] = receipt.difference->added;
+  }
+  if (!receipt.token.empty() && !receipt.is_dry_run) {
+    document["token"] = receipt.token;
+  }
+  return make_json_response(document);
+}
+
+}  // namespace qfence

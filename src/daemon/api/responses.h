@@ -1,0 +1,42 @@
+#pragma once
+
+// The documents that answer a change or report an error.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "daemon/api/http/http_message.h"
+#include "base/ids.h"
+#include "formats/json/json.h"
+
+namespace qfence {
+
+// One bad element of a bulk request.
+struct ErrorDetail {
+  std::size_t index = 0;
+  std::string message;
+  std::string_view field = "vms";  // The request's array that `index` refers to.
+};
+
+struct InventoryDifference {
+  std::vector<std::string> added;
+  std::vector<std::string> updated;
+  std::size_t unchanged_count = 0;
+};
+
+struct ChangeReceipt {
+  LogIndex revision;
+  std::vector<std::string> warnings;
+  bool is_dry_run = false;
+  bool is_check_skipped = false;  // `warnings` may lack one about the headroom.
+  std::optional<InventoryDifference> difference;
+  std::string token;  // The secret of a new API token.
+};
+
+int get_http_status(ErrorCode code);
+HttpResponse make_json_response(const Json& document);
+HttpResponse make_error_response(const Error& error, const std::vector<ErrorDetail>& details);
+HttpResponse make_change_response(const ChangeReceipt& receipt);
+
+}  // namespace qfence

@@ -1,0 +1,192 @@
+#include "daemon/api/status_documents.h"
+
+#include <ranges>
+
+#include "daemon/api/cluster_summary.h"
+#include "daemon/api/json_values.h"
+#include "daemon/api/recovery_history.h"
+#include "daemon/api/vm_formatter.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kQueuePreviewCount = 10;
+constexpr std::size_t kMaxProgressPointCount = 100;
+
+Json encode_quorum(const ClusterView& view) {
+  const LocalView& local = view.get_local();
+  return {{"has_quorum", view.reaches_majority()},
+          {"voter_count", view.get_state().get_hosts().size()},
+          {"reached", local.lease->reached_voter_count},
+          {"needed", view.get_majority_size()},
+          {"leader", encode_text(view.find_host_name(local.node.raft.leader))},
+          {"term", local.node.raft.term.get_value()},
+          {"recovering", local.node.raft.is_recovering},
+          {"cold_start", encode_text(describe_cold_start(view))}};
+}
+
+Json encode_host_counts(const ClusterState& state, const ClusterSummary& summary) {
+  Json json = {{"total", state.get_hosts().size()}};
+  for (const auto* counts : {&summary.host_counts_by_state, &summary.host_counts_by_condition}) {
+    for (const auto& [name, count] : *counts) {
+      json[std::string(name)] = count;
+    }
+  }
+  return json;
+}
+
+Json encode_vm_counts(const ClusterState& state) {
+  Json json = {{"total", state.get_vms().size()}};
+  for (std::size_t index = 0; index < kVmStateCount; ++index) {
+    const auto vm_state = static_cast<VmState>(index);
+    json[std::string(get_state_name(vm_state))] = state.count_vms(vm_state);
+  }
+  return json;
+}
+
+Json encode_rack(const RackSummary& rack) {
+  return {{"name", rack.name},
+          {"host_count", rack.host_count},
+          {"online_count", rack.online_count},
+          {"silent_count", rack.silent_count},
+          {"vm_count", rack.vm_count},
+          {"memory_mib", rack.capacity.memory_mib},
+          {"used_memory_mib", rack.reserved.memory_mib},
+          {"vcpus", rack.capacity.vcpus},
+          {"used_vcpus", rack.reserved.vcpus},
+          {"min_lease_slack_ms", encode_milliseconds(rack.smallest_slack)}};
+}
+
+std::string describe_failure(const Host& host) {
+  if (host.may_be_disarmed) {
+    return "it cannot be fenced while it may be disarmed; once it is powered off, run `qfence host "
+           "confirm-off`";
+  }
+  return host.state == HostState::kRevoked && !host.fences->empty()
+             ? describe_fence(host.fences->back())
+             : "its lease renewals do not reach this host";
+}
+
+Json encode_fence(const ClusterView& view, const Host& host) {
+  return {{"host", host.get_name()},
+          {"rack", encode_text(host.spec->rack())},
+          {"state", host.state == HostState::kRevoked ? "revoked" : "silent"},
+          {"fence_in_ms", encode_milliseconds(view.get_time_until_fence(host))},
+          {"vm_count", host.vm_ids->size()},
+          {"reason", describe_failure(host)}};
+}
+
+Json encode_recovery_counts(const ClusterSummary& summary, const Recovery& recovery) {
+  return {{"waiting", summary.failing_vm_count},
+          {"starting", recovery.starting_count},
+          {"queued", recovery.queued_count},
+          {"recovered", recovery.running_times_ms.size()}};
+}
+
+Json encode_queue_preview(const ClusterView& view) {
+  VmFormatter formatter(view);
+  return encode_array(formatter.get_queue() | std::views::take(kQueuePreviewCount), [&](VmId id) {
+    return Json::parse(formatter.format_vm(*view.get_state().find_vm(id)));
+  });
+}
+
+Json encode_shortfall(const HeadroomShortfall& shortfall) {
+  return Json::object_t{{"name", shortfall.name},
+                        {"vm_count", shortfall.queued_vm_count},
+                        {"memory_mib", shortfall.missing.memory_mib},
+                        {"vcpus", shortfall.missing.vcpus},
+                        {"blocking_rules", shortfall.blocking_rules},
+                        {"loses_quorum", !shortfall.has_quorum}};
+}
+
+Json encode_headroom(const CachedHeadroom& cached) {
+  const auto encode_domain = [](const std::vector<HeadroomShortfall>& shortfalls) {
+    return Json{{"survivable", shortfalls.empty()},
+                {"shortfalls", encode_array(shortfalls, encode_shortfall)}};
+  };
+  return {{"revision", cached.revision.get_value()},
+          {"host", encode_domain(cached.headroom.host_shortfalls)},
+          {"rack", encode_domain(cached.headroom.rack_shortfalls)}};
+}
+
+Json encode_rack_fences(const RackFences& fences) {
+  return {
+      {"name", fences.rack},
+      {"host_count", fences.host_count},
+      {"fenced_count", fences.fenced_count},
+      {"first_revoked_time_ms", fences.first_revoked_time_ms},
+      {"first_fenced_time_ms",
+       fences.fenced_count > 0 ? Json(fences.first_fenced_time_ms) : Json()},
+      {"last_fenced_time_ms", fences.fenced_count > 0 ? Json(fences.last_fenced_time_ms) : Json()}};
+}
+
+// Evenly spaced samples that include the first and the last VM.
+Json encode_progress(const std::vector<std::int64_t>& running_times_ms) {
+  Json points = Json::array();
+  const std::size_t point_count = std::min(running_times_ms.size(), kMaxProgressPointCount);
+  for (std::size_t point = 0; point < point_count; ++point) {
+    const std::size_t index =
+        point == 0 ? 0 : point * (running_times_ms.size() - 1) / (point_count - 1);
+    points.push_back({{"time_ms", running_times_ms[index]}, {"recovered", index + 1}});
+  }
+  return points;
+}
+
+}  // namespace
+
+HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom) {
+  const ClusterState& state = view.get_state();
+  const ClusterSummary summary = summarize_cluster(view);
+  return make_read_response(
+      view, {{"cluster_name", state.get_cluster_name()},
+             {"host", encode_text(view.find_host_name(view.get_local().self))},
+             {"version", QFENCE_VERSION},
+             {"lease_ms", state.get_settings().lease_ms()},
+             {"quorum", encode_quorum(view)},
+             {"arming",
+              {{"disarmed", state.is_disarmed()},
+               {"unconfirmed_hosts", summary.unconfirmed_arming_hosts}}},
+             {"host_counts", encode_host_counts(state, summary)},
+             {"vm_counts", encode_vm_counts(state)},
+             {"racks", encode_array(summary.racks, encode_rack)},
+             {"fences", encode_array(summary.failing_hosts,
+                                     [&](const Host* host) { return encode_fence(view, *host); })},
+             {"recovery", encode_recovery_counts(summary, find_latest_recovery(view))},
+             {"queue", encode_queue_preview(view)},
+             {"headroom", headroom ? encode_headroom(*headroom) : Json()},
+             {"warnings", list_warnings(view, summary, headroom ? &headroom->headroom : nullptr)}});
+}
+
+HttpResponse render_recovery(const ClusterView& view) {
+  const Recovery recovery = find_latest_recovery(view);
+  return make_read_response(view,
+                            {{"time_ms", view.get_wall_time_ms()},
+                             {"counts", encode_recovery_counts(summarize_cluster(view), recovery)},
+                             {"racks", encode_array(recovery.racks, encode_rack_fences)},
+                             {"progress", encode_progress(recovery.running_times_ms)}});
+}
+
+HttpResponse render_prediction(const ClusterView& view, const FailurePrediction& prediction) {
+  const auto encode_host_name = [&](HostId id) { return encode_text(view.find_host_name(id)); };
+  Json fields = {{"failed_hosts", encode_array(prediction.failed_hosts, encode_host_name)},
+                 {"quorum_survives", prediction.has_quorum},
+                 {"placements", Json::array()},
+                 {"queued", Json::array()},
+                 {"stopped", Json::array()}};
+  for (const PredictedPlacement& placement : prediction.placements) {
+    const Vm& vm = *view.get_state().find_vm(placement.vm);
+    Json row = {{"vm", vm.get_name()},
+                {"priority", vm.spec->priority()},
+                {"from", encode_host_name(placement.source)}};
+    if (placement.state == VmState::kStarting) {
+      row["to"] = encode_host_name(placement.destination);
+      fields["placements"].push_back(std::move(row));
+    } else {
+      row["reason"] = placement.reason;
+      fields[placement.state == VmState::kQueued ? "queued" : "stopped"].push_back(std::move(row));
+    }
+  }
+  return make_read_response(view, std::move(fields));
+}
+
+}  // namespace qfence

@@ -1,0 +1,58 @@
+#include "daemon/api/vm_formatter.h"
+
+#include "formats/json/json.h"
+#include "core/placement/queue.h"
+
+namespace qfence {
+namespace {
+
+// validate_name admits no character that JSON must escape.
+std::string quote_name(const std::string& name) { return '"' + name + '"'; }
+
+}  // namespace
+
+std::string VmFormatter::format_vm(const Vm& vm) {
+  const ClusterState& state = view_.get_state();
+  const Host* host = state.find_host(vm.get_assigned_host());
+  const bool has_host = host != nullptr;
+  const bool has_host_failed = has_host && view_.is_failing(*host);
+  const bool is_settled = vm.state == VmState::kRunning && has_host && !has_host_failed &&
+                          !vm.is_misplaced && host->accepts_vms();
+  std::string text = fmt::format(
+      R"({{"name":"{}","enabled":{},"state":"{}","host":{},"rack":{},"epoch":{},"host_failed":{},)"
+      R"("reason":{},"memory_mib":{},"vcpus":{},"priority":{},"ha":{})",
+      vm.get_name(), vm.is_enabled, get_state_name(vm.state),
+      has_host ? quote_name(host->get_name()) : "null",
+      has_host ? quote_name(host->spec->rack()) : "null", vm.epoch, has_host_failed,
+      is_settled ? "null" : quote_json_string(explain_vm_state(state, view_.get_health(), vm)),
+      vm.spec->memory_mib(), vm.spec->vcpus(), vm.spec->priority(), vm.spec->ha());
+  if (vm.state == VmState::kQueued) {
+    text += fmt::format(R"(,"queue_position":{},"waiting_ms":{})", get_queue_position(vm.id),
+                        view_.get_cluster_time_ms() - vm.queued_since_ms);
+  }
+  if (const Host* target = state.find_host(vm.target_host); target != nullptr && vm.host.is_set()) {
+    text += R"(,"target_host":)" + quote_name(target->get_name());
+  }
+  if (vm.pending_spec) {
+    text += R"(,"restart_pending":true)";
+  }
+  return std::move(text) + '}';
+}
+
+const std::vector<VmId>& VmFormatter::get_queue() {
+  if (queue_.empty()) {
+    queue_ = list_queue(view_.get_state());
+  }
+  return queue_;
+}
+
+// Indexes the queue only as far as needed: status shows its first 10 VMs.
+std::size_t VmFormatter::get_queue_position(VmId id) {
+  while (!queue_positions_.contains(id)) {
+    const std::size_t index = queue_positions_.size();
+    queue_positions_.emplace(get_queue()[index], index + 1);
+  }
+  return queue_positions_.at(id);
+}
+
+}  // namespace qfence

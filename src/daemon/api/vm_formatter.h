@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "daemon/api/cluster_view.h"
+
+namespace qfence {
+
+// Writes the JSON text of VMs without building a Json value, because the VM list is the API's
+// largest response; see journal/api-load.md. Sorts the queue only if a VM is queued.
+class VmFormatter {
+ public:
+  explicit VmFormatter(const ClusterView& view) : view_(view) {}
+
+  std::string format_vm(const Vm& vm);
+  const std::vector<VmId>& get_queue();
+
+ private:
+  // Precondition: the VM is queued.
+  std::size_t get_queue_position(VmId id);
+
+  const ClusterView& view_;
+  std::vector<VmId> queue_;
+  std::unordered_map<VmId, std::size_t> queue_positions_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,1 @@
+qfence_add_library(host qfence_state_proto qfence_domain_xml qfence_nbd qfence_watchdog_protocol)

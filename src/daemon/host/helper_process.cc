@@ -1,0 +1,53 @@
+#include "daemon/host/helper_process.h"
+
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include "base/os/files.h"
+
+namespace qfence {
+
+HelperProcess::HelperProcess(std::vector<std::string> arguments)
+    : output_(::memfd_create("qfence-helper-output", MFD_CLOEXEC)) {
+  const std::vector<char*> argv = make_argv(arguments);
+  posix_spawn_file_actions_t actions{};
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, output_.get(), STDOUT_FILENO);
+  ::posix_spawn_file_actions_adddup2(&actions, output_.get(), STDERR_FILENO);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  pid_t pid = 0;
+  const int error_number = ::posix_spawnp(&pid, argv[0], &actions, nullptr, argv.data(), environ);
+  ::posix_spawn_file_actions_destroy(&actions);
+  if (error_number == 0) {
+    process_ = Process(pid);
+  } else {
+    errno = error_number;
+  }
+  if (!process_.is_open()) {
+    result_ = make_errno_error("run " + arguments[0]);
+  }
+}
+
+HelperProcess::~HelperProcess() {
+  // A process that is stuck in the kernel is left unreaped.
+  constexpr Duration kExitTimeout = 10ms;
+  if (!result_ && process_.send_signal(SIGKILL) && process_.wait_for_exit(kExitTimeout)) {
+    ::waitpid(process_.get_pid(), nullptr, 0);
+  }
+}
+
+std::optional<Result<std::string>> HelperProcess::wait_for_output(Duration timeout) {
+  constexpr std::size_t kMaxOutputBytes = 1 << 20;
+  if (!result_ && process_.wait_for_exit(timeout)) {
+    int status = -1;
+    ::waitpid(process_.get_pid(), &status, 0);
+    std::string text =
+        read_file(fmt::format("/proc/self/fd/{}", output_.get()), kMaxOutputBytes).value_or("");
+    text.erase(text.find_last_not_of('\n') + 1);
+    result_ = status == 0 ? Result<std::string>(text) : make_error(ErrorCode::kSystem, "{}", text);
+  }
+  return result_;
+}
+
+}  // namespace qfence

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/os/process.h"
+
+namespace qfence {
+
+// Runs a program that may hang, without blocking the caller. Destruction kills it.
+class HelperProcess {
+ public:
+  explicit HelperProcess(std::vector<std::string> arguments);
+  ~HelperProcess();
+
+  const Process& get_process() const { return process_; }
+
+  // Returns nullopt if the program still runs after `timeout`. Otherwise returns its output, which
+  // is the error message unless its exit status is 0.
+  std::optional<Result<std::string>> wait_for_output(Duration timeout);
+
+ private:
+  FileDescriptor output_;
+  Process process_;
+  std::optional<Result<std::string>> result_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,111 @@
+#include "daemon/host/host_checks.h"
+
+#include <algorithm>
+#include <sstream>
+#include <thread>
+
+#include "daemon/host/drivers.h"
+#include "daemon/host/storage_monitor.h"
+#include "daemon/host/watchdog_client.h"
+#include "base/os/clock.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kAnswerTimeout = 3s;
+constexpr Duration kStorageRoundInterval = 100ms;
+
+HostCheck check_device(const WatchdogInfo& info, Duration lease, Duration stop_budget) {
+  const std::int64_t budget_ms = to_milliseconds(stop_budget + info.extra_stop_budget);
+  if (2 * budget_ms > to_milliseconds(lease)) {
+    return {"watchdog", false,
+            fmt::format("{} needs a stop budget of {} ms, more than half of lease_ms={}",
+                        info.device, budget_ms, to_milliseconds(lease)),
+            "lower qfence-watchdog's --device-timeout-s, use another device, or raise lease_ms"};
+  }
+  return {"watchdog", true,
+          fmt::format("{} is in use, with a stop budget of {} ms", info.device, budget_ms)};
+}
+
+HostCheck check_watchdog(const HostRuntimeOptions& options, Duration lease, Duration stop_budget) {
+  EventPoller poller;
+  WatchdogClient client(options.watchdog_directory, poller);
+  if (const Status status = client.open_connection(); !status) {
+    return {"watchdog", false, status.error().message,
+            "start qfence-watchdog with this runtime directory, and run the check as its user"};
+  }
+  while (client.is_connected() && !client.get_info() &&
+         !poller.wait_for_events(kAnswerTimeout).empty()) {
+    client.exchange_messages();
+  }
+  const std::optional<WatchdogInfo>& info = client.get_info();
+  if (!info) {
+    return {"watchdog", false, "qfence-watchdog does not answer",
+            "drain this host, then restart qfence-watchdog"};
+  }
+  if (!info->device.empty()) {
+    return check_device(*info, lease, stop_budget);
+  }
+  if (options.hypervisor == HypervisorKind::kLibvirt) {
+    return {"watchdog", false, "qfence-watchdog has no device, which libvirt guests need",
+            "load the machine's watchdog driver and start qfence-watchdog with --device"};
+  }
+  return {"watchdog", true, "the stand-in timer is in use, which suffices for stand-in VMs"};
+}
+
+std::vector<HostCheck> check_libvirt(const HostRuntimeOptions& options,
+                                     const std::vector<std::string>& vm_names) {
+  const auto output = HelperProcess(make_libvirt_arguments(options, "list-defined"))
+                          .wait_for_output(kAnswerTimeout);
+  if (!output || !*output) {
+    return {{"libvirt", false,
+             output ? output->error().message : options.libvirt_uri + " does not answer",
+             "start libvirtd, or correct the libvirt URI in qfenced.toml"}};
+  }
+  std::vector<HostCheck> checks{{"libvirt", true, options.libvirt_uri + " answers"}};
+  std::istringstream lines(**output);
+  for (std::string name; std::getline(lines, name);) {
+    if (std::ranges::find(vm_names, name) != vm_names.end()) {
+      checks.push_back({"libvirt", false,
+                        fmt::format("VM {} has a persistent definition on this host, so autostart, "
+                                    "libvirt-guests or a managed save could start a second copy",
+                                    name),
+                        "run: virsh undefine --managed-save --keep-nvram " + name});
+    }
+  }
+  return checks;
+}
+
+HostCheck check_storage(const HostRuntimeOptions& options) {
+  if (options.storage_addresses.empty() && options.storage_probe_paths.empty()) {
+    return {"storage", false, "no storage is monitored, so this host cannot notice its loss",
+            "set the block service's addresses or a storage probe path in qfenced.toml"};
+  }
+  const Status health = StorageMonitor::create(options).and_then([](StorageMonitor monitor) {
+    for (int round = 0; round <= StorageMonitor::kMaxMissedRounds; ++round) {
+      monitor.run_round();
+      std::this_thread::sleep_for(kStorageRoundInterval);
+    }
+    return monitor.get_health();
+  });
+  if (!health) {
+    return {"storage", false, health.error().message,
+            "restore this host's access to the storage, or correct its entry in qfenced.toml"};
+  }
+  return {"storage", true, "the storage answers"};
+}
+
+}  // namespace
+
+std::vector<HostCheck> run_host_checks(const HostRuntimeOptions& options, Duration lease,
+                                       Duration stop_budget,
+                                       const std::vector<std::string>& vm_names) {
+  std::vector<HostCheck> checks{check_watchdog(options, lease, stop_budget),
+                                check_storage(options)};
+  if (options.hypervisor == HypervisorKind::kLibvirt) {
+    std::ranges::copy(check_libvirt(options, vm_names), std::back_inserter(checks));
+  }
+  return checks;
+}
+
+}  // namespace qfence

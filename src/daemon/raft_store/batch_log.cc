@@ -1,0 +1,140 @@
+#include "daemon/raft_store/batch_log.h"
+
+#include "core/raft/raft_codec.h"
+#include "security/tokens.h"
+#include "daemon/raft_store/record_encoding.h"
+#include "daemon/raft_store/state_files.h"
+#include "daemon/raft_store/storage.pb.h"
+#include "base/os/binary_header.h"
+#include "base/os/files.h"
+
+namespace qfence {
+namespace {
+
+// The file grows by zero-filled extents, so that most appends allocate no block and need no commit
+// of the file system's journal. Their boundaries depend on the log id, so that the voters do not
+// all extend their files in the same round.
+constexpr std::size_t kExtentBytes = std::size_t{32} << 10;
+constexpr std::size_t kBlockBytes = 4096;
+constexpr std::size_t kMaxLogBytes = std::size_t{8} << 20;
+
+struct RecordHeader {
+  WireUint64 log_id;
+  WireUint32 body_size;
+  WireUint32 checksum;
+};
+
+// The checksum depends on `id`, since a torn write can put a new id before an old record.
+RecordHeader make_header(BatchLogId id, std::size_t offset, std::string_view body) {
+  return {id.get_value(), static_cast<std::uint32_t>(body.size()),
+          static_cast<std::uint32_t>(compute_checksum(id.get_value() + offset, body))};
+}
+
+std::string encode_record(BatchLogId id, std::size_t offset, const WriteBatch& batch) {
+  storage_pb::Batch encoded;
+  encode_hard_state(batch.hard_state, *encoded.mutable_hard_state());
+  encoded.set_first_index(batch.first_index.get_value());
+  for (const LogEntryPointer& entry : batch.entries) {
+    encode_entry(*entry, *encoded.add_entries());
+  }
+  std::string record = encoded.SerializeAsString();
+  record.insert(0, encode_header(make_header(id, offset, record)));
+  return record;
+}
+
+WriteBatch decode_batch(const storage_pb::Batch& encoded) {
+  WriteBatch batch{.hard_state = decode_hard_state(encoded.hard_state()),
+                   .first_index = LogIndex(encoded.first_index())};
+  for (const raft_pb::Entry& entry : encoded.entries()) {
+    batch.entries.push_back(
+        decode_entry(LogIndex(encoded.first_index() + batch.entries.size()), entry));
+  }
+  return batch;
+}
+
+// Returns the body of the record at `offset`, if that record is intact and belongs to `id`.
+std::optional<std::string_view> find_record_body(std::string_view content, BatchLogId id,
+                                                 std::size_t offset) {
+  const auto header = decode_header<RecordHeader>(content.substr(offset));
+  if (!header) {
+    return std::nullopt;
+  }
+  const std::string_view body = content.substr(offset + sizeof(RecordHeader), header->body_size);
+  if (encode_header(*header) != encode_header(make_header(id, offset, body))) {
+    return std::nullopt;
+  }
+  return body;
+}
+
+}  // namespace
+
+Result<BatchLogWriter> BatchLogWriter::open_file(const std::filesystem::path& path) {
+  Result<FileDescriptor> file = open_private_file(path);
+  QFENCE_RETURN_IF_ERROR(file);
+  const off_t file_size = ::lseek(file->get(), 0, SEEK_END);
+  if (file_size < 0) {
+    return make_errno_error("seek in " + path.string());
+  }
+  if (file_size == 0) {
+    if (::fdatasync(file->get()) != 0) {
+      return make_errno_error("synchronize " + path.string());
+    }
+    QFENCE_RETURN_IF_ERROR(synchronize_path(path.parent_path()));
+  }
+  BatchLogWriter writer;
+  writer.path_ = path;
+  writer.file_ = std::move(*file);
+  writer.id_ = BatchLogId(generate_random_id());
+  writer.file_size_ = file_size;
+  return writer;
+}
+
+bool BatchLogWriter::can_append(const WriteBatch& batch) const {
+  std::size_t end_offset = offset_;
+  for (const LogEntryPointer& entry : batch.entries) {
+    end_offset += entry->payload.size();
+  }
+  return !batch.snapshot && end_offset <= kMaxLogBytes;
+}
+
+Status BatchLogWriter::append_batch(const WriteBatch& batch) {
+  std::string record = encode_record(id_, offset_, batch);
+  const std::size_t record_offset = std::exchange(offset_, offset_ + record.size());
+  if (offset_ > file_size_) {
+    const std::size_t phase = id_.get_value() * kBlockBytes % kExtentBytes;
+    file_size_ = ((offset_ + phase) / kExtentBytes + 1) * kExtentBytes - phase;
+    record.resize(file_size_ - record_offset);
+  }
+  errno = ENOSPC;  // A short write sets no error.
+  if (::pwrite(file_.get(), record.data(), record.size(), static_cast<off_t>(record_offset)) !=
+          std::ssize(record) ||
+      ::fdatasync(file_.get()) != 0) {
+    return make_errno_error("write " + path_.string());
+  }
+  return {};
+}
+
+Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path, BatchLogId id) {
+  const Result<std::string> content = read_file(path, SIZE_MAX);
+  if (!content && content.error().code == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kCorruptData, "{} is missing", path.string());
+  }
+  QFENCE_RETURN_IF_ERROR(content);
+  std::vector<WriteBatch> batches;
+  std::size_t offset = 0;
+  while (const std::optional<std::string_view> body = find_record_body(*content, id, offset)) {
+    const auto encoded = parse_stored_message<storage_pb::Batch>(*body);
+    QFENCE_RETURN_IF_ERROR(encoded);
+    batches.push_back(decode_batch(*encoded));
+    offset += sizeof(RecordHeader) + body->size();
+  }
+  // A record is written only once its predecessor is durable, so none can follow a torn one.
+  if (content->find(encode_header(make_header(id, 0, {}).log_id), offset + sizeof(RecordHeader)) !=
+      std::string::npos) {
+    return make_error(ErrorCode::kCorruptData, "the record at offset {} of {} is damaged", offset,
+                      path.string());
+  }
+  return batches;
+}
+
+}  // namespace qfence

@@ -1,0 +1,39 @@
+#pragma once
+
+// raft.log: the batches since the last checkpoint. docs/replication.md specifies the format.
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "core/raft/stored_state.h"
+#include "base/os/file_descriptor.h"
+
+namespace qfence {
+
+// Random, and new after each checkpoint. It distinguishes current records from overwritten ones.
+using BatchLogId = StrongId<struct BatchLogIdTag>;
+
+class BatchLogWriter {
+ public:
+  // Creates the file durably if it is missing. Its records stay readable until the first append.
+  static Result<BatchLogWriter> open_file(const std::filesystem::path& path);
+
+  BatchLogId get_id() const { return id_; }
+  // False if `batch` has a snapshot or would exceed the size limit of the file.
+  bool can_append(const WriteBatch& batch) const;
+  // One write and one fdatasync. After a failure, the writer must not be used again.
+  Status append_batch(const WriteBatch& batch);
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  BatchLogId id_;
+  std::size_t offset_ = 0;
+  std::size_t file_size_ = 0;
+};
+
+// Ignores a torn last record. Fails with kCorruptData if the file is missing or an earlier record
+// is damaged.
+Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path, BatchLogId id);
+
+}  // namespace qfence

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+#include "base/os/file_descriptor.h"
+
+namespace qfence {
+
+// Opens or creates a file that only its owner may read, since the state holds credentials.
+Result<FileDescriptor> open_private_file(const std::filesystem::path& path);
+
+// Creates `directory` if necessary. Fails with kConflict if another process holds the lock.
+Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory);
+
+// Makes reads of the file, if it exists, return only durable data. Needs no free space.
+Status flush_and_evict_file(const std::filesystem::path& path);
+
+// Renames raft.db, raft.db-wal and raft.log to names with ".corrupt".
+Status rename_corrupt_files(const std::filesystem::path& directory);
+
+}  // namespace qfence

@@ -1,0 +1,22 @@
+#pragma once
+
+// The tables of raft.db. docs/replication.md specifies the format.
+
+#include "core/raft/stored_state.h"
+#include "daemon/raft_store/batch_log.h"
+#include "daemon/raft_store/database.h"
+
+namespace qfence {
+
+Result<bool> has_state_tables(Database& database);
+// Creates the tables of an empty database for `owner`. Otherwise fails with kConflict if the
+// database has another owner or a newer format.
+Status prepare_state_tables(Database& database, std::string_view owner);
+// Fails with kCorruptData if a checksum is wrong or a row is missing.
+Result<StoredState> read_state_tables(Database& database);
+// The id of the records of raft.log that continue the tables. Unset if the tables are complete.
+Result<BatchLogId> read_batch_log_id(Database& database);
+// One transaction, which a failure may leave open.
+Status write_state_tables(Database& database, const WriteBatch& batch, BatchLogId log_id);
+
+}  // namespace qfence

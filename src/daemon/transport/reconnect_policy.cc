@@ -1,0 +1,57 @@
+#include "daemon/transport/reconnect_policy.h"
+
+#include <algorithm>
+
+namespace qfence {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+// Longer than TCP's first retransmission timeout.
+constexpr Duration kStreamTimeout = 250ms;
+constexpr Duration kHandshakeTimeout = 2s;
+constexpr Duration kUnprobedRetryDelay = 3s;
+constexpr Duration kMaxUnprobedRetryDelay = 12s;
+constexpr int kMaxBackoffFactor = 16;
+constexpr Duration kBackoffResetTimeout = 30s;
+
+}  // namespace
+
+bool ReconnectPolicy::handle_probe_reply(StreamState state, Duration round_trip,
+                                         MonotonicTime now) {
+  first_reply_time_ = first_reply_time_.value_or(now);
+  last_reply_time_ = now;
+  if (last_attempt_time_ < now - kBackoffResetTimeout) {
+    last_attempt_time_.reset();
+    backoff_factor_ = 1;
+  }
+  if (state == StreamState::kAbsent) {
+    return last_attempt_time_ <= now - backoff_factor_ * kRetryDelay;
+  }
+  const Duration timeout = state == StreamState::kConnecting
+                               ? backoff_factor_ * kHandshakeTimeout + 8 * round_trip
+                               : backoff_factor_ * kStreamTimeout + 4 * round_trip;
+  return now - *first_reply_time_ >= timeout;
+}
+
+bool ReconnectPolicy::is_unprobed_attempt_due(MonotonicTime now) const {
+  return std::max(last_attempt_time_, last_reply_time_) <=
+         now - std::min(backoff_factor_ * kUnprobedRetryDelay, kMaxUnprobedRetryDelay);
+}
+
+std::size_t ReconnectPolicy::begin_attempt(std::size_t working_link, std::size_t link_count,
+                                           MonotonicTime now) {
+  if (last_attempt_time_) {
+    backoff_factor_ = std::min(backoff_factor_ * 2, kMaxBackoffFactor);
+  }
+  last_attempt_time_ = now;
+  discard_evidence();
+  unconfirmed_link_ = (working_link + (unconfirmed_link_ == working_link ? 1 : 0)) % link_count;
+  return *unconfirmed_link_;
+}
+
+void ReconnectPolicy::handle_established_stream() {
+  discard_evidence();
+  unconfirmed_link_.reset();
+}
+
+}  // namespace qfence

@@ -1,1 +1,0 @@
-qfence_add_library(fencing qfence_base)

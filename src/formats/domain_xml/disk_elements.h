@@ -1,0 +1,33 @@
+#pragma once
+
+// Reads the <disk> elements of libvirt domain XML. Performs no I/O.
+
+#include <optional>
+#include <pugixml.hpp>
+#include <string>
+#include <vector>
+
+#include "formats/nbd/export_name.h"
+
+namespace qfence {
+
+// Returns an empty string if `node` or the attribute is absent.
+std::string get_attribute(pugi::xml_node node, const char* name);
+
+std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document);
+bool is_writable(pugi::xml_node disk);
+// Whether other domains may use the source of a writable disk.
+bool is_shareable(pugi::xml_node disk);
+// Returns an empty string unless `source` is a file or a block device.
+std::string get_source_path(pugi::xml_node source);
+bool is_nbd_disk(pugi::xml_node disk);
+// Returns nullopt unless `disk` is an NBD export with an epoch.
+std::optional<nbd::ExportName> get_export_name(pugi::xml_node disk);
+// Returns the name of an NBD export without its owner.
+std::string get_nbd_disk_name(pugi::xml_node disk, const std::string& vm_name);
+// Whether `disk` belongs to the block service, whatever storage addresses a host has.
+bool is_block_service_disk(pugi::xml_node disk, bool storage_enforces_epochs);
+// Returns "HOST:PORT" for the <source> of an NBD disk.
+std::string get_server_address(pugi::xml_node source);
+
+}  // namespace qfence

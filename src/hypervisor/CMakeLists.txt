@@ -1,1 +1,0 @@
-qfence_add_library(hypervisor qfence_cluster_proto qfence_libvirt_xml qfence_nbd qfence_watchdog_protocol)

@@ -1,2 +1,0 @@
-find_library(CSV_LIBRARY csv REQUIRED)
-qfence_add_library(inventory qfence_cluster qfence_config qfence_json ${CSV_LIBRARY})

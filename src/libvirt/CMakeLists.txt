@@ -1,0 +1,7 @@
+find_package(Boost REQUIRED)
+find_package(CLI11 REQUIRED)
+pkg_check_modules(LIBVIRT REQUIRED IMPORTED_TARGET libvirt)
+
+qfence_add_library(libvirt qfence_domain_xml qfence_watchdog_protocol Boost::headers
+                   PkgConfig::LIBVIRT Threads::Threads)
+qfence_add_program(qfence-libvirt qfence_libvirt CLI11::CLI11)

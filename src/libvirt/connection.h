@@ -1,0 +1,40 @@
+#pragma once
+
+// Owning handles for libvirt. Every call may block for as long as libvirtd hangs.
+
+#include <libvirt/libvirt.h>
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/os/file_descriptor.h"
+
+namespace qfence {
+
+struct LibvirtDeleter {
+  void operator()(virConnect* connection) const { virConnectClose(connection); }
+  void operator()(virDomain* domain) const { virDomainFree(domain); }
+};
+using LibvirtConnection = std::unique_ptr<virConnect, LibvirtDeleter>;
+// Keeps its connection open.
+using LibvirtDomain = std::unique_ptr<virDomain, LibvirtDeleter>;
+
+// Returns "cannot <operation>: <this thread's last libvirt error>", with kNotFound if the domain
+// does not exist, and kUnknownOutcome if libvirtd could not be reached.
+tl::unexpected<Error> make_libvirt_error(std::string_view operation);
+
+// These open a new connection for each call, so a restart of libvirtd needs no handling.
+Result<LibvirtDomain> find_domain(const std::string& uri, const std::string& name);
+Result<LibvirtDomain> create_paused_domain(const std::string& uri, const std::string& xml);
+Result<std::vector<LibvirtDomain>> list_domains(const std::string& uri, unsigned int flags);
+
+Result<std::string> read_domain_xml(const LibvirtDomain& domain, unsigned int flags = 0);
+
+// Takes the lock that a domain's supervisor holds for life. `operation` is that of flock().
+Result<FileDescriptor> lock_domain(const std::filesystem::path& lock_directory,
+                                   const std::string& name, int operation);
+
+}  // namespace qfence

@@ -1,0 +1,203 @@
+#include "libvirt/domain_start.h"
+
+#include <thread>
+
+#include "libvirt/alias_checker.h"
+#include "libvirt/domain_processes.h"
+#include "libvirt/firmware_state.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kLibvirtRestartTimeout = 10s;
+
+Result<LibvirtDomain> find_domain_with_retry(const LibvirtDriverOptions& options) {
+  const MonotonicTime deadline = read_monotonic_time() + kLibvirtRestartTimeout;
+  Result<LibvirtDomain> domain = find_domain(options.uri, options.name);
+  while (!domain && domain.error().code == ErrorCode::kUnknownOutcome &&
+         read_monotonic_time() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    domain = find_domain(options.uri, options.name);
+  }
+  return domain;
+}
+
+struct DomainProcesses {
+  Process qemu;
+  TpmEmulator tpm;  // Unset unless the domain has a persistent TPM.
+};
+
+Result<DomainProcesses> find_processes(const LibvirtDriverOptions& options,
+                                       const LibvirtDomain& domain, const std::string& live_xml) {
+  Result<Process> qemu = find_qemu_process(options, domain);
+  QFENCE_RETURN_IF_ERROR(qemu);
+  Result<TpmEmulator> tpm =
+      has_persistent_tpm(live_xml) ? find_tpm_emulator(options, domain) : TpmEmulator();
+  QFENCE_RETURN_IF_ERROR(tpm);
+  return DomainProcesses{std::move(*qemu), std::move(*tpm)};
+}
+
+Process attach_processes(DomainProcesses processes, ControlChannel& control) {
+  if (processes.tpm.process.is_open()) {
+    ControlChannel::send_line(fmt::format("helper {}", processes.tpm.process.get_pid()));
+  }
+  control.call_watchdog(fmt::format("attach {}", processes.qemu.get_pid()), "attached");
+  return std::move(processes.qemu);
+}
+
+Result<AliasChecker> load_alias_checker(const LibvirtDriverOptions& options) {
+  constexpr std::size_t kMaxFileBytes = std::size_t{1} << 30;
+  const std::filesystem::path& path = options.active_disks_path;
+  return (path.empty() ? Result<std::string>() : read_file(path, kMaxFileBytes))
+      .and_then(decode_active_disks)
+      .map([&](std::vector<ActiveDisk> disks) {
+        std::erase_if(disks, [&](const ActiveDisk& disk) { return disk.vm_name == options.name; });
+        return AliasChecker(std::move(disks));
+      });
+}
+
+Status check_size(const LibvirtDriverOptions& options, const std::string& live_xml) {
+  const DomainSize size = get_domain_size(live_xml);
+  if (size.memory_kib > options.memory_mib * 1024 || size.vcpus > options.vcpus) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the domain has {} KiB and {} vCPUs, more than the VM's memory_mib={} and "
+                      "vcpus={}; raise those or shrink the domain",
+                      size.memory_kib, size.vcpus, options.memory_mib, options.vcpus);
+  }
+  return {};
+}
+
+// Only live_xml has the backing files that libvirt detected and the firmware that it selected.
+Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
+                                          const LibvirtDomain& domain, const std::string& live_xml,
+                                          const AliasChecker& alias_checker) {
+  QFENCE_RETURN_IF_ERROR(check_size(options, live_xml));
+  QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(live_xml));
+  Result<DomainProcesses> processes = find_processes(options, domain, live_xml);
+  QFENCE_RETURN_IF_ERROR(processes);
+  QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.state_directory,
+                                              options.storage_enforces_epochs));
+  return processes;
+}
+
+// Destroys a domain that an interrupted launch left, and refuses to replace any other.
+Status clear_domain_name(const LibvirtDriverOptions& options) {
+  const Result<LibvirtDomain> domain = find_domain_with_retry(options);
+  const Result<std::string> xml =
+      domain.and_then([](const LibvirtDomain& found) { return read_domain_xml(found); });
+  if (!xml) {
+    return xml.error().code == ErrorCode::kNotFound ? Status() : tl::unexpected(xml.error());
+  }
+  if (virDomainIsPersistent(domain->get()) == 1) {
+    return make_error(ErrorCode::kConflict,
+                      "domain {0} has a persistent definition on host {1}, which could start a "
+                      "second copy; run there: virsh undefine --managed-save --keep-nvram {0}",
+                      options.name, options.owner.host);
+  }
+  if (!get_managed_epoch(*xml).is_set()) {
+    return make_error(ErrorCode::kConflict,
+                      "an unmanaged domain {0} runs on host {1}; stop it, or add the VM with "
+                      "adopt_host = \"{1}\"",
+                      options.name, options.owner.host);
+  }
+  virDomainDestroy(domain->get());
+  return {};
+}
+
+// Autostart, managed save and libvirt-guests can start only a domain that has a definition.
+Status remove_definition(const LibvirtDomain& domain) {
+  constexpr unsigned int kFlags = VIR_DOMAIN_UNDEFINE_MANAGED_SAVE |
+                                  VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM;
+  if (virDomainIsPersistent(domain.get()) != 0 &&
+      virDomainUndefineFlags(domain.get(), kFlags) != 0) {
+    return make_libvirt_error("remove the domain's persistent definition");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                              const std::string& xml) {
+  QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  const Result<AliasChecker> alias_checker = load_alias_checker(options);
+  QFENCE_RETURN_IF_ERROR(alias_checker);
+  // Even a paused QEMU can write an image's metadata.
+  QFENCE_RETURN_IF_ERROR(alias_checker->check_domain(xml));
+  control.call_watchdog("create", "proceed");
+  const Result<LibvirtDomain> domain = create_paused_domain(options.uri, xml);
+  QFENCE_RETURN_IF_ERROR(domain);
+  Result<DomainProcesses> processes =
+      read_domain_xml(*domain).and_then([&](const std::string& live_xml) {
+        return check_live_domain(options, *domain, live_xml, *alias_checker);
+      });
+  if (!processes) {
+    virDomainDestroy(domain->get());
+    return tl::unexpected(processes.error());
+  }
+  return attach_processes(std::move(*processes), control);
+}
+
+Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                             const std::string& launch_xml) {
+  const Result<LibvirtDomain> domain = find_domain_with_retry(options);
+  QFENCE_RETURN_IF_ERROR(domain);
+  if (virDomainIsActive(domain->get()) != 1) {
+    return make_error(ErrorCode::kConflict, "cannot adopt domain {}: it is not running",
+                      options.name);
+  }
+  const Result<std::string> xml = read_domain_xml(*domain);
+  QFENCE_RETURN_IF_ERROR(xml);
+  QFENCE_RETURN_IF_ERROR(
+      check_adopted_xml(*xml, options.owner.epoch, options.storage_enforces_epochs));
+  if (has_persistent_tpm(launch_xml) && !has_persistent_tpm(*xml)) {
+    return make_error(ErrorCode::kConflict,
+                      "libvirt would delete the TPM state of the adopted domain when it stops; "
+                      "restart it with persistent_state='yes' in its TPM's <backend>");
+  }
+  const Result<AliasChecker> alias_checker = load_alias_checker(options);
+  QFENCE_RETURN_IF_ERROR(alias_checker);
+  Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml, *alias_checker);
+  QFENCE_RETURN_IF_ERROR(processes);
+  QFENCE_RETURN_IF_ERROR(remove_definition(*domain));
+  const std::string marker = fmt::format("<instance epoch='{}'/>", options.owner.epoch);
+  if (virDomainSetMetadata(domain->get(), VIR_DOMAIN_METADATA_ELEMENT, marker.c_str(), "qfence",
+                           kMetadataNamespace, VIR_DOMAIN_AFFECT_LIVE) != 0) {
+    return make_libvirt_error("mark the domain as managed");
+  }
+  return attach_processes(std::move(*processes), control);
+}
+
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
+  QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  std::string address = options.standby_uri;
+  for (const std::string& storage_address : options.owner.storage_addresses) {
+    address += kMigrationAddressSeparator + storage_address;
+  }
+  ControlChannel::send_line("standby " + address);
+  while (true) {
+    // A line can only be "resume", which stays queued for the supervisor.
+    const bool is_source_gone = control.wait_for_line(kPollInterval);
+    Result<DomainProcesses> processes =
+        (is_source_gone ? find_domain_with_retry(options) : find_domain(options.uri, options.name))
+            .and_then([&](const LibvirtDomain& domain) -> Result<DomainProcesses> {
+              const Result<std::string> xml = read_domain_xml(domain);
+              if (xml.map(get_managed_epoch) != options.owner.epoch) {
+                return make_error(ErrorCode::kConflict, "the domain has another epoch");
+              }
+              return find_processes(options, domain, *xml);
+            });
+    if (processes) {
+      return attach_processes(std::move(*processes), control);
+    }
+    if (is_source_gone) {
+      return make_error(ErrorCode::kNotFound, "the migration did not arrive: {}",
+                        processes.error().message);
+    }
+  }
+}
+
+}  // namespace qfence

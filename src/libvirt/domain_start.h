@@ -1,0 +1,27 @@
+#pragma once
+
+// The three ways in which a domain comes under the watchdog. Each returns its QEMU process once the
+// watchdog has attached it. No guest instruction of a new domain runs before that, so a launch that
+// is interrupted at any point cannot leave a writer behind.
+
+#include "libvirt/control_channel.h"
+#include "libvirt/options.h"
+#include "base/os/process.h"
+
+namespace qfence {
+
+// Creates a paused transient domain from the result of prepare_launch_xml().
+Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                              const std::string& xml);
+
+// Takes over a running domain, and makes it transient. A refusal leaves the domain running.
+Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                             const std::string& launch_xml);
+
+// Reports "standby", and waits for the paused domain that the source's migration creates.
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control);
+
+// Separates the libvirt URI and the storage addresses in a standby's migration address.
+constexpr char kMigrationAddressSeparator = '|';
+
+}  // namespace qfence

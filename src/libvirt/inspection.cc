@@ -1,0 +1,45 @@
+#include "libvirt/inspection.h"
+
+#include <sys/file.h>
+
+#include "libvirt/connection.h"
+
+namespace qfence {
+
+Status inspect_domains(const LibvirtDriverOptions& options) {
+  const auto domains = list_domains(options.uri, VIR_CONNECT_LIST_DOMAINS_ACTIVE);
+  QFENCE_RETURN_IF_ERROR(domains);
+  std::uint64_t memory_kib = 0;
+  std::uint32_t vcpus = 0;
+  for (const LibvirtDomain& domain : *domains) {
+    const Result<std::string> xml = read_domain_xml(domain);
+    if (!xml && xml.error().code == ErrorCode::kNotFound) {
+      continue;
+    }
+    QFENCE_RETURN_IF_ERROR(xml);
+    int state = VIR_DOMAIN_NOSTATE;
+    if (!get_managed_epoch(*xml).is_set()) {
+      const DomainSize size = get_domain_size(*xml);
+      memory_kib += size.memory_kib;
+      vcpus += size.vcpus;
+    } else if (const auto lock = lock_domain(options.lock_directory, virDomainGetName(domain.get()),
+                                             LOCK_EX | LOCK_NB);
+               lock && virDomainGetState(domain.get(), &state, nullptr, 0) == 0 &&
+               state == VIR_DOMAIN_PAUSED) {
+      virDomainDestroy(domain.get());
+    }
+  }
+  fmt::print("{} {}\n", (memory_kib + 1023) / 1024, vcpus);
+  return {};
+}
+
+Status list_defined_domains(const LibvirtDriverOptions& options) {
+  const auto domains = list_domains(options.uri, VIR_CONNECT_LIST_DOMAINS_PERSISTENT);
+  QFENCE_RETURN_IF_ERROR(domains);
+  for (const LibvirtDomain& domain : *domains) {
+    fmt::print("{}\n", virDomainGetName(domain.get()));
+  }
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,63 @@
+#include <libvirt/virterror.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "libvirt/inspection.h"
+#include "libvirt/supervisor.h"
+
+namespace qfence {
+namespace {
+
+void define_run_options(CLI::App& command, LibvirtDriverOptions& options) {
+  command.add_option("--name", options.name)->required();
+  command.add_option("--host", options.owner.host)->required();
+  command
+      .add_option_function<std::uint64_t>(
+          "--epoch", [&](std::uint64_t epoch) { options.owner.epoch = Epoch(epoch); })
+      ->required();
+  command.add_option("--memory-mib", options.memory_mib)->required();
+  command.add_option("--vcpus", options.vcpus)->required();
+  command.add_option("--pid-directory", options.pid_directory)->required();
+  command.add_option("--active-disks", options.active_disks_path);
+  command.add_option("--shutdown-timeout-ms", options.shutdown_timeout_ms);
+  command.add_option("--storage-address", options.owner.storage_addresses);
+  command.add_flag("--storage-enforces-epochs", options.storage_enforces_epochs);
+  command.add_flag("--adopt", options.is_adoption);
+  command.add_option("--standby", options.standby_uri);
+}
+
+int run_program(int argument_count, char** arguments) {
+  CLI::App app("The libvirt driver of qfence. qfenced and qfence-watchdog run it.");
+  app.set_version_flag("--version", QFENCE_VERSION);
+  app.require_subcommand(1)->fallthrough();
+  LibvirtDriverOptions options;
+  app.add_option("--uri", options.uri)->required();
+  app.add_option("--lock-directory", options.lock_directory)->required();
+  define_run_options(*app.add_subcommand("run", "Start and supervise one domain"), options);
+  app.add_subcommand("inspect", "Print the size of unmanaged domains, and remove orphaned ones");
+  app.add_subcommand("list-defined", "Print the names of persistent domains");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  std::signal(SIGPIPE, SIG_IGN);
+  virSetErrorFunc(nullptr, [](void* /*context*/, virError* /*error*/) {});
+  if (app.got_subcommand("run")) {
+    supervise_domain(options);
+  }
+  const Status status =
+      app.got_subcommand("inspect") ? inspect_domains(options) : list_defined_domains(options);
+  if (!status) {
+    fmt::print(stderr, "{}\n", status.error().message);
+  }
+  return status ? EXIT_SUCCESS : EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace qfence
+
+int main(int argument_count, char** arguments) try {
+  return qfence::run_program(argument_count, arguments);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "qfence-libvirt: %s\n", error.what());
+  return EXIT_FAILURE;
+}

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "libvirt/domain_xml.h"
+
+namespace qfence {
+
+// The command line of qfence-libvirt, which hypervisor/drivers.cc builds.
+struct LibvirtDriverOptions {
+  std::string uri;
+  std::filesystem::path lock_directory;
+  // The remaining fields belong to the subcommand `run`.
+  std::filesystem::path pid_directory;
+  std::filesystem::path active_disks_path;  // Empty if there is no disk to compare with.
+  std::string name;
+  DomainOwner owner;
+  std::uint64_t memory_mib = 0;
+  std::uint32_t vcpus = 0;
+  std::uint32_t shutdown_timeout_ms = 0;
+  bool storage_enforces_epochs = false;
+  bool is_adoption = false;
+  std::string standby_uri;  // Set for a migration target: how the source reaches this libvirtd.
+};
+
+}  // namespace qfence

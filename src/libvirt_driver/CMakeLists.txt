@@ -1,7 +1,0 @@
-find_package(Boost REQUIRED)
-find_package(CLI11 REQUIRED)
-pkg_check_modules(LIBVIRT REQUIRED IMPORTED_TARGET libvirt)
-
-qfence_add_library(libvirt_driver qfence_libvirt_xml qfence_watchdog_protocol Boost::headers
-                   PkgConfig::LIBVIRT Threads::Threads)
-qfence_add_program(qfence-libvirt qfence_libvirt_driver CLI11::CLI11)

@@ -1,3 +1,0 @@
-find_package(pugixml REQUIRED)
-
-qfence_add_library(libvirt_xml qfence_base qfence_nbd pugixml::pugixml)

@@ -1,4 +1,0 @@
-pkg_check_modules(Zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
-
-qfence_add_proto_library(node qfence_cluster_proto qfence_raft_proto)
-qfence_add_library(node qfence_node_proto qfence_lease qfence_placement qfence_raft PkgConfig::Zstd)

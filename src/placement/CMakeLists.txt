@@ -1,1 +1,0 @@
-qfence_add_library(placement qfence_cluster)

@@ -1,7 +1,0 @@
-qfence_add_library(simvm qfence_nbd)
-qfence_add_program(qfence-simvm qfence_simvm)
-# A recovery launches hundreds of these at once; see journal/block-service.md for the cost of dynamic
-# linking. The sanitizer runtimes cannot be linked statically.
-if(NOT QFENCE_SANITIZERS)
-  target_link_options(qfence-simvm PRIVATE -static LINKER:--wrap=_dl_get_origin)
-endif()

@@ -1,1 +1,0 @@
-qfence_add_library(system qfence_base Threads::Threads)

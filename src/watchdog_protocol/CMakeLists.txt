@@ -1,1 +1,0 @@
-qfence_add_library(watchdog_protocol qfence_base qfence_system)

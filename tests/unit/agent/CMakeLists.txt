@@ -1,0 +1,1 @@
+qfence_add_unit_test(agent qfence_cluster_model qfence_node)

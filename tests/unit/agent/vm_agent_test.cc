@@ -1,0 +1,130 @@
+#include "core/agent/vm_agent.h"
+
+#include "unit/state/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// The agent of r2-h1, which recovers the VMs "1" to "10" of r1-h1. Each name is the VM's priority.
+class VmAgentTest : public ClusterFixture {
+ protected:
+  VmAgentTest() : ClusterFixture(/*rack_count=*/2, /*hosts_per_rack=*/1, {8192, 16}) {
+    for (int priority = 1; priority <= 10; ++priority) {
+      start_vm(std::to_string(priority), "r1-h1", 512, fmt::format("priority: {}", priority));
+    }
+  }
+
+  std::vector<std::string> start_recovery() {
+    fence_host("r1-h1");
+    run_planner();
+    return list_launches();
+  }
+
+  AgentOutput reconcile_instances() {
+    return agent.reconcile_instances(get_state(), get_host("r2-h1"), now);
+  }
+
+  std::vector<std::string> list_launches() {
+    std::vector<std::string> names;
+    for (const InstanceCommand& command : reconcile_instances().instance_commands) {
+      names.push_back(command.spec->name());
+    }
+    return names;
+  }
+
+  void report_phase(const std::string& name, InstancePhase phase) {
+    agent.handle_report({get_vm(name).id, get_vm(name).epoch, phase});
+  }
+
+  VmAgent agent;
+  MonotonicTime now{1h};
+};
+
+TEST_F(VmAgentTest, LaunchesEightVmsByPriorityAndReleasesASlotWhenADiskIsOpen) {
+  EXPECT_THAT(start_recovery(), ElementsAre("10", "9", "8", "7", "6", "5", "4", "3"));
+  report_phase("7", InstancePhase::kStarting);
+  EXPECT_THAT(list_launches(), IsEmpty());
+  report_phase("7", InstancePhase::kRunning);
+  EXPECT_THAT(list_launches(), ElementsAre("2"));
+}
+
+TEST_F(VmAgentTest, ReportsRecoveredVmsInOneDelayedBatch) {
+  start_recovery();
+  report_phase("10", InstancePhase::kRunning);
+  now += 10ms;
+  ASSERT_THAT(list_launches(), ElementsAre("2"));
+  report_phase("2", InstancePhase::kRunning);
+  const AgentOutput output = reconcile_instances();
+  EXPECT_THAT(output.reports, IsEmpty());
+  ASSERT_LT(output.next_wakeup, now + 100ms);
+  now = output.next_wakeup;
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(2));
+}
+
+TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItNeverRan) {
+  start_vm("guest", "r2-h1", 512, "libvirt_xml: '<domain/>'");
+  const auto measure_report_delay = [&](StopCause cause, std::string_view detail) {
+    agent = {};
+    const Vm& vm = get_vm("guest");
+    agent.handle_report({vm.id, vm.epoch, InstancePhase::kStopped, cause, std::string(detail)});
+    const AgentOutput output = reconcile_instances();
+    EXPECT_THAT(output.reports, IsEmpty());
+    const MonotonicTime exit_time = std::exchange(now, output.next_wakeup);
+    EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+    return now - exit_time;
+  };
+  EXPECT_EQ(measure_report_delay(StopCause::kCrashed, "QEMU exited"), 10'500ms);
+  EXPECT_EQ(measure_report_delay(StopCause::kRequested, ""), 10'500ms);
+  EXPECT_EQ(measure_report_delay(StopCause::kStartFailed, "no such disk"), 500ms);
+}
+
+TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsAfterLaunchTimeout) {
+  execute(
+      "apply_vms { vms { name: 'guest' initial_hosts: 'r2-h1' memory_mib: 512 vcpus: 1 "
+      "libvirt_xml: '<domain/>' } }");
+  run_planner();
+  ASSERT_THAT(list_launches(), ElementsAre("guest"));
+  now += 10min;
+  reconcile_instances();
+  report_phase("guest", InstancePhase::kStopped);
+  reconcile_instances();
+  now += 10s;
+  EXPECT_THAT(reconcile_instances().reports, IsEmpty());
+  now += 500ms;
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+TEST_F(VmAgentTest, ReportsAFailedLaunchAtOnce) {
+  start_recovery();
+  report_phase("10", InstancePhase::kStopped);
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+TEST_F(VmAgentTest, ReportsADependencyAtOnce) {
+  set_rule("name: 'order' kind: START_AFTER vms: '1' after: '10'");
+  start_recovery();
+  report_phase("10", InstancePhase::kRunning);
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+TEST_F(VmAgentTest, ReportsAtOnceUnderAStartThrottle) {
+  update_settings("max_starts_per_host: 1");
+  ASSERT_THAT(start_recovery(), ElementsAre("10"));
+  report_phase("10", InstancePhase::kRunning);
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+TEST_F(VmAgentTest, ReportsAnOperatorsStartAtOnce) {
+  add_vm("new", {512, 1}, 500, "r2-h1");
+  run_planner();
+  ASSERT_THAT(list_launches(), ElementsAre("new"));
+  report_phase("new", InstancePhase::kRunning);
+  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+}  // namespace
+}  // namespace qfence

@@ -1,1 +1,0 @@
-qfence_add_unit_test(cluster qfence_cluster_model)

@@ -1,1 +1,0 @@
-qfence_add_unit_test(fencing qfence_fencing)

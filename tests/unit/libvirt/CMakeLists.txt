@@ -1,0 +1,1 @@
+qfence_add_unit_test(libvirt qfence_libvirt)

@@ -1,1 +1,0 @@
-qfence_add_unit_test(libvirt_driver qfence_libvirt_driver)

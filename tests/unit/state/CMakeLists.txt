@@ -1,0 +1,1 @@
+qfence_add_unit_test(state qfence_cluster_model)

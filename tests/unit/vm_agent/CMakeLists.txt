@@ -1,1 +1,0 @@
-qfence_add_unit_test(vm_agent qfence_cluster_model qfence_node)

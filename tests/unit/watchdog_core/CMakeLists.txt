@@ -1,0 +1,1 @@
+qfence_add_unit_test(watchdog_core qfence_watchdog_core)

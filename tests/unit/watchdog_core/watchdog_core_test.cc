@@ -1,0 +1,273 @@
+#include "core/watchdog/watchdog_core.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+namespace qfence {
+namespace {
+
+using enum InstanceOperation;
+using enum WatchdogPhase;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr VmId kVm{1};
+constexpr Incarnation kIncarnation{4};
+
+class WatchdogCoreTest : public testing::Test {
+ protected:
+  void SetUp() override { bind_incarnation(); }
+
+  void bind_incarnation() {
+    core.handle_earlier_instances_gone();
+    advance_time(0s);
+    policy = {.join_token = core.get_status().join_token, .incarnation = kIncarnation};
+    core.handle_policy(policy, now);
+  }
+
+  std::vector<InstanceOperation> advance_time(Duration duration) {
+    now += duration;
+    output = core.take_output(now);
+    std::vector<InstanceOperation> operations(output.actions.size());
+    std::ranges::transform(output.actions, operations.begin(), &InstanceAction::operation);
+    return operations;
+  }
+
+  std::vector<InstanceOperation> extend_lease() {
+    core.handle_extension({kIncarnation, now + 8s, 1s}, now);
+    return advance_time(0s);
+  }
+
+  std::vector<InstanceOperation> send_policy() {
+    core.handle_policy(policy, now);
+    return advance_time(0s);
+  }
+
+  std::vector<InstanceOperation> set_disarmed(bool is_disarmed) {
+    ++policy.arm_generation;
+    policy.is_disarmed = is_disarmed;
+    return send_policy();
+  }
+
+  std::vector<InstanceOperation> send_request(InstanceGoal goal, int epoch, int target_epoch = 0) {
+    core.handle_request({kIncarnation, kVm, Epoch(epoch), goal, launch, Epoch(target_epoch)});
+    return advance_time(0s);
+  }
+
+  std::vector<InstanceOperation> report_phase(InstancePhase phase, int epoch) {
+    core.handle_report({kVm, Epoch(epoch), phase});
+    return advance_time(0s);
+  }
+
+  void start_vm() {
+    extend_lease();
+    ASSERT_THAT(send_request(InstanceGoal::kRun, 5), ElementsAre(kLaunch));
+    report_phase(InstancePhase::kRunning, 5);
+  }
+
+  void freeze_vm() {
+    policy.pauses_on_lease_loss = true;
+    send_policy();
+    start_vm();
+    ASSERT_THAT(advance_time(7s), ElementsAre(kFreeze));
+    ASSERT_TRUE(output.reset_time);
+    core.handle_frozen(kVm, Epoch(5));
+    advance_time(0s);
+  }
+
+  WatchdogPhase get_phase() const { return core.get_status().phase; }
+
+  WatchdogCore core{{.seed = 1}};
+  MonotonicTime now{100s};
+  WatchdogPolicy policy;
+  LaunchSpec launch;
+  WatchdogOutput output;
+};
+
+TEST_F(WatchdogCoreTest, CannotJoinUntilEarlierVmsAreGone) {
+  core = WatchdogCore({.seed = 2});
+  send_policy();
+  EXPECT_EQ(get_phase(), kStopping);
+  core.handle_earlier_instances_gone();
+  advance_time(0s);
+  send_policy();
+  EXPECT_EQ(get_phase(), kUnbound) << "the policy has the previous watchdog's join token";
+}
+
+TEST_F(WatchdogCoreTest, LaunchWaitsForFirstLease) {
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 5), IsEmpty());
+  EXPECT_THAT(extend_lease(), ElementsAre(kLaunch));
+  EXPECT_EQ(output.reset_time, now + 8s - 50ms);
+}
+
+TEST_F(WatchdogCoreTest, IgnoresOtherIncarnations) {
+  core.handle_extension({Incarnation(3), now + 8s, 1s}, now);
+  advance_time(0s);
+  EXPECT_EQ(get_phase(), kBound);
+  core.handle_request({Incarnation(3), kVm, Epoch(5)});
+  EXPECT_THAT(extend_lease(), IsEmpty());
+}
+
+TEST_F(WatchdogCoreTest, TimerRunsUntilStopIsVerified) {
+  start_vm();
+  const MonotonicTime deadline = now + 8s;
+  EXPECT_EQ(core.get_next_wakeup(), deadline - 1s);
+  EXPECT_THAT(advance_time(7s - 1ns), IsEmpty());
+  EXPECT_THAT(advance_time(1ns), ElementsAre(kKill));
+  extend_lease();
+  EXPECT_EQ(output.reset_time, deadline - 50ms);
+  EXPECT_FALSE(core.get_status().abandoned_lease);
+
+  report_phase(InstancePhase::kStopped, 5);
+  EXPECT_FALSE(output.reset_time);
+  EXPECT_EQ(output.reports.at(0).stop_cause, StopCause::kLeaseLost);
+  EXPECT_EQ(core.get_status().abandoned_lease, (AbandonedLease{kIncarnation, deadline}));
+  send_policy();
+  extend_lease();
+  EXPECT_EQ(get_phase(), kUnbound);
+}
+
+TEST_F(WatchdogCoreTest, RequestThatArrivesAtStopTimeLaunchesNothing) {
+  extend_lease();
+  now += 7s;
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 5), IsEmpty());
+  EXPECT_EQ(get_phase(), kUnbound);
+}
+
+TEST_F(WatchdogCoreTest, EpochStartsAtMostOneInstance) {
+  start_vm();
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 5), IsEmpty());
+  report_phase(InstancePhase::kStopped, 5);
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 5), IsEmpty());
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 4), IsEmpty());
+  send_request(InstanceGoal::kStop, 6);
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 6), IsEmpty());
+  EXPECT_THAT(send_request(InstanceGoal::kResume, 7), IsEmpty());
+  EXPECT_EQ(output.reports.at(0).phase, InstancePhase::kStopped);
+}
+
+TEST_F(WatchdogCoreTest, NewerEpochWaitsForVerifiedStopOfOlderOne) {
+  start_vm();
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 6), ElementsAre(kKill));
+  EXPECT_THAT(report_phase(InstancePhase::kStopped, 5), ElementsAre(kLaunch));
+}
+
+TEST_F(WatchdogCoreTest, LeaseLossKillsGuestThatIsShuttingDown) {
+  start_vm();
+  EXPECT_THAT(send_request(InstanceGoal::kStop, 5), ElementsAre(kShutDown));
+  EXPECT_THAT(output.reports, IsEmpty());
+  EXPECT_THAT(advance_time(7s), ElementsAre(kKill));
+}
+
+TEST_F(WatchdogCoreTest, AbandonedLeaseIsReportedOnlyToItsMember) {
+  core.abandon_incarnation("test", now);
+  advance_time(0s);
+  core.handle_member("", now);
+  EXPECT_TRUE(core.get_status().abandoned_lease);
+  core.handle_member("restored-cluster/1", now);
+  EXPECT_FALSE(core.get_status().abandoned_lease);
+}
+
+TEST_F(WatchdogCoreTest, SuspendLosesLease) {
+  start_vm();
+  core.handle_suspend(now);
+  EXPECT_THAT(advance_time(0s), ElementsAre(kKill));
+  EXPECT_THAT(core.get_status().last_fence_reason, HasSubstr("suspended"));
+}
+
+TEST_F(WatchdogCoreTest, DeviceEnlargesStopBudget) {
+  core = WatchdogCore({.seed = 1, .reset_latency = 4500ms, .extra_stop_budget = 4500ms});
+  bind_incarnation();
+  start_vm();
+  EXPECT_EQ(output.reset_time, now + 3500ms);
+  EXPECT_THAT(advance_time(2500ms), ElementsAre(kKill));
+}
+
+TEST_F(WatchdogCoreTest, DeviceThatCannotMeetDeadlineAdmitsNoLaunch) {
+  core = WatchdogCore({.seed = 1, .reset_latency = 120s, .extra_stop_budget = 120s});
+  bind_incarnation();
+  extend_lease();
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 5), IsEmpty());
+  policy.is_revoked = true;
+  send_policy();
+  EXPECT_THAT(core.get_status().last_fence_reason, HasSubstr("too short for the watchdog device"));
+}
+
+TEST_F(WatchdogCoreTest, ArmTakesEffectOnlyWithUsableLease) {
+  start_vm();
+  set_disarmed(true);
+  const WatchdogPolicy disarm_policy = policy;
+  EXPECT_THAT(advance_time(1h), IsEmpty());
+  EXPECT_FALSE(output.reset_time);
+
+  EXPECT_THAT(set_disarmed(false), IsEmpty());
+  EXPECT_EQ(core.get_status().arm_generation, 1U);
+  core.handle_policy(disarm_policy, now);
+  extend_lease();
+  EXPECT_EQ(core.get_status().arm_generation, 2U);
+  EXPECT_TRUE(output.reset_time);
+}
+
+TEST_F(WatchdogCoreTest, ArmWithoutRenewalKillsVms) {
+  start_vm();
+  set_disarmed(true);
+  advance_time(1h);
+  set_disarmed(false);
+  EXPECT_THAT(advance_time(*core.get_next_wakeup() - now), ElementsAre(kKill));
+  EXPECT_EQ(core.get_status().arm_generation, 1U);
+  EXPECT_EQ(output.reset_time, now + 950ms);
+}
+
+TEST_F(WatchdogCoreTest, RevokedIncarnationNeverDisarms) {
+  start_vm();
+  policy.is_revoked = true;
+  EXPECT_THAT(set_disarmed(true), ElementsAre(kKill));
+  EXPECT_TRUE(output.reset_time);
+}
+
+TEST_F(WatchdogCoreTest, RenewalThawsFrozenVms) {
+  freeze_vm();
+  EXPECT_THAT(advance_time(90s), IsEmpty());
+  EXPECT_FALSE(output.reset_time);
+  core.handle_extension({kIncarnation, now + 1s, 1s}, now);
+  EXPECT_THAT(advance_time(0s), IsEmpty()) << "that lease is already within its stop budget";
+  EXPECT_THAT(extend_lease(), ElementsAre(kThaw));
+  EXPECT_TRUE(output.reset_time);
+}
+
+TEST_F(WatchdogCoreTest, RevocationKillsFrozenVms) {
+  freeze_vm();
+  policy.is_revoked = true;
+  EXPECT_THAT(send_policy(), ElementsAre(kKill));
+}
+
+TEST_F(WatchdogCoreTest, PauseModeKillsVmWithoutEpochs) {
+  launch.can_freeze = false;
+  policy.pauses_on_lease_loss = true;
+  send_policy();
+  start_vm();
+  EXPECT_THAT(advance_time(7s), ElementsAre(kKill));
+  EXPECT_TRUE(output.reset_time);
+}
+
+TEST_F(WatchdogCoreTest, SourceSendsOnceForEachTargetAndResumesOnce) {
+  start_vm();
+  EXPECT_THAT(send_request(InstanceGoal::kSend, 5, 6), ElementsAre(kSend));
+  report_phase(InstancePhase::kSendFailed, 5);
+  EXPECT_THAT(send_request(InstanceGoal::kSend, 5, 6), IsEmpty());
+  EXPECT_THAT(send_request(InstanceGoal::kSend, 5, 7), ElementsAre(kResume, kSend));
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 5), ElementsAre(kResume));
+  EXPECT_THAT(send_request(InstanceGoal::kRun, 5), IsEmpty());
+}
+
+TEST_F(WatchdogCoreTest, StandbyStaysPausedUntilResumed) {
+  extend_lease();
+  EXPECT_THAT(send_request(InstanceGoal::kReceive, 6), ElementsAre(kLaunchStandby));
+  EXPECT_THAT(report_phase(InstancePhase::kStandby, 6), IsEmpty());
+  EXPECT_THAT(send_request(InstanceGoal::kResume, 6), ElementsAre(kResume));
+}
+
+}  // namespace
+}  // namespace qfence
