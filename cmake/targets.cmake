@@ -43,6 +43,7 @@ function(qfence_add_proto_library name)
       DEPENDS ${PROJECT_SOURCE_DIR}/src/${schema})
     target_sources(qfence_${name}_proto PRIVATE ${stem}.cc ${stem}.h)
   endforeach()
+  add_dependencies(generated_sources qfence_${name}_proto)
   target_include_directories(qfence_${name}_proto SYSTEM PUBLIC ${output_directory})
   target_link_libraries(qfence_${name}_proto PUBLIC protobuf::libprotobuf ${ARGN})
 endfunction()
@@ -57,5 +58,7 @@ endfunction()
 
 # Everything that the lab and an installation need; no tests.
 add_custom_target(programs)
+# The generated headers, which clang-tidy needs.
+add_custom_target(generated_sources)
 # The programs that ./run bench needs in addition.
 add_custom_target(benchmarks)

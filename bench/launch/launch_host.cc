@@ -2,10 +2,10 @@
 
 #include <stdexcept>
 
-#include "daemon/host/lease_extension_sender.h"
-#include "core/agent/vm_agent.h"
 #include "base/os/clock.h"
 #include "base/os/task_queue.h"
+#include "core/agent/vm_agent.h"
+#include "daemon/host/lease_extension_sender.h"
 #include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {

@@ -7,10 +7,10 @@
 #include <future>
 #include <thread>
 
-#include "launch_host.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/sockets.h"
+#include "launch_host.h"
 
 namespace qfence {
 namespace {

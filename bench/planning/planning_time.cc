@@ -7,8 +7,8 @@
 
 #include "base/check.h"
 #include "cluster_model/fleet.h"
-#include "experiments.h"
 #include "core/placement/what_if.h"
+#include "experiments.h"
 
 namespace qfence {
 namespace {

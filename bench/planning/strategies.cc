@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "cluster_model/fleet.h"
-#include "experiments.h"
 #include "core/placement/demand.h"
 #include "core/placement/greedy.h"
+#include "experiments.h"
 
 namespace qfence {
 namespace {

@@ -11,11 +11,11 @@
 #include <span>
 #include <thread>
 
-#include "daemon/api/event_buffer.h"
 #include "base/check.h"
 #include "cluster_model/fleet.h"
 #include "core/log/entry_batch.h"
 #include "core/log/entry_codec.h"
+#include "daemon/api/event_buffer.h"
 
 namespace qfence {
 namespace {

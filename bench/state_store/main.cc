@@ -8,10 +8,10 @@
 #include <thread>
 
 #include "base/check.h"
-#include "daemon/raft_store/state_store.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/sockets.h"
+#include "daemon/raft_store/state_store.h"
 
 namespace qfence {
 namespace {

@@ -1,10 +1,10 @@
 #include <deque>
 #include <iostream>
 
-#include "network/control_protocol.h"
-#include "network/worker.h"
 #include "base/os/files.h"
 #include "base/os/sockets.h"
+#include "network/control_protocol.h"
+#include "network/worker.h"
 
 namespace qfence::labnet {
 namespace {

@@ -5,8 +5,8 @@
 #include <array>
 #include <cstdint>
 
-#include "network/segment_queue.h"
 #include "base/os/file_descriptor.h"
+#include "network/segment_queue.h"
 
 namespace qfence::labnet {
 

@@ -6,11 +6,11 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/os/event_poller.h"
+#include "base/os/task_queue.h"
 #include "base/result.h"
 #include "network/datagram_forwarder.h"
 #include "network/stream.h"
-#include "base/os/event_poller.h"
-#include "base/os/task_queue.h"
 
 namespace qfence::labnet {
 

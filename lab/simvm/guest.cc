@@ -8,8 +8,8 @@
 #include <thread>
 #include <tuple>
 
-#include "simvm/record_ring.h"
 #include "base/os/clock.h"
+#include "simvm/record_ring.h"
 
 namespace qfence::simvm {
 namespace {

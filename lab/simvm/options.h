@@ -3,9 +3,9 @@
 #include <span>
 #include <string>
 
+#include "base/os/socket_address.h"
 #include "base/time.h"
 #include "formats/nbd/export_name.h"
-#include "base/os/socket_address.h"
 
 namespace qfence::simvm {
 

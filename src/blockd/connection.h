@@ -5,10 +5,10 @@
 #include <optional>
 #include <string>
 
+#include "base/os/event_poller.h"
 #include "base/time.h"
 #include "blockd/nbd_session.h"
 #include "blockd/tls_filter.h"
-#include "base/os/event_poller.h"
 
 namespace qfence::blockd {
 

@@ -3,8 +3,8 @@
 #include <fcntl.h>
 #include <sys/uio.h>
 
-#include "formats/nbd/protocol.h"
 #include "base/os/files.h"
+#include "formats/nbd/protocol.h"
 
 namespace qfence::blockd {
 

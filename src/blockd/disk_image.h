@@ -6,8 +6,8 @@
 #include <span>
 #include <string_view>
 
-#include "base/result.h"
 #include "base/os/file_descriptor.h"
+#include "base/result.h"
 
 namespace qfence::blockd {
 

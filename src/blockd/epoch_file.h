@@ -14,9 +14,9 @@
 #include <string>
 #include <string_view>
 
+#include "base/os/file_descriptor.h"
 #include "base/result.h"
 #include "formats/nbd/export_name.h"
-#include "base/os/file_descriptor.h"
 
 namespace qfence::blockd {
 

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
-#include "base/result.h"
 #include "base/os/socket_address.h"
+#include "base/result.h"
 
 namespace qfence::blockd {
 

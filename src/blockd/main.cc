@@ -2,9 +2,9 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "blockd/server.h"
 #include "base/os/signals.h"
 #include "base/os/sockets.h"
+#include "blockd/server.h"
 
 namespace qfence::blockd {
 namespace {

@@ -7,8 +7,8 @@
 #include <thread>
 #include <vector>
 
-#include "base/result.h"
 #include "base/os/task_queue.h"
+#include "base/result.h"
 
 namespace qfence::blockd {
 

@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 
-#include "blockd/ownership.h"
-#include "formats/nbd/protocol.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
+#include "blockd/ownership.h"
+#include "formats/nbd/protocol.h"
 
 namespace qfence::blockd {
 

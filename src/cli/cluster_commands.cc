@@ -2,10 +2,10 @@
 
 #include "base/text.h"
 #include "cli/command_table.h"
+#include "cli/inventory/field_text.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
 #include "core/state/validation.h"
-#include "cli/inventory/field_text.h"
 
 namespace qfence::cli {
 namespace {

@@ -2,13 +2,13 @@
 
 #include "base/text.h"
 #include "cli/command_table.h"
-#include "cli/text_format.h"
-#include "cli/vm_progress.h"
-#include "core/state/validation.h"
 #include "cli/inventory/csv_inventory.h"
 #include "cli/inventory/inventory_file.h"
 #include "cli/inventory/proxmox_import.h"
 #include "cli/inventory/toml_inventory.h"
+#include "cli/text_format.h"
+#include "cli/vm_progress.h"
+#include "core/state/validation.h"
 #include "formats/json/proto_json.h"
 
 namespace qfence::cli {

@@ -3,10 +3,10 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "cli/command_table.h"
-#include "cli/invocation.h"
 #include "base/os/files.h"
 #include "base/os/process.h"
+#include "cli/command_table.h"
+#include "cli/invocation.h"
 
 namespace qfence::cli {
 namespace {

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "cli/text_format.h"
-#include "cli/inventory/field_text.h"
-#include "formats/json/proto_json.h"
 #include "base/os/clock.h"
+#include "cli/inventory/field_text.h"
+#include "cli/text_format.h"
+#include "formats/json/proto_json.h"
 
 namespace qfence::cli {
 namespace {

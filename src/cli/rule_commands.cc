@@ -1,11 +1,11 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command_table.h"
+#include "cli/inventory/field_text.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
 #include "core/state/cluster.pb.h"
 #include "core/state/validation.h"
-#include "cli/inventory/field_text.h"
 #include "formats/json/proto_json.h"
 
 namespace qfence::cli {

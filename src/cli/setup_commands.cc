@@ -3,16 +3,16 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "base/os/files.h"
 #include "cli/command_table.h"
 #include "cli/invocation.h"
-#include "core/state/founding.h"
-#include "config/daemon_config.h"
 #include "cli/setup/doctor.h"
 #include "cli/setup/founding.h"
 #include "cli/setup/host_directory.h"
 #include "cli/setup/join.h"
 #include "cli/setup/key_rotation.h"
-#include "base/os/files.h"
+#include "config/daemon_config.h"
+#include "core/state/founding.h"
 
 namespace qfence::cli {
 namespace {

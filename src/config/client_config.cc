@@ -2,8 +2,8 @@
 
 #include <sstream>
 
-#include "config/toml_reader.h"
 #include "base/os/files.h"
+#include "config/toml_reader.h"
 
 namespace qfence {
 

@@ -3,9 +3,9 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "base/links.h"
-#include "core/state/validation.h"
 #include "config/daemon_config.h"
 #include "config/toml_reader.h"
+#include "core/state/validation.h"
 
 namespace qfence {
 namespace {

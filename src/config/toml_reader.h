@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/result.h"
 #include "base/os/socket_address.h"
+#include "base/result.h"
 
 namespace qfence {
 

@@ -1,9 +1,9 @@
 #include "daemon/daemon.h"
 
+#include "base/os/clock.h"
 #include "config/configured_keyring.h"
 #include "daemon/credential_routes.h"
 #include "security/tokens.h"
-#include "base/os/clock.h"
 
 namespace qfence {
 namespace {

@@ -2,19 +2,19 @@
 
 #include <memory>
 
+#include "config/daemon_config.h"
 #include "daemon/api/api_server.h"
 #include "daemon/api/background_worker.h"
-#include "config/daemon_config.h"
 #include "daemon/event_log.h"
 #include "daemon/heap_trimmer.h"
+#include "daemon/host/host_runtime.h"
 #include "daemon/key_manager.h"
 #include "daemon/lease_thread.h"
 #include "daemon/node_backend.h"
-#include "daemon/status_log.h"
-#include "daemon/witness.h"
-#include "daemon/host/host_runtime.h"
 #include "daemon/raft_store/state_store.h"
+#include "daemon/status_log.h"
 #include "daemon/transport/peer_transport.h"
+#include "daemon/witness.h"
 
 namespace qfence {
 

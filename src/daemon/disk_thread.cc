@@ -1,7 +1,7 @@
 #include "daemon/disk_thread.h"
 
-#include "daemon/log.h"
 #include "base/os/threads.h"
+#include "daemon/log.h"
 
 namespace qfence {
 

@@ -4,8 +4,8 @@
 #include <functional>
 #include <thread>
 
-#include "base/result.h"
 #include "base/os/task_queue.h"
+#include "base/result.h"
 
 namespace qfence {
 

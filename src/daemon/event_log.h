@@ -3,9 +3,9 @@
 #include <filesystem>
 #include <string>
 
-#include "daemon/log.h"
-#include "core/node/node.h"
 #include "base/os/file_descriptor.h"
+#include "core/node/node.h"
+#include "daemon/log.h"
 
 namespace qfence {
 

@@ -2,9 +2,9 @@
 
 #include <sys/resource.h>
 
-#include "security/tokens.h"
 #include "base/os/clock.h"
 #include "base/os/threads.h"
+#include "security/tokens.h"
 
 namespace qfence {
 namespace {

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <thread>
 
-#include "daemon/host/lease_extension_sender.h"
-#include "core/lease/lease_engine.h"
 #include "base/os/task_queue.h"
+#include "core/lease/lease_engine.h"
+#include "daemon/host/lease_extension_sender.h"
 #include "daemon/transport/datagram_protocol.h"
 #include "daemon/transport/datagram_sockets.h"
 

@@ -2,11 +2,11 @@
 
 #include <csignal>
 
+#include "base/os/signals.h"
+#include "base/os/sockets.h"
 #include "config/configured_keyring.h"
 #include "daemon/command_line.h"
 #include "daemon/daemon.h"
-#include "base/os/signals.h"
-#include "base/os/sockets.h"
 
 namespace qfence {
 namespace {

@@ -3,8 +3,8 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "daemon/api/api_backend.h"
 #include "base/os/task_queue.h"
+#include "daemon/api/api_backend.h"
 
 namespace qfence {
 

@@ -3,9 +3,9 @@
 #include <future>
 #include <mutex>
 
+#include "base/os/threads.h"
 #include "base/time.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "base/os/threads.h"
 
 namespace qfence {
 

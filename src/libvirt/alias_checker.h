@@ -5,8 +5,8 @@
 #include <utility>
 #include <vector>
 
-#include "libvirt/storage_object.h"
 #include "formats/domain_xml/active_disks.h"
+#include "libvirt/storage_object.h"
 
 namespace qfence {
 

@@ -9,8 +9,8 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
 #include "base/os/file_descriptor.h"
+#include "base/result.h"
 
 namespace qfence {
 

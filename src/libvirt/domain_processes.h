@@ -2,9 +2,9 @@
 
 // Finds the processes of a running domain, whose ids libvirt's API does not reveal.
 
+#include "base/os/process.h"
 #include "libvirt/connection.h"
 #include "libvirt/options.h"
-#include "base/os/process.h"
 
 namespace qfence {
 

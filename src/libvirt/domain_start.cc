@@ -2,11 +2,11 @@
 
 #include <thread>
 
+#include "base/os/clock.h"
+#include "base/os/files.h"
 #include "libvirt/alias_checker.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/firmware_state.h"
-#include "base/os/clock.h"
-#include "base/os/files.h"
 
 namespace qfence {
 namespace {

@@ -4,9 +4,9 @@
 // watchdog has attached it. No guest instruction of a new domain runs before that, so a launch that
 // is interrupted at any point cannot leave a writer behind.
 
+#include "base/os/process.h"
 #include "libvirt/control_channel.h"
 #include "libvirt/options.h"
-#include "base/os/process.h"
 
 namespace qfence {
 

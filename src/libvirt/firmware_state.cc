@@ -7,8 +7,8 @@
 #include <algorithm>
 #include <array>
 
-#include "libvirt/storage_object.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "libvirt/storage_object.h"
 
 namespace qfence {
 namespace {

@@ -5,11 +5,11 @@
 #include <future>
 #include <optional>
 
+#include "base/os/clock.h"
+#include "base/os/threads.h"
 #include "libvirt/connection.h"
 #include "libvirt/domain_start.h"
 #include "libvirt/outgoing_migration.h"
-#include "base/os/clock.h"
-#include "base/os/threads.h"
 
 namespace qfence {
 namespace {

@@ -6,9 +6,9 @@
 #include <sstream>
 
 #include "base/check.h"
+#include "base/os/socket_address.h"
 #include "security/openssl.h"
 #include "security/tokens.h"
-#include "base/os/socket_address.h"
 
 namespace qfence {
 namespace {

@@ -6,9 +6,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/os/threads.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "base/os/threads.h"
 
 namespace qfence {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
 #include "base/os/process.h"
+#include "base/result.h"
 
 namespace qfence {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "base/os/file_descriptor.h"
 #include "base/result.h"
 #include "base/time.h"
-#include "base/os/file_descriptor.h"
 
 namespace qfence {
 

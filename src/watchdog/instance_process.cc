@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/text.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/signals.h"
+#include "base/text.h"
 #include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "core/watchdog/instance_table.h"
 #include "base/os/event_poller.h"
+#include "core/watchdog/instance_table.h"
 #include "watchdog/child_process.h"
 #include "watchdog/runtime_directory.h"
 #include "watchdog/storage_connection.h"

@@ -7,9 +7,9 @@
 #include <nlohmann/json.hpp>
 #include <tuple>
 
-#include "base/text.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
+#include "base/text.h"
 #include "watchdog/scheduling.h"
 
 namespace qfence {

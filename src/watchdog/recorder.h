@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
-#include "core/watchdog/watchdog_core.h"
 #include "base/os/file_descriptor.h"
+#include "core/watchdog/watchdog_core.h"
 #include "watchdog/background_writer.h"
 #include "watchdog/options.h"
 

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "base/result.h"
 #include "base/os/process.h"
+#include "base/result.h"
 
 namespace qfence {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "base/time.h"
 #include "base/os/event_poller.h"
+#include "base/time.h"
 
 namespace qfence {
 

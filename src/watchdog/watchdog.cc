@@ -4,19 +4,19 @@
 #include <csignal>
 #include <random>
 
-#include "base/text.h"
-#include "core/watchdog/watchdog_core.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/signals.h"
 #include "base/os/sockets.h"
+#include "base/text.h"
+#include "core/watchdog/watchdog_core.h"
 #include "watchdog/client_connections.h"
 #include "watchdog/instance_process.h"
+#include "watchdog/protocol/packet_socket.h"
 #include "watchdog/recorder.h"
 #include "watchdog/reset_timer.h"
 #include "watchdog/scheduling.h"
 #include "watchdog/suspend_detector.h"
-#include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {
 namespace {

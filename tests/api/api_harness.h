@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "daemon/api/api_service.h"
 #include "api/model_backend.h"
+#include "daemon/api/api_service.h"
 
 namespace qfence {
 

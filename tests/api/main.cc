@@ -4,9 +4,9 @@
 #include <iostream>
 #include <limits>
 
-#include "daemon/api/api_server.h"
 #include "api/model_backend.h"
 #include "base/check.h"
+#include "daemon/api/api_server.h"
 #include "security/certificates.h"
 
 namespace qfence {

@@ -1,7 +1,7 @@
 #include "api/model_backend.h"
 
-#include "core/state/request_log.h"
 #include "core/placement/admission.h"
+#include "core/state/request_log.h"
 #include "security/tokens.h"
 
 namespace qfence {

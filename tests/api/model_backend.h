@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
-#include "daemon/api/api_backend.h"
 #include "cluster_model/cluster_model.h"
+#include "daemon/api/api_backend.h"
 
 namespace qfence {
 

@@ -1,9 +1,9 @@
 // Decodes the input as a snapshot, as a backup, and as a sequence of commands.
 
 #include "base/check.h"
-#include "core/state/founding.h"
 #include "cluster_model/cluster_model.h"
 #include "core/placement/queue.h"
+#include "core/state/founding.h"
 
 namespace qfence {
 namespace {

@@ -1,10 +1,10 @@
 #include <sys/mman.h>
 
 #include "base/check.h"
-#include "config/cluster_description.h"
-#include "config/daemon_config.h"
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
+#include "config/cluster_description.h"
+#include "config/daemon_config.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace qfence;

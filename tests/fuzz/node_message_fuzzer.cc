@@ -1,8 +1,8 @@
 #include <cstdint>
 #include <string_view>
 
-#include "core/state/founding.h"
 #include "core/node/node.h"
+#include "core/state/founding.h"
 
 namespace qfence {
 namespace {

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "core/state/cluster_state.h"
-#include "core/routing/node_types.h"
 #include "core/raft/raft_node.h"
+#include "core/routing/node_types.h"
+#include "core/state/cluster_state.h"
 #include "simulation/network.h"
 
 namespace qfence {

@@ -6,9 +6,9 @@
 #include <optional>
 #include <utility>
 
+#include "core/agent/instance_command.h"
 #include "core/state/resources.h"
 #include "core/watchdog/watchdog_core.h"
-#include "core/agent/instance_command.h"
 #include "simulation/environment.h"
 
 namespace qfence {

@@ -13,11 +13,11 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
 #include "daemon/host/helper_process.h"
 #include "daemon/host/host_checks.h"
 #include "daemon/host/watchdog_client.h"
-#include "base/os/clock.h"
-#include "base/os/files.h"
 
 namespace qfence {
 namespace {

@@ -7,8 +7,8 @@
 #include <optional>
 #include <span>
 
-#include "base/time.h"
 #include "base/os/file_descriptor.h"
+#include "base/time.h"
 
 namespace qfence {
 

@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/time.h"
 #include "base/os/file_descriptor.h"
+#include "base/time.h"
 
 namespace qfence {
 

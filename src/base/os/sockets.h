@@ -1,8 +1,8 @@
 #pragma once
 
-#include "base/result.h"
 #include "base/os/file_descriptor.h"
 #include "base/os/socket_address.h"
+#include "base/result.h"
 
 namespace qfence {
 

@@ -4,8 +4,8 @@
 #include <mutex>
 #include <vector>
 
-#include "base/time.h"
 #include "base/os/file_descriptor.h"
+#include "base/time.h"
 
 namespace qfence {
 

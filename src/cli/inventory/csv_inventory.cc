@@ -4,9 +4,9 @@
 #include <boost/algorithm/string/predicate.hpp>
 #include <nlohmann/json.hpp>
 
-#include "core/state/validation.h"
 #include "cli/inventory/csv_header.h"
 #include "cli/inventory/field_text.h"
+#include "core/state/validation.h"
 #include "formats/json/proto_json.h"
 
 namespace qfence {

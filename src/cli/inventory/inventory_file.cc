@@ -3,11 +3,11 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
 
-#include "core/state/validation.h"
+#include "base/os/files.h"
 #include "cli/inventory/csv_inventory.h"
 #include "cli/inventory/toml_inventory.h"
+#include "core/state/validation.h"
 #include "formats/json/proto_json.h"
-#include "base/os/files.h"
 
 namespace qfence {
 

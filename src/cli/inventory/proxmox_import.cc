@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "core/state/validation.h"
 #include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_file.h"
 #include "cli/inventory/proxmox_rules.h"
+#include "core/state/validation.h"
 
 namespace qfence::proxmox {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "core/state/records.pb.h"
 #include "cli/inventory/proxmox_section.h"
+#include "core/state/records.pb.h"
 
 namespace qfence::proxmox {
 

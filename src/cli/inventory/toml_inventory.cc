@@ -3,10 +3,10 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
-#include "core/state/validation.h"
-#include "config/toml_reader.h"
 #include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_builder.h"
+#include "config/toml_reader.h"
+#include "core/state/validation.h"
 #include "formats/json/proto_json.h"
 
 namespace qfence {

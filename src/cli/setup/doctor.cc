@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "config/configured_keyring.h"
-#include "core/lease/timers.h"
 #include "cli/setup/cluster_checks.h"
 #include "cli/setup/credential_client.h"
+#include "config/configured_keyring.h"
+#include "core/lease/timers.h"
 
 namespace qfence {
 namespace {

@@ -2,16 +2,16 @@
 
 #include <future>
 
-#include "core/state/founding.h"
-#include "config/daemon_config.h"
-#include "security/key_directory.h"
-#include "security/member_list.h"
-#include "security/tokens.h"
-#include "cli/setup/host_directory.h"
-#include "daemon/raft_store/state_store.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/threads.h"
+#include "cli/setup/host_directory.h"
+#include "config/daemon_config.h"
+#include "core/state/founding.h"
+#include "daemon/raft_store/state_store.h"
+#include "security/key_directory.h"
+#include "security/member_list.h"
+#include "security/tokens.h"
 
 namespace qfence {
 namespace {

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <optional>
 
-#include "core/state/cluster_state.h"
 #include "config/cluster_description.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

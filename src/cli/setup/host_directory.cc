@@ -1,7 +1,7 @@
 #include "cli/setup/host_directory.h"
 
-#include "security/key_directory.h"
 #include "base/os/files.h"
+#include "security/key_directory.h"
 
 namespace qfence {
 

@@ -1,13 +1,13 @@
 #include "cli/setup/join.h"
 
-#include "core/state/validation.h"
+#include "cli/setup/credential_client.h"
+#include "cli/setup/host_directory.h"
 #include "config/cluster_description.h"
 #include "config/daemon_config.h"
+#include "core/state/validation.h"
 #include "security/keyring.h"
 #include "security/member_list.h"
 #include "security/tokens.h"
-#include "cli/setup/credential_client.h"
-#include "cli/setup/host_directory.h"
 
 namespace qfence {
 namespace {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/time.h"
-#include "core/state/records.pb.h"
 #include "config/client_config.h"
+#include "core/state/records.pb.h"
 
 namespace qfence {
 

@@ -1,8 +1,8 @@
 #include "cli/setup/key_rotation.h"
 
-#include "cli/setup/credential_client.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
+#include "cli/setup/credential_client.h"
 
 namespace qfence {
 namespace {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "core/state/cluster_state.h"
 #include "core/agent/vm_agent.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

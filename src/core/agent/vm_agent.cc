@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "core/lease/timers.h"
 #include "core/state/active_disk_list.h"
 #include "core/state/commands.h"
 #include "core/state/vm_lifecycle.h"
-#include "core/lease/timers.h"
 
 namespace qfence {
 namespace {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "core/state/cluster_state.h"
 #include "core/agent/instance_command.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

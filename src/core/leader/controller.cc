@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "core/state/commands.h"
 #include "core/lease/timers.h"
+#include "core/state/commands.h"
 
 namespace qfence {
 namespace {

@@ -5,10 +5,10 @@
 #include <memory>
 #include <vector>
 
-#include "core/log/cluster_clock.h"
 #include "core/leader/leader_log.h"
 #include "core/leader/progress_monitor.h"
 #include "core/leader/request_queue.h"
+#include "core/log/cluster_clock.h"
 
 namespace qfence {
 

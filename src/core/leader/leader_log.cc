@@ -4,8 +4,8 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
-#include "core/state/commands.h"
 #include "core/log/entry_codec.h"
+#include "core/state/commands.h"
 
 namespace qfence {
 namespace {

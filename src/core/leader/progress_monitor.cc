@@ -4,8 +4,8 @@
 #include <set>
 
 #include "base/instrumentation.h"
-#include "core/lease/timers.h"
 #include "core/agent/vm_agent.h"
+#include "core/lease/timers.h"
 
 namespace qfence {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "base/instrumentation.h"
 #include "core/lease/aggregation/collector.h"
+#include "core/lease/aggregation/round_codec.h"
 #include "core/lease/renewal_sender.h"
 #include "core/lease/report_publisher.h"
-#include "core/lease/aggregation/round_codec.h"
 #include "core/lease/voter_reporter.h"
 
 namespace qfence {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "core/lease/aggregation/collector_selector.h"
+#include "core/lease/aggregation/last_resort.h"
 #include "core/lease/context.h"
 #include "core/lease/holder.h"
-#include "core/lease/aggregation/last_resort.h"
 #include "core/lease/peer_health.h"
 #include "core/lease/reachability_probe.h"
 #include "core/lease/voter_contact.h"

@@ -3,8 +3,8 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 
-#include "core/state/prefetch.h"
 #include "core/log/entry_codec.h"
+#include "core/state/prefetch.h"
 
 namespace qfence {
 namespace {

@@ -3,8 +3,8 @@
 #include <functional>
 #include <span>
 
-#include "core/state/cluster_state.h"
 #include "core/raft/raft_types.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

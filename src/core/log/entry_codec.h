@@ -6,8 +6,8 @@
 #include <memory>
 #include <string>
 
-#include "core/state/cluster.pb.h"
 #include "core/raft/raft_types.h"
+#include "core/state/cluster.pb.h"
 
 namespace qfence {
 

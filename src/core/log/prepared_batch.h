@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "core/state/cluster_state.h"
 #include "core/raft/raft_types.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/state/cluster_state.h"
 #include "core/raft/raft_node.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "core/state/cluster_state.h"
 #include "core/lease/lease_view.h"
 #include "core/raft/raft_node.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

@@ -7,17 +7,17 @@
 #include <string_view>
 #include <vector>
 
-#include "core/state/cluster_state.h"
-#include "core/lease/lease_engine.h"
-#include "core/leader/controller.h"
-#include "core/log/entry_applier.h"
 #include "core/agent/host_agent.h"
+#include "core/leader/controller.h"
+#include "core/lease/lease_engine.h"
+#include "core/log/entry_applier.h"
 #include "core/node/leadership_transfer.h"
 #include "core/node/lease_view_builder.h"
+#include "core/raft/raft_node.h"
 #include "core/routing/node_types.h"
 #include "core/routing/rack_router.h"
 #include "core/routing/request_tracker.h"
-#include "core/raft/raft_node.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

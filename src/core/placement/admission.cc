@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "core/state/rules/rule_satisfiability.h"
 #include "core/placement/headroom_loss.h"
 #include "core/placement/queue.h"
 #include "core/placement/speculation.h"
+#include "core/state/rules/rule_satisfiability.h"
 
 namespace qfence {
 namespace {

@@ -1,12 +1,12 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "core/state/validation.h"
 #include "core/placement/queue.h"
 #include "core/placement/quorum.h"
 #include "core/placement/service_order.h"
 #include "core/placement/speculation.h"
 #include "core/placement/what_if.h"
+#include "core/state/validation.h"
 
 namespace qfence {
 namespace {

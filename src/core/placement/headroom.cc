@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <map>
 
-#include "core/state/validation.h"
 #include "core/placement/demand.h"
 #include "core/placement/packer.h"
 #include "core/placement/quorum.h"
 #include "core/placement/what_if.h"
+#include "core/state/validation.h"
 
 namespace qfence {
 namespace {

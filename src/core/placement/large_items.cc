@@ -14,7 +14,7 @@ constexpr double kMinGain = 0.2;  // Of an exchange, relative to the smallest it
 constexpr int kMaxPassCount = 4;
 constexpr std::size_t kDestinationCount = 64;  // Examined for one item in one pass.
 // In multiples of the smallest item's memory. One large item can make a slack constraint binding.
-constexpr double kSmoothing = 20;
+constexpr double kLargeItemSmoothing = 20;
 
 // Shifts and swaps placed items while that lowers the relaxation's barrier.
 class Rearranger {
@@ -23,7 +23,8 @@ class Rearranger {
   Rearranger(Packing& packing, Relaxation relaxation)
       : packing_(packing),
         relaxation_(std::move(relaxation)),
-        smoothing_mib_(kSmoothing * static_cast<double>(packing.get_smallest_size().memory_mib)),
+        smoothing_mib_(kLargeItemSmoothing *
+                       static_cast<double>(packing.get_smallest_size().memory_mib)),
         scarcity_(relaxation_.estimate_scarcity(smoothing_mib_)) {}
 
   // Returns whether the item moved.

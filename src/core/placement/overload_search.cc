@@ -10,7 +10,7 @@ namespace {
 // For one insertion. An item of n times the mean weight gets n times the minimum.
 constexpr double kMinStepCount = 300;
 constexpr double kMaxStepCount = 3000;
-constexpr std::size_t kDestinationCount = 6;  // Examined in one step.
+constexpr std::size_t kSampledDestinationCount = 6;  // Examined in one step.
 constexpr double kPriceFactor = 2.5;
 // A move that strands scarce capacity is taken only after the prices have risen by this factor.
 constexpr double kUnclaimedValueFactor = 30;
@@ -147,7 +147,7 @@ void OverloadSearch::improve_exchange(std::size_t source, const ItemClass& leavi
 
 OverloadSearch::Exchange OverloadSearch::find_best_exchange(std::size_t source) {
   Exchange best;
-  for (std::size_t step = 0; step < std::min(kDestinationCount, unclaimed_.size()); ++step) {
+  for (std::size_t step = 0; step < std::min(kSampledDestinationCount, unclaimed_.size()); ++step) {
     host_cursor_ = (host_cursor_ + 1) % unclaimed_.size();
     for (const ItemClass& leaving : classes_[source]) {
       if (host_cursor_ != source && leaving.size.fits_in(unpinned_[host_cursor_])) {

@@ -8,9 +8,9 @@
 #include <tuple>
 #include <vector>
 
-#include "core/state/rules/constraints.h"
 #include "core/placement/scarcity.h"
 #include "core/placement/service_order.h"
+#include "core/state/rules/constraints.h"
 
 namespace qfence {
 

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
-#include "core/state/rules/constraints.h"
 #include "core/placement/plan_context.h"
 #include "core/placement/service_order.h"
 #include "core/placement/start_gate.h"
+#include "core/state/rules/constraints.h"
 
 namespace qfence {
 namespace {

@@ -1,9 +1,9 @@
 #include <random>
 
-#include "core/state/commands.h"
 #include "core/placement/demand.h"
 #include "core/placement/packer.h"
 #include "core/placement/planner.h"
+#include "core/state/commands.h"
 
 namespace qfence {
 namespace {

@@ -1,7 +1,7 @@
 #include "core/placement/speculation.h"
 
-#include "core/state/commands.h"
 #include "core/placement/plan_context.h"
+#include "core/state/commands.h"
 
 namespace qfence {
 namespace {

@@ -16,7 +16,7 @@ namespace {
 
 // The budget of an OverloadSearch, in evaluated moves. It bounds the time for which a plan occupies
 // the node's thread. Only an item that can result in a command earns budget.
-constexpr std::int64_t kWorkPerItem = 50'000;
+constexpr std::int64_t kSearchWorkPerItem = 50'000;
 constexpr std::int64_t kMaxWork = 2'000'000;
 // Each step gets a fraction of that budget.
 constexpr std::int64_t kSearchDivisor = 8;       // fill_hosts(), or the search after best fit.
@@ -42,7 +42,7 @@ std::int64_t count_actionable_items(const Packing& packing) {
 }
 
 std::int64_t get_work_budget(const Packing& packing, std::int64_t max_work = kMaxWork) {
-  return std::min(kWorkPerItem * count_actionable_items(packing), max_work);
+  return std::min(kSearchWorkPerItem * count_actionable_items(packing), max_work);
 }
 
 // Unpins the items that hold capacity at the expense of an earlier rank. Returns whether there was

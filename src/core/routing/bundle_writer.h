@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
+#include "core/raft/raft_io.h"
 #include "core/routing/node.pb.h"
 #include "core/routing/node_types.h"
-#include "core/raft/raft_io.h"
 
 namespace qfence {
 

@@ -4,8 +4,8 @@
 
 #include "base/ids.h"
 #include "base/result.h"
-#include "core/state/cluster.pb.h"
 #include "core/agent/instance_command.h"
+#include "core/state/cluster.pb.h"
 
 namespace qfence {
 

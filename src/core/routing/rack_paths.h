@@ -4,8 +4,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "core/state/cluster_state.h"
 #include "core/raft/raft_node.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

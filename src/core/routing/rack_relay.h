@@ -2,9 +2,9 @@
 
 #include <vector>
 
+#include "core/raft/raft_node.h"
 #include "core/routing/node.pb.h"
 #include "core/routing/node_types.h"
-#include "core/raft/raft_node.h"
 
 namespace qfence {
 

@@ -5,11 +5,11 @@
 #include <utility>
 #include <vector>
 
-#include "core/state/cluster_state.h"
 #include "core/log/cluster_clock.h"
+#include "core/raft/raft_node.h"
 #include "core/routing/node.pb.h"
 #include "core/routing/node_types.h"
-#include "core/raft/raft_node.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 

@@ -6,9 +6,9 @@
 #include <utility>
 #include <vector>
 
+#include "core/raft/raft_node.h"
 #include "core/routing/node.pb.h"
 #include "core/routing/node_types.h"
-#include "core/raft/raft_node.h"
 
 namespace qfence {
 

@@ -8,13 +8,13 @@
 
 #include "base/result.h"
 #include "core/state/containers/chunked_table.h"
-#include "core/state/disk_claims.h"
 #include "core/state/containers/hash_index.h"
-#include "core/state/host.h"
 #include "core/state/containers/record_ring.h"
+#include "core/state/containers/vm_id_set.h"
+#include "core/state/disk_claims.h"
+#include "core/state/host.h"
 #include "core/state/rules/rule_set.h"
 #include "core/state/vm.h"
-#include "core/state/containers/vm_id_set.h"
 
 namespace qfence {
 

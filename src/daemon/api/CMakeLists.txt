@@ -14,4 +14,6 @@ add_custom_command(
           -P ${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake
   DEPENDS ${assets} ${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake
   VERBATIM)
-target_sources(qfence_api PRIVATE ${assets_source})
+add_custom_target(api_assets DEPENDS ${assets_source})
+add_dependencies(qfence_api api_assets)
+add_dependencies(generated_sources api_assets)

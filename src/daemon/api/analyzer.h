@@ -3,10 +3,10 @@
 #include <memory>
 #include <vector>
 
+#include "core/placement/what_if.h"
+#include "daemon/api/http/token_bucket.h"
 #include "daemon/api/limits.h"
 #include "daemon/api/scheduler.h"
-#include "daemon/api/http/token_bucket.h"
-#include "core/placement/what_if.h"
 
 namespace qfence {
 

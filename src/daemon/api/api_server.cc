@@ -1,8 +1,8 @@
 #include "daemon/api/api_server.h"
 
+#include "base/os/clock.h"
 #include "daemon/api/api_service.h"
 #include "daemon/api/background_worker.h"
-#include "base/os/clock.h"
 
 namespace qfence {
 

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+#include "core/state/validation.h"
 #include "daemon/api/authentication.h"
 #include "daemon/api/responses.h"
 #include "daemon/api/routes.h"
-#include "base/check.h"
-#include "core/state/validation.h"
 
 namespace qfence {
 namespace {

@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <string_view>
 
-#include "daemon/api/routes.h"
 #include "base/check.h"
+#include "daemon/api/routes.h"
 
 namespace qfence {
 namespace {

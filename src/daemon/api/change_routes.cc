@@ -1,10 +1,10 @@
 // The routes that turn a request into an operator command.
 
+#include "core/lease/timers.h"
+#include "core/state/validation.h"
 #include "daemon/api/change_submitter.h"
 #include "daemon/api/request_bodies.h"
 #include "daemon/api/routes.h"
-#include "core/state/validation.h"
-#include "core/lease/timers.h"
 #include "security/tokens.h"
 
 namespace qfence {

@@ -2,11 +2,11 @@
 
 #include <malloc.h>
 
-#include "daemon/api/inventory_errors.h"
 #include "base/text.h"
+#include "core/placement/admission.h"
 #include "core/state/request_log.h"
 #include "core/state/validation.h"
-#include "core/placement/admission.h"
+#include "daemon/api/inventory_errors.h"
 
 namespace qfence {
 namespace {

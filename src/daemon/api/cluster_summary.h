@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "daemon/api/cluster_view.h"
 #include "core/placement/what_if.h"
+#include "daemon/api/cluster_view.h"
 
 namespace qfence {
 

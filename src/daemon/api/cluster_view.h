@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "daemon/api/api_backend.h"
 #include "core/placement/planner.h"
+#include "daemon/api/api_backend.h"
 
 namespace qfence {
 

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "daemon/api/responses.h"
 #include "core/state/cluster_state.h"
+#include "daemon/api/responses.h"
 
 namespace qfence {
 

@@ -3,12 +3,12 @@
 #include <cstring>
 #include <ranges>
 
+#include "core/state/founding.h"
 #include "daemon/api/api_context.h"
 #include "daemon/api/request_bodies.h"
 #include "daemon/api/resource_documents.h"
 #include "daemon/api/routes.h"
 #include "daemon/api/status_documents.h"
-#include "core/state/founding.h"
 
 namespace qfence {
 namespace {

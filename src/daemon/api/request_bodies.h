@@ -4,8 +4,8 @@
 #include <string_view>
 #include <vector>
 
-#include "daemon/api/responses.h"
 #include "core/state/cluster.pb.h"
+#include "daemon/api/responses.h"
 
 namespace qfence {
 

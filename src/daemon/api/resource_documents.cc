@@ -1,10 +1,10 @@
 #include "daemon/api/resource_documents.h"
 
+#include "core/placement/queue.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/recovery_history.h"
 #include "daemon/api/vm_formatter.h"
 #include "formats/json/proto_json.h"
-#include "core/placement/queue.h"
 
 namespace qfence {
 namespace {

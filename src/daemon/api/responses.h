@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "daemon/api/http/http_message.h"
 #include "base/ids.h"
+#include "daemon/api/http/http_message.h"
 #include "formats/json/json.h"
 
 namespace qfence {

@@ -1,7 +1,7 @@
 #include "daemon/api/vm_formatter.h"
 
-#include "formats/json/json.h"
 #include "core/placement/queue.h"
+#include "formats/json/json.h"
 
 namespace qfence {
 namespace {

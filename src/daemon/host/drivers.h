@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "core/agent/instance_command.h"
 #include "core/watchdog/instance_table.h"
 #include "daemon/host/host_runtime_options.h"
-#include "core/agent/instance_command.h"
 
 namespace qfence {
 

@@ -4,10 +4,10 @@
 #include <sstream>
 #include <thread>
 
+#include "base/os/clock.h"
 #include "daemon/host/drivers.h"
 #include "daemon/host/storage_monitor.h"
 #include "daemon/host/watchdog_client.h"
-#include "base/os/clock.h"
 
 namespace qfence {
 namespace {

@@ -4,19 +4,19 @@
 
 #include <map>
 
+#include "base/os/clock.h"
+#include "base/os/files.h"
 #include "daemon/host/capacity_detector.h"
 #include "daemon/host/drivers.h"
 #include "daemon/host/mark_file.h"
 #include "daemon/host/storage_monitor.h"
 #include "daemon/host/watchdog_client.h"
-#include "base/os/clock.h"
-#include "base/os/files.h"
 
 namespace qfence {
 namespace {
 
 // The tick interval while the watchdog or the capacity is missing.
-constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kReconnectInterval = 100ms;
 constexpr Duration kWarningInterval = 60s;
 
 // Returns `value` if it differs from `published`, which it then replaces.
@@ -83,7 +83,7 @@ class WatchdogHostRuntime : public HostRuntime {
                     now);
     }
     if (now >= next_probe_time_) {
-      next_probe_time_ = now + StorageMonitor::kRoundInterval - kRetryInterval / 2;
+      next_probe_time_ = now + StorageMonitor::kRoundInterval - kReconnectInterval / 2;
       storage_.run_round();
       watchdog_.send_ping();
     }
@@ -91,7 +91,7 @@ class WatchdogHostRuntime : public HostRuntime {
     warn_on_error(capacity_.update_capacity(now), now);
     warn_on_error(check_watchdog_device(), now);
     const bool is_ready = watchdog_.is_connected() && capacity_.get_capacity();
-    schedule_tick(is_ready ? StorageMonitor::kRoundInterval : kRetryInterval);
+    schedule_tick(is_ready ? StorageMonitor::kRoundInterval : kReconnectInterval);
   }
 
   Status check_watchdog_device() const {

@@ -7,8 +7,8 @@
 
 #include "base/host_runtime.h"
 #include "base/result.h"
-#include "daemon/host/host_runtime_options.h"
 #include "core/agent/instance_command.h"
+#include "daemon/host/host_runtime_options.h"
 
 namespace qfence {
 

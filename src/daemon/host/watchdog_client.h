@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/result.h"
 #include "base/os/event_poller.h"
+#include "base/result.h"
 #include "watchdog/protocol/message_channel.h"
 
 namespace qfence {

@@ -1,12 +1,12 @@
 #include "daemon/raft_store/batch_log.h"
 
+#include "base/os/binary_header.h"
+#include "base/os/files.h"
 #include "core/raft/raft_codec.h"
-#include "security/tokens.h"
 #include "daemon/raft_store/record_encoding.h"
 #include "daemon/raft_store/state_files.h"
 #include "daemon/raft_store/storage.pb.h"
-#include "base/os/binary_header.h"
-#include "base/os/files.h"
+#include "security/tokens.h"
 
 namespace qfence {
 namespace {

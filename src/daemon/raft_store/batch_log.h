@@ -4,9 +4,9 @@
 
 #include <filesystem>
 
+#include "base/os/file_descriptor.h"
 #include "base/result.h"
 #include "core/raft/stored_state.h"
-#include "base/os/file_descriptor.h"
 
 namespace qfence {
 

@@ -4,10 +4,10 @@
 #include <memory>
 #include <string>
 
+#include "base/os/file_descriptor.h"
 #include "base/result.h"
 #include "core/raft/stored_state.h"
 #include "daemon/raft_store/batch_log.h"
-#include "base/os/file_descriptor.h"
 
 namespace qfence {
 

@@ -3,8 +3,8 @@
 #include <sodium.h>
 
 #include "base/check.h"
-#include "security/tokens.h"
 #include "daemon/transport/wire.h"
+#include "security/tokens.h"
 
 namespace qfence {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "base/links.h"
 #include "base/time.h"
-#include "security/keyring.h"
 #include "daemon/transport/datagram.h"
 #include "daemon/transport/replay_window.h"
+#include "security/keyring.h"
 
 namespace qfence {
 

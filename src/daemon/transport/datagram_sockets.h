@@ -5,8 +5,8 @@
 #include <string_view>
 #include <vector>
 
-#include "base/result.h"
 #include "base/os/file_descriptor.h"
+#include "base/result.h"
 #include "daemon/transport/datagram.h"
 
 namespace qfence {

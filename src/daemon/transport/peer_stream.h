@@ -4,10 +4,10 @@
 #include <optional>
 #include <string>
 
+#include "base/os/file_descriptor.h"
 #include "base/time.h"
 #include "security/keyring.h"
 #include "security/openssl.h"
-#include "base/os/file_descriptor.h"
 
 namespace qfence {
 

@@ -4,8 +4,8 @@
 
 #include <gmock/gmock.h>
 
-#include "core/state/cluster_state.h"
 #include "core/log/entry_codec.h"
+#include "core/state/cluster_state.h"
 #include "daemon/raft_store/state_store.h"
 
 namespace qfence {

@@ -3,11 +3,11 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/state/validation.h"
 #include "cli/inventory/csv_inventory.h"
 #include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_file.h"
 #include "cli/inventory/toml_inventory.h"
+#include "core/state/validation.h"
 
 namespace qfence {
 namespace {

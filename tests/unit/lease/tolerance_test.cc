@@ -10,8 +10,8 @@ namespace {
 
 using testing::IsEmpty;
 
-constexpr HostId kLeader(1);
-constexpr HostId kVictim(12);
+constexpr HostId kLeaderHost(1);
+constexpr HostId kFailedHost(12);
 
 class LeaseToleranceTest : public testing::TestWithParam<std::tuple<RenewalMode, int>> {
  protected:
@@ -39,8 +39,8 @@ INSTANTIATE_TEST_SUITE_P(ModesAndLeases, LeaseToleranceTest,
                                           testing::Values(8, 45)));
 
 TEST_P(LeaseToleranceTest, ToleratesRepeatedBlackoutsAtEveryPhase) {
-  for (const HostSet& hosts :
-       {HostSet{kVictim}, HostSet{kLeader}, make_host_range(1, 3), cluster.get_all_hosts()}) {
+  for (const HostSet& hosts : {HostSet{kFailedHost}, HostSet{kLeaderHost}, make_host_range(1, 3),
+                               cluster.get_all_hosts()}) {
     for (int phase = 0; phase < 40; ++phase) {
       cluster.black_out_hosts(hosts);
       cluster.advance_time(get_tolerated_blackout());
@@ -74,11 +74,13 @@ TEST_P(LeaseToleranceTest, ToleratesRingInWhichEachHostReachesBareMajority) {
 }
 
 TEST_P(LeaseToleranceTest, LeaderLearnsHealthOfHostThatItDoesNotHear) {
-  cluster.drop_datagrams(
-      [](HostId from, HostId to) { return HostSet{from, to} == HostSet{kLeader, kVictim}; });
-  cluster.restart_daemon(kLeader);
+  cluster.drop_datagrams([](HostId from, HostId to) {
+    return HostSet{from, to} == HostSet{kLeaderHost, kFailedHost};
+  });
+  cluster.restart_daemon(kLeaderHost);
   cluster.advance_time(2 * get_lease());
-  const LeaseHostReport& report = cluster.get_host(kLeader).report->hosts[kVictim.get_value()];
+  const LeaseHostReport& report =
+      cluster.get_host(kLeaderHost).report->hosts[kFailedHost.get_value()];
   EXPECT_FALSE(report.is_silent);
   EXPECT_TRUE(report.renews_promptly);
   EXPECT_EQ(report.applied_index, LogIndex(112));
@@ -100,35 +102,35 @@ TEST_P(LeaseToleranceTest, LosingTheLeaderAddsNothingToTheFence) {
 }
 
 TEST_P(LeaseToleranceTest, FencesSendOnlyHostAfterOneLease) {
-  cluster.drop_datagrams([](HostId, HostId to) { return to == kVictim; });
-  expect_fence_after_one_lease({kVictim});
+  cluster.drop_datagrams([](HostId, HostId to) { return to == kFailedHost; });
+  expect_fence_after_one_lease({kFailedHost});
 }
 
 TEST_P(LeaseToleranceTest, FencesReceiveOnlyHostAfterOneLease) {
-  cluster.drop_datagrams([](HostId from, HostId) { return from == kVictim; });
-  expect_fence_after_one_lease({kVictim});
+  cluster.drop_datagrams([](HostId from, HostId) { return from == kFailedHost; });
+  expect_fence_after_one_lease({kFailedHost});
 }
 
 TEST_P(LeaseToleranceTest, MinorityThatKeepsGrantingDoesNotDelayTheFence) {
-  const HostSet minority{kLeader, HostId(4)};
+  const HostSet minority{kLeaderHost, HostId(4)};
   ASSERT_THAT(cluster.find_candidates(), testing::Each(testing::Not(testing::AnyOfArray(minority))))
       << "a collector would extend the minority to a majority";
   cluster.drop_datagrams(
-      [&](HostId from, HostId to) { return from == kVictim && !minority.contains(to); });
+      [&](HostId from, HostId to) { return from == kFailedHost && !minority.contains(to); });
   cluster.advance_time(get_tolerated_blackout());
-  cluster.crash_host(kVictim);
-  expect_fence_after_one_lease({kVictim}, get_tolerated_blackout());
+  cluster.crash_host(kFailedHost);
+  expect_fence_after_one_lease({kFailedHost}, get_tolerated_blackout());
 }
 
 TEST_P(LeaseToleranceTest, MinorityDetectsLossOfQuorumAndMajorityDetectsSilence) {
   const MonotonicTime fault_time = cluster.get_time();
   cluster.partition_hosts(make_host_range(10, 12));
   cluster.advance_time(get_options().renewal_mode == RenewalMode::kAllToAll ? 2100ms : 4s);
-  EXPECT_LE(cluster.get_host(kVictim).report->reached_voter_count, 3U);
-  EXPECT_EQ(cluster.get_host(kVictim).report->needed_voter_count, 7U);
+  EXPECT_LE(cluster.get_host(kFailedHost).report->reached_voter_count, 3U);
+  EXPECT_EQ(cluster.get_host(kFailedHost).report->needed_voter_count, 7U);
 
   cluster.advance_time(get_lease() / 4);
-  const LeaseReport& report = *cluster.get_host(kLeader).report;
+  const LeaseReport& report = *cluster.get_host(kLeaderHost).report;
   EXPECT_EQ(report.reached_voter_count, 9U);
   EXPECT_FALSE(report.hosts[9].is_silent);
   EXPECT_TRUE(report.hosts[10].is_silent);
@@ -138,9 +140,11 @@ TEST_P(LeaseToleranceTest, MinorityDetectsLossOfQuorumAndMajorityDetectsSilence)
 
 TEST_P(LeaseToleranceTest, ReportsNearMissForOneToTwoMinutes) {
   const auto get_smallest_slack = [&] {
-    return cluster.get_host(kLeader).report->hosts[kVictim.get_value()].smallest_slack.value();
+    return cluster.get_host(kLeaderHost)
+        .report->hosts[kFailedHost.get_value()]
+        .smallest_slack.value();
   };
-  cluster.black_out_hosts({kVictim});
+  cluster.black_out_hosts({kFailedHost});
   cluster.advance_time(get_tolerated_blackout());
   cluster.heal_network();
   cluster.advance_time(55s);
@@ -154,14 +158,14 @@ TEST_P(LeaseToleranceTest, FrozenHostsResumeAfterOutageAndOnlyTheDeadOneIsFenced
   options.pauses_on_lease_loss = true;
   LeaseCluster paused(options);
   paused.black_out_hosts(paused.get_all_hosts());
-  paused.crash_host(kVictim);
+  paused.crash_host(kFailedHost);
   paused.advance_time(90s);
   paused.black_out_hosts(make_host_range(9, 11));  // One switch boots later than the others.
   paused.advance_time(get_lease() / 4);
   paused.heal_network();
   paused.advance_time(get_lease());
 
-  EXPECT_TRUE(paused.get_host(kVictim).fence_time);
+  EXPECT_TRUE(paused.get_host(kFailedHost).fence_time);
   for (const HostId host : make_host_range(1, 11)) {
     EXPECT_TRUE(paused.get_host(host).has_lost_lease);
     EXPECT_FALSE(paused.get_host(host).revoke_time);
@@ -173,10 +177,10 @@ TEST_P(LeaseToleranceTest, FencesFrozenSendOnlyHostWithinOneAndAHalfLeases) {
   LeaseClusterOptions options = get_options();
   options.pauses_on_lease_loss = true;
   LeaseCluster paused(options);
-  paused.drop_datagrams([](HostId, HostId to) { return to == kVictim; });
+  paused.drop_datagrams([](HostId, HostId to) { return to == kFailedHost; });
   paused.advance_time(get_lease() * 3 / 2 + kFenceMargin);
-  EXPECT_TRUE(paused.get_host(kVictim).fence_time);
-  EXPECT_EQ(paused.find_disturbed_hosts(), HostSet{kVictim});
+  EXPECT_TRUE(paused.get_host(kFailedHost).fence_time);
+  EXPECT_EQ(paused.find_disturbed_hosts(), HostSet{kFailedHost});
 }
 
 TEST_P(LeaseToleranceTest, PauseModeToleratesBlackoutAndDelaySeparately) {
@@ -219,32 +223,32 @@ TEST_P(LeaseToleranceTest, LostGrantsPostponeTheFenceByOneIntervalButNotBeyondOn
   const LeaseTimers timers = derive_lease_timers(get_lease());
   const bool is_aggregated = get_options().renewal_mode == RenewalMode::kAggregated;
   const Duration interval = is_aggregated ? timers.round_interval : timers.renewal_interval;
-  const LeaseCluster::Host& victim = cluster.get_host(kVictim);
-  cluster.drop_datagrams([](HostId, HostId to) { return to == kVictim; });
+  const LeaseCluster::Host& victim = cluster.get_host(kFailedHost);
+  cluster.drop_datagrams([](HostId, HostId to) { return to == kFailedHost; });
   cluster.advance_time(10ms);
   const MonotonicTime next_renewal_time = victim.lease->deadline - get_lease() + interval;
   cluster.advance_time(next_renewal_time + 500us - cluster.get_time());
-  cluster.partition_hosts({kVictim});
-  expect_fence_after_one_lease({kVictim});
+  cluster.partition_hosts({kFailedHost});
+  expect_fence_after_one_lease({kFailedHost});
   EXPECT_GE(victim.fence_time.value() - victim.lease->deadline, kFenceMargin + interval);
 }
 
 TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
   cluster.change_view([](LeaseView& view) { view.is_disarmed = true; });
-  cluster.crash_host(kVictim);
+  cluster.crash_host(kFailedHost);
   cluster.advance_time(3 * get_lease());
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
   cluster.change_view([](LeaseView& view) { view.is_disarmed = false; });
   cluster.advance_time(2s);
-  EXPECT_TRUE(cluster.get_host(kVictim).fence_time);
+  EXPECT_TRUE(cluster.get_host(kFailedHost).fence_time);
 }
 
 TEST(AllToAllTest, OmitsSurplusVotersAndStillToleratesBlackoutsWithRackDown) {
   LeaseCluster cluster({.host_count = 80});
-  const std::uint64_t initial_count = cluster.get_host(kVictim).datagram_count;
+  const std::uint64_t initial_count = cluster.get_host(kFailedHost).datagram_count;
   cluster.advance_time(1s);
-  EXPECT_LT(cluster.get_host(kVictim).datagram_count - initial_count, 400U);
-  EXPECT_EQ(cluster.get_host(kVictim).report->reached_voter_count, 80U);
+  EXPECT_LT(cluster.get_host(kFailedHost).datagram_count - initial_count, 400U);
+  EXPECT_EQ(cluster.get_host(kFailedHost).report->reached_voter_count, 80U);
 
   for (const HostId host : make_host_range(61, 80)) {
     cluster.crash_host(host);
@@ -260,10 +264,11 @@ TEST(AllToAllTest, OmitsSurplusVotersAndStillToleratesBlackoutsWithRackDown) {
 
 TEST(AllToAllTest, OmissionsReduceTheTrafficOfEveryVoterAndOfTheLeader) {
   LeaseCluster cluster({.host_count = 80});
-  for (const HostId host : {kLeader, HostId(2), HostId(40), HostId(80)}) {
+  for (const HostId host : {kLeaderHost, HostId(2), HostId(40), HostId(80)}) {
     const std::uint64_t initial_count = cluster.get_host(host).datagram_count;
     cluster.advance_time(1s);
-    EXPECT_LE(cluster.get_host(host).datagram_count - initial_count, host == kLeader ? 420U : 370U);
+    EXPECT_LE(cluster.get_host(host).datagram_count - initial_count,
+              host == kLeaderHost ? 420U : 370U);
   }
 }
 
@@ -271,10 +276,10 @@ TEST(AllToAllTest, BlackoutDoesNotMultiplyTheSendRate) {
   LeaseCluster cluster({.host_count = 80});
   cluster.black_out_hosts(cluster.get_all_hosts());
   cluster.advance_time(4s);
-  const std::uint64_t initial_count = cluster.get_host(kVictim).datagram_count;
+  const std::uint64_t initial_count = cluster.get_host(kFailedHost).datagram_count;
   cluster.advance_time(2s);
   const std::uint64_t regular_count = std::uint64_t{4} * 79;
-  EXPECT_LT(cluster.get_host(kVictim).datagram_count - initial_count, regular_count * 3 / 2);
+  EXPECT_LT(cluster.get_host(kFailedHost).datagram_count - initial_count, regular_count * 3 / 2);
 }
 
 TEST(AllToAllTest, LateWakeupsDoNotReduceTheToleratedDelay) {
@@ -304,7 +309,7 @@ class AggregatedRoundsTest : public testing::Test {
 
   void expect_lease_loss_without_broadcast() {
     cluster.advance_time(6s);
-    const LeaseCluster::Host& victim = cluster.get_host(kVictim);
+    const LeaseCluster::Host& victim = cluster.get_host(kFailedHost);
     for (Duration elapsed{}; elapsed < 1s; elapsed += 10ms) {
       const std::uint64_t initial_count = victim.datagram_count;
       cluster.advance_time(10ms);
@@ -424,7 +429,7 @@ TEST_F(AggregatedRoundsTest, FencedCandidateIsReplacedOnlyOnceItIsSilent) {
 
 TEST_F(AggregatedRoundsTest, WaitInTheCollectorDoesNotDelayTheFence) {
   const HostSet hosts = make_host_range(151, 200);
-  cluster.crash_host(kVictim);  // The collectors now wait for its renewal.
+  cluster.crash_host(kFailedHost);  // The collectors now wait for its renewal.
   cluster.advance_time(1s);
   cluster.drop_datagrams([&](HostId from, HostId) { return hosts.contains(from); });
   cluster.advance_time(9s);
@@ -453,7 +458,7 @@ TEST_F(AggregatedRoundsTest, HostWithBareMajorityAndNoCollectorKeepsItsLease) {
     unreachable.emplace(host);
   }
   cluster.drop_datagrams(
-      [&](HostId from, HostId to) { return from == kVictim && unreachable.contains(to); });
+      [&](HostId from, HostId to) { return from == kFailedHost && unreachable.contains(to); });
   cluster.advance_time(30s);
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
 }

@@ -9,9 +9,9 @@
 #include <fstream>
 #include <span>
 
+#include "core/log/entry_codec.h"
 #include "core/state/cluster_state.h"
 #include "core/state/snapshot.pb.h"
-#include "core/log/entry_codec.h"
 
 namespace qfence {
 namespace {

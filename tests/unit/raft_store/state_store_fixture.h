@@ -6,9 +6,9 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/os/files.h"
 #include "daemon/raft_store/database.h"
 #include "daemon/raft_store/state_store.h"
-#include "base/os/files.h"
 
 namespace qfence {
 

@@ -5,9 +5,9 @@
 #include <csignal>
 #include <thread>
 
-#include "security/tokens.h"
 #include "base/os/clock.h"
 #include "base/os/sockets.h"
+#include "security/tokens.h"
 #include "unit/security/test_keys.h"
 
 namespace qfence {

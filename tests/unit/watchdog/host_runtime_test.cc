@@ -1,7 +1,7 @@
+#include "base/os/sockets.h"
 #include "daemon/host/host_checks.h"
 #include "daemon/host/storage_monitor.h"
 #include "formats/nbd/protocol.h"
-#include "base/os/sockets.h"
 #include "unit/watchdog/watchdog_fixture.h"
 
 namespace qfence {

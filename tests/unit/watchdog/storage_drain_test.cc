@@ -1,8 +1,8 @@
 #include <poll.h>
 
+#include "base/os/sockets.h"
 #include "core/lease/timers.h"
 #include "formats/nbd/protocol.h"
-#include "base/os/sockets.h"
 #include "unit/watchdog/watchdog_fixture.h"
 #include "watchdog/storage_connection.h"
 

@@ -7,12 +7,12 @@
 #include <map>
 #include <thread>
 
+#include "base/os/clock.h"
+#include "base/os/files.h"
 #include "core/state/records.pb.h"
 #include "daemon/host/helper_process.h"
 #include "daemon/host/host_runtime.h"
 #include "daemon/host/lease_extension_sender.h"
-#include "base/os/clock.h"
-#include "base/os/files.h"
 
 namespace qfence {
 

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/instrumentation.h"
-#include "core/state/commands/handlers.h"
 #include "core/lease/timers.h"
+#include "core/state/commands/handlers.h"
 
 namespace qfence {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "base/instrumentation.h"
 #include "base/text.h"
-#include "core/state/rules/constraints.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/rules/constraints.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 

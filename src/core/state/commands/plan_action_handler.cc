@@ -1,8 +1,8 @@
 // Validates a decision of the planner against the state that it is applied to.
 
 #include "base/instrumentation.h"
-#include "core/state/rules/constraints.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/rules/constraints.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {

@@ -3,8 +3,8 @@
 
 #include "base/instrumentation.h"
 #include "base/text.h"
-#include "core/state/rules/constraints.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/rules/constraints.h"
 #include "core/state/rules/rule_conflicts.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"

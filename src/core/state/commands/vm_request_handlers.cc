@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "core/state/rules/constraints.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/rules/constraints.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {

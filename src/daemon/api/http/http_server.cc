@@ -8,8 +8,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <mutex>
 
-#include "daemon/api/http/http_connection.h"
 #include "base/os/threads.h"
+#include "daemon/api/http/http_connection.h"
 
 namespace qfence {
 namespace {

@@ -5,9 +5,9 @@
 #include <memory>
 #include <string>
 
+#include "base/result.h"
 #include "daemon/api/http/http_message.h"
 #include "daemon/api/limits.h"
-#include "base/result.h"
 
 namespace qfence {
 
