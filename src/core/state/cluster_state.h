@@ -73,6 +73,11 @@ class ClusterState {
   const std::string& get_cluster_id() const { return data_.metadata->cluster_id; }
   const std::string& get_cluster_name() const { return data_.metadata->cluster_name; }
   const cluster_pb::Settings& get_settings() const { return data_.metadata->settings; }
+  // While this is false, a replica may run 0.4.0: every entry must then be one that 0.4.0 knows,
+  // and apply() must give the state that 0.4.0 gives.
+  bool has_feature_version(std::uint32_t version) const {
+    return data_.metadata->feature_version >= version;
+  }
   bool is_disarmed() const { return data_.metadata->is_disarmed; }
   // Starts at 0, and increases with each effective Disarm and Arm.
   std::uint64_t get_arm_generation() const { return data_.metadata->arm_generation; }

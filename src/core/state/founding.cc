@@ -51,7 +51,8 @@ Result<ClusterState> make_founding_state(const cluster_pb::Founding& founding,
   data.metadata.get_mutable() = {.cluster_id = founding.cluster_id(),
                                  .cluster_name = founding.cluster_name(),
                                  .settings = get_default_settings(),
-                                 .credentials = founding.cluster_credentials()};
+                                 .credentials = founding.cluster_credentials(),
+                                 .feature_version = kFeatureVersion};
   ClusterState state(std::move(data));
   Command command;
   *command.mutable_update_settings()->mutable_settings() = founding.settings();

@@ -217,6 +217,7 @@ void encode_record(const ClusterMetadata& metadata, cluster_pb::StoredMetadata& 
   stored.set_cluster_id(metadata.cluster_id);
   stored.set_cluster_name(metadata.cluster_name);
   stored.set_longest_lease_ms(metadata.longest_lease_ms);
+  stored.set_feature_version(metadata.feature_version);
   stored.set_arm_generation(metadata.arm_generation);
   stored.set_is_disarmed(metadata.is_disarmed);
   stored.set_credentials(metadata.credentials);
@@ -234,6 +235,7 @@ Result<ClusterMetadata> decode_record(const cluster_pb::StoredMetadata& stored) 
   metadata.cluster_id = stored.cluster_id();
   metadata.cluster_name = stored.cluster_name();
   metadata.longest_lease_ms = stored.longest_lease_ms();
+  metadata.feature_version = stored.feature_version();
   metadata.arm_generation = stored.arm_generation();
   metadata.is_disarmed = stored.is_disarmed();
   metadata.credentials = stored.credentials();

@@ -18,6 +18,9 @@
 
 namespace qfence {
 
+// The newest feature version that this program supports. Release 0.4.0 has version 0.
+inline constexpr std::uint32_t kFeatureVersion = 1;
+
 // The part of the state that rarely changes.
 struct ClusterMetadata {
   std::string cluster_id;
@@ -31,6 +34,8 @@ struct ClusterMetadata {
   std::vector<cluster_pb::ApiToken> api_tokens;
   std::vector<cluster_pb::JoinToken> join_tokens;
   std::vector<std::string> removed_credentials;
+  // Every voter supports this version. It never decreases.
+  std::uint32_t feature_version = 0;
 };
 
 inline constexpr std::size_t kAuditCapacity = 4096;
