@@ -20,16 +20,16 @@ constexpr Duration kIdlePeerTimeout = 30s;
 constexpr std::uint32_t kLinkDownMissedCount = 2;
 constexpr Duration kLinkDownTimeout = 3s;
 
+}  // namespace
+
 // Unique under a pair key, because boot_id is random and the counter increases.
-struct Nonce {
+struct DatagramNonce {
   WireUint32 sender;
   WireUint32 receiver;
   WireUint64 boot_id;
   WireUint64 counter;
 };
-static_assert(sizeof(Nonce) == crypto_aead_xchacha20poly1305_ietf_NPUBBYTES);
-
-}  // namespace
+static_assert(sizeof(DatagramNonce) == crypto_aead_xchacha20poly1305_ietf_NPUBBYTES);
 
 // Authenticated, but not encrypted. The ciphertext and the tag follow.
 struct DatagramProtocol::Header {
@@ -37,7 +37,7 @@ struct DatagramProtocol::Header {
   DatagramChannel channel;
   WireUint32 sender_generation;
   WireUint32 receiver_generation;
-  Nonce nonce;
+  DatagramNonce nonce;
   WireUint64 challenge;
   WireUint64 echo;  // The receiver's challenge, as far as the sender knows.
 };
