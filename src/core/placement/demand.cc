@@ -3,39 +3,6 @@
 #include <algorithm>
 
 namespace qfence {
-namespace {
-
-// Hosts report a shared storage outage, and its end, up to about 2 s apart. A VM moves only from a
-// host that has lacked storage this long to one that has had it this long, so it stays where it is
-// during an outage of all hosts.
-constexpr std::int64_t kStorageSettleMs = 4000;
-
-std::int64_t get_storage_settled_ms(const Host& host) {
-  return host.storage_changed_ms == 0 ? 0 : host.storage_changed_ms + kStorageSettleMs;
-}
-
-std::optional<DemandKind> get_evacuation_kind(PlanContext& context, const Host& host) {
-  if (!host.is_evacuating() || host.vm_ids->empty() || !context.is_reachable(host)) {
-    return std::nullopt;
-  }
-  if (host.is_leaving || (!host.has_storage && context.has_reached(get_storage_settled_ms(host)))) {
-    return DemandKind::kEvacuation;
-  }
-  return host.is_drained ? std::optional(DemandKind::kVoluntary) : std::nullopt;
-}
-
-// A short silence or lag does not take a VM from the host that an operator may have chosen.
-bool is_reservation_unusable(PlanContext& context, const Vm& vm, const Host& host) {
-  if (context.is_usable(host)) {
-    return false;
-  }
-  return context.has_reached(host.has_storage
-                                 ? vm.state_since_ms + get_detection_time_ms(context.state)
-                                 : get_storage_settled_ms(host));
-}
-
-}  // namespace
-
 std::vector<PackingHost> collect_usable_hosts(const PlanContext& context, std::size_t max_count,
                                               std::uint64_t first_id) {
   const ClusterState& state = context.state;
@@ -53,39 +20,18 @@ std::vector<PackingHost> collect_usable_hosts(const PlanContext& context, std::s
                        .capacity = host->capacity,
                        .free = host->get_free_resources(),
                        .is_quarantined = host->is_quarantined(context.now_ms),
-                       .has_stable_storage = context.now_ms >= get_storage_settled_ms(*host),
                        .start_count = start_counts[host->id.get_value()]});
     }
   }
   return hosts;
 }
 
-std::vector<PackingItem> collect_moving_vms(PlanContext& context) {
-  const ClusterState& state = context.state;
+std::vector<PackingItem> make_moving_items(const PlanContext& context,
+                                           const std::vector<Departure>& departures) {
   std::vector<PackingItem> items;
-  for (const Host& host : state.get_hosts()) {
-    if (const std::optional<DemandKind> kind = get_evacuation_kind(context, host)) {
-      for (const VmId id : *host.vm_ids) {
-        if (const Vm& vm = *state.find_vm(id); vm.is_movable()) {
-          items.emplace_back(state, vm, *kind).needs_stable_storage = !host.has_storage;
-        }
-      }
-    }
-  }
-  for (const VmId id : state.get_data().misplaced_vm_ids.list_ids()) {
-    const Vm& vm = *state.find_vm(id);
-    const Host& host = *state.find_host(vm.host);
-    if (vm.is_movable() && host.accepts_vms() && context.is_reachable(host)) {
-      items.emplace_back(state, vm, DemandKind::kVoluntary);
-    }
-  }
-  for (const VmId id : state.list_vm_ids(VmState::kWaiting)) {
-    const Vm& vm = *state.find_vm(id);
-    const Host& host = *state.find_host(vm.target_host);
-    if (is_reservation_unusable(context, vm, host)) {
-      items.emplace_back(state, vm, DemandKind::kEvacuation).needs_stable_storage =
-          !host.has_storage;
-    }
+  for (const Departure& departure : departures) {
+    items.emplace_back(context.state, *departure.vm, departure.kind).storage_context =
+        departure.needs_stable_storage ? &context : nullptr;
   }
   return items;
 }
@@ -106,15 +52,6 @@ std::vector<PackingItem> collect_expected_vms(const PlanContext& context) {
     }
   }
   return items;
-}
-
-void schedule_host_changes(PlanContext& context) {
-  for (const Host& host : context.state.get_hosts()) {
-    if (context.is_usable(host)) {
-      context.has_reached(host.quarantine_end_ms);
-      context.has_reached(get_storage_settled_ms(host));
-    }
-  }
 }
 
 }  // namespace qfence

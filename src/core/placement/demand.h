@@ -14,12 +14,9 @@ std::vector<PackingHost> collect_usable_hosts(const PlanContext& context,
                                               std::size_t max_count = SIZE_MAX,
                                               std::uint64_t first_id = 0);
 
-// The VMs that should leave their host or their reservation. Some of them may fit nowhere.
-std::vector<PackingItem> collect_moving_vms(PlanContext& context);
+std::vector<PackingItem> make_moving_items(const PlanContext& context,
+                                           const std::vector<Departure>& departures);
 // The HA VMs of the hosts whose fence is expected.
 std::vector<PackingItem> collect_expected_vms(const PlanContext& context);
-
-// Repeats the plan when a quarantine ends or a host's storage has become stable.
-void schedule_host_changes(PlanContext& context);
 
 }  // namespace qfence

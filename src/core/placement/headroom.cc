@@ -98,7 +98,7 @@ class LossEvaluator {
     // If each item can have a host to itself, no packing is needed.
     if (const std::size_t host_count = problem.items.size() + failed_hosts.size();
         host_count < sufficient_capacities_.size() &&
-        std::ranges::none_of(problem.items, &PackingItem::has_rules)) {
+        std::ranges::none_of(problem.items, &PackingItem::is_constrained)) {
       return sufficient_capacities_[host_count];
     }
     std::ranges::copy_if(hosts_, std::back_inserter(problem.hosts), [&](const PackingHost& host) {

@@ -34,6 +34,7 @@ PackingItem::PackingItem(const ClusterState& state, const Vm& first_vm, DemandKi
       size(get_needed_size(first_vm, demand_kind)),
       order(get_service_order(state, first_vm)),
       has_rules(state.get_rule_set().has_rules(first_vm.id)),
+      requirements(get_host_requirements(state, first_vm)),
       excluded_host(is_for_stopped_vm(demand_kind) ? HostId() : first_vm.host),
       avoided_host(first_vm.avoids_previous_host ? first_vm.previous_host : HostId()) {}
 
@@ -142,7 +143,8 @@ Resources Packing::sum_unplaced_sizes() const {
   return total;
 }
 
-HostFilter::HostFilter(const Packing& packing, const PackingItem& item) : item_(&item) {
+HostFilter::HostFilter(const Packing& packing, const PackingItem& item)
+    : state_(&packing.get_state()), item_(&item) {
   if (item.has_rules) {
     rules_.emplace(packing.get_state(), *item.vm, packing.get_assumptions());
   }
@@ -150,7 +152,9 @@ HostFilter::HostFilter(const Packing& packing, const PackingItem& item) : item_(
 
 bool HostFilter::permits_host(const PackingHost& host) const {
   return host.record->id != item_->excluded_host &&
-         (host.has_stable_storage || !item_->needs_stable_storage) &&
+         !find_ineligibility(*state_, item_->requirements, *host.record) &&
+         (item_->storage_context == nullptr ||
+          has_stable_storage(*item_->storage_context, *item_->vm, *host.record)) &&
          (!rules_ || rules_->find_violated_rule(*host.record) == nullptr);
 }
 

@@ -8,6 +8,7 @@
 #include <tuple>
 #include <vector>
 
+#include "core/placement/departures.h"
 #include "core/placement/scarcity.h"
 #include "core/placement/service_order.h"
 #include "core/state/rules/constraints.h"
@@ -22,16 +23,8 @@ struct PackingHost {
   Resources capacity;
   Resources free;
   bool is_quarantined = false;
-  bool has_stable_storage = true;
   std::size_t start_count = 0;  // Starts in progress, before this packing.
   std::vector<std::size_t> item_indexes;
-};
-
-enum class DemandKind : std::uint8_t {
-  kQueued,
-  kEvacuation,  // The host is shutting down or has lost storage, or a reservation is unusable.
-  kExpected,    // The host is silent or revoked. Capacity is kept, but no command results.
-  kVoluntary,   // A drain or a changed rule. It gets only the capacity that the others leave.
 };
 
 inline bool is_for_stopped_vm(DemandKind kind) {
@@ -48,7 +41,8 @@ struct PackingItem {
   Resources size;
   ServiceOrder order;
   bool has_rules;
-  bool needs_stable_storage = false;
+  HostRequirements requirements;
+  const PlanContext* storage_context = nullptr;  // Set if the destination needs stable storage.
   HostId excluded_host;
   HostId avoided_host;  // Used only as a last resort.
 
@@ -58,8 +52,8 @@ struct PackingItem {
   bool is_placed() const { return host_index != kNoHost; }
   // Whether anything but its size distinguishes the hosts for it.
   bool is_constrained() const {
-    return has_rules || is_pinned || needs_stable_storage || excluded_host.is_set() ||
-           avoided_host.is_set();
+    return has_rules || is_pinned || storage_context != nullptr ||
+           requirements != HostRequirements{} || excluded_host.is_set() || avoided_host.is_set();
   }
   // Items of one rank have an equal claim to capacity.
   auto get_rank() const {
@@ -140,6 +134,7 @@ class HostFilter {
   int compute_penalty(const PackingHost& host) const;
 
  private:
+  const ClusterState* state_;
   const PackingItem* item_;
   std::optional<RuleFilter> rules_;
 };

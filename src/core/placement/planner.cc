@@ -160,7 +160,8 @@ void start_candidates(PlanContext& context, std::vector<StartCandidate> candidat
 Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms) {
   PlanContext context{state, health, cluster_time_ms};
   abort_overdue_migrations(context);
-  const std::vector<PackingItem> moving_items = collect_moving_vms(context);
+  const std::vector<Departure> departures = collect_departures(context);
+  const std::vector<PackingItem> moving_items = make_moving_items(context, departures);
   VmIdSet placed_vms;
   std::vector<StartCandidate> candidates;
   if (!moving_items.empty() || state.count_vms(VmState::kQueued) > 0) {
@@ -171,7 +172,7 @@ Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t clus
     }
   }
   if (!moving_items.empty()) {
-    requeue_stranded_vms(context, moving_items, placed_vms);
+    requeue_stranded_vms(context, departures, placed_vms);
     schedule_host_changes(context);
   }
   add_waiting_candidates(context, placed_vms, candidates);

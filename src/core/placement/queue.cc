@@ -17,6 +17,7 @@ namespace {
 struct HostSurvey {
   std::size_t usable_count = 0;
   bool has_suitable_host = false;
+  std::optional<Ineligibility> ineligibility;
   bool is_any_fence_expected = false;
   Resources most_free;                        // The maximum of each resource over the usable hosts.
   std::set<std::string_view> blocking_rules;  // Those that forbid a host that has capacity.
@@ -39,6 +40,9 @@ HostSurvey survey_hosts(const PlanContext& context, const Vm& vm) {
     }
     if (const cluster_pb::Rule* rule = filter.find_violated_rule(host)) {
       survey.blocking_rules.insert(rule->name());
+    } else if (const auto reason = find_ineligibility(
+                   context.state, get_host_requirements(context.state, vm), host)) {
+      survey.ineligibility = reason;
     } else {
       survey.has_suitable_host = true;
     }
@@ -76,6 +80,9 @@ std::string explain_queued(const PlanContext& context, const Vm& vm) {
   const HostSurvey survey = survey_hosts(context, vm);
   if (survey.usable_count == 0) {
     return "no capacity: every host is offline, silent, lagging, drained or without storage";
+  }
+  if (!survey.has_suitable_host && survey.ineligibility) {
+    return "every host with capacity " + survey.ineligibility->format_text();
   }
   if (!survey.has_suitable_host && survey.blocking_rules.empty()) {
     return describe_missing_capacity(vm.get_size(), survey.most_free);

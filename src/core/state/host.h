@@ -73,9 +73,8 @@ struct Host {
     return cluster_time_ms < quarantine_end_ms;
   }
   bool is_evacuating() const { return is_drained || is_leaving || !has_storage; }
-  bool accepts_vms() const {
-    return state == HostState::kOnline && !is_evacuating() && !spec->is_witness();
-  }
+  // rules/eligibility.cc has the conditions.
+  bool accepts_vms() const;
 };
 
 // "new", "online", "revoked" or "fenced".

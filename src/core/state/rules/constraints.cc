@@ -112,19 +112,6 @@ int RuleFilter::count_unmet_preferences(const Host& host) const {
   }));
 }
 
-std::string_view describe_unavailability(const Host& host) {
-  if (host.spec->is_witness()) {
-    return "a witness";
-  }
-  if (host.state != HostState::kOnline) {
-    return "not online";
-  }
-  if (host.is_drained) {
-    return "drained";
-  }
-  return host.is_leaving ? "shutting down" : "without storage";
-}
-
 Status check_destination(const ClusterState& state, std::span<const VmId> vms, const Host& host,
                          const RuleFilter& filter) {
   if (!host.accepts_vms()) {
@@ -138,6 +125,9 @@ Status check_destination(const ClusterState& state, std::span<const VmId> vms, c
     const Vm& vm = *state.find_vm(id);
     if (vm.host == host.id) {
       return make_error(ErrorCode::kConflict, "VM {} is already on that host", vm.get_name());
+    }
+    if (const auto reason = find_ineligibility(state, get_host_requirements(state, vm), host)) {
+      return make_error(ErrorCode::kConflict, "the host {}", reason->format_text());
     }
     if (vm.target_host != host.id) {
       size += vm.get_size();

@@ -9,7 +9,7 @@
 #include <unordered_set>
 #include <vector>
 
-#include "core/state/cluster_state.h"
+#include "core/state/rules/eligibility.h"
 
 namespace qfence {
 
@@ -45,9 +45,6 @@ class RuleFilter {
   std::vector<const cluster_pb::Rule*> preferred_locations_;
   std::vector<PeerLocation> peer_locations_;
 };
-
-// Why `host` accepts no VM, such as "drained". Precondition: !host.accepts_vms().
-std::string_view describe_unavailability(const Host& host);
 
 // Checks that `host` accepts VMs, has capacity for all of `vms` and violates none of their rules.
 // `vms` is one VM, or members of one affinity group.

@@ -1,0 +1,42 @@
+#pragma once
+
+// Which hosts can run a VM, apart from free capacity and the positions of other VMs. Recovery,
+// headroom, admission, drains, explanations and the state's validation all use these functions.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/state/cluster_state.h"
+
+namespace qfence {
+
+// Why `host` accepts no VM at all, such as "drained"; empty exactly if host.accepts_vms().
+std::string_view describe_unavailability(const Host& host);
+
+// What a VM needs from its host. The planner evaluates the hosts once for all VMs whose
+// requirements compare equal, so a field must not identify the VM.
+struct HostRequirements {
+  std::vector<std::uint32_t> location_rule_indexes;  // REQUIRED_LOCATION rules of RuleSet::rules.
+
+  auto operator<=>(const HostRequirements&) const = default;
+};
+
+HostRequirements get_host_requirements(const ClusterState& state, const Vm& vm);
+
+// Completes "the host ...", as in {"is excluded by rule", "db-in-r1"}. It refers to the state.
+struct Ineligibility {
+  std::string_view predicate;
+  std::string_view subject;
+
+  std::string format_text() const;
+  auto operator<=>(const Ineligibility&) const = default;
+};
+
+// The first reason why `host` cannot run a VM with `requirements`; empty if it can.
+std::optional<Ineligibility> find_ineligibility(const ClusterState& state,
+                                                const HostRequirements& requirements,
+                                                const Host& host);
+
+}  // namespace qfence
