@@ -84,16 +84,12 @@ void Controller::append_entries(const ClusterState& applied,
     }
     fence_append_time_ = times.now;
   }
-  if (!hold_end_time_ || times.now >= *hold_end_time_) {
-    hold_end_time_.reset();
-    if (!reports_.empty()) {
-      log_.append_commands(std::exchange(reports_, {}), times);
-    }
-    requests_.append_requests(log_, monitor_.get_health(), times);
+  if (!reports_.empty()) {
+    log_.append_commands(std::exchange(reports_, {}), times);
   }
+  requests_.append_requests(log_, monitor_.get_health(), times);
   if (times.now >= fence_append_time_ && add_fences(*report, times)) {
     plan_time_ = times.now;
-    hold_proposals(times);
   }
   if (!commands_.empty()) {
     log_.append_commands(std::exchange(commands_, {}), times);
@@ -110,10 +106,9 @@ void Controller::append_entries(const ClusterState& applied,
 
 MonotonicTime Controller::get_next_wakeup(const ClusterClock& clock) const {
   const std::optional<std::int64_t> release_time_ms = log_.get_next_release_time_ms();
-  return std::min(release_time_ms ? clock.to_local_time(*release_time_ms) : MonotonicTime::max(),
-                  raft_.can_propose() ? std::min({plan_time_, fence_append_time_,
-                                                  hold_end_time_.value_or(MonotonicTime::max())})
-                                      : MonotonicTime::max());
+  return std::min(
+      release_time_ms ? clock.to_local_time(*release_time_ms) : MonotonicTime::max(),
+      raft_.can_propose() ? std::min(plan_time_, fence_append_time_) : MonotonicTime::max());
 }
 
 const Host* Controller::find_incarnation(HostId id, Incarnation incarnation) const {
@@ -165,14 +160,6 @@ bool Controller::add_fences(const LeaseReport& report, const LeaderTimes& times)
     has_added = true;
   }
   return has_added;
-}
-
-// Requests and reports behind a delayed recovery would commit with it, and every host would apply
-// them before its launches. A hold is never extended, so further fences cannot starve them.
-void Controller::hold_proposals(const LeaderTimes& times) {
-  const Duration commit_delay =
-      from_milliseconds(log_.get_entry_time_ms(times) - times.cluster_time_ms);
-  hold_end_time_ = hold_end_time_.value_or(times.now + commit_delay + get_fence_lead_time() / 2);
 }
 
 // A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a

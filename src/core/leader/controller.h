@@ -41,7 +41,6 @@ class Controller {
   // Returns whether it added any.
   bool add_fences(const LeaseReport& report, const LeaderTimes& times);
   Duration get_fence_lead_time() const;
-  void hold_proposals(const LeaderTimes& times);
   void append_joins(const LeaseReport& report, const LeaderTimes& times);
   void append_plan(const LeaderTimes& times);
 
@@ -53,7 +52,6 @@ class Controller {
   std::shared_ptr<const LeaseReport> handled_report_;
   std::vector<cluster_pb::Command> commands_;  // Revocations and fences for the next entry.
   std::vector<cluster_pb::Command> reports_;
-  std::optional<MonotonicTime> hold_end_time_;  // Until then, requests_ and reports_ wait.
   std::map<HostId, PendingJoin> joins_;
   MonotonicTime fence_append_time_ = MonotonicTime::max();
   MonotonicTime plan_time_;

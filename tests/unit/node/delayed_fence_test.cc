@@ -71,26 +71,6 @@ TEST(DelayedFenceTest, DiscardsPreparedEntriesThatNeverCommit) {
   }
 }
 
-TEST(DelayedFenceTest, AppendsRequestsOnlyAfterTheRecoveryHasCommitted) {
-  RunningCluster cluster({.host_count = 7});
-  const HostId leader = cluster.find_leader();
-  const HostId victim = cluster.find_follower();
-  const HostId follower = cluster.find_follower(1);
-  const RaftNode& raft = cluster.get_host(leader).get_daemon().find_node()->get_raft();
-  cluster.get_host(victim).cut_power();
-  ASSERT_TRUE(step_until(cluster, [&] { return raft.is_commit_delayed(); }));
-  const LogIndex plan_index = raft.get_last_index();
-  const TrueTime submit_time = cluster.get_time();
-  const RequestId request = cluster.submit_change(
-      follower, make_relocate_command(RunningCluster::get_vm_name(follower), leader));
-
-  ASSERT_TRUE(step_until(cluster, [&] { return raft.get_commit_index() >= plan_index; }));
-  EXPECT_EQ(raft.get_last_index(), plan_index);
-  ASSERT_TRUE(step_until(cluster, [&] { return raft.get_commit_index() > plan_index; }));
-  EXPECT_LT(cluster.get_time() - submit_time, 200ms);
-  EXPECT_TRUE(cluster.wait_for_outcome(request));
-}
-
 TEST(DelayedFenceTest, KeepsTheMarginWhenTheLeaderRestarts) {
   expect_full_margin([](RunningCluster& cluster, HostId leader) {
     cluster.get_host(leader).get_daemon().kill_process();
