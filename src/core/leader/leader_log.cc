@@ -8,13 +8,6 @@
 #include "core/state/commands.h"
 
 namespace qfence {
-namespace {
-
-// Bounds the records that the leader holds twice. After each PreparedBatch, it copies every record
-// at its first change.
-constexpr std::size_t kMaxChangedRecordCount = 2048;
-
-}  // namespace
 
 Configuration make_configuration(const ClusterState& state) {
   Configuration configuration{.lease_ms = state.get_settings().lease_ms()};
@@ -112,25 +105,7 @@ ApplyResult LeaderLog::record_entry(LogIndex index, const cluster_pb::Entry& ent
     delayed_entries_.push_back({index, entry.cluster_time_ms()});
     update_commit_limit();
   }
-  ApplyResult result = state_.apply(index, entry);
-  changed_record_count_ += 1 + result.changed_vms.size();
-  const bool is_delayed_fence =
-      entry.commit_delay_ms() != 0 && result.events.get_failure_revision().is_set();
-  if (!prepared_batch_ && (is_delayed_fence || changed_record_count_ > kMaxChangedRecordCount)) {
-    prepared_batch_.emplace();
-  }
-  if (prepared_batch_) {
-    prepared_batch_->add_entry({raft_.get_entry(index).term, index}, entry, result);
-  }
-  return result;
-}
-
-std::optional<PreparedBatch> LeaderLog::take_prepared_batch() {
-  if (prepared_batch_) {
-    prepared_batch_->state = state_;
-    changed_record_count_ = 0;
-  }
-  return std::exchange(prepared_batch_, {});
+  return state_.apply(index, entry);
 }
 
 void LeaderLog::update_commit_limit() {

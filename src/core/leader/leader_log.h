@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "core/log/prepared_batch.h"
 #include "core/raft/raft_node.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
 
@@ -39,9 +39,6 @@ class LeaderLog {
   const ClusterState& get_state() const { return state_; }
   // While the log is idle, the two states are equal. This then releases the duplicate records.
   void share_records_if_idle(const ClusterState& applied, std::int64_t cluster_time_ms);
-  // The latest entries and get_state(), if their commit should replace the applied state: after a
-  // delayed fence, and once the two states duplicate many records. Call it after each step.
-  std::optional<PreparedBatch> take_prepared_batch();
   // Precondition: raft.can_propose(), and can_change_configuration() for a configuration command.
   // Fails, and appends nothing, if Raft refuses the resulting voters.
   Status append_request(cluster_pb::Entry& entry, const LeaderTimes& times);
@@ -74,8 +71,6 @@ class LeaderLog {
   std::int64_t initial_time_ms_;
   std::int64_t earliest_commit_time_ms_ = 0;
   std::deque<DelayedEntry> delayed_entries_;
-  std::size_t changed_record_count_ = 0;  // Since the previous PreparedBatch.
-  std::optional<PreparedBatch> prepared_batch_;
 };
 
 }  // namespace qfence

@@ -26,7 +26,6 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
              .pacing = options.pacing,
              .find_payload_relay = std::bind_front(&RackRouter::find_payload_relay, &rack_router_)},
             stored, mark, now),
-      applier_(raft_),
       router_(options.self, raft_, options.random_seed),
       rack_router_(options.self, raft_, options.rack_relays, router_),
       requests_(options.random_seed | 1, raft_, clock_),
@@ -79,7 +78,6 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
     process_raft_output(now, output);
   }
 
-  applier_.prepare_delayed_entries(now);
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
   output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
@@ -99,7 +97,7 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
     install_snapshot(*raft_output.snapshot, now, output);
   }
   output.events.append_events(applier_.apply_entries(
-      raft_output.committed_entries, now,
+      raft_output.committed_entries,
       [&](const auto&... applied) { handle_applied_entry(applied..., now, output); }));
   for (const ReadResult& result : raft_output.reads) {
     if (result.id == kSynchronizationRead) {
@@ -201,9 +199,6 @@ void Node::send_proposal(node_pb::Proposal proposal, MonotonicTime now) {
 
 void Node::run_controller(const LeaderTimes& times) {
   controller_->append_entries(get_state(), report_, times);
-  if (std::optional<PreparedBatch> batch = controller_->get_log().take_prepared_batch()) {
-    applier_.add_prepared_batch(std::move(*batch));
-  }
   for (auto& [origin, refusal] : controller_->get_request_queue().take_refusals()) {
     if (origin == options_.self) {
       requests_.handle_refusal(refusal);
@@ -279,8 +274,7 @@ bool Node::is_host_shutdown_complete() const {
 
 MonotonicTime Node::get_next_wakeup() const {
   return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
-                   rack_router_.get_next_wakeup(), applier_.get_next_wakeup(),
-                   requests_.get_next_wakeup(),
+                   rack_router_.get_next_wakeup(), requests_.get_next_wakeup(),
                    is_synchronized() ? agent_.get_next_wakeup() : MonotonicTime::max(),
                    controller_ ? controller_->get_next_wakeup(clock_) : MonotonicTime::max()});
 }

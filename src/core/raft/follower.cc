@@ -16,7 +16,6 @@ void Follower::handle_request(const raft_pb::Message& message) {
   if (leader.write_delay_us() == 0 || !context_.log.has_unwritten_changes()) {
     context_.entry_write_time = context_.now + leader.write_delay_us() * 1us;
   }
-  context_.announced_commit_limit = LogIndex(leader.commit_limit());
   if (is_append) {
     append_entries(message.append_request());
   } else {

@@ -175,9 +175,7 @@ void Leader::notify_commit_waiters() {
   if (end == commit_waiters_.begin()) {
     return;
   }
-  ReplicationRound round{.number = ++context_.last_round,
-                         .has_quorum = has_quorum_,
-                         .commit_limit = get_commit_limit()};
+  ReplicationRound round{.number = ++context_.last_round, .has_quorum = has_quorum_};
   for (const auto& [index, follower] : std::ranges::subrange(commit_waiters_.begin(), end)) {
     if (const auto found = followers_.get_replicators().find(follower);
         found != followers_.get_replicators().end()) {
@@ -226,7 +224,6 @@ void Leader::send_round(bool is_heartbeat) {
                          .confirms_reads = std::exchange(needs_read_round_, false),
                          .has_quorum = has_quorum_,
                          .transfer_target = is_transferring() ? transfer_target_ : HostId(),
-                         .commit_limit = get_commit_limit(),
                          .last_index = sent_index_,
                          .has_new_entries = sends_entries,
                          .awaits_quorum = sends_entries || !is_sent_index_on_quorum_,

@@ -38,7 +38,6 @@ class Leader {
   bool has_recovered() const {
     return has_committed_in_term() && context_.log.get_durable_index() >= first_index_;
   }
-  LogIndex get_commit_limit() const { return commit_limit_.value_or(LogIndex()); }
   const FollowerSet& get_followers() const { return followers_; }
 
  private:

@@ -65,7 +65,6 @@ struct RaftContext {
   HardState durable_hard_state;
   MonotonicTime entry_write_time = MonotonicTime::min();       // New entries wait until then.
   MonotonicTime snapshot_release_time = MonotonicTime::min();  // Postponed by each transfer.
-  LogIndex announced_commit_limit;  // That of the latest request from a leader.
   PeerRoundTripEstimator round_trips;
   ElectionBackoff backoff;
   // Numbers requests. It starts at a random value, since a boot id can outlast a daemon.

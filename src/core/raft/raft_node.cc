@@ -193,13 +193,6 @@ bool RaftNode::can_change_configuration() const {
          get_latest_configuration().position.index <= get_commit_index();
 }
 
-bool RaftNode::is_commit_delayed() const {
-  const std::optional<Leader>& leader = components_->roles.get_leader_role();
-  const LogIndex limit =
-      leader ? leader->get_commit_limit() : components_->context.announced_commit_limit;
-  return limit.is_set() && limit == get_commit_index();
-}
-
 HostId RaftNode::get_leader() const { return components_->roles.get_leader(); }
 
 HostId RaftNode::get_last_known_leader() const { return components_->context.last_leader; }

@@ -60,8 +60,6 @@ class RaftNode {
   bool can_propose() const;
   // can_propose(), an entry of this term is committed, and so is the latest configuration.
   bool can_change_configuration() const;
-  // A hint: the leader delays the commit of the entry after get_commit_index().
-  bool is_commit_delayed() const;
   // Unset if no leader with a quorum was heard within the election timeout.
   HostId get_leader() const;
   HostId get_last_known_leader() const;

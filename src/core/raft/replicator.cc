@@ -259,7 +259,6 @@ raft_pb::AppendRequest& Replicator::send_append(const ReplicationRound& round,
 void Replicator::encode_leader_state(const ReplicationRound& round, raft_pb::LeaderState& state) {
   sent_commit_index_ = context_.log.get_commit_index();
   state.set_commit_index(sent_commit_index_.get_value());
-  state.set_commit_limit(round.commit_limit.get_value());
   state.set_has_quorum(round.has_quorum);
   state.set_write_delay_us(write_delay_ / 1us);
   state.set_round_trip_us(context_.round_trips.get_estimate() / 1us);

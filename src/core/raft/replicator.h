@@ -19,7 +19,6 @@ struct ReplicationRound {
   bool confirms_reads = false;
   bool has_quorum = false;
   HostId transfer_target;
-  LogIndex commit_limit;
   LogIndex last_index;  // A follower that has this entry gets no later one.
   bool has_new_entries = false;
   bool awaits_quorum = false;  // If so, another round follows.

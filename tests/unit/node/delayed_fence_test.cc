@@ -40,37 +40,6 @@ void expect_full_margin(const std::function<void(RunningCluster&, HostId leader)
   }
 }
 
-// The isolated hosts prepare entries that the next leader replaces.
-TEST(DelayedFenceTest, DiscardsPreparedEntriesThatNeverCommit) {
-  RunningCluster cluster({.host_count = 7});
-  const HostId leader = cluster.find_leader();
-  const HostId victim = cluster.find_follower();
-  const HostId follower = cluster.find_follower(1);
-  const Node& node = *cluster.get_host(follower).get_daemon().find_node();
-  cluster.get_host(victim).cut_power();
-  ASSERT_TRUE(step_until(
-      cluster, [&] { return cluster.get_host_record(victim).state == HostState::kRevoked; }));
-  const TrueTime deadline = cluster.get_environment().writes.get_deadline(victim, Incarnation(1));
-  cluster.advance_time(deadline + 300ms - cluster.get_time());
-  const HostSet isolated = make_host_set({leader, follower});
-  cluster.get_environment().network.add_fault({.hosts = isolated, .peers = ~isolated});
-  ASSERT_TRUE(step_until(cluster, [&] { return node.get_raft().is_commit_delayed(); }));
-  const LogIndex index = node.get_raft().get_commit_index().get_next();
-  const Term term = node.get_raft().get_term();
-
-  cluster.advance_time(3s);
-  EXPECT_EQ(node.get_state().find_host(victim)->state, HostState::kRevoked);
-  cluster.get_environment().network.remove_faults();
-  cluster.advance_time(5s);
-  EXPECT_GT(node.get_raft().get_entry(index).term, term);
-  EXPECT_EQ(node.get_state().find_host(victim)->state, HostState::kFenced);
-  for (const std::size_t follower_index : {2, 3, 4}) {
-    const Node& other =
-        *cluster.get_host(cluster.find_follower(follower_index)).get_daemon().find_node();
-    EXPECT_EQ(node.get_state().encode_snapshot(), other.get_state().encode_snapshot());
-  }
-}
-
 TEST(DelayedFenceTest, KeepsTheMarginWhenTheLeaderRestarts) {
   expect_full_margin([](RunningCluster& cluster, HostId leader) {
     cluster.get_host(leader).get_daemon().kill_process();

@@ -67,21 +67,6 @@ TEST_F(LeaderLogTest, NextLeaderWaitsForTheDelayOfAnUncommittedEntry) {
   EXPECT_EQ(raft.get_commit_index(), index);
 }
 
-TEST_F(LeaderLogTest, PreparesOneBatchForEachLongSeriesOfEntries) {
-  LeaderLog log(raft, {});
-  int batch_count = 0;
-  for (int step = 0; step < 2500; ++step) {
-    append_entry(log);
-    const LogIndex last_index = append_entry(log);
-    if (const std::optional<PreparedBatch> batch = log.take_prepared_batch()) {
-      ++batch_count;
-      EXPECT_EQ(batch->last_position, (LogPosition{raft.get_term(), last_index}));
-      EXPECT_EQ(batch->state.get_revision(), last_index);
-    }
-  }
-  EXPECT_EQ(batch_count, 2);
-}
-
 TEST_F(LeaderLogTest, IdleLeaderKeepsARequestIdOnlyUntilItsExpiry) {
   LeaderLog log(raft, {});
   RequestQueue queue(HostId(1), raft);
