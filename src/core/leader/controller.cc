@@ -14,10 +14,8 @@ constexpr Duration kMaxReportAge = 1s;
 // Bounds the leader's share of time in the planner under a stream of requests.
 constexpr Duration kPlanIntervalPerItem = 25us;
 constexpr std::size_t kOversizedVmsPerItem = 16;
-constexpr Duration kMinFenceLeadTime = 75ms;
-constexpr Duration kFenceLeadTimePerHost = 750us;
-// Fences that follow within this fraction of the lead time share one entry, plan and commit.
-constexpr int kFenceBatchDivisor = 20;
+// Fences within this interval share one entry and one plan, which then sees all priorities at once.
+constexpr Duration kFenceBatchWindow = 20ms;
 
 // A host repeats a report until it commits. Appending the repetitions would lengthen the log
 // fastest when commits are slowest.
@@ -36,10 +34,10 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
 
 }  // namespace
 
-Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied)
+Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied, MonotonicTime now)
     : raft_(raft),
       term_(raft.get_term()),
-      log_(raft, applied),
+      log_(raft, applied, now),
       requests_(self, raft),
       monitor_(self, [&raft](HostId host, MonotonicTime now) {
         return raft.get_last_follower_contact(host) > now - 2 * raft.get_election_timeout();
@@ -104,11 +102,8 @@ void Controller::append_entries(const ClusterState& applied,
   }
 }
 
-MonotonicTime Controller::get_next_wakeup(const ClusterClock& clock) const {
-  const std::optional<std::int64_t> release_time_ms = log_.get_next_release_time_ms();
-  return std::min(
-      release_time_ms ? clock.to_local_time(*release_time_ms) : MonotonicTime::max(),
-      raft_.can_propose() ? std::min(plan_time_, fence_append_time_) : MonotonicTime::max());
+MonotonicTime Controller::get_next_wakeup() const {
+  return raft_.can_propose() ? std::min(plan_time_, fence_append_time_) : MonotonicTime::max();
 }
 
 const Host* Controller::find_incarnation(HostId id, Incarnation incarnation) const {
@@ -128,14 +123,7 @@ void Controller::add_revocations(const std::vector<RevocableIncarnation>& revoca
   }
 }
 
-// Time to plan a recovery and store it on a majority.
-Duration Controller::get_fence_lead_time() const {
-  const auto host_count = static_cast<std::int64_t>(log_.get_state().get_hosts().size());
-  return std::min<Duration>(kFenceMargin, kMinFenceLeadTime + host_count * kFenceLeadTimePerHost +
-                                              raft_.get_round_trip());
-}
-
-// Fenced and the plan are appended during the fence margin, and commit at its end.
+// Invariant: Fenced is appended at or after fence_time, so it cannot commit within the margin.
 bool Controller::add_fences(const LeaseReport& report, const LeaderTimes& times) {
   std::vector<FenceableIncarnation> fences = report.fenceable;
   std::erase_if(fences, [&](const FenceableIncarnation& fence) {
@@ -144,22 +132,25 @@ bool Controller::add_fences(const LeaseReport& report, const LeaderTimes& times)
   });
   std::ranges::stable_sort(fences, {}, &FenceableIncarnation::fence_time);
 
-  const Duration lead_time = get_fence_lead_time();
-  bool has_added = false;
   fence_append_time_ = MonotonicTime::max();
-  for (const auto& [id, incarnation, fence_time] : fences) {
-    const Duration batch_window = has_added ? lead_time / kFenceBatchDivisor : Duration();
-    if (fence_time > times.now + lead_time + batch_window) {
-      fence_append_time_ = fence_time - lead_time;
-      break;
-    }
-    log_.delay_commits_until(times.to_cluster_time_ms(fence_time));
-    cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
-    fenced.set_host(id.get_value());
-    fenced.set_incarnation(incarnation.get_value());
-    has_added = true;
+  if (fences.empty()) {
+    return false;
   }
-  return has_added;
+  const MonotonicTime window_end = fences.front().fence_time + kFenceBatchWindow;
+  std::erase_if(fences, [&](const FenceableIncarnation& fence) {
+    return fence.fence_time > std::max(window_end, times.now);
+  });
+  if (fences.back().fence_time > times.now) {
+    fence_append_time_ = fences.back().fence_time;
+    return false;
+  }
+  for (const FenceableIncarnation& fence : fences) {
+    cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
+    fenced.set_host(fence.host.get_value());
+    fenced.set_incarnation(fence.incarnation.get_value());
+  }
+  fence_append_time_ = times.now;  // The report may hold later fences.
+  return true;
 }
 
 // A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a
@@ -195,7 +186,7 @@ void Controller::append_joins(const LeaseReport& report, const LeaderTimes& time
 
 void Controller::append_plan(const LeaderTimes& times) {
   const ClusterState& state = log_.get_state();
-  Plan result = plan(state, monitor_.get_health(), log_.get_entry_time_ms(times));
+  Plan result = plan(state, monitor_.get_health(), times.cluster_time_ms);
   const bool has_changed_vms =
       !result.commands.empty() &&
       !log_.append_commands(std::move(result.commands), times).changed_vms.empty();

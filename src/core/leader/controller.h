@@ -8,7 +8,6 @@
 #include "core/leader/leader_log.h"
 #include "core/leader/progress_monitor.h"
 #include "core/leader/request_queue.h"
-#include "core/log/cluster_clock.h"
 
 namespace qfence {
 
@@ -17,7 +16,7 @@ namespace qfence {
 class Controller {
  public:
   // `applied` is the state at raft.get_commit_index().
-  Controller(HostId self, RaftNode& raft, const ClusterState& applied);
+  Controller(HostId self, RaftNode& raft, const ClusterState& applied, MonotonicTime now);
 
   void handle_proposal(HostId origin, node_pb::Proposal proposal, std::int64_t cluster_time_ms);
   // Appends whatever is due.
@@ -27,7 +26,7 @@ class Controller {
   Term get_term() const { return term_; }
   LeaderLog& get_log() { return log_; }
   RequestQueue& get_request_queue() { return requests_; }
-  MonotonicTime get_next_wakeup(const ClusterClock& clock) const;
+  MonotonicTime get_next_wakeup() const;
 
  private:
   struct PendingJoin {
@@ -40,7 +39,6 @@ class Controller {
   void add_revocations(const std::vector<RevocableIncarnation>& revocable);
   // Returns whether it added any.
   bool add_fences(const LeaseReport& report, const LeaderTimes& times);
-  Duration get_fence_lead_time() const;
   void append_joins(const LeaseReport& report, const LeaderTimes& times);
   void append_plan(const LeaderTimes& times);
 

@@ -3,11 +3,18 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "base/instrumentation.h"
 #include "core/log/entry_codec.h"
 #include "core/state/commands.h"
 
 namespace qfence {
+namespace {
+
+void set_times(cluster_pb::Entry& entry, const LeaderTimes& times) {
+  entry.set_cluster_time_ms(times.cluster_time_ms);
+  entry.set_wall_time_ms(times.wall_time_ms);
+}
+
+}  // namespace
 
 Configuration make_configuration(const ClusterState& state) {
   Configuration configuration{.lease_ms = state.get_settings().lease_ms()};
@@ -17,12 +24,15 @@ Configuration make_configuration(const ClusterState& state) {
   return configuration;
 }
 
-LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied)
+LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied, MonotonicTime now)
     : raft_(raft), state_(std::move(applied)), initial_time_ms_(state_.get_cluster_time_ms()) {
   for (LogIndex index = raft.get_commit_index().get_next(); index <= raft.get_last_index();
        index = index.get_next()) {
     const auto entry = decode_entry(raft.get_entry(index));
-    record_entry(index, *entry);
+    state_.apply(index, *entry);
+    // A 0.4.0 leader appends Fenced commit_delay_ms before the fence margin ends. That append
+    // preceded `now`, so the margin has ended after this wait.
+    raft.postpone_commits(now + from_milliseconds(entry->commit_delay_ms()));
     initial_time_ms_ =
         std::max(initial_time_ms_, entry->cluster_time_ms() - entry->commit_delay_ms());
   }
@@ -56,7 +66,7 @@ Status LeaderLog::append_request(cluster_pb::Entry& entry, const LeaderTimes& ti
           ? raft_.propose_configuration(*configuration, encode_entry(entry), times.now)
           : raft_.propose(encode_entry(entry), times.now);
   QFENCE_RETURN_IF_ERROR(index);
-  record_entry(*index, entry);
+  state_.apply(*index, entry);
   return {};
 }
 
@@ -69,49 +79,7 @@ ApplyResult LeaderLog::append_commands(std::vector<cluster_pb::Command> commands
   }
   const Result<LogIndex> index = raft_.propose(encode_entry(entry), times.now);
   QFENCE_CHECK(index.has_value(), "cannot append an entry: {}", index.error().message);
-  return record_entry(*index, entry);
-}
-
-std::int64_t LeaderLog::get_entry_time_ms(const LeaderTimes& times) const {
-  return std::max({times.cluster_time_ms, earliest_commit_time_ms_, state_.get_cluster_time_ms()});
-}
-
-void LeaderLog::delay_commits_until(std::int64_t cluster_time_ms) {
-  earliest_commit_time_ms_ = std::max(earliest_commit_time_ms_, cluster_time_ms);
-}
-
-void LeaderLog::release_commits(std::int64_t cluster_time_ms) {
-  while (!delayed_entries_.empty() && delayed_entries_.front().cluster_time_ms <= cluster_time_ms) {
-    delayed_entries_.pop_front();
-    update_commit_limit();
-  }
-}
-
-std::optional<std::int64_t> LeaderLog::get_next_release_time_ms() const {
-  if (delayed_entries_.empty()) {
-    return std::nullopt;
-  }
-  return delayed_entries_.front().cluster_time_ms;
-}
-
-void LeaderLog::set_times(cluster_pb::Entry& entry, const LeaderTimes& times) const {
-  entry.set_cluster_time_ms(get_entry_time_ms(times));
-  entry.set_commit_delay_ms(entry.cluster_time_ms() - times.cluster_time_ms);
-  entry.set_wall_time_ms(times.wall_time_ms + entry.commit_delay_ms());
-}
-
-ApplyResult LeaderLog::record_entry(LogIndex index, const cluster_pb::Entry& entry) {
-  if (entry.commit_delay_ms() != 0 && !QFENCE_MUTANT("node_commit_delay_ignored")) {
-    delayed_entries_.push_back({index, entry.cluster_time_ms()});
-    update_commit_limit();
-  }
-  return state_.apply(index, entry);
-}
-
-void LeaderLog::update_commit_limit() {
-  raft_.set_commit_limit(delayed_entries_.empty()
-                             ? std::nullopt
-                             : std::optional(get_previous_index(delayed_entries_.front().index)));
+  return state_.apply(*index, entry);
 }
 
 }  // namespace qfence

@@ -25,10 +25,6 @@ class ClusterClock {
     return term_.is_set() ? to_milliseconds(now.time_since_epoch()) + offset_ms_ : 0;
   }
 
-  MonotonicTime to_local_time(std::int64_t cluster_time_ms) const {
-    return MonotonicTime(from_milliseconds(cluster_time_ms - offset_ms_));
-  }
-
  private:
   static constexpr std::int64_t kMaxTimeMs = std::int64_t{1} << 42;  // 139 years.
 

@@ -60,9 +60,6 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
 
 NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   NodeOutput output;
-  if (controller_) {
-    controller_->get_log().release_commits(clock_.get_time_ms(now));
-  }
   process_raft_output(now, output);
   run_agent(now, output);
   const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count};
@@ -153,7 +150,7 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
     rack_router_.end_leadership();
   }
   if (!controller_ && raft_.is_leader()) {
-    controller_.emplace(options_.self, raft_, get_state());
+    controller_.emplace(options_.self, raft_, get_state(), now);
     clock_.observe_time(raft_.get_term(), controller_->get_log().get_initial_time_ms(), now);
     rack_router_.group_followers(get_state(), now);
     output.elected_term = raft_.get_term();
@@ -208,10 +205,10 @@ void Node::run_controller(const LeaderTimes& times) {
     *envelope.mutable_refusal() = std::move(refusal);
     rack_router_.send_envelope(origin, std::move(envelope), times.now);
   }
-  transfer_leadership_if_unfit(times.now);
+  transfer_leadership_if_ineligible(times.now);
 }
 
-void Node::transfer_leadership_if_unfit(MonotonicTime now) {
+void Node::transfer_leadership_if_ineligible(MonotonicTime now) {
   const Host* self = get_state().find_host(options_.self);
   // Relays can keep a leader in office that has no direct majority, and so no proof for a fence.
   const bool lacks_majority = report_->time - majority_time_ > 3 * raft_.get_election_timeout();
@@ -219,7 +216,7 @@ void Node::transfer_leadership_if_unfit(MonotonicTime now) {
       (self == nullptr || !self->spec->is_witness()) &&
       !controller_->get_request_queue().needs_other_leader()) {
     leadership_transfer_.reset_backoff();
-  } else if (!controller_->get_log().get_next_release_time_ms()) {
+  } else {
     leadership_transfer_.start_attempt_if_due(get_state(), now);
   }
 }
@@ -276,7 +273,7 @@ MonotonicTime Node::get_next_wakeup() const {
   return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
                    rack_router_.get_next_wakeup(), requests_.get_next_wakeup(),
                    is_synchronized() ? agent_.get_next_wakeup() : MonotonicTime::max(),
-                   controller_ ? controller_->get_next_wakeup(clock_) : MonotonicTime::max()});
+                   controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
 }
 
 NodeStatus Node::get_status() const {

@@ -10,6 +10,7 @@
 #include "core/agent/host_agent.h"
 #include "core/leader/controller.h"
 #include "core/lease/lease_engine.h"
+#include "core/log/cluster_clock.h"
 #include "core/log/entry_applier.h"
 #include "core/node/leadership_transfer.h"
 #include "core/node/lease_view_builder.h"
@@ -129,7 +130,7 @@ class Node {
   void run_agent(MonotonicTime now, NodeOutput& output);
   void send_proposal(node_pb::Proposal proposal, MonotonicTime now);
   void run_controller(const LeaderTimes& times);
-  void transfer_leadership_if_unfit(MonotonicTime now);
+  void transfer_leadership_if_ineligible(MonotonicTime now);
   bool compact_log_if_due();
   bool is_synchronized() const;
 

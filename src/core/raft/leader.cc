@@ -137,15 +137,14 @@ void Leader::check_quorum() {
 
 void Leader::advance_commit_index() {
   RaftLog& log = context_.log;
-  const LogIndex quorum_index = followers_.find_quorum_index();
-  const LogIndex index = std::min(quorum_index, commit_limit_.value_or(quorum_index));
+  const LogIndex index = followers_.find_quorum_index();
   // An entry of an earlier term can be on a majority and still be replaced (Raft paper, Figure 8).
-  if (index > log.get_commit_index() &&
+  if (index > log.get_commit_index() && context_.now >= first_commit_time_ &&
       (index >= first_index_ || QFENCE_MUTANT("raft_commit_old_term_by_count"))) {
     log.commit_through(index);
     needs_round_ = has_unsent_commit_ = true;
   }
-  is_sent_index_on_quorum_ = quorum_index >= sent_index_;
+  is_sent_index_on_quorum_ = index >= sent_index_;
   responses_until_commit_check_ =
       followers_.count_missing_responses([&](const Replicator& replicator) {
         return replicator.get_durable_index() > log.get_commit_index();
@@ -193,13 +192,12 @@ MonotonicTime Leader::get_round_time() const {
 }
 
 // A majority and a reserve store each round at once, and the other voters store several together.
-// The reserve is larger after a pause. All voters write at once during a recovery, and if the
+// The reserve is larger after a pause. All voters write at once if the
 // quorum is late although they could have helped.
 std::size_t Leader::count_immediate_writers(bool sends_entries) const {
   const bool has_wait_ended = context_.now >= quorum_wait_end_;
   const bool is_overloaded = sends_entries && !has_postponed_writes_;
-  if ((has_wait_ended && !is_sent_index_on_quorum_ && !is_overloaded) ||
-      context_.log.get_commit_index() < urgent_index_ || is_transferring()) {
+  if ((has_wait_ended && !is_sent_index_on_quorum_ && !is_overloaded) || is_transferring()) {
     return SIZE_MAX;
   }
   const std::size_t voter_count = context_.get_voters().size();
@@ -215,9 +213,6 @@ void Leader::send_round(bool is_heartbeat) {
   const LogIndex overdue_index = previous_sent_index_;
   if (sends_entries) {
     previous_sent_index_ = std::exchange(sent_index_, context_.log.get_last_index());
-  }
-  if (commit_limit_) {
-    urgent_index_ = sent_index_;
   }
   ReplicationRound round{.number = ++context_.last_round,
                          .is_heartbeat = is_heartbeat,

@@ -20,9 +20,8 @@ class Leader {
   void handle_append_response(HostId from, const raft_pb::Message& message);
   void handle_read_request(HostId from, const raft_pb::RequestTag& tag);
   void handle_persisted() { responses_until_commit_check_ = 0; }
-  void set_commit_limit(std::optional<LogIndex> limit) {
-    commit_limit_ = limit;
-    responses_until_commit_check_ = 0;
+  void postpone_commits(MonotonicTime time) {
+    first_commit_time_ = std::max(first_commit_time_, time);
   }
   void expedite_commit(HostId follower, LogIndex index) {
     commit_waiters_.emplace(index, follower);
@@ -60,7 +59,7 @@ class Leader {
   FollowerSet followers_;
   MonotonicTime election_time_;
   LogIndex first_index_;
-  std::optional<LogIndex> commit_limit_;
+  MonotonicTime first_commit_time_ = MonotonicTime::min();
   bool has_quorum_ = true;
   bool needs_barrier_ = false;
   bool needs_round_ = false;
@@ -69,7 +68,6 @@ class Leader {
   MonotonicTime next_round_time_ = MonotonicTime::min();
   LogIndex sent_index_;           // The last index of the latest round that carried new entries.
   LogIndex previous_sent_index_;  // That of the one before.
-  LogIndex urgent_index_;         // The last index that was sent under a commit limit.
   std::multimap<LogIndex, HostId> commit_waiters_;
   MonotonicTime notification_time_ = MonotonicTime::min();
   bool is_sent_index_on_quorum_ = true;

@@ -129,9 +129,9 @@ Result<LogIndex> RaftNode::propose_configuration(Configuration configuration, st
                                                                     std::move(payload));
 }
 
-void RaftNode::set_commit_limit(std::optional<LogIndex> limit) {
+void RaftNode::postpone_commits(MonotonicTime time) {
   if (std::optional<Leader>& leader = components_->roles.get_leader_role()) {
-    leader->set_commit_limit(limit);
+    leader->postpone_commits(time);
   }
 }
 

@@ -35,9 +35,9 @@ class RaftNode {
   // voter differs or the leader itself is removed (transfer leadership first).
   Result<LogIndex> propose_configuration(Configuration configuration, std::string payload,
                                          MonotonicTime now);
-  // This leader replicates the entries after `limit`, but does not commit them. The limit ends with
-  // the term; a new leader commits nothing in the take_output that elects it.
-  void set_commit_limit(std::optional<LogIndex> limit);
+  // This leader commits nothing before `time`. A new leader commits nothing in the take_output
+  // that elects it, so a call after that output covers every entry of earlier terms.
+  void postpone_commits(MonotonicTime time);
   // This leader tells `follower` of the commit of `index` at once, ahead of the next round.
   void expedite_commit(HostId follower, LogIndex index);
   // Works on any host. Retried across leader changes until it yields a ReadResult or is cancelled.

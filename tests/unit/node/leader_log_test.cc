@@ -10,20 +10,15 @@ namespace {
 // A sole voter that leads, at cluster time 1,000 ms.
 class LeaderLogTest : public testing::Test {
  protected:
-  LeaderLogTest() { run_raft(); }
+  LeaderLogTest() { run_raft(5s); }
 
-  void run_raft() {
-    for (int step = 0; step < 50; ++step) {
-      times.now += 100ms;
+  void run_raft(Duration duration) {
+    for (const MonotonicTime end_time = times.now + duration; times.now < end_time;) {
+      times.now += 1ms;
       if (const RaftOutput output = raft.take_output(times.now); output.write) {
         raft.handle_persisted(output.write->sequence, times.now);
       }
     }
-  }
-
-  LogIndex append_entry(LeaderLog& log) {
-    log.append_commands({}, times);
-    return raft.get_last_index();
   }
 
   LeaderTimes times{.cluster_time_ms = 1000};
@@ -33,42 +28,23 @@ class LeaderLogTest : public testing::Test {
                 times.now};
 };
 
-TEST_F(LeaderLogTest, StoresDelayedEntriesAtOnceAndCommitsEachAtItsTime) {
-  LeaderLog log(raft, {});
-  const LogIndex undelayed_index = append_entry(log);
-  log.delay_commits_until(1200);
-  append_entry(log);
-  const LogIndex following_index = append_entry(log);
-  log.delay_commits_until(1300);
-  const LogIndex last_index = append_entry(log);
+TEST_F(LeaderLogTest, WaitsForTheCommitDelayOfAnEntryOfThePreviousRelease) {
+  cluster_pb::Entry entry;
+  entry.set_cluster_time_ms(1400);
+  entry.set_commit_delay_ms(400);
+  const LogIndex index = raft.propose(entry.SerializeAsString(), times.now).value();
 
-  for (const auto& [cluster_time_ms, expected_index] :
-       {std::pair{1199, undelayed_index}, {1200, following_index}, {1300, last_index}}) {
-    log.release_commits(cluster_time_ms);
-    run_raft();
-    EXPECT_EQ(raft.get_durable_index(), last_index);
-    EXPECT_EQ(raft.get_commit_index(), expected_index);
-  }
-}
-
-TEST_F(LeaderLogTest, NextLeaderWaitsForTheDelayOfAnUncommittedEntry) {
-  LeaderLog log(raft, {});
-  log.delay_commits_until(1400);
-  const LogIndex index = append_entry(log);
-  raft.set_commit_limit(std::nullopt);
-
-  LeaderLog next_log(raft, {});
-  EXPECT_EQ(next_log.get_initial_time_ms(), 1000);
-  next_log.release_commits(1399);
-  run_raft();
+  const LeaderLog log(raft, {}, times.now);
+  EXPECT_EQ(log.get_initial_time_ms(), 1000);
+  run_raft(399ms);
+  EXPECT_EQ(raft.get_durable_index(), index);
   EXPECT_LT(raft.get_commit_index(), index);
-  next_log.release_commits(1400);
-  run_raft();
+  run_raft(1s);
   EXPECT_EQ(raft.get_commit_index(), index);
 }
 
 TEST_F(LeaderLogTest, IdleLeaderKeepsARequestIdOnlyUntilItsExpiry) {
-  LeaderLog log(raft, {});
+  LeaderLog log(raft, {}, times.now);
   RequestQueue queue(HostId(1), raft);
   node_pb::Proposal proposal;
   proposal.set_expiry_cluster_time_ms(9000);
@@ -87,12 +63,6 @@ TEST_F(LeaderLogTest, IdleLeaderKeepsARequestIdOnlyUntilItsExpiry) {
     queue.append_requests(log, {}, times);
     EXPECT_EQ(raft.get_last_index(), request_index) << "cluster_time_ms=" << cluster_time_ms;
   }
-}
-
-TEST(LeaderTimesTest, RoundsALocalTimeUp) {
-  const LeaderTimes times{.now = MonotonicTime(5900us), .cluster_time_ms = 1000};
-  EXPECT_EQ(times.to_cluster_time_ms(MonotonicTime(5950us)), 1001);
-  EXPECT_EQ(times.to_cluster_time_ms(MonotonicTime(7001us)), 1003);
 }
 
 }  // namespace

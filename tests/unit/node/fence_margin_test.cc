@@ -1,4 +1,4 @@
-// Fenced is in the log before the fence margin ends. No event in that interval may commit it early.
+// No event during the fence margin may commit Fenced before its end.
 
 #include "unit/node/running_cluster.h"
 
@@ -8,7 +8,7 @@ namespace {
 // The fence margin, less the drift between two clocks during a lease of 8 s.
 constexpr Duration kMinTrueMargin = 480ms;
 
-// The step of SimulatedCluster::run_until is longer than the commit delay.
+// The step of SimulatedCluster::run_until is longer than the tolerance of kMinTrueMargin.
 bool step_until(RunningCluster& cluster, const std::function<bool()>& condition) {
   const TrueTime end_time = cluster.get_time() + 20s;
   while (!condition() && cluster.get_time() < end_time) {
@@ -27,34 +27,31 @@ void expect_full_margin(const std::function<void(RunningCluster&, HostId leader)
     };
     cluster.get_host(victim).cut_power();
     ASSERT_TRUE(wait_for_state(HostState::kRevoked));
-    const RaftNode& raft = cluster.get_host(leader).get_daemon().find_node()->get_raft();
-    const LogIndex revoke_index = raft.get_last_index();
-    ASSERT_TRUE(step_until(cluster, [&] { return raft.get_last_index() > revoke_index; }));
-    cluster.advance_time(event_delay);
+    const TrueTime deadline = cluster.get_environment().writes.get_deadline(victim, Incarnation(1));
+    cluster.advance_time(deadline + 420ms + event_delay - cluster.get_time());
     ASSERT_EQ(cluster.get_host_record(victim).state, HostState::kRevoked);
 
     inject_event(cluster, leader);
     ASSERT_TRUE(wait_for_state(HostState::kFenced));
-    const TrueTime deadline = cluster.get_environment().writes.get_deadline(victim, Incarnation(1));
     EXPECT_GT(cluster.get_time() - deadline, kMinTrueMargin);
   }
 }
 
-TEST(DelayedFenceTest, KeepsTheMarginWhenTheLeaderRestarts) {
+TEST(FenceMarginTest, KeepsTheMarginWhenTheLeaderRestarts) {
   expect_full_margin([](RunningCluster& cluster, HostId leader) {
     cluster.get_host(leader).get_daemon().kill_process();
     cluster.get_host(leader).start_processes();
   });
 }
 
-TEST(DelayedFenceTest, KeepsTheMarginWhenTheLeaderTransfersLeadership) {
+TEST(FenceMarginTest, KeepsTheMarginWhenTheLeaderTransfersLeadership) {
   expect_full_margin([](RunningCluster& cluster, HostId leader) {
     cluster.get_host(leader).get_daemon().run_on_node(
         [](Node& node, MonotonicTime) { node.begin_host_shutdown(); });
   });
 }
 
-TEST(DelayedFenceTest, KeepsTheMarginWhenAVoterIsAdded) {
+TEST(FenceMarginTest, KeepsTheMarginWhenAVoterIsAdded) {
   expect_full_margin([](RunningCluster& cluster, HostId leader) {
     cluster_pb::Command command;
     *command.mutable_add_host()->mutable_host() = make_host_spec(HostId(8));
@@ -63,8 +60,7 @@ TEST(DelayedFenceTest, KeepsTheMarginWhenAVoterIsAdded) {
   });
 }
 
-// Raft itself appends the barrier, which therefore has no commit delay.
-TEST(DelayedFenceTest, KeepsTheMarginWhenARecoveryBarrierFollows) {
+TEST(FenceMarginTest, KeepsTheMarginWhenARecoveryBarrierFollows) {
   expect_full_margin([](RunningCluster& cluster, HostId) {
     SimulatedHost& follower = cluster.get_host(cluster.find_follower(1));
     follower.cut_power();
