@@ -13,7 +13,6 @@
 
 #include "base/check.h"
 #include "cluster_model/fleet.h"
-#include "core/log/entry_batch.h"
 #include "core/log/entry_codec.h"
 #include "daemon/api/event_buffer.h"
 
@@ -98,7 +97,9 @@ class ReplicaSet {
                      Cost& total) const {
     const Cost start = read_process_cost();
     auto copy = is_shared_ ? std::optional(replica.state) : std::nullopt;
-    replica.events.append_events(apply_entry_batch(entries, replica.state, [](const auto&...) {}));
+    for (const LogEntryPointer& entry : entries) {
+      replica.events.append_events(replica.state.apply(entry->index, *decode_entry(*entry)).events);
+    }
     copy.reset();
     const Cost end = read_process_cost();
     total.cpu_ms += end.cpu_ms - start.cpu_ms;

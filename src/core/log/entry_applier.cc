@@ -17,10 +17,18 @@ void EntryApplier::install_snapshot(const Snapshot& snapshot) {
 
 EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entries,
                                       const EntryVisitor& visit) {
-  if (!log_entries.empty()) {
-    position_ = {log_entries.back()->term, log_entries.back()->index};
+  EventList events;
+  for (const LogEntryPointer& log_entry : log_entries) {
+    QFENCE_CHECK(log_entry->index == position_.index.get_next(),
+                 "entry index={} must follow the applied index={}", log_entry->index,
+                 position_.index);
+    const auto entry = decode_entry(*log_entry);
+    ApplyResult result = state_.apply(log_entry->index, *entry);
+    position_ = {log_entry->term, log_entry->index};
+    visit(*log_entry, *entry, result);
+    events.append_events(std::move(result.events));
   }
-  return apply_entry_batch(log_entries, state_, visit);
+  return events;
 }
 
 }  // namespace qfence

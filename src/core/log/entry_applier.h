@@ -1,16 +1,22 @@
 #pragma once
 
+#include <functional>
 #include <span>
 
-#include "core/log/entry_batch.h"
+#include "core/raft/raft_types.h"
+#include "core/state/cluster_state.h"
 
 namespace qfence {
+
+using EntryVisitor =
+    std::function<void(const LogEntry&, const cluster_pb::Entry&, const ApplyResult&)>;
 
 // The cluster state after the committed entries of the log.
 class EntryApplier {
  public:
   void install_snapshot(const Snapshot& snapshot);
   // Precondition: `log_entries` are committed, and follow get_position(). Returns their events.
+  // Calls `visit` after each entry.
   EventList apply_entries(std::span<const LogEntryPointer> log_entries, const EntryVisitor& visit);
 
   const ClusterState& get_state() const { return state_; }

@@ -14,7 +14,5 @@ namespace qfence {
 std::string encode_entry(const cluster_pb::Entry& entry);
 // Raft's own barrier entries decode to an entry without commands.
 std::shared_ptr<const cluster_pb::Entry> decode_entry(const LogEntry& log_entry);
-// The result lives as long as `arena`.
-const cluster_pb::Entry& decode_entry(const LogEntry& log_entry, google::protobuf::Arena& arena);
 
 }  // namespace qfence

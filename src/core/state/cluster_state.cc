@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "core/state/commands.h"
 #include "core/state/commands/handlers.h"
-#include "core/state/prefetch.h"
 #include "core/state/request_log.h"
 #include "core/state/validation.h"
 
@@ -106,14 +105,8 @@ Status apply_internal_commands(Transaction& transaction, const cluster_pb::Entry
                       "an operator command must be the only command of its entry");
   }
   Status first_error;
-  const std::span commands(entry.commands().data(), entry.commands_size());
-  for (std::size_t index = 0; index < commands.size(); ++index) {
-    if (commands.size() > kPrefetchCommandCount && index % kPrefetchCommandCount == 0) {
-      prefetch_records(
-          transaction.get_state(),
-          commands.subspan(index, std::min(kPrefetchCommandCount, commands.size() - index)));
-    }
-    Status status = dispatch_command(transaction, *commands[index]);
+  for (const Command& command : entry.commands()) {
+    Status status = dispatch_command(transaction, command);
     if (!status && first_error) {
       first_error = std::move(status);
     }
@@ -147,18 +140,14 @@ ClusterState::ClusterState() { data_.metadata.get_mutable().settings = get_defau
 
 ClusterState::ClusterState(StateData data) : data_(std::move(data)) {}
 
-ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry,
-                                ApplyResult previous) {
+ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry) {
   data_.revision = index;
   data_.cluster_time_ms =
       std::max(data_.cluster_time_ms, std::min(entry.cluster_time_ms(), kMaxTimeMs));
   if (entry.wall_time_ms() > 0) {
     data_.wall_time_ms = std::min(entry.wall_time_ms(), kMaxTimeMs);
   }
-  ApplyResult result{.revision = index,
-                     .events = std::move(previous.events),
-                     .changed_vms = std::move(previous.changed_vms)};
-  result.changed_vms.clear();
+  ApplyResult result{.revision = index};
   Transaction transaction(*this, data_, result);
   const bool is_request = entry.commands_size() == 1 && is_operator_command(entry.commands(0));
   result.status =

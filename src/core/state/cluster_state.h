@@ -54,8 +54,7 @@ class ClusterState {
   explicit ClusterState(StateData data);
 
   // Accepts any content of `entry`. A dry run is apply() on a copy.
-  // The result reuses the buffers of `previous`, and its events follow those of `previous`.
-  ApplyResult apply(LogIndex index, const cluster_pb::Entry& entry, ApplyResult previous = {});
+  ApplyResult apply(LogIndex index, const cluster_pb::Entry& entry);
   // Applies an entry that holds only `command`, at the next revision. For use on a copy.
   ApplyResult apply_speculatively(cluster_pb::Command command, std::int64_t cluster_time_ms);
 

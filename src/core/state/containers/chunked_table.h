@@ -61,12 +61,6 @@ class ChunkedTable {
                               : nullptr;
   }
 
-  void prefetch_slot(std::size_t index) const {
-    if (index < end_index_) {
-      prefetch_bytes(&(*(*root_)[index / kBranchSize])[index % kBranchSize], 0);
-    }
-  }
-
   // Inserts Value{} if `index` is absent.
   Value& get_mutable(std::size_t index) {
     CopyOnWrite<Value>& slot = get_mutable_slot(index);
@@ -98,12 +92,7 @@ class ChunkedTable {
       end_index_ = index + 1;
       branches.resize(index / kBranchSize + 1);
     }
-    CopyOnWrite<Branch>& branch = branches[index / kBranchSize];
-    // The copy's atomic increments would wait for one cache miss after the other.
-    if (branch.is_shared()) [[unlikely]] {
-      std::ranges::for_each(*branch, &CopyOnWrite<Value>::prefetch_reference_count);
-    }
-    return branch.get_mutable()[index % kBranchSize];
+    return branches[index / kBranchSize].get_mutable()[index % kBranchSize];
   }
 
   CopyOnWrite<std::vector<CopyOnWrite<Branch>>> root_;

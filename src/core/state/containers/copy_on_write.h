@@ -3,8 +3,6 @@
 #include <boost/smart_ptr/intrusive_ptr.hpp>
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
-#include "core/state/containers/cache_lines.h"
-
 namespace qfence {
 
 // A value whose copies share storage until one of them is modified. Only the sole owner of the
@@ -19,7 +17,6 @@ class CopyOnWrite {
   const Value* find_value() const { return node_ ? &node_->value : nullptr; }
   // use_count() is an acquire load, so the reads of each destroyed copy precede a modification.
   bool is_shared() const { return node_ && node_->use_count() > 1; }
-  void prefetch_reference_count() const { prefetch_bytes(node_.get(), 0); }
 
   // The reference must not be used after this object has been copied.
   Value& get_mutable() {

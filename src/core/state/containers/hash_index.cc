@@ -7,14 +7,6 @@
 
 namespace qfence {
 
-std::uint32_t HashIndex::prefetch_slot(std::string_view key) const {
-  const std::uint32_t hash = hash_key(key);
-  if (key_count_ != 0) {
-    prefetch_bytes(&get_slot(hash), 0);
-  }
-  return hash;
-}
-
 void HashIndex::insert(std::string_view key, std::size_t index) {
   if (++key_count_ > pages_->size() * kPageSize * 3 / 4) {
     double_capacity();

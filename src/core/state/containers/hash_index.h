@@ -17,25 +17,17 @@ class HashIndex {
   // get_key(index) returns the key of the record at `index`.
   template <typename KeyGetter>
   std::optional<std::size_t> find(std::string_view key, const KeyGetter& get_key) const {
-    return find_by_hash(hash_key(key), [&](std::size_t index) { return get_key(index) == key; });
-  }
-
-  // The first index whose key has `hash` and for which is_match(index) holds.
-  template <typename Predicate>
-  std::optional<std::size_t> find_by_hash(std::uint32_t hash, const Predicate& is_match) const {
+    const std::uint32_t hash = hash_key(key);
     if (key_count_ == 0) {
       return std::nullopt;
     }
     for (std::size_t position = hash; get_slot(position).is_occupied(); ++position) {
-      if (const Slot& slot = get_slot(position); slot.hash == hash && is_match(slot.index)) {
+      if (const Slot& slot = get_slot(position); slot.hash == hash && get_key(slot.index) == key) {
         return slot.index;
       }
     }
     return std::nullopt;
   }
-
-  // Starts loading the slot of `key` into the processor's cache, and returns the hash of `key`.
-  std::uint32_t prefetch_slot(std::string_view key) const;
 
   // Precondition: index < UINT32_MAX.
   void insert(std::string_view key, std::size_t index);
