@@ -4,6 +4,7 @@
 // Every command is idempotent, and every status or report replaces the previous one.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -56,6 +57,8 @@ struct WatchdogStatus {
   // Set by the daemon while the watchdog does not answer. The host then renews nothing, because
   // grants that the watchdog never learns of would only delay the recovery after its reset.
   bool is_unresponsive = false;
+  // False for a watchdog of version 0.4.0, which discards InstanceAttributes in both directions.
+  bool forwards_attributes = false;
 
   bool operator==(const WatchdogStatus&) const = default;
 };
@@ -107,12 +110,19 @@ enum class StopCause {
   kLeaseLost = 5,  // Killed or not admitted for lack of a lease; not a failure of the VM.
 };
 
+// Values that the daemon and an instance's driver exchange. The watchdog forwards them and
+// interprets none. A key contains no space, and is never removed.
+using InstanceAttributes = std::map<std::string, std::string>;
+// Of all keys and values of one instance in one direction, so that they fit in one packet.
+constexpr std::size_t kMaxAttributeBytes = std::size_t{160} << 10;
+
 struct InstanceReport {
   VmId vm;
   Epoch epoch;
   InstancePhase phase = InstancePhase::kStarting;
   StopCause stop_cause = StopCause::kNone;
   std::string detail;  // kStandby: the migration address. Otherwise an error text, or empty.
+  InstanceAttributes attributes;  // The last value that the driver has set for each key.
 
   bool operator==(const InstanceReport&) const = default;
 };

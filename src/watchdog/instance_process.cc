@@ -15,8 +15,7 @@ namespace qfence {
 
 InstanceProcess::InstanceProcess(const InstanceRequest& request, ChildProcess child,
                                  const RuntimeDirectory& directory, EventPoller& poller)
-    : vm_(request.vm),
-      epoch_(request.epoch),
+    : report_{request.vm, request.epoch},
       is_guest_(request.launch.is_guest),
       child_(std::move(child)),
       directory_(directory),
@@ -26,9 +25,11 @@ InstanceProcess::InstanceProcess(const InstanceRequest& request, ChildProcess ch
   if (!request.launch.input.empty()) {
     send_packet(child_.get_socket(), request.launch.input);
   }
+  send_attributes(request.attributes);
 }
 
 void InstanceProcess::perform_action(const InstanceAction& action) {
+  send_attributes(action.request.attributes);
   switch (action.operation) {
     case InstanceOperation::kSend:
       return send_line("send " + action.request.send_arguments);
@@ -42,6 +43,7 @@ void InstanceProcess::perform_action(const InstanceAction& action) {
       return send_signal(SIGSTOP);
     case InstanceOperation::kThaw:
       return send_signal(SIGCONT);
+    case InstanceOperation::kUpdate:
     case InstanceOperation::kLaunch:
     case InstanceOperation::kLaunchStandby:
       return;
@@ -64,8 +66,8 @@ std::vector<InstanceReport> InstanceProcess::collect_reports() {
   }
   const std::string exit_status = child_.collect_exit_status();
   const bool needs_detail = stop_detail_.empty() && stop_cause_ != StopCause::kMigrated;
-  reports.push_back({vm_, epoch_, InstancePhase::kStopped, stop_cause_,
-                     needs_detail ? exit_status : stop_detail_});
+  reports.push_back({report_.vm, report_.epoch, InstancePhase::kStopped, stop_cause_,
+                     needs_detail ? exit_status : stop_detail_, report_.attributes});
   return reports;
 }
 
@@ -77,8 +79,10 @@ std::vector<InstanceReport> InstanceProcess::read_lines() {
     if (line.empty()) {
       return reports;
     }
-    if (const auto report = handle_line(line.substr(0, line.find('\n')), std::move(attachment))) {
-      reports.push_back(*report);
+    if (line.starts_with("set ")
+            ? store_attribute(std::string_view(line).substr(4))
+            : handle_line(line.substr(0, line.find('\n')), std::move(attachment))) {
+      reports.push_back(report_);
     }
   }
 }
@@ -106,6 +110,33 @@ void InstanceProcess::send_line(const std::string& line) const {
   send_packet(child_.get_socket(), line + "\n");
 }
 
+void InstanceProcess::send_attributes(const InstanceAttributes& attributes) {
+  for (const auto& [key, value] : attributes) {
+    if (std::exchange(sent_attributes_[key], value) != value) {
+      send_line(fmt::format("set {} {}", key, value));
+    }
+  }
+}
+
+bool InstanceProcess::store_attribute(std::string_view assignment) {
+  const std::size_t key_size = assignment.find(' ');
+  if (key_size == std::string_view::npos || !assignment.ends_with('\n')) {
+    return false;
+  }
+  InstanceAttributes attributes = report_.attributes;
+  attributes[std::string(assignment.substr(0, key_size))] =
+      assignment.substr(key_size + 1, assignment.size() - key_size - 2);
+  std::size_t byte_count = 0;
+  for (const auto& [key, value] : attributes) {
+    byte_count += key.size() + value.size();
+  }
+  if (byte_count > kMaxAttributeBytes) {
+    attributes = report_.attributes;
+    attributes["oversized_attribute"] = assignment.substr(0, std::min<std::size_t>(key_size, 64));
+  }
+  return std::exchange(report_.attributes, attributes) != attributes;
+}
+
 // A child that is creating a guest stays alive: only it can learn whether libvirtd has started a
 // process.
 void InstanceProcess::send_signal(int signal_number) {
@@ -123,18 +154,20 @@ void InstanceProcess::send_signal(int signal_number) {
   }
 }
 
-std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line,
-                                                           FileDescriptor attachment) {
+bool InstanceProcess::handle_line(std::string_view line, FileDescriptor attachment) {
   const std::string_view keyword = line.substr(0, line.find(' '));
   const std::string argument =
       sanitize_text(line.substr(std::min(keyword.size() + 1, line.size())));
   if (keyword == "running" || keyword == "standby") {
     stop_cause_ = StopCause::kCrashed;
-    const auto phase = keyword == "running" ? InstancePhase::kRunning : InstancePhase::kStandby;
-    return InstanceReport{vm_, epoch_, phase, StopCause::kNone, argument};
+    report_.phase = keyword == "running" ? InstancePhase::kRunning : InstancePhase::kStandby;
+    report_.detail = argument;
+    return true;
   }
   if (keyword == "send_failed") {
-    return InstanceReport{vm_, epoch_, InstancePhase::kSendFailed, StopCause::kNone, argument};
+    report_.phase = InstancePhase::kSendFailed;
+    report_.detail = argument;
+    return true;
   }
   if (keyword == "migrated") {
     stop_cause_ = StopCause::kMigrated;
@@ -162,7 +195,7 @@ std::optional<InstanceReport> InstanceProcess::handle_line(std::string_view line
       abort_launch(status.error());
     }
   }
-  return std::nullopt;
+  return false;
 }
 
 void InstanceProcess::abort_launch(const Error& error) {

@@ -37,16 +37,20 @@ class InstanceProcess {
 
   const Process& get_vm_process() const { return is_guest_ ? guest_ : child_.get_process(); }
   void send_line(const std::string& line) const;
+  void send_attributes(const InstanceAttributes& attributes);
+  // `assignment` is a key, a space, a value and a newline. Returns whether report_ changed.
+  bool store_attribute(std::string_view assignment);
   void send_signal(int signal_number);
   std::vector<InstanceReport> read_lines();
   // Kills the attached processes. Returns true once they have exited.
   bool stop_attached_processes();
-  std::optional<InstanceReport> handle_line(std::string_view line, FileDescriptor attachment);
+  // Returns whether report_ is due.
+  bool handle_line(std::string_view line, FileDescriptor attachment);
   Status attach_process(pid_t pid, Process& process, KillPipe& kill_pipe);
   void abort_launch(const Error& error);
 
-  VmId vm_;
-  Epoch epoch_;
+  InstanceReport report_;  // The last one.
+  InstanceAttributes sent_attributes_;
   bool is_guest_;
   ChildProcess child_;
   const RuntimeDirectory& directory_;

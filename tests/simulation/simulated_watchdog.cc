@@ -214,6 +214,8 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
               thread_.run_task([this, key] { core_->handle_frozen(key.first, key.second); });
             }
           });
+    case InstanceOperation::kUpdate:
+      return;
     case InstanceOperation::kThaw:
       ++process.freeze_count;
       process.is_frozen = false;

@@ -30,6 +30,7 @@ struct InstanceCommand {
   std::uint32_t migration_bandwidth_mib_s = 0;  // 0 is unlimited.
   // kRun of a libvirt VM on storage without epochs: the result of list_active_disks().
   std::vector<ActiveDisk> active_disks;
+  InstanceAttributes attributes;  // For the driver; see WatchdogStatus::forwards_attributes.
 };
 
 }  // namespace qfence

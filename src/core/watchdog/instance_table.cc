@@ -20,6 +20,9 @@ void InstanceTable::handle_request(const InstanceRequest& request) {
   if (instance.stop_cause != StopCause::kNone) {
     return;
   }
+  for (const auto& [key, value] : request.attributes) {
+    instance.has_new_attributes |= std::exchange(instance.request.attributes[key], value) != value;
+  }
   // A standby that was never launched has received no state, so it cannot resume.
   const bool resumes_unlaunched_standby = instance.state == State::kPending &&
                                           instance.needs_resume &&
@@ -105,6 +108,9 @@ void InstanceTable::start_next_operation(Instance& instance) {
          request});
     instance.request.launch.arguments.clear();
     return;
+  }
+  if (std::exchange(instance.has_new_attributes, false)) {
+    actions_.push_back({InstanceOperation::kUpdate, request});
   }
   if (instance.report.phase == InstancePhase::kStarting) {
     return;

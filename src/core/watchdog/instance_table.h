@@ -27,6 +27,8 @@ struct InstanceRequest {
   Epoch target_epoch;          // kSend. Each target_epoch starts at most one transfer.
   std::string send_arguments;  // kSend. Opaque to the core.
   bool is_forced = false;      // kStop: kill at once, without a guest shutdown.
+  // The driver receives a change only under a usable lease, or before a kShutDown.
+  InstanceAttributes attributes;
 };
 
 enum class InstanceOperation {
@@ -37,6 +39,7 @@ enum class InstanceOperation {
   kShutDown,  // Like kKill, but a guest first gets time to shut down.
   kKill,      // Answer with kStopped once the process is gone and its I/O is closed.
   kFreeze,    // Call handle_frozen() once no thread of the instance can run.
+  kUpdate,    // Send the changed InstanceRequest::attributes, as every operation does first.
   kThaw,      // Undo kFreeze. An instance paused by a migration stays paused.
 };
 
@@ -76,6 +79,7 @@ class InstanceTable {
     StopCause stop_cause = StopCause::kNone;  // Set once the watchdog has begun to stop it.
     Epoch last_target_epoch;
     bool needs_resume = false;  // It is a standby, or a source that has begun a transfer.
+    bool has_new_attributes = false;
   };
   using Instances = std::map<std::pair<VmId, Epoch>, Instance>;
 

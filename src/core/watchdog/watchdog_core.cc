@@ -17,6 +17,7 @@ constexpr int kArmTimeoutInStopBudgets = 8;
 WatchdogCore::WatchdogCore(const WatchdogCoreConfig& config) : config_(config) {
   status_.stop_budget = kInitialStopBudget + config.extra_stop_budget;
   status_.last_fence_reason = config.last_fence_reason;
+  status_.forwards_attributes = true;
 }
 
 void WatchdogCore::handle_earlier_instances_gone() { are_earlier_instances_gone_ = true; }

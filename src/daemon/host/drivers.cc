@@ -85,7 +85,8 @@ InstanceRequest make_instance_request(const HostRuntimeOptions& options,
                           .epoch = command.epoch,
                           .goal = command.goal,
                           .target_epoch = command.target_epoch,
-                          .is_forced = command.is_forced};
+                          .is_forced = command.is_forced,
+                          .attributes = command.attributes};
   if (command.goal == InstanceGoal::kRun || command.goal == InstanceGoal::kReceive) {
     request.launch = options.hypervisor == HypervisorKind::kLibvirt
                          ? make_libvirt_launch(options, command)

@@ -9,6 +9,7 @@ Status WatchdogClient::open_connection(const std::string& member_identity) {
   QFENCE_RETURN_IF_ERROR(socket);
   channel_.emplace(std::move(*socket), poller_);
   is_ping_pending_ = false;
+  send_message(WatchdogInfo());
   send_message(Subscription{member_identity});
   return {};
 }

@@ -2,7 +2,8 @@
 
 // The messages between qfenced and qfence-watchdog. Each is one packet: a version byte, the index
 // of its type in WatchdogMessage, and its fields. An upgrade replaces the daemon while the old
-// watchdog keeps running, so never change or reorder a type; append a new one.
+// watchdog keeps running, so never change or reorder a type, a field or an enumerator. To add a
+// field, append it to its tie_fields() in messages.cc; its default must describe an older peer.
 
 #include <optional>
 #include <string>
@@ -22,6 +23,8 @@ struct Subscription {
 // The watchdog sends it back to a subscriber.
 struct Ping {};
 
+// A client sends an empty one first, to offer ProtocolVersion::kExtensible. Version 0.4.0 ignores
+// it.
 struct WatchdogInfo {
   bool accepts_guests = false;
   std::string device;  // Empty for the stand-in timer.
@@ -36,7 +39,18 @@ using WatchdogMessage =
 // removes it before it accepts connections.
 constexpr std::string_view kMarkFileName = "mark";
 
-std::string encode_watchdog_message(const WatchdogMessage& message);
+enum class ProtocolVersion : std::uint8_t {
+  // That of version 0.4.0, which closes the connection after an unknown field or type.
+  kFixed = 1,
+  // Each record has a length prefix. A missing field keeps its default, an unknown field is
+  // skipped, and so is a whole message with an unknown type or enumerator.
+  kExtensible = 2,
+};
+
+// With kFixed, omits the fields that version 0.4.0 lacks.
+std::string encode_watchdog_message(const WatchdogMessage& message,
+                                    ProtocolVersion version = ProtocolVersion::kFixed);
+// Accepts both versions.
 std::optional<WatchdogMessage> decode_watchdog_message(std::string_view packet);
 
 }  // namespace qfence
