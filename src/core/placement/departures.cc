@@ -1,38 +1,24 @@
 #include "core/placement/departures.h"
 
 #include "base/instrumentation.h"
+#include "core/state/datastores/storage_access.h"
 #include "core/state/rules/constraints.h"
 
 namespace qfence {
 namespace {
 
-// Hosts report a shared storage outage, and its end, up to about 2 s apart. A VM moves only from a
-// host that has lacked storage this long to one that has had it this long, so it stays where it is
-// during an outage of all hosts.
-constexpr std::int64_t kStorageSettleMs = 4000;
-
-std::int64_t get_storage_settled_ms(const Host& host) {
-  return host.storage_changed_ms == 0 ? 0 : host.storage_changed_ms + kStorageSettleMs;
-}
-
-std::optional<DemandKind> get_evacuation_kind(PlanContext& context, const Host& host) {
-  if (!host.is_evacuating() || host.vm_ids->empty() || !context.is_reachable(host)) {
-    return std::nullopt;
-  }
-  if (host.is_leaving || (!host.has_storage && context.has_reached(get_storage_settled_ms(host)))) {
-    return DemandKind::kEvacuation;
-  }
-  return host.is_drained ? std::optional(DemandKind::kVoluntary) : std::nullopt;
+bool has_storage_failed(PlanContext& context, const Vm& vm, const Host& host) {
+  const std::optional<std::int64_t> failure_ms = get_storage_failure_ms(context.state, vm, host);
+  return failure_ms && context.has_reached(*failure_ms);
 }
 
 // A short silence or lag does not take a VM from the host that an operator may have chosen.
 bool is_reservation_unusable(PlanContext& context, const Vm& vm, const Host& host) {
-  if (context.is_usable(host)) {
-    return false;
+  if (has_lost_storage(context.state, vm, host)) {
+    return has_storage_failed(context, vm, host);
   }
-  return context.has_reached(host.has_storage
-                                 ? vm.state_since_ms + get_detection_time_ms(context.state)
-                                 : get_storage_settled_ms(host));
+  return !(context.is_usable(host) && has_datastores(context.state, vm, host.id)) &&
+         context.has_reached(vm.state_since_ms + get_detection_time_ms(context.state));
 }
 
 }  // namespace
@@ -40,19 +26,27 @@ bool is_reservation_unusable(PlanContext& context, const Vm& vm, const Host& hos
 std::vector<Departure> collect_departures(PlanContext& context) {
   const ClusterState& state = context.state;
   std::vector<Departure> departures;
+  VmIdSet departing_vms;
   for (const Host& host : state.get_hosts()) {
-    if (const std::optional<DemandKind> kind = get_evacuation_kind(context, host)) {
-      for (const VmId id : *host.vm_ids) {
-        if (const Vm& vm = *state.find_vm(id); vm.is_movable()) {
-          departures.push_back({&vm, *kind, !host.has_storage});
-        }
+    if (!(host.is_evacuating() || has_lost_any_storage(state, host)) ||
+        !context.is_reachable(host)) {
+      continue;
+    }
+    for (const VmId id : *host.vm_ids) {
+      const Vm& vm = *state.find_vm(id);
+      const bool is_urgent = host.is_leaving || has_storage_failed(context, vm, host);
+      if (vm.is_movable() && (is_urgent || host.is_drained)) {
+        departures.push_back({&vm, is_urgent ? DemandKind::kEvacuation : DemandKind::kVoluntary,
+                              has_lost_storage(state, vm, host)});
+        departing_vms.set_membership(id, true);
       }
     }
   }
   for (const VmId id : state.get_data().misplaced_vm_ids.list_ids()) {
     const Vm& vm = *state.find_vm(id);
     const Host& host = *state.find_host(vm.host);
-    if (vm.is_movable() && host.accepts_vms() && context.is_reachable(host)) {
+    if (vm.is_movable() && host.accepts_vms() && context.is_reachable(host) &&
+        !departing_vms.contains(id)) {
       departures.push_back({&vm, DemandKind::kVoluntary});
     }
   }
@@ -60,21 +54,23 @@ std::vector<Departure> collect_departures(PlanContext& context) {
     const Vm& vm = *state.find_vm(id);
     const Host& host = *state.find_host(vm.target_host);
     if (is_reservation_unusable(context, vm, host)) {
-      departures.push_back({&vm, DemandKind::kEvacuation, !host.has_storage});
+      departures.push_back({&vm, DemandKind::kEvacuation, has_lost_storage(state, vm, host)});
     }
   }
   return departures;
 }
 
-bool has_stable_storage(const PlanContext& context, const Vm& /*vm*/, const Host& host) {
-  return context.now_ms >= get_storage_settled_ms(host);
+bool has_stable_storage(const PlanContext& context, const Vm& vm, const Host& host) {
+  return context.now_ms >= get_storage_stable_ms(context.state, vm, host);
 }
 
 void schedule_host_changes(PlanContext& context) {
   for (const Host& host : context.state.get_hosts()) {
     if (context.is_usable(host)) {
       context.has_reached(host.quarantine_end_ms);
-      context.has_reached(get_storage_settled_ms(host));
+      for (const std::int64_t stable_ms : list_storage_stable_times(context.state, host)) {
+        context.has_reached(stable_ms);
+      }
     }
   }
 }

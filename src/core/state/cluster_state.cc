@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "core/state/commands.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/datastores/datastore_handlers.h"
 #include "core/state/request_log.h"
 #include "core/state/validation.h"
 
@@ -32,6 +33,12 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.set_rule());
     case Command::kRemoveRule:
       return apply_command(transaction, command.remove_rule());
+    case Command::kSetDatastore:
+      return apply_command(transaction, command.set_datastore());
+    case Command::kRemoveDatastore:
+      return apply_command(transaction, command.remove_datastore());
+    case Command::kReportDatastore:
+      return apply_command(transaction, command.report_datastore());
     case Command::kDrainHost:
       return apply_command(transaction, command.drain_host());
     case Command::kUndrainHost:

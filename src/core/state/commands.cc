@@ -36,6 +36,10 @@ std::string get_raw_subject(const Command& command) {
       return command.set_rule().rule().name();
     case Command::kRemoveRule:
       return command.remove_rule().name();
+    case Command::kSetDatastore:
+      return command.set_datastore().datastore().name();
+    case Command::kRemoveDatastore:
+      return command.remove_datastore().name();
     case Command::kDrainHost:
       return command.drain_host().host();
     case Command::kUndrainHost:

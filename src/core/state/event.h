@@ -29,6 +29,12 @@ enum class ClusterEventKind : std::uint8_t {
   kClusterArmed,
   kSettingsChanged,
   kRulesChanged,
+  // The detail of these starts with the datastore's name.
+  kDatastoresChanged,
+  kDatastoreLost,
+  kDatastoreRestored,
+  kStorageFenced,
+  kStorageFenceFailed,
 };
 
 // One committed change. Every replica produces the same events in the same order.

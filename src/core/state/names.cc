@@ -101,6 +101,16 @@ std::string_view get_event_name(ClusterEventKind kind) {
       return "settings_changed";
     case ClusterEventKind::kRulesChanged:
       return "rules_changed";
+    case ClusterEventKind::kDatastoresChanged:
+      return "datastores_changed";
+    case ClusterEventKind::kDatastoreLost:
+      return "datastore_lost";
+    case ClusterEventKind::kDatastoreRestored:
+      return "datastore_restored";
+    case ClusterEventKind::kStorageFenced:
+      return "storage_fenced";
+    case ClusterEventKind::kStorageFenceFailed:
+      return "storage_fence_failed";
   }
   return "unknown";
 }

@@ -116,6 +116,12 @@ Status decode_vms(const Snapshot& snapshot, StateData& data) {
   return {};
 }
 
+Status decode_datastores(const Snapshot& snapshot, StateData& data) {
+  return DatastoreTable::decode(snapshot.datastore_table()).map([&](DatastoreTable table) {
+    data.datastore_table = std::move(table);
+  });
+}
+
 Status decode_rules(const Snapshot& snapshot, StateData& data) {
   for (const cluster_pb::Rule& rule : snapshot.rules()) {
     QFENCE_RETURN_IF_ERROR(validate_rule(rule));
@@ -140,7 +146,8 @@ Result<ClusterState> decode_state(std::string_view bytes) {
   QFENCE_RETURN_IF_ERROR(metadata);
   StateData data;
   data.metadata.get_mutable() = std::move(*metadata);
-  for (const auto decode_part : {decode_scalars, decode_hosts, decode_vms, decode_rules}) {
+  for (const auto decode_part :
+       {decode_scalars, decode_hosts, decode_datastores, decode_vms, decode_rules}) {
     QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
   }
   for (const cluster_pb::StoredAuditRecord& stored : snapshot.audit_records()) {
@@ -161,6 +168,9 @@ std::string ClusterState::encode_snapshot() const {
   header.set_format_version(kSnapshotFormatVersion);
   encode_scalars(data_, header);
   encode_record(*data_.metadata, *header.mutable_metadata());
+  if (data_.datastore_table.last_id.is_set()) {
+    *header.mutable_datastore_table() = data_.datastore_table.encode();
+  }
   std::string bytes = header.SerializeAsString();
   bytes.reserve(kReservedBytesPerRecord *
                 (data_.hosts.size() + data_.vms.size() + data_.audit_records.size() +

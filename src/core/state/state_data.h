@@ -11,6 +11,7 @@
 #include "core/state/containers/hash_index.h"
 #include "core/state/containers/record_ring.h"
 #include "core/state/containers/vm_id_set.h"
+#include "core/state/datastores/datastore_table.h"
 #include "core/state/disk_claims.h"
 #include "core/state/host.h"
 #include "core/state/rules/rule_set.h"
@@ -87,6 +88,7 @@ struct StateData {
   HostId last_host_id;
   VmId last_vm_id;
   CopyOnWrite<RuleSet> rule_set;
+  DatastoreTable datastore_table;
 
   // A VM may reuse a disk that another released, so it inherits these maxima over all releases.
   Epoch epoch_floor;

@@ -50,6 +50,7 @@ void add_reservations(StateData& data, const Vm& vm) {
 void index_vm(StateData& data, const Vm& vm) {
   data.vm_ids.insert(vm.get_name(), vm.id.get_value());
   data.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  data.datastore_table.index_vm(vm);
   set_state_membership(data, vm.state, vm.id, true);
   data.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
   ++data.vm_counts_by_size.get_mutable()[vm.get_size()];
@@ -145,6 +146,7 @@ void Transaction::update_disk_claims(const Assignment& previous, Vm& vm) {
   data_.disk_claims.remove_claims(
       vm.id, collect_writable_disks(*previous.spec, previous.pending_spec.get()));
   data_.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  data_.datastore_table.index_vm(vm);
   if (collect_writable_disks(*vm.spec) == collect_writable_disks(*previous.spec)) {
     return;
   }
@@ -174,6 +176,7 @@ void Transaction::delete_vm(const Vm& vm) {
   emit_vm_event(ClusterEventKind::kVmRemoved, vm);
   raise_disk_floors(vm);
   data_.disk_claims.remove_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  data_.datastore_table.erase_vm(vm.id);
   set_state_membership(data_, vm.state, vm.id, false);
   remove_size(data_, vm.get_size());
   data_.vm_ids.erase(vm.get_name(), vm.id.get_value());

@@ -72,7 +72,7 @@ TEST_F(EvacuationTest, ShutdownMovesByPriorityAndQueuesTheRest) {
 
 TEST_F(EvacuationTest, HostThatLostStorageGivesUpItsVms) {
   start_vm("db", "r1-h1");
-  report_storage("r1-h1", false, 3999);
+  report_storage("r1-h1", false, 24'999);
   EXPECT_EQ(locate_vm("db"), "r1-h1");
   EXPECT_EQ(run_planner().replan_time_ms, get_time_ms() + 1);
   advance_time(1);

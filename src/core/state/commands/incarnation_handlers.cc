@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/datastores/datastore_handlers.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -87,6 +88,7 @@ void revoke_host(Transaction& transaction, HostId host_id, std::string_view reas
   fences.push_back({host.incarnation, sanitize_text(reason), state.get_wall_time_ms()});
   transaction.emit_host_event(ClusterEventKind::kHostRevoked, host_id,
                               fences.back().revocation_reason);
+  close_attachments(transaction, host_id);
   release_reservations(transaction, host_id);
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/instrumentation.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/datastores/storage_access.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/vm_lifecycle.h"
 
@@ -46,14 +47,16 @@ Status check_action(const ClusterState& state, const PlanAction& action) {
   QFENCE_RETURN_IF_ERROR(
       check_incarnation(state, host_id, Incarnation(action.incarnation()), HostState::kOnline));
   // The rules were checked for a reservation when it was made, and at each change since.
-  if (host_id == vm->target_host && state.find_host(host_id)->accepts_vms()) {
+  if (host_id == vm->target_host && state.find_host(host_id)->accepts_vms() &&
+      has_datastores(state, *vm, host_id)) {
     return {};
   }
   return check_destination(state, {&vm->id, 1}, *state.find_host(host_id), RuleFilter(state, *vm));
 }
 
-VmCause get_evacuation_cause(const Host& source) {
-  if (!source.has_storage) {
+VmCause get_evacuation_cause(const ClusterState& state, const Vm& vm) {
+  const Host& source = *state.find_host(vm.host);
+  if (has_lost_storage(state, vm, source)) {
     return VmCause::kStorageLost;
   }
   if (source.is_leaving) {
@@ -67,7 +70,7 @@ void apply_action(const ClusterState& state, const PlanAction& action, Vm& vm) {
   if (action.kind() == PlanAction::PREEMPT) {
     set_cause(vm, VmCause::kPreempted);
   } else if (vm.is_movable()) {
-    set_cause(vm, get_evacuation_cause(*state.find_host(vm.host)));
+    set_cause(vm, get_evacuation_cause(state, vm));
   }
   switch (action.kind()) {
     case PlanAction::START:

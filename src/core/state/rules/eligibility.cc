@@ -1,5 +1,7 @@
 #include "core/state/rules/eligibility.h"
 
+#include "core/state/datastores/storage_access.h"
+
 namespace qfence {
 
 std::string_view describe_unavailability(const Host& host) {
@@ -24,7 +26,7 @@ std::string_view describe_unavailability(const Host& host) {
 bool Host::accepts_vms() const { return describe_unavailability(*this).empty(); }
 
 HostRequirements get_host_requirements(const ClusterState& state, const Vm& vm) {
-  HostRequirements requirements;
+  HostRequirements requirements{.datastores = get_required_datastores(state, vm)};
   const RuleSet& rule_set = state.get_rule_set();
   if (rule_set.has_rules(vm.id)) {
     for (const VmId member : rule_set.list_colocated_vms(vm.id)) {
@@ -51,6 +53,10 @@ std::optional<Ineligibility> find_ineligibility(const ClusterState& state,
         !matches_location(rule, *host.spec)) {
       return Ineligibility{"is excluded by rule", rule.name()};
     }
+  }
+  if (const Datastore* datastore =
+          find_unavailable_datastore(state, requirements.datastores, host.id)) {
+    return Ineligibility{"cannot use datastore", datastore->get_name()};
   }
   return std::nullopt;
 }

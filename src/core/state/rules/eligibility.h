@@ -19,6 +19,7 @@ std::string_view describe_unavailability(const Host& host);
 // requirements compare equal, so a field must not identify the VM.
 struct HostRequirements {
   std::vector<std::uint32_t> location_rule_indexes;  // REQUIRED_LOCATION rules of RuleSet::rules.
+  std::vector<DatastoreId> datastores;
 
   auto operator<=>(const HostRequirements&) const = default;
 };

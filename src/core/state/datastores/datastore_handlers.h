@@ -1,0 +1,18 @@
+#pragma once
+
+// The commands on datastores, and their part in the life of an incarnation.
+
+#include "core/state/transaction.h"
+
+namespace qfence {
+
+Status apply_command(Transaction& transaction, const cluster_pb::SetDatastore& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RemoveDatastore& command);
+Status apply_command(Transaction& transaction, const cluster_pb::ReportDatastore& command);
+// Creates or replaces a datastore. Unset fields of `spec` get their defaults.
+Status define_datastore(Transaction& transaction, const cluster_pb::DatastoreSpec& spec);
+
+// Call when the host is revoked.
+void close_attachments(Transaction& transaction, HostId host);
+
+}  // namespace qfence

@@ -1,0 +1,96 @@
+#include "core/state/datastores/datastore_table.h"
+
+#include <algorithm>
+#include <set>
+
+#include "core/state/datastores/datastore_spec.h"
+#include "core/state/disk_claims.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+namespace {
+
+std::vector<DatastoreId> list_disk_datastores(const DatastoreTable& table,
+                                              const WritableDiskSet& disks) {
+  std::set<DatastoreId> ids;
+  for (const WritableDisk& disk : disks) {
+    if (const Datastore* datastore = table.find_disk_datastore(disk.identity)) {
+      ids.insert(datastore->id);
+    }
+  }
+  return {ids.begin(), ids.end()};
+}
+
+}  // namespace
+
+const cluster_pb::Attachment& Datastore::get_attachment(HostId host) const {
+  const cluster_pb::Attachment* attachment = attachments.find(host.get_value());
+  return attachment != nullptr ? *attachment : cluster_pb::Attachment::default_instance();
+}
+
+const Datastore* DatastoreTable::find_datastore(std::string_view name) const {
+  const auto match = std::ranges::find(datastores, name, &Datastore::get_name);
+  return match != datastores.end() ? &*match : nullptr;
+}
+
+const Datastore* DatastoreTable::find_disk_datastore(const std::string& disk) const {
+  const auto match = std::ranges::find_if(
+      datastores, [&](const Datastore& datastore) { return contains_disk(datastore.spec, disk); });
+  return match != datastores.end() ? &*match : nullptr;
+}
+
+const VmDatastores& DatastoreTable::get_vm_datastores(VmId vm) const {
+  static const VmDatastores no_datastores;
+  const VmDatastores* entry = vm_datastores.find(vm.get_value());
+  return entry != nullptr ? *entry : no_datastores;
+}
+
+void DatastoreTable::index_vm(const Vm& vm) {
+  VmDatastores entry;
+  if (!datastores.empty()) {
+    entry.current = list_disk_datastores(*this, collect_writable_disks(*vm.spec));
+    entry.required =
+        vm.pending_spec
+            ? list_disk_datastores(*this, collect_writable_disks(*vm.spec, vm.pending_spec.get()))
+            : entry.current;
+  }
+  if (entry.required.empty()) {
+    vm_datastores.erase(vm.id.get_value());
+  } else if (entry != get_vm_datastores(vm.id)) {
+    vm_datastores.get_mutable(vm.id.get_value()) = std::move(entry);
+  }
+}
+
+void DatastoreTable::erase_vm(VmId vm) { vm_datastores.erase(vm.get_value()); }
+
+cluster_pb::StoredDatastoreTable DatastoreTable::encode() const {
+  cluster_pb::StoredDatastoreTable stored;
+  stored.set_last_id(last_id.get_value());
+  for (const Datastore& datastore : datastores) {
+    cluster_pb::StoredDatastore& record = *stored.add_datastores();
+    record.set_id(datastore.id.get_value());
+    *record.mutable_spec() = datastore.spec;
+    record.mutable_attachments()->Assign(datastore.attachments.begin(),
+                                         datastore.attachments.end());
+  }
+  return stored;
+}
+
+Result<DatastoreTable> DatastoreTable::decode(const cluster_pb::StoredDatastoreTable& stored) {
+  QFENCE_RETURN_IF_ERROR(validate_range("last datastore id", stored.last_id(), 0, kMaxId));
+  DatastoreTable table{.last_id = DatastoreId(stored.last_id())};
+  for (const cluster_pb::StoredDatastore& record : stored.datastores()) {
+    QFENCE_RETURN_IF_ERROR(validate_range("datastore id", record.id(), 1, stored.last_id()));
+    QFENCE_RETURN_IF_ERROR(validate_datastore_spec(record.spec()));
+    Datastore& datastore = table.datastores.get_mutable(record.id());
+    datastore = {.id = DatastoreId(record.id()), .spec = record.spec()};
+    for (const cluster_pb::Attachment& attachment : record.attachments()) {
+      QFENCE_RETURN_IF_ERROR(validate_range("attached host id", attachment.host(), 1, kMaxId));
+      QFENCE_RETURN_IF_ERROR(validate_range("changed_ms", attachment.changed_ms(), 0, kMaxTimeMs));
+      datastore.attachments.get_mutable(attachment.host()) = attachment;
+    }
+  }
+  return table;
+}
+
+}  // namespace qfence

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "core/state/containers/chunked_table.h"
+#include "core/state/datastore.pb.h"
+#include "core/state/vm.h"
+
+namespace qfence {
+
+// Ids are assigned consecutively from 1 and never reused.
+using DatastoreId = StrongId<struct DatastoreIdTag>;
+
+struct Datastore {
+  DatastoreId id;
+  cluster_pb::DatastoreSpec spec;
+  ChunkedTable<cluster_pb::Attachment> attachments;  // By host id, for its online incarnation.
+
+  const std::string& get_name() const { return spec.name(); }
+  // Its health is UNKNOWN if the host has not reported.
+  const cluster_pb::Attachment& get_attachment(HostId host) const;
+};
+
+// What the writable disks of one VM imply. The lists are ascending.
+struct VmDatastores {
+  std::vector<DatastoreId> current;   // Of Vm::spec.
+  std::vector<DatastoreId> required;  // Of Vm::spec and Vm::pending_spec: a destination needs them.
+
+  bool operator==(const VmDatastores&) const = default;
+};
+
+// The datastores' part of the replicated state. A copy costs O(1).
+struct DatastoreTable {
+  ChunkedTable<Datastore> datastores;  // By id.
+  DatastoreId last_id;
+  // By VM id; derived from the definitions. A VM that uses no datastore has no entry.
+  ChunkedTable<VmDatastores> vm_datastores;
+
+  // Each returns nullptr for an unknown datastore.
+  const Datastore* find_datastore(DatastoreId id) const { return datastores.find(id.get_value()); }
+  const Datastore* find_datastore(std::string_view name) const;
+  // Returns the datastore that holds the WritableDisk::identity `disk`, or nullptr.
+  const Datastore* find_disk_datastore(const std::string& disk) const;
+  const VmDatastores& get_vm_datastores(VmId vm) const;
+
+  // Call after each change of the VM's definitions.
+  void index_vm(const Vm& vm);
+  void erase_vm(VmId vm);
+
+  cluster_pb::StoredDatastoreTable encode() const;
+  // The caller then indexes each VM.
+  static Result<DatastoreTable> decode(const cluster_pb::StoredDatastoreTable& stored);
+};
+
+}  // namespace qfence

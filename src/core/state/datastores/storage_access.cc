@@ -1,0 +1,89 @@
+#include "core/state/datastores/storage_access.h"
+
+#include <algorithm>
+
+#include "core/state/datastores/datastore_spec.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::Attachment;
+
+// Returns when a change of health that was committed at changed_ms has lasted timeout_ms.
+std::int64_t get_settled_ms(std::int64_t changed_ms, std::int64_t timeout_ms) {
+  return changed_ms == 0 ? 0 : changed_ms + timeout_ms - kStorageDetectionMs;
+}
+
+std::int64_t get_settled_ms(const Datastore& datastore, HostId host) {
+  return get_settled_ms(datastore.get_attachment(host).changed_ms(),
+                        datastore.spec.failure_timeout_ms());
+}
+
+}  // namespace
+
+const Datastore* find_unavailable_datastore(const ClusterState& state,
+                                            const std::vector<DatastoreId>& datastores,
+                                            HostId host) {
+  for (const DatastoreId id : datastores) {
+    const Datastore* datastore = get_datastores(state).find_datastore(id);
+    if (datastore->get_attachment(host).health() != Attachment::AVAILABLE) {
+      return datastore;
+    }
+  }
+  return nullptr;
+}
+
+bool has_datastores(const ClusterState& state, const Vm& vm, HostId host) {
+  return find_unavailable_datastore(state, get_required_datastores(state, vm), host) == nullptr;
+}
+
+bool has_lost_storage(const ClusterState& state, const Vm& vm, const Host& host) {
+  return get_storage_failure_ms(state, vm, host).has_value();
+}
+
+bool has_lost_any_storage(const ClusterState& state, const Host& host) {
+  return !host.has_storage ||
+         std::ranges::any_of(get_datastores(state).datastores, [&](const Datastore& datastore) {
+           return datastore.get_attachment(host.id).health() == Attachment::LOST;
+         });
+}
+
+std::optional<std::int64_t> get_storage_failure_ms(const ClusterState& state, const Vm& vm,
+                                                   const Host& host) {
+  std::optional<std::int64_t> failure_ms;
+  if (!host.has_storage) {
+    failure_ms = get_settled_ms(host.storage_changed_ms, kDefaultFailureTimeoutMs);
+  }
+  for (const DatastoreId id : get_datastores(state).get_vm_datastores(vm.id).current) {
+    const Datastore& datastore = *get_datastores(state).find_datastore(id);
+    if (datastore.get_attachment(host.id).health() == Attachment::LOST) {
+      const std::int64_t settled_ms = get_settled_ms(datastore, host.id);
+      failure_ms = std::min(failure_ms.value_or(settled_ms), settled_ms);
+    }
+  }
+  return failure_ms;
+}
+
+std::int64_t get_storage_stable_ms(const ClusterState& state, const Vm& vm, const Host& host) {
+  std::int64_t stable_ms = get_settled_ms(host.storage_changed_ms, kDefaultFailureTimeoutMs);
+  for (const DatastoreId id : get_required_datastores(state, vm)) {
+    stable_ms =
+        std::max(stable_ms, get_settled_ms(*get_datastores(state).find_datastore(id), host.id));
+  }
+  return stable_ms;
+}
+
+std::vector<std::int64_t> list_storage_stable_times(const ClusterState& state, const Host& host) {
+  std::vector<std::int64_t> times;
+  if (host.storage_changed_ms != 0) {
+    times.push_back(get_settled_ms(host.storage_changed_ms, kDefaultFailureTimeoutMs));
+  }
+  for (const Datastore& datastore : get_datastores(state).datastores) {
+    if (const std::int64_t settled_ms = get_settled_ms(datastore, host.id); settled_ms != 0) {
+      times.push_back(settled_ms);
+    }
+  }
+  return times;
+}
+
+}  // namespace qfence
