@@ -1,13 +1,16 @@
 // An LD_PRELOAD library with which the lab injects faults below unmodified programs: a slow, full
-// or failing state disk, a stepped wall clock, and a watchdog that hangs with a broken timer.
+// or failing state disk, the loss of its unsynchronized writes, a stepped wall clock, and a
+// watchdog that hangs with a broken timer.
 
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/time.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -33,13 +36,15 @@ struct FaultControl {
 constexpr FaultControl kNoFaults{};
 const FaultControl* control = &kNoFaults;
 const char* state_directory = "";
+const char* undo_directory = "";
 
 [[gnu::constructor]] void map_control_file() {
   const char* path = std::getenv("QFENCE_LAB_CONTROL");
   state_directory = std::getenv("QFENCE_LAB_STATE_DIRECTORY");
+  undo_directory = std::getenv("QFENCE_LAB_UNDO_DIRECTORY");
   const int descriptor = path == nullptr ? -1 : open(path, O_RDONLY | O_CLOEXEC);
   void* mapping = mmap(nullptr, sizeof(FaultControl), PROT_READ, MAP_SHARED, descriptor, 0);
-  if (mapping == MAP_FAILED || state_directory == nullptr) {
+  if (mapping == MAP_FAILED || state_directory == nullptr || undo_directory == nullptr) {
     std::perror("qfence-lab-preload: cannot map $QFENCE_LAB_CONTROL");
     std::abort();
   }
@@ -54,12 +59,59 @@ auto find_original(const char* name) {
   return kOriginal;
 }
 
+using Path = std::array<char, PATH_MAX>;
+
+Path make_descriptor_path(int descriptor) {
+  Path path;
+  std::snprintf(path.data(), path.size(), "/proc/self/fd/%d", descriptor);
+  return path;
+}
+
 bool is_on_state_disk(int descriptor) {
-  std::array<char, 32> link{};
-  std::array<char, PATH_MAX> target{};
-  std::snprintf(link.data(), link.size(), "/proc/self/fd/%d", descriptor);
-  return readlink(link.data(), target.data(), target.size() - 1) > 0 &&
+  Path target{};
+  return readlink(make_descriptor_path(descriptor).data(), target.data(), target.size() - 1) > 0 &&
          std::string_view(target.data()).starts_with(state_directory);
+}
+
+// The birth time distinguishes two files that had the same inode number.
+Path make_undo_path(int descriptor) {
+  struct statx status{};
+  statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
+  Path path;
+  std::snprintf(path.data(), path.size(), "%s/%llu-%lld.%09u", undo_directory, status.stx_ino,
+                status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  return path;
+}
+
+// Appends what a write replaces to the file's undo log, as records of the file's size, an offset, a
+// byte count and those bytes. qfence_lab/preload.py applies the log after a power loss.
+void record_undo(int descriptor, std::int64_t offset, std::int64_t size) {
+  struct stat status{};
+  if (!is_on_state_disk(descriptor) || fstat(descriptor, &status) != 0) {
+    return;
+  }
+  const int log = open(make_undo_path(descriptor).data(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+  const std::int64_t end = std::min<std::int64_t>(offset + size, status.st_size);
+  do {
+    std::array<char, 16384> bytes;
+    const std::int64_t count = std::max<std::int64_t>(
+        0, pread(descriptor, bytes.data(), std::clamp<std::int64_t>(end - offset, 0, bytes.size()),
+                 offset));
+    std::array<std::int64_t, 3> header{status.st_size, offset, count};
+    const std::array<iovec, 2> parts{
+        {{header.data(), sizeof(header)}, {bytes.data(), static_cast<std::size_t>(count)}}};
+    writev(log, parts.data(), parts.size());
+    offset += static_cast<std::int64_t>(bytes.size());
+  } while (offset < end);
+  close(log);
+}
+
+// Returns `result`, which is that of a synchronization of `descriptor`.
+int discard_undo_log(int descriptor, int result) {
+  if (result == 0 && is_on_state_disk(descriptor)) {
+    unlink(make_undo_path(descriptor).data());
+  }
+  return result;
 }
 
 // Sets errno and returns true if `error` is not 0 and applies to `descriptor`.
@@ -105,9 +157,11 @@ ssize_t write(int descriptor, const void* data, size_t size) {
 }
 
 ssize_t pwrite64(int descriptor, const void* data, size_t size, off64_t offset) {
-  return inject_error(control->write_error, descriptor)
-             ? -1
-             : find_original<pwrite64>("pwrite64")(descriptor, data, size, offset);
+  if (inject_error(control->write_error, descriptor)) {
+    return -1;
+  }
+  record_undo(descriptor, offset, static_cast<std::int64_t>(size));
+  return find_original<pwrite64>("pwrite64")(descriptor, data, size, offset);
 }
 
 ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
@@ -115,11 +169,15 @@ ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
 }
 
 int fsync(int descriptor) {
-  return inject_sync_fault(descriptor) ? -1 : find_original<fsync>("fsync")(descriptor);
+  return inject_sync_fault(descriptor)
+             ? -1
+             : discard_undo_log(descriptor, find_original<fsync>("fsync")(descriptor));
 }
 
 int fdatasync(int descriptor) {
-  return inject_sync_fault(descriptor) ? -1 : find_original<fdatasync>("fdatasync")(descriptor);
+  return inject_sync_fault(descriptor)
+             ? -1
+             : discard_undo_log(descriptor, find_original<fdatasync>("fdatasync")(descriptor));
 }
 
 int clock_gettime(clockid_t clock, timespec* result) noexcept {

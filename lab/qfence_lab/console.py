@@ -55,7 +55,7 @@ class Console:
                      f"{requests['unknown']} unknown")
         states = ", ".join(f"{count} {state}" for state, count in summary["final_states"].items())
         lines.append(f"final VMs  {states or 'none read'}")
-        lines += [f"warning    {text}" for text in summary["unexpected_exits"]] + [""]
+        lines.append("")
         for name, promise in summary["promises"].items():
             verdict = "VIOLATED" if promise["violations"] else "held"
             lines.append(f"{name} {verdict:8}  {promise['description']}")

@@ -86,6 +86,11 @@ class Evidence:
         return self._read_json_lines("hosts.jsonl")
 
     @cached_property
+    def cluster_events(self) -> list[Table]:
+        is_present = (self.directory / "cluster.jsonl").exists()
+        return self._read_json_lines("cluster.jsonl") if is_present else []
+
+    @cached_property
     def requests(self) -> list[Table]:
         return self._read_json_lines("requests.jsonl")
 

@@ -2,6 +2,7 @@
 
 import heapq
 import json
+import re
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -9,6 +10,8 @@ from .evidence import NS_PER_S, LeaseRow, PlacementRow
 from .json_lines import parse_rows
 from .schema import Table
 from .writer_log import EXTENDED_COLUMNS
+
+LEASE_SETTING = re.compile(r"\blease_ms: (\d+)")
 
 
 def merge_logs(directory: Path) -> None:
@@ -21,7 +24,10 @@ def merge_logs(directory: Path) -> None:
                           _read_sorted(work.glob(f"*-{name}.jsonl"), "invoke_ns"))
     event_paths = [*work.glob("cluster/hosts/*/*-events.jsonl"), *work.glob("*-events.jsonl")]
     events = list(_drop_duplicates(_read_sorted(event_paths, "time_ns")))
-    for name, row_type in (("hosts", "host"), ("stages", "stage")):
+    for row in events:
+        if row.get("type") == "cluster" and (match := LEASE_SETTING.search(row["reason"])):
+            row["lease_ms"] = int(match[1])
+    for name, row_type in (("hosts", "host"), ("stages", "stage"), ("cluster", "cluster")):
         _write_json_lines(directory / f"{name}.jsonl",
                           (row for row in events if row.get("type", "host") == row_type))
     with (directory / "placements.csv").open("w") as file:

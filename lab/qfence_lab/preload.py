@@ -2,6 +2,7 @@
 
 import os
 import struct
+import subprocess
 from pathlib import Path
 
 from .cluster import Cluster
@@ -11,6 +12,7 @@ from .processes import get_program_path
 # The 64-bit members of FaultControl in lab/preload/preload.cc, in order.
 CONTROL_FIELDS = ("sync_delay_ms", "write_error", "sync_error", "wall_clock_offset_s",
                   "is_fencing_sabotaged")
+UNDO_HEADER = struct.Struct("3q")  # The file's size, an offset and a byte count.
 
 
 def install_preload(cluster: Cluster) -> None:
@@ -19,6 +21,7 @@ def install_preload(cluster: Cluster) -> None:
     library = get_program_path("../lib/qfence/qfence-lab-preload.so")
     for host in cluster.hosts.values():
         (directory / host.name).write_bytes(bytes(8 * len(CONTROL_FIELDS)))
+        (directory / f"{host.name}.undo").mkdir()
         host.environment |= {
             # LD_PRELOAD cannot hold a path with a space.
             "LD_PRELOAD": library.name,
@@ -26,6 +29,7 @@ def install_preload(cluster: Cluster) -> None:
             "ASAN_OPTIONS": f"verify_asan_link_order=0:{os.environ.get('ASAN_OPTIONS', '')}",
             "QFENCE_LAB_CONTROL": str(directory / host.name),
             "QFENCE_LAB_STATE_DIRECTORY": str(host.state_directory),
+            "QFENCE_LAB_UNDO_DIRECTORY": str(directory / f"{host.name}.undo"),
         }
 
 
@@ -34,3 +38,29 @@ def set_control_field(host: Host, name: str, value: int) -> None:
     with Path(host.environment["QFENCE_LAB_CONTROL"]).open("r+b") as file:
         file.seek(8 * CONTROL_FIELDS.index(name))
         file.write(struct.pack("q", value))
+
+
+def discard_unsynchronized_writes(host: Host) -> None:
+    """Reverts each state file to its last fsync. Precondition: the daemon is down."""
+    logs = {path.name: path
+            for path in Path(host.environment["QFENCE_LAB_UNDO_DIRECTORY"]).iterdir()}
+    for path in filter(Path.is_file, host.state_directory.rglob("*")) if logs else []:
+        # Python's os.stat has no birth time.
+        identity = subprocess.check_output(["stat", "--printf=%i-%.9W", path], text=True)
+        if identity in logs:
+            _apply_undo_log(logs[identity].read_bytes(), path)
+    for log in logs.values():
+        log.unlink()
+
+
+def _apply_undo_log(log: bytes, path: Path) -> None:
+    records, position = [], 0
+    while position + UNDO_HEADER.size <= len(log):
+        size, offset, count = UNDO_HEADER.unpack_from(log, position)
+        position += UNDO_HEADER.size + count
+        records.append((size, offset, log[position - count:position]))
+    with path.open("r+b") as file:
+        for size, offset, content in reversed(records):
+            file.seek(offset)
+            file.write(content)
+            file.truncate(size)

@@ -92,11 +92,61 @@ def test_p3_detects_late_or_missing_recovery(tmp_path, restart_s):
     assert_violation(sample, "P3", "did not run within 120 s")
 
 
-def test_p3_does_not_count_time_without_quorum(tmp_path):
-    sample = make_failover_sample(tmp_path, restart_s=125, end_s=130)
+@pytest.mark.parametrize("end_s, restart_s, is_violation", [
+    (5.9, 123.3, False), (5.9, 123.6, True), (10, 129.9, False), (10, 130.1, True)])
+def test_p3_restarts_its_limit_only_after_a_long_quorum_loss(tmp_path, end_s, restart_s,
+                                                             is_violation):
+    sample = make_failover_sample(tmp_path, restart_s=restart_s, end_s=135)
     sample.add_fault(5.5, "blackout", hosts=["h2"])
-    sample.add_fault(5.9, "end", event_index=1)
+    sample.add_fault(end_s, "end", event_index=1)
+    assert any(line.startswith("P3") for line in sample.list_violations()) == is_violation
+
+
+@pytest.mark.parametrize("state", ["queued", "error"])
+def test_p3_does_not_restart_its_limit_in_the_queue_or_after_an_error(tmp_path, state):
+    sample = make_failover_sample(tmp_path, restart_s=125, end_s=130)
+    sample.add_placement(11.5, "vm-1", "", state)
+    sample.add_placement(11.6, "vm-1", "h2", "starting", epoch=2)
+    assert_violation(sample, "P3", "did not run within 120 s")
+
+
+def test_p3_detects_slow_handover_from_a_host_without_storage(tmp_path):
+    sample = make_healthy_sample(tmp_path, end_s=150)
+    sample.add_vm("vm-2")
+    sample.add_fault(3, "partition", hosts=["h1"], peers=[], storage=True)
+    sample.add_instance("vm-2", "h1", 1, -1, 3)
+    sample.add_instance("vm-2", "h2", 2, 143, 150)
+    assert_violation(sample, "P3", "vm-2 did not write from 3.000 s to 143.001 s")
+
+
+def test_crash_counts_as_unrecovered_before_the_lease_ends(tmp_path):
+    sample = make_failover_sample(tmp_path, "crash", last_write_s=3.1, restart_s=None, end_s=6)
+    assert sample.compute_summary()["unrecovered_vms"] == ["vm-1"]
+    assert "1 of 1 VMs not recovered" in (tmp_path / "report.html").read_text()
+
+
+def test_aborted_daemon_is_a_violation(tmp_path):
+    sample = make_healthy_sample(tmp_path)
+    sample.add_host_event(5, "h2", "unexpected_exit", "qfenced: SIGABRT")
+    assert_violation(sample, "no-cascade", "SIGABRT")
+
+
+def test_blackout_explains_lost_leases_but_no_reset(tmp_path):
+    sample = make_healthy_sample(tmp_path)
+    sample.leases = [row for row in sample.leases if row[0] <= to_ns(19)]
+    sample.add_fault(19.2, "blackout", hosts=["h1", "h2", "h3"])
+    sample.add_host_event(19.5, "h1", "lease_lost")
     assert not sample.list_violations()
+    sample.add_host_event(19.6, "h2", "reset")
+    assert_violation(sample, "no-cascade", "no fault explains reset of h2")
+
+
+def test_fault_of_one_host_explains_no_revocation_of_another(tmp_path):
+    sample = make_failover_sample(tmp_path)
+    sample.add_host_event(10, "h1", "revoked")
+    assert not sample.list_violations()
+    sample.add_host_event(19, "h3", "revoked", "it did not confirm a stop")
+    assert_violation(sample, "no-cascade", "no fault explains revoked of h3")
 
 
 def test_p3_reports_unfinished_recovery_of_short_run_without_violation(tmp_path):

@@ -4,6 +4,7 @@ import asyncio
 import signal
 
 from ..cluster import Cluster
+from ..preload import discard_unsynchronized_writes
 from ..processes import get_process_state, send_signal, wait_for_state
 from ..schema import Field, expect_choice, parse_strings
 from . import FOR_S_FIELD, HOSTS_FIELD, Fault, register_action
@@ -11,10 +12,13 @@ from . import FOR_S_FIELD, HOSTS_FIELD, Fault, register_action
 TARGET_FIELD = Field(expect_choice("host", "daemon", "watchdog"), "host")
 
 
-@register_action("crash", {"hosts": HOSTS_FIELD, "target": TARGET_FIELD})
+@register_action("crash", {"hosts": HOSTS_FIELD, "target": TARGET_FIELD},
+                 list_features=lambda arguments: ["preload"] * (arguments["target"] == "host"))
 async def crash_hosts(cluster: Cluster, fault: Fault) -> None:
     if fault.row["target"] == "host":
         await cluster.power_off(fault.hosts)
+        await asyncio.gather(*(asyncio.to_thread(discard_unsynchronized_writes, host)
+                               for host in fault.hosts))
     elif fault.row["target"] == "daemon":
         await cluster.kill_processes(fault.hosts, "daemon")
     else:

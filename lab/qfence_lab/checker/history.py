@@ -19,7 +19,8 @@ class History:
 
     @cached_property
     def longest_lease_ns(self) -> int:
-        sources = [self.evidence.inventory, *self.evidence.get_faults("set")]
+        sources = [self.evidence.inventory, *self.evidence.get_faults("set"),
+                   *self.evidence.cluster_events]
         return int(max(source.get("lease_ms", 0) for source in sources)) * NS_PER_MS
 
     @cached_property

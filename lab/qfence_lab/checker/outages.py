@@ -47,7 +47,9 @@ def _is_lost(history: History, lease: LeaseRow) -> bool:
     if history.is_disarmed(lease.host, lease.deadline_ns):
         return any(time_ns > lease.deadline_ns
                    for time_ns in history.get_event_times(lease.host, "fenced"))
-    return lease.deadline_ns < history.evidence.end_ns
+    return lease.deadline_ns < history.evidence.end_ns or any(
+        fault.get("target") != "daemon" and lease.host in fault["hosts"]
+        and fault["applied_ns"] >= lease.time_ns for fault in history.evidence.get_faults("crash"))
 
 
 def _find_fault_time(history: History, lease: LeaseRow) -> int:

@@ -5,6 +5,7 @@ from collections import Counter
 from ..evidence import NS_PER_MS, Evidence
 from ..percentiles import compute_percentiles
 from ..schema import Table
+from .cascade import check_cascade
 from .durability import check_durability
 from .history import History
 from .minority import check_minority
@@ -20,6 +21,7 @@ PROMISES = {
     "P3": ("recovery within 2 minutes, by priority, without overcommit", check_recovery),
     "P4": ("acknowledged requests survive", check_durability),
     "P5": ("a minority refuses all changes", check_minority),
+    "no-cascade": ("no crash, reset or fence without a fault that explains it", check_cascade),
 }
 
 
@@ -59,6 +61,7 @@ def _summarize_outages(history: History) -> Table:
     return {
         "recovered_vm_count": len(downtimes_ms),
         "unrecovered_vm_count": len(outages) - len(downtimes_ms),
+        "unrecovered_vms": sorted(outage.old.disk for outage in outages if not outage.new),
         "downtime_ms": compute_percentiles(downtime_ms for _, downtime_ms in downtimes_ms),
         "overhead_ms": compute_percentiles(
             downtime_ms - evidence.inventory["lease_ms"]

@@ -29,12 +29,29 @@ def render_report(history: History, summary: Table) -> str:
     outages = sorted(find_outages(history),
                      key=lambda outage: (outage.fault_ns, outage.old.host, outage.old.disk))
     title = f"qfence lab: {'all promises held' if summary['all_held'] else 'PROMISE VIOLATED'}"
-    sections = [*_render_verdicts(evidence, summary), *_render_faults(evidence, outages),
-                *_render_takeovers(evidence, outages), *_render_downtime(evidence, outages)]
+    if summary["unrecovered_vm_count"]:
+        title += f", {summary['unrecovered_vm_count']:,} of {len(outages):,} VMs not recovered"
+    sections = [*_render_unrecovered(evidence, outages), *_render_verdicts(evidence, summary),
+                *_render_faults(evidence, outages), *_render_takeovers(evidence, outages),
+                *_render_downtime(evidence, outages)]
     return "\n".join([
         '<!DOCTYPE html><html lang="en"><meta charset="utf-8">',
         '<meta name="viewport" content="width=device-width">', make_element("title", title),
         make_element("style", STYLE), make_element("h1", title), *sections, "</html>\n"])
+
+
+def _render_unrecovered(evidence: Evidence, outages: list[Outage]) -> Iterator[Markup]:
+    rows = [[outage.old.disk, outage.old.host, evidence.format_time(outage.fault_ns),
+             *(evidence.final_vms.get(outage.old.disk, {}).get(key) or "unknown"
+               for key in ("state", "reason"))] for outage in outages if not outage.new]
+    if rows:
+        yield make_element("h2", "Not recovered by the end of the run", class_="violated")
+        yield make_table(["VM", "failed host", "fault", "final state", "reason"], rows)
+
+
+def _list_violations(promise: Table) -> list[str]:
+    omitted_count = promise["violation_count"] - len(promise["violations"])
+    return [*promise["violations"], *[f"and {omitted_count:,} more"] * (omitted_count > 0)]
 
 
 def _render_verdicts(evidence: Evidence, summary: Table) -> Iterator[Markup]:
@@ -49,7 +66,7 @@ def _render_verdicts(evidence: Evidence, summary: Table) -> Iterator[Markup]:
         [name, make_element("b", promise["verdict"], class_=promise["verdict"]),
          make_element("div", promise["description"],
                       *(make_element("div", text, class_="violated")
-                        for text in promise["violations"]))]
+                        for text in _list_violations(promise)))]
         for name, promise in summary["promises"].items()))
 
 
@@ -88,7 +105,7 @@ def _render_downtime(evidence: Evidence, outages: list[Outage]) -> Iterator[Mark
     if not samples:
         return
     downtimes_s = dict(sorted(samples.items(), reverse=True))
-    yield make_element("h2", "Downtime by priority")
+    yield make_element("h2", "Downtime of the recovered VMs, by priority")
     yield draw_downtime_histograms(downtimes_s)
     yield make_table(["priority", "VMs", "min", "p50", "p90", "p99", "max"], (
         [priority, len(values),
