@@ -80,7 +80,8 @@ Status join_host(const CredentialCall& call) {
   Result<cluster_pb::Command> command = make_add_host_command(response.invitation());
   QFENCE_RETURN_IF_ERROR(command);
   command->mutable_add_host()->set_join_token_hash(token->secret_hash());
-  call.backend.submit_change({*command, "join-token", call.route_call->request.idempotency_key},
+  call.backend.submit_change({*command, "join-token", call.route_call->request.idempotency_key,
+                              request->feature_version()},
                              [call](const Result<LogIndex>& revision) {
                                if (revision) {
                                  respond_with_members(call);

@@ -7,6 +7,7 @@
 #include "base/os/threads.h"
 #include "cli/setup/host_directory.h"
 #include "config/daemon_config.h"
+#include "core/log/state_configuration.h"
 #include "core/state/founding.h"
 #include "daemon/raft_store/state_store.h"
 #include "security/key_directory.h"
@@ -42,11 +43,7 @@ Result<Secrets> generate_secrets(cluster_pb::Founding& founding) {
 }
 
 StoredState make_stored_state(const ClusterState& state) {
-  Configuration configuration{.lease_ms = state.get_settings().lease_ms()};
-  for (const Host& host : state.get_hosts()) {
-    configuration.voters.push_back(host.id);
-  }
-  return make_founding_state(std::move(configuration), state.encode_snapshot(),
+  return make_founding_state(make_configuration(state), state.encode_snapshot(),
                              state.get_revision());
 }
 

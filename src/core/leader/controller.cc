@@ -70,6 +70,7 @@ void Controller::append_entries(const ClusterState& applied,
   }
   log_.share_records_if_idle(applied, times.cluster_time_ms);
   const LogIndex initial_index = raft_.get_last_index();
+  log_.raise_feature_version_if_supported(times);
   if (std::exchange(handled_report_, report) != report) {
     const HostHealth previous_health = monitor_.get_health();
     monitor_.handle_report(applied, *report);

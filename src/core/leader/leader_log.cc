@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "core/log/entry_codec.h"
+#include "core/log/feature_gate.h"
 #include "core/state/commands.h"
 
 namespace qfence {
@@ -15,14 +16,6 @@ void set_times(cluster_pb::Entry& entry, const LeaderTimes& times) {
 }
 
 }  // namespace
-
-Configuration make_configuration(const ClusterState& state) {
-  Configuration configuration{.lease_ms = state.get_settings().lease_ms()};
-  for (const Host& host : state.get_hosts()) {
-    configuration.voters.push_back(host.id);
-  }
-  return configuration;
-}
 
 LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied, MonotonicTime now)
     : raft_(raft), state_(std::move(applied)), initial_time_ms_(state_.get_cluster_time_ms()) {
@@ -55,6 +48,19 @@ Configuration LeaderLog::predict_configuration(cluster_pb::Entry entry,
 }
 
 Status LeaderLog::append_request(cluster_pb::Entry& entry, const LeaderTimes& times) {
+  QFENCE_RETURN_IF_ERROR(check_feature_version(state_, entry.commands(0)));
+  return append_entry(entry, times);
+}
+
+void LeaderLog::raise_feature_version_if_supported(const LeaderTimes& times) {
+  if (raft_.can_raise_feature_version()) {
+    cluster_pb::Entry entry;
+    entry.add_commands()->mutable_raise_feature_version()->set_version(kFeatureVersion);
+    std::ignore = append_entry(entry, times);  // Repeated in the next step if Raft refuses it.
+  }
+}
+
+Status LeaderLog::append_entry(cluster_pb::Entry& entry, const LeaderTimes& times) {
   set_times(entry, times);
   // A refused or repeated configuration command changes nothing, and is an ordinary entry.
   std::optional<Configuration> configuration;
@@ -76,6 +82,10 @@ ApplyResult LeaderLog::append_commands(std::vector<cluster_pb::Command> commands
   set_times(entry, times);
   for (cluster_pb::Command& command : commands) {
     *entry.add_commands() = std::move(command);
+  }
+  restrict_to_feature_version(state_, entry);
+  if (entry.commands().empty()) {
+    return {};
   }
   const Result<LogIndex> index = raft_.propose(encode_entry(entry), times.now);
   QFENCE_CHECK(index.has_value(), "cannot append an entry: {}", index.error().message);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "core/log/state_configuration.h"
 #include "core/raft/raft_node.h"
 #include "core/state/cluster_state.h"
 
@@ -14,9 +15,6 @@ struct LeaderTimes {
   std::int64_t cluster_time_ms = 0;
   std::int64_t wall_time_ms = 0;
 };
-
-// The voters and the lease length that `state` calls for.
-Configuration make_configuration(const ClusterState& state);
 
 // Appends entries in one term, and keeps the state as of the last appended entry. An entry commits
 // only if all earlier ones do, so a decision based on this state needs no wait for a commit.
@@ -31,7 +29,9 @@ class LeaderLog {
   // Precondition: raft.can_propose(), and can_change_configuration() for a configuration command.
   // Fails, and appends nothing, if Raft refuses the resulting voters.
   Status append_request(cluster_pb::Entry& entry, const LeaderTimes& times);
+  // Omits what the feature version does not permit.
   ApplyResult append_commands(std::vector<cluster_pb::Command> commands, const LeaderTimes& times);
+  void raise_feature_version_if_supported(const LeaderTimes& times);
   // The configuration that append_request would result in.
   Configuration predict_configuration(cluster_pb::Entry entry, const LeaderTimes& times) const;
 
@@ -39,6 +39,8 @@ class LeaderLog {
   std::int64_t get_initial_time_ms() const { return initial_time_ms_; }
 
  private:
+  Status append_entry(cluster_pb::Entry& entry, const LeaderTimes& times);
+
   RaftNode& raft_;
   ClusterState state_;
   std::int64_t initial_time_ms_;

@@ -59,6 +59,13 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
   if (uncommitted_count >= kMaxUncommittedEntryCount) {
     status = make_error(ErrorCode::kOverloaded,
                         "the leader has {} uncommitted entries; retry later", uncommitted_count);
+  } else if (entry.commands(0).has_add_host() &&
+             log.get_state().has_feature_version(request.proposal.added_host_feature_version() +
+                                                 1)) {
+    status = make_error(ErrorCode::kConflict,
+                        "cannot add a host that supports only feature_version={}; install qfence "
+                        "{} on it, and join again",
+                        request.proposal.added_host_feature_version(), QFENCE_VERSION);
   } else if (is_configuration_command(entry.commands(0))) {
     const Configuration configuration = log.predict_configuration(entry, times);
     needs_other_leader_ |= !configuration.has_voter(self_);

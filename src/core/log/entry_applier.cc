@@ -6,6 +6,19 @@
 #include "core/log/entry_codec.h"
 
 namespace qfence {
+namespace {
+
+// A replica that skipped a command would diverge from the others for good.
+void check_commands_are_known(LogIndex index, const cluster_pb::Entry& entry) {
+  for (const cluster_pb::Command& command : entry.commands()) {
+    QFENCE_CHECK(cluster_pb::Command::GetReflection()->GetUnknownFields(command).empty() &&
+                     command.raise_feature_version().version() <= kFeatureVersion,
+                 "entry index={} has a command that qfence {} does not know; upgrade this host",
+                 index, QFENCE_VERSION);
+  }
+}
+
+}  // namespace
 
 void EntryApplier::install_snapshot(const Snapshot& snapshot) {
   Result<ClusterState> state = ClusterState::decode_snapshot(snapshot.payload);
@@ -23,6 +36,7 @@ EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entri
                  "entry index={} must follow the applied index={}", log_entry->index,
                  position_.index);
     const auto entry = decode_entry(*log_entry);
+    check_commands_are_known(log_entry->index, *entry);
     ApplyResult result = state_.apply(log_entry->index, *entry);
     position_ = {log_entry->term, log_entry->index};
     visit(*log_entry, *entry, result);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "core/log/feature_gate.h"
 
 namespace qfence {
 namespace {
@@ -21,6 +22,7 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
     : options_(options),
       raft_({.self = options.self,
              .random_seed = options.random_seed,
+             .supported_feature_version = kFeatureVersion,
              .retained_entry_count = options.snapshot_entry_count,
              .max_retained_snapshot_bytes = options.snapshot_entry_count * kTypicalEntryBytes,
              .pacing = options.pacing,
@@ -64,7 +66,7 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   run_agent(now, output);
   const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count};
   for (node_pb::Proposal& proposal :
-       requests_.take_proposals(applier_.get_position(), voters, now)) {
+       requests_.take_proposals(get_state(), applier_.get_position(), voters, now)) {
     send_proposal(std::move(proposal), now);
   }
   if (controller_) {
@@ -181,6 +183,7 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   for (cluster_pb::Command& command : agent_output.leader_commands) {
     *proposal.mutable_entry()->add_commands() = std::move(command);
   }
+  restrict_to_feature_version(get_state(), *proposal.mutable_entry());
   send_proposal(std::move(proposal), now);
 }
 

@@ -16,6 +16,8 @@ void Follower::handle_request(const raft_pb::Message& message) {
   if (leader.write_delay_us() == 0 || !context_.log.has_unwritten_changes()) {
     context_.entry_write_time = context_.now + leader.write_delay_us() * 1us;
   }
+  context_.outdated_voters =
+      std::vector<HostId>(leader.outdated_voters().begin(), leader.outdated_voters().end());
   if (is_append) {
     append_entries(message.append_request());
   } else {

@@ -55,6 +55,12 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
                       "cannot remove voter {}: it is the leader; transfer leadership first",
                       context_.options.self);
   }
+  if (const std::vector<HostId> outdated = list_outdated_voters(configuration.feature_version, 1);
+      !outdated.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "voter {} has not reported support for feature_version={}", outdated.front(),
+                      configuration.feature_version);
+  }
   QuorumTally tally(configuration.voters.size(), false);
   for (const HostId voter : configuration.voters) {
     if (current.voters.size() == 1 || find_responsive_trust(voter) == DiskTrust::kVerified) {
@@ -175,6 +181,20 @@ std::optional<DiskTrust> FollowerSet::find_responsive_trust(HostId voter) const 
     return std::nullopt;
   }
   return found->second.get_trust();
+}
+
+std::vector<HostId> FollowerSet::list_outdated_voters(std::uint32_t feature_version,
+                                                      std::size_t max_count) const {
+  std::vector<HostId> voters;
+  if (feature_version <= context_.get_configuration().feature_version) {
+    return voters;
+  }
+  for (const auto& [follower, replicator] : replicators_) {
+    if (replicator.get_supported_feature_version() < feature_version && voters.size() < max_count) {
+      voters.push_back(follower);
+    }
+  }
+  return voters;
 }
 
 HostId FollowerSet::select_successor(const std::vector<HostId>& targets) const {

@@ -32,6 +32,9 @@ class FollowerSet {
   QuorumTally count_responsive_voters(QuorumTally tally) const;
   // Nothing if `voter` is not responsive.
   std::optional<DiskTrust> find_responsive_trust(HostId voter) const;
+  // Up to max_count voters that have not reported support for `feature_version` in this term.
+  std::vector<HostId> list_outdated_voters(std::uint32_t feature_version,
+                                           std::size_t max_count) const;
   // Unset if none of `targets` (empty: of all followers) is responsive and recovered.
   HostId select_successor(const std::vector<HostId>& targets) const;
   // A joining voter becomes an ordinary one once its disk is usable.

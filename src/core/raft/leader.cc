@@ -13,6 +13,7 @@ constexpr int kBurstRoundCount = 3;
 constexpr std::size_t kVotersPerReserveWriter = 16;
 constexpr std::size_t kIdleReserveWriterCount = 64;
 constexpr std::size_t kMaxPendingReads = 100'000;
+constexpr std::size_t kMaxOutdatedVoterCount = 8;  // Each request lists them.
 
 }  // namespace
 
@@ -214,6 +215,8 @@ void Leader::send_round(bool is_heartbeat) {
   if (sends_entries) {
     previous_sent_index_ = std::exchange(sent_index_, context_.log.get_last_index());
   }
+  context_.outdated_voters = followers_.list_outdated_voters(
+      context_.options.supported_feature_version, kMaxOutdatedVoterCount);
   ReplicationRound round{.number = ++context_.last_round,
                          .is_heartbeat = is_heartbeat,
                          .confirms_reads = std::exchange(needs_read_round_, false),

@@ -13,11 +13,12 @@ void encode_configuration(const Configuration& configuration, raft_pb::Configura
   }
   encoded.set_lease_ms(configuration.lease_ms);
   encoded.set_generation(configuration.generation);
+  encoded.set_feature_version(configuration.feature_version);
 }
 
 Configuration decode_configuration(const raft_pb::Configuration& encoded) {
   return {std::vector<HostId>(encoded.voters().begin(), encoded.voters().end()), encoded.lease_ms(),
-          encoded.generation()};
+          encoded.generation(), encoded.feature_version()};
 }
 
 bool is_valid_configuration(const raft_pb::Configuration& configuration) {
@@ -132,8 +133,17 @@ bool expects_response(const raft_pb::Message& message) {
   return message.append_request().needs_response() || message.has_snapshot_request();
 }
 
-bool is_well_formed(const raft_pb::Message& message) {
-  return message.term() < kMaxCounter && raft_pb::DiskTrust_IsValid(message.trust()) &&
+void require_feature_version(std::uint32_t version, raft_pb::Message& request) {
+  if (version > 0) {
+    request.set_trust(static_cast<raft_pb::DiskTrust>(raft_pb::VERIFIED + version));
+  }
+}
+
+bool is_well_formed(const raft_pb::Message& message, std::uint32_t supported_feature_version) {
+  const bool is_leader_request = message.has_append_request() || message.has_snapshot_request();
+  const std::uint32_t max_trust =
+      raft_pb::VERIFIED + (is_leader_request ? supported_feature_version : 0);
+  return message.term() < kMaxCounter && static_cast<std::uint32_t>(message.trust()) <= max_trust &&
          (!message.has_append_request() ||
           is_valid_append(message.append_request(), message.term())) &&
          (!message.has_snapshot_request() ||

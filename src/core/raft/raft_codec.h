@@ -21,7 +21,9 @@ HardState decode_hard_state(const raft_pb::HardState& encoded);
 void insert_payload(const PayloadPointer& payload, raft_pb::Message& message);
 // Whether a follower answers `message` at once.
 bool expects_response(const raft_pb::Message& message);
+// Makes each recipient that supports only lower versions discard a leader's `request`.
+void require_feature_version(std::uint32_t version, raft_pb::Message& request);
 // Whether `message` satisfies the invariants on which its handlers rely.
-bool is_well_formed(const raft_pb::Message& message);
+bool is_well_formed(const raft_pb::Message& message, std::uint32_t supported_feature_version);
 
 }  // namespace qfence

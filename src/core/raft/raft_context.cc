@@ -12,6 +12,7 @@ raft_pb::Message& queue_message(RaftContext& context, HostId to) {
   message.set_term(context.hard_state.term.get_value());
   message.set_boot_id(context.hard_state.boot_id);
   message.set_trust(static_cast<raft_pb::DiskTrust>(context.get_trust()));
+  message.set_supported_feature_version(context.options.supported_feature_version);
   if (const auto found = context.acknowledged_indexes.find(to);
       found != context.acknowledged_indexes.end()) {
     message.set_acknowledged_index(found->second.get_value());

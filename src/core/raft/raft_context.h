@@ -69,6 +69,7 @@ struct RaftContext {
   ElectionBackoff backoff;
   // Numbers requests. It starts at a random value, since a boot id can outlast a daemon.
   std::uint64_t last_round;
+  std::vector<HostId> outdated_voters;  // As of the latest round of the leader.
   HostId last_leader;
   Term last_leader_term;
   std::optional<MonotonicTime> last_leader_contact;

@@ -20,6 +20,7 @@ struct PacingOptions {
 struct RaftOptions {
   HostId self;
   std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: boot ids derive from it.
+  std::uint32_t supported_feature_version = 0;  // The highest Configuration::feature_version.
   // Limits a snapshot chunk and a batch of entries. A larger entry is sent alone.
   std::size_t max_message_bytes = std::size_t{512} * 1024;
   // Entries kept in memory before the snapshot, for followers that lag slightly.
@@ -82,6 +83,9 @@ struct RaftStatus {
   LogIndex snapshot_index;
   // Set while there is no leader and restarted voters prevent an ordinary majority.
   std::optional<ColdStartStatus> cold_start;
+  // While the configuration's feature version is below the leader's supported one: some of the
+  // voters that have not reported that support in this term.
+  std::vector<HostId> outdated_voters;
 };
 
 }  // namespace qfence

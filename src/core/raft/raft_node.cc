@@ -61,7 +61,8 @@ RaftNode::~RaftNode() = default;
 
 void RaftNode::handle_message(HostId from, const raft_pb::Message& message, MonotonicTime now) {
   components_->context.now = now;
-  if (from.is_set() && from != components_->context.options.self && is_well_formed(message)) {
+  if (from.is_set() && from != components_->context.options.self &&
+      is_well_formed(message, components_->context.options.supported_feature_version)) {
     components_->roles.handle_message(from, message);
   }
 }
@@ -193,6 +194,12 @@ bool RaftNode::can_change_configuration() const {
          get_latest_configuration().position.index <= get_commit_index();
 }
 
+bool RaftNode::can_raise_feature_version() const {
+  const RaftContext& context = components_->context;
+  return context.get_configuration().feature_version < context.options.supported_feature_version &&
+         can_change_configuration() && context.outdated_voters.empty();
+}
+
 HostId RaftNode::get_leader() const { return components_->roles.get_leader(); }
 
 HostId RaftNode::get_last_known_leader() const { return components_->context.last_leader; }
@@ -245,7 +252,8 @@ RaftStatus RaftNode::get_status() const {
                     .commit_index = get_commit_index(),
                     .durable_index = get_durable_index(),
                     .snapshot_index = get_snapshot_index(),
-                    .cold_start = candidate.get_cold_start_status()};
+                    .cold_start = candidate.get_cold_start_status(),
+                    .outdated_voters = context.outdated_voters};
   if (is_leader()) {
     status.role = RaftRole::kLeader;
   } else if (const std::optional<Leader>& leader = components_->roles.get_leader_role()) {

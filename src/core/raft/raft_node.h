@@ -31,8 +31,9 @@ class RaftNode {
   // that term. Fails with kNoQuorum, and stores nothing, unless can_propose().
   Result<LogIndex> propose(std::string payload, MonotonicTime now);
   // As propose. Fails with kConflict unless can_change_configuration() and the responsive,
-  // recovered voters would still form a majority. Fails with kInvalidArgument if more than one
-  // voter differs or the leader itself is removed (transfer leadership first).
+  // recovered voters would still form a majority, and every voter supports its feature_version.
+  // Fails with kInvalidArgument if more than one voter differs or the leader itself is removed
+  // (transfer leadership first).
   Result<LogIndex> propose_configuration(Configuration configuration, std::string payload,
                                          MonotonicTime now);
   // This leader commits nothing before `time`. A new leader commits nothing in the take_output
@@ -60,6 +61,8 @@ class RaftNode {
   bool can_propose() const;
   // can_propose(), an entry of this term is committed, and so is the latest configuration.
   bool can_change_configuration() const;
+  // can_change_configuration(), and every voter supports a version above the configuration's.
+  bool can_raise_feature_version() const;
   // Unset if no leader with a quorum was heard within the election timeout.
   HostId get_leader() const;
   HostId get_last_known_leader() const;

@@ -25,6 +25,8 @@ struct Configuration {
   std::vector<HostId> voters;  // Strictly increasing.
   std::uint64_t lease_ms = 0;
   std::uint64_t generation = 1;  // Assigned by Raft: one more than the previous configuration's.
+  // A program that supports only lower versions must never store this configuration.
+  std::uint32_t feature_version = 0;
 
   bool has_voter(HostId host) const { return std::ranges::binary_search(voters, host); }
   bool operator==(const Configuration&) const = default;

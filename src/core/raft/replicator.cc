@@ -67,6 +67,7 @@ void Replicator::handle_response(const raft_pb::Message& message) {
   if (is_newest) {
     answered_round_ = round;
     trust_ = static_cast<DiskTrust>(message.trust());
+    supported_feature_version_ = message.supported_feature_version();
     if (round > superseded_round_) {
       update_send_position(response);
     }
@@ -228,8 +229,7 @@ void Replicator::send_snapshot_chunk(ReplicationRound& round) {
     superseded_round_ = round.number - 1;
   }
   const std::string& payload = transfer_.snapshot->payload;
-  raft_pb::SnapshotRequest& request =
-      *context_.send_request(follower_, round.number).mutable_snapshot_request();
+  raft_pb::SnapshotRequest& request = *queue_request(round).mutable_snapshot_request();
   encode_leader_state(round, *request.mutable_leader());
   encode_snapshot_metadata(*transfer_.snapshot, *request.mutable_metadata());
   request.set_total_bytes(payload.size());
@@ -245,8 +245,7 @@ void Replicator::send_snapshot_chunk(ReplicationRound& round) {
 raft_pb::AppendRequest& Replicator::send_append(const ReplicationRound& round,
                                                 LogIndex first_index) {
   const RaftLog& log = context_.log;
-  raft_pb::AppendRequest& request =
-      *context_.send_request(follower_, round.number).mutable_append_request();
+  raft_pb::AppendRequest& request = *queue_request(round).mutable_append_request();
   encode_leader_state(round, *request.mutable_leader());
   encode_position(log.get_position(std::max(get_previous_index(first_index), log.get_base_index())),
                   *request.mutable_previous());
@@ -256,12 +255,21 @@ raft_pb::AppendRequest& Replicator::send_append(const ReplicationRound& round,
   return request;
 }
 
+raft_pb::Message& Replicator::queue_request(const ReplicationRound& round) {
+  raft_pb::Message& request = context_.send_request(follower_, round.number);
+  require_feature_version(context_.get_configuration().feature_version, request);
+  return request;
+}
+
 void Replicator::encode_leader_state(const ReplicationRound& round, raft_pb::LeaderState& state) {
   sent_commit_index_ = context_.log.get_commit_index();
   state.set_commit_index(sent_commit_index_.get_value());
   state.set_has_quorum(round.has_quorum);
   state.set_write_delay_us(write_delay_ / 1us);
   state.set_round_trip_us(context_.round_trips.get_estimate() / 1us);
+  for (const HostId voter : context_.outdated_voters) {
+    state.add_outdated_voters(voter.get_value());
+  }
   if (recovery_index_.is_set() && trust_ != DiskTrust::kVerified) {
     state.set_recovery_boot_id(*boot_id_);
     state.set_recovery_index(recovery_index_.get_value());

@@ -58,6 +58,7 @@ class Replicator {
   // When the follower's current boot first responded.
   MonotonicTime get_boot_contact_time() const { return boot_contact_time_; }
   DiskTrust get_trust() const { return trust_; }
+  std::uint32_t get_supported_feature_version() const { return supported_feature_version_; }
   LogIndex get_durable_index() const { return durable_index_; }
   std::uint64_t get_answered_round() const { return answered_round_; }
 
@@ -84,12 +85,14 @@ class Replicator {
   void send_snapshot_chunk(ReplicationRound& round);
   void send_heartbeat(ReplicationRound& round);
   raft_pb::AppendRequest& send_append(const ReplicationRound& round, LogIndex first_index);
+  raft_pb::Message& queue_request(const ReplicationRound& round);
   void encode_leader_state(const ReplicationRound& round, raft_pb::LeaderState& state);
 
   RaftContext& context_;
   HostId follower_;
   std::optional<std::uint64_t> boot_id_;
   DiskTrust trust_ = DiskTrust::kIncomplete;
+  std::uint32_t supported_feature_version_ = 0;
   MonotonicTime contact_time_;
   MonotonicTime boot_contact_time_;
   std::uint64_t answered_round_ = 0;

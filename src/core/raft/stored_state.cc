@@ -2,6 +2,15 @@
 
 namespace qfence {
 
+std::uint32_t get_feature_version(const WriteBatch& batch) {
+  std::uint32_t version =
+      batch.snapshot ? batch.snapshot->configuration.configuration.feature_version : 0;
+  for (const LogEntryPointer& entry : batch.entries) {
+    version = std::max(version, entry->configuration ? entry->configuration->feature_version : 0);
+  }
+  return version;
+}
+
 void apply_write_batch(StoredState& state, const WriteBatch& batch) {
   state.hard_state = batch.hard_state;
   if (batch.snapshot) {

@@ -33,6 +33,9 @@ struct WriteBatch {
   DurableMark mark;  // For the watchdog: after the fsync, before RaftNode::handle_persisted.
 };
 
+// The highest feature version among the configurations that `batch` stores.
+std::uint32_t get_feature_version(const WriteBatch& batch);
+
 // The in-memory equivalent of StateStore::write_batch.
 void apply_write_batch(StoredState& state, const WriteBatch& batch);
 

@@ -42,7 +42,6 @@ std::string unbundle_envelope(const node_pb::Bundle& bundle, const node_pb::Bund
                               HostId leader) {
   node_pb::Envelope prefix;
   prefix.set_bundle_origin(leader.get_value());
-  prefix.set_origin(leader.get_value());  // Release 0.1.0 would take the relay for the leader.
   std::string bytes = prefix.SerializeAsString() + item.envelope();
   if (item.payload_number() != 0 &&
       std::cmp_less_equal(item.payload_number(), bundle.payloads_size())) {

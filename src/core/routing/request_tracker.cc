@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "core/log/feature_gate.h"
 #include "core/state/commands.h"
 
 namespace qfence {
@@ -28,6 +29,9 @@ void RequestTracker::submit_change(RequestId id, ChangeRequest request, Monotoni
     return;
   }
   node_pb::Proposal proposal;
+  if (request.command.has_add_host()) {
+    proposal.set_added_host_feature_version(request.added_host_feature_version);
+  }
   cluster_pb::Entry& entry = *proposal.mutable_entry();
   entry.set_origin_boot(boot_id_);
   entry.set_request_id(id.get_value());
@@ -90,12 +94,14 @@ void RequestTracker::handle_refusal(const node_pb::Refusal& refusal) {
   }
 }
 
-std::vector<node_pb::Proposal> RequestTracker::take_proposals(LogPosition applied,
+std::vector<node_pb::Proposal> RequestTracker::take_proposals(const ClusterState& state,
+                                                              LogPosition applied,
                                                               VoterCounts voters,
                                                               MonotonicTime now) {
   // The leader is usable once an entry of its term has applied: that settles every older proposal.
   const bool has_leader = raft_.get_leader().is_set() && applied.term == raft_.get_term();
   std::vector<node_pb::Proposal> proposals;
+  std::vector<RequestOutcome> refusals;
   for (auto& [id, request] : requests_) {
     if (!request.proposal) {
       continue;
@@ -107,6 +113,10 @@ std::vector<node_pb::Proposal> RequestTracker::take_proposals(LogPosition applie
       proposal.clear_term();
     }
     if (proposal.term() == 0 && has_leader && voters.has_majority() && !raft_.is_recovering()) {
+      if (Status status = check_feature_version(state, proposal.entry().commands(0)); !status) {
+        refusals.push_back({id, std::move(status)});
+        continue;
+      }
       proposal.set_term(applied.term.get_value());
       proposal.set_expiry_cluster_time_ms(clock_.get_time_ms(request.submit_time + get_timeout()));
       request.resend_time = now;
@@ -119,6 +129,9 @@ std::vector<node_pb::Proposal> RequestTracker::take_proposals(LogPosition applie
         proposals.push_back(proposal);
       }
     }
+  }
+  for (RequestOutcome& refusal : refusals) {
+    complete_request(refusal.id, std::move(refusal.status), {});
   }
   return proposals;
 }

@@ -38,9 +38,9 @@ class RequestTracker {
   void handle_refusal(const node_pb::Refusal& refusal);
 
   // Returns the proposals that are due for the current leader. A host that reaches no majority
-  // proposes no new change, so that it can refuse it with certainty.
-  std::vector<node_pb::Proposal> take_proposals(LogPosition applied, VoterCounts voters,
-                                                MonotonicTime now);
+  // proposes no new change, so that it can refuse it with certainty. `state` is that at `applied`.
+  std::vector<node_pb::Proposal> take_proposals(const ClusterState& state, LogPosition applied,
+                                                VoterCounts voters, MonotonicTime now);
   // Completes reads, and fails the requests that have timed out or cannot reach a majority.
   std::vector<RequestOutcome> take_outcomes(LogPosition applied, VoterCounts voters,
                                             MonotonicTime now);

@@ -85,6 +85,8 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.report_instance());
     case Command::kPlanAction:
       return apply_command(transaction, command.plan_action());
+    case Command::kRaiseFeatureVersion:
+      return apply_command(transaction, command.raise_feature_version());
     case Command::KIND_NOT_SET:
       break;
   }

@@ -74,7 +74,8 @@ bool is_operator_command(const Command& command) {
 }
 
 bool is_configuration_command(const Command& command) {
-  return command.has_add_host() || command.has_remove_host() || command.has_set_lease();
+  return command.has_add_host() || command.has_remove_host() || command.has_set_lease() ||
+         command.has_raise_feature_version();
 }
 
 std::string get_operation_name(const Command& command) {

@@ -8,7 +8,7 @@
 namespace qfence {
 
 bool is_operator_command(const cluster_pb::Command& command);
-// AddHost, RemoveHost and SetLease, which must travel in a Raft configuration entry.
+// The commands that must travel in a Raft configuration entry.
 bool is_configuration_command(const cluster_pb::Command& command);
 // The field name in Command, such as "enable_vm"; empty for an unknown command.
 std::string get_operation_name(const cluster_pb::Command& command);

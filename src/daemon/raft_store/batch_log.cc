@@ -94,7 +94,7 @@ bool BatchLogWriter::can_append(const WriteBatch& batch) const {
   for (const LogEntryPointer& entry : batch.entries) {
     end_offset += entry->payload.size();
   }
-  return !batch.snapshot && end_offset <= kMaxLogBytes;
+  return !batch.snapshot && get_feature_version(batch) == 0 && end_offset <= kMaxLogBytes;
 }
 
 Status BatchLogWriter::append_batch(const WriteBatch& batch) {

@@ -19,7 +19,8 @@ class BatchLogWriter {
   static Result<BatchLogWriter> open_file(const std::filesystem::path& path);
 
   BatchLogId get_id() const { return id_; }
-  // False if `batch` has a snapshot or would exceed the size limit of the file.
+  // False if `batch` has a snapshot or a feature version, or would exceed the size limit of the
+  // file.
   bool can_append(const WriteBatch& batch) const;
   // One write and one fdatasync. After a failure, the writer must not be used again.
   Status append_batch(const WriteBatch& batch);

@@ -10,6 +10,8 @@ namespace {
 constexpr std::string_view kSelfContainedVersion = "1";
 // raft.log continues the database. A program that would ignore that file refuses this version.
 constexpr std::string_view kContinuedVersion = "1.1";
+// The log has held feature version 1. Release 0.4.0 refuses this format, which is never lowered.
+constexpr std::string_view kFeatureVersion1 = "2";
 
 // The keys of the table `records`.
 enum class RecordKey : std::uint64_t {
@@ -19,7 +21,7 @@ enum class RecordKey : std::uint64_t {
   kLastIndex = 3,
   kSnapshotMetadata = 4,  // Empty if there is no snapshot.
   kSnapshotPayload = 5,
-  kBatchLogId = 6,  // Required by kContinuedVersion only.
+  kBatchLogId = 6,  // 0 if the tables are complete. Optional in kSelfContainedVersion.
 };
 
 // `row` has the columns data and checksum.
@@ -67,10 +69,11 @@ Status create_tables(Database& database, std::string_view owner) {
 Status check_format(Database& database, std::string_view owner) {
   const Result<std::string> version = read_record(database, RecordKey::kVersion);
   QFENCE_RETURN_IF_ERROR(version);
-  if (*version != kSelfContainedVersion && *version != kContinuedVersion) {
+  if (*version != kSelfContainedVersion && *version != kContinuedVersion &&
+      *version != kFeatureVersion1) {
     return make_error(ErrorCode::kConflict,
                       "it has format version {}, but this program reads version {}; upgrade qfence",
-                      *version, kContinuedVersion);
+                      *version, kFeatureVersion1);
   }
   const Result<std::string> stored_owner = read_record(database, RecordKey::kOwner);
   QFENCE_RETURN_IF_ERROR(stored_owner);
@@ -192,8 +195,15 @@ Result<BatchLogId> read_batch_log_id(Database& database) {
 
 Status write_state_tables(Database& database, const WriteBatch& batch, BatchLogId log_id) {
   QFENCE_RETURN_IF_ERROR(database.execute_statement("BEGIN"));
-  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion,
-                                      log_id.is_set() ? kContinuedVersion : kSelfContainedVersion));
+  const Result<std::string> version = read_record(database, RecordKey::kVersion);
+  QFENCE_RETURN_IF_ERROR(version);
+  if (*version != kFeatureVersion1) {
+    const std::string_view compatible_version =
+        log_id.is_set() ? kContinuedVersion : kSelfContainedVersion;
+    QFENCE_RETURN_IF_ERROR(
+        write_record(database, RecordKey::kVersion,
+                     get_feature_version(batch) > 0 ? kFeatureVersion1 : compatible_version));
+  }
   QFENCE_RETURN_IF_ERROR(
       write_record(database, RecordKey::kBatchLogId, fmt::to_string(log_id.get_value())));
   raft_pb::HardState hard_state;

@@ -67,19 +67,6 @@ TEST_F(RackRelayTest, LeaderServesEveryHostThroughOneHostOfEachRack) {
   EXPECT_EQ(byte_counts.size(), kRackCount);
 }
 
-// Release 0.1.0 attributes a request to `origin` if that is set, and otherwise to its sender.
-TEST_F(RackRelayTest, FollowerOfAnEarlierReleaseAttributesRelayedRequestsToTheLeader) {
-  std::set<HostId> origins;
-  cluster.get_environment().observe_message = [&](HostId from, const PeerMessage& message) {
-    node_pb::Envelope envelope;
-    if (envelope.ParseFromString(message.bytes) && envelope.raft().has_append_request()) {
-      origins.insert(envelope.origin() != 0 ? HostId(envelope.origin()) : from);
-    }
-  };
-  cluster.advance_time(1s);
-  EXPECT_EQ(origins, std::set{leader});
-}
-
 TEST_F(RackRelayTest, LossOfEveryRelayCausesNoElection) {
   const Term term = get_term();
   for (const HostId relay : relays) {

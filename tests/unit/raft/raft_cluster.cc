@@ -81,6 +81,7 @@ void RaftCluster::start_hosts(const HostList& hosts) {
     if (Host& host = get_host(id); !host.node) {
       RaftOptions options = options_.node;
       options.self = id;
+      options.supported_feature_version = host.supported_feature_version;
       options.random_seed = random_();
       host.node.emplace(options, host.disk, host.mark, now_);
       schedule_output(id);

@@ -30,6 +30,7 @@ class RaftCluster {
     StoredState disk;
     std::optional<DurableMark> mark;
     Duration fsync_time = 1ms;
+    std::uint32_t supported_feature_version = 1;  // Of the next daemon.
     LogIndex applied_index;
     std::uint64_t state_hash = 0;
     std::uint64_t run_count = 0;

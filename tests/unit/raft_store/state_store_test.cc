@@ -113,9 +113,34 @@ TEST_F(StateStoreTest, RefusesOtherIdentityAndNewerFormat) {
                 testing::HasSubstr("belongs to host 1 of cluster alpha"));
   }
   reopen_and_compare();
-  modify_database("UPDATE records SET data = '2', checksum = 0x1ad5be0d WHERE key = 0");
+  modify_database("UPDATE records SET data = '3', checksum = 0x6dd28e9b WHERE key = 0");
   EXPECT_THAT(StateStore::open_directory(directory, identity).error().message,
-              testing::HasSubstr("format version 2"));
+              testing::HasSubstr("format version 3"));
+}
+
+TEST_F(StateStoreTest, WriteOfAFeatureVersionRaisesTheFormatForGood) {
+  const auto read_format = [&] {
+    crash_and_compare();
+    store.reset();
+    const std::int64_t format =
+        Database::open_file(directory / "raft.db")
+            .value()
+            ->query_integer("SELECT CAST(data AS TEXT) + 0 FROM records WHERE key = 0")
+            .value();
+    reopen_and_compare();
+    return format;
+  };
+  write_batch(make_batch(2, 3));
+  EXPECT_EQ(read_format(), 1);
+  write_batch(make_batch(5, 1));
+  WriteBatch batch = make_batch(6, 0);
+  batch.entries.push_back(std::make_shared<const LogEntry>(
+      LogEntry{LogIndex(6), batch.hard_state.term, "",
+               Configuration{.voters = {HostId(1)}, .feature_version = 1}}));
+  write_batch(batch);
+  EXPECT_EQ(read_format(), 2);
+  write_batch(make_batch(6, 1));
+  EXPECT_EQ(read_format(), 2);
 }
 
 TEST_F(StateStoreTest, FilesAreReadableByOwnerOnly) {

@@ -61,6 +61,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ConfirmPoweredO
 // settings_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::SetLease& command);
 Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVersion& command);
 // Refuses on_lease_loss=pause together with a VM whose storage does not enforce epochs.
 Status check_pause_mode(const cluster_pb::Settings& settings, const cluster_pb::VmSpec& spec);
 

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "core/raft/raft_types.h"
+#include "core/state/cluster_state.h"
+
+namespace qfence {
+
+// The Raft configuration that `state` calls for.
+inline Configuration make_configuration(const ClusterState& state) {
+  Configuration configuration{.lease_ms = state.get_settings().lease_ms(),
+                              .feature_version = state.get_data().metadata->feature_version};
+  for (const Host& host : state.get_hosts()) {
+    configuration.voters.push_back(host.id);
+  }
+  return configuration;
+}
+
+}  // namespace qfence

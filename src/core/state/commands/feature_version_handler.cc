@@ -1,0 +1,25 @@
+#include "core/state/commands/handlers.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+
+Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVersion& command) {
+  if (transaction.get_state().has_feature_version(command.version()) ||
+      command.version() > kFeatureVersion) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot raise the feature version to {}; qfence {} supports {}",
+                      command.version(), QFENCE_VERSION, kFeatureVersion);
+  }
+  ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
+  metadata.feature_version = command.version();
+  // The settings that the previous version lacked get their defaults.
+  cluster_pb::Settings settings = get_default_settings();
+  settings.MergeFrom(metadata.settings);
+  metadata.settings = std::move(settings);
+  transaction.get_result().have_settings_changed = true;
+  transaction.emit_event(ClusterEventKind::kSettingsChanged,
+                         fmt::format("feature_version: {}", command.version()));
+  return {};
+}
+
+}  // namespace qfence
