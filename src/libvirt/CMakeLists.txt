@@ -1,6 +1,6 @@
 find_package(Boost REQUIRED)
 find_package(CLI11 REQUIRED)
-pkg_check_modules(LIBVIRT REQUIRED IMPORTED_TARGET libvirt)
+pkg_check_modules(LIBVIRT REQUIRED IMPORTED_TARGET libvirt libvirt-qemu)
 
 qfence_add_library(libvirt qfence_domain_xml qfence_watchdog_protocol Boost::headers
                    PkgConfig::LIBVIRT Threads::Threads)

@@ -1,6 +1,7 @@
 #include "libvirt/connection.h"
 
 #include <fcntl.h>
+#include <libvirt/libvirt-qemu.h>
 #include <libvirt/virterror.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -42,6 +43,10 @@ tl::unexpected<Error> make_libvirt_error(std::string_view operation) {
   return make_error(code, "cannot {}: {}", operation, virGetLastErrorMessage());
 }
 
+Status check_call(int return_value, std::string_view operation) {
+  return return_value < 0 ? make_libvirt_error(operation) : Status();
+}
+
 Result<LibvirtDomain> find_domain(const std::string& uri, const std::string& name) {
   return open_connection(uri).and_then([&](const LibvirtConnection& connection) {
     return own_domain(virDomainLookupByName(connection.get(), name.c_str()), "find domain " + name);
@@ -73,6 +78,18 @@ Result<std::string> read_domain_xml(const LibvirtDomain& domain, unsigned int fl
     return make_libvirt_error("read the domain's XML");
   }
   return xml.get();
+}
+
+Result<std::string> run_monitor_command(const LibvirtDomain& domain, const std::string& command) {
+  char* text = nullptr;
+  QFENCE_RETURN_IF_ERROR(
+      check_call(virDomainQemuMonitorCommand(domain.get(), command.c_str(), &text, 0),
+                 "reach QEMU's monitor"));
+  const MallocPointer<char> reply(text, std::free);
+  if (std::string_view(text).find(R"("error":{"class")") != std::string_view::npos) {
+    return make_error(ErrorCode::kSystem, "QEMU refused {}: {}", command, text);
+  }
+  return text;
 }
 
 Result<FileDescriptor> lock_domain(const std::filesystem::path& lock_directory,

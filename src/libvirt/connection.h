@@ -25,6 +25,8 @@ using LibvirtDomain = std::unique_ptr<virDomain, LibvirtDeleter>;
 // Returns "cannot <operation>: <this thread's last libvirt error>", with kNotFound if the domain
 // does not exist, and kUnknownOutcome if libvirtd could not be reached.
 tl::unexpected<Error> make_libvirt_error(std::string_view operation);
+// Converts the return value of a libvirt function, which is negative after a failure.
+Status check_call(int return_value, std::string_view operation);
 
 // These open a new connection for each call, so a restart of libvirtd needs no handling.
 Result<LibvirtDomain> find_domain(const std::string& uri, const std::string& name);
@@ -32,6 +34,9 @@ Result<LibvirtDomain> create_paused_domain(const std::string& uri, const std::st
 Result<std::vector<LibvirtDomain>> list_domains(const std::string& uri, unsigned int flags);
 
 Result<std::string> read_domain_xml(const LibvirtDomain& domain, unsigned int flags = 0);
+
+// Sends the JSON text `command` to QEMU's monitor, and returns the reply unless it is an error.
+Result<std::string> run_monitor_command(const LibvirtDomain& domain, const std::string& command);
 
 // Takes the lock that a domain's supervisor holds for life. `operation` is that of flock().
 Result<FileDescriptor> lock_domain(const std::filesystem::path& lock_directory,

@@ -1,11 +1,10 @@
 #include "libvirt/control_channel.h"
 
-#include <poll.h>
-
 #include <algorithm>
-#include <array>
 #include <cstdlib>
 
+#include "base/os/clock.h"
+#include "base/os/task_queue.h"
 #include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {
@@ -15,42 +14,64 @@ void ControlChannel::send_line(std::string line) {
   send_packet(STDOUT_FILENO, line + "\n");
 }
 
+void ControlChannel::send_attribute(std::string_view key, const std::string& value) {
+  std::string& sent_value = sent_attributes_[std::string(key)];
+  if (sent_value != value && send_packet(STDOUT_FILENO, fmt::format("set {} {}\n", key, value))) {
+    sent_value = value;
+  }
+}
+
+std::string ControlChannel::get_attribute(std::string_view key) const {
+  const auto position = received_attributes_.find(std::string(key));
+  return position == received_attributes_.end() ? "" : position->second;
+}
+
 void ControlChannel::call_watchdog(const std::string& request, const std::string& reply) {
   send_line(request);
-  while (std::erase(lines_, reply) == 0) {
-    receive_line(1h, -1);
+  while (!discard_line(reply)) {
+    receive_packet(1h, -1);
   }
 }
 
 bool ControlChannel::wait_for_line(Duration timeout, int other_descriptor) {
-  if (lines_.empty()) {
-    receive_line(timeout, other_descriptor);
-  }
+  receive_packet(lines_.empty() ? timeout : 0s, other_descriptor);
   return !lines_.empty();
 }
 
-std::string ControlChannel::take_line() {
+std::optional<std::string> ControlChannel::take_line() {
+  while (receive_packet(0s, -1)) {
+  }
   if (lines_.empty()) {
-    return {};
+    return std::nullopt;
   }
   std::string line = std::move(lines_.front());
   lines_.pop_front();
   return line;
 }
 
-void ControlChannel::receive_line(Duration timeout, int other_descriptor) {
-  std::array<pollfd, 2> requests{
-      {{.fd = STDIN_FILENO, .events = POLLIN}, {.fd = other_descriptor, .events = POLLIN}}};
-  ::poll(requests.data(), requests.size(), static_cast<int>(to_milliseconds(timeout)));
-  if (requests[0].revents == 0) {
-    return;
+bool ControlChannel::receive_packet(Duration timeout, int other_descriptor) {
+  constexpr std::string_view kAttributePrefix = "set ";
+  wait_until_readable({STDIN_FILENO, other_descriptor}, read_monotonic_time() + timeout);
+  errno = 0;
+  std::optional<std::string> packet = qfence::receive_packet(STDIN_FILENO);
+  if (!packet && errno == EAGAIN) {
+    return false;
   }
-  const std::string packet = receive_packet(STDIN_FILENO).value_or("");
-  if (packet.empty()) {
+  if (!packet || packet->empty()) {
     fmt::print(stderr, "qfence-libvirt: standard input is not connected to qfence-watchdog\n");
     std::_Exit(EXIT_FAILURE);
   }
-  lines_.push_back(packet.substr(0, packet.size() - 1));
+  packet->pop_back();
+  // The first packet is the definition, whatever it starts with.
+  if (const std::size_t key_end = packet->find(' ', kAttributePrefix.size());
+      std::exchange(has_received_packet_, true) && packet->starts_with(kAttributePrefix) &&
+      key_end != std::string::npos) {
+    received_attributes_[packet->substr(0, key_end).substr(kAttributePrefix.size())] =
+        packet->substr(key_end + 1);
+  } else {
+    lines_.push_back(std::move(*packet));
+  }
+  return true;
 }
 
 }  // namespace qfence

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
+#include <string_view>
 
+#include "base/host_runtime.h"
 #include "base/time.h"
 
 namespace qfence {
@@ -12,18 +15,29 @@ namespace qfence {
 class ControlChannel {
  public:
   static void send_line(std::string line);
+  // Sets InstanceReport::attributes[key]. Sends nothing if `value` is the last one for `key`.
+  void send_attribute(std::string_view key, const std::string& value);
+  // Returns the daemon's InstanceCommand::attributes[key], or an empty string.
+  std::string get_attribute(std::string_view key) const;
+
   // Sends `request` and waits for `reply`; other lines stay queued. The watchdog refuses a request
   // by killing the process.
   void call_watchdog(const std::string& request, const std::string& reply);
   // Returns whether a line is queued. Also returns when other_descriptor is readable.
   bool wait_for_line(Duration timeout, int other_descriptor = -1);
-  // Returns the oldest queued packet without its final newline, or an empty string.
-  std::string take_line();
+  // Returns the oldest line without its final newline. Does not block.
+  std::optional<std::string> take_line();
+  // Removes each queued copy of `line`, and returns whether there was one.
+  bool discard_line(std::string_view line) { return std::erase(lines_, line) != 0; }
 
  private:
-  void receive_line(Duration timeout, int other_descriptor);
+  // Returns whether a packet arrived.
+  bool receive_packet(Duration timeout, int other_descriptor);
 
+  bool has_received_packet_ = false;
   std::deque<std::string> lines_;
+  InstanceAttributes sent_attributes_;
+  InstanceAttributes received_attributes_;
 };
 
 }  // namespace qfence

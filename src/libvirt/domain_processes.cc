@@ -10,18 +10,21 @@ namespace {
 
 constexpr std::size_t kMaxProcessFileBytes = 1 << 20;
 
-std::string read_command_line(const Process& process) {
-  return read_file(fmt::format("/proc/{}/cmdline", process.get_pid()), kMaxProcessFileBytes)
-      .value_or("");
+std::string read_command_line(pid_t pid) {
+  return read_file(fmt::format("/proc/{}/cmdline", pid), kMaxProcessFileBytes).value_or("");
+}
+
+std::string get_uuid(const LibvirtDomain& domain) {
+  std::array<char, VIR_UUID_STRING_BUFLEN> uuid{};
+  virDomainGetUUIDString(domain.get(), uuid.data());
+  return uuid.data();
 }
 
 // The UUID on the command line rules out a stale file.
 Result<Process> open_domain_process(const std::filesystem::path& pid_path,
-                                    const LibvirtDomain& domain) {
+                                    const std::string& uuid) {
   Process process(std::atoi(read_file(pid_path, kMaxProcessFileBytes).value_or("").c_str()));
-  std::array<char, VIR_UUID_STRING_BUFLEN> uuid{};
-  if (!process.is_open() || virDomainGetUUIDString(domain.get(), uuid.data()) != 0 ||
-      read_command_line(process).find(uuid.data()) == std::string::npos) {
+  if (!process.is_open() || read_command_line(process.get_pid()).find(uuid) == std::string::npos) {
     return make_error(ErrorCode::kNotFound,
                       "{} does not name a process of the domain; check libvirt_pid_directory",
                       pid_path.string());
@@ -32,7 +35,7 @@ Result<Process> open_domain_process(const std::filesystem::path& pid_path,
 // swtpm has the arguments "--tpmstate" and "dir=DIRECTORY,OPTIONS".
 Result<TpmEmulator> read_tpm_arguments(Process process) {
   constexpr std::string_view kPrefix = "dir=";
-  std::istringstream arguments(read_command_line(process));
+  std::istringstream arguments(read_command_line(process.get_pid()));
   for (std::string argument; std::getline(arguments, argument, '\0');) {
     if (argument.starts_with(kPrefix)) {
       return TpmEmulator{std::move(process),
@@ -47,7 +50,26 @@ Result<TpmEmulator> read_tpm_arguments(Process process) {
 
 Result<Process> find_qemu_process(const LibvirtDriverOptions& options,
                                   const LibvirtDomain& domain) {
-  return open_domain_process(options.pid_directory / (options.name + ".pid"), domain);
+  return find_qemu_process(options, get_uuid(domain));
+}
+
+Result<Process> find_qemu_process(const LibvirtDriverOptions& options, const std::string& uuid) {
+  return open_domain_process(options.pid_directory / (options.name + ".pid"), uuid);
+}
+
+Duration measure_domain_cpu_time(const std::string& uuid) {
+  Duration total{};
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
+    const pid_t pid = std::atoi(entry.path().filename().c_str());
+    clockid_t clock = 0;
+    timespec time{};
+    if (pid != 0 && read_command_line(pid).find(uuid) != std::string::npos &&
+        ::clock_getcpuclockid(pid, &clock) == 0 && ::clock_gettime(clock, &time) == 0) {
+      total += std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+    }
+  }
+  return total;
 }
 
 // The file is ID-NAME-swtpm.pid, where libvirt may have shortened NAME.
@@ -59,7 +81,7 @@ Result<TpmEmulator> find_tpm_emulator(const LibvirtDriverOptions& options,
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
     if (const std::string name = entry.path().filename();
         name.starts_with(prefix) && name.ends_with(".pid")) {
-      if (Result<Process> process = open_domain_process(entry.path(), domain)) {
+      if (Result<Process> process = open_domain_process(entry.path(), get_uuid(domain))) {
         return read_tpm_arguments(std::move(*process));
       }
     }

@@ -9,6 +9,12 @@
 namespace qfence {
 
 Result<Process> find_qemu_process(const LibvirtDriverOptions& options, const LibvirtDomain& domain);
+// Also finds the QEMU of a domain that libvirt is still creating.
+Result<Process> find_qemu_process(const LibvirtDriverOptions& options, const std::string& uuid);
+
+// Returns the CPU time of the processes whose command line names `uuid`: QEMU, swtpm, and the
+// programs that libvirt runs to label the domain.
+Duration measure_domain_cpu_time(const std::string& uuid);
 
 struct TpmEmulator {
   Process process;

@@ -4,7 +4,9 @@
 
 #include "base/os/clock.h"
 #include "base/os/files.h"
+#include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/alias_checker.h"
+#include "libvirt/domain_creation.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/firmware_state.h"
 
@@ -122,13 +124,14 @@ Status remove_definition(const LibvirtDomain& domain) {
 
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                               const std::string& xml) {
+  control.send_attribute(guest_attribute::kLaunchProgress, "waiting for libvirtd");
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  control.send_attribute(guest_attribute::kLaunchProgress, "checking the disks");
   const Result<AliasChecker> alias_checker = load_alias_checker(options);
   QFENCE_RETURN_IF_ERROR(alias_checker);
   // Even a paused QEMU can write an image's metadata.
   QFENCE_RETURN_IF_ERROR(alias_checker->check_domain(xml));
-  control.call_watchdog("create", "proceed");
-  const Result<LibvirtDomain> domain = create_paused_domain(options.uri, xml);
+  const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   QFENCE_RETURN_IF_ERROR(domain);
   Result<DomainProcesses> processes =
       read_domain_xml(*domain).and_then([&](const std::string& live_xml) {

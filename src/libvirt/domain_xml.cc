@@ -4,7 +4,6 @@
 #include <array>
 #include <boost/uuid/name_generator_sha1.hpp>
 #include <boost/uuid/uuid_io.hpp>
-#include <sstream>
 
 #include "formats/domain_xml/disk_elements.h"
 
@@ -29,12 +28,6 @@ Status parse_domain(const std::string& xml, pugi::xml_document& document) {
     return make_error(ErrorCode::kInvalidArgument, "libvirt_xml: the root element is not <domain>");
   }
   return {};
-}
-
-std::string format_document(const pugi::xml_document& document) {
-  std::ostringstream output;
-  document.save(output, "", pugi::format_raw | pugi::format_no_declaration);
-  return output.str();
 }
 
 pugi::xml_node ensure_child(pugi::xml_node parent, const char* name) {
@@ -219,7 +212,7 @@ Result<std::string> prepare_launch_xml(const std::string& xml, const std::string
   for (const pugi::xml_node disk : list_disks(document)) {
     QFENCE_RETURN_IF_ERROR(prepare_disk(disk, vm_name, owner, storage_enforces_epochs));
   }
-  return format_document(document);
+  return format_node(document);
 }
 
 Status check_adopted_xml(const std::string& xml, Epoch epoch, bool storage_enforces_epochs) {
@@ -261,7 +254,7 @@ Result<std::string> prepare_target_xml(const std::string& xml, const DomainOwner
       set_server_address(element, target.storage_addresses[index]);
     }
   }
-  return format_document(document);
+  return format_node(document);
 }
 
 Epoch get_managed_epoch(const std::string& xml) {
@@ -269,6 +262,28 @@ Epoch get_managed_epoch(const std::string& xml) {
   document.load_string(xml.c_str());
   const pugi::xml_node marker = document.child("domain").child("metadata").child(kMarkerElement);
   return Epoch(marker.attribute("epoch").as_ullong());
+}
+
+std::string get_domain_uuid(const std::string& xml) {
+  pugi::xml_document document;
+  document.load_string(xml.c_str());
+  std::string uuid =
+      document.select_node("/domain/uuid | /domain/sysinfo/system/entry[@name='uuid']")
+          .node()
+          .text()
+          .as_string();
+  std::erase_if(uuid, [](unsigned char character) {
+    return character == '-' || std::isspace(character) != 0;
+  });
+  if (uuid.size() != 32 || uuid.find_first_not_of("0123456789abcdefABCDEF") != std::string::npos) {
+    return {};
+  }
+  std::ranges::transform(uuid, uuid.begin(),
+                         [](unsigned char digit) { return std::tolower(digit); });
+  for (const std::size_t index : {8, 13, 18, 23}) {
+    uuid.insert(index, "-");
+  }
+  return uuid;
 }
 
 DomainSize get_domain_size(const std::string& xml) {

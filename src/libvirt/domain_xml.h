@@ -35,6 +35,9 @@ Result<std::string> prepare_target_xml(const std::string& xml, const DomainOwner
 // Returns no epoch for an unmanaged domain.
 Epoch get_managed_epoch(const std::string& xml);
 
+// Returns the UUID in libvirt's notation, or an empty string if `xml` has no valid one.
+std::string get_domain_uuid(const std::string& xml);
+
 struct DomainSize {
   std::uint64_t memory_kib = 0;
   std::uint32_t vcpus = 0;

@@ -8,7 +8,7 @@
 
 namespace qfence {
 
-// The command line of qfence-libvirt, which hypervisor/drivers.cc builds.
+// The command line of qfence-libvirt, which daemon/host/drivers.cc builds.
 struct LibvirtDriverOptions {
   std::string uri;
   std::filesystem::path lock_directory;
@@ -19,7 +19,6 @@ struct LibvirtDriverOptions {
   DomainOwner owner;
   std::uint64_t memory_mib = 0;
   std::uint32_t vcpus = 0;
-  std::uint32_t shutdown_timeout_ms = 0;
   bool storage_enforces_epochs = false;
   bool is_adoption = false;
   std::string standby_uri;  // Set for a migration target: how the source reaches this libvirtd.

@@ -1,12 +1,14 @@
 #pragma once
 
-#include "libvirt/options.h"
+#include "libvirt/supervisor_module.h"
 
 namespace qfence {
 
-// Migrates the domain live, and blocks until that has ended. After success the source's QEMU is
-// gone and the target's is paused. `arguments` are those of the line "send ADDRESS HOST EPOCH
-// MIB_S".
-Status migrate_domain(const LibvirtDriverOptions& options, const std::string& arguments);
+// The hold that is set from the line `send` until `resume` has ended the migration.
+constexpr const char* kMigrationHold = "migration";
+
+// Serves the lines `send` and `resume`: migrates the domain live, reports the progress, and gives
+// up a transfer that stalls. Aborts every migration that it did not begin.
+std::unique_ptr<SupervisorModule> make_migration_sender(SupervisedDomain& domain);
 
 }  // namespace qfence

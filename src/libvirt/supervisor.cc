@@ -1,201 +1,117 @@
 #include "libvirt/supervisor.h"
 
+#include <fcntl.h>
+#include <malloc.h>
 #include <sys/file.h>
-
-#include <future>
-#include <optional>
+#include <sys/signalfd.h>
 
 #include "base/os/clock.h"
-#include "base/os/threads.h"
-#include "libvirt/connection.h"
+#include "base/os/files.h"
+#include "base/os/signals.h"
+#include "base/os/task_queue.h"
+#include "formats/domain_xml/guest_attributes.h"
+#include "libvirt/domain_creation.h"
 #include "libvirt/domain_start.h"
+#include "libvirt/guest_monitor.h"
 #include "libvirt/outgoing_migration.h"
 
 namespace qfence {
 namespace {
 
-constexpr Duration kRetryInterval = 20ms;
-// A domain that has never run is given up after this time, so that the VM can start anew.
-constexpr Duration kFirstResumeTimeout = 20s;
-constexpr Duration kMigrationResultTimeout = 5s;
-constexpr Duration kIoErrorPollInterval = 2s;
+using SupervisorModules = std::vector<std::unique_ptr<SupervisorModule>>;
 
-// Does not wait for a thread that is blocked in libvirt.
-[[noreturn]] void exit_with_line(const std::string& line) {
-  ControlChannel::send_line(line);
-  std::_Exit(line.starts_with("error") ? EXIT_FAILURE : EXIT_SUCCESS);
+// In the order of their calls. A module that sets a hold precedes the migration sender.
+SupervisorModules make_modules(SupervisedDomain& domain) {
+  SupervisorModules modules;
+  modules.push_back(make_migration_sender(domain));
+  modules.push_back(make_guest_monitor(domain));
+  return modules;
 }
 
 template <typename Value>
-Value get_value_or_exit(Result<Value> result) {
+Value get_value_or_exit(ControlChannel& control, Result<Value> result) {
   if (!result) {
+    control.send_attribute(guest_attribute::kStartFailure,
+                           std::string(classify_start_failure(result.error())));
     exit_with_line("error " + result.error().message);
   }
   return std::move(*result);
 }
 
-// Calls libvirt only on other threads, so that a hung libvirtd delays no stop and hides no exit.
-class Supervisor {
- public:
-  Supervisor(const LibvirtDriverOptions& options, ControlChannel& control, Process qemu)
-      : options_(options), control_(control), qemu_(std::move(qemu)) {}
-
-  void request_resume() {
-    if (!has_run_) {
-      qemu_.enable_reset_on_exit();  // A migration target opens its disks after it is attached.
-    }
-    should_resume_ = true;
-    resume_deadline_ = read_monotonic_time() + kFirstResumeTimeout;
+// Raises kWakeupSignal whenever libvirtd replaces a status file. A host has more guests than the
+// 128 inotify instances of one user.
+Result<FileDescriptor> watch_status_files(const std::filesystem::path& pid_directory) {
+  FileDescriptor directory(::open(pid_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory.is_open() || ::fcntl(directory.get(), F_NOTIFY, DN_RENAME | DN_MULTISHOT) != 0) {
+    return make_errno_error("watch libvirt_pid_directory " + pid_directory.string());
   }
+  return directory;
+}
 
-  [[noreturn]] void run_until_exit() {
-    while (!qemu_.has_exited()) {
-      collect_migration(0s);
-      continue_resume();
-      poll_io_error();
-      const bool is_busy = should_resume_ || migration_.valid() || !send_arguments_.empty();
-      control_.wait_for_line(is_busy ? kRetryInterval : kIoErrorPollInterval,
-                             qemu_.get_descriptor());
-      handle_line(control_.take_line());
-      if (!send_arguments_.empty() && !should_resume_ && !migration_.valid()) {
-        migration_ = run_async("migration", std::bind_front(migrate_domain, options_,
-                                                            std::exchange(send_arguments_, {})));
-      }
-    }
-    collect_migration(kMigrationResultTimeout);
-    exit_with_line("error QEMU exited");
-  }
-
- private:
-  void handle_line(const std::string& line) {
-    if (line.starts_with("send ")) {
-      send_arguments_ = line.substr(line.find(' '));
-      may_run_ = false;
-    } else if (line == "resume") {
-      send_arguments_.clear();
-      request_resume();
-    } else if (line == "shutdown") {
-      [[maybe_unused]] const std::future<Status> shutdown =
-          start_call(virDomainShutdown, "shut down the domain");
-      qemu_.wait_for_exit(from_milliseconds(options_.shutdown_timeout_ms));
-      std::_Exit(EXIT_SUCCESS);
-    }
-  }
-
-  std::future<Status> start_call(int (*function)(virDomain*), const char* operation) const {
-    return run_async("libvirt-call", [=, this] {
-      return find_domain(options_.uri, options_.name).and_then([=](const LibvirtDomain& domain) {
-        return function(domain.get()) == 0 ? Status() : make_libvirt_error(operation);
-      });
-    });
-  }
-
-  static int resume_unless_running(virDomain* domain) {
-    int state = VIR_DOMAIN_NOSTATE;
-    virDomainGetState(domain, &state, nullptr, 0);
-    return state == VIR_DOMAIN_RUNNING ? 0 : virDomainResume(domain);
-  }
-
-  static int resume_after_io_error(virDomain* domain) {
-    int state = VIR_DOMAIN_NOSTATE;
-    int reason = 0;
-    virDomainGetState(domain, &state, &reason, 0);
-    return state == VIR_DOMAIN_PAUSED && reason == VIR_DOMAIN_PAUSED_IOERROR
-               ? virDomainResume(domain)
-               : 0;
-  }
-
-  static std::optional<Status> take_result(std::future<Status>& call, Duration timeout) {
-    const bool is_ready = call.valid() && call.wait_for(timeout) == std::future_status::ready;
-    return is_ready ? std::optional(call.get()) : std::nullopt;
-  }
-
-  void collect_migration(Duration timeout) {
-    const std::optional<Status> result = take_result(migration_, timeout);
-    if (result && *result) {
-      exit_with_line("migrated");
-    }
-    if (result && !should_resume_) {
-      ControlChannel::send_line("send_failed " + result->error().message);
-    }
-  }
-
-  void continue_resume() {
-    take_result(cancellation_, 0s);
-    if (!should_resume_ || cancellation_.valid()) {
-      return;
-    }
-    if (migration_.valid()) {
-      cancellation_ = start_call(virDomainAbortJob, "cancel the migration");
-      return;
-    }
-    if (!resumption_.valid()) {
-      resumption_ = start_call(resume_unless_running, "resume the domain");
-    }
-    const std::optional<Status> result = take_result(resumption_, kRetryInterval);
-    if (result && *result) {
-      should_resume_ = false;
-      has_run_ = true;
-      may_run_ = send_arguments_.empty();
-      ControlChannel::send_line("running");
-    } else if (!has_run_ && read_monotonic_time() > resume_deadline_) {
-      exit_with_line("error " + (result ? result->error().message : "the domain did not resume"));
-    }
-  }
-
-  // QEMU pauses a guest on a full disk, and with error_policy='stop' on any I/O error. Resuming it
-  // repeats the failed requests.
-  void poll_io_error() {
-    take_result(io_error_check_, 0s);
-    const MonotonicTime now = read_monotonic_time();
-    if (may_run_ && !io_error_check_.valid() && now >= next_io_error_check_time_) {
-      next_io_error_check_time_ = now + kIoErrorPollInterval - kRetryInterval;
-      io_error_check_ = start_call(resume_after_io_error, "resume the domain");
-    }
-  }
-
-  const LibvirtDriverOptions& options_;
-  ControlChannel& control_;
-  Process qemu_;
-  bool has_run_ = options_.is_adoption;
-  bool may_run_ = options_.is_adoption;  // False from "send" until the next "resume".
-  bool should_resume_ = false;
-  MonotonicTime next_io_error_check_time_;
-  MonotonicTime resume_deadline_;
-  std::string send_arguments_;  // Of a migration that has not begun.
-  std::future<Status> migration_;
-  std::future<Status> cancellation_;
-  std::future<Status> resumption_;
-  std::future<Status> io_error_check_;
-};
-
-Result<Process> start_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
-  control.wait_for_line(1h);
-  const std::string xml = control.take_line();
+Result<Process> start_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                             const std::string& stored_xml) {
   if (!options.standby_uri.empty()) {
     return receive_domain(options, control);
   }
   // An adopted VM is checked too, because a failover would start it from this XML.
   const Result<std::string> launch_xml =
-      prepare_launch_xml(xml, options.name, options.owner, options.storage_enforces_epochs);
+      prepare_launch_xml(stored_xml, options.name, options.owner, options.storage_enforces_epochs);
   QFENCE_RETURN_IF_ERROR(launch_xml);
   return options.is_adoption ? adopt_domain(options, control, *launch_xml)
                              : launch_domain(options, control, *launch_xml);
 }
 
+[[noreturn]] void run_until_exit(SupervisedDomain& domain, int wakeup_descriptor) {
+  const SupervisorModules modules = make_modules(domain);
+  while (!domain.get_qemu().has_exited()) {
+    domain.reload_status();
+    while (const std::optional<std::string> line = domain.get_control().take_line()) {
+      for (const auto& module : modules) {
+        module->handle_line(*line);
+      }
+    }
+    const MonotonicTime now = read_monotonic_time();
+    MonotonicTime wakeup_time = MonotonicTime::max();
+    for (const auto& module : modules) {
+      wakeup_time = std::min(wakeup_time, module->update(now));
+    }
+    wakeup_time = std::min(wakeup_time, domain.continue_resume(now));
+    ::malloc_trim(0);
+    if (std::ranges::count(
+            wait_until_readable(
+                {STDIN_FILENO, wakeup_descriptor, domain.get_qemu().get_descriptor()}, wakeup_time),
+            wakeup_descriptor) != 0) {
+      signalfd_siginfo signal{};
+      std::ignore = ::read(wakeup_descriptor, &signal, sizeof(signal));
+    }
+  }
+  for (const auto& module : modules) {
+    module->handle_exit();
+  }
+  exit_with_line("error QEMU exited");
+}
+
 }  // namespace
 
 void supervise_domain(const LibvirtDriverOptions& options) {
-  const FileDescriptor lock =
-      get_value_or_exit(lock_domain(options.lock_directory, options.name, LOCK_EX));
+  ::mallopt(M_ARENA_MAX, 1);  // Each further arena would keep the pages of one finished call.
+  const FileDescriptor wakeup = open_signal_descriptor({kWakeupSignal});
   ControlChannel control;
-  Supervisor supervisor(options, control, get_value_or_exit(start_domain(options, control)));
+  const FileDescriptor lock =
+      get_value_or_exit(control, lock_domain(options.lock_directory, options.name, LOCK_EX));
+  control.wait_for_line(1h);
+  const std::string stored_xml = control.take_line().value_or("");
+  SupervisedDomain domain(options, control,
+                          get_value_or_exit(control, start_domain(options, control, stored_xml)),
+                          stored_xml);
+  const FileDescriptor watch =
+      get_value_or_exit(control, watch_status_files(options.pid_directory));
   if (options.is_adoption) {
     ControlChannel::send_line("running");
   } else if (options.standby_uri.empty()) {
-    supervisor.request_resume();
+    domain.request_resume(true);
   }
-  supervisor.run_until_exit();
+  run_until_exit(domain, wakeup.get());
 }
 
 }  // namespace qfence

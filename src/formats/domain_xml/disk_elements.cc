@@ -6,6 +6,17 @@ std::string get_attribute(pugi::xml_node node, const char* name) {
   return node.attribute(name).value();
 }
 
+std::string format_node(pugi::xml_node node) {
+  struct StringWriter : pugi::xml_writer {
+    std::string text;
+    void write(const void* data, std::size_t size) override {
+      text.append(static_cast<const char*>(data), size);
+    }
+  } writer;
+  node.print(writer, "", pugi::format_raw);
+  return std::move(writer.text);
+}
+
 // libvirt reads every <devices> element, not only the first.
 std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document) {
   std::vector<pugi::xml_node> disks;

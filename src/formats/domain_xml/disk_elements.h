@@ -13,6 +13,8 @@ namespace qfence {
 
 // Returns an empty string if `node` or the attribute is absent.
 std::string get_attribute(pugi::xml_node node, const char* name);
+// Returns `node` as XML, without added white space.
+std::string format_node(pugi::xml_node node);
 
 std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document);
 bool is_writable(pugi::xml_node disk);

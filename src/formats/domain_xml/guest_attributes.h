@@ -1,0 +1,38 @@
+#pragma once
+
+// The keys of InstanceAttributes that qfence-libvirt and qfenced exchange.
+
+#include <string_view>
+
+namespace qfence::guest_attribute {
+
+// Set by the supervisor.
+
+// The step of a launch. It changes only while the launch makes progress.
+inline constexpr std::string_view kLaunchProgress = "launch_progress";
+// One of the next three, if a start failed for a cause outside the VM.
+inline constexpr std::string_view kStartFailure = "start_failure";
+inline constexpr std::string_view kDiskLocked = "disk_locked";
+inline constexpr std::string_view kStorageUnavailable = "storage_unavailable";
+inline constexpr std::string_view kHypervisorUnavailable = "hypervisor_unavailable";
+// Empty while the guest executes. Otherwise "paused", "io_blocked", "suspended" or "panicked".
+inline constexpr std::string_view kGuestState = "guest_state";
+// Why the running domain could not be fenced or recovered as it is, or empty.
+inline constexpr std::string_view kProblem = "problem";
+// Of an outgoing migration: "TRANSFERRED_MIB REMAINING_MIB".
+inline constexpr std::string_view kMigrationProgress = "migration_progress";
+// Not empty while a migration that qfence did not order may have taken the guest to another host.
+inline constexpr std::string_view kForeignMigration = "foreign_migration";
+
+// Set by both. The supervisor sets the result of extract_devices() when it differs from the VM's
+// definition, and the daemon sets the same value once the committed definition reflects it.
+inline constexpr std::string_view kDevices = "devices";
+
+// Set by the daemon, to "1" or "0".
+
+// The daemon acknowledges kDevices.
+inline constexpr std::string_view kFollowsDevices = "follows_devices";
+// VmSpec.ha.
+inline constexpr std::string_view kRestartsGuest = "restarts_guest";
+
+}  // namespace qfence::guest_attribute

@@ -1,0 +1,27 @@
+#pragma once
+
+// The status file NAME.xml beside a domain's pid file. libvirtd replaces it at each change of the
+// domain, and restores the domain from it after its own restart. Unlike libvirt's events, it shows
+// a disk-only snapshot, and reading it cannot block on libvirtd (journal/following-the-domain.md).
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+namespace qfence {
+
+struct DomainStatus {
+  std::string state;      // libvirt's name, such as "running", "paused" or "crashed".
+  std::string reason;     // Such as "user", "ioerror" or "panicked".
+  std::string async_job;  // Such as "migration out", "backup" or "dump". Empty if there is none.
+  bool has_block_job = false;
+  std::string live_xml;  // The <domain> element.
+
+  bool operator==(const DomainStatus&) const = default;
+};
+
+// Returns nullopt if the domain does not run.
+std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_directory,
+                                               const std::string& name);
+
+}  // namespace qfence

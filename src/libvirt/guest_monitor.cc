@@ -1,0 +1,103 @@
+#include "libvirt/guest_monitor.h"
+
+#include "formats/domain_xml/guest_attributes.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kIoRetryInterval = 2s;
+// A retry that fails again shows the guest as running for a moment.
+constexpr Duration kIoRecoveryTime = 1s;
+// A snapshot or a migration pauses a guest briefly, which is not worth an entry in the log.
+constexpr Duration kStateReportDelay = 1s;
+// A guest that is still booting, or shows a dialog, ignores the power button.
+constexpr Duration kShutdownRepeatInterval = 5s;
+
+class GuestMonitor : public SupervisorModule {
+ public:
+  explicit GuestMonitor(SupervisedDomain& domain) : domain_(domain) {}
+
+  // The daemon owns shutdown_timeout_ms, and forces the stop after it.
+  void handle_line(const std::string& line) override {
+    if (line == "shutdown") {
+      shutdown_time_ = std::min(shutdown_time_, MonotonicTime());
+    }
+  }
+
+  MonotonicTime update(MonotonicTime now) override {
+    const std::string state = get_guest_state();
+    // An async job is the core dump that on_crash or the guest's watchdog asked for.
+    if (state == "panicked" && domain_.get_status().async_job.empty() && !domain_.is_held() &&
+        domain_.get_control().get_attribute(guest_attribute::kRestartsGuest) != "0") {
+      exit_with_line(fmt::format("error the guest panicked (libvirt state {}, reason {})",
+                                 domain_.get_status().state, domain_.get_status().reason));
+    }
+    return std::min({report_state(state, now), retry_io(state, now), request_shutdown(now)});
+  }
+
+ private:
+  std::string get_guest_state() const {
+    const DomainStatus& status = domain_.get_status();
+    if (status.state == "crashed" || (status.state == "paused" && (status.reason == "watchdog" ||
+                                                                   status.reason == "panicked"))) {
+      return "panicked";
+    }
+    if (status.state == "paused" && domain_.has_run()) {
+      return status.reason == "ioerror" ? "io_blocked" : "paused";
+    }
+    return status.state == "pmsuspended" ? "suspended" : "";
+  }
+
+  MonotonicTime report_state(const std::string& state, MonotonicTime now) {
+    if (std::exchange(state_, state) != state) {
+      report_time_ = now + (state.empty() ? kIoRecoveryTime : kStateReportDelay);
+    }
+    if (now < report_time_) {
+      return report_time_;
+    }
+    domain_.get_control().send_attribute(guest_attribute::kGuestState, state);
+    return MonotonicTime::max();
+  }
+
+  // QEMU pauses a guest on a full disk, and with error_policy='stop' on any I/O error. Resuming it
+  // repeats the failed requests.
+  MonotonicTime retry_io(const std::string& state, MonotonicTime now) {
+    if (state != "io_blocked" || domain_.is_held()) {
+      io_retry_time_ = MonotonicTime::max();
+    } else if (now >= io_retry_time_) {
+      domain_.request_resume();
+      io_retry_time_ = now + kIoRetryInterval;
+    } else {
+      io_retry_time_ = std::min(io_retry_time_, now + kIoRetryInterval);
+    }
+    return io_retry_time_;
+  }
+
+  MonotonicTime request_shutdown(MonotonicTime now) {
+    shutdown_.take_result();
+    if (now >= shutdown_time_) {
+      shutdown_time_ = now + kShutdownRepeatInterval;
+      if (!shutdown_.is_pending()) {
+        shutdown_.start(domain_.get_options(), [](const LibvirtDomain& domain) {
+          return check_call(virDomainShutdown(domain.get()), "shut down the domain");
+        });
+      }
+    }
+    return shutdown_time_;
+  }
+
+  SupervisedDomain& domain_;
+  std::string state_;
+  MonotonicTime report_time_;
+  MonotonicTime io_retry_time_ = MonotonicTime::max();
+  MonotonicTime shutdown_time_ = MonotonicTime::max();
+  LibvirtCall shutdown_;
+};
+
+}  // namespace
+
+std::unique_ptr<SupervisorModule> make_guest_monitor(SupervisedDomain& domain) {
+  return std::make_unique<GuestMonitor>(domain);
+}
+
+}  // namespace qfence

@@ -1,0 +1,85 @@
+#include "libvirt/supervised_domain.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kResumeRetryInterval = 100ms;
+// A domain that has never run is given up after this time, so that the VM can start anew.
+constexpr Duration kFirstResumeTimeout = 20s;
+
+Status resume_unless_running(const LibvirtDomain& domain) {
+  int state = VIR_DOMAIN_NOSTATE;
+  virDomainGetState(domain.get(), &state, nullptr, 0);
+  return state == VIR_DOMAIN_RUNNING
+             ? Status()
+             : check_call(virDomainResume(domain.get()), "resume the domain");
+}
+
+}  // namespace
+
+void exit_with_line(const std::string& line) {
+  ControlChannel::send_line(line);
+  std::_Exit(line.starts_with("error") ? EXIT_FAILURE : EXIT_SUCCESS);
+}
+
+SupervisedDomain::SupervisedDomain(const LibvirtDriverOptions& options, ControlChannel& control,
+                                   Process qemu, std::string stored_xml)
+    : options_(options),
+      control_(control),
+      qemu_(std::move(qemu)),
+      stored_xml_(std::move(stored_xml)) {}
+
+void SupervisedDomain::set_hold(const std::string& name, bool is_held) {
+  if (is_held) {
+    holds_.insert(name);
+  } else {
+    holds_.erase(name);
+  }
+}
+
+void SupervisedDomain::request_resume(bool should_report) {
+  if (!has_run_) {
+    qemu_.enable_reset_on_exit();  // A migration target opens its disks after it is attached.
+  }
+  should_resume_ = true;
+  should_report_ |= should_report;
+}
+
+void SupervisedDomain::reload_status() {
+  if (auto status = read_domain_status(options_.pid_directory, options_.name)) {
+    status_ = std::move(*status);
+  }
+}
+
+MonotonicTime SupervisedDomain::continue_resume(MonotonicTime now) {
+  if (const std::optional<Status> result = resumption_.take_result()) {
+    handle_resume_result(*result, now);
+    return now;  // A module may wait for !is_resuming().
+  }
+  if (is_held() || is_resuming()) {
+    return MonotonicTime::max();
+  }
+  if (should_resume_ && now >= retry_time_) {
+    should_resume_ = false;
+    resumption_.start(options_, resume_unless_running);
+  }
+  return should_resume_ ? retry_time_ : MonotonicTime::max();
+}
+
+void SupervisedDomain::handle_resume_result(const Status& result, MonotonicTime now) {
+  if (result) {
+    has_run_ = true;
+    if (!should_resume_ && std::exchange(should_report_, false)) {
+      ControlChannel::send_line("running");
+    }
+    return;
+  }
+  first_failure_time_ = first_failure_time_.value_or(now);
+  if (!has_run_ && now - *first_failure_time_ > kFirstResumeTimeout) {
+    exit_with_line("error " + result.error().message);
+  }
+  should_resume_ = true;
+  retry_time_ = now + kResumeRetryInterval;
+}
+
+}  // namespace qfence

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/os/process.h"
+#include "libvirt/control_channel.h"
+#include "libvirt/domain_status.h"
+#include "libvirt/libvirt_call.h"
+
+namespace qfence {
+
+// Sends the supervisor's last line and ends the process, upon which the watchdog kills QEMU. Does
+// not wait for a thread that is blocked in libvirt.
+[[noreturn]] void exit_with_line(const std::string& line);
+
+// A domain that the watchdog has attached. It is the only place that resumes the guest.
+class SupervisedDomain {
+ public:
+  SupervisedDomain(const LibvirtDriverOptions& options, ControlChannel& control, Process qemu,
+                   std::string stored_xml);
+
+  const LibvirtDriverOptions& get_options() const { return options_; }
+  ControlChannel& get_control() { return control_; }
+  const Process& get_qemu() const { return qemu_; }
+  // The VM's libvirt_xml when this instance was admitted.
+  const std::string& get_stored_xml() const { return stored_xml_; }
+  const DomainStatus& get_status() const { return status_; }
+  // False for a launch or a migration target until its first resume has succeeded.
+  bool has_run() const { return has_run_; }
+
+  // No resume begins while a hold is set. A hold does not pause a running guest.
+  void set_hold(const std::string& name, bool is_held);
+  bool is_held() const { return !holds_.empty(); }
+  // Whether a resume has begun, and libvirt has not answered it.
+  bool is_resuming() const { return resumption_.is_pending(); }
+  // Resumes the guest once no hold is set. With should_report, then sends `running`.
+  void request_resume(bool should_report = false);
+
+  void reload_status();
+  // Returns the latest time for the next call.
+  MonotonicTime continue_resume(MonotonicTime now);
+
+ private:
+  void handle_resume_result(const Status& result, MonotonicTime now);
+
+  const LibvirtDriverOptions& options_;
+  ControlChannel& control_;
+  Process qemu_;
+  std::string stored_xml_;
+  DomainStatus status_;
+  std::set<std::string> holds_;
+  bool has_run_ = options_.is_adoption;
+  bool should_resume_ = false;
+  bool should_report_ = false;
+  MonotonicTime retry_time_;
+  std::optional<MonotonicTime> first_failure_time_;
+  LibvirtCall resumption_;
+};
+
+}  // namespace qfence
