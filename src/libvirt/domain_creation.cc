@@ -30,11 +30,10 @@ void abandon_qemu(const LibvirtDriverOptions& options, ControlChannel& control,
 // libvirtd may have started QEMU before the connection broke, or may still do so.
 void resolve_unknown_outcome(const LibvirtDriverOptions& options, ControlChannel& control,
                              const std::string& uuid, const Error& error) {
-  control.send_attribute(guest_attribute::kStartFailure,
-                         std::string(guest_attribute::kHypervisorUnavailable));
+  const std::string message = fmt::format("{}{}", classify_start_failure(error), error.message);
   LibvirtCall removal;
   while (true) {
-    abandon_qemu(options, control, uuid, error.message);
+    abandon_qemu(options, control, uuid, message);
     if (!removal.is_pending()) {
       std::this_thread::sleep_for(kCreationPollInterval);
       removal.start(options, [](const LibvirtDomain& domain) {
@@ -43,7 +42,7 @@ void resolve_unknown_outcome(const LibvirtDriverOptions& options, ControlChannel
     }
     if (const std::optional<Status> result = removal.take_result(kCreationPollInterval);
         result && (*result || result->error().code == ErrorCode::kNotFound)) {
-      abandon_qemu(options, control, uuid, error.message);
+      abandon_qemu(options, control, uuid, message);
       return;
     }
   }
@@ -101,14 +100,14 @@ Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, Control
 // libvirt passes on QEMU's and swtpm's errors only as text, which both write in the C locale.
 std::string_view classify_start_failure(const Error& error) {
   if (error.code == ErrorCode::kUnknownOutcome) {
-    return guest_attribute::kHypervisorUnavailable;
+    return failure_prefix::kHypervisorUnavailable;
   }
   if (error.code != ErrorCode::kSystem) {
     return {};
   }
   if (contains_any(error.message, {"\" lock", "Failed to lock byte", "Lockspace resource",
                                    "Failed to acquire lock", "Could not lock"})) {
-    return guest_attribute::kDiskLocked;
+    return failure_prefix::kDiskLocked;
   }
   const bool is_disk_error = contains_any(
       error.message, {"-blockdev", "storage file", "backing file", "unable to set user and group"});
@@ -117,7 +116,7 @@ std::string_view classify_start_failure(const Error& error) {
                    {"Input/output error", "Stale file handle", "Connection refused", "timed out",
                     "Connection reset", "No route to host", "Network is unreachable",
                     "Host is down", "endpoint is not connected", "Unexpected end-of-file"})) {
-    return guest_attribute::kStorageUnavailable;
+    return failure_prefix::kStorageUnavailable;
   }
   return {};
 }

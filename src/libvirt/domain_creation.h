@@ -12,7 +12,7 @@ namespace qfence {
 Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                                     const std::string& xml);
 
-// Returns the value of guest_attribute::kStartFailure, which is empty if the VM is at fault.
+// Returns a failure_prefix, or an empty string if the VM is at fault.
 std::string_view classify_start_failure(const Error& error);
 
 }  // namespace qfence

@@ -67,7 +67,7 @@ class MigrationSender : public SupervisorModule {
     domain_.set_hold(kMigrationHold, false);
     // Another hold may stand for disks that the target's definition lacks.
     if (!arguments_.empty() && !migration_.is_pending() && !domain_.is_held() &&
-        !domain_.is_resuming()) {
+        !domain_.is_resuming() && !domain_.is_resume_due()) {
       begin_migration(now);
     }
     domain_.set_hold(kMigrationHold,

@@ -34,6 +34,7 @@ class SupervisedDomain {
   bool is_held() const { return !holds_.empty(); }
   // Whether a resume has begun, and libvirt has not answered it.
   bool is_resuming() const { return resumption_.is_pending(); }
+  bool is_resume_due() const { return should_resume_; }
   // Resumes the guest once no hold is set. With should_report, then sends `running`.
   void request_resume(bool should_report = false);
 

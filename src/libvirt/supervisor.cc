@@ -9,7 +9,6 @@
 #include "base/os/files.h"
 #include "base/os/signals.h"
 #include "base/os/task_queue.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/domain_creation.h"
 #include "libvirt/domain_start.h"
 #include "libvirt/guest_monitor.h"
@@ -29,11 +28,10 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
 }
 
 template <typename Value>
-Value get_value_or_exit(ControlChannel& control, Result<Value> result) {
+Value get_value_or_exit(Result<Value> result) {
   if (!result) {
-    control.send_attribute(guest_attribute::kStartFailure,
-                           std::string(classify_start_failure(result.error())));
-    exit_with_line("error " + result.error().message);
+    exit_with_line(
+        fmt::format("error {}{}", classify_start_failure(result.error()), result.error().message));
   }
   return std::move(*result);
 }
@@ -98,14 +96,12 @@ void supervise_domain(const LibvirtDriverOptions& options) {
   const FileDescriptor wakeup = open_signal_descriptor({kWakeupSignal});
   ControlChannel control;
   const FileDescriptor lock =
-      get_value_or_exit(control, lock_domain(options.lock_directory, options.name, LOCK_EX));
+      get_value_or_exit(lock_domain(options.lock_directory, options.name, LOCK_EX));
   control.wait_for_line(1h);
   const std::string stored_xml = control.take_line().value_or("");
-  SupervisedDomain domain(options, control,
-                          get_value_or_exit(control, start_domain(options, control, stored_xml)),
-                          stored_xml);
-  const FileDescriptor watch =
-      get_value_or_exit(control, watch_status_files(options.pid_directory));
+  SupervisedDomain domain(
+      options, control, get_value_or_exit(start_domain(options, control, stored_xml)), stored_xml);
+  const FileDescriptor watch = get_value_or_exit(watch_status_files(options.pid_directory));
   if (options.is_adoption) {
     ControlChannel::send_line("running");
   } else if (options.standby_uri.empty()) {

@@ -10,11 +10,6 @@ namespace qfence::guest_attribute {
 
 // The step of a launch. It changes only while the launch makes progress.
 inline constexpr std::string_view kLaunchProgress = "launch_progress";
-// One of the next three, if a start failed for a cause outside the VM.
-inline constexpr std::string_view kStartFailure = "start_failure";
-inline constexpr std::string_view kDiskLocked = "disk_locked";
-inline constexpr std::string_view kStorageUnavailable = "storage_unavailable";
-inline constexpr std::string_view kHypervisorUnavailable = "hypervisor_unavailable";
 // Empty while the guest executes. Otherwise "paused", "io_blocked", "suspended" or "panicked".
 inline constexpr std::string_view kGuestState = "guest_state";
 // Why the running domain could not be fenced or recovered as it is, or empty.
@@ -36,3 +31,13 @@ inline constexpr std::string_view kFollowsDevices = "follows_devices";
 inline constexpr std::string_view kRestartsGuest = "restarts_guest";
 
 }  // namespace qfence::guest_attribute
+
+// The supervisor's error text starts with one of these if the cause lies outside the VM. They are
+// no attributes, so that a watchdog of version 0.4.0 forwards them too.
+namespace qfence::failure_prefix {
+
+inline constexpr std::string_view kDiskLocked = "[disk locked] ";
+inline constexpr std::string_view kStorageUnavailable = "[storage unavailable] ";
+inline constexpr std::string_view kHypervisorUnavailable = "[libvirtd unavailable] ";
+
+}  // namespace qfence::failure_prefix
