@@ -212,7 +212,7 @@ Result<std::string> prepare_launch_xml(const std::string& xml, const std::string
   for (const pugi::xml_node disk : list_disks(document)) {
     QFENCE_RETURN_IF_ERROR(prepare_disk(disk, vm_name, owner, storage_enforces_epochs));
   }
-  return format_node(document);
+  return format_node(document.child("domain"));
 }
 
 Status check_adopted_xml(const std::string& xml, Epoch epoch, bool storage_enforces_epochs) {
@@ -254,7 +254,7 @@ Result<std::string> prepare_target_xml(const std::string& xml, const DomainOwner
       set_server_address(element, target.storage_addresses[index]);
     }
   }
-  return format_node(document);
+  return format_node(document.child("domain"));
 }
 
 Epoch get_managed_epoch(const std::string& xml) {

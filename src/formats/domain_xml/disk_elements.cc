@@ -13,7 +13,9 @@ std::string format_node(pugi::xml_node node) {
       text.append(static_cast<const char*>(data), size);
     }
   } writer;
-  node.print(writer, "", pugi::format_raw);
+  pugi::xml_document document;
+  document.append_copy(node);
+  document.save(writer, "", pugi::format_raw | pugi::format_no_declaration);
   return std::move(writer.text);
 }
 
