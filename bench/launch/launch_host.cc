@@ -40,7 +40,9 @@ LaunchHost::LaunchHost(const HostRuntimeOptions& options)
 void LaunchHost::launch_vms(std::span<const VmId> vms, Epoch epoch,
                             std::uint32_t write_interval_ms) {
   for (const VmId vm : vms) {
-    wait_until([&] { return expected_phases_.size() < kMaxConcurrentLaunches; });
+    wait_until([&] {
+      return expected_phases_.size() < get_launch_limit(std::thread::hardware_concurrency());
+    });
     const auto spec = std::make_shared<cluster_pb::VmSpec>();
     spec->set_name(fmt::format("vm-{}", vm));
     spec->set_write_interval_ms(write_interval_ms);

@@ -99,6 +99,8 @@ enum class InstancePhase {
   kStandby = 2,     // A migration target that is ready to receive.
   kSendFailed = 3,  // A migration source whose transfer failed. It still exists, possibly paused.
   kStopped = 4,     // Verified: the process is gone and its I/O is closed. Final for this epoch.
+  // Only from an agent to the leader: the start or stop is late, and `detail` says why.
+  kOverdue = 5,
 };
 
 enum class StopCause {
@@ -108,6 +110,11 @@ enum class StopCause {
   kStartFailed = 3,
   kMigrated = 4,
   kLeaseLost = 5,  // Killed or not admitted for lack of a lease; not a failure of the VM.
+  // From feature version 1. These are not failures of the VM either.
+  kDiskLocked = 6,          // The launch was refused, because another process holds an image lock.
+  kStorageUnavailable = 7,  // A disk could not be opened or used, because its storage is down.
+  kHypervisorUnavailable = 8,  // libvirtd did not answer.
+  kStartTimedOut = 9,          // Set by the agent, which killed a launch that made no progress.
 };
 
 // Values that the daemon and an instance's driver exchange. The watchdog forwards them and

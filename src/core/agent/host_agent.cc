@@ -41,6 +41,11 @@ void HostAgent::handle_storage_health(bool is_reachable) {
   schedule_update();
 }
 
+void HostAgent::handle_hypervisor_status(const HypervisorStatus& status) {
+  hypervisor_ = status;
+  schedule_update();
+}
+
 void HostAgent::handle_applied_entry(const ClusterState& state, const ApplyResult& result) {
   const std::vector<VmId>& local_vms = state.get_vm_ids(self_);
   const auto is_local = [&](VmId id) {
@@ -82,7 +87,8 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, Duration round
   // elsewhere only after this host's deadline.
   if (is_bound_to(*host) && host->state == HostState::kOnline &&
       watchdog_.phase != WatchdogPhase::kFrozen) {
-    AgentOutput agent_output = vm_agent_.reconcile_instances(state, *host, now);
+    AgentOutput agent_output =
+        vm_agent_.reconcile_instances(state, *host, get_launch_limit(hypervisor_.core_count), now);
     output.instance_commands = std::move(agent_output.instance_commands);
     std::ranges::move(agent_output.reports, std::back_inserter(output.leader_commands));
     next_wakeup_ = agent_output.next_wakeup;
@@ -137,6 +143,11 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
   if (is_online && host.has_storage != has_storage_) {
     identify_host(commands.emplace_back().mutable_report_storage(), host)
         .set_is_reachable(has_storage_);
+  }
+  if (is_online && state.has_feature_version(1) &&
+      host.is_hypervisor_unresponsive == hypervisor_.is_responsive) {
+    identify_host(commands.emplace_back().mutable_report_hypervisor(), host)
+        .set_is_responsive(hypervisor_.is_responsive);
   }
   if (is_online && host.is_leaving != is_shutting_down_) {
     identify_host(commands.emplace_back().mutable_leave(), host).set_cancel(!is_shutting_down_);

@@ -10,6 +10,11 @@
 
 namespace qfence {
 
+struct HypervisorStatus {
+  std::size_t core_count = 0;
+  bool is_responsive = true;
+};
+
 struct HostAgentOutput {
   std::optional<WatchdogPolicy> watchdog_policy;
   std::vector<InstanceCommand> instance_commands;
@@ -26,6 +31,7 @@ class HostAgent {
   void handle_watchdog_status(const WatchdogStatus& status);
   void handle_instance_report(const InstanceReport& report);
   void handle_storage_health(bool is_reachable);
+  void handle_hypervisor_status(const HypervisorStatus& status);
   void handle_applied_entry(const ClusterState& state, const ApplyResult& result);
   // Also for an installed snapshot: evaluates everything again, and resends at once.
   void handle_leader_change();
@@ -49,6 +55,7 @@ class HostAgent {
 
   HostId self_;
   Resources capacity_;
+  HypervisorStatus hypervisor_;
   WatchdogStatus watchdog_;
   std::optional<WatchdogPolicy> sent_policy_;
   VmAgent vm_agent_;

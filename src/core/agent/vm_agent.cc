@@ -2,49 +2,22 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/instrumentation.h"
-#include "core/lease/timers.h"
+#include "core/agent/io_drain.h"
 #include "core/state/active_disk_list.h"
 #include "core/state/commands.h"
+#include "core/state/datastores/storage_access.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
 namespace {
 
 constexpr Duration kResendInterval = 2s;
-constexpr Duration kBaseReportDelay = 100ms;
-constexpr Duration kReportDelayPerHost = 500us;
-
-// Every host stores and applies each report, in competition with the placements and launches that
-// a recovery still has in progress. So the success of a recovered VM's launch is reported no sooner
-// than this long after its start, unless another start may be waiting for that report.
-Duration get_report_delay(const ClusterState& state, const InstanceReport& report) {
-  const cluster_pb::Settings& settings = state.get_settings();
-  const bool may_block_starts = settings.max_starts_per_host() != 0 ||
-                                settings.max_starts_per_cluster() != 0 ||
-                                state.get_rule_set().inherited_priorities.contains(report.vm);
-  if (report.phase != InstancePhase::kRunning || may_block_starts ||
-      state.find_vm(report.vm)->cause != VmCause::kHostFenced) {
-    return 0s;
-  }
-  return kBaseReportDelay + kReportDelayPerHost * std::ssize(state.get_hosts());
-}
-
-// QEMU's exit recalls no write that is in the network, and only epochs would stop one. A guest can
-// have as much I/O outstanding as one on a fenced host, so it waits as long: a crash during a
-// requested shutdown looks like a clean exit. A migration's source has flushed its writes, and its
-// paused target has issued none.
-Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& report,
-                               bool has_launch_timed_out) {
-  const Vm& vm = *state.find_vm(report.vm);
-  if (report.stop_cause == StopCause::kMigrated || !needs_io_drain(*vm.spec)) {
-    return 0s;
-  }
-  const bool has_outstanding_io =
-      report.epoch == vm.epoch &&
-      (report.stop_cause != StopCause::kStartFailed || has_launch_timed_out);
-  return kFenceMargin + (has_outstanding_io ? get_io_drain_time(state, vm) : 0s);
-}
+// A launch without progress for this long waits for I/O and uses no core, so it frees its slot.
+constexpr Duration kLaunchSlotTimeout = 3s;
+// Replaces kOverdueKillTime for a guest without storage, which must run elsewhere within P3.
+constexpr Duration kOverdueKillTimeWithoutStorage = 5s;
 
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
                              const DesiredInstance& desired) {
@@ -63,11 +36,159 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>()};
 }
 
+// By priority, but the retry of a launch that hung follows every other one.
+bool is_launched_before(const Vm* first, const Vm* second) {
+  const auto get_rank = [](const Vm* vm) {
+    return std::pair(vm->cause != VmCause::kStartTimedOut, vm->spec->priority());
+  };
+  return get_rank(first) > get_rank(second);
+}
+
 }  // namespace
 
-Duration get_io_drain_time(const ClusterState& state, const Vm& vm) {
-  return from_milliseconds(needs_io_drain(*vm.spec) ? state.get_settings().io_drain_ms() : 0);
-}
+// One pass over the instances of a host, at one time.
+class VmAgent::Reconciliation {
+ public:
+  Reconciliation(const ClusterState& state, const Host& host, MonotonicTime now,
+                 AgentOutput& output)
+      : state_(state), host_(host), now_(now), output_(output) {}
+
+  // Returns whether the state has yet to learn the watchdog's latest report.
+  bool report_phase(Instance& instance) {
+    if (!instance.report || !state_.is_report_needed(host_.id, *instance.report)) {
+      return false;
+    }
+    InstanceReport report = *instance.report;
+    if (report.phase == InstancePhase::kStopped) {
+      instance.stop_report_time =
+          std::min(instance.stop_report_time, now_ + get_stop_report_delay(state_, report));
+      if (!check_deadline(instance.stop_report_time)) {
+        return true;
+      }
+    }
+    if (report.stop_cause > StopCause::kLeaseLost && !state_.has_feature_version(1)) {
+      report.stop_cause = StopCause::kStartFailed;
+    }
+    output_.reports.push_back(make_report_command(host_.id, host_.incarnation, report));
+    return true;
+  }
+
+  void update_goal(const Vm& vm, const DesiredInstance& desired, Instance& instance) const {
+    const std::pair goal{desired.goal, desired.migration_epoch};
+    const bool is_new_goal = std::exchange(instance.goal, goal) != goal;
+    instance.is_commanded &= !is_new_goal;
+    // A launch cannot finish without storage, so its timers do not run.
+    if (is_new_goal ||
+        (desired.goal != InstanceGoal::kStop && has_lost_storage(state_, vm, host_))) {
+      instance.goal_time = now_;
+      instance.progress_time.reset();
+    }
+  }
+
+  void send_goal(const Vm& vm, const DesiredInstance& desired, Instance& instance) {
+    instance.progress_time = instance.progress_time.value_or(now_);
+    const bool is_new_kill = !instance.kill_time && is_kill_due(vm, desired, instance);
+    if (is_new_kill) {
+      instance.kill_time = now_;
+      instance.has_launch_timed_out = desired.goal != InstanceGoal::kStop;
+    }
+    const bool is_resend = desired.is_confirmation_pending && now_ >= instance.resend_time;
+    if (!instance.is_commanded || is_new_kill || is_resend) {
+      InstanceCommand command = make_command(state_, host_, vm, desired);
+      if (instance.kill_time) {
+        command.goal = InstanceGoal::kStop;
+        command.is_forced = true;
+      }
+      if (command.goal == InstanceGoal::kStop && instance.is_commanded &&
+          QFENCE_MUTANT("node_hung_stop_counts_as_stopped")) {
+        instance.report = {vm.id, desired.epoch, InstancePhase::kStopped, StopCause::kRequested};
+      }
+      output_.instance_commands.push_back(std::move(command));
+      instance.is_commanded = true;
+      instance.resend_time = now_ + kResendInterval;
+    }
+    if (desired.is_confirmation_pending) {
+      check_deadline(instance.resend_time);
+    }
+  }
+
+  bool holds_launch_slot(const Instance& instance) {
+    return !instance.kill_time && !check_deadline(*instance.progress_time + kLaunchSlotTimeout);
+  }
+
+  // Tells the leader that this agent works, and why the operation has not ended.
+  void report_if_overdue(const Vm& vm, const DesiredInstance& desired, const Instance& instance) {
+    if (!desired.is_confirmation_pending || !state_.has_feature_version(1)) {
+      return;
+    }
+    const InstanceReport report{vm.id, desired.epoch, InstancePhase::kOverdue, StopCause::kNone,
+                                desired.goal == InstanceGoal::kStop
+                                    ? describe_overdue_stop(vm, instance)
+                                    : describe_overdue_start(instance)};
+    if (!report.detail.empty() && state_.is_report_needed(host_.id, report)) {
+      output_.reports.push_back(make_report_command(host_.id, host_.incarnation, report));
+    }
+  }
+
+ private:
+  // Returns whether `deadline` has passed, and otherwise schedules a wakeup for it.
+  bool check_deadline(MonotonicTime deadline) {
+    if (now_ < deadline) {
+      output_.next_wakeup = std::min(output_.next_wakeup, deadline);
+    }
+    return now_ >= deadline;
+  }
+
+  bool is_kill_due(const Vm& vm, const DesiredInstance& desired, const Instance& instance) {
+    if (desired.goal == InstanceGoal::kStop) {
+      // Only a guest that runs and has storage can shut down.
+      return vm.is_stop_forced || vm.cause == VmCause::kStorageLost ||
+             instance.get_phase() != InstancePhase::kRunning ||
+             check_deadline(instance.goal_time +
+                            from_milliseconds(vm.get_latest_spec().shutdown_timeout_ms()));
+    }
+    if (desired.is_confirmation_pending && instance.get_phase() == InstancePhase::kStarting &&
+        check_deadline(*instance.progress_time + kLaunchTimeout)) {
+      QFENCE_PROBE("node_launch_timed_out");
+      return true;
+    }
+    return false;
+  }
+
+  // These two return an empty text while the operation is on time.
+  std::string describe_overdue_stop(const Vm& vm, const Instance& instance) {
+    const Duration timeout =
+        vm.cause == VmCause::kStorageLost ? kOverdueKillTimeWithoutStorage : kOverdueKillTime;
+    if (!instance.kill_time || !check_deadline(*instance.kill_time + timeout)) {
+      return {};
+    }
+    return fmt::format(
+        "its process has not exited {} ms after SIGKILL, so it is pinned to host {} until it exits "
+        "or the host is reset",
+        to_milliseconds(timeout), host_.get_name());
+  }
+
+  std::string describe_overdue_start(const Instance& instance) {
+    if (!check_deadline(instance.goal_time + kOverdueStartTime)) {
+      return {};
+    }
+    if (instance.kill_time) {
+      return fmt::format(
+          "its launch made no progress for {} ms and its exit is not verified, so it is pinned to "
+          "host {} until it exits or the host is reset",
+          to_milliseconds(kLaunchTimeout), host_.get_name());
+    }
+    return fmt::format("its start on host {} has taken more than {} ms; {}", host_.get_name(),
+                       to_milliseconds(kOverdueStartTime),
+                       instance.is_commanded ? "the hypervisor has not finished it"
+                                             : "it waits for a launch slot");
+  }
+
+  const ClusterState& state_;
+  const Host& host_;
+  MonotonicTime now_;
+  AgentOutput& output_;
+};
 
 VmAgent::Instance* VmAgent::find_or_add_instance(VmId vm, Epoch epoch) {
   Instance& instance = instances_[vm];
@@ -78,98 +199,58 @@ VmAgent::Instance* VmAgent::find_or_add_instance(VmId vm, Epoch epoch) {
 }
 
 void VmAgent::handle_report(const InstanceReport& report) {
-  if (Instance* instance = find_or_add_instance(report.vm, report.epoch)) {
-    instance->report = report;
-    if (instance->has_launch_timed_out && report.phase == InstancePhase::kStopped) {
-      instance->report->stop_cause = StopCause::kStartFailed;
-      instance->report->detail =
-          fmt::format("the disk was not opened within {} ms", to_milliseconds(kLaunchTimeout));
+  Instance* instance = find_or_add_instance(report.vm, report.epoch);
+  if (instance == nullptr) {
+    return;
+  }
+  if (!instance->has_launch_timed_out) {
+    if (instance->report && instance->report != report) {
+      instance->progress_time.reset();
     }
+    instance->report = report;
+  } else if (report.phase == InstancePhase::kStopped) {
+    instance->report = {
+        report.vm, report.epoch, InstancePhase::kStopped, StopCause::kStartTimedOut,
+        fmt::format("the launch made no progress for {} ms", to_milliseconds(kLaunchTimeout))};
   }
 }
 
 AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& host,
-                                         MonotonicTime now) {
+                                         std::size_t launch_limit, MonotonicTime now) {
+  QFENCE_CHECK(host.state == HostState::kOnline, "host {} runs its agent in state {}",
+               host.get_name(), get_state_name(host.state));
   AgentOutput output;
   remove_undesired_instances(state, host, output);
+  Reconciliation pass(state, host, now, output);
   std::vector<const Vm*> waiting_vms;
   std::size_t launch_count = 0;
-  MonotonicTime report_time = MonotonicTime::max();
   for (const VmId id : state.get_vm_ids(host.id)) {
     const std::optional<DesiredInstance> desired = state.get_desired_instance(host.id, id);
     Instance* instance = desired ? find_or_add_instance(id, desired->epoch) : nullptr;
-    if (instance == nullptr) {
+    if (instance == nullptr || pass.report_phase(*instance)) {
       continue;
     }
-    if (instance->report && state.is_report_needed(host.id, *instance->report)) {
-      if (instance->report->phase == InstancePhase::kStopped) {
-        const Duration delay =
-            get_stop_report_delay(state, *instance->report, instance->has_launch_timed_out);
-        instance->stop_report_time = std::min(instance->stop_report_time, now + delay);
-        if (now < instance->stop_report_time) {
-          output.next_wakeup = std::min(output.next_wakeup, instance->stop_report_time);
-          continue;
-        }
-      }
-      output.reports.push_back(make_report_command(host.id, host.incarnation, *instance->report));
-      report_time = std::min(
-          report_time, instance->first_command_time + get_report_delay(state, *instance->report));
-      continue;
+    const Vm& vm = *state.find_vm(id);
+    pass.update_goal(vm, *desired, *instance);
+    const bool is_launch =
+        desired->goal == InstanceGoal::kRun && instance->get_phase() == InstancePhase::kStarting;
+    if (is_launch && !instance->is_commanded && !instance->report) {
+      waiting_vms.push_back(&vm);
+    } else {
+      pass.send_goal(vm, *desired, *instance);
+      launch_count += is_launch && pass.holds_launch_slot(*instance) ? 1 : 0;
     }
-    const bool is_launch = desired->goal == InstanceGoal::kRun && !instance->has_left_starting();
-    if (is_launch && !instance->commanded && !instance->report) {
-      waiting_vms.push_back(state.find_vm(id));
-      continue;
-    }
-    launch_count += is_launch ? 1 : 0;
-    drive_instance(state, host, *state.find_vm(id), *desired, *instance, now, output);
-  }
-  if (now < report_time) {
-    output.reports.clear();
-    output.next_wakeup = std::min(output.next_wakeup, report_time);
+    pass.report_if_overdue(vm, *desired, *instance);
   }
 
-  std::ranges::stable_sort(waiting_vms, std::greater(),
-                           [](const Vm* vm) { return vm->spec->priority(); });
+  std::ranges::stable_sort(waiting_vms, is_launched_before);
   for (const Vm* vm : waiting_vms) {
-    if (launch_count++ >= kMaxConcurrentLaunches) {
+    if (launch_count++ >= launch_limit) {
       break;
     }
-    drive_instance(state, host, *vm, *state.get_desired_instance(host.id, vm->id),
-                   instances_.at(vm->id), now, output);
+    pass.send_goal(*vm, *state.get_desired_instance(host.id, vm->id), instances_.at(vm->id));
   }
   return output;
-}
-
-void VmAgent::drive_instance(const ClusterState& state, const Host& host, const Vm& vm,
-                             const DesiredInstance& desired, Instance& instance, MonotonicTime now,
-                             AgentOutput& output) {
-  const std::pair goal{desired.goal, desired.migration_epoch};
-  const bool is_new_goal = instance.commanded != goal;
-  // A launch cannot finish without storage, and that is not a failure of the VM.
-  if (is_new_goal || !host.has_storage) {
-    instance.commanded = goal;
-    instance.first_command_time = now;
-  }
-  if (is_new_goal || (desired.is_confirmation_pending && now >= instance.resend_time)) {
-    InstanceCommand command = make_command(state, host, vm, desired);
-    if (desired.goal != InstanceGoal::kStop && !instance.has_left_starting() &&
-        now - instance.first_command_time >= kLaunchTimeout) {
-      QFENCE_PROBE("node_launch_timed_out");
-      instance.has_launch_timed_out = true;
-      command.goal = InstanceGoal::kStop;
-      command.is_forced = true;
-    }
-    if (command.goal == InstanceGoal::kStop && !is_new_goal &&
-        QFENCE_MUTANT("node_hung_stop_counts_as_stopped")) {
-      instance.report = {vm.id, desired.epoch, InstancePhase::kStopped, StopCause::kRequested};
-    }
-    output.instance_commands.push_back(std::move(command));
-    instance.resend_time = now + kResendInterval;
-  }
-  if (desired.is_confirmation_pending) {
-    output.next_wakeup = std::min(output.next_wakeup, instance.resend_time);
-  }
 }
 
 void VmAgent::remove_undesired_instances(const ClusterState& state, const Host& host,

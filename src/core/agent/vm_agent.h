@@ -9,18 +9,21 @@
 
 namespace qfence {
 
-// On each host. A launch ends when its VM has opened its disk.
-inline constexpr std::size_t kMaxConcurrentLaunches = 8;
-// A launch that has not opened its disk within this time is killed and counts as a failed start.
+// A launch that reports no progress for this long is killed, and the VM starts on another host.
 inline constexpr Duration kLaunchTimeout = 30s;
+// A start is reported as overdue after this time, which includes the wait for a launch slot.
+inline constexpr Duration kOverdueStartTime = kLaunchTimeout + 5s;
+// A stop is reported as overdue this long after SIGKILL. A large QEMU needs that long to exit.
+inline constexpr Duration kOverdueKillTime = 20s;
 
-// The longest wait, beyond the fence margin, between the exit of `vm` and the report of its stop.
-Duration get_io_drain_time(const ClusterState& state, const Vm& vm);
+// The number of concurrent launches. Each takes up to one CPU-second, and also waits for I/O.
+constexpr std::size_t get_launch_limit(std::size_t core_count) {
+  return std::max<std::size_t>(8, core_count);
+}
 
 struct AgentOutput {
   std::vector<InstanceCommand> instance_commands;
-  // All that the committed state does not reflect yet, or none while all of them can be delayed.
-  std::vector<cluster_pb::Command> reports;
+  std::vector<cluster_pb::Command> reports;  // All that the committed state does not reflect yet.
   MonotonicTime next_wakeup = MonotonicTime::max();
 };
 
@@ -31,26 +34,29 @@ class VmAgent {
   void handle_report(const InstanceReport& report);
   bool has_instance(VmId vm) const { return instances_.contains(vm); }
   // Precondition: the watchdog is bound to host.incarnation.
-  AgentOutput reconcile_instances(const ClusterState& state, const Host& host, MonotonicTime now);
+  AgentOutput reconcile_instances(const ClusterState& state, const Host& host,
+                                  std::size_t launch_limit, MonotonicTime now);
 
  private:
   struct Instance {
     Epoch epoch;
     std::optional<InstanceReport> report;
-    std::optional<std::pair<InstanceGoal, Epoch>> commanded;  // With the migration target's epoch.
-    MonotonicTime first_command_time;
+    std::optional<std::pair<InstanceGoal, Epoch>> goal;  // With the migration target's epoch.
+    MonotonicTime goal_time;
+    bool is_commanded = false;  // The current goal was sent to the watchdog.
     MonotonicTime resend_time;
-    MonotonicTime stop_report_time = MonotonicTime::max();
+    // Of the first command or the latest progress report; unset until the next reconciliation.
+    std::optional<MonotonicTime> progress_time;
+    std::optional<MonotonicTime> kill_time;
     bool has_launch_timed_out = false;
+    MonotonicTime stop_report_time = MonotonicTime::max();
 
-    bool has_left_starting() const { return report && report->phase != InstancePhase::kStarting; }
+    InstancePhase get_phase() const { return report ? report->phase : InstancePhase::kStarting; }
   };
+  class Reconciliation;
 
   Instance* find_or_add_instance(VmId vm, Epoch epoch);
   void remove_undesired_instances(const ClusterState& state, const Host& host, AgentOutput& output);
-  static void drive_instance(const ClusterState& state, const Host& host, const Vm& vm,
-                             const DesiredInstance& desired, Instance& instance, MonotonicTime now,
-                             AgentOutput& output);
 
   std::map<VmId, Instance> instances_;  // The highest epoch of each VM.
 };

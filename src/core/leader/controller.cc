@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "core/leader/revocation_policy.h"
 #include "core/lease/timers.h"
 #include "core/state/commands.h"
 
@@ -22,14 +23,27 @@ constexpr Duration kFenceBatchWindow = 20ms;
 bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::Command& command) {
   if (command.has_report_instance()) {
     const cluster_pb::ReportInstance& report = command.report_instance();
-    return state.is_report_needed(origin, {VmId(report.vm()), Epoch(report.epoch()),
-                                           static_cast<InstancePhase>(report.phase())});
+    return state.is_report_needed(
+        origin, {VmId(report.vm()), Epoch(report.epoch()),
+                 static_cast<InstancePhase>(report.phase()), StopCause::kNone, report.detail()});
   }
-  return (command.has_report_storage() || command.has_leave() ||
+  return (command.has_report_storage() || command.has_report_hypervisor() || command.has_leave() ||
           command.has_acknowledge_arming()) &&
          !ClusterState(state)
               .apply_speculatively(command, state.get_cluster_time_ms())
               .changed_hosts.empty();
+}
+
+// 0 for a host that this one still hears.
+std::uint32_t get_time_since_renewal_ms(const ClusterState& state, const LeaseReport& report,
+                                        HostId host) {
+  const std::size_t index = host.get_value();
+  if (index >= report.hosts.size() || !report.hosts[index].estimated_fence_time) {
+    return 0;
+  }
+  const MonotonicTime renewal_time = *report.hosts[index].estimated_fence_time - kFenceMargin -
+                                     from_milliseconds(state.get_settings().lease_ms());
+  return to_milliseconds(std::clamp<Duration>(report.time - renewal_time, 0s, 24h));
 }
 
 }  // namespace
@@ -72,21 +86,24 @@ void Controller::append_entries(const ClusterState& applied,
   const LogIndex initial_index = raft_.get_last_index();
   log_.raise_feature_version_if_supported(times);
   if (std::exchange(handled_report_, report) != report) {
-    const HostHealth previous_health = monitor_.get_health();
-    monitor_.handle_report(applied, *report);
-    if (monitor_.get_health() != previous_health) {
+    const HostHealth previous_health = health_.get_health();
+    health_.handle_report(applied, *report);
+    monitor_.handle_report(applied, *report, health_);
+    if (health_.get_health() != previous_health) {
       plan_time_ = std::min(plan_time_, earliest_plan_time_);
     }
     if (times.now - report->time <= kMaxReportAge) {
-      add_revocations(report->revocable);
-      add_revocations(monitor_.get_unresponsive_hosts());
+      add_revocations(report->revocable, *report);
+      add_revocations(select_revocations(log_.get_state(), monitor_.get_unresponsive_hosts(),
+                                         times.cluster_time_ms),
+                      *report);
     }
     fence_append_time_ = times.now;
   }
   if (!reports_.empty()) {
     log_.append_commands(std::exchange(reports_, {}), times);
   }
-  requests_.append_requests(log_, monitor_.get_health(), times);
+  requests_.append_requests(log_, health_.get_health(), times);
   if (times.now >= fence_append_time_ && add_fences(*report, times)) {
     plan_time_ = times.now;
   }
@@ -112,7 +129,8 @@ const Host* Controller::find_incarnation(HostId id, Incarnation incarnation) con
   return host != nullptr && host->incarnation == incarnation ? host : nullptr;
 }
 
-void Controller::add_revocations(const std::vector<RevocableIncarnation>& revocable) {
+void Controller::add_revocations(const std::vector<RevocableIncarnation>& revocable,
+                                 const LeaseReport& report) {
   for (const auto& [id, incarnation, reason] : revocable) {
     const Host* host = find_incarnation(id, incarnation);
     if (host != nullptr && host->state == HostState::kOnline && !log_.get_state().is_disarmed()) {
@@ -120,6 +138,9 @@ void Controller::add_revocations(const std::vector<RevocableIncarnation>& revoca
       revoke.set_host(id.get_value());
       revoke.set_incarnation(incarnation.get_value());
       revoke.set_reason(reason);
+      if (log_.get_state().has_feature_version(1)) {
+        revoke.set_time_since_renewal_ms(get_time_since_renewal_ms(log_.get_state(), report, id));
+      }
     }
   }
 }
@@ -187,7 +208,7 @@ void Controller::append_joins(const LeaseReport& report, const LeaderTimes& time
 
 void Controller::append_plan(const LeaderTimes& times) {
   const ClusterState& state = log_.get_state();
-  Plan result = plan(state, monitor_.get_health(), times.cluster_time_ms);
+  Plan result = plan(state, health_.get_health(), times.cluster_time_ms);
   const bool has_changed_vms =
       !result.commands.empty() &&
       !log_.append_commands(std::move(result.commands), times).changed_vms.empty();

@@ -36,7 +36,8 @@ class Controller {
   };
 
   const Host* find_incarnation(HostId host, Incarnation incarnation) const;
-  void add_revocations(const std::vector<RevocableIncarnation>& revocable);
+  void add_revocations(const std::vector<RevocableIncarnation>& revocable,
+                       const LeaseReport& report);
   // Returns whether it added any.
   bool add_fences(const LeaseReport& report, const LeaderTimes& times);
   void append_joins(const LeaseReport& report, const LeaderTimes& times);
@@ -46,6 +47,7 @@ class Controller {
   Term term_;
   LeaderLog log_;
   RequestQueue requests_;
+  HealthMonitor health_;
   ProgressMonitor monitor_;
   std::shared_ptr<const LeaseReport> handled_report_;
   std::vector<cluster_pb::Command> commands_;  // Revocations and fences for the next entry.

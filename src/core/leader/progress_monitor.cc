@@ -4,8 +4,9 @@
 #include <set>
 
 #include "base/instrumentation.h"
+#include "core/agent/io_drain.h"
 #include "core/agent/vm_agent.h"
-#include "core/lease/timers.h"
+#include "core/state/datastores/storage_access.h"
 
 namespace qfence {
 namespace {
@@ -18,146 +19,84 @@ constexpr int kCongestionFactor = 8;
 // A scan visits every pending operation. Twice this gap means that the leader itself was stalled.
 constexpr Duration kScanInterval = 900ms;
 
-// A new leader can commit a Join whose watchdog no longer exists. That incarnation starts no VM.
-bool has_other_watchdog(const ClusterState& state, HostId id, const LeaseHostReport& report) {
-  const Host* host = report.pending_join_token != 0 ? state.find_host(id) : nullptr;
-  return host != nullptr && host->state == HostState::kOnline &&
-         host->join_token != report.pending_join_token;
+// The time within which a working agent confirms the operation or reports it as overdue.
+Duration get_operation_time(const ClusterState& state, const Vm& vm, InstanceGoal goal) {
+  return get_io_drain_time(state, vm) +
+         (goal == InstanceGoal::kStop
+              ? from_milliseconds(vm.get_latest_spec().shutdown_timeout_ms()) + kOverdueKillTime
+              : kOverdueStartTime);
 }
 
 }  // namespace
 
-void ProgressMonitor::handle_report(const ClusterState& state, const LeaseReport& report) {
+void ProgressMonitor::handle_report(const ClusterState& state, const LeaseReport& report,
+                                    const HealthMonitor& health) {
   unresponsive_.clear();
-  if (!update_health(state, report)) {
+  if (health.has_cluster_wide_fault()) {
     waiting_times_.clear();
   } else if (report.time - scan_time_ >= kScanInterval) {
-    update_operations(state, report);
-    find_unresponsive_hosts(state);
+    update_operations(state, report, health.get_health());
+    find_unresponsive_hosts(state, health.get_health());
     scan_time_ = report.time;
   }
-  // A host that reaches only a minority can rejoin before the next report, but can run nothing.
-  for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
-    const LeaseHostReport& host_report = report.hosts[host.get_value()];
-    if (host_report.lacks_quorum || host_report.is_presumed_alive ||
-        has_other_watchdog(state, host, host_report)) {
-      health_.lagging_hosts.insert(host);
-    }
-  }
-}
-
-bool ProgressMonitor::update_health(const ClusterState& state, const LeaseReport& report) {
-  const LeaseTimers timers =
-      derive_lease_timers(from_milliseconds(state.get_settings().lease_ms()));
-  const Duration permitted_lag = 1s + 2 * timers.renewal_interval + 3 * report.round_trip;
-  revisions_.emplace_back(report.time, state.get_revision());
-  const auto is_due = [&](const auto& sample) {
-    return sample.first + permitted_lag <= report.time;
-  };
-  while (revisions_.size() > 1 && is_due(revisions_[1])) {
-    revisions_.pop_front();
-  }
-  const LogIndex due_revision = is_due(revisions_.front()) ? revisions_.front().second : LogIndex();
-
-  health_ = {};
-  std::size_t heard_count = 0;
-  std::size_t without_storage_count = 0;
-  for (const Host& host : state.get_hosts()) {
-    if (host.state != HostState::kOnline || host.id.get_value() >= report.hosts.size()) {
-      continue;
-    }
-    const LeaseHostReport& host_report = report.hosts[host.id.get_value()];
-    if (host_report.is_silent || host_report.lacks_quorum) {
-      health_.silent_hosts.insert(host.id);
-      continue;
-    }
-    ++heard_count;
-    without_storage_count += host.has_storage ? 0 : 1;
-    if (host_report.applied_index < due_revision && host.joined_revision <= due_revision) {
-      health_.lagging_hosts.insert(host.id);
-    }
-  }
-  if (2 * health_.lagging_hosts.size() > heard_count) {
-    QFENCE_PROBE("node_most_hosts_lag");
-    health_.lagging_hosts.clear();
-    return false;
-  }
-  return 2 * without_storage_count <= heard_count;
 }
 
 // A host that answers heartbeats but lags is waiting for entries that the leader has not delivered.
-bool ProgressMonitor::is_path_congested(HostId host, const LeaseReport& report) const {
+bool ProgressMonitor::is_path_congested(HostId host, const LeaseReport& report,
+                                        const HostHealth& health) const {
   const auto renews_promptly = [&](HostId id) {
     return id.get_value() < report.hosts.size() && report.hosts[id.get_value()].renews_promptly;
   };
   return !renews_promptly(host) || !renews_promptly(leader_) ||
-         (health_.lagging_hosts.contains(host) && is_answering_(host, report.time));
+         (health.lagging_hosts.contains(host) && is_answering_(host, report.time));
 }
 
-void ProgressMonitor::update_operations(const ClusterState& state, const LeaseReport& report) {
+void ProgressMonitor::update_operations(const ClusterState& state, const LeaseReport& report,
+                                        const HostHealth& health) {
   const Duration elapsed = std::min(report.time - scan_time_, 2 * kScanInterval);
-  std::map<OperationKey, Duration> finished = std::exchange(waiting_times_, {});
-  const auto add_operation = [&](HostId host, VmId vm) {
-    const std::optional<DesiredInstance> desired = state.get_desired_instance(host, vm);
-    if (!desired || !desired->is_confirmation_pending || health_.silent_hosts.contains(host) ||
-        (desired->goal != InstanceGoal::kStop && !state.find_host(host)->has_storage)) {
-      return;
-    }
-    const OperationKey key{host, vm, desired->epoch, desired->goal};
-    const int divisor = is_path_congested(host, report) ? kCongestionFactor : 1;
-    const auto previous = finished.extract(key);
-    waiting_times_[key] = previous ? previous.mapped() + elapsed / divisor : Duration();
-  };
+  const std::map<OperationKey, Duration> previous_times = std::exchange(waiting_times_, {});
   for (const VmState vm_state : {VmState::kStarting, VmState::kStopping, VmState::kMigrating}) {
     for (const VmId id : state.list_vm_ids(vm_state)) {
       const Vm& vm = *state.find_vm(id);
-      add_operation(vm.host, id);
-      if (vm_state == VmState::kMigrating) {
-        add_operation(vm.target_host, id);
+      const HostId host = vm.get_blocking_host();
+      const std::optional<DesiredInstance> desired = state.get_desired_instance(host, id);
+      if (!desired || !vm.is_enabled || vm.is_overdue() || health.silent_hosts.contains(host) ||
+          (desired->goal != InstanceGoal::kStop &&
+           has_lost_storage(state, vm, *state.find_host(host)))) {
+        continue;
       }
-    }
-  }
-
-  // Launches wait for a slot, so one that finishes restarts the timers of that host's others.
-  std::set<HostId> launching_hosts;
-  for (const auto& [key, waiting_time] : finished) {
-    const HostId host = std::get<HostId>(key);
-    if (std::get<InstanceGoal>(key) == InstanceGoal::kRun &&
-        !health_.lagging_hosts.contains(host)) {
-      launching_hosts.insert(host);
-    }
-  }
-  for (auto& [key, waiting_time] : waiting_times_) {
-    if (std::get<InstanceGoal>(key) == InstanceGoal::kRun &&
-        launching_hosts.contains(std::get<HostId>(key))) {
-      waiting_time = {};
+      const OperationKey key{host, id, desired->epoch, desired->goal};
+      const int divisor = is_path_congested(host, report, health) ? kCongestionFactor : 1;
+      const auto previous = previous_times.find(key);
+      waiting_times_[key] =
+          previous != previous_times.end() ? previous->second + elapsed / divisor : Duration();
     }
   }
 }
 
-void ProgressMonitor::find_unresponsive_hosts(const ClusterState& state) {
+void ProgressMonitor::find_unresponsive_hosts(const ClusterState& state, const HostHealth& health) {
   std::set<HostId> slow_hosts;
   for (const auto& [key, waiting_time] : waiting_times_) {
     const auto& [host, vm_id, epoch, goal] = key;
     const Vm& vm = *state.find_vm(vm_id);
-    const bool is_stop = goal == InstanceGoal::kStop;
-    const Duration drain_time = get_io_drain_time(state, vm);
-    // A host that applies the log is working on the operation, and gets the operation's own time.
-    const Duration operation_time =
-        drain_time + (is_stop ? from_milliseconds(vm.spec->shutdown_timeout_ms()) : kLaunchTimeout);
+    const bool is_lagging = health.lagging_hosts.contains(host);
+    // Before feature version 1 no agent reports an overdue operation, so its absence means nothing.
+    if (!is_lagging && !state.has_feature_version(1)) {
+      continue;
+    }
     const Duration timeout =
-        kResponseTimeout + (health_.lagging_hosts.contains(host) ? Duration() : operation_time);
-    if (waiting_time >= kResponseTimeout / 2) {
+        kResponseTimeout + (is_lagging ? Duration() : get_operation_time(state, vm, goal));
+    if (waiting_time >= timeout / 2) {
       slow_hosts.insert(host);
     }
     if (waiting_time >= timeout && (unresponsive_.empty() || unresponsive_.back().host != host)) {
-      unresponsive_.push_back(
-          {host, state.find_host(host)->incarnation,
-           fmt::format("it renews its lease, but did not confirm the {} of VM {} within {} ms",
-                       is_stop ? "stop" : "start", vm.get_name(), to_milliseconds(timeout))});
+      unresponsive_.push_back({host, state.find_host(host)->incarnation,
+                               fmt::format("did not confirm the {} of VM {} within {} ms",
+                                           goal == InstanceGoal::kStop ? "stop" : "start",
+                                           vm.get_name(), to_milliseconds(timeout))});
     }
   }
-  if (2 * slow_hosts.size() > state.get_hosts().size() - health_.silent_hosts.size()) {
+  if (2 * slow_hosts.size() > state.get_hosts().size() - health.silent_hosts.size()) {
     QFENCE_PROBE("node_cascade_prevented");
     unresponsive_.clear();
     waiting_times_.clear();

@@ -93,6 +93,9 @@ class Node {
   }
   void handle_storage_health(bool is_reachable) { agent_.handle_storage_health(is_reachable); }
   // Call before the first watchdog status, if the hypervisor detects a capacity.
+  void handle_hypervisor_status(const HypervisorStatus& status) {
+    agent_.handle_hypervisor_status(status);
+  }
   void set_detected_capacity(Resources capacity) { agent_.set_detected_capacity(capacity); }
 
   // Each request gets exactly one RequestOutcome, within at most 60 s.

@@ -81,6 +81,8 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.acknowledge_arming());
     case Command::kReportStorage:
       return apply_command(transaction, command.report_storage());
+    case Command::kReportHypervisor:
+      return apply_command(transaction, command.report_hypervisor());
     case Command::kReportInstance:
       return apply_command(transaction, command.report_instance());
     case Command::kPlanAction:

@@ -47,6 +47,7 @@ struct Host {
   bool is_leaving = false;
   bool has_storage = true;
   std::int64_t storage_changed_ms = 0;
+  bool is_hypervisor_unresponsive = false;  // It keeps its VMs, and gets no new ones.
 
   std::uint64_t acknowledged_arm_generation = 0;
   bool may_be_disarmed = false;  // Its watchdog may not enforce the deadline, so Fenced is refused.

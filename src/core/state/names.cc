@@ -57,6 +57,14 @@ std::string_view describe_cause(VmCause cause) {
       return "adopted while running";
     case VmCause::kAdoptionFailed:
       return "its adoption was not confirmed, so the domain may still run unmanaged";
+    case VmCause::kDiskLocked:
+      return "another process holds the lock on its disk";
+    case VmCause::kStorageUnavailable:
+      return "its storage was unavailable";
+    case VmCause::kHypervisorUnavailable:
+      return "its host's libvirtd did not answer";
+    case VmCause::kStartTimedOut:
+      return "its start timed out";
   }
   return "unknown";
 }

@@ -109,6 +109,9 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   stored.set_migration_bandwidth_mib_s(vm.migration_bandwidth_mib_s);
   stored.set_migration_address(*vm.migration_address);
   stored.set_failure_detail(*vm.failure_detail);
+  stored.set_is_stop_forced(vm.is_stop_forced);
+  stored.set_overdue_detail(*vm.overdue_detail);
+  stored.set_failure_id(vm.failure_id);
   *stored.mutable_spec() = *vm.spec;
   if (vm.pending_spec) {
     *stored.mutable_pending_spec() = *vm.pending_spec;
@@ -145,6 +148,9 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   vm.migration_bandwidth_mib_s = stored.migration_bandwidth_mib_s();
   vm.migration_address = decode_text(stored.migration_address());
   vm.failure_detail = decode_text(stored.failure_detail());
+  vm.is_stop_forced = stored.is_stop_forced();
+  vm.overdue_detail = decode_text(stored.overdue_detail());
+  vm.failure_id = stored.failure_id();
   vm.spec = std::make_shared<const cluster_pb::VmSpec>(stored.spec());
   if (stored.has_pending_spec()) {
     vm.pending_spec = std::make_shared<const cluster_pb::VmSpec>(stored.pending_spec());
@@ -167,6 +173,7 @@ void encode_record(const Host& host, cluster_pb::StoredHost& stored) {
   stored.set_is_retired(host.is_retired);
   stored.set_is_leaving(host.is_leaving);
   stored.set_has_storage(host.has_storage);
+  stored.set_is_hypervisor_unresponsive(host.is_hypervisor_unresponsive);
   stored.set_storage_changed_ms(host.storage_changed_ms);
   stored.set_acknowledged_arm_generation(host.acknowledged_arm_generation);
   stored.set_may_be_disarmed(host.may_be_disarmed);
@@ -199,6 +206,7 @@ Result<Host> decode_record(const cluster_pb::StoredHost& stored) {
   host.is_retired = stored.is_retired();
   host.is_leaving = stored.is_leaving();
   host.has_storage = stored.has_storage();
+  host.is_hypervisor_unresponsive = stored.is_hypervisor_unresponsive();
   host.storage_changed_ms = stored.storage_changed_ms();
   host.acknowledged_arm_generation = stored.acknowledged_arm_generation();
   host.may_be_disarmed = stored.may_be_disarmed();

@@ -156,6 +156,9 @@ Result<ClusterState> decode_state(std::string_view bytes) {
   for (const cluster_pb::StoredOutcome& stored : snapshot.outcomes()) {
     append_idempotency_record(data, decode_record(stored));
   }
+  for (const cluster_pb::HostFailure& failure : snapshot.host_failures()) {
+    QFENCE_RETURN_IF_ERROR(data.incidents.restore_failure(failure));
+  }
   ClusterState state(std::move(data));
   QFENCE_RETURN_IF_ERROR(state.check_invariants());
   return state;
@@ -185,6 +188,9 @@ std::string ClusterState::encode_snapshot() const {
                                                 data_.audit_records.view_records(), bytes);
   append_records<cluster_pb::StoredOutcome>(Snapshot::kOutcomesFieldNumber,
                                             data_.idempotency_records.view_records(), bytes);
+  for (const HostFailurePointer& failure : data_.incidents.get_failures()) {
+    append_field(Snapshot::kHostFailuresFieldNumber, *failure, bytes);
+  }
   return bytes;
 }
 

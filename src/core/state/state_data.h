@@ -14,6 +14,7 @@
 #include "core/state/datastores/datastore_table.h"
 #include "core/state/disk_claims.h"
 #include "core/state/host.h"
+#include "core/state/incidents.h"
 #include "core/state/rules/rule_set.h"
 #include "core/state/vm.h"
 
@@ -99,6 +100,7 @@ struct StateData {
   std::int64_t failure_window_end_ms = 0;
   std::int64_t failure_window_start_ms = 0;
 
+  IncidentLog incidents;
   RecordRing<AuditRecord, kAuditCapacity> audit_records;
   RecordRing<IdempotencyRecord, kIdempotencyCapacity> idempotency_records;
 

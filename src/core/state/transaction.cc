@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/text.h"
 #include "core/state/validation.h"
 
@@ -43,6 +44,17 @@ void add_reservations(StateData& data, const Vm& vm) {
       add_reservation(data, host, vm);
     }
   }
+}
+
+// Invariant: a VM has a host exactly while it has an instance, and its epoch never decreases. The
+// storage would otherwise admit an older instance again.
+void check_vm_transition(Epoch previous_epoch, const Vm& vm) {
+  const bool has_instance = vm.state >= VmState::kStarting && vm.state <= VmState::kMigrating;
+  QFENCE_CHECK(has_instance == vm.host.is_set(), "VM {}: state={} contradicts host={}",
+               vm.get_name(), get_state_name(vm.state), vm.host);
+  QFENCE_CHECK(previous_epoch <= vm.epoch && vm.epoch <= vm.highest_epoch,
+               "VM {}: epoch={} must be between previous_epoch={} and highest_epoch={}",
+               vm.get_name(), vm.epoch, previous_epoch, vm.highest_epoch);
 }
 
 }  // namespace
@@ -104,6 +116,7 @@ void Transaction::append_event(ClusterEventView event) {
 void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   const bool is_new = vm.version == 0;
   ++vm.version;
+  check_vm_transition(previous.epoch, vm);
   result_.changed_vms.push_back(vm.id);
   update_reservations(previous, vm);
   update_disk_claims(previous, vm);
@@ -116,6 +129,9 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   if (is_new || vm.state != previous.state || vm.epoch != previous.epoch ||
       vm.get_assigned_host() != previous_host) {
     record_transition(vm);
+  }
+  if (vm.failure_id != 0) {
+    update_incidents(*this, vm);
   }
   if (vm.is_removed && !vm.get_assigned_host().is_set()) {
     delete_vm(vm);
@@ -167,6 +183,7 @@ void Transaction::raise_disk_floors(const Vm& vm) {
 
 void Transaction::record_transition(Vm& vm) {
   vm.state_since_ms = data_.cluster_time_ms;
+  vm.overdue_detail = {};
   vm.history.append_transition(
       {data_.revision, data_.wall_time_ms, vm.get_assigned_host(), vm.epoch, vm.state, vm.cause});
   emit_vm_event(ClusterEventKind::kVmChanged, vm);

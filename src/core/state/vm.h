@@ -47,8 +47,12 @@ enum class VmCause : std::uint8_t {
   kPreempted = 15,
   kAdopted = 16,
   kAdoptionFailed = 17,
+  kDiskLocked = 18,
+  kStorageUnavailable = 19,
+  kHypervisorUnavailable = 20,
+  kStartTimedOut = 21,
 };
-inline constexpr std::size_t kVmCauseCount = 18;
+inline constexpr std::size_t kVmCauseCount = 22;
 
 enum class MigrationPhase : std::uint8_t {
   kNone = 0,
@@ -93,6 +97,7 @@ struct Vm {
   bool is_removed = false;    // It is deleted once its stop is confirmed.
   bool is_misplaced = false;  // Its host violates a rule that was set after it started.
   bool avoids_previous_host = false;
+  bool is_stop_forced = false;  // The current instance is killed without a guest shutdown.
 
   HostId host;  // Set exactly in kStarting, kRunning, kStopping and kMigrating.
   Epoch epoch;  // Of the current or latest instance; unset before the first start.
@@ -111,6 +116,9 @@ struct Vm {
 
   CopyOnWrite<std::string> migration_address;
   CopyOnWrite<std::string> failure_detail;  // The hypervisor's latest error text.
+  // Why the start or stop on get_blocking_host() is late; empty if it is not.
+  CopyOnWrite<std::string> overdue_detail;
+  std::uint64_t failure_id = 0;  // The latest HostFailure from which it has not recovered, or 0.
   VmHistory history;
 
   const std::string& get_name() const { return spec->name(); }
@@ -128,6 +136,14 @@ struct Vm {
   bool is_movable() const {
     return state == VmState::kRunning ||
            (state == VmState::kStarting && origin == InstanceOrigin::kLaunch);
+  }
+  bool is_overdue() const { return !overdue_detail->empty(); }
+  // The host whose report the VM needs before it runs again or is stopped; unset if there is none.
+  HostId get_blocking_host() const {
+    if (state == VmState::kMigrating) {
+      return migration_phase == MigrationPhase::kAborting ? target_host : HostId();
+    }
+    return state == VmState::kRunning ? HostId() : host;
   }
   // The host of the instance, or else of the reservation.
   HostId get_assigned_host() const { return host.is_set() ? host : target_host; }

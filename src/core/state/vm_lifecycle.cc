@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/instrumentation.h"
 #include "base/text.h"
 
@@ -15,6 +16,12 @@ constexpr std::int64_t kImmediateRestartCount = 3;
 constexpr std::int64_t kInitialBackoffMs = 500;
 constexpr std::int64_t kMaxBackoffDoublings = 6;
 constexpr std::int64_t kMigrationRetryMs = 10'000;
+// The back-offs after an external failure. With the fence margin that precedes the report of the
+// stop, a lock is tried once a second. CephFS evicts a dead client after 300 s, NFSv4 after 90 s.
+constexpr std::int64_t kLockRetryMs = 500;
+constexpr std::int64_t kExternalRetryMs = 2000;
+constexpr std::int64_t kFastRetryPeriodMs = 360'000;
+constexpr std::int64_t kSlowRetryMs = 15'000;
 
 // Invariant: an epoch starts at most one instance, also on the same host. It holds across leader
 // changes because only committed entries, applied in index order, call this function.
@@ -34,6 +41,7 @@ void clear_target(Vm& vm) {
 void detach_instance(Vm& vm) {
   vm.previous_host = std::exchange(vm.host, {});
   vm.is_misplaced = false;
+  vm.is_stop_forced = false;
   vm.origin = InstanceOrigin::kLaunch;
 }
 
@@ -87,6 +95,25 @@ void count_failure(Vm& vm, std::int64_t now_ms) {
   vm.backoff_end_ms = now_ms + compute_backoff_ms(vm);
 }
 
+// A failure that is not the VM's uses no restart, and so never leads to kError.
+bool is_external_failure(VmCause cause) {
+  return cause == VmCause::kDiskLocked || cause == VmCause::kStorageUnavailable ||
+         cause == VmCause::kHypervisorUnavailable || cause == VmCause::kStartTimedOut;
+}
+
+// A lock blocks every host alike. Any other cause may be local, so another host is tried next.
+void schedule_retry(Vm& vm, std::int64_t now_ms) {
+  QFENCE_PROBE("vm_external_failure");
+  const bool is_locked = vm.cause == VmCause::kDiskLocked;
+  if (!is_locked) {
+    vm.avoids_previous_host = true;
+    deactivate_vm(vm, VmState::kQueued);
+  }
+  const std::int64_t fast_retry_ms = is_locked ? kLockRetryMs : kExternalRetryMs;
+  vm.backoff_end_ms =
+      now_ms + (now_ms - vm.queued_since_ms < kFastRetryPeriodMs ? fast_retry_ms : kSlowRetryMs);
+}
+
 }  // namespace
 
 bool needs_io_drain(const cluster_pb::VmSpec& spec) {
@@ -102,6 +129,8 @@ void set_cause(Vm& vm, VmCause cause, std::string_view failure_detail) {
 }
 
 void start_instance(Vm& vm, HostId host) {
+  QFENCE_CHECK(!vm.host.is_set(), "VM {} starts on host={} while it has an instance on host={}",
+               vm.get_name(), host, vm.host);
   clear_target(vm);
   vm.host = host;
   vm.epoch = allocate_epoch(vm);
@@ -151,6 +180,8 @@ void release_target(Vm& vm) {
 }
 
 void finish_stop(Vm& vm, std::int64_t now_ms) {
+  QFENCE_CHECK(vm.host.is_set(), "VM {} in state {} has no instance to stop", vm.get_name(),
+               get_state_name(vm.state));
   if (vm.migration_phase != MigrationPhase::kNone) {
     QFENCE_PROBE("migration_source_lost");
     promote_target(vm, VmState::kStopping);
@@ -175,7 +206,10 @@ void finish_stop(Vm& vm, std::int64_t now_ms) {
   }
 }
 
-void handle_instance_failure(Vm& vm, const Host& host, std::int64_t now_ms) {
+void handle_instance_failure(Vm& vm, const Host& host, bool has_storage, std::int64_t now_ms) {
+  const bool is_external_start_failure =
+      is_external_failure(vm.cause) && vm.state == VmState::kStarting;
+  const std::int64_t queued_since_ms = vm.queued_since_ms;
   if (vm.state == VmState::kRunning && now_ms - vm.state_since_ms >= kStableRunMs) {
     vm.restart_count = 0;
     vm.relocate_count = 0;
@@ -192,9 +226,14 @@ void handle_instance_failure(Vm& vm, const Host& host, std::int64_t now_ms) {
   if (!vm.awaits_start()) {
     return;
   }
-  if (!has_lost_lease && !vm.spec->ha()) {
+  if (is_external_start_failure) {
+    vm.queued_since_ms = queued_since_ms;  // It keeps its position in the queue.
+    schedule_retry(vm, now_ms);
+  } else if (!has_lost_lease && !vm.spec->ha()) {
     deactivate_vm(vm, VmState::kStopped);
-  } else if (!has_lost_lease && host.has_storage) {
+  } else if (is_external_failure(vm.cause)) {
+    schedule_retry(vm, now_ms);
+  } else if (!has_lost_lease && has_storage) {
     count_failure(vm, now_ms);
   }
   if (has_lost_lease && vm.state == VmState::kWaiting) {

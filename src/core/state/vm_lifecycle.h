@@ -24,7 +24,7 @@ void release_target(Vm& vm);
 
 // Each of these three needs the instance's confirmed stop, or Fenced for its host.
 void finish_stop(Vm& vm, std::int64_t now_ms);
-void handle_instance_failure(Vm& vm, const Host& host, std::int64_t now_ms);
+void handle_instance_failure(Vm& vm, const Host& host, bool has_storage, std::int64_t now_ms);
 void handle_host_fenced(Vm& vm, std::int64_t io_drain_ms, std::int64_t now_ms);
 
 // Invariant: a migration target is told to resume only by complete_migration(), after the source's

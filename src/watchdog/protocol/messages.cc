@@ -79,7 +79,7 @@ constexpr std::size_t kFixedFieldCount<DurableMark> = 6;
 // The highest value of each type that is encoded as one byte. Version 0.4.0 refuses a higher value
 // of the first five, so add a field instead of an enumerator.
 constexpr std::tuple kMaxValues(true, WatchdogPhase::kFrozen, InstanceGoal::kSend,
-                                InstancePhase::kStopped, StopCause::kLeaseLost);
+                                InstancePhase::kStopped, StopCause::kStartTimedOut);
 
 template <typename Value>
 concept Record = requires(Value value) { tie_fields(value); };

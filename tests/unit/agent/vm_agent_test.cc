@@ -25,7 +25,7 @@ class VmAgentTest : public ClusterFixture {
   }
 
   AgentOutput reconcile_instances() {
-    return agent.reconcile_instances(get_state(), get_host("r2-h1"), now);
+    return agent.reconcile_instances(get_state(), get_host("r2-h1"), get_launch_limit(4), now);
   }
 
   std::vector<std::string> list_launches() {
@@ -50,19 +50,6 @@ TEST_F(VmAgentTest, LaunchesEightVmsByPriorityAndReleasesASlotWhenADiskIsOpen) {
   EXPECT_THAT(list_launches(), IsEmpty());
   report_phase("7", InstancePhase::kRunning);
   EXPECT_THAT(list_launches(), ElementsAre("2"));
-}
-
-TEST_F(VmAgentTest, ReportsRecoveredVmsInOneDelayedBatch) {
-  start_recovery();
-  report_phase("10", InstancePhase::kRunning);
-  now += 10ms;
-  ASSERT_THAT(list_launches(), ElementsAre("2"));
-  report_phase("2", InstancePhase::kRunning);
-  const AgentOutput output = reconcile_instances();
-  EXPECT_THAT(output.reports, IsEmpty());
-  ASSERT_LT(output.next_wakeup, now + 100ms);
-  now = output.next_wakeup;
-  EXPECT_THAT(reconcile_instances().reports, SizeIs(2));
 }
 
 TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItNeverRan) {
@@ -104,25 +91,9 @@ TEST_F(VmAgentTest, ReportsAFailedLaunchAtOnce) {
   EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
 }
 
-TEST_F(VmAgentTest, ReportsADependencyAtOnce) {
-  set_rule("name: 'order' kind: START_AFTER vms: '1' after: '10'");
+TEST_F(VmAgentTest, ReportsARecoveredVmAtOnce) {
   start_recovery();
   report_phase("10", InstancePhase::kRunning);
-  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
-}
-
-TEST_F(VmAgentTest, ReportsAtOnceUnderAStartThrottle) {
-  update_settings("max_starts_per_host: 1");
-  ASSERT_THAT(start_recovery(), ElementsAre("10"));
-  report_phase("10", InstancePhase::kRunning);
-  EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
-}
-
-TEST_F(VmAgentTest, ReportsAnOperatorsStartAtOnce) {
-  add_vm("new", {512, 1}, 500, "r2-h1");
-  run_planner();
-  ASSERT_THAT(list_launches(), ElementsAre("new"));
-  report_phase("new", InstancePhase::kRunning);
   EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
 }
 

@@ -22,11 +22,13 @@ Duration measure_revocation_delay(const Conditions& conditions) {
   report.hosts[lagging_host.get_value()].applied_index = stale_revision;
   report.hosts[leader.get_value()].renews_promptly = conditions.is_leader_prompt;
 
+  HealthMonitor health;
   ProgressMonitor monitor(leader,
                           [&](HostId, MonotonicTime) { return conditions.is_host_answering; });
   while (monitor.get_unresponsive_hosts().empty() && report.time < MonotonicTime(1h)) {
     report.time += 1s;
-    monitor.handle_report(state, report);
+    health.handle_report(state, report);
+    monitor.handle_report(state, report, health);
   }
   return report.time.time_since_epoch();
 }
@@ -46,13 +48,13 @@ TEST(ProgressMonitorTest, WaitsLongerWhileTheLeadersOwnLinkIsCongested) {
   EXPECT_EQ(measure_revocation_delay({.is_leader_prompt = false}), 121s);
 }
 
-TEST(ProgressMonitorTest, ExcludesAnOnlineHostThatAnnouncesAnotherJoin) {
+TEST(HealthMonitorTest, ExcludesAnOnlineHostThatAnnouncesAnotherJoin) {
   const ClusterState state = RunningCluster().get_state();
   LeaseReport report;
   report.hosts.assign(6, {.applied_index = state.get_revision()});
   report.hosts[2].pending_join_token = state.find_host(HostId(2))->join_token;
   report.hosts[3].pending_join_token = state.find_host(HostId(3))->join_token + 1;
-  ProgressMonitor monitor(HostId(1), [](HostId, MonotonicTime) { return true; });
+  HealthMonitor monitor;
   monitor.handle_report(state, report);
   EXPECT_EQ(monitor.get_health().lagging_hosts, std::set{HostId(3)});
 }

@@ -47,8 +47,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::Revoke& command
 Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command);
 Status apply_command(Transaction& transaction, const cluster_pb::Leave& command);
 Status apply_command(Transaction& transaction, const cluster_pb::ReportStorage& command);
+Status apply_command(Transaction& transaction, const cluster_pb::ReportHypervisor& command);
 // Precondition: the host is online.
-void revoke_host(Transaction& transaction, HostId host_id, std::string_view reason);
+void revoke_host(Transaction& transaction, HostId host_id, std::string_view reason,
+                 std::int64_t time_since_fault_ms = 0);
 // Cancels every relocation, migration and delayed start whose destination is the host.
 void release_reservations(Transaction& transaction, HostId host_id);
 

@@ -74,9 +74,15 @@ void release_reservations(Transaction& transaction, HostId host_id) {
   }
 }
 
-void revoke_host(Transaction& transaction, HostId host_id, std::string_view reason) {
+void revoke_host(Transaction& transaction, HostId host_id, std::string_view reason,
+                 std::int64_t time_since_fault_ms) {
   const ClusterState& state = transaction.get_state();
   Host& host = transaction.get_mutable_host(host_id);
+  const bool has_shut_down =
+      state.has_feature_version(1) && host.is_leaving && host.vm_ids->empty();
+  if (has_shut_down) {
+    reason = "it shut down cleanly, with no VM";
+  }
   count_fence(host, transaction.get_time_ms());
   host.state = HostState::kRevoked;
   host.state_since_ms = transaction.get_time_ms();
@@ -86,6 +92,9 @@ void revoke_host(Transaction& transaction, HostId host_id, std::string_view reas
     fences.erase(fences.begin());
   }
   fences.push_back({host.incarnation, sanitize_text(reason), state.get_wall_time_ms()});
+  if (state.has_feature_version(1) && !has_shut_down && !host.is_retired) {
+    record_host_failure(transaction, host, time_since_fault_ms);
+  }
   transaction.emit_host_event(ClusterEventKind::kHostRevoked, host_id,
                               fences.back().revocation_reason);
   close_attachments(transaction, host_id);
@@ -105,6 +114,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::Join& command) 
                       current.get_name());
   }
   Host& host = transaction.get_mutable_host(host_id);
+  if (cluster_pb::HostFailure* failure =
+          transaction.get_data().incidents.find_mutable_failure(host)) {
+    failure->set_watchdog_reason(sanitize_text(command.last_fence_reason()));
+  }
   host.state = HostState::kOnline;
   host.state_since_ms = transaction.get_time_ms();
   host.incarnation = previous.get_next();
@@ -112,6 +125,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::Join& command) 
   host.joined_revision = state.get_revision();
   host.capacity = get_capacity(*host.spec, command);
   host.is_leaving = false;
+  host.is_hypervisor_unresponsive = false;
   host.may_be_disarmed = state.is_disarmed();
   host.acknowledged_arm_generation = state.is_disarmed() ? 0 : state.get_arm_generation();
   const std::string fence_reason = sanitize_text(command.last_fence_reason());
@@ -135,7 +149,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::Revoke& command
     return make_error(ErrorCode::kConflict, "cannot revoke host id {}: the cluster is disarmed",
                       host_id);
   }
-  revoke_host(transaction, host_id, command.reason());
+  revoke_host(transaction, host_id, command.reason(), command.time_since_renewal_ms());
   return {};
 }
 
@@ -156,6 +170,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command
   FenceRecord& fence = host.fences.get_mutable().back();
   fence.fenced_revision = state.get_revision();
   fence.fenced_wall_time_ms = state.get_wall_time_ms();
+  record_host_fence(transaction, host);
   transaction.emit_host_event(ClusterEventKind::kHostFenced, host_id, fence.revocation_reason);
   const std::int64_t failure_start_ms = open_failure_window(transaction);
   for (const VmId id : std::vector(*host.vm_ids)) {
@@ -184,6 +199,21 @@ Status apply_command(Transaction& transaction, const cluster_pb::Leave& command)
   transaction.emit_host_event(ClusterEventKind::kHostLeaving, host_id,
                               is_leaving ? "" : "cancelled");
   if (is_leaving) {
+    release_reservations(transaction, host_id);
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::ReportHypervisor& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId host_id(command.host());
+  QFENCE_RETURN_IF_ERROR(
+      check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kOnline));
+  if (state.find_host(host_id)->is_hypervisor_unresponsive != command.is_responsive()) {
+    return {};
+  }
+  transaction.get_mutable_host(host_id).is_hypervisor_unresponsive = !command.is_responsive();
+  if (!command.is_responsive()) {
     release_reservations(transaction, host_id);
   }
   return {};

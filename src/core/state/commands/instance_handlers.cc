@@ -3,6 +3,7 @@
 #include "base/instrumentation.h"
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/datastores/storage_access.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
@@ -17,6 +18,7 @@ enum class ReportEffect {
   kTargetStopped,
   kSendCompleted,
   kSendFailed,
+  kOverdue,
 };
 
 ReportEffect classify_target_report(const Vm& vm, const InstanceReport& report) {
@@ -30,6 +32,12 @@ ReportEffect classify_target_report(const Vm& vm, const InstanceReport& report) 
 ReportEffect classify_report(const Vm* vm, HostId host, const InstanceReport& report) {
   if (vm == nullptr) {
     return ReportEffect::kNone;
+  }
+  if (report.phase == InstancePhase::kOverdue) {
+    const Epoch epoch = host == vm->host ? vm->epoch : vm->highest_epoch;
+    const bool is_new = host == vm->get_blocking_host() && report.epoch == epoch &&
+                        sanitize_text(report.detail) != *vm->overdue_detail;
+    return is_new ? ReportEffect::kOverdue : ReportEffect::kNone;
   }
   if (vm->migration_phase != MigrationPhase::kNone && host == vm->target_host &&
       report.epoch == vm->highest_epoch) {
@@ -63,13 +71,21 @@ VmCause get_failure_cause(StopCause cause) {
       return VmCause::kLeaseLost;
     case StopCause::kMigrated:
       return VmCause::kMigrationAborted;
+    case StopCause::kDiskLocked:
+      return VmCause::kDiskLocked;
+    case StopCause::kStorageUnavailable:
+      return VmCause::kStorageUnavailable;
+    case StopCause::kHypervisorUnavailable:
+      return VmCause::kHypervisorUnavailable;
+    case StopCause::kStartTimedOut:
+      return VmCause::kStartTimedOut;
     default:
       return VmCause::kCrashed;
   }
 }
 
 void apply_effect(ReportEffect effect, Vm& vm, const Host& host, const InstanceReport& report,
-                  std::int64_t now_ms) {
+                  bool has_storage, std::int64_t now_ms) {
   switch (effect) {
     case ReportEffect::kStartConfirmed:
       vm.state = VmState::kRunning;
@@ -80,7 +96,7 @@ void apply_effect(ReportEffect effect, Vm& vm, const Host& host, const InstanceR
       break;
     case ReportEffect::kInstanceFailed:
       set_cause(vm, get_failure_cause(report.stop_cause), report.detail);
-      handle_instance_failure(vm, host, now_ms);
+      handle_instance_failure(vm, host, has_storage, now_ms);
       break;
     case ReportEffect::kTargetReady:
       vm.migration_phase = MigrationPhase::kSending;
@@ -98,6 +114,10 @@ void apply_effect(ReportEffect effect, Vm& vm, const Host& host, const InstanceR
     case ReportEffect::kSendFailed:
       set_cause(vm, VmCause::kMigrationAborted, report.detail);
       release_target(vm);
+      break;
+    case ReportEffect::kOverdue:
+      QFENCE_PROBE("vm_overdue");
+      vm.overdue_detail.get_mutable() = sanitize_text(report.detail);
       break;
     case ReportEffect::kNone:
       break;
@@ -185,11 +205,12 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
   }
   transaction.update_vm(report.vm, [&](Vm& vm) {
     const Host& host = *state.find_host(host_id);
+    const bool has_storage = !has_lost_storage(state, vm, host);
     // A write can still be in flight on a failed storage path after the process is gone.
-    if (report.phase == InstancePhase::kStopped && !host.has_storage && needs_io_drain(*vm.spec)) {
+    if (report.phase == InstancePhase::kStopped && !has_storage && needs_io_drain(*vm.spec)) {
       vm.io_drain_end_ms = transaction.get_time_ms() + state.get_settings().io_drain_ms();
     }
-    apply_effect(effect, vm, host, report, transaction.get_time_ms());
+    apply_effect(effect, vm, host, report, has_storage, transaction.get_time_ms());
   });
   return {};
 }

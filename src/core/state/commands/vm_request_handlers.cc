@@ -148,8 +148,12 @@ Status apply_command(Transaction& transaction, const cluster_pb::EnableVm& comma
 Status apply_command(Transaction& transaction, const cluster_pb::DisableVm& command) {
   const Result<const Vm*> current = resolve_unremoved_vm(transaction.get_state(), command.vm());
   QFENCE_RETURN_IF_ERROR(current);
-  if ((*current)->is_enabled) {
-    transaction.update_vm((*current)->id, [](Vm& vm) { disable_vm(vm, VmCause::kDisabled); });
+  const bool is_forced = command.force() && (*current)->host.is_set();
+  if ((*current)->is_enabled || is_forced) {
+    transaction.update_vm((*current)->id, [&](Vm& vm) {
+      disable_vm(vm, VmCause::kDisabled);
+      vm.is_stop_forced |= is_forced;
+    });
   }
   return {};
 }

@@ -17,6 +17,9 @@ std::string_view describe_unavailability(const Host& host) {
   if (host.is_leaving) {
     return "shutting down";
   }
+  if (host.is_hypervisor_unresponsive) {
+    return "without a responsive libvirtd";
+  }
   if (!host.has_storage) {
     return "without storage";
   }

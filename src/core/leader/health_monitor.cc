@@ -1,0 +1,68 @@
+#include "core/leader/health_monitor.h"
+
+#include "base/instrumentation.h"
+#include "core/lease/timers.h"
+
+namespace qfence {
+namespace {
+
+// A new leader can commit a Join whose watchdog no longer exists. That incarnation starts no VM.
+bool has_other_watchdog(const ClusterState& state, HostId id, const LeaseHostReport& report) {
+  const Host* host = report.pending_join_token != 0 ? state.find_host(id) : nullptr;
+  return host != nullptr && host->state == HostState::kOnline &&
+         host->join_token != report.pending_join_token;
+}
+
+}  // namespace
+
+void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& report) {
+  const LogIndex due_revision = update_due_revision(state, report);
+  health_ = {};
+  std::size_t reachable_count = 0;
+  std::size_t without_storage_count = 0;
+  for (const Host& host : state.get_hosts()) {
+    if (host.state != HostState::kOnline || host.id.get_value() >= report.hosts.size()) {
+      continue;
+    }
+    const LeaseHostReport& host_report = report.hosts[host.id.get_value()];
+    if (host_report.is_silent || host_report.lacks_quorum) {
+      health_.silent_hosts.insert(host.id);
+      continue;
+    }
+    ++reachable_count;
+    without_storage_count += host.has_storage ? 0 : 1;
+    if (host_report.applied_index < due_revision && host.joined_revision <= due_revision) {
+      health_.lagging_hosts.insert(host.id);
+    }
+  }
+  has_cluster_wide_fault_ = 2 * without_storage_count > reachable_count;
+  if (2 * health_.lagging_hosts.size() > reachable_count) {
+    QFENCE_PROBE("node_most_hosts_lag");
+    health_.lagging_hosts.clear();
+    has_cluster_wide_fault_ = true;
+  }
+  // A host that reaches only a minority can rejoin before the next report, but can run nothing.
+  for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
+    const LeaseHostReport& host_report = report.hosts[host.get_value()];
+    if (host_report.lacks_quorum || host_report.is_presumed_alive ||
+        has_other_watchdog(state, host, host_report)) {
+      health_.lagging_hosts.insert(host);
+    }
+  }
+}
+
+LogIndex HealthMonitor::update_due_revision(const ClusterState& state, const LeaseReport& report) {
+  const LeaseTimers timers =
+      derive_lease_timers(from_milliseconds(state.get_settings().lease_ms()));
+  const Duration permitted_lag = 1s + 2 * timers.renewal_interval + 3 * report.round_trip;
+  revisions_.emplace_back(report.time, state.get_revision());
+  const auto is_due = [&](const auto& sample) {
+    return sample.first + permitted_lag <= report.time;
+  };
+  while (revisions_.size() > 1 && is_due(revisions_[1])) {
+    revisions_.pop_front();
+  }
+  return is_due(revisions_.front()) ? revisions_.front().second : LogIndex();
+}
+
+}  // namespace qfence

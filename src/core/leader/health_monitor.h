@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "core/lease/lease_report.h"
+#include "core/placement/planner.h"
+
+namespace qfence {
+
+// On the leader, finds the hosts that must get no VM although they are online: those that are
+// unreachable, and those that renew their lease but do not apply the log.
+class HealthMonitor {
+ public:
+  // `state` is the committed state.
+  void handle_report(const ClusterState& state, const LeaseReport& report);
+
+  const HostHealth& get_health() const { return health_; }
+  // Most hosts lag or lack storage, so the fault is not that of any one host.
+  bool has_cluster_wide_fault() const { return has_cluster_wide_fault_; }
+
+ private:
+  // The revision that every healthy host has applied at report.time.
+  LogIndex update_due_revision(const ClusterState& state, const LeaseReport& report);
+
+  HostHealth health_;
+  bool has_cluster_wide_fault_ = false;
+  std::deque<std::pair<MonotonicTime, LogIndex>> revisions_;  // Recent samples, oldest first.
+};
+
+}  // namespace qfence

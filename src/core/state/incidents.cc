@@ -1,0 +1,156 @@
+#include "core/state/incidents.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/lease/timers.h"
+#include "core/state/transaction.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+
+using cluster_pb::AffectedVm;
+using cluster_pb::HostFailure;
+
+std::uint64_t IncidentLog::add_failure(HostFailure failure, std::int64_t grouping_window_ms) {
+  failure.set_id(1);
+  failure.set_incident_id(1);
+  if (!failures_->empty()) {
+    const HostFailure& first = *list_incidents().back().front();
+    const bool is_grouped =
+        failure.revoked_time_ms() - first.revoked_time_ms() <= grouping_window_ms;
+    failure.set_id(failures_->back()->id() + 1);
+    failure.set_incident_id(first.incident_id() + (is_grouped ? 0 : 1));
+  }
+  failures_.get_mutable().emplace_back().get_mutable() = std::move(failure);
+  evict_old_incidents();
+  return failures_->back()->id();
+}
+
+void IncidentLog::evict_old_incidents() {
+  std::size_t vm_count = 0;
+  for (const HostFailurePointer& failure : *failures_) {
+    vm_count += failure->vms_size();
+  }
+  const std::vector<Incident> incidents = list_incidents();
+  std::size_t evicted_count = 0;
+  for (std::size_t index = 0; index + 1 < incidents.size(); ++index) {
+    if (incidents.size() - index <= kMaxIncidentCount && vm_count <= kMaxVmCount &&
+        failures_->size() - evicted_count <= kMaxFailureCount) {
+      break;
+    }
+    for (const HostFailurePointer& failure : incidents[index]) {
+      vm_count -= failure->vms_size();
+      ++evicted_count;
+    }
+  }
+  std::vector<HostFailurePointer>& failures = failures_.get_mutable();
+  failures.erase(failures.begin(), failures.begin() + static_cast<std::ptrdiff_t>(evicted_count));
+}
+
+HostFailure* IncidentLog::find_mutable_failure(const Host& host) {
+  for (std::size_t index = failures_->size(); index-- > 0;) {
+    const HostFailure& failure = *(*failures_)[index];
+    if (failure.host() == host.get_name() &&
+        Incarnation(failure.incarnation()) == host.incarnation) {
+      return &failures_.get_mutable()[index].get_mutable();
+    }
+  }
+  return nullptr;
+}
+
+void IncidentLog::record_outcome(const Vm& vm, const Host* recovery_host,
+                                 std::int64_t cluster_time_ms) {
+  std::vector<HostFailurePointer>& failures = failures_.get_mutable();
+  std::uint64_t id = vm.failure_id;
+  while (!failures.empty() && id >= failures.front()->id() && id <= failures.back()->id()) {
+    auto& rows = *failures[id - failures.front()->id()].get_mutable().mutable_vms();
+    const auto row = std::ranges::lower_bound(rows, vm.id.get_value(), {}, &AffectedVm::id);
+    if (row == rows.end() || row->id() != vm.id.get_value() || row->outcome() != AffectedVm::DOWN) {
+      return;
+    }
+    row->set_outcome(recovery_host != nullptr ? AffectedVm::RECOVERED : AffectedVm::WITHDRAWN);
+    row->set_end_time_ms(cluster_time_ms);
+    row->set_recovery_host(recovery_host != nullptr ? recovery_host->get_name() : "");
+    id = row->previous_failure_id();
+  }
+}
+
+Status IncidentLog::restore_failure(const HostFailure& failure) {
+  const std::uint64_t expected_id = failures_->empty() ? failure.id() : failures_->back()->id() + 1;
+  QFENCE_RETURN_IF_ERROR(validate_range("failure id", failure.id(), expected_id, expected_id));
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("revoked_time_ms", failure.revoked_time_ms(), 0, kMaxTimeMs));
+  failures_.get_mutable().emplace_back().get_mutable() = failure;
+  return {};
+}
+
+std::vector<Incident> IncidentLog::list_incidents() const {
+  std::vector<Incident> incidents;
+  for (auto first = failures_->begin(); first != failures_->end();) {
+    const auto end = std::partition_point(first, failures_->end(), [&](const auto& failure) {
+      return failure->incident_id() == (*first)->incident_id();
+    });
+    incidents.emplace_back(first, std::max(end, first + 1));
+    first += std::ssize(incidents.back());
+  }
+  return incidents;
+}
+
+void record_host_failure(Transaction& transaction, const Host& host,
+                         std::int64_t time_since_fault_ms) {
+  const ClusterState& state = transaction.get_state();
+  HostFailure failure;
+  failure.set_host(host.get_name());
+  failure.set_rack(host.spec->rack());
+  failure.set_incarnation(host.incarnation.get_value());
+  failure.set_reason(host.fences->back().revocation_reason);
+  failure.set_revoked_time_ms(transaction.get_time_ms());
+  failure.set_fault_time_ms(transaction.get_time_ms() - time_since_fault_ms);
+  failure.set_fault_wall_time_ms(state.get_wall_time_ms() - time_since_fault_ms);
+  std::vector<VmId> affected_ids;
+  for (const VmId id : *host.vm_ids) {
+    if (const Vm& vm = *state.find_vm(id); vm.host == host.id && vm.is_enabled) {
+      AffectedVm& row = *failure.add_vms();
+      row.set_id(id.get_value());
+      row.set_name(vm.get_name());
+      row.set_previous_failure_id(vm.failure_id);
+      affected_ids.push_back(id);
+    }
+  }
+  // The revocations of hosts that fail together are at most half a lease apart.
+  StateData& data = transaction.get_data();
+  const std::uint64_t failure_id =
+      data.incidents.add_failure(std::move(failure), state.get_settings().lease_ms() / 2);
+  for (const VmId id : affected_ids) {
+    data.vms.get_mutable(id.get_value()).failure_id = failure_id;
+  }
+}
+
+void record_host_fence(Transaction& transaction, const Host& host) {
+  HostFailure* failure = transaction.get_data().incidents.find_mutable_failure(host);
+  if (failure == nullptr) {
+    return;
+  }
+  failure->set_fenced_time_ms(transaction.get_time_ms());
+  // The fence follows the last renewal by at least a lease and the margin. That bounds the fault of
+  // a host which the leader still heard.
+  const std::int64_t latest_fault_ms = transaction.get_time_ms() - to_milliseconds(kFenceMargin) -
+                                       transaction.get_state().get_settings().lease_ms();
+  const std::int64_t error_ms =
+      std::max<std::int64_t>(0, failure->fault_time_ms() - latest_fault_ms);
+  failure->set_fault_time_ms(failure->fault_time_ms() - error_ms);
+  failure->set_fault_wall_time_ms(failure->fault_wall_time_ms() - error_ms);
+}
+
+void update_incidents(Transaction& transaction, Vm& vm) {
+  const Host* host = transaction.get_state().find_host(vm.host);
+  const bool is_recovered = vm.state == VmState::kRunning && host->state == HostState::kOnline;
+  if (is_recovered || !vm.is_enabled) {
+    transaction.get_data().incidents.record_outcome(vm, is_recovered ? host : nullptr,
+                                                    transaction.get_time_ms());
+    vm.failure_id = 0;
+  }
+}
+
+}  // namespace qfence

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "core/state/host.h"
+#include "core/state/incident.pb.h"
+#include "core/state/vm.h"
+
+namespace qfence {
+
+using HostFailurePointer = CopyOnWrite<cluster_pb::HostFailure>;
+// The failures of the hosts that failed together, in the order of their revocations. Never empty.
+using Incident = std::span<const HostFailurePointer>;
+
+// The latest host failures. Beyond any of these limits, the oldest incident is evicted unless it is
+// the only one.
+class IncidentLog {
+ public:
+  static constexpr std::size_t kMaxIncidentCount = 100;
+  static constexpr std::size_t kMaxFailureCount = 2000;
+  static constexpr std::size_t kMaxVmCount = 20'000;
+
+  // Assigns the ids, and returns failure.id. The failure belongs to the latest incident if its
+  // revocation follows that incident's first one within grouping_window_ms.
+  std::uint64_t add_failure(cluster_pb::HostFailure failure, std::int64_t grouping_window_ms);
+  // The record of host.incarnation, or nullptr.
+  cluster_pb::HostFailure* find_mutable_failure(const Host& host);
+  // Ends the VM's downtime in vm.failure_id and in each earlier failure that it was still down
+  // from.
+  void record_outcome(const Vm& vm, const Host* recovery_host, std::int64_t cluster_time_ms);
+  // For a snapshot's records, oldest first.
+  Status restore_failure(const cluster_pb::HostFailure& failure);
+
+  const std::vector<HostFailurePointer>& get_failures() const { return *failures_; }
+  std::vector<Incident> list_incidents() const;  // Oldest first.
+
+ private:
+  void evict_old_incidents();
+
+  CopyOnWrite<std::vector<HostFailurePointer>> failures_;  // Ascending by id, without gaps.
+};
+
+class Transaction;
+
+// Adds the host, which is being revoked, and its enabled VMs to an incident.
+void record_host_failure(Transaction& transaction, const Host& host,
+                         std::int64_t time_since_fault_ms);
+void record_host_fence(Transaction& transaction, const Host& host);
+// Call after each change of a VM that has a failure_id.
+void update_incidents(Transaction& transaction, Vm& vm);
+
+}  // namespace qfence
