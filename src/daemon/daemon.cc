@@ -3,6 +3,7 @@
 #include "base/os/clock.h"
 #include "config/configured_keyring.h"
 #include "daemon/credential_routes.h"
+#include "daemon/lease_startup.h"
 #include "security/tokens.h"
 
 namespace qfence {
@@ -11,13 +12,6 @@ namespace {
 // While the node thread is this far behind, its datagrams are dropped.
 constexpr std::size_t kMaxPendingTaskCount = 8192;
 
-std::vector<SocketAddress> parse_listen_addresses(const DaemonConfig& config) {
-  std::vector<SocketAddress> addresses(config.listen_addresses.size());
-  std::ranges::transform(config.listen_addresses, addresses.begin(),
-                         [](const std::string& text) { return *parse_socket_address(text); });
-  return addresses;
-}
-
 Result<std::unique_ptr<HostRuntime>> create_runtime(std::optional<HostRuntimeOptions> options,
                                                     const std::string& host_name,
                                                     const Keyring& keyring) {
@@ -25,16 +19,8 @@ Result<std::unique_ptr<HostRuntime>> create_runtime(std::optional<HostRuntimeOpt
     return nullptr;
   }
   options->host_name = host_name;
-  options->member_identity =
-      fmt::format("{}/{}", keyring.get_member_list().cluster_id(), keyring.get_self());
+  options->member_identity = get_member_identity(keyring);
   return HostRuntime::create(*options);
-}
-
-std::optional<LeaseExtensionSender> make_extension_sender(const DaemonConfig& config) {
-  if (!config.runtime) {
-    return std::nullopt;
-  }
-  return LeaseExtensionSender(config.runtime->watchdog_directory);
 }
 
 ApiCertificate get_api_certificate(const Keyring& keyring) {
@@ -47,7 +33,9 @@ Result<std::unique_ptr<Daemon>> Daemon::start_daemon(const DaemonConfig& config)
   const Result<KeyringPointer> keyring = load_configured_keyring(config);
   QFENCE_RETURN_IF_ERROR(keyring);
   const std::string& host_name = (*keyring)->get_own_member().name();
-  // The lock of the state directory proves that the previous daemon has exited.
+  // Reading the state directory can take longer than a lease.
+  Result<std::unique_ptr<LeaseThread>> lease = start_lease_thread(config, *keyring);
+  QFENCE_RETURN_IF_ERROR(lease);
   Result<OpenedStateStore> store = StateStore::open_directory(
       config.state_directory, {(*keyring)->get_member_list().cluster_id(), (*keyring)->get_self()});
   QFENCE_RETURN_IF_ERROR(store);
@@ -55,15 +43,12 @@ Result<std::unique_ptr<Daemon>> Daemon::start_daemon(const DaemonConfig& config)
     write_log(LogLevel::kError, "the state was corrupt; recovering from peers",
               {{"error", store->corruption}});
   }
-  Result<DatagramSockets> sockets =
-      DatagramSockets::open_sockets(parse_listen_addresses(config), config.dscp);
-  QFENCE_RETURN_IF_ERROR(sockets);
   Result<std::unique_ptr<HostRuntime>> runtime =
       create_runtime(config.runtime, host_name, **keyring);
   QFENCE_RETURN_IF_ERROR(runtime);
 
   std::unique_ptr<Daemon> daemon(
-      new Daemon(config, *keyring, std::move(*store), std::move(*runtime), std::move(*sockets)));
+      new Daemon(config, *keyring, std::move(*store), std::move(*runtime), std::move(*lease)));
   QFENCE_RETURN_IF_ERROR(daemon->open_endpoints(config));
   write_log(LogLevel::kInfo, "started",
             {{"host", host_name}, {"version", QFENCE_VERSION}, {"api", config.api_listen_address}});
@@ -71,9 +56,8 @@ Result<std::unique_ptr<Daemon>> Daemon::start_daemon(const DaemonConfig& config)
 }
 
 Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, OpenedStateStore store,
-               std::unique_ptr<HostRuntime> runtime, DatagramSockets sockets)
-    : boot_id_(generate_random_id()),
-      event_log_(keyring->get_own_member().name()),
+               std::unique_ptr<HostRuntime> runtime, std::unique_ptr<LeaseThread> lease)
+    : event_log_(keyring->get_own_member().name()),
       store_(std::move(store.store)),
       runtime_(std::move(runtime)),
       own_mark_(runtime_ ? std::nullopt
@@ -83,10 +67,9 @@ Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, Opened
             read_monotonic_time()),
       backend_(keyring->get_self(), node_, tasks_),
       api_(backend_),
-      transport_(keyring, {boot_id_, config.uses_datagram_fallback}),
+      transport_(keyring, {lease->get_boot_id(), config.uses_datagram_fallback}),
       disk_(std::in_place, tasks_),
-      lease_(keyring, boot_id_, std::move(sockets), make_extension_sender(config),
-             make_lease_callbacks()),
+      lease_(std::move(lease)),
       keys_(keyring, config.keys_directory, *disk_,
             std::bind_front(&Daemon::distribute_keyring, this)) {}
 
@@ -140,6 +123,8 @@ Status Daemon::open_endpoints(const DaemonConfig& config) {
     QFENCE_RETURN_IF_ERROR(event_log_.open_file(config.event_log));
   }
   QFENCE_RETURN_IF_ERROR(transport_.listen_on_links(parse_listen_addresses(config)));
+  lease_->set_callbacks(make_lease_callbacks());
+  wait_for_watchdog_status();
   // Loads the stored state, without which the API would refuse every token.
   apply_node_output();
   QFENCE_RETURN_IF_ERROR(api_.set_certificate(get_api_certificate(*keys_.get_keyring())));
@@ -173,7 +158,7 @@ LeaseThreadCallbacks Daemon::make_lease_callbacks() {
 }
 
 void Daemon::distribute_keyring(const KeyringPointer& keyring) {
-  lease_.set_keyring(keyring);
+  lease_->set_keyring(keyring);
   transport_.set_keyring(keyring, read_monotonic_time());
   if (const Status status = api_.set_certificate(get_api_certificate(*keyring)); !status) {
     write_log(LogLevel::kError, "the API keeps its previous certificate",
@@ -199,6 +184,16 @@ void Daemon::receive_runtime_output() {
   }
   for (const std::string& warning : output.warnings) {
     write_log(LogLevel::kWarning, warning);
+  }
+}
+
+// A first view without the watchdog's incarnation would stop the renewals while the log is applied.
+void Daemon::wait_for_watchdog_status() {
+  const MonotonicTime deadline = read_monotonic_time() + kWatchdogStatusTimeout;
+  while (runtime_ && backend_.get_published_view().watchdog == WatchdogStatus() &&
+         read_monotonic_time() < deadline) {
+    wait_until_readable({runtime_->get_poll_descriptor()}, deadline);
+    receive_runtime_output();
   }
 }
 
@@ -235,9 +230,9 @@ void Daemon::apply_node_output() {
     keys_.update_members(node_.get_state());
   }
   if (output.lease_view) {
-    lease_.publish_view(output.lease_view);
+    lease_->publish_view(output.lease_view);
   }
-  lease_.set_applied_index(node_.get_state().get_revision());
+  lease_->set_applied_index(node_.get_state().get_revision());
   event_log_.record_output(output);
   event_log_.flush_rows();
 
@@ -292,7 +287,7 @@ void Daemon::submit_write(WriteBatch batch) {
 void Daemon::flush_transport() {
   PeerTransportOutput output = transport_.take_output(read_monotonic_time());
   if (!output.datagrams.empty()) {
-    lease_.send_peer_datagrams(std::move(output.datagrams));
+    lease_->send_peer_datagrams(std::move(output.datagrams));
   }
   for (const std::string& diagnostic : output.diagnostics) {
     write_log(LogLevel::kDebug, diagnostic);

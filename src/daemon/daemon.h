@@ -34,12 +34,13 @@ class Daemon {
 
  private:
   Daemon(const DaemonConfig& config, const KeyringPointer& keyring, OpenedStateStore store,
-         std::unique_ptr<HostRuntime> runtime, DatagramSockets sockets);
+         std::unique_ptr<HostRuntime> runtime, std::unique_ptr<LeaseThread> lease);
 
   Status open_endpoints(const DaemonConfig& config);
   LeaseThreadCallbacks make_lease_callbacks();
   void distribute_keyring(const KeyringPointer& keyring);
   void receive_runtime_output();
+  void wait_for_watchdog_status();
   void handle_watchdog_status(const WatchdogStatus& status);
   void update_witness_status();
   void apply_node_output();
@@ -47,7 +48,6 @@ class Daemon {
   void start_admission_check(std::shared_ptr<const AdmissionCheck> check);
   void flush_transport();
 
-  const std::uint64_t boot_id_;
   TaskQueue tasks_;
   EventLog event_log_;
   StatusLog status_log_;
@@ -60,7 +60,7 @@ class Daemon {
   ApiServer api_;
   PeerTransport transport_;
   std::optional<DiskThread> disk_;  // Empty only during destruction.
-  LeaseThread lease_;
+  std::unique_ptr<LeaseThread> lease_;
   KeyManager keys_;
   BackgroundWorker admission_worker_;
   bool is_writing_ = false;

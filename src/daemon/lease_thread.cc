@@ -16,19 +16,27 @@ constexpr Duration kBurstReceiveInterval = 1ms;
 
 }  // namespace
 
-LeaseThread::LeaseThread(const KeyringPointer& keyring, std::uint64_t boot_id,
-                         DatagramSockets sockets, std::optional<LeaseExtensionSender> watchdog,
-                         LeaseThreadCallbacks callbacks)
-    : sockets_(std::move(sockets)),
-      protocol_(keyring, boot_id),
+LeaseThread::LeaseThread(const KeyringPointer& keyring, DatagramSockets sockets,
+                         std::unique_ptr<GrantRecordFile> record_file,
+                         std::optional<LeaseExtensionSender> watchdog, const WatchdogStatus& status)
+    : boot_id_(generate_random_id()),
+      sockets_(std::move(sockets)),
+      record_file_(std::move(record_file)),
+      protocol_(keyring, boot_id_),
       engine_({.self = keyring->get_self(), .random_seed = generate_random_id()},
-              read_monotonic_time()),
+              read_monotonic_time(), record_file_->read_record()),
       watchdog_(std::move(watchdog)),
-      callbacks_(std::move(callbacks)),
-      thread_(start_thread("lease", [this] { run_loop(); })) {}
+      thread_(start_thread("lease", [this, status] {
+        engine_.resume_renewals(status, read_monotonic_time());
+        run_loop();
+      })) {}
 
 LeaseThread::~LeaseThread() {
   tasks_.post_task([this] { is_stopping_ = true; });
+}
+
+void LeaseThread::set_callbacks(LeaseThreadCallbacks callbacks) {
+  tasks_.post_task([this, callbacks = std::move(callbacks)] { callbacks_ = callbacks; });
 }
 
 void LeaseThread::publish_view(std::shared_ptr<const LeaseView> view) {
@@ -90,8 +98,8 @@ void LeaseThread::receive_inputs() {
     const bool is_burst = now - std::exchange(lease_receive_time_, now) < 2 * kBurstReceiveInterval;
     next_receive_time_ = is_burst ? wakeup_time + kBurstReceiveInterval : now;
   }
-  if (!peer_datagrams.empty()) {
-    callbacks_.handle_peer_datagrams(std::move(peer_datagrams));
+  if (!peer_datagrams.empty() && callbacks_) {
+    callbacks_->handle_peer_datagrams(std::move(peer_datagrams));
   }
 }
 
@@ -99,11 +107,14 @@ void LeaseThread::send_outputs() {
   const MonotonicTime now = read_monotonic_time();
   engine_.set_applied_index(applied_index_);
   LeaseOutput output = engine_.take_output(now);
+  if (output.has_record_changed) {
+    record_file_->write_record(engine_.get_record());
+  }
   if (output.extension && watchdog_) {
     watchdog_->send_extension(*output.extension);
   }
-  if (output.report) {
-    callbacks_.handle_report(std::move(output.report), protocol_.get_link_masks());
+  if (output.report && callbacks_) {
+    callbacks_->handle_report(std::move(output.report), protocol_.get_link_masks());
   }
   for (const LeaseDatagram& datagram : output.datagrams) {
     for (const HostId recipient : datagram.recipients) {

@@ -5,6 +5,7 @@
 
 #include "base/os/task_queue.h"
 #include "core/lease/lease_engine.h"
+#include "daemon/grant_record_file.h"
 #include "daemon/host/lease_extension_sender.h"
 #include "daemon/transport/datagram_protocol.h"
 #include "daemon/transport/datagram_sockets.h"
@@ -22,10 +23,16 @@ struct LeaseThreadCallbacks {
 // The methods are thread-safe.
 class LeaseThread {
  public:
-  LeaseThread(const KeyringPointer& keyring, std::uint64_t boot_id, DatagramSockets sockets,
-              std::optional<LeaseExtensionSender> watchdog, LeaseThreadCallbacks callbacks);
+  // Renews the incarnation of `status` with the recorded voters until the first view.
+  LeaseThread(const KeyringPointer& keyring, DatagramSockets sockets,
+              std::unique_ptr<GrantRecordFile> record_file,
+              std::optional<LeaseExtensionSender> watchdog, const WatchdogStatus& status);
   ~LeaseThread();
 
+  // Random; identifies this run of the daemon to its peers.
+  std::uint64_t get_boot_id() const { return boot_id_; }
+  // Until this call, reports and the node's datagrams are dropped.
+  void set_callbacks(LeaseThreadCallbacks callbacks);
   // The engine handles `view` before any datagram that arrives after this call.
   void publish_view(std::shared_ptr<const LeaseView> view);
   void set_applied_index(LogIndex index) { applied_index_ = index; }
@@ -37,11 +44,13 @@ class LeaseThread {
   void receive_inputs();
   void send_outputs();
 
+  const std::uint64_t boot_id_;
   DatagramSockets sockets_;
+  std::unique_ptr<GrantRecordFile> record_file_;
   DatagramProtocol protocol_;
   LeaseEngine engine_;
   std::optional<LeaseExtensionSender> watchdog_;
-  LeaseThreadCallbacks callbacks_;
+  std::optional<LeaseThreadCallbacks> callbacks_;
   TaskQueue tasks_;
   std::atomic<LogIndex> applied_index_;
   MonotonicTime lease_receive_time_;

@@ -12,6 +12,22 @@ constexpr std::size_t kMaxAllToAllVoterCount = 100;
 
 }  // namespace
 
+LeaseContext::LeaseContext(const LeaseEngineOptions& engine_options, GrantRecord previous_record,
+                           MonotonicTime now)
+    : options(engine_options), start_time(now), record(std::move(previous_record)) {
+  if (!record.committed.voters.empty()) {
+    timers = derive_lease_timers(record.committed.lease);
+  }
+  if (!record.scalars.is_complete) {
+    record.scalars.update_time = record.scalars.unrecorded_until = now;
+    record.scalars.stall = {};
+    record.hosts = {};
+  }
+  QFENCE_CHECK(record.scalars.update_time <= now,
+               "the grant record is of another boot: its update_time is {} ms after the start",
+               to_milliseconds(record.scalars.update_time - now));
+}
+
 bool LeaseContext::uses_aggregated_rounds() const {
   const RenewalMode mode = view->renewal_mode;
   return mode == RenewalMode::kAggregated ||

@@ -14,16 +14,17 @@ constexpr std::uint32_t kLeaseProtocolVersion = 1;
 constexpr std::size_t kLeasePayloadBytes = kMaxLeaseDatagramBytes - 80;
 constexpr std::size_t kFieldHeaderBytes = 2;  // The tag and length of a small nested message.
 
-// Earlier and later than any reading of the clock, yet far from overflow.
-constexpr MonotonicTime kDistantPast{Duration::min() / 4};
-constexpr MonotonicTime kDistantFuture{Duration::max() / 2};
-
 // The state that all components of one LeaseEngine read, and their outgoing datagrams.
 struct LeaseContext {
+  LeaseContext(const LeaseEngineOptions& engine_options, GrantRecord previous_record,
+               MonotonicTime now);
+
   LeaseEngineOptions options;
   MonotonicTime start_time;
   std::shared_ptr<const LeaseView> view = std::make_shared<LeaseView>();
   LeaseTimers timers = derive_lease_timers(kDefaultLease);
+  GrantRecord record;
+  bool has_record_changed = false;
   std::vector<HostId> all_voters;  // Of the committed and the latest configuration.
   LogIndex applied_index;
   RenewalSchedule schedule{start_time};

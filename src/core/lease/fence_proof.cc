@@ -25,7 +25,11 @@ void FenceProver::handle_view(MonotonicTime now) {
 
 void FenceProver::record_configuration(MonotonicTime now) {
   const LeaseView& view = *context_.view;
-  const MonotonicTime older_lease_expiry = now + view.longest_lease;
+  MonotonicTime older_lease_expiry = now + view.longest_lease;
+  if (view.committed.generation <= context_.record.committed.generation) {
+    // An earlier daemon saw this configuration, or a later one, committed.
+    older_lease_expiry = std::min(older_lease_expiry, context_.record.scalars.older_lease_expiry);
+  }
   // No lease precedes the founding configuration, so it is covered without having been seen.
   const std::uint64_t known_generation =
       history_.empty() ? 1 : history_.back().configuration.generation;

@@ -24,6 +24,8 @@ class FenceProver {
   // Accounts for the views and reports since the previous call. O(revoked hosts * voters).
   void update_fence_times();
 
+  // Bounds the leases that were requested before the newest known configuration was committed.
+  MonotonicTime get_older_lease_expiry() const { return history_.back().older_lease_expiry; }
   std::vector<FenceableIncarnation> find_fenceable(MonotonicTime now) const;
   // The earliest fence time, or start of its lookahead, after `now`.
   MonotonicTime find_next_fence_time(MonotonicTime now) const;

@@ -1,18 +1,25 @@
 #include "core/lease/grantor.h"
 
+#include "base/check.h"
 #include "base/instrumentation.h"
 
 namespace qfence {
 
 using lease_pb::Observation;
 
-void LeaseGrantor::HostRecord::start_incarnation(Incarnation new_incarnation,
-                                                 MonotonicTime deadline) {
-  incarnation = new_incarnation;
-  leased_renewal_time = kDistantPast;
-  usable_until = kDistantPast;
-  acquisition_deadline = deadline;
+namespace {
+
+void start_incarnation(HostGrants& record, Incarnation incarnation,
+                       MonotonicTime acquisition_deadline) {
+  QFENCE_CHECK(incarnation > record.incarnation, "incarnation={} must exceed the recorded {}",
+               incarnation, record.incarnation);
+  record.incarnation = incarnation;
+  record.leased_renewal_time = kDistantPast;
+  record.usable_until = kDistantPast;
+  record.acquisition_deadline = acquisition_deadline;
 }
+
+}  // namespace
 
 // The host learns of its incarnation from the log, so a tolerated blackout and an election may
 // both precede its first renewal.
@@ -31,17 +38,23 @@ void LeaseGrantor::handle_view(const LeaseView& previous, MonotonicTime now) {
     assumed_expiry_ = QFENCE_MUTANT("lease_no_assumed_lease_after_restart")
                           ? kDistantPast
                           : std::max(assumed_expiry_.value_or(kDistantPast),
-                                     context_.start_time + view.longest_lease);
+                                     context_.record.scalars.unrecorded_until + view.longest_lease);
   }
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
-    HostRecord& record = records_[host];
-    if (view.get_host(host).incarnation > record.incarnation) {
-      record.start_incarnation(view.get_host(host).incarnation, get_acquisition_deadline(now));
+    HostGrants& record = records_[host];
+    const Incarnation incarnation = view.get_host(host).incarnation;
+    if (incarnation <= record.incarnation) {
+      continue;
     }
-    if (!previous.may_grant) {
-      // The host may hold a lease from an earlier run, or have waited for this voter's grant.
-      record.acquisition_deadline =
-          std::max(*assumed_expiry_, now + context_.timers.lease) - context_.timers.stop_budget;
+    if (previous.may_grant) {
+      start_incarnation(record, incarnation, get_acquisition_deadline(now));
+      grace_.record_join(record, now);
+    } else {
+      // It was not heard in this run, but may hold a lease that the record lacks.
+      start_incarnation(record, incarnation,
+                        std::max(*assumed_expiry_, context_.start_time + context_.timers.lease) -
+                            context_.timers.stop_budget);
+      record.last_contact_reading = context_.record.scalars.stall.contact_duration;
     }
   }
   has_changed_ |= !previous.may_grant || view.hosts != previous.hosts;
@@ -55,21 +68,23 @@ bool LeaseGrantor::handle_renewal(const RenewalRequest& request, MonotonicTime n
     QFENCE_PROBE("lease_renewal_of_revoked_incarnation");
     return QFENCE_MUTANT("lease_grant_after_revoke");
   }
-  HostRecord& record = records_[request.host];
+  HostGrants& record = records_[request.host];
   update_usable_lease(record, request, now);
+  context_.has_record_changed = true;
   if (context_.view->may_grant) {
     record.grant_expiry = std::max(record.grant_expiry, now - request.age + context_.timers.lease);
   }
   return true;
 }
 
-void LeaseGrantor::update_usable_lease(HostRecord& record, const RenewalRequest& request,
+void LeaseGrantor::update_usable_lease(HostGrants& record, const RenewalRequest& request,
                                        MonotonicTime now) {
   if (request.incarnation < record.incarnation) {
     return;
   }
   if (request.incarnation > record.incarnation) {
-    record.start_incarnation(request.incarnation, get_acquisition_deadline(now));
+    start_incarnation(record, request.incarnation, get_acquisition_deadline(now));
+    record.last_contact_reading = context_.record.scalars.stall.contact_duration;
   }
   const bool was_suspected = record.get_suspicion_time() <= now;
   if (request.holds_lease) {
@@ -79,6 +94,10 @@ void LeaseGrantor::update_usable_lease(HostRecord& record, const RenewalRequest&
     record.usable_until =
         std::max(record.usable_until, now - request.age + context_.timers.get_usable_lease());
     record.acquisition_deadline = kDistantPast;
+    grace_.record_leased_renewal(record, now);
+  } else if (!context_.view->may_grant) {
+    // The host may be waiting for this voter's grant.
+    record.acquisition_deadline = now + context_.timers.get_usable_lease();
   } else if (now - record.leased_renewal_time > context_.timers.silence_timeout / 2) {
     // The grants do not reach the host. The condition excludes a reordered earlier renewal.
     record.usable_until = std::min(record.usable_until, now);
@@ -88,7 +107,8 @@ void LeaseGrantor::update_usable_lease(HostRecord& record, const RenewalRequest&
 
 void LeaseGrantor::handle_abandonment(HostId host, Incarnation incarnation,
                                       MonotonicTime final_deadline) {
-  HostRecord& record = records_[host];
+  HostGrants& record = records_[host];
+  context_.has_record_changed = true;
   if (incarnation > record.abandoned_incarnation) {
     record.abandoned_incarnation = incarnation;
     record.final_deadline = final_deadline;
@@ -110,8 +130,9 @@ lease_pb::GrantTerms LeaseGrantor::get_terms() const {
 }
 
 MonotonicTime LeaseGrantor::get_grant_expiry(HostId host) const {
-  return std::max(records_.get_value(host).grant_expiry,
-                  assumed_expiry_.value_or(context_.start_time + context_.timers.lease));
+  return std::max(
+      records_.get_value(host).grant_expiry,
+      assumed_expiry_.value_or(context_.record.scalars.unrecorded_until + context_.timers.lease));
 }
 
 ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) const {
@@ -133,24 +154,27 @@ ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) const {
       // The lower limit bounds the interval over which clocks drift.
       observation.set_remaining_ms(encode_milliseconds(std::max(time - now, -kFenceMargin)));
     };
-    const HostRecord& record = records_.get_value(host);
+    const HostGrants& record = records_.get_value(host);
     if (record.abandoned_incarnation == host_view.incarnation) {
       add_observation(Observation::FINAL_DEADLINE, record.final_deadline);
     } else if (host_view.state == IncarnationState::kRevoked) {
       if (host_view.reportable_through >= host_view.incarnation) {
         add_observation(Observation::GRANT_EXPIRY, get_grant_expiry(host));
       }
-    } else if (record.get_suspicion_time() <= now) {
-      add_observation(Observation::NO_USABLE_LEASE, now);
-    } else {
+    } else if (now < record.get_suspicion_time()) {
       result.next_change = std::min(result.next_change, record.get_suspicion_time());
+    } else if (view.pauses_on_lease_loss && grace_.defers_suspicion(record, now)) {
+      QFENCE_PROBE("lease_suspicion_deferred_after_stall");
+      result.next_change = std::min(result.next_change, now + context_.timers.retry_interval);
+    } else {
+      add_observation(Observation::NO_USABLE_LEASE, now);
     }
   }
   return result;
 }
 
 MonotonicTime LeaseGrantor::estimate_fence_time(HostId host) const {
-  const HostRecord& record = records_.get_value(host);
+  const HostGrants& record = records_.get_value(host);
   const bool is_abandoned =
       record.abandoned_incarnation == context_.view->get_host(host).incarnation;
   return (is_abandoned ? record.final_deadline : get_grant_expiry(host)) + kFenceMargin;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/lease/context.h"
-#include "core/lease/host_table.h"
+#include "core/lease/stall_grace.h"
 
 namespace qfence {
 
@@ -21,7 +21,8 @@ struct ObservationSet {
 // A voter's record of the leases that it granted and of those that may still be usable.
 class LeaseGrantor {
  public:
-  explicit LeaseGrantor(const LeaseContext& context) : context_(context) {}
+  LeaseGrantor(LeaseContext& context, const StallGrace& grace)
+      : context_(context), grace_(grace), records_(context.record.hosts) {}
 
   void handle_view(const LeaseView& previous, MonotonicTime now);
   // Records the renewal. Returns false if its incarnation is revoked; otherwise the caller may
@@ -38,28 +39,14 @@ class LeaseGrantor {
   MonotonicTime estimate_fence_time(HostId host) const;
 
  private:
-  struct HostRecord {
-    MonotonicTime grant_expiry = kDistantPast;  // Of any incarnation, in this run.
-    Incarnation incarnation;  // The newest one; the next three fields refer to it.
-    MonotonicTime leased_renewal_time = kDistantPast;  // Of the last one with holds_lease.
-    MonotonicTime usable_until = kDistantPast;
-    MonotonicTime acquisition_deadline = kDistantPast;
-    Incarnation abandoned_incarnation;
-    MonotonicTime final_deadline;
-
-    void start_incarnation(Incarnation new_incarnation, MonotonicTime deadline);
-    MonotonicTime get_suspicion_time() const {
-      return std::max(usable_until, acquisition_deadline);
-    }
-  };
-
   MonotonicTime get_acquisition_deadline(MonotonicTime now) const;
-  void update_usable_lease(HostRecord& record, const RenewalRequest& request, MonotonicTime now);
+  void update_usable_lease(HostGrants& record, const RenewalRequest& request, MonotonicTime now);
   MonotonicTime get_grant_expiry(HostId host) const;
 
-  const LeaseContext& context_;
-  HostTable<HostRecord> records_;
-  // Bounds the expiry of every grant of an earlier run. Set when this voter has caught up.
+  LeaseContext& context_;
+  const StallGrace& grace_;
+  HostTable<HostGrants>& records_;
+  // Bounds the expiry of every grant that records_ lacks. Set when this voter has caught up.
   std::optional<MonotonicTime> assumed_expiry_;
   bool has_changed_ = false;
 };

@@ -28,6 +28,10 @@ class HostTable {
     return host.get_value() < values_.size() ? values_[host.get_value()] : kDefault;
   }
 
+  // Indexed by HostId.
+  const std::vector<Value>& get_values() const { return values_; }
+  std::vector<Value>& get_values() { return values_; }
+
  private:
   std::vector<Value> values_;
 };

@@ -12,8 +12,21 @@ namespace qfence {
 // Routes inputs to the components and runs their timers.
 class LeaseEngine::Implementation {
  public:
-  Implementation(const LeaseEngineOptions& options, MonotonicTime now)
-      : context_{.options = options, .start_time = now} {}
+  Implementation(const LeaseEngineOptions& options, MonotonicTime now, GrantRecord record)
+      : context_(options, std::move(record), now) {}
+
+  void resume_renewals(const WatchdogStatus& watchdog, MonotonicTime now) {
+    const GrantRecord& record = context_.record;
+    LeaseView view{.committed = record.committed,
+                   .latest = record.latest,
+                   .longest_lease = record.scalars.longest_lease,
+                   .watchdog = watchdog,
+                   .renewal_mode = record.scalars.renewal_mode,
+                   .pauses_on_lease_loss = record.scalars.pauses_on_lease_loss};
+    view.hosts.resize(context_.options.self.get_value() + 1);
+    view.hosts.back().refused_through = record.scalars.own_refused_through;
+    handle_view(std::make_shared<const LeaseView>(std::move(view)), now);
+  }
 
   void handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now) {
     if (view->committed.voters.empty()) {
@@ -29,7 +42,10 @@ class LeaseEngine::Implementation {
     peers_.handle_view(*previous, now);
     sender_.handle_view(*previous, now);
     publisher_.handle_view(now);
+    record_view();
   }
+
+  const GrantRecord& get_record() const { return context_.record; }
 
   void set_applied_index(LogIndex applied_index) { context_.applied_index = applied_index; }
 
@@ -63,7 +79,9 @@ class LeaseEngine::Implementation {
       for (const lease_pb::Datagram& datagram : std::exchange(context_.loopback, {})) {
         dispatch_datagram(context_.options.self, datagram, now);
       }
-      contact_.update_majority(now);
+      if (const std::optional<MonotonicTime> send_time = contact_.update_majority(now)) {
+        grace_.record_contact(*send_time, now);
+      }
       if (const std::optional<LeaseExtension> extension = holder_.take_extension(now)) {
         output.extension = extension;
         sender_.record_extension(now);
@@ -72,6 +90,9 @@ class LeaseEngine::Implementation {
       collector_.run_timers(now);
       reporter_.run_timers(now);
     } while (!context_.loopback.empty());
+    output.has_record_changed =
+        std::exchange(context_.has_record_changed, false) || has_sent_renewal;
+    context_.record.scalars.update_time = now;
     output.datagrams = context_.take_outgoing(now);
     output.report = publisher_.take_report(has_sent_renewal, now);
     return output;
@@ -87,6 +108,20 @@ class LeaseEngine::Implementation {
 
  private:
   bool has_voters() const { return !context_.all_voters.empty(); }
+
+  void record_view() {
+    const LeaseView& view = *context_.view;
+    GrantRecord& record = context_.record;
+    record.scalars.is_complete |= view.are_all_voters_upgraded;
+    record.scalars.longest_lease = view.longest_lease;
+    record.scalars.renewal_mode = view.renewal_mode;
+    record.scalars.pauses_on_lease_loss = view.pauses_on_lease_loss;
+    record.scalars.own_refused_through = view.get_host(context_.options.self).refused_through;
+    record.scalars.older_lease_expiry = publisher_.get_older_lease_expiry();
+    record.committed = view.committed;
+    record.latest = view.latest;
+    context_.has_record_changed = true;
+  }
 
   bool send_due_renewal(MonotonicTime now) {
     const std::vector<HostId> recipients = sender_.send_due_renewal(now);
@@ -148,6 +183,11 @@ class LeaseEngine::Implementation {
       return;
     }
     peers_.record_health(from, renewal.health(), now, delay);
+    // If only the leader reaches a majority, it still needs the suspicions of the other voters.
+    if (from == context_.view->leader && renewal.health().holds_lease() &&
+        now - std::max(contact_.get_progress_time(), context_.start_time) > context_.timers.lease) {
+      grace_.record_contact(now, now);
+    }
     if (renewal.abandoned_incarnation() != 0) {
       grantor_.handle_abandonment(from, Incarnation(renewal.abandoned_incarnation()),
                                   now + abandoned_remaining);
@@ -239,16 +279,21 @@ class LeaseEngine::Implementation {
   LeaseHolder holder_{context_};
   RenewalSender sender_{context_, holder_, contact_, peers_};
   RenewalCollector collector_{context_, peers_};
-  LeaseGrantor grantor_{context_};
+  StallGrace grace_{context_};
+  LeaseGrantor grantor_{context_, grace_};
   VoterReporter reporter_{context_, grantor_};
   LeaseReportPublisher publisher_{context_, contact_, peers_, holder_, grantor_};
 };
 
-LeaseEngine::LeaseEngine(const LeaseEngineOptions& options, MonotonicTime now)
-    : implementation_(std::make_unique<Implementation>(options, now)) {}
+LeaseEngine::LeaseEngine(const LeaseEngineOptions& options, MonotonicTime now, GrantRecord record)
+    : implementation_(std::make_unique<Implementation>(options, now, std::move(record))) {}
 LeaseEngine::LeaseEngine(LeaseEngine&&) noexcept = default;
 LeaseEngine& LeaseEngine::operator=(LeaseEngine&&) noexcept = default;
 LeaseEngine::~LeaseEngine() = default;
+
+void LeaseEngine::resume_renewals(const WatchdogStatus& watchdog, MonotonicTime now) {
+  implementation_->resume_renewals(watchdog, now);
+}
 
 void LeaseEngine::handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now) {
   implementation_->handle_view(std::move(view), now);
@@ -267,5 +312,7 @@ LeaseOutput LeaseEngine::take_output(MonotonicTime now) {
 }
 
 MonotonicTime LeaseEngine::get_next_wakeup() const { return implementation_->get_next_wakeup(); }
+
+const GrantRecord& LeaseEngine::get_record() const { return implementation_->get_record(); }
 
 }  // namespace qfence

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/lease/grant_record.h"
 #include "core/lease/lease_report.h"
 #include "core/lease/lease_view.h"
 #include "core/lease/timers.h"
@@ -28,6 +29,7 @@ struct LeaseDatagram {
 
 // Effects of the inputs since the previous output.
 struct [[nodiscard]] LeaseOutput {
+  bool has_record_changed = false;          // See LeaseEngine::get_record.
   std::optional<LeaseExtension> extension;  // For the watchdog.
   std::vector<LeaseDatagram> datagrams;
   // For the node. Set at once if `revocable`, `fenceable` or the quorum changed or a silent host
@@ -39,19 +41,25 @@ struct [[nodiscard]] LeaseOutput {
 // proof. Performs no I/O and reads no clock. Not thread-safe. After any number of inputs call
 // take_output, and again at get_next_wakeup(). `now` never decreases.
 //
-// The caller has three safety obligations:
+// The caller has four safety obligations:
 // - The previous daemon of this host has exited before the engine is constructed.
 // - `now` is read after a datagram is received, and before the output's datagrams are sent.
 // - The node publishes a view before it sends the peer messages of the same output, and a published
 //   view is handled before any datagram that is received later.
+// - If has_record_changed, get_record() is stored, or the stored record is destroyed, before the
+//   output's extension and datagrams are sent.
 class LeaseEngine {
  public:
-  // The engine is idle until its first view.
-  LeaseEngine(const LeaseEngineOptions& options, MonotonicTime now);
+  // The engine is idle until its first view. `record` is the one that this host's previous daemon
+  // stored last since the kernel booted, or empty.
+  LeaseEngine(const LeaseEngineOptions& options, MonotonicTime now, GrantRecord record = {});
   LeaseEngine(LeaseEngine&&) noexcept;
   LeaseEngine& operator=(LeaseEngine&&) noexcept;
   ~LeaseEngine();
 
+  // Starts to renew with the voters of the record, if it has any, and grants nothing. That is as
+  // safe as a log that lags. Call it before the first view.
+  void resume_renewals(const WatchdogStatus& watchdog, MonotonicTime now);
   // Views arrive in order; intermediate ones may be skipped. O(hosts).
   void handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now);
   // Carried by the next renewal; needs no take_output.
@@ -63,6 +71,7 @@ class LeaseEngine {
   LeaseOutput take_output(MonotonicTime now);
   // Valid after take_output.
   MonotonicTime get_next_wakeup() const;
+  const GrantRecord& get_record() const;
 
  private:
   class Implementation;

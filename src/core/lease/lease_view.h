@@ -63,7 +63,8 @@ struct LeaseView {
   WatchdogStatus watchdog;           // Default-constructed while the watchdog is not connected.
   RenewalMode renewal_mode = RenewalMode::kAutomatic;
   bool pauses_on_lease_loss = false;
-  bool is_disarmed = false;  // While true, only an abandoned incarnation is revocable.
+  // The feature version that excludes version 0.4.0 from this cluster is committed and stored.
+  bool are_all_voters_upgraded = false;
 
   LeaseHostView get_host(HostId host) const {
     return host.get_value() < hosts.size() ? hosts[host.get_value()] : LeaseHostView{};

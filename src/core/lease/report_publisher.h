@@ -20,6 +20,7 @@ class LeaseReportPublisher {
   // Null if no report is due. Periodic reports accompany a renewal, so they need no extra wakeup.
   std::shared_ptr<const LeaseReport> take_report(bool has_sent_renewal, MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
+  MonotonicTime get_older_lease_expiry() const { return prover_.get_older_lease_expiry(); }
 
  private:
   // Returns true if revocable_ or fenceable_ changed.

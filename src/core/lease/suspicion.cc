@@ -50,13 +50,14 @@ bool SuspicionTable::has_lost_lease(HostId host, const Suspect& suspect, Monoton
   // The voters learn of a first lease, and retract, up to one round trip later than this host.
   const bool is_joining = peers_.was_joining_since(
       host, now - context_.timers.silence_timeout - contact_.get_round_trip());
-  if (view.is_disarmed || !contact_start || peers_.claims_lease(host, now) || is_joining) {
+  // A host that may be disarmed cannot be fenced, so a revocation would only stop its VMs.
+  if (view.get_host(host).may_be_disarmed || !contact_start || peers_.claims_lease(host, now) ||
+      is_joining) {
     return false;
   }
-  // Reports that arrive right after an outage of this host may have been queued during it. An
-  // incarnation that outlives its lease also needs time to renew, and its voters time to retract.
-  const bool outlives_lease = view.pauses_on_lease_loss || view.get_host(host).may_be_disarmed;
-  const Duration grace_period = outlives_lease
+  // Reports that arrive right after an outage of this host may have been queued during it. Voters
+  // of version 0.4.0 have no StallGrace, so the leader gives frozen hosts the time to renew.
+  const Duration grace_period = view.pauses_on_lease_loss && !view.are_all_voters_upgraded
                                     ? context_.timers.lease / 2 + 2 * contact_.get_round_trip()
                                     : context_.timers.retry_interval;
   const MonotonicTime oldest_valid_time =

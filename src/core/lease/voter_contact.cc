@@ -8,24 +8,26 @@ void VoterContact::record_answer(HostId voter, MonotonicTime send_time, Monotoni
   }
 }
 
-void VoterContact::update_majority(MonotonicTime now) {
+std::optional<MonotonicTime> VoterContact::update_majority(MonotonicTime now) {
   const LeaseConfiguration& configuration = context_.view->committed;
   if (!send_times_.may_advance(configuration)) {
-    return;
+    return std::nullopt;
   }
   const MonotonicTime send_time = find_majority_value(
       configuration, [&](HostId voter) { return send_times_.get_voter_time(voter); });
-  if (send_times_.raise_watermark(send_time)) {
-    contact_start_ = get_contact_start(now).value_or(now);
-    progress_time_ = now;
-    // A sample that includes this host's own stall would hide a loss of the quorum for as long.
-    // So would that of a renewal whose other answers preceded a partition.
-    const std::size_t recent_count =
-        count_answers_since(now - context_.timers.contact_timeout - round_trip_);
-    if (!peers_.may_be_backlog(send_time) && recent_count >= configuration.get_majority()) {
-      round_trip_ = now - send_time;
-    }
+  if (!send_times_.raise_watermark(send_time)) {
+    return std::nullopt;
   }
+  contact_start_ = get_contact_start(now).value_or(now);
+  progress_time_ = now;
+  // A sample that includes this host's own stall would hide a loss of the quorum for as long.
+  // So would that of a renewal whose other answers preceded a partition.
+  const std::size_t recent_count =
+      count_answers_since(now - context_.timers.contact_timeout - round_trip_);
+  if (!peers_.may_be_backlog(send_time) && recent_count >= configuration.get_majority()) {
+    round_trip_ = now - send_time;
+  }
+  return send_time;
 }
 
 std::size_t VoterContact::count_answers_since(MonotonicTime time) const {

@@ -13,8 +13,9 @@ class VoterContact {
       : context_(context), peers_(peers) {}
 
   void record_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
-  // Accounts for the answers recorded since the previous call.
-  void update_majority(MonotonicTime now);
+  // Accounts for the answers recorded since the previous call. If a majority has answered a newer
+  // renewal, returns its send time.
+  std::optional<MonotonicTime> update_majority(MonotonicTime now);
 
   std::size_t count_answers_since(MonotonicTime time) const;
   // When a majority last completed its answer to a newer renewal.

@@ -48,10 +48,14 @@ LeaseViewBuilder::LeaseViewBuilder(const RaftNode& raft)
 
 std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState& state,
                                                              const WatchdogStatus& watchdog) {
+  if (!upgrade_revision_ && state.has_feature_version(1)) {
+    upgrade_revision_ = state.get_revision();
+  }
   if (!is_outdated_ && view_->may_grant != raft_.is_recovering() &&
       view_->leader == raft_.get_last_known_leader() && view_->watchdog == watchdog &&
       latest_configuration_ == raft_.get_latest_configuration().position &&
       committed_configuration_ == raft_.get_committed_configuration().position &&
+      view_->are_all_voters_upgraded == is_upgrade_stored() &&
       (!awaits_durability_ || durable_commit_index_ == get_durable_commit_index()) &&
       (!stored_last_index_.is_set() || applied_index_ == raft_.get_commit_index())) {
     return nullptr;
@@ -73,7 +77,7 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
       .watchdog = watchdog,
       .renewal_mode = get_renewal_mode(state.get_settings()),
       .pauses_on_lease_loss = state.get_settings().on_lease_loss() == cluster_pb::Settings::PAUSE,
-      .is_disarmed = state.is_disarmed()};
+      .are_all_voters_upgraded = is_upgrade_stored()};
   view.longest_lease = std::max({view.committed.lease, view.latest.lease,
                                  from_milliseconds(state.get_data().metadata->longest_lease_ms)});
   add_hosts(state, view);
@@ -90,6 +94,11 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
 LogIndex LeaseViewBuilder::get_durable_commit_index() const {
   return std::min(raft_.get_durable_index(),
                   raft_.is_term_durable() ? raft_.get_commit_index() : durable_commit_index_);
+}
+
+bool LeaseViewBuilder::is_upgrade_stored() const {
+  return (view_ && view_->are_all_voters_upgraded) ||
+         (upgrade_revision_ && *upgrade_revision_ <= get_durable_commit_index());
 }
 
 void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {

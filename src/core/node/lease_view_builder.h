@@ -23,11 +23,13 @@ class LeaseViewBuilder {
 
  private:
   LogIndex get_durable_commit_index() const;
+  bool is_upgrade_stored() const;
   void add_hosts(const ClusterState& state, LeaseView& view);
   void refuse_stored_revocations(ClusterState state, LeaseView& view) const;
 
   const RaftNode& raft_;
-  LogIndex stored_last_index_;  // Unset once the applied index has passed it.
+  LogIndex stored_last_index_;                // Unset once the applied index has passed it.
+  std::optional<LogIndex> upgrade_revision_;  // A revision that has feature version 1.
   bool is_outdated_ = true;
   bool awaits_durability_ = false;
   LogIndex durable_commit_index_;

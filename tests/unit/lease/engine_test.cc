@@ -230,6 +230,65 @@ TEST_F(LeaseEngineTest, ReportsAssumedLongestLeaseOnceRevocationIsDurable) {
   EXPECT_EQ(report.observations(0).remaining_ms(), 44000);
 }
 
+class RestartedEngineTest : public LeaseEngineTest {
+ protected:
+  // Grants the peer a lease, and restarts 3 s later with the record that the grant required.
+  void grant_and_restart() {
+    view.leader = HostId(2);
+    prepare_grant();
+    now += 20s;
+    prepare_grant();
+    lease_pb::Datagram datagram;
+    datagram.mutable_renewal()->set_incarnation(1);
+    deliver_datagram({3}, datagram);
+    ASSERT_TRUE(engine.take_output(now).has_record_changed);
+    now += 3s;
+    engine = LeaseEngine({.self = kSelf, .random_seed = 78}, now, engine.get_record());
+    engine.resume_renewals(view.watchdog, now);
+  }
+
+  int get_reported_expiry_ms() {
+    revoke_peer();
+    const lease_pb::Datagram datagram = take_datagram(lease_pb::Datagram::kVoterReport);
+    const auto& observations = datagram.voter_report().observations();
+    return std::ranges::find(observations, 3U, &Observation::host)->remaining_ms();
+  }
+};
+
+TEST_F(RestartedEngineTest, ReportsTheRecordedExpiry) {
+  view.are_all_voters_upgraded = true;
+  grant_and_restart();
+  EXPECT_EQ(get_reported_expiry_ms(), 5000);
+}
+
+TEST_F(RestartedEngineTest, AssumesAGrantWhileAnOlderVersionCouldHaveRun) {
+  grant_and_restart();
+  EXPECT_EQ(get_reported_expiry_ms(), 8000);
+}
+
+TEST_F(RestartedEngineTest, RenewsButGrantsNothingBeforeTheFirstView) {
+  view.are_all_voters_upgraded = true;
+  grant_and_restart();
+  const lease_pb::Renewal renewal = take_datagram(lease_pb::Datagram::kRenewal).renewal();
+  lease_pb::Grant grant;
+  grant.set_run_id(renewal.run_id());
+  grant.set_sequence(renewal.sequence());
+  grant.mutable_terms()->set_lease_ms(8000);
+  EXPECT_EQ(deliver_grant({2, 4}, grant), std::nullopt) << "its own vote must not count";
+  EXPECT_EQ(deliver_grant({5}, grant), now + 8s);
+  EXPECT_EQ(request_peer_lease(1), 0U);
+}
+
+TEST_F(RestartedEngineTest, WaitsForNoLeaseOfConfigurationsThatEndedLongAgo) {
+  view.are_all_voters_upgraded = true;
+  view.committed.generation = view.latest.generation = 5;
+  grant_and_restart();
+  view.leader = kSelf;
+  revoke_peer();
+  report_peer({2, 4, 5}, Observation::GRANT_EXPIRY);
+  EXPECT_EQ(wait_for_fence(), kFenceMargin);
+}
+
 TEST_F(LeaseEngineTest, RoundCarriesTheAgeOfItsNewestRenewal) {
   publish_view();
   lease_pb::Datagram datagram;

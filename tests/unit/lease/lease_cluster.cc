@@ -26,7 +26,8 @@ LeaseCluster::LeaseCluster(const LeaseClusterOptions& options)
            .longest_lease = options.lease,
            .leader = HostId(1),
            .renewal_mode = options.renewal_mode,
-           .pauses_on_lease_loss = options.pauses_on_lease_loss};
+           .pauses_on_lease_loss = options.pauses_on_lease_loss,
+           .are_all_voters_upgraded = true};
   view_.hosts.assign(hosts_.size(), {Incarnation(1), IncarnationState::kActive});
   std::vector<HostId> join_order = configuration.voters;
   std::ranges::shuffle(join_order, random_);
@@ -72,8 +73,24 @@ void LeaseCluster::degrade_network(Duration delay, double loss_fraction) {
   loss_fraction_ = loss_fraction;
 }
 
+void LeaseCluster::kill_daemon(HostId host) {
+  Host& entry = hosts_[host.get_value()];
+  entry.record = entry.engine->get_record();
+  entry.engine.reset();
+}
+
+void LeaseCluster::crash_host(HostId host) {
+  hosts_[host.get_value()].engine.reset();
+  hosts_[host.get_value()].record = {};
+}
+
 void LeaseCluster::restart_daemon(HostId host) {
-  hosts_[host.get_value()].engine.emplace(LeaseEngineOptions{host, random_()}, now_);
+  Host& entry = hosts_[host.get_value()];
+  if (entry.engine) {
+    kill_daemon(host);
+  }
+  entry.engine.emplace(LeaseEngineOptions{host, random_()}, now_, entry.record);
+  entry.engine->resume_renewals(entry.watchdog, now_);
   publish_view(host);
 }
 
@@ -87,6 +104,14 @@ void LeaseCluster::change_view(const std::function<void(LeaseView&)>& change) {
   for (const HostId id : get_all_hosts()) {
     publish_view(id);
   }
+}
+
+void LeaseCluster::disarm_hosts(bool is_disarmed) {
+  change_view([&](LeaseView& view) {
+    for (LeaseHostView& host : view.hosts) {
+      host.may_be_disarmed = is_disarmed;
+    }
+  });
 }
 
 void LeaseCluster::publish_view(HostId id) {

@@ -27,6 +27,7 @@ class LeaseCluster {
  public:
   struct Host {
     std::optional<LeaseEngine> engine;  // Empty while the host is down.
+    GrantRecord record;                 // Of the previous daemon.
     WatchdogStatus watchdog;
     std::optional<LeaseExtension> lease;
     std::shared_ptr<const LeaseReport> report;
@@ -58,9 +59,12 @@ class LeaseCluster {
   void delay_datagrams(std::function<Duration(HostId from, HostId to)> get_extra_delay) {
     get_extra_delay_ = std::move(get_extra_delay);
   }
-  void crash_host(HostId host) { hosts_[host.get_value()].engine.reset(); }
+  // Loses the grant record, unlike kill_daemon.
+  void crash_host(HostId host);
+  void kill_daemon(HostId host);
   void restart_daemon(HostId host);
   void set_watchdog_status(HostId host, const WatchdogStatus& status);
+  void disarm_hosts(bool is_disarmed = true);
   void change_view(const std::function<void(LeaseView&)>& change);
 
  private:

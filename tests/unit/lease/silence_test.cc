@@ -12,9 +12,7 @@ constexpr HostId kVictim(12);
 
 class SilenceTest : public testing::TestWithParam<RenewalMode> {
  protected:
-  SilenceTest() {
-    cluster.change_view([](LeaseView& view) { view.is_disarmed = true; });
-  }
+  SilenceTest() { cluster.disarm_hosts(); }
 
   // Holds the selected datagrams of the victim's last second until 5 s after its crash.
   void crash_victim_with_held_datagrams(const std::function<bool(HostId, HostId)>& is_held) {

@@ -161,9 +161,9 @@ TEST_P(LeaseToleranceTest, FrozenHostsResumeAfterOutageAndOnlyTheDeadOneIsFenced
   paused.crash_host(kFailedHost);
   paused.advance_time(90s);
   paused.black_out_hosts(make_host_range(9, 11));  // One switch boots later than the others.
-  paused.advance_time(get_lease() / 4);
+  paused.advance_time(20s);
   paused.heal_network();
-  paused.advance_time(get_lease());
+  paused.advance_time(6s);
 
   EXPECT_TRUE(paused.get_host(kFailedHost).fence_time);
   for (const HostId host : make_host_range(1, 11)) {
@@ -234,11 +234,11 @@ TEST_P(LeaseToleranceTest, LostGrantsPostponeTheFenceByOneIntervalButNotBeyondOn
 }
 
 TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
-  cluster.change_view([](LeaseView& view) { view.is_disarmed = true; });
+  cluster.disarm_hosts();
   cluster.crash_host(kFailedHost);
   cluster.advance_time(3 * get_lease());
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
-  cluster.change_view([](LeaseView& view) { view.is_disarmed = false; });
+  cluster.disarm_hosts(false);
   cluster.advance_time(2s);
   EXPECT_TRUE(cluster.get_host(kFailedHost).fence_time);
 }
@@ -380,7 +380,7 @@ TEST_F(AggregatedRoundsTest, ToleratesBlackoutRightAfterTheLossOfAQuarter) {
   for (const HostId host : crashed_hosts) {
     cluster.crash_host(host);
   }
-  cluster.change_view([](LeaseView& view) { view.is_disarmed = true; });  // They stay candidates.
+  cluster.disarm_hosts();  // They stay candidates.
   for (int phase = 0; phase < 10; ++phase) {
     cluster.advance_time(700ms + phase * 130ms);
     cluster.black_out_hosts(cluster.get_all_hosts());

@@ -1,0 +1,135 @@
+// Stalls of the whole network in pause mode: who resumes, and when the others are fenced.
+
+#include <gmock/gmock.h>
+
+#include "core/lease/stall_grace.h"
+#include "unit/lease/lease_cluster.h"
+
+namespace qfence {
+namespace {
+
+class StallTest : public testing::TestWithParam<std::tuple<RenewalMode, int>> {
+ protected:
+  void stall_network(Duration duration) {
+    cluster.black_out_hosts(cluster.get_all_hosts());
+    cluster.advance_time(duration);
+  }
+
+  void expect_all_hosts_to_hold_leases() {
+    for (const HostId host : cluster.get_all_hosts()) {
+      EXPECT_FALSE(cluster.get_host(host).revoke_time) << "host " << host.get_value();
+      EXPECT_EQ(cluster.get_host(host).watchdog.phase, WatchdogPhase::kLeased);
+    }
+  }
+
+  void expect_fence_of_rack_within(Duration duration) {
+    cluster.advance_time(duration);
+    for (const HostId host : cluster.get_all_hosts()) {
+      EXPECT_EQ(cluster.get_host(host).fence_time.has_value(), rack.contains(host))
+          << "host " << host.get_value();
+    }
+  }
+
+  const Duration lease = std::chrono::seconds(std::get<1>(GetParam()));
+  const HostSet rack = make_host_range(10, 12);
+  LeaseCluster cluster{{.host_count = 12,
+                        .lease = lease,
+                        .renewal_mode = std::get<0>(GetParam()),
+                        .pauses_on_lease_loss = true}};
+};
+
+INSTANTIATE_TEST_SUITE_P(ModesAndLeases, StallTest,
+                         testing::Combine(testing::Values(RenewalMode::kAllToAll,
+                                                          RenewalMode::kAggregated),
+                                          testing::Values(2, 8, 45)));
+
+TEST_P(StallTest, AllHostsResumeWithinTwoSecondsOfTheEnd) {
+  stall_network(600s);
+  cluster.heal_network();
+  cluster.advance_time(2s);
+  expect_all_hosts_to_hold_leases();
+}
+
+TEST_P(StallTest, RackThatReturnsTwentySecondsLateResumes) {
+  for (const Duration duration : {5s, 30s, 90s}) {
+    stall_network(duration);
+    cluster.black_out_hosts(rack);
+    cluster.advance_time(20s);
+    cluster.heal_network();
+    cluster.advance_time(2s);
+    expect_all_hosts_to_hold_leases();
+    cluster.advance_time(3s);
+  }
+}
+
+TEST_P(StallTest, HeldDatagramsDoNotEndTheGracePeriod) {
+  const MonotonicTime end_time = cluster.get_time() + 90s;
+  cluster.delay_datagrams([&](HostId, HostId) { return end_time - cluster.get_time(); });
+  cluster.advance_time(90s);
+  cluster.delay_datagrams(nullptr);
+  cluster.black_out_hosts(rack);
+  cluster.advance_time(20s);
+  cluster.heal_network();
+  cluster.advance_time(2s);
+  expect_all_hosts_to_hold_leases();
+}
+
+TEST_P(StallTest, EvenSplitRevokesNobody) {
+  cluster.partition_hosts(make_host_range(1, 6));
+  cluster.advance_time(90s);
+  cluster.heal_network();
+  cluster.advance_time(2s);
+  expect_all_hosts_to_hold_leases();
+}
+
+TEST_P(StallTest, RackThatDoesNotReturnIsFencedAfterTheGracePeriod) {
+  stall_network(90s);
+  cluster.black_out_hosts(rack);
+  expect_fence_of_rack_within(kStallGracePeriod + 2s);
+}
+
+TEST_P(StallTest, RepeatedStallsPostponeAFenceOnlyUpToALimit) {
+  for (Duration contact_time{}; contact_time < lease + kStallGracePeriod + 20s;
+       contact_time += 10s) {
+    stall_network(6s);
+    cluster.black_out_hosts(rack);
+    cluster.advance_time(10s);
+  }
+  expect_fence_of_rack_within(0s);
+}
+
+TEST_P(StallTest, RackThatCrashesAfterItsReturnGetsNoGracePeriod) {
+  stall_network(90s);
+  cluster.heal_network();
+  cluster.advance_time(5s);
+  cluster.black_out_hosts(rack);
+  expect_fence_of_rack_within(lease + kFenceMargin + 10ms);
+}
+
+TEST_P(StallTest, NewLeaderFencesTheRackOfTheOldOneWithoutAGracePeriod) {
+  cluster.change_view([](LeaseView& view) { view.leader = HostId(12); });
+  cluster.advance_time(1s);
+  cluster.black_out_hosts(rack);
+  cluster.advance_time(1s);
+  cluster.change_view([](LeaseView& view) { view.leader = HostId(2); });
+  expect_fence_of_rack_within(lease + kFenceMargin + 10ms - 1s);
+}
+
+TEST_P(StallTest, OnsetOfADelayStartsNoGracePeriod) {
+  const Duration delay = lease * 3 / 16;
+  cluster.degrade_network(delay, 0);
+  cluster.black_out_hosts(rack);
+  expect_fence_of_rack_within(lease + kFenceMargin + 3 * delay);
+}
+
+TEST(StarPartitionTest, LeaderThatAloneReachesAMajorityFencesTheOthers) {
+  LeaseCluster cluster({.host_count = 5, .pauses_on_lease_loss = true});
+  cluster.drop_datagrams(
+      [](HostId from, HostId to) { return from != HostId(1) && to != HostId(1); });
+  cluster.advance_time(8s + kStallGracePeriod + 12s);
+  EXPECT_TRUE(cluster.get_host(HostId(5)).fence_time);
+  EXPECT_FALSE(cluster.get_host(HostId(1)).revoke_time);
+}
+
+}  // namespace
+}  // namespace qfence
