@@ -1,11 +1,12 @@
-// Version 0.2.0 wrote state-0.2.0 as the leader of a lab; never regenerate it. An operator
-// relocated vm-1, disabled vm-2 and tried to relocate it, host r1-h1 was fenced, and the daemon was
-// killed.
+// Release 0.4.0 wrote state-0.4.0 as the leader of a lab; never regenerate it. An operator
+// relocated vm-1, disabled vm-2, tried to relocate it and added a rule. Host r1-h1 was fenced, the
+// backup was taken, and the daemon was killed.
 
 #include <gmock/gmock.h>
 
+#include "base/os/files.h"
 #include "core/log/entry_codec.h"
-#include "core/state/cluster_state.h"
+#include "core/state/founding.h"
 #include "daemon/raft_store/state_store.h"
 
 namespace qfence {
@@ -21,7 +22,7 @@ class ReleasedStateTest : public testing::Test {
 
   ClusterState load_state() const {
     const StoredState stored =
-        StateStore::open_directory(directory, {"e5e75c6420c1659832a45bcb8f4feb6a", HostId(4)})
+        StateStore::open_directory(directory, {"8b611190828c8c3c0ff5a172f0c7b02e", HostId(4)})
             .value()
             .state;
     ClusterState state =
@@ -60,9 +61,23 @@ TEST_F(ReleasedStateTest, RemembersARefusedRequest) {
   entry.set_idempotency_key("refused-key");
   entry.add_commands()->mutable_relocate_vm()->set_vm("vm-2");
   const ApplyResult result = state.apply(state.get_revision().get_next(), entry);
-  EXPECT_EQ(result.revision, LogIndex(22));
+  EXPECT_EQ(result.revision, LogIndex(21));
   ASSERT_FALSE(result.status);
   EXPECT_THAT(result.status.error().message, testing::HasSubstr("it is disabled"));
+}
+
+TEST_F(ReleasedStateTest, BackupRestoresEveryVmAndRule) {
+  const cluster_pb::Backup backup =
+      decode_backup(read_file(directory + "/backup", SIZE_MAX).value()).value();
+  cluster_pb::Founding founding;
+  founding.set_cluster_id("restored");
+  *founding.mutable_hosts() = backup.hosts();
+  const ClusterState state =
+      make_restored_state(founding, backup, backup.wall_time_ms() + 1).value();
+  EXPECT_EQ(state.get_vms().size(), 10U);
+  EXPECT_FALSE(state.find_vm("vm-2")->is_enabled);
+  EXPECT_EQ(state.get_rule_set().rules.size(), 1U);
+  EXPECT_EQ(state.get_settings().lease_ms(), 8000U);
 }
 
 }  // namespace

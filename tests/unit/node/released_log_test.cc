@@ -1,6 +1,8 @@
-// Version 0.1.0 (commit f79cca3) wrote the files in logs-0.1.0 from random requests and faults;
-// never regenerate them. Each is a sequence of length-delimited BytesValue messages: a snapshot,
-// the payloads of the following log entries, and the snapshot after them.
+// Release 0.4.0 (commit f6dcdb1) replays each file in logs-0.4.0; never regenerate them. Each is a
+// sequence of length-delimited BytesValue messages: a snapshot, the payloads of the following log
+// entries, and the snapshot after them. simulated-N is the log of its simulator's seed N, and
+// random-N holds random requests and faults. A failure means that a change of apply() lacks its
+// condition on has_feature_version(1).
 
 #include <google/protobuf/util/delimited_message_util.h>
 #include <google/protobuf/wrappers.pb.h>
@@ -16,13 +18,14 @@
 namespace qfence {
 namespace {
 
-std::vector<std::string> read_records(int file_number) {
-  std::ifstream file(fmt::format("{}/random-{}.bin", QFENCE_RELEASED_LOG_DIRECTORY, file_number));
+std::vector<std::string> read_records(const std::string& name) {
+  std::ifstream file(fmt::format("{}/{}.bin", QFENCE_RELEASED_LOG_DIRECTORY, name));
   google::protobuf::io::IstreamInputStream input(&file);
   std::vector<std::string> records;
   google::protobuf::BytesValue record;
   while (google::protobuf::util::ParseDelimitedFromZeroCopyStream(&record, &input, nullptr)) {
     records.push_back(record.value());
+    record.Clear();  // Parsing merges, and a barrier entry is empty.
   }
   return records;
 }
@@ -40,7 +43,7 @@ std::string describe_snapshot(const std::string& bytes) {
   return snapshot.DebugString();
 }
 
-using ReleasedLogTest = testing::TestWithParam<int>;
+using ReleasedLogTest = testing::TestWithParam<const char*>;
 
 TEST_P(ReleasedLogTest, SnapshotsDecodeWithoutLoss) {
   const std::vector<std::string> records = read_records(GetParam());
@@ -60,7 +63,11 @@ TEST_P(ReleasedLogTest, EntriesReplayToTheSameState) {
   EXPECT_EQ(describe_snapshot(state.encode_snapshot()), describe_snapshot(records.back()));
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, ReleasedLogTest, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Files, ReleasedLogTest,
+                         testing::Values("random-1", "random-2", "random-3", "simulated-7",
+                                         "simulated-11", "simulated-13", "simulated-15",
+                                         "simulated-23", "simulated-27", "simulated-31",
+                                         "simulated-35"));
 
 }  // namespace
 }  // namespace qfence
