@@ -1,0 +1,1 @@
+"""Emulated Debian hosts with real kernels, libvirt, watchdog devices and shared storage."""

@@ -1,0 +1,148 @@
+"""Judges a run from its evidence files, above all from the writes that reached the storage."""
+
+import csv
+import json
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from pathlib import Path
+from typing import NamedTuple
+
+from qfence_lab.evidence import NS_PER_MS, NS_PER_S, Evidence
+from qfence_lab.schema import Table
+
+RECOVERY_LIMIT_S = 120
+# A guest writes four times a second; a longer gap than this is an interruption.
+_GAP_NS = 5 * NS_PER_S
+_FAULT_ENDS = ("heal", "restart")
+
+
+class Write(NamedTuple):
+    time_ns: int
+    host: str
+    instance: int
+    epoch: int
+    sequence: int
+    error_count: int
+
+
+def check_run(directory: Path) -> Table:
+    """Writes and returns summary.json."""
+    run = _Run(directory)
+    violations = {
+        "P1": list(run.find_second_writers()),
+        "P2": list(run.find_writes_without_lease()),
+        "P3": list(run.find_late_recoveries()),
+        "no_lost_write": list(run.find_lost_writes()),
+        "no_collateral_damage": list(run.find_collateral_damage()),
+        "scenario": run.evidence.inventory["scenario_failures"]}
+    summary = {"passed": not any(violations.values()), "violations": violations,
+               "interruptions": run.interruptions}
+    (directory / "summary.json").write_text(json.dumps(summary, indent=1) + "\n")
+    return summary
+
+
+class _Run:
+    def __init__(self, directory: Path) -> None:
+        self.evidence = Evidence(directory)
+        self.writes: dict[str, list[Write]] = defaultdict(list)
+        with (directory / "writes.csv").open() as file:
+            for row in csv.DictReader(file):
+                if row["op"] == "write":
+                    self.writes[row["disk"]].append(Write(
+                        int(row["time_ns"]), row["host"],
+                        *(int(row[column]) for column in Write._fields[2:])))
+        self.interruptions = list(self._find_interruptions())
+
+    def find_second_writers(self) -> Iterator[str]:
+        for disk, writes in self.writes.items():
+            replaced_instances = set()
+            for previous, write in pairwise(writes):
+                if write.instance == previous.instance:
+                    continue
+                if write.instance in replaced_instances or write.epoch <= previous.epoch:
+                    yield (f"{disk}: {write.host} wrote with epoch={write.epoch} at "
+                           f"{self.evidence.format_time(write.time_ns)}, after {previous.host} "
+                           f"with epoch={previous.epoch}")
+                    break
+                replaced_instances.add(previous.instance)
+
+    def find_lost_writes(self) -> Iterator[str]:
+        """A new instance continues after the highest sequence number that it reads."""
+        for disk, writes in self.writes.items():
+            for previous, write in pairwise(writes):
+                if write.sequence < previous.sequence + (write.instance != previous.instance):
+                    yield (f"{disk}: sequence={write.sequence} at "
+                           f"{self.evidence.format_time(write.time_ns)} follows "
+                           f"sequence={previous.sequence}")
+                    break
+
+    def find_writes_without_lease(self) -> Iterator[str]:
+        """A lease ends at most lease_ms after its host has lost the majority."""
+        lease_ns = self.evidence.inventory["lease_ms"] * NS_PER_MS
+        for fault in self.evidence.faults:
+            for host in fault["hosts"] if fault.get("cuts_majority") else ():
+                end_ns = min((row["begin_ns"] for row in self.evidence.get_faults(*_FAULT_ENDS)
+                              if host in row["hosts"] and row["begin_ns"] > fault["begin_ns"]),
+                             default=self.evidence.end_ns)
+                for disk, writes in self.writes.items():
+                    if times := [write.time_ns for write in writes if write.host == host
+                                 and fault["applied_ns"] + lease_ns < write.time_ns < end_ns]:
+                        yield (f"{disk}: {host} wrote at {self.evidence.format_time(times[-1])}, "
+                               "more than a lease after it lost the majority")
+
+    def find_late_recoveries(self) -> Iterator[str]:
+        for row in self.interruptions:
+            if row["next_write_s"] > RECOVERY_LIMIT_S:
+                yield f"{row['vm']} wrote again {row['next_write_s']} s after {row['counted_from']}"
+        for name in self.evidence.vms:
+            writes = self.writes.get(name)
+            if not writes or writes[-1].time_ns < self.evidence.end_ns - _GAP_NS:
+                yield f"{name} does not write at the end of the run"
+
+    def find_collateral_damage(self) -> Iterator[str]:
+        """inventory.json names the hosts whose VMs may restart, and those that may be reset."""
+        inventory = self.evidence.inventory
+        for row in self.interruptions:
+            if row["is_restart"] and row["old_host"] not in inventory["failed_hosts"]:
+                yield f"{row['vm']} was restarted, but its host {row['old_host']} had not failed"
+        for row in self.evidence.get_host_events("reset"):
+            if row["host"] not in inventory["resettable_hosts"]:
+                yield f"{row['host']} was reset at {self.evidence.format_time(row['time_ns'])}"
+        for disk, writes in self.writes.items():
+            if error_count := max(write.error_count for write in writes):
+                yield f"{disk}: the guest got error_count={error_count} I/O errors"
+
+    def _find_interruptions(self) -> Iterator[Table]:
+        for disk, writes in self.writes.items():
+            instances = {writes[0].instance}
+            for previous, write in pairwise(writes):
+                is_restart = write.instance not in instances
+                instances.add(write.instance)
+                if write.time_ns > self.evidence.start_ns and (
+                        is_restart or write.time_ns - previous.time_ns > _GAP_NS):
+                    yield self._describe_interruption(disk, previous, write, is_restart)
+
+    def _describe_interruption(self, disk: str, previous: Write, write: Write,
+                               is_restart: bool) -> Table:
+        """A restart counts from its host's fault, or from the return of the majority if that is
+        later. The pause of an instance counts from the last fault that began or ended."""
+        faults = [row for row in self.evidence.faults if row["begin_ns"] < write.time_ns]
+        if is_restart:
+            faults = [row for row in faults if row.get("restores_majority") or (
+                row["action"] not in _FAULT_ENDS and previous.host in row["hosts"]
+                and row["begin_ns"] < previous.time_ns + _GAP_NS)]
+        origin = faults[-1] if faults else {"action": "last write", "begin_ns": previous.time_ns}
+
+        def get_offset_s(time_ns: int) -> float:
+            return round((time_ns - int(origin["begin_ns"])) / NS_PER_S, 1)
+
+        row = {"vm": disk, "is_restart": is_restart, "old_host": previous.host,
+               "new_host": write.host, "counted_from": origin["action"],
+               "last_write_s": get_offset_s(previous.time_ns)}
+        if is_restart:
+            row["start_issued_s"] = get_offset_s(min(
+                (start.time_ns for start in self.evidence.placements if start.vm == disk
+                 and start.state == "starting" and start.epoch > previous.epoch),
+                default=write.time_ns))
+        return row | {"next_write_s": get_offset_s(write.time_ns)}

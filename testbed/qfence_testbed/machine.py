@@ -1,0 +1,126 @@
+"""One emulated machine: a QEMU process under software emulation."""
+
+import json
+import socket
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+from qfence_lab.schema import Table
+
+from .network import NETWORKS, get_address, get_mac_address, get_tap_name
+from .system import RUNTIME_DIRECTORY, CommandError, log_progress, run_command, wait_until
+
+SSH_CONFIG_PATH = RUNTIME_DIRECTORY / "ssh_config"
+# QEMU options and kernel parameters.
+WATCHDOG_DEVICES = {
+    "i6300esb": (["-device", "i6300esb"], "modprobe.blacklist=iTCO_wdt"),
+    "itco": (["-global", "ICH9-LPC.noreboot=false"], ""),
+    "ipmi": (["-device", "ipmi-bmc-sim,id=bmc", "-device", "isa-ipmi-kcs,bmc=bmc"],
+             "modprobe.blacklist=iTCO_wdt modules_load=ipmi_si,ipmi_watchdog"),
+}
+
+
+class Machine:
+    """Holds no state of the machine, so any process in the testbed's namespaces can make one."""
+
+    def __init__(self, name: str, index: int) -> None:
+        self.name = name
+        self.index = index
+        self._prefix = RUNTIME_DIRECTORY / name
+
+    def boot(self, image_directory: Path, log_directory: Path, options: list[str],
+             kernel_parameters: str = "") -> None:
+        run_command("qemu-img", "create", "-f", "qcow2", "-F", "raw",
+                    "-b", image_directory / "root.raw", f"{self._prefix}.qcow2")
+        log_prefix = str(log_directory / self.name).replace(",", ",,")
+        network_options = [
+            option for network in NETWORKS for option in (
+                "-netdev", f"tap,id={network},ifname={get_tap_name(network, self.index)},"
+                           "script=no,downscript=no",
+                "-device", f"virtio-net-pci,netdev={network},romfile=,"
+                           f"mac={get_mac_address(network, self.index)}")]
+        run_command(
+            "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-cpu", "Nehalem",
+            "-machine", "q35", "-nodefaults", "-display", "none", "-daemonize",
+            "-uuid", f"00000000-0000-4000-8000-12345678900{self.index}",
+            "-kernel", image_directory / "vmlinux", "-initrd", image_directory / "initrd.img",
+            "-append", "root=/dev/vda rw console=ttyS0 quiet mitigations=off tsc=reliable "
+                       "no_timer_check cryptomgr.notests systemd.mask=user@0.service "
+                       f"systemd.hostname={self.name} {kernel_parameters}",
+            "-drive", f"file={self._prefix}.qcow2,if=virtio,cache=unsafe",
+            "-device", "virtio-rng-pci", "-device", "virtio-serial-pci",
+            "-chardev", f"file,id=console,path={log_prefix}-console.log,append=on",
+            "-serial", "chardev:console",
+            "-chardev", f"file,id=journal,path={log_prefix}-journal.log,append=on",
+            "-device", "virtserialport,chardev=journal,name=journal",
+            "-chardev", f"socket,id=events,path={self._prefix}.events,server=on,wait=off",
+            "-device", "virtserialport,chardev=events,name=events",
+            "-qmp", f"unix:{self._prefix}.commands,server=on,wait=off",
+            "-qmp", f"unix:{self._prefix}.monitor,server=on,wait=off", *network_options, *options)
+        with SSH_CONFIG_PATH.open("a") as file:
+            file.write(f"""Host {self.name}
+  HostName {get_address("management", self.index)}
+  User root
+  IdentityFile "{image_directory / "key"}"
+  StrictHostKeyChecking no
+  UserKnownHostsFile /dev/null
+  LogLevel ERROR
+  ConnectTimeout 20
+  ServerAliveInterval 10
+  ControlMaster auto
+  ControlPersist yes
+  ControlPath {self._prefix}.ssh
+""")
+
+    def wait_for_boot(self) -> None:
+        wait_until(lambda: self.run_script("echo booted"), f"{self.name} answers ssh", 600)
+
+    def run_script(self, script: str, input_data: bytes = b"", timeout_s: float = 300) -> str:
+        """Runs `script` in bash as root, and returns its output. A failed command raises."""
+        return run_command("ssh", "-F", SSH_CONFIG_PATH, self.name, f"set -e\n{script}",
+                           input_data=input_data, timeout_s=timeout_s)
+
+    def write_file(self, path: str, content: str | bytes) -> None:
+        self.run_script(f"install -D -m 644 /dev/stdin {path}",
+                        content.encode() if isinstance(content, str) else content)
+
+    def copy_files(self, source_directory: Path, destination: str) -> None:
+        """Copies the content of `source_directory` into the directory `destination`."""
+        archive = subprocess.check_output(["tar", "-c", "-C", source_directory, "."])
+        self.run_script(f"mkdir -p {destination}; tar -x -C {destination}", archive)
+
+    def close_ssh_connection(self) -> None:
+        subprocess.run(["ssh", "-F", SSH_CONFIG_PATH, "-O", "exit", self.name], capture_output=True)
+
+    def cut_power(self) -> None:
+        self.send_command("stop")
+
+    def restore_power(self) -> None:
+        log_progress(f"{self.name}: power on")
+        self.close_ssh_connection()
+        self.send_command("system_reset")
+        self.send_command("cont")
+
+    def send_command(self, command: str, arguments: Table | None = None) -> None:
+        request = json.dumps({"execute": command, "arguments": arguments or {}, "id": 1})
+        for line in self._read_lines("commands", '{"execute": "qmp_capabilities"}' + request):
+            if "error" in (message := json.loads(line)):
+                raise CommandError(f"QMP command {command} on {self.name}: {message['error']}")
+            if "id" in message:
+                return
+
+    def follow_monitor(self) -> Iterator[Table]:
+        """Yields QEMU's QMP messages."""
+        return map(json.loads, self._read_lines("monitor", '{"execute": "qmp_capabilities"}'))
+
+    def follow_event_log(self) -> Iterator[bytes]:
+        """Yields the lines of qfenced's event_log."""
+        return self._read_lines("events")
+
+    def _read_lines(self, socket_suffix: str, request: str = "") -> Iterator[bytes]:
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(f"{self._prefix}.{socket_suffix}")
+            connection.sendall(request.encode())
+            with connection.makefile("rb") as file:
+                yield from file

@@ -1,0 +1,221 @@
+"""The three kinds of shared storage. docs/deployment.md has the same steps for the hosts."""
+
+import os
+import threading
+import time
+import uuid
+from abc import ABC, abstractmethod
+from pathlib import Path
+
+import rados  # type: ignore[import]
+
+from .machine import Machine
+from .network import BRIDGE_INDEX, STORAGE_NETWORKS, get_address
+from .records import RING_END, RecordLog
+from .system import RUNTIME_DIRECTORY, SOURCE_DIRECTORY, run_command
+
+SERVER = Machine("storage", 9)
+DISK_SIZE = 16 << 20
+_PROBE_DISK = "probe"
+
+
+class Storage(ABC):
+    # The `storage_probe_paths` of each host.
+    probe_paths: list[str] = []
+
+    def __init__(self, disk_names: list[str], hosts: list[Machine]) -> None:
+        self.disk_names = disk_names
+        self.hosts = hosts
+
+    @abstractmethod
+    def start_server(self, disk_directory: Path, image_directory: Path,
+                     work_directory: Path) -> None:
+        """Serves the files of `disk_directory`, and logs writes to work_directory/records.csv."""
+
+    @abstractmethod
+    def attach_host(self, host: Machine) -> None:
+        pass
+
+    @abstractmethod
+    def get_disk_source(self, name: str) -> tuple[str, str]:
+        """Returns the `type` attribute of a libvirt <disk>, and its <source> element."""
+
+
+def _boot_server(disk_directory: Path, image_directory: Path, work_directory: Path) -> None:
+    """Boots the storage server, with the files of `disk_directory` in /srv/vms."""
+    image_path, socket_path = RUNTIME_DIRECTORY / "data.raw", RUNTIME_DIRECTORY / "data.nbd"
+    (disk_directory / _PROBE_DISK).write_bytes(bytes(1 << 20))
+    run_command("mke2fs", "-q", "-t", "ext4", "-E", "lazy_itable_init=0", "-d", disk_directory,
+                image_path, "1G")
+    run_command("nbdkit", "--unix", socket_path, "--log=null", "python",
+                SOURCE_DIRECTORY / "qfence_testbed/recording_disk.py", f"image={image_path}",
+                f"log={work_directory / 'records.csv'}")
+    SERVER.boot(image_directory, work_directory,
+                ["-smp", "2", "-m", "1024",
+                 "-drive", f"file=nbd:unix:{socket_path},format=raw,if=virtio"],
+                "systemd.mask=libvirtd.service systemd.mask=libvirt-guests.service "
+                "systemd.mask=apparmor.service systemd.mask=multipathd.service")
+    SERVER.wait_for_boot()
+    SERVER.run_script("mkdir /srv/vms; mount -o noatime /dev/vdb /srv/vms")
+
+
+class NfsStorage(Storage):
+    probe_paths = [f"/srv/vms/{_PROBE_DISK}"]
+
+    def start_server(self, disk_directory: Path, image_directory: Path,
+                     work_directory: Path) -> None:
+        _boot_server(disk_directory, image_directory, work_directory)
+        SERVER.run_script("""
+            echo '/srv/vms 10.1.0.0/24(rw,sync,no_root_squash,no_subtree_check)' >/etc/exports
+            systemctl start nfs-server""")
+
+    def attach_host(self, host: Machine) -> None:
+        host.run_script(f"""
+            mkdir /srv/vms
+            echo '{get_address("storage", SERVER.index)}:/srv/vms /srv/vms nfs4 hard,_netdev 0 0' \\
+              >>/etc/fstab
+            mount /srv/vms""")
+
+    def get_disk_source(self, name: str) -> tuple[str, str]:
+        return "file", f"<source file='/srv/vms/{name}'/>"
+
+
+class IscsiStorage(Storage):
+    """One LIO target with a LUN for each disk, and two paths from each host."""
+
+    probe_paths = [f"/dev/mapper/{_PROBE_DISK}"]
+    _NAME_PREFIX = "iqn.2027-01.test.example"
+    _PORTALS = [get_address(network, SERVER.index) for network in STORAGE_NETWORKS]
+
+    def start_server(self, disk_directory: Path, image_directory: Path,
+                     work_directory: Path) -> None:
+        _boot_server(disk_directory, image_directory, work_directory)
+        # LIO stores persistent reservations in the subdirectory pr of its dbroot.
+        SERVER.run_script("mkdir -p /var/target/pr /etc/rtslib-fb-target/pr; python3", f"""
+import os
+from rtslib_fb import FabricModule, FileIOStorageObject, TPG, Target
+group = TPG(Target(FabricModule("iscsi"), "{self._NAME_PREFIX}:vms"), 1)
+group.set_attribute("authentication", "0")
+acls = [group.node_acl("{self._NAME_PREFIX}:" + name)
+        for name in {[host.name for host in self.hosts]}]
+for index, (name, serial) in enumerate({self._get_serial_numbers()}.items()):
+    path = "/srv/vms/" + name
+    group.lun(index, FileIOStorageObject(name, path, os.path.getsize(path), serial))
+    for acl in acls:
+        acl.mapped_lun(index, index)
+for address in {self._PORTALS}:
+    group.network_portal(address, 3260)
+group.enable = True
+""".encode())
+
+    def attach_host(self, host: Machine) -> None:
+        aliases = "".join(f"  multipath {{\n    wwid 36001405{serial}\n    alias {name}\n  }}\n"
+                          for name, serial in self._get_serial_numbers().items())
+        host.write_file("/etc/multipath.conf", f"""defaults {{
+  find_multipaths no
+  polling_interval 1
+}}
+overrides {{
+  no_path_retry queue
+}}
+multipaths {{
+{aliases}}}
+""")
+        host.run_script(f"""
+            echo InitiatorName={self._NAME_PREFIX}:{host.name} >/etc/iscsi/initiatorname.iscsi
+            sed -i 's/^node.startup = manual/node.startup = automatic/' /etc/iscsi/iscsid.conf
+            systemctl restart iscsid multipathd
+            iscsiadm --mode discovery --type sendtargets --portal {self._PORTALS[0]} --login
+            until [ $(multipathd show paths raw format %t | grep -c active) = \\
+                    {len(self._PORTALS) * len(self._get_serial_numbers())} ]; do sleep 1; done
+            udevadm settle""")
+
+    def get_disk_source(self, name: str) -> tuple[str, str]:
+        return "block", f"<source dev='/dev/mapper/{name}'/>"
+
+    def _get_serial_numbers(self) -> dict[str, str]:
+        return {name: f"{index:025x}" for index, name in enumerate([*self.disk_names, _PROBE_DISK])}
+
+
+class CephStorage(Storage):
+    """A monitor and an OSD, which run natively in the testbed's namespace."""
+
+    CONFIG_PATH = RUNTIME_DIRECTORY / "ceph/ceph.conf"
+    _MONITOR_ADDRESS = get_address("storage", BRIDGE_INDEX)
+    _SECRET_UUID = "11111111-2222-4333-8444-555555555555"
+    _POLL_INTERVAL_S = 0.02
+
+    def start_server(self, disk_directory: Path, image_directory: Path,
+                     work_directory: Path) -> None:
+        directory, fsid, osd_uuid = self.CONFIG_PATH.parent, uuid.uuid4(), uuid.uuid4()
+        for name in ("mon", "osd"):
+            (directory / name).mkdir(parents=True)
+        self.CONFIG_PATH.write_text(f"""[global]
+fsid = {fsid}
+mon_host = [v2:{self._MONITOR_ADDRESS}:3300]
+public_network = 10.1.0.0/24
+keyring = {directory}/keyring
+run_dir = {directory}
+crash_dir = {directory}
+log_file = {directory}/$name.log
+mon_cluster_log_file = "{work_directory}/ceph.log"
+mon_data = {directory}/mon
+osd_data = {directory}/osd
+osd_objectstore = memstore
+osd_pool_default_size = 1
+auth_allow_insecure_global_id_reclaim = false
+""")
+        run_command("bash", "-e", input_data=f"""
+            cd {directory}
+            export CEPH_CONF={self.CONFIG_PATH}
+            ceph-authtool -C keyring -g -n mon. --cap mon 'allow *'
+            ceph-authtool keyring -g -n client.admin --cap mon 'allow *' --cap osd 'allow *'
+            ceph-authtool keyring -g -n client.qemu --cap mon 'profile rbd' \\
+              --cap osd 'profile rbd pool=vms'
+            ceph-authtool keyring -g -n osd.0 --cap mon 'allow profile osd' --cap osd 'allow *'
+            monmaptool --create --fsid {fsid} --addv a '[v2:{self._MONITOR_ADDRESS}:3300]' monmap
+            ceph-mon -i a --mkfs --monmap monmap
+            ceph-mon -i a &>mon.log
+            ceph osd new {osd_uuid}
+            ceph-osd -i 0 --mkfs --osd-uuid {osd_uuid}
+            ceph-osd -i 0 &>osd.log
+            ceph osd pool create vms 8
+            rbd pool init vms
+            for path in {disk_directory}/*; do rbd import --no-progress --dest-pool vms $path; done
+            """.encode())
+        threading.Thread(target=self._poll_disks, args=[work_directory], daemon=True).start()
+
+    def attach_host(self, host: Machine) -> None:
+        key = run_command("ceph-authtool", "-p", "-n", "client.qemu",
+                          self.CONFIG_PATH.parent / "keyring")
+        host.write_file("/etc/ceph/ceph.conf",
+                        f"[global]\nmon_host = [v2:{self._MONITOR_ADDRESS}:3300]\n")
+        host.write_file("/root/secret.xml", f"""<secret><uuid>{self._SECRET_UUID}</uuid>
+            <usage type='ceph'><name>client.qemu</name></usage></secret>""")
+        host.write_file("/root/secret.key", key.strip())
+        host.run_script(f"virsh 'secret-define /root/secret.xml; "
+                        f"secret-set-value {self._SECRET_UUID} --file /root/secret.key'")
+
+    def get_disk_source(self, name: str) -> tuple[str, str]:
+        return "network", f"""<source protocol='rbd' name='vms/{name}'>
+            <host name='{self._MONITOR_ADDRESS}' port='3300'/>
+            <auth username='qemu'><secret type='ceph' uuid='{self._SECRET_UUID}'/></auth>
+            </source>"""
+
+    def _poll_disks(self, work_directory: Path) -> None:
+        """Reads each disk's first object. A record stays in its ring for 16 s, so none is missed."""
+        log = RecordLog(work_directory / "records.csv")
+        cluster = rados.Rados(conffile=os.fspath(self.CONFIG_PATH))
+        cluster.connect()
+        pool = cluster.open_ioctx("vms")
+        image_ids = [pool.read(f"rbd_id.{name}")[4:].decode() for name in self.disk_names]
+        contents = {f"rbd_data.{image_id}.{0:016x}": b"" for image_id in image_ids}
+        while True:
+            for name, old_data in contents.items():
+                contents[name] = pool.read(name, RING_END)
+                log.log_change(old_data, contents[name])
+            time.sleep(self._POLL_INTERVAL_S)
+
+
+STORAGE_TYPES: dict[str, type[NfsStorage | IscsiStorage | CephStorage]] = {
+    "nfs": NfsStorage, "iscsi": IscsiStorage, "ceph": CephStorage}

@@ -1,0 +1,158 @@
+"""A running testbed: its machines, its cluster, and the faults that can be injected."""
+
+import json
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from qfence_lab.json_lines import append_row
+from qfence_lab.schema import Table
+
+from . import network
+from .machine import Machine
+from .records import Record, read_records
+from .storage import STORAGE_TYPES
+from .system import RUNTIME_DIRECTORY, log_progress, run_command, wait_until
+
+# The operator's machine is the namespace itself.
+CLUSTER_DIRECTORY = RUNTIME_DIRECTORY / "production"
+PROGRAM_DIRECTORY = RUNTIME_DIRECTORY / "package/usr/bin"
+
+
+@dataclass
+class Options:
+    storage: str = "nfs"
+    host_count: int = 3
+    vm_count: int = 3
+    link_count: int = 1
+    watchdog: str = "i6300esb"
+    has_apparmor: bool = True
+    settings: list[str] = field(default_factory=list)  # TOML lines for [settings].
+    seed: int = 1
+    package: str = ""
+    previous_package: str = ""
+    image_directory: str = ""
+
+
+class Testbed:
+    def __init__(self, options: Options, output_directory: Path) -> None:
+        self.options = options
+        self.output_directory = output_directory
+        self.work_directory = output_directory / "work"
+        self.hosts = [Machine(f"h{index}", index) for index in range(1, options.host_count + 1)]
+        self.vm_names = [f"vm{index}" for index in range(1, options.vm_count + 1)]
+        self.storage = STORAGE_TYPES[options.storage](self.vm_names, self.hosts)
+        self.link_networks = network.NETWORKS[:options.link_count]
+        self.failed_hosts: set[str] = set()  # Their VMs may restart.
+        self.resettable_hosts: set[str] = set()
+        self._unavailable_hosts: set[str] = set()
+        self._event_count = 0
+
+    def get_host(self, name: str) -> Machine:
+        return {host.name: host for host in self.hosts}[name]
+
+    def run_qfence(self, *arguments: object) -> str:
+        return run_command(PROGRAM_DIRECTORY / "qfence",
+                           "--config", CLUSTER_DIRECTORY / "client.toml", *arguments)
+
+    def query_qfence(self, *arguments: object) -> Table:
+        return dict(json.loads(self.run_qfence("--json", *arguments)))
+
+    def get_vms(self) -> dict[str, Table]:
+        return {vm["name"]: vm for vm in self.query_qfence("vm", "list")["vms"]}
+
+    def get_leader(self) -> Machine:
+        return self.get_host(self.query_qfence("status")["leader"])
+
+    def get_lease_ms(self) -> int:
+        return int(self.query_qfence("cluster", "settings")["lease_ms"])
+
+    def get_last_records(self) -> dict[str, Record]:
+        return {record.disk: record for record in read_records(self.work_directory / "records.csv")}
+
+    def wait_for_writes(self, timeout_s: float = 300) -> None:
+        """Waits until every VM has written again."""
+        begin_ns = time.monotonic_ns()
+        wait_until(lambda: sum(record.time_ns > begin_ns for record in
+                               self.get_last_records().values()) == len(self.vm_names),
+                   "every VM writes", timeout_s)
+
+    @contextmanager
+    def expect_failover(self, host: Machine) -> Iterator[None]:
+        """After the `with` block, waits until new instances of the VMs of `host` write."""
+        instances = {name: self.get_last_records()[name].instance
+                     for name, vm in self.get_vms().items() if vm["host"] == host.name}
+        self.failed_hosts.add(host.name)
+        yield
+        wait_until(lambda: not instances.items() & {
+            (name, record.instance) for name, record in self.get_last_records().items()},
+            f"the VMs of {host.name} are restarted", 200)
+
+    @contextmanager
+    def record_fault(self, action: str, hosts: Sequence[Machine], **keys: object) -> Iterator[None]:
+        """Adds a row to faults.jsonl for what the `with` block does."""
+        row = {"action": action, "hosts": [host.name for host in hosts], **keys}
+        log_progress(" ".join(f"{key}={value}" for key, value in row.items()))
+        had_majority = self._has_majority()
+        if action in ("heal", "restart"):
+            self._unavailable_hosts -= {host.name for host in hosts}
+        elif action == "crash" or keys.get("cuts_majority") or keys.get("storage"):
+            self._unavailable_hosts |= {host.name for host in hosts}
+        if self._has_majority() and not had_majority:
+            row["restores_majority"] = True
+        begin_ns = time.monotonic_ns()
+        yield
+        append_row(self.output_directory / "faults.jsonl",
+                   {"event_index": self._event_count, **row, "begin_ns": begin_ns,
+                    "applied_ns": time.monotonic_ns()})
+        self._event_count += 1
+
+    def cut_power(self, hosts: Sequence[Machine]) -> None:
+        with self.record_fault("crash", hosts, target="host"):
+            for host in hosts:
+                host.cut_power()
+
+    def restore_power(self, hosts: Sequence[Machine]) -> None:
+        with self.record_fault("restart", hosts):
+            for host in hosts:
+                host.restore_power()
+
+    def partition_hosts(self, hosts: Sequence[Machine], networks: Sequence[str]) -> None:
+        """`hosts` reach only each other on `networks`."""
+        with self.record_fault("partition", hosts, **self._describe_cut(
+                networks, is_minority=2 * len(hosts) <= len(self.hosts))):
+            network.partition_links(networks, [host.index for host in hosts])
+
+    def black_out_hosts(self, hosts: Sequence[Machine], networks: Sequence[str]) -> None:
+        """`hosts` reach nobody on `networks`."""
+        with self.record_fault("blackout", hosts, **self._describe_cut(networks)):
+            network.disconnect_links(networks, [host.index for host in hosts])
+
+    def heal_hosts(self, hosts: Sequence[Machine]) -> None:
+        with self.record_fault("heal", hosts):
+            network.connect_links(network.NETWORKS, [host.index for host in hosts])
+
+    @contextmanager
+    def hold_frames(self, hosts: Sequence[Machine], networks: Sequence[str]) -> Iterator[None]:
+        """Queues the frames that `hosts` send during the `with` block, and then delivers them."""
+        with self.record_fault("hold", hosts, **self._describe_cut(networks)):
+            for host in hosts:
+                for name in networks:
+                    host.send_command("object-add", {
+                        "qom-type": "filter-buffer", "id": f"hold-{name}", "netdev": name,
+                        "queue": "rx", "interval": 4_000_000_000})
+        yield
+        with self.record_fault("heal", hosts):
+            for host in hosts:
+                for name in networks:
+                    host.send_command("object-del", {"id": f"hold-{name}"})
+
+    def _describe_cut(self, networks: Sequence[str], is_minority: bool = True) -> Table:
+        return {"networks": list(networks),
+                "storage": set(network.STORAGE_NETWORKS) <= set(networks),
+                "cuts_majority": is_minority and set(self.link_networks) <= set(networks)}
+
+    def _has_majority(self) -> bool:
+        return 2 * len(self._unavailable_hosts) < len(self.hosts)
