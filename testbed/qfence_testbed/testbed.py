@@ -64,10 +64,10 @@ class Testbed:
         return {vm["name"]: vm for vm in self.query_qfence("vm", "list")["vms"]}
 
     def get_leader(self) -> Machine:
-        return self.get_host(self.query_qfence("status")["leader"])
+        return self.get_host(self.query_qfence("status")["quorum"]["leader"])
 
     def get_lease_ms(self) -> int:
-        return int(self.query_qfence("cluster", "settings")["lease_ms"])
+        return int(self.query_qfence("cluster", "settings")["settings"]["lease_ms"])
 
     def get_last_records(self) -> dict[str, Record]:
         return {record.disk: record for record in read_records(self.work_directory / "records.csv")}
