@@ -28,16 +28,17 @@ if(QFENCE_SANITIZERS)
 endif()
 
 include(GNUInstallDirs)
+# Each install component is one Debian package. lab/ has its own.
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME qfence)
 find_package(fmt REQUIRED)
 find_package(PkgConfig REQUIRED)
-# The shared library would add 1.4 MiB of resident memory to qfenced; see journal/memory.md.
-option(Protobuf_USE_STATIC_LIBS "Link protobuf statically" ON)
 find_package(Protobuf REQUIRED)
 find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 include(cmake/targets.cmake)
 
-qfence_add_subdirectories(src/* src/*/* lab packaging)
+qfence_add_subdirectories(src/* src/*/* lab)
+add_subdirectory(packaging)
 if(QFENCE_BUILD_TESTS)
   enable_testing()
   qfence_add_subdirectories(tests/* bench)

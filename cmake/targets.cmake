@@ -54,6 +54,7 @@ function(qfence_add_program name)
   target_link_libraries(${name} PRIVATE ${ARGN})
   add_dependencies(programs ${name})
   install(TARGETS ${name})
+  set_property(GLOBAL APPEND PROPERTY ${CMAKE_INSTALL_DEFAULT_COMPONENT_NAME}_programs ${name})
 endfunction()
 
 # Everything that the lab and an installation need; no tests.

@@ -1,3 +1,4 @@
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME lab)
 qfence_add_subdirectories(*)
 
 install(DIRECTORY qfence_lab DESTINATION ${CMAKE_INSTALL_DATADIR}/qfence

@@ -15,8 +15,15 @@ namespace {
 Status execute_lab(const Invocation& invocation, std::vector<std::string> arguments) {
   const std::filesystem::path bin_directory =
       std::filesystem::read_symlink("/proc/self/exe").parent_path();
+  const std::filesystem::path lab_directory = bin_directory / QFENCE_RELATIVE_LAB_DIRECTORY;
+  if (!std::filesystem::exists(lab_directory / "qfence_lab/__main__.py")) {
+    return make_error(ErrorCode::kNotFound,
+                      "this command needs the package qfence-lab; install it");
+  }
   ::setenv("QFENCE_BIN_DIRECTORY", bin_directory.c_str(), 1);
-  ::setenv("PYTHONPATH", (bin_directory / QFENCE_RELATIVE_LAB_DIRECTORY).c_str(), 1);
+  ::setenv("PYTHONPATH", lab_directory.c_str(), 1);
+  // Bytecode written beside the sources would outlive the package.
+  ::setenv("PYTHONDONTWRITEBYTECODE", "1", 1);
   // -P keeps the working directory out of the module search path.
   arguments.insert(arguments.begin(), {"/usr/bin/python3", "-P", "-m", "qfence_lab"});
   for (const std::string& argument : invocation.get_list("ARGUMENTS")) {

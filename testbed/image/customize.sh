@@ -46,6 +46,10 @@ systemctl disable nfs-server rtslib-fb-targetctl rbdmap
 systemctl mask apt-daily.timer apt-daily-upgrade.timer dpkg-db-backup.timer e2scrub_all.timer \
   e2scrub_reap.service fstrim.timer getty.target
 
+# libvirt compiles a guest's profile four times at each start. Under emulation, this setting cuts
+# each compilation from 2.7 s to 0.7 s. The policy stays the same.
+echo 'Optimize=no-expr-simplify' >>/etc/apparmor/parser.conf
+
 # A small initramfs saves ten seconds of each emulated boot.
 printf 'MODULES=list\nBUSYBOX=n\n' >/etc/initramfs-tools/conf.d/testbed
 printf 'virtio_pci\nvirtio_blk\next4\ncrc32c_generic\n' >>/etc/initramfs-tools/modules

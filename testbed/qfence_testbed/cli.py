@@ -104,8 +104,8 @@ def _start_testbed(arguments: argparse.Namespace) -> int:
     directory = (arguments.output or Path(tempfile.mkdtemp(prefix="qfence-testbed-"))).resolve()
     if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
         raise LabError(f"--output {directory} must be absent or an empty directory")
-    options = Options(**{field.name: getattr(arguments, field.name, field.default)
-                         for field in dataclasses.fields(Options)})
+    options = Options(**{field.name: getattr(arguments, field.name)
+                         for field in dataclasses.fields(Options) if field.name in arguments})
     if arguments.scenario:
         options = SCENARIOS[arguments.scenario].adjust_options(options)
     (directory / "work").mkdir(parents=True)

@@ -62,8 +62,8 @@ def _build_image(recipe_hash: str, names: set[str]) -> Path:
         kernel = next(root.glob("boot/vmlinuz-*")).read_bytes()
         (directory / "vmlinux").write_bytes(
             lzma.LZMADecompressor().decompress(kernel[kernel.index(b"\xfd7zXZ\0"):]))
-        (directory / "packages.txt").write_text(run_command(
-            "dpkg-query", f"--root={root}", "-W", "-f", "${Package} ${Provides}\n").replace(",", ""))
+        installed = run_command("dpkg-query", f"--root={root}", "-Wf", "${Package} ${Provides}\n")
+        (directory / "packages.txt").write_text(installed.replace(",", ""))
         run_command("mke2fs", "-q", "-t", "ext4", "-d", root, directory / "root.raw", "4G")
         return directory.rename(
             CACHE_DIRECTORY / temporary_name.replace(f"{CACHE_DIRECTORY}/incomplete", recipe_hash))

@@ -203,7 +203,7 @@ auth_allow_insecure_global_id_reclaim = false
             </source>"""
 
     def _poll_disks(self, work_directory: Path) -> None:
-        """Reads each disk's first object. A record stays in its ring for 16 s, so none is missed."""
+        """Reads each disk's first object. A record stays in its ring for 16 s."""
         log = RecordLog(work_directory / "records.csv")
         cluster = rados.Rados(conffile=os.fspath(self.CONFIG_PATH))
         cluster.connect()

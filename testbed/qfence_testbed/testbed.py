@@ -93,7 +93,7 @@ class Testbed:
     @contextmanager
     def record_fault(self, action: str, hosts: Sequence[Machine], **keys: object) -> Iterator[None]:
         """Adds a row to faults.jsonl for what the `with` block does."""
-        row = {"action": action, "hosts": [host.name for host in hosts], **keys}
+        row: Table = {"action": action, "hosts": [host.name for host in hosts], **keys}
         log_progress(" ".join(f"{key}={value}" for key, value in row.items()))
         had_majority = self._has_majority()
         if action in ("heal", "restart"):

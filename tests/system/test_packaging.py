@@ -1,6 +1,7 @@
-"""The Debian package and `cmake --install`, used outside the checkout."""
+"""The Debian packages and `cmake --install`, used outside the checkout."""
 
 import fcntl
+import gzip
 import os
 import subprocess
 from pathlib import Path
@@ -22,7 +23,7 @@ def run_command(*arguments, **options):
 
 @pytest.fixture(scope="module")
 def package_path(tmp_path_factory, worker_id):
-    """Builds the package once for all parallel test processes."""
+    """Builds the packages once for all parallel test processes."""
     base_directory = tmp_path_factory.getbasetemp()
     directory = base_directory if worker_id == "master" else base_directory.parent
     with open(directory / "package.lock", "w") as lock:
@@ -41,12 +42,19 @@ def package_prefix(package_path, tmp_path):
 
 
 @pytest.fixture
+def lab_prefix(package_path, package_prefix):
+    (path,) = package_path.parent.glob("qfence-lab_*.deb")
+    run_command("dpkg-deb", "--extract", path, package_prefix.parent)
+    return package_prefix
+
+
+@pytest.fixture
 def cmake_prefix(tmp_path):
     run_command("cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path / "with space")
     return tmp_path / "with space"
 
 
-@pytest.mark.parametrize("prefix_fixture", ["package_prefix", "cmake_prefix"])
+@pytest.mark.parametrize("prefix_fixture", ["lab_prefix", "cmake_prefix"])
 def test_demo_runs_from_an_installation(request, prefix_fixture, tmp_path):
     prefix = request.getfixturevalue(prefix_fixture)
     # On two cores, the demo chooses a small cluster.
@@ -57,11 +65,10 @@ def test_demo_runs_from_an_installation(request, prefix_fixture, tmp_path):
     assert (tmp_path / "evidence" / "report.html").exists()
 
 
-def test_upgrade_of_a_running_cluster_stops_no_vm(package_path, package_prefix, start_lab,
-                                                  monkeypatch):
-    monkeypatch.setenv("QFENCE_BIN_DIRECTORY", str(package_prefix / "bin"))
+def test_upgrade_of_a_running_cluster_stops_no_vm(package_path, lab_prefix, start_lab, monkeypatch):
+    monkeypatch.setenv("QFENCE_BIN_DIRECTORY", str(lab_prefix / "bin"))
     lab = start_lab(make_small_fleet(rack_count=3))
-    run_command("dpkg-deb", "--extract", package_path, package_prefix.parent)
+    run_command("dpkg-deb", "--extract", package_path, lab_prefix.parent)
     lab.inject("crash", hosts=["all"], target="daemon")
     lab.inject("restart", hosts=["all"])
 
@@ -95,11 +102,36 @@ def test_package_names_its_builder_and_has_a_copyright_file(package_path, packag
     assert (package_prefix / "share/doc/qfence/copyright").read_text()
 
 
+def test_package_has_its_conffiles_and_excludes_the_watchdog_from_needrestart(package_prefix):
+    root = package_prefix.parent
+    files = {f"/{path.relative_to(root)}" for path in root.glob("etc/**/*") if path.is_file()}
+    assert files == set((root / "DEBIAN/conffiles").read_text().split())
+    script = """our %nrconf; do shift or die; my $rules = $nrconf{override_rc};
+        print join " ", grep { my $unit = $_; grep { $unit =~ $_ && !$rules->{$_} } keys %$rules }
+                             @ARGV"""
+    assert run_command("perl", "-e", script, root / "etc/needrestart/conf.d/qfence.conf",
+                       "qfenced.service", "qfence-watchdog.service", "qfence-blockd.service"
+                       ) == "qfence-watchdog.service qfence-blockd.service"
+
+
+def test_production_package_has_no_part_of_the_lab(package_path, package_prefix):
+    assert "python" not in run_command("dpkg-deb", "--field", package_path, "Depends")
+    assert not [path for pattern in ("*.py", "*simvm*", "*preload*", "qfence*-lab*")
+                for path in package_prefix.rglob(pattern)]
+    result = subprocess.run([package_prefix / "bin/qfence", "demo"], capture_output=True, text=True)
+    assert result.returncode != 0 and "needs the package qfence-lab" in result.stderr
+
+
+def test_lintian_accepts_the_packages(package_path):
+    run_command("lintian", "--fail-on", "error,warning", *package_path.parent.glob("*.deb"))
+
+
 def test_systemd_accepts_the_units(package_prefix):
     unit_directory = package_prefix / "lib" / "systemd" / "system"
     names = [path.name for path in unit_directory.iterdir()]
     (unit_directory / "sysinit.target").write_text("[Unit]\n")
-    (package_prefix / "bin" / "sh").touch(0o755)
+    for program in ("kill", "sh", "systemctl"):
+        (package_prefix / "bin" / program).touch(0o755)
     assert run_command("systemd-analyze", "verify", "--man=no", f"--root={package_prefix.parent}",
                        *names) == ""
 
@@ -112,8 +144,10 @@ def test_example_founds_a_cluster(package_prefix, tmp_path):
 
 
 @pytest.mark.parametrize("path, expected_text", [
-    ("man/man1/qfence.1", "relocate"), ("man/man8/qfenced.8", r"api\-listen"),
-    ("man/man8/qfence-watchdog.8", r"device\-timeout"), ("man/man8/qfence-blockd.8", "allow"),
+    ("man/man1/qfence.1.gz", "relocate"), ("man/man8/qfenced.8.gz", r"api\-listen"),
+    ("man/man8/qfence-watchdog.8.gz", r"device\-timeout"), ("man/man8/qfence-blockd.8.gz", "allow"),
     ("bash-completion/completions/qfence", "relocate")])
 def test_documentation_is_generated_from_the_programs(package_prefix, path, expected_text):
-    assert expected_text in (package_prefix / "share" / path).read_text()
+    open_file = gzip.open if path.endswith(".gz") else open
+    with open_file(package_prefix / "share" / path, "rt") as file:
+        assert expected_text in file.read()
