@@ -149,7 +149,8 @@ def _found_cluster(testbed: Testbed) -> None:
 
 
 def wait_for_hosts(testbed: Testbed) -> None:
-    wait_until(lambda: all(host["state"] == "online"
+    wait_until(lambda: all(host["state"] == "online" and host["storage_ok"] and not host["silent"]
+                           and all(link["up"] for link in host["links"])
                            for host in testbed.query_qfence("host", "list")["hosts"]),
                "every host is online")
 

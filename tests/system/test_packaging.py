@@ -106,7 +106,7 @@ def test_package_has_its_conffiles_and_excludes_the_watchdog_from_needrestart(pa
     root = package_prefix.parent
     files = {f"/{path.relative_to(root)}" for path in root.glob("etc/**/*") if path.is_file()}
     assert files == set((root / "DEBIAN/conffiles").read_text().split())
-    script = """our %nrconf; do shift or die; my $rules = $nrconf{override_rc};
+    script = """our %nrconf; do shift; my $rules = $nrconf{override_rc};
         print join " ", grep { my $unit = $_; grep { $unit =~ $_ && !$rules->{$_} } keys %$rules }
                              @ARGV"""
     assert run_command("perl", "-e", script, root / "etc/needrestart/conf.d/qfence.conf",
