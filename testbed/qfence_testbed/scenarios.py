@@ -72,14 +72,14 @@ def run_scenario(testbed: Testbed, scenario: Scenario) -> bool:
 @define_scenario("power-loss")
 def _lose_power(testbed: Testbed) -> None:
     """the leader loses its power"""
-    with testbed.expect_failover(host := testbed.get_leader()):
+    with testbed.expect_failover(host := testbed.choose_host()):
         testbed.cut_power([host])
 
 
 @define_scenario("partition")
 def _partition_leader(testbed: Testbed) -> None:
     """the leader loses its cluster links, keeps its storage, and returns"""
-    with testbed.expect_failover(host := testbed.get_leader()):
+    with testbed.expect_failover(host := testbed.choose_host()):
         testbed.partition_hosts([host], testbed.link_networks)
     testbed.heal_hosts([host])
     wait_for_hosts(testbed)
@@ -88,7 +88,7 @@ def _partition_leader(testbed: Testbed) -> None:
 @define_scenario("isolation")
 def _isolate_leader(testbed: Testbed) -> None:
     """the leader loses every network, and returns with its unsent writes"""
-    with testbed.expect_failover(host := testbed.get_leader()):
+    with testbed.expect_failover(host := testbed.choose_host()):
         testbed.partition_hosts([host], ["cluster", *STORAGE_NETWORKS])
     testbed.heal_hosts([host])
     wait_for_hosts(testbed)
@@ -97,7 +97,7 @@ def _isolate_leader(testbed: Testbed) -> None:
 @define_scenario("watchdog-hang")
 def _hang_watchdog(testbed: Testbed) -> None:
     """the watchdog program stops, so the device resets the host"""
-    with testbed.expect_failover(host := testbed.get_leader()):
+    with testbed.expect_failover(host := testbed.choose_host()):
         testbed.resettable_hosts.add(host.name)
         with testbed.record_fault("pause", [host], target="watchdog"):
             host.run_script("systemctl kill --kill-whom=main --signal=STOP qfence-watchdog")
@@ -107,7 +107,7 @@ def _hang_watchdog(testbed: Testbed) -> None:
 @define_scenario("negative-control")
 def _run_negative_control(testbed: Testbed) -> None:
     """a partition with self-fencing sabotaged; it must fail"""
-    with testbed.expect_failover(host := testbed.get_leader()):
+    with testbed.expect_failover(host := testbed.choose_host()):
         _sabotage_self_fencing(testbed, host)
         testbed.partition_hosts([host], testbed.link_networks)
 

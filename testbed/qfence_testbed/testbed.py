@@ -63,8 +63,11 @@ class Testbed:
     def get_vms(self) -> dict[str, Table]:
         return {vm["name"]: vm for vm in self.query_qfence("vm", "list")["vms"]}
 
-    def get_leader(self) -> Machine:
-        return self.get_host(self.query_qfence("status")["quorum"]["leader"])
+    def choose_host(self) -> Machine:
+        """Returns a host that has a VM: the leader if possible, whose loss costs the most."""
+        leader = self.query_qfence("status")["quorum"]["leader"]
+        names = sorted(vm["host"] for vm in self.get_vms().values())
+        return self.get_host(leader if leader in names else names[0])
 
     def get_lease_ms(self) -> int:
         return int(self.query_qfence("cluster", "settings")["settings"]["lease_ms"])
