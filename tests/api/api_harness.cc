@@ -16,14 +16,15 @@ ApiHarness::PendingResponse ApiHarness::start_request(const std::string& request
                       .target = request_line.substr(method_length + 1),
                       .authorization = token.empty() ? "" : "Bearer " + token,
                       .idempotency_key = idempotency_key,
+                      .if_match = if_match,
                       .prefers_headroom_check = prefers_headroom_check};
   auto pending = std::make_shared<std::optional<HttpResponse>>();
+  const Responder respond = [pending](HttpResponse response) { *pending = std::move(response); };
   if (const auto admission = service.admit_request(request)) {
     request.body = body;
-    service.handle_request(request,
-                           [pending](HttpResponse response) { *pending = std::move(response); });
+    service.handle_request(request, respond);
   } else {
-    *pending = make_error_response(admission.error());
+    service.refuse_request(request, admission.error(), respond);
   }
   advance_time({});
   return pending;

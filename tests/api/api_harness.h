@@ -34,6 +34,7 @@ class ApiHarness : public Scheduler {
   ApiService service;
   std::string token = ModelBackend::kAdminToken;
   std::string idempotency_key;
+  std::string if_match;
   bool prefers_headroom_check = false;
   // What each reading adds to its clock, and so what a measured computation appears to cost.
   Duration time_step{};

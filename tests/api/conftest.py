@@ -16,7 +16,8 @@ class ModelApi:
     read_only_token = "viewer-secret"
     admin_headers = {"Authorization": f"Bearer {admin_token}"}
 
-    def __init__(self, port):
+    def __init__(self, port, pid):
+        self.pid = pid
         self.address = f"127.0.0.1:{port}"
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls_context.check_hostname = False
@@ -50,7 +51,7 @@ def start_model_api():
             [get_program_path("qfence-model-api"), *arguments],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         stack.callback(stop, process)
-        return ModelApi(int(process.stdout.readline()))
+        return ModelApi(int(process.stdout.readline()), process.pid)
 
     with ExitStack() as stack:
         yield start

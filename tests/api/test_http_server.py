@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import resource
 
 import pytest
 
@@ -104,6 +105,40 @@ def test_connection_limit_closes_the_oldest_idle_connection_and_no_stream(start_
     event = json.loads(next(line for line in events if line.strip()))
     assert (event["revision"], event["vm"], event["event"]) == (
         change["revision"], "vm-2", "stopping")
+
+
+def test_endless_chunk_header_is_refused(start_model_api):
+    status, error = send_bytes(start_model_api(), b"GET /healthz HTTP/1.1\r\n"
+                               b"Transfer-Encoding: chunked\r\n\r\n1;" + b"x" * 2**16)
+    assert (status, error["code"]) == (413, "too_large")
+
+
+def test_stalled_bodies_without_a_token_do_not_lock_out_the_admin(start_model_api):
+    api = start_model_api(max_connections=8)
+    connections = []
+    for _ in range(16):
+        connections.append(api.open_connection())
+        connections[-1].sock.sendall(b"GET /healthz HTTP/1.1\r\nExpect: 100-continue\r\n"
+                                     b"Content-Length: 10\r\n\r\n")
+        assert connections[-1].sock.recv(100).startswith(b"HTTP/1.1 100")
+    assert api.send_request("POST", "/v1/vms/vm-1/disable")[0] == 200
+
+
+def test_stalled_large_bodies_fit_in_one_gibibyte(start_model_api):
+    api = start_model_api()
+    resource.prlimit(api.pid, resource.RLIMIT_AS, (2**30, 2**30))
+    connections = [api.open_connection() for _ in range(40)]
+    statuses = []
+    for connection in connections:
+        connection.sock.sendall(b"POST /v1/vms/apply HTTP/1.1\r\nExpect: 100-continue\r\n"
+                                + AUTHORIZATION + b"Content-Length: 50000000\r\n\r\n{")
+        statuses.append(int(connection.sock.recv(100).split()[1]))
+    assert statuses == [100] * 2 + [429] * 38
+    assert api.send_request("POST", "/v1/vms/vm-1/disable")[0] == 200
+    for connection in connections:
+        connection.close()
+    body = b" " * 2**20 + b'{"vms": []}'
+    wait_until(lambda: api.send_request("POST", "/v1/vms/apply", body)[0] == 200)
 
 
 def test_new_certificate_applies_to_new_connections_only(start_model_api):

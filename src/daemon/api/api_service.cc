@@ -86,22 +86,50 @@ void ApiService::run_deferred_updates() {
   }
 }
 
-Result<std::size_t> ApiService::admit_request(const HttpRequest& request) {
+Result<RequestAdmission> ApiService::admit_request(const HttpRequest& request) {
   RouteCall call{.request = request};
   const Result<const Route*> route = resolve_route(call);
-  Result<std::size_t> body_limit = check_load(call.actor).and_then([&] {
-    return route.map([&](const Route* match) { return get_body_limit(*match, context_.limits); });
-  });
-  if (!body_limit) {
-    ++context_.response_counts[get_http_status(body_limit.error().code)];
+  QFENCE_RETURN_IF_ERROR(check_load(call.actor));
+  QFENCE_RETURN_IF_ERROR(route);
+  return RequestAdmission{get_body_limit(**route, context_.limits), !call.actor.empty()};
+}
+
+// This host's copy of the state may lack a new token, so only a linearizable read justifies a 401.
+void ApiService::refuse_request(const HttpRequest& request, const Error& error, Responder respond) {
+  const std::uint64_t request_number = register_responder(std::move(respond));
+  if (error.code != ErrorCode::kUnauthenticated || request.authorization.empty()) {
+    complete_request(request_number, tl::unexpected(error));
+    return;
   }
-  return body_limit;
+  if (pending_token_check_count_ >= context_.limits.max_pending_token_checks) {
+    complete_request(request_number,
+                     make_error(ErrorCode::kOverloaded,
+                                "{} unknown tokens are being checked on this host; retry later",
+                                pending_token_check_count_));
+    return;
+  }
+  ++pending_token_check_count_;
+  context_.backend.submit_read(context_.bind_to_api_thread(
+      [this, request_number, error, authorization = request.authorization](const Status& status) {
+        --pending_token_check_count_;
+        const bool is_unknown =
+            status && !authenticate_request(*context_.backend.get_local_state(), authorization);
+        complete_request(request_number,
+                         is_unknown ? tl::unexpected(error)
+                                    : make_error(ErrorCode::kNoQuorum,
+                                                 "this host did not know the token, but its state "
+                                                 "was not current; retry, or use another host"));
+      }));
+}
+
+std::uint64_t ApiService::register_responder(Responder respond) {
+  pending_responders_.emplace(++request_count_, std::move(respond));
+  return request_count_;
 }
 
 void ApiService::handle_request(HttpRequest request, Responder respond) {
   run_deferred_updates();
-  const std::uint64_t request_number = ++request_count_;
-  pending_responders_.emplace(request_number, std::move(respond));
+  const std::uint64_t request_number = register_responder(std::move(respond));
   const auto call = std::make_shared<RouteCall>(RouteCall{.request = std::move(request)});
   call->respond = [this, request_number](Result<HttpResponse> result) {
     context_.scheduler.post_task(
@@ -154,6 +182,7 @@ Result<const Route*> ApiService::resolve_route(RouteCall& call) const {
     const auto token = authenticate_request(*state, call.request.authorization);
     QFENCE_RETURN_IF_ERROR(token);
     call.actor = (*token)->name();
+    call.token_hash = (*token)->secret_hash();
     if (route.access == Access::kAdmin && (*token)->role() != cluster_pb::ApiToken::ADMIN) {
       return make_error(ErrorCode::kPermissionDenied,
                         "token {} is read-only, and {} {} needs an admin token", call.actor,

@@ -24,7 +24,8 @@ class ApiService : public HttpHandler {
   void publish_events(EventList events);
   void publish_snapshot(LogIndex revision);
 
-  Result<std::size_t> admit_request(const HttpRequest& request) override;
+  Result<RequestAdmission> admit_request(const HttpRequest& request) override;
+  void refuse_request(const HttpRequest& request, const Error& error, Responder respond) override;
   void handle_request(HttpRequest request, Responder respond) override;
 
  private:
@@ -37,6 +38,8 @@ class ApiService : public HttpHandler {
   Result<const Route*> resolve_route(RouteCall& call) const;
   Result<const Route*> match_route(RouteCall& call) const;
   Status check_load(const std::string& actor);
+  // Returns the number for complete_request.
+  std::uint64_t register_responder(Responder respond);
   void complete_request(std::uint64_t request_number, Result<HttpResponse> result);
 
   ApiContext context_;
@@ -47,6 +50,7 @@ class ApiService : public HttpHandler {
   // Kept here so that a connection is released on the API thread, whichever thread responds.
   std::unordered_map<std::uint64_t, Responder> pending_responders_;
   std::uint64_t request_count_ = 0;
+  std::size_t pending_token_check_count_ = 0;
   std::mutex updates_mutex_;
   std::vector<Task> deferred_updates_;
 };

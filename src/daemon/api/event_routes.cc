@@ -9,7 +9,8 @@ namespace qfence {
 namespace {
 
 constexpr std::size_t kDefaultRecentEventCount = 100;
-constexpr Duration kKeepaliveInterval = 2s;
+// A keepalive has one byte, and the CLI gives up on a stream of less than one byte a second.
+constexpr Duration kKeepaliveInterval = 500ms;
 
 EventBatch read_matching_events(const EventBuffer& buffer, LogIndex after, const Query& query) {
   EventBatch batch = buffer.read_events(after);
@@ -30,8 +31,12 @@ EventBatch select_events(const EventBuffer& buffer, const Query& query) {
       events.size(),
       find_integer(query, "limit").value_or(after ? events.size() : kDefaultRecentEventCount)));
   if (!after) {
+    // Revision 1 is the founding snapshot, which has no event.
+    if (count < std::ssize(events) || (batch.gap && batch.gap->revision == LogIndex(1)) ||
+        query.contains("follow")) {
+      batch.gap.reset();
+    }
     events.erase(events.begin(), events.end() - count);
-    batch.gap.reset();
   } else if (count < std::ssize(events)) {
     batch.revision = events[count - 1].revision;
     events.erase(std::ranges::upper_bound(events, batch.revision, {}, &ClusterEvent::revision),

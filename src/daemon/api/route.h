@@ -18,6 +18,7 @@ struct RouteCall {
   HttpRequest request;
   std::string name;   // The decoded path segment that matched {name}.
   std::string actor;  // The token's name; empty on a public route.
+  std::string token_hash;
   Query query;
   // Call it once. An Error becomes the error document.
   std::function<void(Result<HttpResponse>)> respond;

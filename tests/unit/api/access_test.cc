@@ -97,6 +97,14 @@ TEST(ApiAccessTest, RemovalOfATokenEndsItsAccessAndItsStream) {
   EXPECT_EQ(stream.read_next_chunk(), std::nullopt);
 }
 
+TEST(ApiAccessTest, HostWithoutQuorumCannotTellThatATokenIsUnknown) {
+  ApiHarness api;
+  api.backend.silence_rack("r1");
+  api.backend.silence_rack("r2");
+  api.token = "created-by-the-majority";
+  EXPECT_THAT(api.send_request("GET /v1/status"), is_refusal(503, "not current"));
+}
+
 TEST(ApiLoadTest, RateLimitAppliesToEachTokenSeparately) {
   ApiHarness api(8, {.requests_per_second = 10});
   api.token = "wrong";

@@ -18,6 +18,8 @@ using boost::system::error_code;
 constexpr Duration kStreamPollInterval = 100ms;
 constexpr Duration kLingerTimeout = 5s;
 constexpr std::size_t kReadBufferBytes = std::size_t{16} << 10;
+// Bounds a chunk's header and trailer, which the parser needs whole.
+constexpr std::size_t kMaxReadBufferBytes = 2 * kReadBufferBytes;
 constexpr std::size_t kLargeResponseBytes = std::size_t{256} << 10;
 
 }  // namespace
@@ -34,6 +36,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   ~HttpConnection() {
     close_socket();
     release_response();
+    release_body();
   }
 
   void start_handshake() {
@@ -91,6 +94,24 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     response_.reset();
   }
 
+  void release_body() {
+    server_.large_body_byte_count -= std::exchange(large_body_byte_count_, 0);
+    if (parser_) {
+      std::string().swap(parser_->get().body());
+    }
+  }
+
+  // Returns false if the large bodies in progress leave no room for `byte_count` more bytes.
+  bool reserve_body(std::size_t byte_count) {
+    if (byte_count > server_.limits.max_small_body_bytes) {
+      if (server_.large_body_byte_count + byte_count > server_.limits.max_large_body_total_bytes) {
+        return false;
+      }
+      server_.large_body_byte_count += large_body_byte_count_ = byte_count;
+    }
+    return true;
+  }
+
   void handle_error(error_code error) {
     const bool is_parse_error =
         error.category() == error_code(http::error::bad_method).category() &&
@@ -100,6 +121,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
                                                           server_.limits.max_header_bytes)});
     } else if (error == http::error::body_limit) {
       refuse_body();
+    } else if (error == http::error::buffer_overflow) {
+      refuse_and_close(
+          {ErrorCode::kTooLarge,
+           fmt::format("a chunk's header or trailer exceeds {} bytes", kMaxReadBufferBytes)});
     } else if (is_parse_error) {
       refuse_and_close({ErrorCode::kInvalidArgument, "malformed HTTP request: " + error.message()});
     }
@@ -123,18 +148,28 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         .target = header.target(),
         .authorization = header[http::field::authorization],
         .idempotency_key = header["Idempotency-Key"],
+        .if_match = header[http::field::if_match],
         .client_address = client_address_,
         .prefers_headroom_check = http::token_list(header["Prefer"]).exists("check-headroom")};
     is_keep_alive_ = header.keep_alive();
     admission_ = server_.handler.admit_request(request_);
     // A refused request's small body is read and dropped, which saves the client a new handshake.
-    const std::size_t body_limit = admission_.value_or(server_.limits.max_small_body_bytes);
-    if (parser_->content_length().value_or(0) > body_limit) {
+    const std::size_t body_limit =
+        admission_ ? admission_->max_body_bytes : server_.limits.max_small_body_bytes;
+    const std::size_t body_size =
+        parser_->chunked() ? body_limit : parser_->content_length().value_or(0);
+    if (body_size > body_limit) {
       refuse_body();
       return;
     }
+    if (!reserve_body(body_size)) {
+      refuse_and_close({ErrorCode::kOverloaded,
+                        fmt::format("request bodies of {} bytes are in progress; retry later",
+                                    server_.large_body_byte_count)});
+      return;
+    }
     parser_->body_limit(body_limit);
-    if (admission_) {
+    if (admission_ && admission_->is_authenticated) {
       move_to_list(server_.busy_connections);
     }
     set_timeout(server_.limits.transfer_timeout);
@@ -155,22 +190,25 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   void dispatch_request() {
-    if (!admission_) {
-      write_response(make_error_response(admission_.error()));
-      return;
+    Responder respond = [self = shared_from_this()](HttpResponse response) {
+      self->write_response(std::move(response));
+    };
+    if (admission_) {
+      request_.body = std::move(parser_->get().body());
+      server_.handler.handle_request(std::move(request_), std::move(respond));
+    } else {
+      server_.handler.refuse_request(request_, admission_.error(), std::move(respond));
     }
-    request_.body = std::move(parser_->get().body());
-    server_.handler.handle_request(std::move(request_),
-                                   [self = shared_from_this()](HttpResponse response) {
-                                     self->write_response(std::move(response));
-                                   });
   }
 
   void refuse_body() {
-    refuse_and_close(admission_
-                         ? Error{ErrorCode::kTooLarge,
-                                 fmt::format("the request body exceeds {} bytes", *admission_)}
-                         : admission_.error());
+    is_keep_alive_ = false;
+    if (admission_) {
+      refuse_and_close({ErrorCode::kTooLarge, fmt::format("the request body exceeds {} bytes",
+                                                          admission_->max_body_bytes)});
+    } else {
+      dispatch_request();
+    }
   }
 
   void refuse_and_close(const Error& error) {
@@ -186,6 +224,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   void write_response(HttpResponse response) {
+    release_body();
     if (exceeds_unsent_limit(response)) {
       write_response(make_error_response(
           {ErrorCode::kOverloaded,
@@ -264,6 +303,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   // Closing a socket with unread input sends a reset, which can overtake the error response.
   void discard_input() {
+    buffer_.clear();
     stream_.next_layer().async_read_some(buffer_.prepare(kReadBufferBytes),
                                          continue_with(&HttpConnection::discard_input));
   }
@@ -274,10 +314,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   std::list<HttpConnection*>* list_;  // Null once the socket is closed.
   std::list<HttpConnection*>::iterator list_position_;
   std::string client_address_;
-  boost::beast::flat_buffer buffer_;
+  boost::beast::flat_buffer buffer_{kMaxReadBufferBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;
-  Result<std::size_t> admission_;
+  Result<RequestAdmission> admission_;
+  std::size_t large_body_byte_count_ = 0;  // This connection's share of the server's.
   bool is_keep_alive_ = false;
   std::optional<http::response<http::string_body>> response_;
   std::string output_;

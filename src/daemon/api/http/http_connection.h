@@ -14,15 +14,16 @@ class HttpConnection;
 struct HttpServerState {
   HttpHandler& handler;
   ApiLimits limits;
-  // Every open connection is in one list. Idle ones have no admitted request; oldest first.
+  // Every open connection is in one list. Idle ones have no authenticated request; oldest first.
   std::list<HttpConnection*> idle_connections;
   std::list<HttpConnection*> busy_connections;
   std::size_t unsent_byte_count = 0;
+  std::size_t large_body_byte_count = 0;
 };
 
 // Starts to serve the requests of `socket`. At server.limits.max_connections it first closes the
-// longest idle connection, so idle clients cannot lock out others; if none is idle, it closes
-// `socket`.
+// longest idle connection, so clients without a token cannot lock out others; if none is idle, it
+// closes `socket`.
 void serve_http_connection(HttpServerState& server, boost::asio::ip::tcp::socket socket,
                            boost::asio::ssl::context& tls_context);
 

@@ -16,13 +16,20 @@ struct ApiCertificate {
   std::string private_key_pem;
 };
 
-// Called on the server's thread.
+struct RequestAdmission {
+  std::size_t max_body_bytes = 0;
+  bool is_authenticated = false;
+};
+
+// Called on the server's thread, where each `respond` must be called too.
 class HttpHandler {
  public:
   virtual ~HttpHandler() = default;
-  // Decides from the header alone, before the body is buffered. Returns the body's size limit.
-  virtual Result<std::size_t> admit_request(const HttpRequest& request) = 0;
-  // `respond` must be called on the server's thread.
+  // Decides from the header alone, before the body is buffered.
+  virtual Result<RequestAdmission> admit_request(const HttpRequest& request) = 0;
+  // Answers a request for which admit_request returned `error`.
+  virtual void refuse_request(const HttpRequest& request, const Error& error,
+                              Responder respond) = 0;
   virtual void handle_request(HttpRequest request, Responder respond) = 0;
 };
 
