@@ -1,34 +1,14 @@
 #include <algorithm>
 
-#include "base/text.h"
 #include "core/placement/queue.h"
 #include "core/placement/quorum.h"
 #include "core/placement/service_order.h"
 #include "core/placement/speculation.h"
 #include "core/placement/what_if.h"
-#include "core/state/validation.h"
+#include "core/state/transaction.h"
 
 namespace qfence {
 namespace {
-
-Result<std::set<HostId>> resolve_selectors(const ClusterState& state,
-                                           const std::set<std::string>& selectors) {
-  std::set<HostId> ids;
-  for (const std::string& selector : selectors) {
-    bool is_known = false;
-    for (const Host& host : state.get_hosts()) {
-      if (!selector.empty() && (host.get_name() == selector || host.spec->rack() == selector)) {
-        ids.insert(host.id);
-        is_known = true;
-      }
-    }
-    if (!is_known) {
-      return make_error(ErrorCode::kNotFound, "\"{}\" is neither a host nor a rack",
-                        sanitize_text(selector, kMaxNameLength));
-    }
-  }
-  return ids;
-}
 
 ClusterState fence_hosts(const ClusterState& state, const std::set<HostId>& ids) {
   ClusterState outcome = state;

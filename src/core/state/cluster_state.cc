@@ -43,6 +43,10 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.drain_host());
     case Command::kUndrainHost:
       return apply_command(transaction, command.undrain_host());
+    case Command::kRebalance:
+      return apply_command(transaction, command.rebalance());
+    case Command::kFinishRebalance:
+      return apply_command(transaction, command.finish_rebalance());
     case Command::kAddHost:
       return apply_command(transaction, command.add_host());
     case Command::kRetireHost:

@@ -1,5 +1,7 @@
 #include "core/state/commands.h"
 
+#include <fmt/ranges.h>
+
 #include "base/text.h"
 
 namespace qfence {
@@ -41,9 +43,11 @@ std::string get_raw_subject(const Command& command) {
     case Command::kRemoveDatastore:
       return command.remove_datastore().name();
     case Command::kDrainHost:
-      return command.drain_host().host();
+      return fmt::format("{}{}", command.drain_host().host(),
+                         fmt::join(command.drain_host().selectors(), " "));
     case Command::kUndrainHost:
-      return command.undrain_host().host();
+      return fmt::format("{}{}", command.undrain_host().host(),
+                         fmt::join(command.undrain_host().selectors(), " "));
     case Command::kAddHost:
       return command.add_host().host().name();
     case Command::kRetireHost:

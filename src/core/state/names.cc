@@ -53,6 +53,12 @@ std::string_view describe_cause(VmCause cause) {
       return "its placement violated a rule";
     case VmCause::kPreempted:
       return "preempted by a VM of higher priority";
+    case VmCause::kDefragmented:
+      return "migrated to make room for a queued VM";
+    case VmCause::kRebalanced:
+      return "moved to rebalance the cluster";
+    case VmCause::kReturned:
+      return "returned to its host after a drain";
     case VmCause::kAdopted:
       return "adopted while running";
     case VmCause::kAdoptionFailed:

@@ -94,6 +94,7 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   stored.set_is_enabled(vm.is_enabled);
   stored.set_is_removed(vm.is_removed);
   stored.set_is_misplaced(vm.is_misplaced);
+  stored.set_drained_from(vm.drained_from.get_value());
   stored.set_avoids_previous_host(vm.avoids_previous_host);
   stored.set_host(vm.host.get_value());
   stored.set_epoch(vm.epoch.get_value());
@@ -133,6 +134,7 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   vm.is_enabled = stored.is_enabled();
   vm.is_removed = stored.is_removed();
   vm.is_misplaced = stored.is_misplaced();
+  vm.drained_from = HostId(stored.drained_from());
   vm.avoids_previous_host = stored.avoids_previous_host();
   vm.host = HostId(stored.host());
   vm.epoch = Epoch(stored.epoch());
@@ -225,6 +227,7 @@ void encode_record(const ClusterMetadata& metadata, cluster_pb::StoredMetadata& 
   stored.set_cluster_id(metadata.cluster_id);
   stored.set_cluster_name(metadata.cluster_name);
   stored.set_longest_lease_ms(metadata.longest_lease_ms);
+  stored.set_rebalance_mode(metadata.rebalance_mode);
   stored.set_feature_version(metadata.feature_version);
   stored.set_arm_generation(metadata.arm_generation);
   stored.set_is_disarmed(metadata.is_disarmed);
@@ -243,13 +246,13 @@ Result<ClusterMetadata> decode_record(const cluster_pb::StoredMetadata& stored) 
   metadata.cluster_id = stored.cluster_id();
   metadata.cluster_name = stored.cluster_name();
   metadata.longest_lease_ms = stored.longest_lease_ms();
+  metadata.rebalance_mode = static_cast<cluster_pb::Rebalance::Mode>(stored.rebalance_mode());
   metadata.feature_version = stored.feature_version();
   metadata.arm_generation = stored.arm_generation();
   metadata.is_disarmed = stored.is_disarmed();
   metadata.credentials = stored.credentials();
   metadata.credentials_version = stored.credentials_version();
-  metadata.settings = get_default_settings();
-  metadata.settings.MergeFrom(stored.settings());
+  metadata.settings = stored.settings();
   metadata.api_tokens.assign(stored.api_tokens().begin(), stored.api_tokens().end());
   metadata.join_tokens.assign(stored.join_tokens().begin(), stored.join_tokens().end());
   metadata.removed_credentials.assign(stored.removed_credentials().begin(),

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "core/state/cluster.pb.h"
 #include "core/state/containers/chunked_table.h"
 #include "core/state/containers/hash_index.h"
 #include "core/state/containers/record_ring.h"
@@ -36,6 +37,7 @@ struct ClusterMetadata {
   std::vector<cluster_pb::ApiToken> api_tokens;
   std::vector<cluster_pb::JoinToken> join_tokens;
   std::vector<std::string> removed_credentials;
+  cluster_pb::Rebalance::Mode rebalance_mode = cluster_pb::Rebalance::OFF;
   // Every voter supports this version. It never decreases.
   std::uint32_t feature_version = 0;
 };
@@ -112,7 +114,8 @@ struct StateData {
   std::array<VmIdSet, kVmStateCount> vm_ids_by_state;
   std::array<std::size_t, kVmStateCount> vm_counts{};
   VmIdSet misplaced_vm_ids;
-  CopyOnWrite<std::map<Resources, std::size_t>> vm_counts_by_size;
+  CopyOnWrite<std::map<Resources, std::size_t>> vm_counts_by_size;  // Of the enabled VMs.
+  VmIdSet drained_vm_ids;                                           // Those with drained_from.
 
   // Each returns nullptr for an unknown name.
   const Host* find_host(std::string_view name) const { return find_record(hosts, host_ids, name); }

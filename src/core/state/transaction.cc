@@ -31,10 +31,12 @@ void set_state_membership(StateData& data, VmState state, VmId id, bool is_membe
   vm_count = is_member ? vm_count + 1 : vm_count - 1;
 }
 
-void remove_size(StateData& data, const Resources& size) {
-  auto& vm_counts = data.vm_counts_by_size.get_mutable();
-  if (--vm_counts[size] == 0) {
-    vm_counts.erase(size);
+void count_size(StateData& data, const Resources& size, bool is_enabled, int change) {
+  if (is_enabled) {
+    auto& vm_counts = data.vm_counts_by_size.get_mutable();
+    if ((vm_counts[size] += change) == 0) {
+      vm_counts.erase(size);
+    }
   }
 }
 
@@ -65,7 +67,8 @@ void index_vm(StateData& data, const Vm& vm) {
   data.datastore_table.index_vm(vm);
   set_state_membership(data, vm.state, vm.id, true);
   data.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
-  ++data.vm_counts_by_size.get_mutable()[vm.get_size()];
+  data.drained_vm_ids.set_membership(vm.id, vm.drained_from.is_set());
+  count_size(data, vm.get_size(), vm.is_enabled, 1);
   add_reservations(data, vm);
 }
 
@@ -121,6 +124,14 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   update_reservations(previous, vm);
   update_disk_claims(previous, vm);
   data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
+  if (!vm.is_enabled) {
+    vm.drained_from = {};
+  }
+  data_.drained_vm_ids.set_membership(vm.id, vm.drained_from.is_set());
+  if (vm.get_size() != previous.size || vm.is_enabled != previous.is_enabled) {
+    count_size(data_, previous.size, previous.is_enabled, -1);
+    count_size(data_, vm.get_size(), vm.is_enabled, 1);
+  }
   if (vm.state != previous.state) {
     set_state_membership(data_, previous.state, vm.id, false);
     set_state_membership(data_, vm.state, vm.id, true);
@@ -149,10 +160,6 @@ void Transaction::update_reservations(const Assignment& previous, const Vm& vm) 
     }
   }
   add_reservations(data_, vm);
-  if (vm.get_size() != previous.size) {
-    remove_size(data_, previous.size);
-    ++data_.vm_counts_by_size.get_mutable()[vm.get_size()];
-  }
 }
 
 void Transaction::update_disk_claims(const Assignment& previous, Vm& vm) {
@@ -195,7 +202,7 @@ void Transaction::delete_vm(const Vm& vm) {
   data_.disk_claims.remove_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
   data_.datastore_table.erase_vm(vm.id);
   set_state_membership(data_, vm.state, vm.id, false);
-  remove_size(data_, vm.get_size());
+  count_size(data_, vm.get_size(), vm.is_enabled, -1);
   data_.vm_ids.erase(vm.get_name(), vm.id.get_value());
   data_.vms.erase(vm.id.get_value());
 }
@@ -214,6 +221,25 @@ Result<const Host*> resolve_host(const ClusterState& state, std::string_view nam
   }
   return make_error(ErrorCode::kNotFound, "host \"{}\" does not exist",
                     sanitize_text(name, kMaxNameLength));
+}
+
+Result<std::set<HostId>> resolve_selectors(const ClusterState& state,
+                                           const std::set<std::string>& selectors) {
+  std::set<HostId> ids;
+  for (const std::string& selector : selectors) {
+    bool is_known = false;
+    for (const Host& host : state.get_hosts()) {
+      if (!selector.empty() && (host.get_name() == selector || host.spec->rack() == selector)) {
+        ids.insert(host.id);
+        is_known = true;
+      }
+    }
+    if (!is_known) {
+      return make_error(ErrorCode::kNotFound, "\"{}\" is neither a host nor a rack",
+                        sanitize_text(selector, kMaxNameLength));
+    }
+  }
+  return ids;
 }
 
 Status check_incarnation(const ClusterState& state, HostId host_id, Incarnation incarnation,

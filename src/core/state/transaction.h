@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -48,13 +49,14 @@ class Transaction {
     Resources size;
     std::shared_ptr<const cluster_pb::VmSpec> spec;  // Null if the definitions cannot change.
     std::shared_ptr<const cluster_pb::VmSpec> pending_spec;
+    bool is_enabled;
   };
 
   // Copying `spec` takes two atomic operations, which wait for all earlier cache misses.
   void modify_vm(Vm& vm, bool may_change_spec, auto& modify) {
-    const Assignment previous{vm.state,       vm.host,       vm.target_host,
-                              vm.epoch,       vm.get_size(), may_change_spec ? vm.spec : nullptr,
-                              vm.pending_spec};
+    const Assignment previous{vm.state,        vm.host,       vm.target_host,
+                              vm.epoch,        vm.get_size(), may_change_spec ? vm.spec : nullptr,
+                              vm.pending_spec, vm.is_enabled};
     modify(vm);
     finish_vm_update(previous, vm);
   }
@@ -79,6 +81,9 @@ void index_vm(StateData& data, const Vm& vm);
 // Each returns kNotFound for an unknown name.
 Result<const Vm*> resolve_vm(const ClusterState& state, std::string_view name);
 Result<const Host*> resolve_host(const ClusterState& state, std::string_view name);
+// Each selector is the name of a host or of a rack.
+Result<std::set<HostId>> resolve_selectors(const ClusterState& state,
+                                           const std::set<std::string>& selectors);
 
 // Succeeds if `incarnation` is the host's latest one and is in `expected_state`.
 Status check_incarnation(const ClusterState& state, HostId host_id, Incarnation incarnation,

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "core/lease/timers.h"
+#include "core/state/rules/rule_set.h"
 
 namespace qfence {
 namespace {
@@ -141,8 +142,10 @@ Status validate_rule(const Rule& rule) {
       "rule", rule.name(),
       {require(rule.kind() != Rule::KIND_UNSPECIFIED && Rule::Kind_IsValid(rule.kind()),
                "kind is missing or unknown"),
-       is_location || is_order ? validate_names("vms", rule.vms(), 1, kMaxVmCount)
-                               : validate_names("vms", rule.vms(), 2, kMaxRulePeerCount),
+       is_location || is_order
+           ? validate_names("vms", rule.vms(), 1, kMaxVmCount)
+           : validate_names("vms", rule.vms(), 2,
+                            is_spread_rule(rule) ? kMaxVmCount : kMaxRulePeerCount),
        require(is_location == (rule.hosts_size() + rule.racks_size() > 0),
                "a location rule needs hosts or racks, and no other kind takes them"),
        require(is_order == (rule.after_size() > 0),
@@ -165,6 +168,7 @@ Status validate_settings(const Settings& settings) {
        validate_range("boot_window_ms", merged.boot_window_ms(), 0, kHourMs),
        validate_range("io_drain_ms", merged.io_drain_ms(), 0, kHourMs),
        validate_range("migration_timeout_ms", merged.migration_timeout_ms(), 1000, 24UL * kHourMs),
+       validate_range("max_migrations_per_cluster", merged.max_migrations_per_cluster(), 0, 1024),
        validate_range("max_migrations_per_host", merged.max_migrations_per_host(), 1, 64)});
 }
 
@@ -196,6 +200,8 @@ Settings get_default_settings() {
   settings.set_migration_bandwidth_mib_s(256);
   settings.set_migration_timeout_ms(kHourMs);
   settings.set_max_migrations_per_host(2);
+  settings.set_max_migrations_per_cluster(4);
+  settings.set_auto_rebalance(false);
   return settings;
 }
 

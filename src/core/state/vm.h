@@ -51,8 +51,11 @@ enum class VmCause : std::uint8_t {
   kStorageUnavailable = 19,
   kHypervisorUnavailable = 20,
   kStartTimedOut = 21,
+  kDefragmented = 22,
+  kRebalanced = 23,
+  kReturned = 24,
 };
-inline constexpr std::size_t kVmCauseCount = 22;
+inline constexpr std::size_t kVmCauseCount = 25;
 
 enum class MigrationPhase : std::uint8_t {
   kNone = 0,
@@ -105,6 +108,8 @@ struct Vm {
   HostId target_host;
   Epoch highest_epoch;   // During a migration, the target's epoch.
   HostId previous_host;  // Of the latest instance that ended.
+  // The host that a drain moved it from. Once that host is no longer drained, the VM returns.
+  HostId drained_from;
 
   std::int64_t state_since_ms = 0;
   std::int64_t queued_since_ms = 0;  // Orders the queue within one priority.

@@ -31,7 +31,8 @@ TEST_F(VmTest, RelocationRefusalNamesTheCause) {
   EXPECT_THAT(get_refusal("relocate_vm { vm: 'db' to: 'r2-h1' }"), HasSubstr("not online"));
   EXPECT_THAT(get_refusal("relocate_vm { vm: 'db' to: 'r2-h2' }"), HasSubstr("not online"));
   EXPECT_THAT(get_refusal("relocate_vm { vm: 'db' to: 'r9' }"), HasSubstr("does not exist"));
-  EXPECT_THAT(get_refusal("relocate_vm { vm: 'db' }"), HasSubstr("no other online host"));
+  EXPECT_THAT(get_refusal("relocate_vm { vm: 'db' }"),
+              HasSubstr("no usable host has more than 192 free"));
   execute("disable_vm { vm: 'db' }");
   EXPECT_THAT(get_refusal("relocate_vm { vm: 'db' }"), HasSubstr("disabled"));
 }

@@ -40,6 +40,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::RetireHost& com
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& command);
+Status apply_command(Transaction& transaction, const cluster_pb::Rebalance& command);
+Status apply_command(Transaction& transaction, const cluster_pb::FinishRebalance& command);
 
 // incarnation_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::Join& command);

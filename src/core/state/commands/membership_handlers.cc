@@ -1,4 +1,4 @@
-// The operator's commands for hosts: add, retire, remove, drain and undrain.
+// The operator's commands for hosts: add, retire and remove.
 
 #include <algorithm>
 
@@ -106,29 +106,6 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& com
   result.changed_hosts.push_back(host_id);
   result.has_membership_changed = true;
   result.have_credentials_changed = true;
-  return {};
-}
-
-Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command) {
-  const Result<const Host*> host = resolve_host(transaction.get_state(), command.host());
-  QFENCE_RETURN_IF_ERROR(host);
-  if (const HostId host_id = (*host)->id; !(*host)->is_drained) {
-    transaction.get_mutable_host(host_id).is_drained = true;
-    transaction.emit_host_event(ClusterEventKind::kHostDrained, host_id);
-    release_reservations(transaction, host_id);
-  }
-  return {};
-}
-
-Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& command) {
-  const Result<const Host*> current = resolve_host(transaction.get_state(), command.host());
-  QFENCE_RETURN_IF_ERROR(current);
-  Host& host = transaction.get_mutable_host((*current)->id);
-  host.is_drained = false;
-  host.is_retired = false;
-  host.recent_fence_count = 0;
-  host.quarantine_end_ms = 0;
-  transaction.emit_host_event(ClusterEventKind::kHostUndrained, host.id);
   return {};
 }
 

@@ -54,7 +54,17 @@ Status check_action(const ClusterState& state, const PlanAction& action) {
   return check_destination(state, {&vm->id, 1}, *state.find_host(host_id), RuleFilter(state, *vm));
 }
 
-VmCause get_evacuation_cause(const ClusterState& state, const Vm& vm) {
+VmCause get_move_cause(const ClusterState& state, const PlanAction& action, const Vm& vm) {
+  switch (action.purpose()) {
+    case PlanAction::DEFRAGMENTATION:
+      return VmCause::kDefragmented;
+    case PlanAction::REBALANCING:
+      return VmCause::kRebalanced;
+    case PlanAction::RETURN:
+      return VmCause::kReturned;
+    default:
+      break;
+  }
   const Host& source = *state.find_host(vm.host);
   if (has_lost_storage(state, vm, source)) {
     return VmCause::kStorageLost;
@@ -70,7 +80,14 @@ void apply_action(const ClusterState& state, const PlanAction& action, Vm& vm) {
   if (action.kind() == PlanAction::PREEMPT) {
     set_cause(vm, VmCause::kPreempted);
   } else if (vm.is_movable()) {
-    set_cause(vm, get_evacuation_cause(state, vm));
+    set_cause(vm, get_move_cause(state, action, vm));
+    if (state.has_feature_version(1) && state.find_host(vm.host)->is_drained &&
+        !vm.drained_from.is_set()) {
+      vm.drained_from = vm.host;
+    }
+  }
+  if (destination == vm.drained_from) {
+    vm.drained_from = {};
   }
   switch (action.kind()) {
     case PlanAction::START:

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/state/commands/handlers.h"
-#include "core/state/rules/constraints.h"
+#include "core/state/rules/destinations.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
@@ -87,6 +87,15 @@ Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
       host != state.get_hosts().end()) {
     return host->id;
   }
+  // The state stores the message, so 0.4.0's text stays while a replica may run that version.
+  const auto reason = explain_missing_destination(state, vms, filter, [&](const Host& host) {
+    return host.accepts_vms() &&
+           std::ranges::count(request.hints.silent_hosts(), host.id.get_value()) == 0;
+  });
+  if (reason && state.has_feature_version(1)) {
+    return make_error(ErrorCode::kNoCapacity, "cannot {} VM {}: {}", request.get_verb(), request.vm,
+                      *reason);
+  }
   return make_error(ErrorCode::kNoCapacity,
                     "cannot {} VM {}: no other online host that its rules permit has "
                     "memory_mib={} and vcpus={} free{}",
@@ -166,6 +175,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& com
   for (const VmId id : move->vms) {
     transaction.update_vm(id, [&](Vm& vm) {
       set_cause(vm, VmCause::kRelocated);
+      vm.drained_from = {};
       vm.avoids_previous_host = true;
       // The planner serves the queue by priority, unless the operator names the destination.
       if (vm.state != VmState::kQueued || !command.to().empty()) {
@@ -187,6 +197,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::MigrateVm& comm
   for (const VmId id : move->vms) {
     transaction.update_vm(id, [&](Vm& vm) {
       set_cause(vm, VmCause::kMigrated);
+      vm.drained_from = {};
       begin_migration(vm, move->destination, bandwidth_mib_s);
     });
   }

@@ -57,7 +57,7 @@ void RuleFilter::add_rule(const ClusterState& state, const ResolvedRule& rule, V
     required_locations_.push_back(&rule.definition);
   } else if (kind == Rule::PREFERRED_LOCATION) {
     preferred_locations_.push_back(&rule.definition);
-  } else if (kind != Rule::START_AFTER) {
+  } else if (kind != Rule::START_AFTER && !is_spread_rule(rule.definition)) {
     for (const VmId peer : list_peers(state.get_rule_set(), rule, member)) {
       if (peer != vm.id) {
         add_peer(state, rule.definition, *state.find_vm(peer), vm, assumptions);

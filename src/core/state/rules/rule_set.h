@@ -43,6 +43,11 @@ struct RuleSet {
   std::uint32_t get_effective_priority(const Vm& vm) const;
 };
 
+inline bool is_spread_rule(const cluster_pb::Rule& rule) {
+  return rule.kind() == cluster_pb::Rule::HOST_SPREAD ||
+         rule.kind() == cluster_pb::Rule::RACK_SPREAD;
+}
+
 struct StateData;
 
 // Resolves the VM names of `rules`. Refuses an unknown VM and a START_AFTER cycle.
