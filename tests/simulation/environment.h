@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -14,6 +15,14 @@
 namespace qfence {
 
 class SimulatedDaemon;
+
+// Faults that follow one VM from host to host. Each operation continues when its fault ends.
+struct VmFault {
+  bool hangs_launch = false;
+  bool is_disk_locked = false;  // Each launch fails.
+  bool ignores_shutdown = false;
+  bool survives_kill = false;
+};
 
 // What all simulated hosts of one run share.
 struct Environment {
@@ -37,6 +46,7 @@ struct Environment {
   std::vector<SimulatedDaemon*> daemons{HostSet().size()};  // By HostId; null if never created.
   std::size_t hung_operation_percent = 0;                   // Of VM starts, stops and freezes.
   Duration min_hang_time = 1s;
+  std::map<std::string, VmFault> vm_faults;  // By VM name.
   bool is_tracing = false;
   std::function<void(HostId from, const PeerMessage&)> observe_message;  // Optional.
 };

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/instrumentation.h"
+#include "simulation/local_fault_run.h"
 #include "simulation/nemesis.h"
 #include "simulation/progress_checker.h"
 #include "simulation/violation.h"
@@ -10,6 +11,9 @@
 
 namespace qfence {
 namespace {
+
+// Only these seeds add a run with local faults, which simulates several minutes.
+constexpr std::uint64_t kLocalFaultSeedInterval = 4;
 
 // Large clusters are rare because their cost grows with the square of their size.
 std::size_t draw_host_count(Random& random) {
@@ -197,7 +201,9 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, bool is_tracing) 
   try {
     RandomRun run(options);
     run.run_phases();
-    return {options.host_count, "", run.get_fingerprint()};
+    const bool has_local_faults = seed % kLocalFaultSeedInterval == 0;
+    return {options.host_count, "",
+            run.get_fingerprint() ^ (has_local_faults ? run_local_faults(options) : 0)};
   } catch (const std::exception& error) {
     return {options.host_count, error.what()};
   }

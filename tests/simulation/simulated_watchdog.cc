@@ -74,6 +74,13 @@ void SimulatedWatchdog::crash_vm() {
   }
 }
 
+void SimulatedWatchdog::crash_vm(VmId vm) {
+  if (const auto process = processes_.lower_bound({vm, Epoch()});
+      process != processes_.end() && process->first.first == vm) {
+    end_process(process->first, StopCause::kCrashed);
+  }
+}
+
 void SimulatedWatchdog::send_connect() {
   thread_.run_task([this] { callbacks_.notify_daemon(core_->get_status(), core_->get_reports()); });
 }
@@ -191,7 +198,12 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
   Process& process = processes_.at(key);
   switch (action.operation) {
     case InstanceOperation::kLaunch:
-      return schedule_effect(key, draw_operation_time(300ms), start_executing);
+      if (environment_.vm_faults[process.spec->name()].is_disk_locked) {
+        return schedule_effect(key, draw_operation_time(300ms),
+                               [this, key](Process&) { end_process(key, StopCause::kDiskLocked); });
+      }
+      return schedule_after_fault(key, &VmFault::hangs_launch, draw_operation_time(300ms),
+                                  start_executing);
     case InstanceOperation::kLaunchStandby:
       return schedule_effect(key, draw_operation_time(300ms),
                              [this, key](Process&) { report_phase(key, InstancePhase::kStandby); });
@@ -201,9 +213,10 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
       ++process.operation_count;
       return start_executing(process);
     case InstanceOperation::kShutDown:
-      return schedule_effect(key, draw_operation_time(500ms), stop);
+      return schedule_after_fault(key, &VmFault::ignores_shutdown, draw_operation_time(500ms),
+                                  stop);
     case InstanceOperation::kKill:
-      return schedule_effect(key, draw_operation_time(100ms), stop);
+      return schedule_after_fault(key, &VmFault::survives_kill, draw_operation_time(100ms), stop);
     case InstanceOperation::kFreeze:
       return schedule_effect(
           key, draw_operation_time(50ms),
@@ -256,6 +269,18 @@ void SimulatedWatchdog::schedule_effect(ProcessKey key, Duration delay,
   environment_.scheduler.schedule_task(delay, [this, key, effect] {
     if (const auto process = processes_.find(key); process != processes_.end()) {
       effect(process->second);
+    }
+  });
+}
+
+void SimulatedWatchdog::schedule_after_fault(ProcessKey key, bool VmFault::* fault, Duration delay,
+                                             const std::function<void(Process&)>& effect) {
+  schedule_effect(key, delay, [this, key, fault, effect](Process& process) {
+    if (environment_.vm_faults[process.spec->name()].*fault ||
+        (is_hypervisor_hung_ && fault == &VmFault::hangs_launch)) {
+      schedule_after_fault(key, fault, 1s, effect);
+    } else {
+      effect(process);
     }
   });
 }

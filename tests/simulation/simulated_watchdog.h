@@ -31,6 +31,9 @@ class SimulatedWatchdog {
   void pause_process(Duration duration);
   void cut_power();
   void crash_vm();
+  void crash_vm(VmId vm);
+  // No launch finishes meanwhile.
+  void set_hypervisor_hung(bool is_hung) { is_hypervisor_hung_ = is_hung; }
   SimulatedThread& get_thread() { return thread_; }
 
   // Messages from the daemon. They arrive also if the daemon dies meanwhile.
@@ -62,6 +65,9 @@ class SimulatedWatchdog {
   void start_transfer(ProcessKey key);
   // Runs `effect` after `delay` if the process still exists.
   void schedule_effect(ProcessKey key, Duration delay, const std::function<void(Process&)>& effect);
+  // Like schedule_effect, but also waits while the VM has `fault`.
+  void schedule_after_fault(ProcessKey key, bool VmFault::* fault, Duration delay,
+                            const std::function<void(Process&)>& effect);
   Duration draw_operation_time(Duration usual_maximum);
   void update_writing(ProcessKey key, Process& process, Duration landing_delay = {});
   void end_process(ProcessKey key, StopCause cause);
@@ -77,6 +83,7 @@ class SimulatedWatchdog {
   std::optional<DurableMark> mark_;
   std::map<VmId, std::shared_ptr<const cluster_pb::VmSpec>> specs_;
   std::map<ProcessKey, Process> processes_;
+  bool is_hypervisor_hung_ = false;
   bool has_earlier_instances_ = false;
   // The host may write past its deadline from a disarm until it acknowledges a later generation.
   std::optional<std::uint64_t> disarmed_generation_;

@@ -1,0 +1,223 @@
+#include "simulation/local_fault_run.h"
+
+#include "simulation/progress_checker.h"
+#include "simulation/stability_checker.h"
+#include "simulation/violation.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kVmsPerHost = 3;
+constexpr std::size_t kHungLaunchCount = 9;  // More than a host launches concurrently.
+constexpr Duration kP3Limit = 120s;
+constexpr Duration kCommitTime = 5s;  // For a few commits on the slowest simulated disks.
+
+class LocalFaultRun {
+ public:
+  explicit LocalFaultRun(const SimulationOptions& options)
+      : cluster_(options), environment_(cluster_.get_environment()), random_(environment_.random) {}
+
+  std::uint64_t run_faults() {
+    using Fault = void (LocalFaultRun::*)(const std::string&, StabilityChecker&);
+    const std::vector<std::pair<const char*, Fault>> faults = {
+        {"a hung start", &LocalFaultRun::hang_start},
+        {"hung launches", &LocalFaultRun::hang_other_launches},
+        {"a hung stop", &LocalFaultRun::hang_stop},
+        {"an image lock", &LocalFaultRun::lock_disk},
+        {"a changed shutdown timeout", &LocalFaultRun::change_shutdown_timeout},
+        {"a changed definition", &LocalFaultRun::change_definition},
+        {"a hung hypervisor", &LocalFaultRun::hang_hypervisor},
+        {"a full state disk", &LocalFaultRun::fill_state_disk}};
+    settle_cluster(cluster_, {}, "the start");
+    add_vms();
+    for (const auto& [cause, inject_fault] : random_.draw_subset(faults, 2)) {
+      const std::string vm = random_.draw_element(names_);
+      environment_.trace_event("FAULT {}: {}", cause, vm);
+      StabilityChecker checker(cluster_);
+      (this->*inject_fault)(vm, checker);
+      environment_.vm_faults.clear();
+      settle_cluster(cluster_, {}, cause);
+      QFENCE_REQUIRE(cluster_.get_state().count_vms(VmState::kError) == 0,
+                     "P3: {} left a VM in the error state", cause);
+      checker.require_stability(cause);
+    }
+    return random_.draw_bits() ^ environment_.scheduler.count_tasks();
+  }
+
+ private:
+  void add_vms() {
+    const SimulationOptions& options = cluster_.get_options();
+    cluster_pb::Command command;
+    const std::size_t vm_count = kVmsPerHost * (options.host_count - (options.has_witness ? 1 : 0));
+    for (std::size_t index = 1; index <= vm_count; ++index) {
+      names_.push_back(fmt::format("vm{}", index));
+      cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
+          make_vm_spec(names_.back(), 512);
+      spec.add_initial_hosts("all");
+      spec.set_libvirt_xml("<domain/>");
+      spec.set_storage_enforces_epochs(options.pauses_on_lease_loss || random_.draw_percent(50));
+      spec.set_max_restart(2);  // One for each crash that this run injects.
+      spec.set_max_relocate(0);
+    }
+    execute_command(command);
+    settle_cluster(cluster_, {}, "the registration");
+  }
+
+  void hang_start(const std::string& vm, StabilityChecker& checker) {
+    environment_.vm_faults[vm] = {.hangs_launch = true, .survives_kill = random_.draw_percent(50)};
+    crash_vm(vm, checker);
+    cluster_.advance_time(random_.draw_duration(60s, 200s));
+    QFENCE_REQUIRE(!environment_.vm_faults[vm].survives_kill || get_vm(vm).is_overdue(),
+                   "report: the hung start of {} is not reported", vm);
+  }
+
+  void hang_other_launches(const std::string& vm, StabilityChecker& checker) {
+    const bool survives_kill = random_.draw_percent(50);
+    std::vector<cluster_pb::Command> removals;
+    cluster_pb::Command command;
+    for (std::size_t index = 1; index <= kHungLaunchCount; ++index) {
+      cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
+          make_vm_spec(fmt::format("hung{}", index), 512);
+      spec.set_priority(900);
+      spec.set_storage_enforces_epochs(true);
+      spec.add_initial_hosts(make_host_spec(get_vm(vm).host).name());
+      environment_.vm_faults[spec.name()] = {.hangs_launch = true, .survives_kill = survives_kill};
+      removals.emplace_back().mutable_remove_vm()->set_vm(spec.name());
+    }
+    execute_command(command);
+    crash_vm(vm, checker);
+    require_writer(vm, true, kP3Limit, "P3: hung launches block");
+    std::ranges::for_each(removals, std::bind_front(&LocalFaultRun::execute_command, this));
+  }
+
+  void hang_stop(const std::string& vm, StabilityChecker& checker) {
+    checker.exempt_vm(vm);
+    if (cluster_.get_state().get_vm_ids(get_vm(vm).host).size() == 1) {
+      checker.exempt_host(get_vm(vm).host);  // Its reset recovers one VM and stops none.
+    }
+    environment_.vm_faults[vm] = {.ignores_shutdown = true, .survives_kill = true};
+    cluster_pb::Command command;
+    command.mutable_relocate_vm()->set_vm(vm);
+    execute_command(command);
+    cluster_.advance_time(random_.draw_duration(60s, 200s));
+    QFENCE_REQUIRE(get_vm(vm).state != VmState::kStopping || get_vm(vm).is_overdue() ||
+                       cluster_.get_state().find_host(get_vm(vm).host)->state != HostState::kOnline,
+                   "report: the hung stop of {} is not reported", vm);
+  }
+
+  void lock_disk(const std::string& vm, StabilityChecker& checker) {
+    environment_.vm_faults[vm] = {.is_disk_locked = true};
+    crash_vm(vm, checker);
+    cluster_.advance_time(random_.draw_duration(20s, 100s));
+    environment_.vm_faults.clear();
+    require_writer(vm, true, kCommitTime, "P3: the released lock still delays");
+  }
+
+  // The timeout changes before or during the shutdown of a guest that ignores it.
+  void change_shutdown_timeout(const std::string& vm, StabilityChecker& checker) {
+    checker.exempt_vm(vm);
+    environment_.vm_faults[vm] = {.ignores_shutdown = true};
+    const auto set_timeout = [&](Duration timeout) {
+      redefine_vm(vm, [&](auto& spec) { spec.set_shutdown_timeout_ms(to_milliseconds(timeout)); });
+    };
+    set_timeout(10min);
+    cluster_pb::Command command;
+    command.mutable_disable_vm()->set_vm(vm);
+    execute_command(command);
+    cluster_.advance_time(random_.draw_duration(0s, 100s));
+    require_writer(vm, true, 0s, "cascade: a kill before the shutdown timeout stopped");
+    if (random_.draw_percent(50)) {
+      set_timeout(0s);
+    } else {
+      command.mutable_disable_vm()->set_force(true);
+      execute_command(command);
+    }
+    require_writer(vm, false, kCommitTime, "progress: neither the timeout nor force stops");
+    set_timeout(30s);
+    command.mutable_enable_vm()->set_vm(vm);
+    execute_command(command);
+  }
+
+  void change_definition(const std::string& vm, StabilityChecker& /*checker*/) {
+    redefine_vm(vm, [&](cluster_pb::VmSpec& spec) {
+      spec.set_memory_mib(256U << random_.draw_index(3));
+      spec.set_priority(random_.draw_index(1001));
+      spec.set_live_migration(random_.draw_percent(50));
+    });
+    cluster_.advance_time(random_.draw_duration(0s, 30s));
+  }
+
+  // The VM crashes there before or after the host notices the hang, and must move within P3.
+  void hang_hypervisor(const std::string& vm, StabilityChecker& checker) {
+    SimulatedHost& host = cluster_.get_host(get_vm(vm).host);
+    const auto report_status = [&host](bool is_responsive) {
+      host.get_daemon().run_on_node([is_responsive](Node& node, MonotonicTime) {
+        node.handle_hypervisor_status({.is_responsive = is_responsive});
+      });
+    };
+    host.get_watchdog().set_hypervisor_hung(true);
+    environment_.scheduler.schedule_task(10s, [=] { report_status(false); });
+    cluster_.advance_time(random_.draw_duration(0s, 20s));
+    crash_vm(vm, checker);
+    require_writer(vm, true, kP3Limit, "P3: a hung hypervisor delays");
+    cluster_.advance_time(10s);
+    host.get_watchdog().set_hypervisor_hung(false);
+    report_status(true);
+  }
+
+  // Every write of one host fails for a while, during which the log grows.
+  void fill_state_disk(const std::string& vm, StabilityChecker& checker) {
+    const Duration duration = random_.draw_duration(20s, 150s);
+    cluster_.get_host(get_vm(vm).host).get_daemon().stall_disk(duration);
+    const TrueTime end_time = environment_.get_time() + duration;
+    cluster_pb::Command command;
+    command.mutable_undrain_host()->set_host(make_host_spec(get_vm(vm).host).name());
+    while (environment_.get_time() < end_time) {
+      cluster_.submit_change(random_.draw_element(cluster_.get_voters()), command);
+      cluster_.advance_time(5s);
+    }
+    checker.require_stability("a full state disk");
+  }
+
+  const Vm& get_vm(const std::string& name) { return *cluster_.get_state().find_vm(name); }
+
+  void crash_vm(const std::string& vm, StabilityChecker& checker) {
+    checker.exempt_vm(vm);
+    cluster_.get_host(get_vm(vm).host).get_watchdog().crash_vm(get_vm(vm).id);
+  }
+
+  void redefine_vm(const std::string& vm, const std::function<void(cluster_pb::VmSpec&)>& modify) {
+    cluster_pb::Command command;
+    modify(*command.mutable_apply_vms()->add_vms() = get_vm(vm).get_latest_spec());
+    execute_command(command);
+  }
+
+  void execute_command(const cluster_pb::Command& command) {
+    const Status status = cluster_.wait_for_outcome(
+        cluster_.submit_change(random_.draw_element(cluster_.get_voters()), command));
+    QFENCE_REQUIRE(status.has_value(), "progress: a healthy cluster refused a change: {}",
+                   status.error().message);
+  }
+
+  void require_writer(const std::string& vm, bool is_expected, Duration timeout,
+                      std::string_view violation) {
+    const auto has_expected_writer = [&] {
+      return (environment_.writes.find_active_writer(vm) != nullptr) == is_expected;
+    };
+    QFENCE_REQUIRE(cluster_.run_until(has_expected_writer, timeout), "{} {} (timeout {} ms)",
+                   violation, vm, to_milliseconds(timeout));
+  }
+
+  SimulatedCluster cluster_;
+  Environment& environment_;
+  Random& random_;
+  std::vector<std::string> names_;
+};
+
+}  // namespace
+
+std::uint64_t run_local_faults(const SimulationOptions& options) {
+  return LocalFaultRun(options).run_faults();
+}
+
+}  // namespace qfence
