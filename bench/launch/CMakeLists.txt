@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
 add_executable(qfence-launch-bench main.cc launch_host.cc)
 target_link_libraries(qfence-launch-bench PRIVATE qfence_host CLI11::CLI11 Threads::Threads)
-add_dependencies(qfence-launch-bench qfence-blockd qfence-simvm qfence-watchdog)
+add_dependencies(qfence-launch-bench qfence-blockd qfence-simvm qfence-lab-watchdog)
 add_dependencies(benchmarks qfence-launch-bench)

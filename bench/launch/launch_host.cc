@@ -21,9 +21,9 @@ std::vector<std::string> make_session_command(std::vector<std::string> command) 
 }
 
 LaunchHost::LaunchHost(const HostRuntimeOptions& options)
-    : watchdog_(make_session_command({options.program_directory / "qfence-watchdog", "--stand-in",
-                                      "--runtime-directory", options.watchdog_directory,
-                                      "--state-directory", options.watchdog_directory})) {
+    : watchdog_(make_session_command(
+          {options.program_directory / "qfence-lab-watchdog", "--stand-in", "--runtime-directory",
+           options.watchdog_directory, "--state-directory", options.watchdog_directory})) {
   while (!connect_to_watchdog(options.watchdog_directory)) {
     if (const auto output = watchdog_.wait_for_output(1ms); output && !*output) {
       throw std::runtime_error(output->error().message);

@@ -81,8 +81,17 @@ bool Guest::write_next_record() {
       return false;
     }
   }
-  if (!is_verified_ && !verify_disk()) {
-    return false;
+  if (!is_verified_) {
+    if (!verify_disk()) {
+      return false;
+    }
+    // The watchdog may have sent "freeze" and reset the previous connection.
+    if (pollfd input{.fd = STDIN_FILENO, .events = POLLIN}; ::poll(&input, 1, 0) != 0) {
+      handle_commands();
+    }
+    if (!is_writing()) {
+      return false;
+    }
   }
   const std::uint64_t sequence = last_sequence_ + 1;
   const std::string record = encode_record(sequence, options_.export_name.epoch);
@@ -127,14 +136,23 @@ void Guest::wait_for_input() {
     receive_migration_state();
   }
   if (inputs[0].revents != 0) {
-    for (const Command& command : command_reader_.read_commands()) {
-      handle_command(command);
-    }
+    handle_commands();
+  }
+}
+
+void Guest::handle_commands() {
+  for (const Command& command : command_reader_.read_commands()) {
+    handle_command(command);
   }
 }
 
 void Guest::handle_command(const Command& command) {
-  if (command[0] == "resume") {
+  if (command[0] == "freeze" && command.size() == 2) {
+    is_frozen_ = true;
+    print_event("frozen " + command[1] + " drained");  // Each request has been answered.
+  } else if (command[0] == "thaw") {
+    is_frozen_ = false;
+  } else if (command[0] == "resume") {
     if (phase_ == Phase::kAwaitingState) {
       exit_with_error(ExitStatus::kMigrationFailed, "resumed before the source sent its state");
     }

@@ -34,11 +34,14 @@ class Guest {
 
   // Handles the input that arrives first, or returns at the next timer.
   void wait_for_input();
+  void handle_commands();
   void handle_command(const Command& command);
   void start_standby();
   void advance_migration();
   void receive_migration_state();
-  bool is_writing() const { return phase_ == Phase::kRunning || phase_ == Phase::kCopying; }
+  bool is_writing() const {
+    return !is_frozen_ && (phase_ == Phase::kRunning || phase_ == Phase::kCopying);
+  }
   bool is_sending() const { return phase_ == Phase::kCopying || phase_ == Phase::kSendingState; }
 
   Options options_;
@@ -47,6 +50,7 @@ class Guest {
   NbdClient client_;
   Phase phase_ = Phase::kRunning;
   bool is_verified_ = false;  // The current connection has read the ring.
+  bool is_frozen_ = false;
   std::uint64_t last_sequence_ = 0;
   MonotonicTime write_time_;
   std::optional<MigrationChannel> migration_;

@@ -54,11 +54,13 @@ struct WatchdogStatus {
   bool is_disarmed = false;
   Duration stop_budget{};         // The effective value, which a hardware device can enlarge.
   std::string last_fence_reason;  // Survives a reset.
-  // Set by the daemon while the watchdog does not answer. The host then renews nothing, because
-  // grants that the watchdog never learns of would only delay the recovery after its reset.
+  // Set by the daemon while the watchdog does not answer, or has a device_error. The host then
+  // renews nothing, because grants that the watchdog never learns of would only delay the recovery
+  // after its reset.
   bool is_unresponsive = false;
   // False for a watchdog of version 0.4.0, which discards InstanceAttributes in both directions.
   bool forwards_attributes = false;
+  std::string device_error;  // Why keepalives fail. The watchdog accepts no lease meanwhile.
 
   bool operator==(const WatchdogStatus&) const = default;
 };

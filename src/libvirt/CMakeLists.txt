@@ -1,7 +1,8 @@
 find_package(Boost REQUIRED)
 find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
 pkg_check_modules(LIBVIRT REQUIRED IMPORTED_TARGET libvirt libvirt-qemu)
 
 qfence_add_library(libvirt qfence_domain_xml qfence_watchdog_protocol Boost::headers
-                   PkgConfig::LIBVIRT Threads::Threads)
+                   nlohmann_json::nlohmann_json PkgConfig::LIBVIRT Threads::Threads)
 qfence_add_program(qfence-libvirt qfence_libvirt CLI11::CLI11)

@@ -9,6 +9,7 @@
 #include "libvirt/domain_creation.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/firmware_state.h"
+#include "libvirt/image_locks.h"
 
 namespace qfence {
 namespace {
@@ -131,6 +132,7 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   QFENCE_RETURN_IF_ERROR(alias_checker);
   // Even a paused QEMU can write an image's metadata.
   QFENCE_RETURN_IF_ERROR(alias_checker->check_domain(xml));
+  evict_predecessor(xml, options.owner.epoch);
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   QFENCE_RETURN_IF_ERROR(domain);
   Result<DomainProcesses> processes =

@@ -11,6 +11,7 @@
 #include "base/os/task_queue.h"
 #include "libvirt/domain_creation.h"
 #include "libvirt/domain_start.h"
+#include "libvirt/guest_freezer.h"
 #include "libvirt/guest_monitor.h"
 #include "libvirt/outgoing_migration.h"
 
@@ -22,6 +23,7 @@ using SupervisorModules = std::vector<std::unique_ptr<SupervisorModule>>;
 // In the order of their calls. A module that sets a hold precedes the migration sender.
 SupervisorModules make_modules(SupervisedDomain& domain) {
   SupervisorModules modules;
+  modules.push_back(make_guest_freezer(domain));
   modules.push_back(make_migration_sender(domain));
   modules.push_back(make_guest_monitor(domain));
   return modules;

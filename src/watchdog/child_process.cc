@@ -2,7 +2,6 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -31,7 +30,6 @@ struct ChildProcess::LaunchMemory {
   char** argv = nullptr;
   std::uint64_t signal_mask = 0;
   pid_t parent_pid = 0;
-  int nice_value = 0;
   int socket = -1;
   int lock_descriptor = -1;
   alignas(16) std::array<char, 4096> stack{};
@@ -43,9 +41,6 @@ struct ChildProcess::LaunchMemory {
 __attribute__((no_sanitize("address", "thread", "undefined"))) int ChildProcess::execute_program(
     void* launch_memory) {
   const auto* memory = static_cast<const LaunchMemory*>(launch_memory);
-  if (memory->nice_value > 0) {
-    ::syscall(SYS_setpriority, PRIO_PROCESS, 0, memory->nice_value);
-  }
   if (::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL, 0, 0, 0) == 0 &&
       ::syscall(SYS_getppid) == memory->parent_pid &&
       ::syscall(SYS_dup3, memory->socket, STDIN_FILENO, 0) >= 0 &&
@@ -59,7 +54,7 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) int ChildProcess:
 }
 
 Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& arguments,
-                                          int lock_descriptor, int nice_value) {
+                                          int lock_descriptor) {
   if (arguments.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the launch request names no program");
   }
@@ -77,7 +72,6 @@ Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& argume
   memory.argument_pointers = make_argv(memory.arguments);
   memory.argv = memory.argument_pointers.data();
   memory.parent_pid = ::getpid();
-  memory.nice_value = nice_value;
   memory.socket = child_socket.get();
   memory.lock_descriptor = lock_descriptor;
 
@@ -92,8 +86,8 @@ Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& argume
 }
 
 std::string ChildProcess::collect_exit_status() {
-  int status = 0;
-  ::waitpid(process_.get_pid(), &status, WNOHANG);
+  ::waitpid(process_.get_pid(), &wait_status_, WNOHANG);
+  const int status = wait_status_;
   const std::string& program = memory_->arguments[0];
   if (WIFSIGNALED(status)) {
     return fmt::format("the process was killed by signal {}", WTERMSIG(status));

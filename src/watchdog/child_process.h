@@ -16,14 +16,14 @@ class ChildProcess {
   // Returns without waiting for the execve, which may have to read a stalled disk. The child
   // inherits lock_descriptor as descriptor 3, and exits with status 127 if the execve fails.
   // Preconditions: the caller is the main thread, and lock_descriptor exceeds 3.
-  // `nice_value` applies only if it is positive.
-  static Result<ChildProcess> launch(const std::vector<std::string>& arguments, int lock_descriptor,
-                                     int nice_value);
+  static Result<ChildProcess> launch(const std::vector<std::string>& arguments,
+                                     int lock_descriptor);
 
   const Process& get_process() const { return process_; }
   int get_socket() const { return socket_.get(); }
   // Reaps the child and describes how it ended. Precondition: it has exited.
   std::string collect_exit_status();
+  bool has_succeeded() const { return wait_status_ == 0; }  // Valid after collect_exit_status().
 
  private:
   struct LaunchMemory;
@@ -31,6 +31,7 @@ class ChildProcess {
 
   Process process_;
   FileDescriptor socket_;
+  int wait_status_ = -1;
   std::shared_ptr<LaunchMemory> memory_;
 };
 

@@ -30,6 +30,11 @@ InstanceProcess::InstanceProcess(const InstanceRequest& request, ChildProcess ch
 
 void InstanceProcess::perform_action(const InstanceAction& action) {
   send_attributes(action.request.attributes);
+  // A stand-in VM reports `running` before its first write.
+  if (action.request.has_lost_storage ||
+      (action.operation == InstanceOperation::kKill && report_.phase == InstancePhase::kStarting)) {
+    storage_.shorten_drain();
+  }
   switch (action.operation) {
     case InstanceOperation::kSend:
       return send_line("send " + action.request.send_arguments);
@@ -40,9 +45,15 @@ void InstanceProcess::perform_action(const InstanceAction& action) {
     case InstanceOperation::kKill:
       return send_signal(SIGKILL);
     case InstanceOperation::kFreeze:
-      return send_signal(SIGSTOP);
+      return send_line(fmt::format("freeze {}", ++freeze_sequence_));
+    case InstanceOperation::kBlock:
+      return block_writes();
     case InstanceOperation::kThaw:
-      return send_signal(SIGCONT);
+      ++freeze_sequence_;
+      freeze_ = {};
+      is_blocked_ = false;
+      send_signal(SIGCONT);
+      return send_line("thaw");
     case InstanceOperation::kUpdate:
     case InstanceOperation::kLaunch:
     case InstanceOperation::kLaunchStandby:
@@ -101,9 +112,19 @@ bool InstanceProcess::stop_attached_processes() {
   return true;
 }
 
-bool InstanceProcess::is_frozen() const {
-  return get_vm_process().is_open() ? get_vm_process().are_all_threads_stopped()
-                                    : !is_creating_guest_;
+// A stand-in VM reads "freeze" before it writes on a new connection, so it needs no CPU for this.
+void InstanceProcess::block_writes() {
+  send_signal(SIGSTOP);
+  if (!is_guest_) {
+    is_blocked_ = true;
+    freeze_.is_drained = storage_.abort_connection(read_monotonic_time());
+  }
+}
+
+void InstanceProcess::repeat_stop_signal() const {
+  if (last_signal_ == SIGSTOP) {
+    get_vm_process().send_signal(SIGSTOP);
+  }
 }
 
 void InstanceProcess::send_line(const std::string& line) const {
@@ -140,7 +161,7 @@ bool InstanceProcess::store_attribute(std::string_view assignment) {
 // A child that is creating a guest stays alive: only it can learn whether libvirtd has started a
 // process.
 void InstanceProcess::send_signal(int signal_number) {
-  last_signal_ = signal_number;
+  last_signal_ = last_signal_ == SIGKILL ? SIGKILL : signal_number;
   if (guest_.is_open()) {
     // Otherwise the kernel would deliver QEMU's buffered writes whenever a storage path heals.
     guest_.enable_reset_on_exit();
@@ -149,7 +170,9 @@ void InstanceProcess::send_signal(int signal_number) {
   if (helper_.is_open()) {
     helper_.send_signal(signal_number);
   }
-  if (signal_number == SIGKILL && is_guest_ && !is_creating_guest_) {
+  if (signal_number == SIGKILL && is_creating_guest_) {
+    send_line("abort");
+  } else if (signal_number == SIGKILL && is_guest_) {
     child_.get_process().send_signal(SIGKILL);
   }
 }
@@ -173,6 +196,11 @@ bool InstanceProcess::handle_line(std::string_view line, FileDescriptor attachme
     stop_cause_ = StopCause::kMigrated;
   } else if (keyword == "storage") {
     storage_.adopt_socket(std::move(attachment));
+    if (is_blocked_) {
+      storage_.abort_connection(read_monotonic_time());
+    }
+  } else if (keyword == "frozen") {
+    handle_freeze_answer(argument);
   } else if (keyword == "error") {
     stop_detail_ = argument;
   } else if (keyword == "create" && last_signal_ != SIGKILL) {
@@ -196,6 +224,20 @@ bool InstanceProcess::handle_line(std::string_view line, FileDescriptor attachme
     }
   }
   return false;
+}
+
+void InstanceProcess::handle_freeze_answer(std::string_view answer) {
+  const auto is_answer = [&](std::string_view state) {
+    return answer == fmt::format("{} {}", freeze_sequence_, state);
+  };
+  if (is_answer("drained")) {
+    send_signal(SIGSTOP);
+    freeze_.is_drained = true;
+  } else if (is_answer("process_tcp")) {
+    freeze_.path = StoragePath::kProcessTcp;
+  } else if (is_answer("kernel_tcp")) {
+    freeze_.path = StoragePath::kKernelTcp;
+  }
 }
 
 void InstanceProcess::abort_launch(const Error& error) {

@@ -27,8 +27,9 @@ class InstanceProcess {
   // Call it when a descriptor is readable, and at the wakeup time of get_storage(). A kStopped
   // report is verified, and is the last one.
   std::vector<InstanceReport> collect_reports();
-  bool is_frozen() const;
-  void repeat_signal() { send_signal(last_signal_); }
+  FreezeProgress get_freeze_progress() const { return freeze_; }
+  // Undoes a SIGCONT that another process has sent to a frozen instance.
+  void repeat_stop_signal() const;
   StorageConnection& get_storage() { return storage_; }
 
  private:
@@ -40,12 +41,14 @@ class InstanceProcess {
   void send_attributes(const InstanceAttributes& attributes);
   // `assignment` is a key, a space, a value and a newline. Returns whether report_ changed.
   bool store_attribute(std::string_view assignment);
+  void block_writes();
   void send_signal(int signal_number);
   std::vector<InstanceReport> read_lines();
   // Kills the attached processes. Returns true once they have exited.
   bool stop_attached_processes();
   // Returns whether report_ is due.
   bool handle_line(std::string_view line, FileDescriptor attachment);
+  void handle_freeze_answer(std::string_view answer);
   Status attach_process(pid_t pid, Process& process, KillPipe& kill_pipe);
   void abort_launch(const Error& error);
 
@@ -62,6 +65,10 @@ class InstanceProcess {
   Process helper_;  // Writes the guest's state, as swtpm does.
   KillPipe helper_kill_pipe_;
   int last_signal_ = 0;  // Also applies to a guest that is attached later.
+  // Advances with each freeze and thaw, so that a late answer to an earlier freeze is ignored.
+  std::uint64_t freeze_sequence_ = 0;
+  FreezeProgress freeze_;
+  bool is_blocked_ = false;
   StopCause stop_cause_ = StopCause::kStartFailed;
   std::string stop_detail_;
 };

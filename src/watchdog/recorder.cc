@@ -1,8 +1,6 @@
 #include "watchdog/recorder.h"
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/vfs.h>
 
 #include <nlohmann/json.hpp>
 #include <tuple>
@@ -16,7 +14,8 @@ namespace qfence {
 namespace {
 
 constexpr Duration kLeaseRowTimeout = 20ms;
-constexpr Duration kLeaseRowBatchInterval = 2s;
+constexpr std::string_view kUnknownEnd =
+    "the host lost power, or was reset because its watchdog died or froze";
 constexpr std::size_t kMaxFenceReasonBytes = 65536;
 
 Status open_log(const std::filesystem::path& path, FileDescriptor& log) {
@@ -29,16 +28,6 @@ Status open_log(const std::filesystem::path& path, FileDescriptor& log) {
   return {};
 }
 
-Status open_memory_log(const std::filesystem::path& path, FileDescriptor& log) {
-  QFENCE_RETURN_IF_ERROR(open_log(path, log));
-  struct statfs file_system{};
-  if (::fstatfs(log.get(), &file_system) == 0 && file_system.f_type != TMPFS_MAGIC) {
-    return make_error(ErrorCode::kInvalidArgument, "--pending-lease-log {} is not on tmpfs",
-                      path.string());
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<std::unique_ptr<WatchdogRecorder>> WatchdogRecorder::create(const WatchdogOptions& options) {
@@ -47,7 +36,9 @@ Result<std::unique_ptr<WatchdogRecorder>> WatchdogRecorder::create(const Watchdo
   recorder->host_ = options.host;
   recorder->fence_reason_path_ = options.state_directory / "fence-reason";
   QFENCE_RETURN_IF_ERROR(open_log(options.lease_log, recorder->lease_log_));
-  QFENCE_RETURN_IF_ERROR(open_memory_log(options.pending_lease_log, recorder->pending_lease_log_));
+  const std::string text =
+      read_file(recorder->fence_reason_path_, kMaxFenceReasonBytes).value_or("");
+  recorder->stored_fence_reason_ = sanitize_text(text.substr(0, text.find('\n')));
   QFENCE_RETURN_IF_ERROR(open_log(options.event_log, recorder->event_log_));
   recorder->log_writer_.submit_write([] {
     std::ignore = set_real_time_priority();
@@ -56,15 +47,17 @@ Result<std::unique_ptr<WatchdogRecorder>> WatchdogRecorder::create(const Watchdo
   return recorder;
 }
 
-std::string WatchdogRecorder::read_fence_reason() const {
-  const std::string text = read_file(fence_reason_path_, kMaxFenceReasonBytes).value_or("");
-  return sanitize_text(text.substr(0, text.find('\n')));
+// Several drivers never set the flag, so its absence proves nothing.
+std::string WatchdogRecorder::get_last_fence_reason(bool has_device_reset_host) const {
+  const std::size_t position = stored_fence_reason_.find(kUnknownEnd);
+  return has_device_reset_host && position != std::string::npos
+             ? stored_fence_reason_.substr(0, position) +
+                   "the watchdog device reset the host, because qfence-watchdog died or froze or "
+                   "the kernel hung"
+             : stored_fence_reason_;
 }
 
-void WatchdogRecorder::record_extension(const LeaseExtension& extension) {
-  if (!lease_log_.is_open()) {
-    return;
-  }
+std::string format_lease_row(const std::string& host, const LeaseExtension& extension) {
   // A stall between the two clock readings would understate the deadline, so it causes a retry.
   Duration time{};
   Duration remaining{};
@@ -72,36 +65,25 @@ void WatchdogRecorder::record_extension(const LeaseExtension& extension) {
     time = read_clock(CLOCK_MONOTONIC);
     remaining = extension.deadline - read_monotonic_time();
   } while (read_clock(CLOCK_MONOTONIC) - time > 100us);
-  const std::string row = fmt::format("{},{},{},{}\n", time.count(), host_, extension.incarnation,
-                                      (time + remaining).count());
-  const bool is_copied = copy_pending_row(row);
-  lease_rows_ += row;
-  if (!is_copied || time >= next_batch_time_) {
-    next_batch_time_ = time + kLeaseRowBatchInterval;
-    submit_lease_rows(is_copied ? 0s : kLeaseRowTimeout);
-  }
+  return fmt::format("{},{},{},{}\n", time.count(), host, extension.incarnation,
+                     (time + remaining).count());
 }
 
-bool WatchdogRecorder::copy_pending_row(const std::string& row) {
-  if (!pending_lease_log_.is_open()) {
-    return false;
-  }
-  if (lease_rows_.empty() && log_writer_.is_idle()) {
-    std::ignore = ::ftruncate(pending_lease_log_.get(), 0);
-  }
-  return write_all(pending_lease_log_.get(), row).has_value();
-}
-
-void WatchdogRecorder::submit_lease_rows(Duration timeout) {
-  if (!lease_rows_.empty()) {
+void WatchdogRecorder::record_extension(const LeaseExtension& extension) {
+  if (lease_log_.is_open()) {
     log_writer_.submit_write(
-        [this, rows = std::exchange(lease_rows_, {})] { return write_all(lease_log_.get(), rows); },
-        timeout);
+        [this, row = format_lease_row(host_, extension)] {
+          return write_all(lease_log_.get(), row);
+        },
+        kLeaseRowTimeout);
   }
 }
 
 void WatchdogRecorder::record_status(const WatchdogStatus& status, bool is_shutting_down) {
-  submit_lease_rows();
+  if (status.device_error != status_.device_error) {
+    append_event(status.device_error.empty() ? "device_restored" : "device_failed",
+                 status.device_error);
+  }
   if (status.is_disarmed != status_.is_disarmed && status.incarnation.is_set()) {
     append_event(status.is_disarmed ? "disarmed" : "armed",
                  fmt::format("arm generation {}", status.arm_generation));
@@ -133,12 +115,15 @@ void WatchdogRecorder::record_phase(const WatchdogStatus& status, bool is_shutti
     store_fence_reason(reason + "; the host was reset before the exit of its VMs was verified");
   } else if (has_entered(kFrozen)) {
     append_event("frozen", "no majority of the voters renewed the lease in time");
-  } else if (has_entered(kLeased) && status_.phase == kFrozen) {
-    append_event("thawed", status.is_disarmed ? "the host is disarmed" : "the lease was renewed");
+    store_fence_reason(
+        fmt::format("incarnation {}: the host was reset or lost power while it was freezing its "
+                    "VMs or they were frozen",
+                    status.incarnation));
   } else if (has_entered(kLeased)) {
-    store_fence_reason(fmt::format(
-        "incarnation {}: the host lost power, or was reset because its watchdog died or froze",
-        status.incarnation));
+    if (status_.phase == kFrozen) {
+      append_event("thawed", status.is_disarmed ? "the host is disarmed" : "the lease was renewed");
+    }
+    store_fence_reason(fmt::format("incarnation {}: {}", status.incarnation, kUnknownEnd));
   }
 }
 

@@ -1,14 +1,19 @@
 #pragma once
 
-#include <filesystem>
-#include <functional>
-#include <memory>
 #include <optional>
+#include <string>
 
-#include "base/result.h"
 #include "base/time.h"
 
 namespace qfence {
+
+struct TimerProperties {
+  std::string device;  // Its path, driver and timeout. Empty if the timer is no device.
+  // See WatchdogCoreConfig.
+  Duration reset_latency{};
+  Duration extra_stop_budget{};
+  bool has_reset_host = false;  // The device reports that it caused the last boot.
+};
 
 // Resets the host without the help of any user-space code. Destruction leaves it running.
 class ResetTimer {
@@ -17,20 +22,13 @@ class ResetTimer {
   static constexpr Duration kUpdateInterval = 400ms;
 
   virtual ~ResetTimer() = default;
-  // The host has stopped writing by reset_time + get_latency(), unless this is called again.
+  // The host has stopped writing by reset_time + reset_latency, unless this is called again.
   virtual void set_reset_time(std::optional<MonotonicTime> reset_time) = 0;
-  virtual Duration get_latency() const = 0;
+  virtual TimerProperties get_properties() const = 0;
+  // Why the timer may not reset the host at present, or empty.
+  virtual std::string get_error() const { return {}; }
   // Precondition: no VM exists.
   virtual void stop_timer() = 0;
 };
-
-// Makes this process the leader of a process group, to which the timer sends SIGKILL.
-// Calls report_warning with the reason if the timer can signal only this process.
-Result<std::unique_ptr<ResetTimer>> create_stand_in_timer(
-    std::function<void(const std::string&)> report_warning);
-
-// Opens a Linux watchdog device, which starts it and cancels a pending reset.
-Result<std::unique_ptr<ResetTimer>> open_device_timer(const std::filesystem::path& path,
-                                                      int requested_timeout_s);
 
 }  // namespace qfence

@@ -2,7 +2,6 @@
 
 #include <sched.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 
 #include "base/os/files.h"
 
@@ -11,21 +10,14 @@ namespace qfence {
 Status set_real_time_priority() {
   const sched_param parameters{.sched_priority = ::sched_get_priority_max(SCHED_RR)};
   if (::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &parameters) != 0) {
-    return make_errno_error("set real-time priority, which --device requires");
+    return make_errno_error("set real-time priority");
   }
   return {};
 }
 
-void set_normal_priority() {
-  const sched_param parameters{};
-  ::sched_setscheduler(0, SCHED_OTHER, &parameters);
-}
-
-int get_nice_value() { return ::getpriority(PRIO_PROCESS, 0); }
-
 Status lock_memory() {
   if (::mlockall(MCL_CURRENT) != 0 || ::mlockall(MCL_FUTURE | MCL_ONFAULT) != 0) {
-    return make_errno_error("lock memory, which --device requires");
+    return make_errno_error("lock memory");
   }
   return {};
 }

@@ -8,8 +8,6 @@ namespace qfence {
 
 // Applies to the calling thread. Its children and threads do not inherit it.
 Status set_real_time_priority();
-void set_normal_priority();
-int get_nice_value();
 Status lock_memory();
 
 }  // namespace qfence

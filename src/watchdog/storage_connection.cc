@@ -3,7 +3,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include <tuple>
+#include <utility>
 
 #include "core/lease/timers.h"
 
@@ -16,7 +16,7 @@ void StorageConnection::adopt_socket(FileDescriptor socket) {
 
 bool StorageConnection::continue_drain(MonotonicTime now) {
   if (!std::exchange(is_draining_, true) && is_connected_) {
-    end_time_ = now + kDrainTimeout;
+    end_time_ = now + kShortDrainTimeout;
     if (::shutdown(socket_.get(), SHUT_WR) == 0) {
       poller_.add_descriptor(socket_.get(), EPOLLRDHUP | EPOLLONESHOT);
     } else {
@@ -29,20 +29,22 @@ bool StorageConnection::continue_drain(MonotonicTime now) {
     // A reset proves nothing, because a firewall or a proxy may have sent it.
     if ((request.revents & (POLLRDHUP | POLLERR)) == POLLRDHUP) {
       close_socket(now);
-    } else if (request.revents != 0 || now >= end_time_) {
+    } else if (request.revents != 0 || now >= get_wakeup_time()) {
       abort_connection(now);
     }
   }
   return !is_connected_ && now >= end_time_;
 }
 
-void StorageConnection::abort_connection(MonotonicTime now) {
-  if (is_connected_) {
-    // Unlike close(), this takes effect while a killed VM or a new child still holds a copy.
-    const sockaddr no_address{.sa_family = AF_UNSPEC};
-    std::ignore = ::connect(socket_.get(), &no_address, sizeof(no_address));
-    close_socket(now + kFenceMargin);
+bool StorageConnection::abort_connection(MonotonicTime now) {
+  if (!is_connected_) {
+    return true;
   }
+  // Unlike close(), this takes effect while the VM or a new child still holds a copy.
+  const sockaddr no_address{.sa_family = AF_UNSPEC};
+  const bool is_aborted = ::connect(socket_.get(), &no_address, sizeof(no_address)) == 0;
+  close_socket(now + kFenceMargin);
+  return is_aborted;
 }
 
 void StorageConnection::abandon_connection(MonotonicTime now) {

@@ -10,7 +10,8 @@ namespace qfence {
 // to a FIN proves that no such write remains.
 class StorageConnection {
  public:
-  static constexpr Duration kDrainTimeout = 3s;
+  // The wait for that answer once the host has lost its storage. Until then it has no limit.
+  static constexpr Duration kShortDrainTimeout = 3s;
 
   // `poller` must outlive this object.
   explicit StorageConnection(EventPoller& poller) : poller_(poller) {}
@@ -20,13 +21,18 @@ class StorageConnection {
   // Returns true once no write can reach the storage. Call it again when get_socket() is readable,
   // and at get_wakeup_time(). Precondition: the VM has exited.
   bool continue_drain(MonotonicTime now);
+  // Limits the drain to kShortDrainTimeout from its start.
+  void shorten_drain() { is_shortened_ = true; }
   // Drops unsent data and resets the connection. The drain then ends after the fence margin.
-  void abort_connection(MonotonicTime now);
+  // Returns false if the kernel refused.
+  bool abort_connection(MonotonicTime now);
   // The same without the margin, for an incarnation whose VMs restart only after its fence.
   void abandon_connection(MonotonicTime now);
 
   int get_socket() const { return socket_.get(); }
-  MonotonicTime get_wakeup_time() const { return is_draining_ ? end_time_ : MonotonicTime::max(); }
+  MonotonicTime get_wakeup_time() const {
+    return is_draining_ && (is_shortened_ || !is_connected_) ? end_time_ : MonotonicTime::max();
+  }
   bool is_draining() const { return is_draining_; }
 
  private:
@@ -36,6 +42,7 @@ class StorageConnection {
   FileDescriptor socket_;
   bool is_connected_ = false;
   bool is_draining_ = false;
+  bool is_shortened_ = false;
   MonotonicTime end_time_;  // Of the wait for the service if is_connected_, else of the drain.
 };
 

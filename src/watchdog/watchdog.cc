@@ -13,46 +13,34 @@
 #include "watchdog/client_connections.h"
 #include "watchdog/instance_process.h"
 #include "watchdog/protocol/packet_socket.h"
-#include "watchdog/recorder.h"
-#include "watchdog/reset_timer.h"
-#include "watchdog/scheduling.h"
 #include "watchdog/suspend_detector.h"
 
 namespace qfence {
 namespace {
 
 constexpr int kReservedDescriptorCount = 2048;
-constexpr Duration kStopPollInterval = 5ms;
-constexpr Duration kResetWarningTime = 100ms;
-
-WatchdogInfo make_info(const WatchdogOptions& options, const ResetTimer& timer) {
-  if (options.device.empty()) {
-    return {.accepts_guests = options.allows_lab_guests};
-  }
-  return {
-      .accepts_guests = true, .device = options.device, .extra_stop_budget = timer.get_latency()};
-}
+constexpr Duration kResetWarningTime = 150ms;
 
 std::uint64_t generate_seed() {
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
-// Connects WatchdogCore to the clients, the VM processes and the reset timer.
+// Connects WatchdogCore to the clients, the VM processes, the reset timer and the storage filter.
 class MainLoop {
  public:
-  MainLoop(const WatchdogOptions& options, const RuntimeDirectory& directory, ResetTimer& timer,
-           WatchdogRecorder& recorder, const std::string& last_fence_reason, std::uint64_t seed,
-           FileDescriptor listener, FileDescriptor signals)
-      : info_(make_info(options, timer)),
-        vm_nice_value_(get_nice_value() + options.vm_nice_increment),
+  MainLoop(WatchdogPlatform& platform, Result<StorageFilter>& filter,
+           const RuntimeDirectory& directory, ResetTimer& timer, WatchdogRecorder& recorder,
+           std::uint64_t seed, FileDescriptor listener, FileDescriptor signals)
+      : platform_(platform),
+        filter_(filter),
         directory_(directory),
         timer_(timer),
         recorder_(recorder),
         core_({.seed = seed,
-               .reset_latency = timer.get_latency(),
-               .extra_stop_budget = info_.extra_stop_budget,
-               .last_fence_reason = last_fence_reason}),
+               .reset_latency = properties_.reset_latency,
+               .extra_stop_budget = properties_.extra_stop_budget,
+               .last_fence_reason = recorder.get_last_fence_reason(properties_.has_reset_host)}),
         clients_(std::move(listener), poller_),
         signals_(std::move(signals)) {
     poller_.add_descriptor(signals_.get(), EPOLLIN | EPOLLONESHOT);
@@ -60,53 +48,40 @@ class MainLoop {
   }
 
   void run_until_shutdown() {
-    std::optional<MonotonicTime> reset_time = apply_output();
-    while (!is_shutting_down_ || core_.get_status().phase != WatchdogPhase::kUnbound) {
-      const bool is_verifying = reset_time && core_.get_status().phase != WatchdogPhase::kLeased;
-      if (is_verifying && *reset_time - read_monotonic_time() < kResetWarningTime) {
-        recorder_.record_imminent_reset();
+    apply_output();
+    while (!is_shutting_down_ || core_.get_status().phase != WatchdogPhase::kUnbound ||
+           (filter_ && !filter_->is_open())) {
+      for (const epoll_event& event : poller_.wait_for_events(get_timeout())) {
+        handle_descriptor(event.data.fd);
       }
-      handle_events(is_verifying ? get_poll_interval(*reset_time) : get_timeout());
       continue_due_drains();
-      if (core_.get_status().phase == WatchdogPhase::kFrozen) {
-        verify_frozen_instances();
-      }
       if (is_shutting_down_) {
         core_.abandon_incarnation("the watchdog was shut down", read_monotonic_time());
       }
       if (suspend_detector_.detect_suspend()) {
         core_.handle_suspend(read_monotonic_time());
       }
-      reset_time = apply_output();
+      apply_output();
     }
   }
 
  private:
   using Instances = std::map<std::pair<VmId, Epoch>, InstanceProcess>;
 
-  // An exit is an event, so only a freeze needs frequent polls, which take CPU from exiting VMs.
-  Duration get_poll_interval(MonotonicTime reset_time) const {
-    if (core_.get_status().phase != WatchdogPhase::kStopping) {
-      return kStopPollInterval;
-    }
-    return std::clamp((reset_time - read_monotonic_time()) / 4, kStopPollInterval,
-                      ResetTimer::kUpdateInterval);
-  }
-
+  // Each exit and each step of a freeze is an event, so nothing is polled.
   Duration get_timeout() const {
-    if (has_failed_launch_) {
+    if (has_new_input_) {
       return 0s;
     }
     const MonotonicTime now = read_monotonic_time();
-    const MonotonicTime update_time = now + ResetTimer::kUpdateInterval;
-    return std::min(core_.get_next_wakeup().value_or(update_time), update_time) - now;
-  }
-
-  void handle_events(Duration timeout) {
-    timeout = std::min(timeout, drain_wakeup_time_ - read_monotonic_time());
-    for (const epoll_event& event : poller_.wait_for_events(timeout)) {
-      handle_descriptor(event.data.fd);
+    MonotonicTime wakeup = std::min({core_.get_next_wakeup().value_or(MonotonicTime::max()),
+                                     drain_wakeup_time_, now + ResetTimer::kUpdateInterval});
+    if (warning_time_ > now) {
+      // The stand-in timer runs early by a fraction of the remaining time, so it needs more
+      // updates.
+      wakeup = std::min(wakeup, now + std::max<Duration>((warning_time_ - now) / 4, 5ms));
     }
+    return wakeup - now;
   }
 
   void handle_descriptor(int descriptor) {
@@ -129,7 +104,16 @@ class MainLoop {
         return;
       }
     }
+    report_freeze_progress(*position);
     schedule_drain(position->second);
+  }
+
+  void report_freeze_progress(const Instances::value_type& entry) {
+    FreezeProgress progress = entry.second.get_freeze_progress();
+    if (!filter_) {
+      progress.path = StoragePath::kUnfiltered;
+    }
+    core_.handle_freeze_progress(entry.first.first, entry.first.second, progress);
   }
 
   void schedule_drain(InstanceProcess& instance) {
@@ -161,62 +145,59 @@ class MainLoop {
       if (!subscription->member_identity.empty()) {
         core_.handle_member(subscription->member_identity, read_monotonic_time());
       }
-      std::vector<WatchdogMessage> snapshot{info_};
+      std::vector<WatchdogMessage> snapshot{
+          WatchdogInfo{.accepts_guests = platform_.accepts_guests(),
+                       .device = properties_.device,
+                       .extra_stop_budget = properties_.extra_stop_budget,
+                       .storage_filter_error = filter_ ? "" : filter_.error().message}};
       std::ranges::copy(core_.get_reports(), std::back_inserter(snapshot));
       snapshot.emplace_back(core_.get_status());
       clients_.add_subscriber(descriptor, snapshot);
     }
   }
 
-  void verify_frozen_instances() {
-    for (auto& [key, instance] : instances_) {
-      if (instance.get_storage().is_draining()) {
-        instance.get_storage().abort_connection(read_monotonic_time());
-        core_.handle_exit(key.first, key.second);
-      } else if (instance.is_frozen()) {
-        core_.handle_frozen(key.first, key.second);
-      } else {
-        instance.repeat_signal();  // Another process may have sent SIGCONT.
-      }
-    }
-  }
-
-  // Killed VMs write nothing more. On a machine that many stand-in hosts share, real-time watchdogs
-  // would only delay the exits that they wait for.
-  void update_stand_in_priority(WatchdogPhase phase) const {
-    if (info_.device.empty() && phase == WatchdogPhase::kStopping) {
-      set_normal_priority();
-    } else if (info_.device.empty() && phase == WatchdogPhase::kLeased) {
-      std::ignore = set_real_time_priority();
-    }
-  }
-
-  // Returns the reset time that is now in force.
-  std::optional<MonotonicTime> apply_output() {
-    has_failed_launch_ = false;
-    const WatchdogOutput output = core_.take_output(read_monotonic_time());
+  void apply_output() {
+    has_new_input_ = false;
+    core_.handle_device_error(timer_.get_error());
+    core_.handle_filter_state(filter_ && filter_->check_seal());
+    const MonotonicTime now = read_monotonic_time();
+    const WatchdogOutput output = core_.take_output(now);
     if (!output.extensions.empty()) {
       recorder_.record_extension(output.extensions.back());
+      platform_.observe_extension(output.extensions.back());
     }
     timer_.set_reset_time(output.reset_time);
+    if (filter_) {
+      filter_->set_block_time(output.block_time, poller_);
+    }
     for (const InstanceAction& action : output.actions) {
       perform_action(action);
     }
-    if (core_.get_status().phase == WatchdogPhase::kStopping) {
-      for (auto& [key, instance] : instances_) {
-        instance.get_storage().abandon_connection(read_monotonic_time());
+    const WatchdogPhase phase = core_.get_status().phase;
+    for (auto& [key, instance] : instances_) {
+      if (phase == WatchdogPhase::kStopping) {
+        instance.get_storage().abandon_connection(now);
         schedule_drain(instance);
+      } else if (phase == WatchdogPhase::kFrozen) {
+        instance.repeat_stop_signal();
       }
     }
     if (output.status) {
-      update_stand_in_priority(output.status->phase);
+      platform_.observe_status(*output.status);
       recorder_.record_status(*output.status, is_shutting_down_);
       clients_.publish_message(*output.status);
     }
     for (const InstanceReport& report : output.reports) {
       clients_.publish_message(report);
     }
-    return output.reset_time;
+    warning_time_ = {};
+    if (output.reset_time && phase != WatchdogPhase::kLeased) {
+      warning_time_ = *output.reset_time + properties_.reset_latency -
+                      properties_.extra_stop_budget - kResetWarningTime;
+      if (now >= warning_time_) {
+        recorder_.record_imminent_reset();
+      }
+    }
   }
 
   void perform_action(const InstanceAction& action) {
@@ -224,35 +205,40 @@ class MainLoop {
     if (action.operation == InstanceOperation::kLaunch ||
         action.operation == InstanceOperation::kLaunchStandby) {
       if (const Status status = launch_instance(request); !status) {
-        has_failed_launch_ = true;
+        has_new_input_ = true;
         core_.handle_report({request.vm, request.epoch, InstancePhase::kStopped,
                              StopCause::kStartFailed, sanitize_text(status.error().message)});
       }
     } else if (const auto position = instances_.find({request.vm, request.epoch});
                position != instances_.end()) {
       position->second.perform_action(action);
+      report_freeze_progress(*position);
+      schedule_drain(position->second);
+      has_new_input_ |= action.operation == InstanceOperation::kBlock;
     }
   }
 
   Status launch_instance(const InstanceRequest& request) {
-    if (request.launch.is_guest && !info_.accepts_guests) {
+    if (request.launch.is_guest && !platform_.accepts_guests()) {
       return make_error(
           ErrorCode::kConflict,
           "a QEMU guest needs a watchdog device; start qfence-watchdog with --device");
     }
-    Result<ChildProcess> child = ChildProcess::launch(
-        request.launch.arguments, directory_.get_instance_lock(), vm_nice_value_);
+    Result<ChildProcess> child =
+        ChildProcess::launch(request.launch.arguments, directory_.get_instance_lock());
     QFENCE_RETURN_IF_ERROR(child);
+    platform_.observe_child(child->get_process().get_pid());
     instances_.try_emplace({request.vm, request.epoch}, request, std::move(*child), directory_,
                            poller_);
     return {};
   }
 
-  WatchdogInfo info_;
-  int vm_nice_value_;
+  WatchdogPlatform& platform_;
+  Result<StorageFilter>& filter_;
   const RuntimeDirectory& directory_;
   ResetTimer& timer_;
   WatchdogRecorder& recorder_;
+  const TimerProperties properties_ = timer_.get_properties();
   WatchdogCore core_;
   EventPoller poller_;
   ClientConnections clients_;
@@ -261,23 +247,19 @@ class MainLoop {
   MonotonicTime drain_wakeup_time_ = MonotonicTime::max();
   SuspendDetector suspend_detector_;
   bool is_shutting_down_ = false;
-  bool has_failed_launch_ = false;  // The core holds a report that no output has carried yet.
+  bool has_new_input_ = false;  // An action's result has reached the core after its last output.
+  MonotonicTime warning_time_;  // Shortly before the earliest reset, while a stop is unverified.
 };
 
 }  // namespace
 
-Status run_watchdog(const WatchdogOptions& options) {
+Status run_watchdog(const WatchdogOptions& options, WatchdogPlatform& platform) {
   raise_descriptor_limit();
   reserve_descriptor_table(kReservedDescriptorCount);
   // This precedes the opening of the device, which would cancel a pending reset.
   const Result<RuntimeDirectory> directory = RuntimeDirectory::acquire(options.runtime_directory);
   QFENCE_RETURN_IF_ERROR(directory);
-  // With the stand-in timer the priority only avoids resets, so the lab can run without root.
-  const Status priority_status = set_real_time_priority();
-  if (!options.device.empty()) {
-    QFENCE_RETURN_IF_ERROR(priority_status);
-    QFENCE_RETURN_IF_ERROR(lock_memory());
-  }
+  QFENCE_RETURN_IF_ERROR(platform.prepare_process());
   FileDescriptor signals = open_signal_descriptor({SIGINT, SIGTERM});
   // The loss of a terminal or of a log reader must not reset the host.
   block_signals({SIGHUP, SIGPIPE, SIGTTOU});
@@ -285,16 +267,18 @@ Status run_watchdog(const WatchdogOptions& options) {
   QFENCE_RETURN_IF_ERROR(recorder);
   // Both can block, the seed early in a boot, so they too precede the opening of the device.
   const std::uint64_t seed = generate_seed();
-  const std::string last_fence_reason = (*recorder)->read_fence_reason();
+  Result<StorageFilter> filter = platform.install_filter(directory->get_instance_lock());
   Result<FileDescriptor> listener = open_watchdog_listener(options.runtime_directory);
   QFENCE_RETURN_IF_ERROR(listener);
-  const auto timer = options.device.empty()
-                         ? create_stand_in_timer(std::bind_front(
-                               &WatchdogRecorder::record_timer_fallback, recorder->get()))
-                         : open_device_timer(options.device, options.device_timeout_s);
+  const auto timer = platform.open_timer(**recorder);
   QFENCE_RETURN_IF_ERROR(timer);
+  if (filter && filter->is_pinned()) {
+    (*recorder)->append_event("reset",
+                              "the previous watchdog left writes behind the storage filter");
+    ::pause();  // The device gets no keepalive.
+  }
 
-  MainLoop(options, *directory, **timer, **recorder, last_fence_reason, seed, std::move(*listener),
+  MainLoop(platform, filter, *directory, **timer, **recorder, seed, std::move(*listener),
            std::move(signals))
       .run_until_shutdown();
   (*timer)->stop_timer();

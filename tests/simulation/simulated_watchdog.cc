@@ -7,6 +7,7 @@ namespace qfence {
 namespace {
 
 constexpr Duration kSocketDelay = 50us;
+constexpr std::size_t kStalledStoragePercent = 30;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kMaxResetLatency = 45ms;
 // How long after a power loss a write can still land: the fence margin less the drift of two
@@ -62,6 +63,8 @@ void SimulatedWatchdog::cut_power() {
     update_writing(key, process, needs_drain ? kMaxUndrainedLandingDelay : kMaxLandingDelay);
   }
   processes_.clear();
+  orphan_writers_.clear();
+  set_filter(false);
   disarmed_generation_.reset();
   reset_time_ = TrueTime::max();
 }
@@ -104,7 +107,7 @@ void SimulatedWatchdog::send_command(const InstanceCommand& command) {
     request.target_epoch = command.target_epoch;
     if (command.spec) {
       specs_[command.vm] = command.spec;
-      request.launch.can_freeze = command.spec->storage_enforces_epochs();
+      request.launch.is_guest = !command.spec->libvirt_xml().empty();
     }
     core_->handle_request(request);
   });
@@ -117,10 +120,11 @@ void SimulatedWatchdog::send_mark(const DurableMark& mark) {
 }
 
 void SimulatedWatchdog::run_step() {
-  if (has_earlier_instances_ && processes_.empty()) {
+  if (has_earlier_instances_ && processes_.empty() && !is_filter_closed_) {
     has_earlier_instances_ = false;
     core_->handle_earlier_instances_gone();
   }
+  core_->handle_filter_state(is_filter_sealed_);
   const WatchdogOutput output = core_->take_output(get_now());
   for (const LeaseExtension& extension : output.extensions) {
     const TrueTime deadline = clock_.to_true_time(extension.deadline);
@@ -143,6 +147,11 @@ void SimulatedWatchdog::run_step() {
       disarmed_generation_.reset();
       check_deadline();
     }
+  }
+  if (!has_earlier_instances_) {
+    set_filter(output.block_time && *output.block_time <= get_now());
+  } else if (is_filter_closed_ && reset_time_ == TrueTime::max()) {
+    set_reset_timer(get_now());
   }
   for (const InstanceAction& action : output.actions) {
     perform_action(action);
@@ -171,6 +180,43 @@ void SimulatedWatchdog::set_reset_timer(std::optional<MonotonicTime> reset_time)
       });
 }
 
+void SimulatedWatchdog::set_filter(bool should_close) {
+  if (std::exchange(is_filter_closed_, should_close) == should_close) {
+    return;
+  }
+  const auto set_seal = [this, should_close, count = ++filter_change_count_] {
+    if (filter_change_count_ == count) {
+      is_filter_sealed_ = should_close;
+      for (auto& [key, process] : processes_) {
+        update_writing(key, process);
+      }
+    }
+  };
+  if (should_close) {
+    environment_.scheduler.schedule_task(draw_operation_time(100ms), [this, set_seal] {
+      QFENCE_PROBE("watchdog_seals_filter");
+      set_seal();
+      thread_.run_task([] {});
+    });
+    return;
+  }
+  for (const Incarnation incarnation : std::exchange(orphan_writers_, {})) {
+    QFENCE_REQUIRE(disarmed_generation_ || environment_.get_time() <
+                                               environment_.writes.get_deadline(host_, incarnation),
+                   "P2: host {} opens its filter to a write of incarnation {}", host_, incarnation);
+  }
+  set_seal();
+}
+
+void SimulatedWatchdog::report_freeze(ProcessKey key, const Process& process) {
+  thread_.run_task([this, key, count = process.freeze_count,
+                    progress = FreezeProgress{process.path, process.is_drained}] {
+    if (processes_.contains(key) && processes_.at(key).freeze_count == count) {
+      core_->handle_freeze_progress(key.first, key.second, progress);
+    }
+  });
+}
+
 void SimulatedWatchdog::check_deadline() const {
   for (const auto& [key, process] : processes_) {
     QFENCE_REQUIRE(
@@ -188,6 +234,11 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
     report_phase(key, InstancePhase::kRunning);
   };
   const auto stop = [this, key](Process&) { end_process(key, StopCause::kRequested); };
+  const auto drain = [this, key](Process& process) {
+    process.is_drained = true;
+    update_writing(key, process);
+    report_freeze(key, process);
+  };
   if (action.operation == InstanceOperation::kLaunch ||
       action.operation == InstanceOperation::kLaunchStandby) {
     launch_process(action.request);
@@ -218,20 +269,29 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
     case InstanceOperation::kKill:
       return schedule_after_fault(key, &VmFault::survives_kill, draw_operation_time(100ms), stop);
     case InstanceOperation::kFreeze:
-      return schedule_effect(
-          key, draw_operation_time(50ms),
-          [this, key, count = ++process.freeze_count](Process& current) {
-            if (current.freeze_count == count) {
-              current.is_frozen = true;
-              update_writing(key, current);
-              thread_.run_task([this, key] { core_->handle_frozen(key.first, key.second); });
-            }
-          });
+      ++process.freeze_count;
+      report_freeze(key, process);
+      // A guest whose storage has stalled too never drains.
+      if (action.request.launch.is_guest &&
+          environment_.random.draw_percent(kStalledStoragePercent)) {
+        return;
+      }
+      return schedule_effect(key, draw_operation_time(50ms),
+                             [drain, count = process.freeze_count](Process& current) {
+                               if (current.freeze_count == count) {
+                                 drain(current);
+                               }
+                             });
+    case InstanceOperation::kBlock:
+      if (!action.request.launch.is_guest) {
+        drain(process);
+      }
+      return;
     case InstanceOperation::kUpdate:
       return;
     case InstanceOperation::kThaw:
       ++process.freeze_count;
-      process.is_frozen = false;
+      process.is_drained = false;
       return update_writing(key, process);
   }
 }
@@ -239,7 +299,11 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
 void SimulatedWatchdog::launch_process(const InstanceRequest& request) {
   const auto& spec = specs_.at(request.vm);
   environment_.writes.record_launch(spec->name(), request.epoch);
-  processes_[{request.vm, request.epoch}] = {spec, request.incarnation};
+  Process& launched = processes_[{request.vm, request.epoch}] = {spec, request.incarnation};
+  if (request.launch.is_guest) {
+    launched.path = environment_.random.draw_element<StoragePath>(
+        {StoragePath::kUnfiltered, StoragePath::kProcessTcp, StoragePath::kKernelTcp});
+  }
   Resources used;
   for (const auto& [key, process] : processes_) {
     used += {static_cast<std::int64_t>(process.spec->memory_mib()), process.spec->vcpus()};
@@ -293,7 +357,8 @@ Duration SimulatedWatchdog::draw_operation_time(Duration usual_maximum) {
 }
 
 void SimulatedWatchdog::update_writing(ProcessKey key, Process& process, Duration landing_delay) {
-  const bool is_writing = process.is_executing && !process.is_frozen;
+  const bool is_writing = process.is_executing && !process.is_drained &&
+                          !(is_filter_sealed_ && process.path != StoragePath::kUnfiltered);
   if (std::exchange(process.is_writing, is_writing) == is_writing) {
     return;
   }
@@ -310,6 +375,10 @@ void SimulatedWatchdog::update_writing(ProcessKey key, Process& process, Duratio
 
 void SimulatedWatchdog::end_process(ProcessKey key, StopCause cause) {
   Process& process = processes_.at(key);
+  if (is_filter_sealed_ && process.path == StoragePath::kKernelTcp && process.is_executing &&
+      !process.is_drained) {
+    orphan_writers_.insert(process.incarnation);
+  }
   process.is_executing = false;
   update_writing(key, process);
   processes_.erase(key);

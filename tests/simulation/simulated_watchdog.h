@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "core/agent/instance_command.h"
@@ -50,7 +51,8 @@ class SimulatedWatchdog {
     std::shared_ptr<const cluster_pb::VmSpec> spec;
     Incarnation incarnation;
     bool is_executing = false;  // It has opened its disk, and no migration has paused it.
-    bool is_frozen = false;
+    StoragePath path = StoragePath::kUnfiltered;
+    bool is_drained = false;
     bool is_writing = false;
     std::uint64_t operation_count = 0;  // A newer operation cancels a transfer.
     std::uint64_t freeze_count = 0;     // A thaw cancels a freeze.
@@ -59,6 +61,8 @@ class SimulatedWatchdog {
   MonotonicTime get_now() const { return clock_.to_local_time(environment_.get_time()); }
   void run_step();
   void set_reset_timer(std::optional<MonotonicTime> reset_time);
+  void set_filter(bool should_close);
+  void report_freeze(ProcessKey key, const Process& process);
   void check_deadline() const;
   void perform_action(const InstanceAction& action);
   void launch_process(const InstanceRequest& request);
@@ -87,6 +91,12 @@ class SimulatedWatchdog {
   bool has_earlier_instances_ = false;
   // The host may write past its deadline from a disarm until it acknowledges a later generation.
   std::optional<std::uint64_t> disarmed_generation_;
+  // The storage filter outlives the watchdog. Here it has no effect until it is sealed.
+  bool is_filter_closed_ = false;
+  bool is_filter_sealed_ = false;
+  std::uint64_t filter_change_count_ = 0;
+  // Of guests that exited behind the filter, whose writes the kernel sends once it opens.
+  std::set<Incarnation> orphan_writers_;
   TrueTime reset_time_ = TrueTime::max();
 };
 

@@ -71,7 +71,7 @@ def sole_host_storage(direct_cluster, tmp_path):
     """Starts h1 as the only voter, able to run stand-in VMs, and yields their BlockService."""
     with ExitStack() as stack:
         storage = BlockService(stack, tmp_path / "storage")
-        stack.enter_context(run_program("qfence-watchdog", "--stand-in", "--state-directory",
+        stack.enter_context(run_program("qfence-lab-watchdog", "--stand-in", "--state-directory",
                                         tmp_path, "--runtime-directory", tmp_path / "run"))
         direct_cluster.initialize_hosts(1)
         direct_cluster.start_hosts(1, arguments=[

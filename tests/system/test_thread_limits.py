@@ -54,7 +54,7 @@ def test_running_daemon_reports_its_analysis_thread(direct_cluster):
 
 def test_watchdog_reports_its_thread(tmp_path):
     assert_thread_error(run_with_thread_limit(
-        0, "qfence-watchdog", "--stand-in", "--host", "h1",
+        0, "qfence-lab-watchdog", "--stand-in", "--host", "h1",
         "--runtime-directory", tmp_path, "--state-directory", tmp_path))
 
 

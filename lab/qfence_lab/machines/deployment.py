@@ -64,7 +64,7 @@ def start_programs(directory: Path) -> None:
         shard_directory.mkdir(parents=True, exist_ok=True)
         _start_detached("qfence-blockd", shard_directory, arguments)
     for host_directory in sorted(directory.glob("cluster/hosts/*")):
-        _start_detached("qfence-watchdog", host_directory,
+        _start_detached("qfence-lab-watchdog", host_directory,
                         ["--stand-in", *list_watchdog_arguments(host_directory)])
         _start_detached("qfenced", host_directory, ["--config", host_directory / "qfenced.toml"])
 

@@ -43,15 +43,8 @@ bool Process::wait_for_exit(Duration timeout) const {
   return ::poll(&request, 1, static_cast<int>(to_milliseconds(timeout))) == 1;
 }
 
-bool Process::are_all_threads_stopped() const {
-  std::error_code error;
-  std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid_), error);
-  for (; thread != std::filesystem::directory_iterator(); thread.increment(error)) {
-    if (read_stat_field(thread->path(), kStateField) != "T") {
-      return false;
-    }
-  }
-  return !error;
+char Process::read_state() const {
+  return read_stat_field(fmt::format("/proc/{}", pid_), kStateField)[0];
 }
 
 void Process::enable_reset_on_exit() const {

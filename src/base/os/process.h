@@ -27,7 +27,8 @@ class Process {
   bool send_signal(int signal_number) const;
   bool wait_for_exit(Duration timeout) const;
   bool has_exited() const { return wait_for_exit(0s); }
-  bool are_all_threads_stopped() const;
+  // The state of the main thread: 'S' while it waits for input, 'T' after SIGSTOP; 0 if unknown.
+  char read_state() const;
   // Makes the exit of the process drop the unsent data of its current sockets. Skips sockets to
   // which the caller has no access.
   void enable_reset_on_exit() const;

@@ -23,6 +23,7 @@ struct InstanceCommand {
   bool is_adoption = false;  // kRun: take over the running domain; never launch it.
   // kStop: kill at once, without the guest's shutdown timeout.
   bool is_forced = false;
+  bool has_lost_storage = false;  // kStop: do not wait for the storage to confirm the drain.
   // kSend: the target's migration address and its identity, which the export names carry.
   std::string migration_address;
   std::string target_host_name;

@@ -29,6 +29,7 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .goal = desired.goal,
           .spec = vm.spec,
           .is_adoption = desired.is_adoption,
+          .has_lost_storage = has_lost_storage(state, vm, host),
           .migration_address = desired.migration_address,
           .target_host_name = peer != nullptr ? peer->get_name() : "",
           .target_epoch = desired.migration_epoch,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/instrumentation.h"
 
 namespace qfence {
@@ -13,6 +14,10 @@ void InstanceTable::handle_request(const InstanceRequest& request) {
     return;
   }
   Instance& instance = position->second;
+  if (request.goal == InstanceGoal::kStop && request.has_lost_storage &&
+      !std::exchange(instance.request.has_lost_storage, true) && instance.state == State::kKilled) {
+    actions_.push_back({InstanceOperation::kUpdate, instance.request});
+  }
   if (request.goal == InstanceGoal::kStop && request.is_forced) {
     stop_instance(position, StopCause::kRequested, InstanceOperation::kKill);
     return;
@@ -50,9 +55,10 @@ void InstanceTable::admit_instance(const InstanceRequest& request) {
   while (older != instances_.end() && older->first.first == request.vm) {
     stop_instance(older++, StopCause::kRequested, InstanceOperation::kKill);
   }
-  const Instance instance{.request = request,
-                          .report = {request.vm, request.epoch},
-                          .needs_resume = request.goal == InstanceGoal::kReceive};
+  Instance instance{.request = request,
+                    .report = {request.vm, request.epoch},
+                    .needs_resume = request.goal == InstanceGoal::kReceive};
+  instance.request.has_lost_storage = false;
   instances_.emplace(std::pair(request.vm, request.epoch), instance);
   reports_.push_back(instance.report);
 }
@@ -71,21 +77,17 @@ void InstanceTable::handle_report(const InstanceReport& report) {
   if (instance.stop_cause != StopCause::kNone) {
     instance.report.stop_cause = instance.stop_cause;
     instance.report.detail.clear();
+  } else if (instance.state == State::kFrozen && report.stop_cause != StopCause::kMigrated) {
+    instance.report.stop_cause = StopCause::kLeaseLost;  // Its driver gave up the freeze.
   }
   record_stop(instance.report);
   instances_.erase(position);
 }
 
-void InstanceTable::handle_frozen(VmId vm, Epoch epoch) {
+void InstanceTable::handle_freeze_progress(VmId vm, Epoch epoch, FreezeProgress progress) {
   const auto position = instances_.find({vm, epoch});
-  if (position != instances_.end() && position->second.state == State::kFreezing) {
-    position->second.state = State::kFrozen;
-  }
-}
-
-void InstanceTable::handle_exit(VmId vm, Epoch epoch) {
-  if (const auto position = instances_.find({vm, epoch}); position != instances_.end()) {
-    position->second.state = State::kExited;
+  if (position != instances_.end() && position->second.state != State::kActive) {
+    position->second.freeze = progress;
   }
 }
 
@@ -101,6 +103,8 @@ void InstanceTable::start_pending_operations() {
 
 void InstanceTable::start_next_operation(Instance& instance) {
   const InstanceRequest& request = instance.request;
+  QFENCE_CHECK(instance.state != State::kFrozen, "VM {} epoch={} is frozen under a usable lease",
+               request.vm, request.epoch);
   if (instance.state == State::kPending) {
     instance.state = State::kActive;
     actions_.push_back(
@@ -176,34 +180,47 @@ void InstanceTable::kill_all() {
 }
 
 void InstanceTable::freeze_all() {
-  for (auto next = instances_.begin(); next != instances_.end();) {
-    const auto position = next++;
-    Instance& instance = position->second;
-    if (instance.state != State::kActive) {
-      continue;
-    }
-    if (instance.request.launch.can_freeze && instance.stop_cause == StopCause::kNone) {
-      instance.state = State::kFreezing;
+  for (auto& [key, instance] : instances_) {
+    if (instance.state == State::kActive) {
+      instance.state = State::kFrozen;
       actions_.push_back({InstanceOperation::kFreeze, instance.request});
-    } else {
-      stop_instance(position, StopCause::kLeaseLost, InstanceOperation::kKill);
     }
   }
 }
 
+StoragePath InstanceTable::block_undrained() {
+  StoragePath highest_path = StoragePath::kUnfiltered;
+  for (auto next = instances_.begin(); next != instances_.end();) {
+    const auto position = next++;
+    const Instance& instance = position->second;
+    if (instance.state == State::kPending || instance.freeze.is_drained) {
+      continue;
+    }
+    highest_path = std::max(highest_path, instance.freeze.path);
+    if (instance.request.launch.is_guest && instance.freeze.path == StoragePath::kUnfiltered) {
+      stop_instance(position, StopCause::kLeaseLost, InstanceOperation::kKill);
+    } else {
+      actions_.push_back({InstanceOperation::kBlock, instance.request});
+    }
+  }
+  return highest_path;
+}
+
 void InstanceTable::thaw_all() {
   for (auto& [key, instance] : instances_) {
-    if (instance.state == State::kFreezing || instance.state == State::kFrozen) {
+    if (instance.state == State::kFrozen) {
       instance.state = State::kActive;
+      instance.freeze = {};
       actions_.push_back({InstanceOperation::kThaw, instance.request});
     }
   }
 }
 
-bool InstanceTable::are_all_frozen() const {
-  return std::ranges::all_of(instances_, [](const auto& entry) {
-    const State state = entry.second.state;
-    return state == State::kFrozen || state == State::kPending || state == State::kExited;
+bool InstanceTable::are_all_quiescent(bool is_filter_sealed) const {
+  return std::ranges::all_of(instances_, [&](const auto& entry) {
+    const Instance& instance = entry.second;
+    return instance.state == State::kPending || instance.freeze.is_drained ||
+           (is_filter_sealed && instance.freeze.path != StoragePath::kUnfiltered);
   });
 }
 

@@ -9,12 +9,13 @@
 
 namespace qfence {
 
-// The program that runs one instance. The core interprets only can_freeze.
+// The program that runs one instance. The core interprets only is_guest.
 struct LaunchSpec {
   std::vector<std::string> arguments;  // arguments[0] is an absolute path.
-  bool is_guest = false;   // The program supervises a QEMU process instead of being the VM itself.
-  bool can_freeze = true;  // False if a disk's storage has no epochs: pause mode kills such a VM.
-  std::string input;       // The first packet on the program's standard input. It may hold secrets.
+  bool is_guest = false;  // The program supervises a QEMU process instead of being the VM itself.
+  // Read only by a watchdog of version 0.4.0, whose freeze is safe only on storage with epochs.
+  bool permits_unverified_freeze = true;
+  std::string input;  // The first packet on the program's standard input. It may hold secrets.
 };
 
 // The desired state of one instance. Requests are idempotent.
@@ -29,6 +30,7 @@ struct InstanceRequest {
   bool is_forced = false;      // kStop: kill at once, without a guest shutdown.
   // The driver receives a change only under a usable lease, or before a kShutDown.
   InstanceAttributes attributes;
+  bool has_lost_storage = false;  // kStop: do not wait for the storage to confirm the drain.
 };
 
 enum class InstanceOperation {
@@ -38,14 +40,28 @@ enum class InstanceOperation {
   kResume,    // Run a standby, or cancel a source's transfer. Answer with kRunning or kStopped.
   kShutDown,  // Like kKill, but a guest first gets time to shut down.
   kKill,      // Answer with kStopped once the process is gone and its I/O is closed.
-  kFreeze,    // Call handle_frozen() once no thread of the instance can run.
-  kUpdate,    // Send the changed InstanceRequest::attributes, as every operation does first.
-  kThaw,      // Undo kFreeze. An instance paused by a migration stays paused.
+  kFreeze,    // Pause the VM and wait for its I/O. Answer with handle_freeze_progress().
+  kBlock,     // Send SIGSTOP. Reset a stand-in VM's connection, which drains it.
+  kUpdate,    // Apply `attributes` and has_lost_storage, as every operation does first.
+  kThaw,      // Undo kFreeze and kBlock. An instance paused by a migration stays paused.
 };
 
 struct InstanceAction {
   InstanceOperation operation = InstanceOperation::kKill;
   InstanceRequest request;  // Names the instance, and holds the parameters of the operation.
+};
+
+// How a guest's writes leave the host.
+enum class StoragePath {
+  kUnfiltered,  // Unknown, or past the storage filter: Fibre Channel, RDMA, an offloading adapter.
+  kProcessTcp,  // QEMU's own TCP connections, which end with it: RBD, NBD.
+  kKernelTcp,   // The kernel's TCP connections, which keep a write after QEMU's exit: NFS, iSCSI.
+};
+
+// The answer to the latest kFreeze.
+struct FreezeProgress {
+  StoragePath path = StoragePath::kUnfiltered;
+  bool is_drained = false;  // No write remains on this host, and none can be issued until kThaw.
 };
 
 // The instances of one incarnation, and the highest epoch of each VM. Performs no I/O.
@@ -54,24 +70,27 @@ class InstanceTable {
   // Admits a launch at most once for each epoch, and never below the VM's highest epoch.
   void handle_request(const InstanceRequest& request);
   void handle_report(const InstanceReport& report);
-  void handle_frozen(VmId vm, Epoch epoch);
-  void handle_exit(VmId vm, Epoch epoch);
+  void handle_freeze_progress(VmId vm, Epoch epoch, FreezeProgress progress);
 
   // Emits the launches, transfers and resumptions that are due. Precondition: the lease is usable.
   void start_pending_operations();
   void kill_all();
   void freeze_all();
+  // Blocks each instance that has not drained, or kills it if its path is kUnfiltered. Returns the
+  // highest path among them, so kUnfiltered means that the storage filter would gain nothing.
+  StoragePath block_undrained();
   void thaw_all();
 
   bool is_empty() const { return instances_.empty(); }
-  bool are_all_frozen() const;
+  // Whether no write can leave the host.
+  bool are_all_quiescent(bool is_filter_sealed) const;
   // Returns the report of each existing instance, and of each VM's highest stopped epoch.
   std::vector<InstanceReport> get_reports() const;
   std::vector<InstanceAction> take_actions() { return std::exchange(actions_, {}); }
   std::vector<InstanceReport> take_reports() { return std::exchange(reports_, {}); }
 
  private:
-  enum class State { kPending, kActive, kFreezing, kFrozen, kKilled, kExited };
+  enum class State { kPending, kActive, kFrozen, kKilled };
   struct Instance {
     InstanceRequest request;
     InstanceReport report;
@@ -80,6 +99,7 @@ class InstanceTable {
     Epoch last_target_epoch;
     bool needs_resume = false;  // It is a standby, or a source that has begun a transfer.
     bool has_new_attributes = false;
+    FreezeProgress freeze;  // Stays valid after a kill, since the instance then never runs again.
   };
   using Instances = std::map<std::pair<VmId, Epoch>, Instance>;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/instrumentation.h"
 
 namespace qfence {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kInitialStopBudget = 5s;
 // An arm waits this many stop budgets, about one lease, for a renewal.
 constexpr int kArmTimeoutInStopBudgets = 8;
+// For the exit of killed VMs that can write nothing. QEMU frees about 4 GiB of memory a second.
+constexpr Duration kQuiescentExitTimeout = 60s;
 
 }  // namespace
 
@@ -65,10 +68,12 @@ void WatchdogCore::handle_extension(const LeaseExtension& extension, MonotonicTi
     status_.stop_budget = std::min(status_.stop_budget, stop_budget);
     return;
   }
-  const Duration usable_time = extension.deadline - stop_budget - now;
+  // An extension that permits no keepalive would leave the VMs running into the reset.
+  const Duration usable_time =
+      extension.deadline - std::max(stop_budget, config_.reset_latency) - now;
   is_device_too_slow_ =
       !deadline_ && config_.extra_stop_budget > 0s && usable_time < extension.stop_budget;
-  if (usable_time <= 0s || is_device_too_slow_) {
+  if (usable_time <= 0s || is_device_too_slow_ || !status_.device_error.empty()) {
     return;
   }
   deadline_ = extension.deadline;
@@ -90,9 +95,14 @@ void WatchdogCore::abandon_incarnation(const std::string& reason, MonotonicTime 
         fmt::format("; lease_ms is too short for the watchdog device, which needs {} ms to reset",
                     to_milliseconds(config_.reset_latency));
   }
+  if (!status_.device_error.empty()) {
+    status_.last_fence_reason += "; " + status_.device_error;
+  }
   status_.phase = WatchdogPhase::kStopping;
   status_.incarnation = Incarnation();
   arm_timeout_.reset();
+  drain_deadline_.reset();
+  abandon_time_ = now;
   start_reset_timer(now);
   instances_.kill_all();
 }
@@ -108,14 +118,27 @@ WatchdogOutput WatchdogCore::take_output(MonotonicTime now) {
     update_arming(now);
     update_lease_phase(now);
   }
-  verify_stop(now);
+  if (status_.phase == WatchdogPhase::kFrozen) {
+    verify_freeze(now);
+  } else if (status_.phase == WatchdogPhase::kStopping) {
+    verify_stop(now);
+  }
   if (status_.phase == WatchdogPhase::kLeased ||
       (status_.phase == WatchdogPhase::kBound &&
        QFENCE_MUTANT("watchdog_launches_without_lease"))) {
     instances_.start_pending_operations();
   }
-  WatchdogOutput output{std::exchange(extensions_, {}), reset_time_, instances_.take_actions(),
-                        instances_.take_reports()};
+  WatchdogOutput output{.extensions = std::exchange(extensions_, {}),
+                        .actions = instances_.take_actions(),
+                        .reports = instances_.take_reports()};
+  if (enforced_deadline_) {
+    output.reset_time = *enforced_deadline_ - config_.reset_latency;
+    output.block_time = *enforced_deadline_ - config_.extra_stop_budget;
+  }
+  if (is_filter_closed()) {
+    output.block_time = now;
+  }
+  check_invariants(output, now);
   if (published_status_ != status_) {
     output.status = published_status_ = status_;
   }
@@ -126,7 +149,7 @@ std::optional<MonotonicTime> WatchdogCore::get_next_wakeup() const {
   if (status_.phase == WatchdogPhase::kLeased && !status_.is_disarmed) {
     return *deadline_ - status_.stop_budget;
   }
-  return arm_timeout_;
+  return drain_deadline_ ? drain_deadline_ : arm_timeout_;
 }
 
 bool WatchdogCore::is_bound() const { return status_.incarnation.is_set(); }
@@ -152,10 +175,11 @@ void WatchdogCore::update_lease_phase(MonotonicTime now) {
     if (status_.phase == WatchdogPhase::kFrozen) {
       QFENCE_PROBE("watchdog_thaws");
       instances_.thaw_all();
+      drain_deadline_.reset();
+      blocked_path_ = StoragePath::kUnfiltered;
     }
     status_.phase = WatchdogPhase::kLeased;
-    reset_time_ =
-        status_.is_disarmed ? std::nullopt : std::optional(*deadline_ - config_.reset_latency);
+    enforced_deadline_ = status_.is_disarmed ? std::nullopt : deadline_;
     if (!arm_timeout_ || QFENCE_MUTANT("watchdog_acknowledges_arm_early")) {
       status_.arm_generation = policy_.arm_generation;
     }
@@ -172,6 +196,8 @@ void WatchdogCore::handle_lease_loss(MonotonicTime now) {
   } else if (status_.phase == WatchdogPhase::kLeased) {
     status_.phase = WatchdogPhase::kFrozen;
     start_reset_timer(now);
+    // The other half of the time is for sealing the filter, or for the exit of killed VMs.
+    drain_deadline_ = *enforced_deadline_ - (status_.stop_budget + config_.extra_stop_budget) / 2;
     instances_.freeze_all();
   }
 }
@@ -179,21 +205,40 @@ void WatchdogCore::handle_lease_loss(MonotonicTime now) {
 // The timer is off while the host is disarmed or its VMs are frozen. The cluster relies on no
 // deadline in either state, so the stop gets a full budget.
 void WatchdogCore::start_reset_timer(MonotonicTime now) {
-  reset_time_ = reset_time_.value_or(now + status_.stop_budget - config_.reset_latency);
+  enforced_deadline_ = enforced_deadline_.value_or(now + status_.stop_budget);
+}
+
+bool WatchdogCore::is_quiescent() const {
+  return are_earlier_instances_gone_ &&
+         instances_.are_all_quiescent(is_filter_closed() && is_filter_sealed_);
+}
+
+void WatchdogCore::verify_freeze(MonotonicTime now) {
+  if (drain_deadline_ && now >= *drain_deadline_) {
+    drain_deadline_.reset();
+    blocked_path_ = instances_.block_undrained();
+  }
+  if (is_quiescent()) {
+    enforced_deadline_.reset();
+    drain_deadline_.reset();
+    status_.arm_generation = policy_.arm_generation;
+  }
 }
 
 void WatchdogCore::verify_stop(MonotonicTime now) {
-  if (status_.phase == WatchdogPhase::kFrozen && instances_.are_all_frozen()) {
-    reset_time_.reset();
-    status_.arm_generation = policy_.arm_generation;
+  if (QFENCE_MUTANT("watchdog_cancels_reset_on_kill")) {
+    enforced_deadline_.reset();
   }
-  if (status_.phase != WatchdogPhase::kStopping) {
+  // The kernel would send those writes, over a successor's, as soon as the filter opens. Only the
+  // reset discards them on every kind of storage.
+  if (blocked_path_ == StoragePath::kKernelTcp) {
+    QFENCE_PROBE("watchdog_resets_to_discard_writes");
     return;
   }
-  if (QFENCE_MUTANT("watchdog_cancels_reset_on_kill")) {
-    reset_time_.reset();
-  }
   if (!instances_.is_empty() || !are_earlier_instances_gone_) {
+    if (is_quiescent()) {
+      enforced_deadline_ = abandon_time_ + kQuiescentExitTimeout + config_.reset_latency;
+    }
     return;
   }
   if (policy_.incarnation.is_set()) {
@@ -207,7 +252,27 @@ void WatchdogCore::verify_stop(MonotonicTime now) {
   status_.phase = WatchdogPhase::kUnbound;
   status_.is_disarmed = false;
   deadline_.reset();
-  reset_time_.reset();
+  enforced_deadline_.reset();
+  blocked_path_ = StoragePath::kUnfiltered;
+}
+
+void WatchdogCore::check_invariants(const WatchdogOutput& output, MonotonicTime now) const {
+  const bool may_run = status_.phase == WatchdogPhase::kLeased;
+  QFENCE_CHECK(
+      !may_run || status_.is_disarmed || (is_lease_usable(now) && enforced_deadline_ == deadline_),
+      "incarnation {} runs VMs without a usable, enforced lease", status_.incarnation);
+  QFENCE_CHECK(!may_run || !is_filter_closed(), "incarnation {} runs VMs behind a closed filter",
+               status_.incarnation);
+  QFENCE_CHECK(status_.phase != WatchdogPhase::kUnbound || instances_.is_empty(),
+               "join_token={} is offered while a VM exists", status_.join_token);
+  QFENCE_CHECK(status_.phase != WatchdogPhase::kFrozen || output.reset_time || is_quiescent(),
+               "the timer is off, but the freeze of incarnation {} is not verified",
+               status_.incarnation);
+  for (const InstanceAction& action : output.actions) {
+    QFENCE_CHECK(action.operation != InstanceOperation::kThaw || may_run,
+                 "VM {} epoch={} is thawed without a lease", action.request.vm,
+                 action.request.epoch);
+  }
 }
 
 }  // namespace qfence

@@ -14,16 +14,21 @@ struct WatchdogCoreConfig {
   std::uint64_t seed = 0;  // Of the join tokens. Must be random for each run of a watchdog.
   // The longest time from WatchdogOutput::reset_time until the host has stopped writing.
   Duration reset_latency = 50ms;
-  Duration extra_stop_budget{};  // Added to each LeaseExtension::stop_budget, for a real device.
+  // Added to each LeaseExtension::stop_budget: reset_latency less the shortest time to a reset,
+  // since a stop that is verified while the device counts down still prevents the reset.
+  Duration extra_stop_budget{};
   std::string last_fence_reason;
 };
 
-// The caller logs `extensions`, then sets the reset timer, then performs `actions` in order.
+// The caller logs `extensions`, then sets the timer and the filter, then performs `actions` in
+// order.
 struct [[nodiscard]] WatchdogOutput {
   std::vector<LeaseExtension> extensions;  // Each advance of the deadline.
   // In every output: the host must reset at this time unless a later output says otherwise, even if
   // the watchdog is frozen or dead. Empty: the timer is off.
   std::optional<MonotonicTime> reset_time;
+  // In every output: the storage filter drops this host's storage traffic from this time on.
+  std::optional<MonotonicTime> block_time;
   std::vector<InstanceAction> actions;
   std::vector<InstanceReport> reports;
   std::optional<WatchdogStatus> status;  // Set if it changed. Deliver it before `reports`.
@@ -47,6 +52,11 @@ class WatchdogCore {
   void handle_extension(const LeaseExtension& extension, MonotonicTime now);
   // The clock stood still for a time, so every deadline is void.
   void handle_suspend(MonotonicTime now);
+  // Why the device's last keepalive failed, or empty. No extension is accepted until one succeeds.
+  void handle_device_error(const std::string& error) { status_.device_error = error; }
+  // Whether the storage filter is verified to have enforced the latest block_time. Call it before
+  // each take_output().
+  void handle_filter_state(bool is_sealed) { is_filter_sealed_ = is_sealed; }
   // Kills the VMs and abandons the incarnation.
   void abandon_incarnation(const std::string& reason, MonotonicTime now);
 
@@ -54,9 +64,9 @@ class WatchdogCore {
   void handle_request(const InstanceRequest& request);
   // What the process did. For kStopped the core replaces the cause if it asked for the stop.
   void handle_report(const InstanceReport& report) { instances_.handle_report(report); }
-  void handle_frozen(VmId vm, Epoch epoch) { instances_.handle_frozen(vm, epoch); }
-  // The instance sends nothing more, but its kStopped report waits for writes in the network.
-  void handle_exit(VmId vm, Epoch epoch) { instances_.handle_exit(vm, epoch); }
+  void handle_freeze_progress(VmId vm, Epoch epoch, FreezeProgress progress) {
+    instances_.handle_freeze_progress(vm, epoch, progress);
+  }
 
   WatchdogOutput take_output(MonotonicTime now);
   std::optional<MonotonicTime> get_next_wakeup() const;
@@ -73,7 +83,11 @@ class WatchdogCore {
   void update_lease_phase(MonotonicTime now);
   void handle_lease_loss(MonotonicTime now);
   void start_reset_timer(MonotonicTime now);
+  void verify_freeze(MonotonicTime now);
   void verify_stop(MonotonicTime now);
+  bool is_filter_closed() const { return blocked_path_ != StoragePath::kUnfiltered; }
+  bool is_quiescent() const;
+  void check_invariants(const WatchdogOutput& output, MonotonicTime now) const;
 
   WatchdogCoreConfig config_;
   std::string member_identity_;
@@ -84,7 +98,13 @@ class WatchdogCore {
   bool are_earlier_instances_gone_ = false;
   bool is_device_too_slow_ = false;  // extra_stop_budget leaves too little time for renewals.
   std::optional<MonotonicTime> deadline_;
-  std::optional<MonotonicTime> reset_time_;
+  // The time by which the timer has reset the host. Empty while the timer is off.
+  std::optional<MonotonicTime> enforced_deadline_;
+  std::optional<MonotonicTime> drain_deadline_;  // Of a freeze that has not yet blocked anything.
+  MonotonicTime abandon_time_;
+  // The highest path of the instances that rely on the filter. kUnfiltered leaves the filter open.
+  StoragePath blocked_path_ = StoragePath::kUnfiltered;
+  bool is_filter_sealed_ = false;
   // An arm waits until this time for a usable lease, since it can arrive before the first renewal.
   std::optional<MonotonicTime> arm_timeout_;
   std::vector<LeaseExtension> extensions_;

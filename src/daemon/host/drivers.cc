@@ -40,7 +40,7 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
   const cluster_pb::VmSpec& spec = *command.spec;
   LaunchSpec launch{.arguments = make_libvirt_arguments(options, "run"),
                     .is_guest = true,
-                    .can_freeze = spec.storage_enforces_epochs(),
+                    .permits_unverified_freeze = spec.storage_enforces_epochs(),
                     .input = spec.libvirt_xml() + "\n"};
   append_option(launch, "--name", spec.name());
   append_option(launch, "--memory-mib", spec.memory_mib());
@@ -86,7 +86,8 @@ InstanceRequest make_instance_request(const HostRuntimeOptions& options,
                           .goal = command.goal,
                           .target_epoch = command.target_epoch,
                           .is_forced = command.is_forced,
-                          .attributes = command.attributes};
+                          .attributes = command.attributes,
+                          .has_lost_storage = command.has_lost_storage};
   if (command.goal == InstanceGoal::kRun || command.goal == InstanceGoal::kReceive) {
     request.launch = options.hypervisor == HypervisorKind::kLibvirt
                          ? make_libvirt_launch(options, command)

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/os/clock.h"
+#include "core/lease/timers.h"
 #include "daemon/host/drivers.h"
 #include "daemon/host/storage_monitor.h"
 #include "daemon/host/watchdog_client.h"
@@ -15,42 +16,65 @@ namespace {
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kStorageRoundInterval = 100ms;
 
-HostCheck check_device(const WatchdogInfo& info, Duration lease, Duration stop_budget) {
+HostCheck check_device(const WatchdogInfo& info, const WatchdogStatus& status, Duration lease,
+                       Duration stop_budget) {
+  if (!status.device_error.empty()) {
+    return {"watchdog", false, status.device_error,
+            "repair or restart the BMC or the device; this host runs no VM until then"};
+  }
   const std::int64_t budget_ms = to_milliseconds(stop_budget + info.extra_stop_budget);
   if (2 * budget_ms > to_milliseconds(lease)) {
     return {"watchdog", false,
             fmt::format("{} needs a stop budget of {} ms, more than half of lease_ms={}",
                         info.device, budget_ms, to_milliseconds(lease)),
-            "lower qfence-watchdog's --device-timeout-s, use another device, or raise lease_ms"};
+            "raise lease_ms, use another device, or pass qfence-watchdog a shorter "
+            "--device-timeout-s if the device accepts one"};
   }
+  const LeaseTimers timers = derive_lease_timers(lease);
+  const Duration blackout = lease - stop_budget - info.extra_stop_budget - timers.renewal_interval -
+                            timers.retry_interval;
   return {"watchdog", true,
-          fmt::format("{} is in use, with a stop budget of {} ms", info.device, budget_ms)};
+          fmt::format("{} is in use, with a stop budget of {} ms; this host's VMs run through a "
+                      "blackout of {} ms",
+                      info.device, budget_ms, to_milliseconds(blackout))};
 }
 
-HostCheck check_watchdog(const HostRuntimeOptions& options, Duration lease, Duration stop_budget) {
+HostCheck check_storage_filter(const WatchdogInfo& info) {
+  if (!info.storage_filter_error.empty()) {
+    return {
+        "storage-filter", false,
+        "a stall of the storage network would kill this host's VMs: " + info.storage_filter_error,
+        "install bpftool and iproute2, drain this host, and restart qfence-watchdog"};
+  }
+  return {"storage-filter", true, "the watchdog can block this host's storage traffic"};
+}
+
+std::vector<HostCheck> check_watchdog(const HostRuntimeOptions& options, Duration lease,
+                                      Duration stop_budget) {
   EventPoller poller;
   WatchdogClient client(options.watchdog_directory, poller);
   if (const Status status = client.open_connection(); !status) {
-    return {"watchdog", false, status.error().message,
-            "start qfence-watchdog with this runtime directory, and run the check as its user"};
+    return {{"watchdog", false, status.error().message,
+             "start qfence-watchdog with this runtime directory, and run the check as its user"}};
   }
-  while (client.is_connected() && !client.get_info() &&
+  while (client.is_connected() && !client.get_status() &&
          !poller.wait_for_events(kAnswerTimeout).empty()) {
     client.exchange_messages();
   }
   const std::optional<WatchdogInfo>& info = client.get_info();
-  if (!info) {
-    return {"watchdog", false, "qfence-watchdog does not answer",
-            "drain this host, then restart qfence-watchdog"};
+  if (!info || !client.get_status()) {
+    return {{"watchdog", false, "qfence-watchdog does not answer",
+             "drain this host, then restart qfence-watchdog"}};
   }
   if (!info->device.empty()) {
-    return check_device(*info, lease, stop_budget);
+    return {check_device(*info, *client.get_status(), lease, stop_budget),
+            check_storage_filter(*info)};
   }
   if (options.hypervisor == HypervisorKind::kLibvirt) {
-    return {"watchdog", false, "qfence-watchdog has no device, which libvirt guests need",
-            "load the machine's watchdog driver and start qfence-watchdog with --device"};
+    return {{"watchdog", false, "qfence-watchdog has no device, which libvirt guests need",
+             "load the machine's watchdog driver and start qfence-watchdog with --device"}};
   }
-  return {"watchdog", true, "the stand-in timer is in use, which suffices for stand-in VMs"};
+  return {{"watchdog", true, "the stand-in timer is in use, which suffices for stand-in VMs"}};
 }
 
 std::vector<HostCheck> check_libvirt(const HostRuntimeOptions& options,
@@ -100,8 +124,8 @@ HostCheck check_storage(const HostRuntimeOptions& options) {
 std::vector<HostCheck> run_host_checks(const HostRuntimeOptions& options, Duration lease,
                                        Duration stop_budget,
                                        const std::vector<std::string>& vm_names) {
-  std::vector<HostCheck> checks{check_watchdog(options, lease, stop_budget),
-                                check_storage(options)};
+  std::vector<HostCheck> checks = check_watchdog(options, lease, stop_budget);
+  checks.push_back(check_storage(options));
   if (options.hypervisor == HypervisorKind::kLibvirt) {
     std::ranges::copy(check_libvirt(options, vm_names), std::back_inserter(checks));
   }

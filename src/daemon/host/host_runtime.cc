@@ -101,11 +101,16 @@ class WatchdogHostRuntime : public HostRuntime {
                         "this host runs no VM, because libvirt guests need a watchdog device; "
                         "start qfence-watchdog with --device");
     }
+    if (const auto& status = watchdog_.get_status(); status && !status->device_error.empty()) {
+      return make_error(ErrorCode::kConflict, "this host takes no lease, because {}",
+                        status->device_error);
+    }
     return {};
   }
 
   WatchdogStatus get_status() const {
     WatchdogStatus status = watchdog_.get_status().value_or(WatchdogStatus());
+    status.is_unresponsive |= !status.device_error.empty();
     if (status.phase == WatchdogPhase::kUnbound &&
         !(capacity_.get_capacity() && check_watchdog_device())) {
       status.phase = WatchdogPhase::kStopping;

@@ -23,11 +23,13 @@ auto tie_fields(Is<LeaseExtension> auto& value) {
 }
 auto tie_fields(Is<InstanceRequest> auto& value) {
   return std::tie(value.incarnation, value.vm, value.epoch, value.goal, value.launch.arguments,
-                  value.launch.is_guest, value.launch.can_freeze, value.launch.input,
-                  value.target_epoch, value.send_arguments, value.is_forced, value.attributes);
+                  value.launch.is_guest, value.launch.permits_unverified_freeze, value.launch.input,
+                  value.target_epoch, value.send_arguments, value.is_forced, value.attributes,
+                  value.has_lost_storage);
 }
 auto tie_fields(Is<WatchdogInfo> auto& value) {
-  return std::tie(value.accepts_guests, value.device, value.extra_stop_budget);
+  return std::tie(value.accepts_guests, value.device, value.extra_stop_budget,
+                  value.storage_filter_error);
 }
 auto tie_fields(Is<AbandonedLease> auto& value) {
   return std::tie(value.incarnation, value.final_deadline);
@@ -35,7 +37,7 @@ auto tie_fields(Is<AbandonedLease> auto& value) {
 auto tie_fields(Is<WatchdogStatus> auto& value) {
   return std::tie(value.phase, value.join_token, value.incarnation, value.abandoned_lease,
                   value.arm_generation, value.is_disarmed, value.stop_budget,
-                  value.last_fence_reason, value.forwards_attributes);
+                  value.last_fence_reason, value.forwards_attributes, value.device_error);
 }
 auto tie_fields(Is<InstanceReport> auto& value) {
   return std::tie(value.vm, value.epoch, value.phase, value.stop_cause, value.detail,

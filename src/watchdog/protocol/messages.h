@@ -29,6 +29,8 @@ struct WatchdogInfo {
   bool accepts_guests = false;
   std::string device;  // Empty for the stand-in timer.
   Duration extra_stop_budget{};
+  std::string storage_filter_error =
+      "qfence-watchdog 0.4.0 is still running";  // Empty if it works.
 };
 
 using WatchdogMessage =

@@ -1,5 +1,5 @@
-qfence_add_unit_test(watchdog qfence_host qfence_watchdog)
-add_dependencies(watchdog_test qfence-watchdog qfence-simvm)
+qfence_add_unit_test(watchdog qfence_host qfence_lab_watchdog)
+add_dependencies(watchdog_test qfence-lab-watchdog qfence-simvm)
 target_compile_definitions(watchdog_test PRIVATE
                            QFENCE_SIMVM_PROGRAM="$<TARGET_FILE:qfence-simvm>"
-                           QFENCE_WATCHDOG_PROGRAM="$<TARGET_FILE:qfence-watchdog>")
+                           QFENCE_WATCHDOG_PROGRAM="$<TARGET_FILE:qfence-lab-watchdog>")

@@ -1,3 +1,5 @@
+#include "watchdog/stand_in_timer.h"
+
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <net/if.h>
@@ -10,7 +12,6 @@
 #include "base/os/clock.h"
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
-#include "watchdog/reset_timer.h"
 
 namespace qfence {
 namespace {

@@ -15,7 +15,7 @@ class StorageDrainTest : public WatchdogFixture {
   // Returns the deadline, once the VM has sent its first request.
   MonotonicTime start_connected_vm(Duration lease) {
     const FileDescriptor listener = open_tcp_listener(*parse_ip_address("127.0.0.1")).value();
-    write_driver(fmt::format("exec {} --server {} --disk d --epoch 7 --host h1",
+    write_driver(fmt::format("echo running; exec {} --server {} --disk d --epoch 7 --host h1",
                              QFENCE_SIMVM_PROGRAM,
                              format_socket_address(get_local_address(listener.get()))));
     const MonotonicTime deadline = start_host(lease);
@@ -35,9 +35,9 @@ class StorageDrainTest : public WatchdogFixture {
     });
   }
 
-  void expect_stop_only_after_close() {
+  void expect_stop_only_after_close(Duration delay = 2 * kFenceMargin) {
     ASSERT_TRUE(wait_for_event(connection, POLLRDHUP));
-    const MonotonicTime close_time = read_monotonic_time() + 2 * kFenceMargin;
+    const MonotonicTime close_time = read_monotonic_time() + delay;
     ASSERT_TRUE(wait_until([&] { return read_monotonic_time() > close_time; }));
     EXPECT_NE(reports.at(1).phase, InstancePhase::kStopped);
     ::shutdown(connection.get(), SHUT_WR);
@@ -50,7 +50,7 @@ class StorageDrainTest : public WatchdogFixture {
 TEST_F(StorageDrainTest, RequestedStopWaitsForCloseByService) {
   start_connected_vm(60s);
   send_command(InstanceGoal::kStop);
-  expect_stop_only_after_close();
+  expect_stop_only_after_close(StorageConnection::kShortDrainTimeout + 2 * kFenceMargin);
 }
 
 TEST_F(StorageDrainTest, CrashWaitsForCloseByService) {
@@ -59,12 +59,14 @@ TEST_F(StorageDrainTest, CrashWaitsForCloseByService) {
   expect_stop_only_after_close();
 }
 
-TEST_F(StorageDrainTest, SilentServiceCausesResetAndThenOneFenceMargin) {
+TEST_F(StorageDrainTest, SilentServiceCausesResetAndThenOneFenceMarginOnceStorageIsLost) {
   start_connected_vm(60s);
   const MonotonicTime stop_time = read_monotonic_time();
-  send_command(InstanceGoal::kStop);
+  runtime->send_command(
+      {.vm = VmId(1), .epoch = Epoch(7), .incarnation = kIncarnation, .has_lost_storage = true});
   ASSERT_TRUE(wait_for_vm_phase(InstancePhase::kStopped));
-  EXPECT_GE(read_monotonic_time() - stop_time, StorageConnection::kDrainTimeout + kFenceMargin);
+  EXPECT_GE(read_monotonic_time() - stop_time,
+            StorageConnection::kShortDrainTimeout + kFenceMargin);
   EXPECT_TRUE(wait_for_event(connection, POLLERR));
 }
 
@@ -80,7 +82,7 @@ TEST_F(StorageDrainTest, ResetByPeerIsFollowedByOneFenceMargin) {
 }
 
 TEST_F(StorageDrainTest, LostLeaseEndsDrainWithoutResetOfHost) {
-  start_connected_vm(StorageConnection::kDrainTimeout);
+  start_connected_vm(StorageConnection::kShortDrainTimeout);
   send_command(InstanceGoal::kStop);
   EXPECT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
   EXPECT_TRUE(wait_for_event(connection, POLLERR));
@@ -88,7 +90,7 @@ TEST_F(StorageDrainTest, LostLeaseEndsDrainWithoutResetOfHost) {
 
 TEST_F(StorageDrainTest, PauseModeEndsDrainWithoutResetOfHost) {
   policy.pauses_on_lease_loss = true;
-  const MonotonicTime deadline = start_connected_vm(StorageConnection::kDrainTimeout);
+  const MonotonicTime deadline = start_connected_vm(StorageConnection::kShortDrainTimeout);
   // The margin after the aborted drain outlasts this stop budget.
   LeaseExtensionSender(directory).send_extension({kIncarnation, deadline, kFenceMargin});
   send_command(InstanceGoal::kStop);

@@ -186,11 +186,11 @@ TEST_F(WatchdogProcessTest, PauseModeFreezesPastDeadlineAndThawsOnRenewal) {
   const MonotonicTime deadline = start_host(2s);
   const Process vm = find_process();
   EXPECT_FALSE(watchdog->wait_for_output(deadline + 100ms - read_monotonic_time()));
-  EXPECT_TRUE(vm.are_all_threads_stopped());
+  EXPECT_EQ(vm.read_state(), 'T');
   vm.send_signal(SIGCONT);
-  EXPECT_TRUE(wait_until([&] { return vm.are_all_threads_stopped(); }));
+  EXPECT_TRUE(wait_until([&] { return vm.read_state() == 'T'; }));
   extend_lease(60s);
-  EXPECT_TRUE(wait_until([&] { return !vm.are_all_threads_stopped(); }));
+  EXPECT_TRUE(wait_until([&] { return vm.read_state() != 'T'; }));
   EXPECT_FALSE(vm.has_exited());
 }
 

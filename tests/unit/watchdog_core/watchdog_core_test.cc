@@ -67,14 +67,35 @@ class WatchdogCoreTest : public testing::Test {
     report_phase(InstancePhase::kRunning, 5);
   }
 
-  void freeze_vm() {
+  void begin_freeze() {
     policy.pauses_on_lease_loss = true;
     send_policy();
     start_vm();
     ASSERT_THAT(advance_time(7s), ElementsAre(kFreeze));
     ASSERT_TRUE(output.reset_time);
-    core.handle_frozen(kVm, Epoch(5));
+  }
+
+  void freeze_vm() {
+    begin_freeze();
+    core.handle_freeze_progress(kVm, Epoch(5), {.is_drained = true});
     advance_time(0s);
+  }
+
+  void block_guest(StoragePath path) {
+    launch.is_guest = true;
+    begin_freeze();
+    core.handle_freeze_progress(kVm, Epoch(5), {.path = path});
+    ASSERT_THAT(advance_time(*core.get_next_wakeup() - now), ElementsAre(kBlock));
+    ASSERT_EQ(output.block_time, now);
+    ASSERT_TRUE(output.reset_time) << "the filter is not sealed yet";
+    core.handle_filter_state(true);
+    advance_time(0s);
+    ASSERT_FALSE(output.reset_time);
+  }
+
+  void revoke_host() {
+    policy.is_revoked = true;
+    ASSERT_THAT(send_policy(), ElementsAre(kKill));
   }
 
   WatchdogPhase get_phase() const { return core.get_status().phase; }
@@ -243,13 +264,78 @@ TEST_F(WatchdogCoreTest, RevocationKillsFrozenVms) {
   EXPECT_THAT(send_policy(), ElementsAre(kKill));
 }
 
-TEST_F(WatchdogCoreTest, PauseModeKillsVmWithoutEpochs) {
-  launch.can_freeze = false;
-  policy.pauses_on_lease_loss = true;
-  send_policy();
-  start_vm();
-  EXPECT_THAT(advance_time(7s), ElementsAre(kKill));
+TEST_F(WatchdogCoreTest, GuestThatNeitherDrainsNorPassesFilterIsKilledInTime) {
+  launch.is_guest = true;
+  core.handle_filter_state(true);
+  begin_freeze();
+  const auto reset_time = output.reset_time;
+  EXPECT_THAT(advance_time(500ms), ElementsAre(kKill));
+  EXPECT_EQ(output.reset_time, reset_time);
+  EXPECT_GT(output.block_time, now);
+  report_phase(InstancePhase::kStopped, 5);
+  EXPECT_FALSE(output.reset_time);
+}
+
+TEST_F(WatchdogCoreTest, DrainedGuestsLeaveFilterOpenAndGetTimeToExit) {
+  freeze_vm();
+  EXPECT_FALSE(output.block_time);
+  revoke_host();
+  EXPECT_EQ(output.reset_time, now + 60s);
+  EXPECT_GE(output.block_time, now + 60s);
+}
+
+TEST_F(WatchdogCoreTest, RenewalOpensFilterAndVoidsEarlierFreeze) {
+  block_guest(StoragePath::kKernelTcp);
+  EXPECT_THAT(advance_time(600s), IsEmpty());
+  EXPECT_EQ(output.block_time, now);
+  EXPECT_THAT(extend_lease(), ElementsAre(kThaw));
+  EXPECT_EQ(output.block_time, now + 8s);
+  core.handle_freeze_progress(kVm, Epoch(5), {.is_drained = true});
+  EXPECT_THAT(advance_time(7s), ElementsAre(kFreeze));
   EXPECT_TRUE(output.reset_time);
+}
+
+TEST_F(WatchdogCoreTest, FilterStaysClosedUntilRevokedGuestHasExited) {
+  block_guest(StoragePath::kProcessTcp);
+  revoke_host();
+  advance_time(30s);
+  EXPECT_EQ(output.block_time, now);
+  EXPECT_GT(output.reset_time, now);
+  report_phase(InstancePhase::kStopped, 5);
+  EXPECT_EQ(get_phase(), kUnbound);
+  EXPECT_FALSE(output.block_time);
+}
+
+TEST_F(WatchdogCoreTest, WritesThatKernelHoldsAtRevocationAreDiscardedByReset) {
+  block_guest(StoragePath::kKernelTcp);
+  revoke_host();
+  report_phase(InstancePhase::kStopped, 5);
+  EXPECT_EQ(get_phase(), kStopping);
+  EXPECT_EQ(output.block_time, now);
+  EXPECT_EQ(output.reset_time, now + 950ms);
+}
+
+TEST_F(WatchdogCoreTest, FailingDeviceExtendsNoLease) {
+  core.handle_device_error("keepalives fail");
+  extend_lease();
+  EXPECT_EQ(get_phase(), kBound);
+  core.handle_device_error("");
+  start_vm();
+  advance_time(3s);
+  core.handle_device_error("keepalives fail");
+  extend_lease();
+  EXPECT_THAT(advance_time(4s), ElementsAre(kKill));
+  EXPECT_THAT(core.get_status().last_fence_reason, HasSubstr("keepalives fail"));
+}
+
+TEST_F(WatchdogCoreTest, StopOverlapsCountdownOfDeviceAndLateExtensionIsIgnored) {
+  core = WatchdogCore({.seed = 1, .reset_latency = 6500ms, .extra_stop_budget = 3500ms});
+  bind_incarnation();
+  start_vm();
+  EXPECT_EQ(output.reset_time, now + 1500ms);
+  advance_time(3s);
+  core.handle_extension({kIncarnation, now + 6s, 1s}, now);
+  EXPECT_THAT(advance_time(500ms), ElementsAre(kKill)) << "that lease permits no keepalive";
 }
 
 TEST_F(WatchdogCoreTest, SourceSendsOnceForEachTargetAndResumesOnce) {

@@ -1,16 +1,10 @@
-#include "watchdog/reset_timer.h"
-
-#include <fcntl.h>
-#include <linux/watchdog.h>
-#include <sys/ioctl.h>
+#include "watchdog/stand_in_timer.h"
 
 #include <algorithm>
 #include <csignal>
-#include <tuple>
 
 #include "base/check.h"
 #include "base/os/clock.h"
-#include "base/os/file_descriptor.h"
 #include "base/os/files.h"
 #include "watchdog/group_kill_timer.h"
 
@@ -47,8 +41,8 @@ class StandInTimer : public ResetTimer {
     }
   }
 
-  // The time that the kernel needs to deliver SIGKILL to the watchdog, and then to its VMs.
-  Duration get_latency() const override { return 50ms; }
+  // The latency is the time that the kernel needs to deliver SIGKILL to the watchdog and its VMs.
+  TimerProperties get_properties() const override { return {.reset_latency = 50ms}; }
   void stop_timer() override { set_reset_time(std::nullopt); }
 
  private:
@@ -78,75 +72,6 @@ class StandInTimer : public ResetTimer {
   std::int64_t failure_count_ = 0;
 };
 
-Status check_device(const std::string& path, const watchdog_info& info) {
-  const auto refuse = [&](std::string_view problem) {
-    return make_error(ErrorCode::kInvalidArgument, "{} {}; pass another --device", path, problem);
-  };
-  const std::string identity(std::begin(info.identity), std::ranges::find(info.identity, 0));
-  if (identity == "Software Watchdog") {
-    return refuse("is softdog, which cannot reset a hung kernel");
-  }
-  if ((info.options & WDIOF_ALARMONLY) != 0) {
-    return refuse("has WDIOF_ALARMONLY, so it does not reset the host");
-  }
-  // ipmi_watchdog reports no options, although it implements magic close.
-  if (identity == "IPMI") {
-    const std::string action =
-        read_file("/sys/module/ipmi_watchdog/parameters/action", 64).value_or("");
-    return action.starts_with("reset") || action.starts_with("power_")
-               ? Status()
-               : refuse("does not reset the host unless ipmi_watchdog has action=reset");
-  }
-  if ((info.options & WDIOF_MAGICCLOSE) == 0) {
-    return refuse("lacks WDIOF_MAGICCLOSE, so a crash of qfence-watchdog would stop it");
-  }
-  return {};
-}
-
-class DeviceTimer : public ResetTimer {
- public:
-  explicit DeviceTimer(FileDescriptor device) : device_(std::move(device)) {}
-
-  Status configure_timeout(const std::string& path, int timeout_s) {
-    watchdog_info info{};
-    if (::ioctl(device_.get(), WDIOC_GETSUPPORT, &info) != 0) {
-      return make_errno_error(fmt::format("use {} as a watchdog device", path));
-    }
-    if (Status status = check_device(path, info); !status) {
-      stop_timer();
-      return status;
-    }
-    // A device may round or refuse the value; only the one that it reports back counts.
-    ::ioctl(device_.get(), WDIOC_SETTIMEOUT, &timeout_s);
-    if (::ioctl(device_.get(), WDIOC_GETTIMEOUT, &timeout_s) != 0) {
-      auto error = make_errno_error("read the timeout of " + path);
-      stop_timer();
-      return error;
-    }
-    timeout_ = std::chrono::seconds(timeout_s);
-    return {};
-  }
-
-  void set_reset_time(std::optional<MonotonicTime> reset_time) override {
-    if (!reset_time || read_monotonic_time() < *reset_time) {
-      ::ioctl(device_.get(), WDIOC_KEEPALIVE, 0);
-    }
-  }
-
-  // Some devices fire at twice their timeout. The exit of this process just before that is one
-  // more keepalive, which doubles the time again.
-  Duration get_latency() const override { return 4 * timeout_ + 500ms; }
-
-  void stop_timer() override {
-    std::ignore = write_all(device_.get(), "V");
-    device_.reset();
-  }
-
- private:
-  FileDescriptor device_;
-  Duration timeout_{};
-};
-
 }  // namespace
 
 Result<std::unique_ptr<ResetTimer>> create_stand_in_timer(
@@ -162,17 +87,6 @@ Result<std::unique_ptr<ResetTimer>> create_stand_in_timer(
     return make_errno_error("create the stand-in timer");
   }
   return std::make_unique<StandInTimer>(timer, std::move(report_warning));
-}
-
-Result<std::unique_ptr<ResetTimer>> open_device_timer(const std::filesystem::path& path,
-                                                      int requested_timeout_s) {
-  FileDescriptor device(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  if (!device.is_open()) {
-    return make_errno_error("open the watchdog device " + path.string());
-  }
-  auto timer = std::make_unique<DeviceTimer>(std::move(device));
-  QFENCE_RETURN_IF_ERROR(timer->configure_timeout(path.string(), requested_timeout_s));
-  return timer;
 }
 
 }  // namespace qfence

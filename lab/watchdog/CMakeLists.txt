@@ -1,0 +1,3 @@
+qfence_add_library(lab_watchdog qfence_watchdog)
+target_include_directories(qfence_lab_watchdog PUBLIC ${PROJECT_SOURCE_DIR}/lab)
+qfence_add_program(qfence-lab-watchdog qfence_lab_watchdog)

@@ -1,0 +1,245 @@
+#include "libvirt/guest_freezer.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/os/clock.h"
+#include "base/os/files.h"
+#include "formats/domain_xml/guest_attributes.h"
+#include "libvirt/domain_processes.h"
+#include "libvirt/image_locks.h"
+#include "libvirt/storage_transport.h"
+
+namespace qfence {
+namespace {
+
+constexpr const char* kFreezeHold = "freeze";
+constexpr Duration kSuccessorPollInterval = 100ms;
+constexpr Duration kLockCheckInterval = 2s;
+// The kernel can still hold a write that it has reported as failed, and `cont` clears QEMU's
+// record of it. The write counts as gone once the guest has run this long without another failure.
+constexpr Duration kFailedWriteLifetime = 60s;
+
+Result<nlohmann::json> execute_qmp(const LibvirtDomain& domain, const char* command) {
+  return run_monitor_command(domain, fmt::format(R"({{"execute":"{}"}})", command))
+      .map([](const std::string& reply) {
+        return nlohmann::json::parse(reply, nullptr, false)["return"];
+      });
+}
+
+// QEMU answers `stop` after its requests have ended and its caches are flushed. Neither its STOP
+// event nor libvirt's state "paused" waits for that.
+Status drain_domain(const LibvirtDomain& domain) {
+  QFENCE_RETURN_IF_ERROR(execute_qmp(domain, "stop"));
+  for (const char* query : {"query-jobs", "query-block-exports"}) {
+    const Result<nlohmann::json> entries = execute_qmp(domain, query);
+    QFENCE_RETURN_IF_ERROR(entries);
+    if (!entries->empty()) {
+      return make_error(ErrorCode::kConflict, "a block job or a backup is running");
+    }
+  }
+  const Result<nlohmann::json> disks = execute_qmp(domain, "query-block");
+  QFENCE_RETURN_IF_ERROR(disks);
+  for (const nlohmann::json& disk : *disks) {
+    if (disk.value("io-status", "ok") == "failed") {
+      return make_error(ErrorCode::kConflict, "a write has failed");
+    }
+  }
+  return {};
+}
+
+// swtpm closes its state file, which flushes it, before it waits for the next command.
+Status check_tpm_idle(const LibvirtDriverOptions& options, const LibvirtDomain& domain) {
+  const Result<TpmEmulator> tpm = find_tpm_emulator(options, domain);
+  QFENCE_RETURN_IF_ERROR(tpm);
+  while (tpm->process.read_state() != 'S' && !tpm->process.has_exited()) {
+    std::this_thread::sleep_for(5ms);
+  }
+  return {};
+}
+
+Status wait_for_successor(const std::vector<std::string>& paths, Epoch epoch,
+                          const std::atomic<bool>& is_frozen) {
+  std::vector<FileDescriptor> images;
+  for (const std::string& path : paths) {
+    if (images.push_back(open_image(path, O_RDONLY)); !images.back().is_open()) {
+      return make_errno_error("watch for a successor's lock on " + path);
+    }
+  }
+  for (; is_frozen; std::this_thread::sleep_for(kSuccessorPollInterval)) {
+    if (std::ranges::any_of(images,
+                            [&](const auto& image) { return has_successor(image, epoch); })) {
+      return make_error(ErrorCode::kConflict, "a successor on another host needs the image");
+    }
+  }
+  return {};
+}
+
+class GuestFreezer : public SupervisorModule {
+ public:
+  explicit GuestFreezer(SupervisedDomain& domain) : domain_(domain) {}
+
+  void handle_line(const std::string& line) override {
+    if (line.starts_with("freeze ")) {
+      begin_freeze(line.substr(line.find(' ') + 1));
+    } else if (line == "thaw") {
+      is_frozen_ = false;
+      is_drain_due_ = false;
+      lock_check_time_ = MonotonicTime();
+    }
+  }
+
+  MonotonicTime update(MonotonicTime now) override {
+    const bool has_io_error = domain_.get_status().reason == "ioerror";
+    if (has_io_error || std::exchange(had_io_error_, false)) {
+      had_io_error_ = has_io_error;
+      failed_write_expiry_ = now + kFailedWriteLifetime;
+    }
+    continue_drain(now);
+    continue_thaw();
+    watch_for_successor();
+    return check_locks(has_io_error, now);
+  }
+
+ private:
+  void begin_freeze(const std::string& sequence) {
+    sequence_ = sequence;
+    is_frozen_ = true;
+    is_drain_due_ = true;
+    domain_.set_hold(kFreezeHold, true);
+    const StorageTransport transport = inspect_storage_transport(domain_.get_qemu().get_pid());
+    has_shared_locks_ = !transport.locked_descriptors.empty();
+    if (transport.path != StoragePath::kUnfiltered) {
+      send_answer(transport.path == StoragePath::kKernelTcp ? "kernel_tcp" : "process_tcp");
+    }
+    const std::string& xml = domain_.get_status().live_xml;
+    image_paths_ = list_image_files(xml);
+    if (image_paths_.empty() && (has_shared_locks_ || has_persistent_tpm(xml))) {
+      exit_with_line("error cannot freeze: no successor could ask for the guest's file locks");
+    }
+  }
+
+  void send_answer(std::string_view state) const {
+    ControlChannel::send_line(fmt::format("frozen {} {}", sequence_, state));
+  }
+
+  // `stop` follows the answer to every earlier `cont`.
+  void continue_drain(MonotonicTime now) {
+    const DomainStatus& status = domain_.get_status();
+    if (const auto result = drain_.take_result(); result && is_frozen_ && !is_drain_due_) {
+      finish_drain(now < failed_write_expiry_
+                       ? make_error(ErrorCode::kConflict, "a write has failed")
+                       : *result);
+    }
+    if (!is_drain_due_ || drain_.is_pending() || domain_.is_resuming()) {
+      return;
+    }
+    is_drain_due_ = false;
+    if (!status.async_job.empty()) {
+      // A migration target has not activated its disks.
+      finish_drain(domain_.has_run() ? make_error(ErrorCode::kConflict, "the job '{}' is running",
+                                                  status.async_job)
+                                     : Status());
+      return;
+    }
+    should_resume_ |= status.state == "running";
+    const LibvirtDriverOptions& options = domain_.get_options();
+    drain_.start(options, [&options, has_tpm = has_persistent_tpm(status.live_xml)](
+                              const LibvirtDomain& domain) {
+      return drain_domain(domain).and_then(
+          [&] { return has_tpm ? check_tpm_idle(options, domain) : Status(); });
+    });
+  }
+
+  // Without an answer the watchdog blocks the host's storage traffic. That would keep every guest's
+  // file locks until the server's lease ends, so a guest on such a server is killed instead.
+  void finish_drain(const Status& result) const {
+    if (result) {
+      send_answer("drained");
+    } else if (has_shared_locks_) {
+      exit_with_line("error cannot freeze: " + result.error().message);
+    }
+  }
+
+  void continue_thaw() {
+    clock_.take_result();
+    if (is_frozen_ || drain_.is_pending()) {
+      return;
+    }
+    domain_.set_hold(kFreezeHold, false);
+    if (std::exchange(should_resume_, false)) {
+      domain_.request_resume();
+      is_clock_due_ =
+          domain_.get_status().live_xml.find("org.qemu.guest_agent.0") != std::string::npos;
+    }
+    if (is_clock_due_ && !domain_.is_resume_due() && !domain_.is_resuming() &&
+        !clock_.is_pending()) {
+      is_clock_due_ = false;
+      clock_.start(domain_.get_options(), [](const LibvirtDomain& domain) {
+        const Duration time = read_clock(CLOCK_REALTIME);
+        return check_call(virDomainSetTime(domain.get(), time / 1s,
+                                           static_cast<unsigned int>((time % 1s).count()), 0),
+                          "set the guest's clock");
+      });
+    }
+  }
+
+  void watch_for_successor() {
+    if (const auto result = successor_.take_result(); result && !*result && is_frozen_) {
+      exit_with_line("error " + result->error().message);
+    }
+    if (is_frozen_ && !image_paths_.empty() && !successor_.is_pending()) {
+      successor_.start(std::bind_front(wait_for_successor, image_paths_,
+                                       domain_.get_options().owner.epoch, std::cref(is_frozen_)));
+    }
+  }
+
+  // After each thaw, and while the guest is paused by an I/O error.
+  MonotonicTime check_locks(bool has_io_error, MonotonicTime now) {
+    if (const auto result = lock_check_.take_result(); result && !*result) {
+      exit_with_line(
+          fmt::format("error {}{}", failure_prefix::kStorageUnavailable, result->error().message));
+    }
+    if (has_io_error) {
+      lock_check_time_ = std::min(lock_check_time_, now + kLockCheckInterval);
+    }
+    if (is_frozen_ || lock_check_.is_pending()) {
+      return MonotonicTime::max();
+    }
+    if (now >= lock_check_time_) {
+      lock_check_time_ = MonotonicTime::max();
+      lock_check_.start([&qemu = domain_.get_qemu()] {
+        return check_image_locks(qemu,
+                                 inspect_storage_transport(qemu.get_pid()).locked_descriptors);
+      });
+    }
+    return lock_check_time_;
+  }
+
+  SupervisedDomain& domain_;
+  std::string sequence_;  // Of the latest `freeze`.
+  std::atomic<bool> is_frozen_ = false;
+  bool is_drain_due_ = false;
+  bool has_shared_locks_ = false;
+  bool should_resume_ = false;  // The freeze has paused a running guest.
+  bool is_clock_due_ = false;
+  bool had_io_error_ = false;
+  std::vector<std::string> image_paths_;
+  MonotonicTime failed_write_expiry_;
+  MonotonicTime lock_check_time_ = MonotonicTime::max();
+  LibvirtCall drain_;
+  LibvirtCall successor_;
+  LibvirtCall lock_check_;
+  LibvirtCall clock_;
+};
+
+}  // namespace
+
+std::unique_ptr<SupervisorModule> make_guest_freezer(SupervisedDomain& domain) {
+  return std::make_unique<GuestFreezer>(domain);
+}
+
+}  // namespace qfence

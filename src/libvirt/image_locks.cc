@@ -1,0 +1,112 @@
+#include "libvirt/image_locks.h"
+
+#include <fcntl.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <array>
+#include <pugixml.hpp>
+#include <thread>
+
+#include "base/os/clock.h"
+
+namespace qfence {
+namespace {
+
+// QEMU locks bytes from 100 for the permissions that it holds, and from 200 for those it refuses.
+constexpr off_t kQemuLockOffset = 100;
+constexpr off_t kQemuLockLength = 200;
+constexpr off_t kAnnouncementOffset = off_t{1} << 40;
+// The locks of a dead host last until the server's lease ends; the start is then retried.
+constexpr Duration kEvictionTimeout = 1500ms;
+constexpr Duration kEvictionPollInterval = 25ms;
+
+// A length of 0 extends to the end.
+bool is_range_locked(const FileDescriptor& file, off_t offset, off_t length) {
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = length};
+  return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
+
+off_t get_announcement_offset(Epoch epoch) {
+  return kAnnouncementOffset + static_cast<off_t>(epoch.get_value());
+}
+
+// Returns 0 or errno.
+int read_first_block(const FileDescriptor& file) {
+  alignas(4096) std::array<char, 4096> block{};
+  return ::pread(file.get(), block.data(), block.size(), 0) >= 0 ? 0 : errno;
+}
+
+}  // namespace
+
+std::vector<std::string> list_image_files(const std::string& xml) {
+  pugi::xml_document document;
+  document.load_string(xml.c_str());
+  std::vector<std::string> paths;
+  for (const pugi::xpath_node& match : document.select_nodes(
+           "/domain/devices/disk[not(readonly or shareable or transient)]/source/@file | "
+           "/domain/os/nvram/source/@file | /domain/os/nvram/text()")) {
+    paths.emplace_back(match.attribute() ? match.attribute().value() : match.node().value());
+  }
+  return paths;
+}
+
+FileDescriptor open_image(const std::string& path, int flags) {
+  FileDescriptor file(::open(path.c_str(), flags | O_CLOEXEC));
+  // With root_squash, root has no access. The file system ids belong to this thread alone.
+  if (struct stat status{};
+      !file.is_open() && errno == EACCES && ::stat(path.c_str(), &status) == 0) {
+    const auto group = static_cast<gid_t>(::setfsgid(status.st_gid));
+    const auto user = static_cast<uid_t>(::setfsuid(status.st_uid));
+    file.reset(::open(path.c_str(), flags | O_CLOEXEC));
+    ::setfsuid(user);
+    ::setfsgid(group);
+  }
+  return file;
+}
+
+void evict_predecessor(const std::string& xml, Epoch epoch) {
+  const auto is_free = [](const FileDescriptor& image) {
+    return !is_range_locked(image, kQemuLockOffset, kQemuLockLength);
+  };
+  std::vector<FileDescriptor> images;
+  for (const std::string& path : list_image_files(xml)) {
+    // Opening it for writing recalls a delegation, under which its holder would not ask the server.
+    if (FileDescriptor image = open_image(path, O_RDWR); !is_free(image)) {
+      struct flock lock{.l_type = F_RDLCK,
+                        .l_whence = SEEK_SET,
+                        .l_start = get_announcement_offset(epoch),
+                        .l_len = 1};
+      ::fcntl(image.get(), F_OFD_SETLK, &lock);
+      images.push_back(std::move(image));
+    }
+  }
+  const MonotonicTime deadline = read_monotonic_time() + kEvictionTimeout;
+  while (!std::ranges::all_of(images, is_free) && read_monotonic_time() < deadline) {
+    std::this_thread::sleep_for(kEvictionPollInterval);
+  }
+}
+
+bool has_successor(const FileDescriptor& image, Epoch epoch) {
+  return is_range_locked(image, get_announcement_offset(epoch) + 1, 0);
+}
+
+Status check_image_locks(const Process& qemu, const std::vector<int>& descriptors) {
+  for (const int descriptor : descriptors) {
+    const FileDescriptor copy(
+        static_cast<int>(::syscall(SYS_pidfd_getfd, qemu.get_descriptor(), descriptor, 0)));
+    std::error_code error;
+    const std::string path =
+        std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", copy.get()), error);
+    if (read_first_block(copy) == EIO &&
+        read_first_block(open_image(path, O_RDONLY | O_DIRECT)) == 0) {
+      return make_error(ErrorCode::kConflict, "the file server has expired QEMU's lock on {}",
+                        path);
+    }
+  }
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,111 @@
+#include "watchdog/storage_filter.h"
+
+#include <bpf/bpf.h>
+
+#include <csignal>
+#include <utility>
+
+#include "base/check.h"
+#include "base/os/clock.h"
+#include "base/os/files.h"
+#include "base/text.h"
+#include "watchdog/protocol/packet_socket.h"
+
+namespace qfence {
+namespace {
+
+constexpr const char* kDeadlineMapPath = "/sys/fs/bpf/qfence/deadline_ns";
+constexpr std::uint32_t kDeadlineKey = 0;
+// Only the watchdog writes it, so it tells a closed filter from a deadline that has passed.
+constexpr std::uint64_t kClosedDeadline = 1;
+constexpr Duration kInstallTimeout = 60s;
+// A sealed filter is sealed again at this interval, for new interfaces and restarted services.
+constexpr Duration kResealInterval = 5s;
+constexpr Duration kScriptRetryInterval = 200ms;
+
+}  // namespace
+
+Result<StorageFilter> StorageFilter::install(const std::filesystem::path& script,
+                                             const std::vector<std::string>& exempt_cgroups,
+                                             int lock_descriptor) {
+  StorageFilter filter;
+  filter.arguments_ = {script, ""};
+  filter.arguments_.insert(filter.arguments_.end(), exempt_cgroups.begin(), exempt_cgroups.end());
+  filter.lock_descriptor_ = lock_descriptor;
+  Result<ChildProcess> child = filter.launch_script("install");
+  QFENCE_RETURN_IF_ERROR(child);
+  if (!child->get_process().wait_for_exit(kInstallTimeout)) {
+    child->get_process().send_signal(SIGKILL);
+    child->get_process().wait_for_exit(kInstallTimeout);
+  }
+  if (const std::string status = child->collect_exit_status(); !child->has_succeeded()) {
+    return make_error(ErrorCode::kConflict, "{} install: {}", script.string(),
+                      sanitize_text(receive_packet(child->get_socket()).value_or("") + status));
+  }
+  filter.deadline_map_.reset(::bpf_obj_get(kDeadlineMapPath));
+  std::uint64_t deadline = 0;
+  if (::bpf_map_lookup_elem(filter.deadline_map_.get(), &kDeadlineKey, &deadline) != 0) {
+    return make_errno_error(fmt::format("read {}", kDeadlineMapPath));
+  }
+  filter.is_pinned_ = deadline == kClosedDeadline;
+  return filter;
+}
+
+void StorageFilter::set_block_time(std::optional<MonotonicTime> block_time, EventPoller& poller) {
+  // CLOCK_BOOTTIME is read first, so a stall here cannot delay the block.
+  const Duration boot_time = read_clock(CLOCK_BOOTTIME);
+  const MonotonicTime now = read_monotonic_time();
+  const bool should_close = block_time && *block_time <= now;
+  if (!should_close && (!is_closed_ || is_disconnected_)) {
+    write_deadline(block_time ? (boot_time + (*block_time - now)).count() : 0);
+    is_closed_ = is_sealed_ = is_disconnected_ = false;
+    goal_ = Goal::kNone;
+    return;
+  }
+  if (!std::exchange(is_closed_, true)) {
+    write_deadline(kClosedDeadline);
+  }
+  const Goal goal = should_close ? Goal::kSeal : Goal::kDisconnect;
+  if (std::exchange(goal_, goal) != goal) {
+    is_script_current_ = is_disconnected_ = false;
+    next_script_time_ = now;
+  }
+  if (!script_ && now >= next_script_time_) {
+    start_script(poller);
+  }
+}
+
+bool StorageFilter::check_seal() {
+  if (script_ && script_->get_process().has_exited()) {
+    script_->collect_exit_status();
+    if (is_script_current_) {
+      (goal_ == Goal::kSeal ? is_sealed_ : is_disconnected_) |= script_->has_succeeded();
+      next_script_time_ = read_monotonic_time() +
+                          (script_->has_succeeded() ? kResealInterval : kScriptRetryInterval);
+    }
+    script_.reset();
+  }
+  return is_sealed_;
+}
+
+Result<ChildProcess> StorageFilter::launch_script(const std::string& command) const {
+  std::vector<std::string> arguments = arguments_;
+  arguments[1] = command;
+  return ChildProcess::launch(arguments, lock_descriptor_);
+}
+
+void StorageFilter::start_script(EventPoller& poller) {
+  if (Result<ChildProcess> child = launch_script(goal_ == Goal::kSeal ? "seal" : "disconnect")) {
+    script_ = std::move(*child);
+    is_script_current_ = true;
+    poller.add_descriptor(script_->get_process().get_descriptor(), EPOLLIN | EPOLLONESHOT);
+  }
+}
+
+void StorageFilter::write_deadline(std::uint64_t boot_time_ns) const {
+  const int result =
+      ::bpf_map_update_elem(deadline_map_.get(), &kDeadlineKey, &boot_time_ns, BPF_ANY);
+  QFENCE_CHECK(result == 0, "cannot write deadline_ns={}: errno={}", boot_time_ns, errno);
+}
+
+}  // namespace qfence

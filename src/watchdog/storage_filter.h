@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/os/event_poller.h"
+#include "base/result.h"
+#include "watchdog/child_process.h"
+
+namespace qfence {
+
+// The BPF program in filter/, which drops the host's storage traffic from a time that the kernel
+// holds. It outlives the watchdog. Only this object changes that time, so no subprocess can open
+// the filter late; the script in filter/ does everything that may block.
+class StorageFilter {
+ public:
+  // Loads the program unless an earlier watchdog has. Blocks. Each run of `script` inherits
+  // lock_descriptor, so the next watchdog waits for its end.
+  static Result<StorageFilter> install(const std::filesystem::path& script,
+                                       const std::vector<std::string>& exempt_cgroups,
+                                       int lock_descriptor);
+
+  // Whether an earlier watchdog closed the filter and never opened it. The kernel may then hold
+  // writes of VMs that run elsewhere now.
+  bool is_pinned() const { return is_pinned_; }
+
+  // Call it in each turn of the main loop; the exit of the script wakes `poller`. Once block_time
+  // has passed, the filter is sealed. It opens again after the storage connections are destroyed.
+  void set_block_time(std::optional<MonotonicTime> block_time, EventPoller& poller);
+  // Returns whether the filter is closed on every interface, and the qdiscs have been purged.
+  bool check_seal();
+  bool is_open() const { return !is_closed_; }
+
+ private:
+  enum class Goal { kNone, kSeal, kDisconnect };
+
+  Result<ChildProcess> launch_script(const std::string& command) const;
+  void start_script(EventPoller& poller);
+  void write_deadline(std::uint64_t boot_time_ns) const;
+
+  std::vector<std::string> arguments_;  // The script, a command and the cgroup patterns.
+  int lock_descriptor_ = -1;
+  FileDescriptor deadline_map_;
+  bool is_pinned_ = false;
+  bool is_closed_ = false;
+  bool is_sealed_ = false;
+  bool is_disconnected_ = false;
+  Goal goal_ = Goal::kNone;
+  std::optional<ChildProcess> script_;
+  bool is_script_current_ = false;  // goal_ has not changed since script_ was started.
+  MonotonicTime next_script_time_;
+};
+
+}  // namespace qfence
