@@ -93,7 +93,8 @@ class _Run:
 
     def find_late_recoveries(self) -> Iterator[str]:
         for row in self.interruptions:
-            if row["next_write_s"] > RECOVERY_LIMIT_S:
+            boot_s = self.evidence.vms[row["vm"]]["boot_ms"] / 1000
+            if row["next_write_s"] > RECOVERY_LIMIT_S + boot_s:
                 yield f"{row['vm']} wrote again {row['next_write_s']} s after {row['counted_from']}"
         for name in self.evidence.vms:
             writes = self.writes.get(name)
@@ -101,10 +102,10 @@ class _Run:
                 yield f"{name} does not write at the end of the run"
 
     def find_collateral_damage(self) -> Iterator[str]:
-        """inventory.json names the hosts whose VMs may restart, and those that may be reset."""
+        """inventory.json names the instances that may restart, and the hosts that may be reset."""
         inventory = self.evidence.inventory
         for row in self.interruptions:
-            if row["is_restart"] and row["old_host"] not in inventory["failed_hosts"]:
+            if row["is_restart"] and row["instance"] not in inventory["restartable_instances"]:
                 yield f"{row['vm']} was restarted, but its host {row['old_host']} had not failed"
         for row in self.evidence.get_host_events("reset"):
             if row["host"] not in inventory["resettable_hosts"]:
@@ -131,14 +132,14 @@ class _Run:
         if is_restart:
             faults = [row for row in faults if row.get("restores_majority") or (
                 row["action"] not in _FAULT_ENDS and previous.host in row["hosts"]
-                and row["begin_ns"] < previous.time_ns + _GAP_NS)]
+                and row["begin_ns"] < previous.time_ns + NS_PER_S)]
         origin = faults[-1] if faults else {"action": "last write", "begin_ns": previous.time_ns}
 
         def get_offset_s(time_ns: int) -> float:
             return round((time_ns - int(origin["begin_ns"])) / NS_PER_S, 1)
 
-        row = {"vm": disk, "is_restart": is_restart, "old_host": previous.host,
-               "new_host": write.host, "counted_from": origin["action"],
+        row = {"vm": disk, "instance": previous.instance, "is_restart": is_restart,
+               "old_host": previous.host, "new_host": write.host, "counted_from": origin["action"],
                "last_write_s": get_offset_s(previous.time_ns)}
         if is_restart:
             row["start_issued_s"] = get_offset_s(min(

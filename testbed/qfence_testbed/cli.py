@@ -15,7 +15,7 @@ from qfence_lab.errors import LabError
 
 from . import deployment, image
 from .machine import SSH_CONFIG_PATH, WATCHDOG_DEVICES
-from .network import NETWORKS
+from .network import DATA_NETWORKS
 from .scenarios import SCENARIOS, run_scenario
 from .storage import STORAGE_TYPES, CephStorage
 from .system import RUNTIME_DIRECTORY, log_progress, map_concurrently, run_command
@@ -49,6 +49,7 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
                                   for name, scenario in SCENARIOS.items()))
     run.add_argument("--scenario", choices=SCENARIOS, default="power-loss", metavar="NAME")
     run.add_argument("--seed", type=int, default=1)
+    run.add_argument("--stall-s", type=int, default=90, help="the length of a stall; default 90")
     run.add_argument("--previous-package", default="", metavar="DEB",
                      help="the package that the upgrade scenario starts from")
     up = commands.add_parser("up", help="deploy a cluster, and keep it until `down` or a signal")
@@ -65,6 +66,8 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
         command.add_argument("--watchdog", choices=WATCHDOG_DEVICES, default="i6300esb")
         command.add_argument("--no-apparmor", dest="has_apparmor", action="store_false",
                              help="start the guests unconfined, which is several times faster")
+        command.add_argument("--no-datastores", dest="has_datastores", action="store_false",
+                             help="declare no datastore, so that self-fencing is the only barrier")
         command.add_argument("--set", dest="settings", action="append", default=[],
                              metavar="KEY=VALUE", help="a cluster setting, in TOML")
         command.add_argument("--package", default="", metavar="DEB",
@@ -84,7 +87,7 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
     fault = add_command("fault", _inject_fault, "inject a fault, or end one")
     fault.add_argument("action", choices=("power-off", "power-on", "partition", "blackout", "heal"))
     fault.add_argument("hosts", nargs="+")
-    fault.add_argument("--networks", nargs="+", choices=NETWORKS[:-1], default=["cluster"])
+    fault.add_argument("--networks", nargs="+", choices=DATA_NETWORKS, default=["cluster"])
     add_command("down", None, "stop the testbed").set_defaults(function=_stop_testbed)
     is_command_omitted = not words or words[0] not in (*commands.choices, "-h", "--help")
     return parser.parse_args(["run"] * is_command_omitted + words)
@@ -108,6 +111,8 @@ def _start_testbed(arguments: argparse.Namespace) -> int:
                          for field in dataclasses.fields(Options) if field.name in arguments})
     if arguments.scenario:
         options = SCENARIOS[arguments.scenario].adjust_options(options)
+    if options.starts_with_previous_package and not options.previous_package:
+        raise LabError(f"--scenario {arguments.scenario} needs --previous-package")
     (directory / "work").mkdir(parents=True)
     options.package = options.package or str(_build_package(directory / "work"))
     options.image_directory = str(image.get_image(

@@ -1,5 +1,6 @@
 """Boots the machines, and follows docs/deployment.md."""
 
+import itertools
 import json
 import shutil
 import threading
@@ -13,14 +14,15 @@ from . import guests
 from .machine import WATCHDOG_DEVICES, Machine
 from .network import create_networks, get_address
 from .storage import SERVER
-from .system import RUNTIME_DIRECTORY, log_progress, map_concurrently, run_command, wait_until
+from .system import RUNTIME_DIRECTORY, log_progress, map_concurrently, run_command
 from .testbed import CLUSTER_DIRECTORY, PROGRAM_DIRECTORY, Testbed
 
 
 def deploy_cluster(testbed: Testbed) -> None:
     """Returns once every VM writes."""
     image_directory = Path(testbed.options.image_directory)
-    package_path = Path(testbed.options.previous_package or testbed.options.package)
+    package_path = Path(testbed.options.previous_package if (
+        testbed.options.starts_with_previous_package) else testbed.options.package)
     disk_directory = RUNTIME_DIRECTORY / "disks"
     disk_directory.mkdir()
     for name in testbed.vm_names:
@@ -136,7 +138,7 @@ def _found_cluster(testbed: Testbed) -> None:
                         "systemctl enable --now qfenced; sync")
 
     map_concurrently(start_host, testbed.hosts)
-    wait_for_hosts(testbed)
+    testbed.wait_for_hosts()
 
     viewer_directory = RUNTIME_DIRECTORY / "viewer"
     viewer_directory.mkdir()
@@ -148,20 +150,14 @@ def _found_cluster(testbed: Testbed) -> None:
     map_concurrently(lambda host: host.copy_files(viewer_directory, "/etc/qfence"), testbed.hosts)
 
 
-def wait_for_hosts(testbed: Testbed) -> None:
-    wait_until(lambda: all(host["state"] == "online" and host["storage_ok"] and not host["silent"]
-                           and all(link["up"] for link in host["links"])
-                           for host in testbed.query_qfence("host", "list")["hosts"]),
-               "every host is online")
-
-
 def _add_vms(testbed: Testbed) -> None:
+    guests.prepare_hosts(testbed)
     path = testbed.work_directory / "vms.toml"
     path.write_text("\n".join(
-        guests.format_definition(name, testbed.hosts[index % len(testbed.hosts)].name,
-                                 testbed.storage, testbed.options.has_apparmor)
-        for index, name in enumerate(testbed.vm_names)))
+        guests.format_definition(testbed, name, host.name)
+        for name, host in zip(testbed.vm_names, itertools.cycle(testbed.hosts))))
     testbed.run_qfence("vm", "apply", path)
-    testbed.wait_for_writes()
-    wait_until(lambda: all(vm["state"] == "running" for vm in testbed.get_vms().values()),
-               "every VM is running")
+    begin_s = time.monotonic()
+    testbed.wait_for_vms()
+    if testbed.options.guest != "boot-sector":
+        testbed.boot_ms = round(1000 * (time.monotonic() - begin_s))

@@ -1,12 +1,16 @@
 """The guests' disks and definitions."""
 
+import shutil
 from pathlib import Path
 
-from .storage import DISK_SIZE, Storage
-from .system import SOURCE_DIRECTORY, run_command
+from .storage import DISK_SIZE
+from .system import RUNTIME_DIRECTORY, SOURCE_DIRECTORY, map_concurrently, run_command
+from .testbed import Testbed
 
-MEMORY_MIB = 32
+# Under nested emulation, a boot sector writes after 3 s, and Linux after minutes.
+MEMORY_MIB = {"boot-sector": 32, "linux": 256, "uefi": 512}
 _NAME_OFFSET = 400
+_KERNEL_DIRECTORY = "/var/lib/libvirt/images/linux"
 
 
 def create_disk(path: Path) -> None:
@@ -18,19 +22,57 @@ def create_disk(path: Path) -> None:
         file.truncate(DISK_SIZE)
 
 
-def format_definition(name: str, host_name: str, storage: Storage, has_apparmor: bool) -> str:
+def prepare_hosts(testbed: Testbed) -> None:
+    """Gives each host what the guests need besides their disks."""
+    if testbed.options.guest == "boot-sector":
+        return
+    directory = RUNTIME_DIRECTORY / "linux"
+    directory.mkdir()
+    run_command("gcc", "-O2", "-static", "-o", directory / "writer",
+                SOURCE_DIRECTORY / "guest/linux_init.c")
+    shutil.copy(SOURCE_DIRECTORY / "guest/build_initramfs.sh", directory)
+    script = f"{_KERNEL_DIRECTORY}/build_initramfs.sh"
+    if testbed.options.guest == "uefi":
+        script += """
+            mkdir -p /srv/vms/swtpm /var/lib/libvirt/swtpm
+            echo '/srv/vms/swtpm /var/lib/libvirt/swtpm none bind,_netdev 0 0' >>/etc/fstab
+            mount /var/lib/libvirt/swtpm"""
+    else:
+        shutil.copy(Path(testbed.options.image_directory, "vmlinux"), directory)
+    map_concurrently(lambda host: host.copy_files(directory, _KERNEL_DIRECTORY), testbed.hosts)
+    map_concurrently(lambda host: host.run_script(script), testbed.hosts)
+
+
+def format_definition(testbed: Testbed, name: str, host_name: str) -> str:
     """Returns a [[vms]] table for `qfence vm apply`."""
-    disk_type, source = storage.get_disk_source(name)
+    guest = testbed.options.guest
+    disk_type, source = testbed.storage.get_disk_source(name)
+    boot = devices = ""
+    if guest != "boot-sector":
+        boot = f"""<kernel>{_KERNEL_DIRECTORY}/vmlinu{"z" if guest == "uefi" else "x"}</kernel>
+    <initrd>{_KERNEL_DIRECTORY}/initramfs</initrd>
+    <cmdline>console=ttyS0 mitigations=off cryptomgr.notests no_timer_check tsc=reliable \
+i8042.nokbd i8042.noaux initcall_blacklist=tracer_init_tracefs,trace_eval_init \
+vm_name={name} guest={guest}</cmdline>"""
+        devices = f"<serial type='null'><log file='/var/log/libvirt/{name}-console.log'/></serial>"
+    if guest == "uefi":
+        boot += f"""
+    <loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
+    <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>/srv/vms/{name}.fd</nvram>"""
+        devices += "<tpm model='tpm-crb'><backend type='emulator' version='2.0'/></tpm>"
     return f'''[[vms]]
 name = "{name}"
-memory_mib = {MEMORY_MIB}
+memory_mib = {MEMORY_MIB[guest]}
 vcpus = 1
 initial_hosts = ["{host_name}"]
 libvirt_xml = """
 <domain type='qemu'>
-  <memory unit='MiB'>{MEMORY_MIB}</memory>
+  <memory unit='MiB'>{MEMORY_MIB[guest]}</memory>
   <vcpu>1</vcpu>
-  <os><type machine='pc'>hvm</type></os>
+  <os>
+    <type machine='{"q35" if guest == "uefi" else "pc"}'>hvm</type>
+    {boot}
+  </os>
   <features><acpi/></features>
   <devices>
     <disk type='{disk_type}'>
@@ -40,8 +82,9 @@ libvirt_xml = """
     </disk>
     <controller type='usb' model='none'/>
     <memballoon model='none'/>
+    {devices}
   </devices>
-  {"" if has_apparmor else "<seclabel type='none' model='apparmor'/>"}
+  {"" if testbed.options.has_apparmor else "<seclabel type='none' model='apparmor'/>"}
 </domain>
 """
 '''

@@ -7,6 +7,7 @@ from .system import run_command
 # "storage2" carries the second iSCSI path. "management" carries ssh and the API, and never fails.
 NETWORKS = ("cluster", "storage", "storage2", "management")
 STORAGE_NETWORKS = ("storage", "storage2")
+DATA_NETWORKS = ("cluster", *STORAGE_NETWORKS)
 # The namespace itself, where the operator's CLI and Ceph run.
 BRIDGE_INDEX = 254
 

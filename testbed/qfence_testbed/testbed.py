@@ -30,7 +30,11 @@ class Options:
     watchdog: str = "i6300esb"
     has_apparmor: bool = True
     settings: list[str] = field(default_factory=list)  # TOML lines for [settings].
+    has_datastores: bool = True
+    guest: str = "boot-sector"
     seed: int = 1
+    stall_s: int = 90
+    starts_with_previous_package: bool = False
     package: str = ""
     previous_package: str = ""
     image_directory: str = ""
@@ -45,7 +49,8 @@ class Testbed:
         self.vm_names = [f"vm{index}" for index in range(1, options.vm_count + 1)]
         self.storage = STORAGE_TYPES[options.storage](self.vm_names, self.hosts)
         self.link_networks = network.NETWORKS[:options.link_count]
-        self.failed_hosts: set[str] = set()  # Their VMs may restart.
+        self.boot_ms = 0  # The guests' first boot, if it is long enough to matter.
+        self.restartable_instances: list[int] = []
         self.resettable_hosts: set[str] = set()
         self._unavailable_hosts: set[str] = set()
         self._event_count = 0
@@ -75,23 +80,52 @@ class Testbed:
     def get_last_records(self) -> dict[str, Record]:
         return {record.disk: record for record in read_records(self.work_directory / "records.csv")}
 
-    def wait_for_writes(self, timeout_s: float = 300) -> None:
+    def wait_for_writes(self, timeout_s: float = 600) -> None:
         """Waits until every VM has written again."""
         begin_ns = time.monotonic_ns()
         wait_until(lambda: sum(record.time_ns > begin_ns for record in
                                self.get_last_records().values()) == len(self.vm_names),
                    "every VM writes", timeout_s)
 
+    def wait_for_vms(self) -> None:
+        wait_until(lambda: all(vm["state"] == "running" for vm in self.get_vms().values()),
+                   "every VM is running")
+        self.wait_for_writes()
+
+    def wait_for_hosts(self) -> None:
+        wait_until(lambda: all(host["state"] == "online" and host["storage_ok"]
+                               and not host["silent"] and all(link["up"] for link in host["links"])
+                               for host in self.query_qfence("host", "list")["hosts"]),
+                   "every host is online")
+
+    def wait_for_daemon(self, host: Machine) -> None:
+        address = network.get_address("management", host.index)
+        wait_until(lambda: run_command("curl", "--fail", "--max-time", 5, "--noproxy", "*",
+                                       "--cacert", CLUSTER_DIRECTORY / "ca.pem",
+                                       f"https://{address}:7401/readyz"), f"{host.name} is ready")
+
+    def migrate_vm(self, name: str, host: Machine) -> None:
+        with self.record_fault("request", [host], op="migrate", vm=name):
+            wait_until(lambda: self.run_qfence("vm", "migrate", name, host.name),
+                       f"{host.name} accepts {name}", 60)
+        wait_until(lambda: self.get_vms()[name]["host"] == host.name, f"{name} is on {host.name}")
+        self.wait_for_vms()
+
+    def allow_restarts(self, hosts: Sequence[Machine]) -> list[str]:
+        """Permits one restart of each VM that is on `hosts` now, and returns their names."""
+        names = [name for name, vm in self.get_vms().items()
+                 if vm["host"] in (host.name for host in hosts)]
+        self.restartable_instances += [self.get_last_records()[name].instance for name in names]
+        return names
+
     @contextmanager
-    def expect_failover(self, host: Machine) -> Iterator[None]:
-        """After the `with` block, waits until new instances of the VMs of `host` write."""
-        instances = {name: self.get_last_records()[name].instance
-                     for name, vm in self.get_vms().items() if vm["host"] == host.name}
-        self.failed_hosts.add(host.name)
+    def expect_failover(self, *hosts: Machine) -> Iterator[None]:
+        """After the `with` block, waits until new instances of the VMs of `hosts` write."""
+        names = self.allow_restarts(hosts)
         yield
-        wait_until(lambda: not instances.items() & {
-            (name, record.instance) for name, record in self.get_last_records().items()},
-            f"the VMs of {host.name} are restarted", 200)
+        wait_until(lambda: all(self.get_last_records()[name].instance
+                               not in self.restartable_instances for name in names),
+                   f"{', '.join(names)} restarted", 200 + 2 * self.boot_ms / 1000)
 
     @contextmanager
     def record_fault(self, action: str, hosts: Sequence[Machine], **keys: object) -> Iterator[None]:
@@ -101,7 +135,7 @@ class Testbed:
         had_majority = self._has_majority()
         if action in ("heal", "restart"):
             self._unavailable_hosts -= {host.name for host in hosts}
-        elif action == "crash" or keys.get("cuts_majority") or keys.get("storage"):
+        elif keys.get("target") == "host" or keys.get("cuts_majority") or keys.get("storage"):
             self._unavailable_hosts |= {host.name for host in hosts}
         if self._has_majority() and not had_majority:
             row["restores_majority"] = True

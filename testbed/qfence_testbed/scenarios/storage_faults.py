@@ -1,0 +1,46 @@
+"""One host's storage, or one path, fails."""
+
+import time
+
+from qfence_lab.errors import LabError
+
+from ..network import STORAGE_NETWORKS
+from ..system import wait_until
+from ..testbed import Testbed
+from .runner import define_scenario
+
+
+@define_scenario("storage-loss")
+def _lose_storage(testbed: Testbed) -> None:
+    """a host loses its storage, and regains it after the recovery"""
+    with testbed.expect_failover(host := testbed.choose_host()):
+        testbed.resettable_hosts.add(host.name)
+        testbed.partition_hosts([host], STORAGE_NETWORKS)
+    testbed.heal_hosts([host])
+    testbed.wait_for_hosts()
+
+
+@define_scenario("path-failover", storage="iscsi", link_count=2)
+def _fail_paths_in_turn(testbed: Testbed) -> None:
+    """a host loses each iSCSI path in turn, and its second link with the first; no VM restarts"""
+    host = testbed.choose_host()
+    for network in STORAGE_NETWORKS:
+        testbed.partition_hosts([host], [network])
+        time.sleep(60)
+        testbed.wait_for_writes(timeout_s=5)
+        testbed.heal_hosts([host])
+        wait_until(lambda: "failed" not in host.run_script("multipath -l"), "each path is active")
+
+
+@define_scenario("boot-without-storage", storage="nfs")
+def _boot_without_storage(testbed: Testbed) -> None:
+    """a host boots while its NFS server is unreachable, and must vote"""
+    with testbed.expect_failover(host := testbed.choose_host()):
+        testbed.cut_power([host])
+        testbed.partition_hosts([host], STORAGE_NETWORKS)
+        testbed.restore_power([host])
+        wait_until(lambda: host.run_script("systemctl is-active qfenced"), "qfenced starts")
+        wait_until(lambda: testbed.query_qfence("status")["quorum"]["reached"] == len(
+            testbed.hosts), f"{host.name} votes")
+        if "remote-fs.target" not in host.run_script("systemctl list-jobs"):
+            raise LabError(f"{host.name} voted only after its mount had timed out")
