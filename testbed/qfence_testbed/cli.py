@@ -18,6 +18,7 @@ from .machine import SSH_CONFIG_PATH, WATCHDOG_DEVICES
 from .network import DATA_NETWORKS
 from .scenarios import SCENARIOS, run_scenario
 from .storage import STORAGE_TYPES, CephStorage
+from .suite import SUITES, run_suite
 from .system import RUNTIME_DIRECTORY, log_progress, map_concurrently, run_command
 from .testbed import CLUSTER_DIRECTORY, PROGRAM_DIRECTORY, Options, Testbed
 
@@ -68,10 +69,17 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
                              help="start the guests unconfined, which is several times faster")
         command.add_argument("--no-datastores", dest="has_datastores", action="store_false",
                              help="declare no datastore, so that self-fencing is the only barrier")
+        command.add_argument("--profile", choices=("default", "fast"), default="default",
+                             help="fast: two links and an 8 s lease")
         command.add_argument("--set", dest="settings", action="append", default=[],
                              metavar="KEY=VALUE", help="a cluster setting, in TOML")
         command.add_argument("--package", default="", metavar="DEB",
                              help="install this package instead of the checkout's")
+
+    suite = commands.add_parser("suite", help="run the scenarios of CI, or all of them")
+    suite.set_defaults(function=_run_suite)
+    suite.add_argument("name", choices=SUITES)
+    suite.add_argument("--output", type=Path, metavar="DIR", help="absent or empty")
 
     def add_command(name: str, function: object, description: str) -> argparse.ArgumentParser:
         command = commands.add_parser(name, help=description)
@@ -97,6 +105,23 @@ def _build_package(output_directory: Path) -> Path:
     return image.build_package(Path(os.environ["QFENCE_BIN_DIRECTORY"]).parent, output_directory)
 
 
+def _create_output_directory(directory: Path | None) -> Path:
+    directory = (directory or Path(tempfile.mkdtemp(prefix="qfence-testbed-"))).resolve()
+    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
+        raise LabError(f"--output {directory} must be absent or an empty directory")
+    directory.mkdir(parents=True, exist_ok=True)
+    return directory
+
+
+def _run_suite(arguments: argparse.Namespace) -> int:
+    directory = _create_output_directory(arguments.output)
+    package_path = _build_package(directory)
+    image.get_image([package_path])
+    log_progress(f"the evidence will be in {directory}")
+    command = [*_SELF_COMMAND, "--package", str(package_path)]
+    return 0 if run_suite(SUITES[arguments.name], command, directory) else 1
+
+
 def _load_testbed(directory: Path) -> Testbed:
     return Testbed(Options(**json.loads((directory / "work/options.json").read_text())), directory)
 
@@ -104,16 +129,17 @@ def _load_testbed(directory: Path) -> Testbed:
 def _start_testbed(arguments: argparse.Namespace) -> int:
     if name := os.environ.get(_NAMESPACE_VARIABLE):
         return _run_testbed(_load_testbed(Path(name)), arguments)
-    directory = (arguments.output or Path(tempfile.mkdtemp(prefix="qfence-testbed-"))).resolve()
-    if directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
-        raise LabError(f"--output {directory} must be absent or an empty directory")
     options = Options(**{field.name: getattr(arguments, field.name)
                          for field in dataclasses.fields(Options) if field.name in arguments})
+    if arguments.profile == "fast":
+        options.link_count = 2
+        options.settings.append("lease_ms = 8000")
     if arguments.scenario:
         options = SCENARIOS[arguments.scenario].adjust_options(options)
     if options.starts_with_previous_package and not options.previous_package:
         raise LabError(f"--scenario {arguments.scenario} needs --previous-package")
-    (directory / "work").mkdir(parents=True)
+    directory = _create_output_directory(arguments.output)
+    (directory / "work").mkdir()
     options.package = options.package or str(_build_package(directory / "work"))
     options.image_directory = str(image.get_image(
         [Path(name) for name in (options.package, options.previous_package) if name]))

@@ -86,7 +86,11 @@ def _sabotage_self_fencing(testbed: Testbed) -> None:
     with testbed.expect_failover(host := testbed.choose_host()):
         host.send_command("watchdog-set-action", {"action": "none"})
         with testbed.record_fault("pause", [host], target="watchdog"):
-            host.run_script("systemctl kill --kill-whom=main --signal=STOP qfence-watchdog qfenced")
+            host.run_script("""
+                systemctl kill --kill-whom=main --signal=STOP qfence-watchdog qfenced
+                for id in $(bpftool cgroup show /sys/fs/cgroup | awk '/egress/ { print $1 }'); do
+                  bpftool cgroup detach /sys/fs/cgroup egress id $id
+                done""")
         testbed.partition_hosts([host], ["cluster"])
 
 

@@ -1,0 +1,58 @@
+"""Runs several scenarios, some of them at once."""
+
+import json
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from .storage import STORAGE_TYPES
+from .system import log_progress
+
+_CORES_PER_RUN = 4
+_RUN_TIMEOUT_S = 1500
+_NEGATIVE_CONTROL = "iscsi negative-control"
+
+# Each case is a storage type, a scenario, and further options. The longest come first.
+SUITES = {
+    "quick": [
+        "nfs power-loss", "iscsi power-loss", "ceph power-loss", _NEGATIVE_CONTROL],
+    "full": [
+        *(f"{storage} random --seed {seed}" for seed, storage in enumerate(STORAGE_TYPES, 1)),
+        "iscsi linux-guest", "nfs uefi-guest",
+        *(f"{storage} {scenario}" for storage in STORAGE_TYPES for scenario in (
+            "power-cycle", "partition", "isolation", "held-writes", "cluster-stall", "full-stall",
+            "uneven-stall", "held-stall", "storage-stall", "storage-loss", "reboot")),
+        *(f"{storage} {scenario}" for storage in ("iscsi", "ceph") for scenario in (
+            "storage-fence-alone", "partition --no-datastores", "service-link-loss",
+            "power-loss --profile fast", "cluster-stall --profile fast",
+            "full-stall --profile fast")),
+        *(f"ceph watchdog-hang --watchdog {device}" for device in ("i6300esb", "itco", "ipmi")),
+        "iscsi path-failover", "nfs boot-without-storage", "nfs snapshot", "ceph restarts",
+        "ceph total-power-loss", _NEGATIVE_CONTROL],
+}
+
+
+def run_suite(cases: list[str], command: list[str], output_directory: Path) -> bool:
+    """`command` runs one scenario. Returns whether every case had its expected result."""
+    def run_case(case: str) -> bool:
+        storage, scenario, *options = case.split()
+        directory = output_directory / "-".join(word.lstrip("-") for word in case.split())
+        log_path = directory.with_suffix(".log")
+        with log_path.open("w") as log:
+            status = subprocess.call(
+                ["setpriv", "--pdeathsig=TERM", "timeout", str(_RUN_TIMEOUT_S), *command,
+                 "--storage", storage, "--scenario", scenario, *options, "--output", directory],
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        is_expected = status == 0
+        if case == _NEGATIVE_CONTROL:
+            is_expected = status == 1 and bool(
+                json.loads((directory / "summary.json").read_text())["violations"]["P1"])
+        log_progress(f"{case}: passed" if is_expected else
+                     f"{case}: FAILED with exit status {status}\n{log_path.read_text()[-6000:]}")
+        return is_expected
+
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // _CORES_PER_RUN)) as executor:
+        results = list(executor.map(run_case, cases))
+    print(f"testbed: {sum(results)} passed, {results.count(False)} failed")
+    return all(results)

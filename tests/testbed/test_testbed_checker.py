@@ -1,0 +1,88 @@
+"""The testbed's recorder and checker, on constructed records. No machine is booted."""
+
+import json
+import struct
+
+import pytest
+
+from qfence_testbed.checker import check_run
+from qfence_testbed.evidence import write_evidence
+from qfence_testbed.records import RecordLog, read_records
+
+NS_PER_S = 10**9
+OLD, NEW = 11, 22
+
+
+def make_writes(instance, begin_s, end_s, first_sequence, error_count=0):
+    return [(time_s, instance, first_sequence + time_s - begin_s, error_count)
+            for time_s in range(begin_s, end_s)]
+
+
+def check_writes(directory, writes, restartable_instances=(OLD,), host_events=()):
+    """h1 loses the majority at 10 s, the start on h2 is issued at 56 s, and the run ends at 200 s."""
+    (directory / "work").mkdir()
+    (directory / "work/records.csv").write_text("".join(
+        f"{int(time_s * NS_PER_S)},vm1,{instance},{sequence},{error_count}\n"
+        for time_s, instance, sequence, error_count in sorted(writes)))
+    starts = [{"time_ns": time_s * NS_PER_S, "type": "vm", "revision": epoch, "vm": "vm1",
+               "host": f"h{epoch}", "state": "starting", "epoch": epoch}
+              for time_s, epoch in ((0, 1), (56, 2))]
+    (directory / "work/h2-events.jsonl").write_text(
+        "".join(json.dumps(row) + "\n" for row in (*starts, *host_events)))
+    (directory / "faults.jsonl").write_text(json.dumps({
+        "action": "partition", "hosts": ["h1"], "cuts_majority": True,
+        "begin_ns": 10 * NS_PER_S, "applied_ns": 10 * NS_PER_S}) + "\n")
+    write_evidence(directory, {
+        "lease_ms": 45000, "start_ns": 5 * NS_PER_S, "end_ns": 200 * NS_PER_S,
+        "vms": [{"name": "vm1", "boot_ms": 0}], "scenario_failures": [],
+        "restartable_instances": restartable_instances, "resettable_hosts": []})
+    return check_run(directory)
+
+
+def get_violated_checks(summary):
+    return {name for name, violations in summary["violations"].items() if violations}
+
+
+BEFORE = make_writes(OLD, 1, 40, 1)
+AFTER = make_writes(NEW, 70, 200, 40)
+
+
+def test_recovery_passes_and_is_timed_from_its_fault(tmp_path):
+    summary = check_writes(tmp_path, BEFORE + AFTER)
+    assert summary["passed"]
+    (row,) = summary["interruptions"]
+    assert (row["new_host"], row["start_issued_s"], row["next_write_s"]) == ("h2", 46, 60)
+
+
+@pytest.mark.parametrize("writes, expected_checks", [
+    (BEFORE + AFTER + [(80.5, OLD, 40, 0)], {"P1", "P2", "no_lost_write"}),
+    (make_writes(OLD, 1, 57, 1) + make_writes(NEW, 70, 200, 57), {"P2"}),
+    (BEFORE + make_writes(NEW, 131, 200, 40), {"P3"}),
+    (BEFORE + make_writes(NEW, 70, 190, 40), {"P3"}),
+    (BEFORE, {"P3"}),
+    (BEFORE + make_writes(NEW, 70, 200, 39), {"no_lost_write"}),
+    (BEFORE + make_writes(NEW, 70, 200, 40, error_count=1), {"no_collateral_damage"})])
+def test_each_violation_is_found(tmp_path, writes, expected_checks):
+    assert get_violated_checks(check_writes(tmp_path, writes)) == expected_checks
+
+
+def test_restart_of_a_healthy_vm_is_a_violation(tmp_path):
+    summary = check_writes(tmp_path, BEFORE + AFTER, restartable_instances=())
+    assert get_violated_checks(summary) == {"no_collateral_damage"}
+
+
+def test_unexpected_reset_is_a_violation(tmp_path):
+    reset = {"time_ns": 50 * NS_PER_S, "type": "host", "host": "h3", "event": "reset"}
+    summary = check_writes(tmp_path, BEFORE + AFTER, host_events=[reset])
+    assert get_violated_checks(summary) == {"no_collateral_damage"}
+
+
+def test_log_skips_a_copied_record_but_not_one_that_replaces_a_newer(tmp_path):
+    first, second = (struct.pack("<8s16sQII", b"QFWRITE!", b"vm1", OLD, sequence, 0).ljust(512)
+                     for sequence in (1, 2))
+    log = RecordLog(tmp_path / "records.csv")
+    log.log_change(bytes(1024), first + second)
+    log.log_change(first + second, first + second)
+    log.log_change(bytes(512), first)
+    log.log_change(second, first)
+    assert [record.sequence for record in read_records(tmp_path / "records.csv")] == [1, 2, 1]
