@@ -19,7 +19,7 @@ def make_writes(instance, begin_s, end_s, first_sequence, error_count=0):
 
 
 def check_writes(directory, writes, restartable_instances=(OLD,), host_events=()):
-    """h1 loses the majority at 10 s, the start on h2 is issued at 56 s, and the run ends at 200 s."""
+    """h1 loses the majority at 10 s, h2 starts the VM at 56 s, and the run ends at 200 s."""
     (directory / "work").mkdir()
     (directory / "work/records.csv").write_text("".join(
         f"{int(time_s * NS_PER_S)},vm1,{instance},{sequence},{error_count}\n"
