@@ -9,13 +9,15 @@ SOURCE_DIRECTORY = Path(__file__).parents[1] / "src"
 # A library is a directory with a CMakeLists.txt. It includes only those that are listed before it.
 PURE_LIBRARIES = """
     base formats/json formats/nbd formats/domain_xml
-    core/raft core/lease core/watchdog core/state core/placement core/agent core/log core/routing
+    core/raft core/lease core/watchdog core/state core/placement core/storage
+    core/agent core/log core/routing
     core/leader core/node""".split()
 ADAPTERS = """
-    base/os security watchdog/protocol daemon/host config daemon/transport daemon/raft_store
-    daemon/api cli/client cli/inventory cli/setup""".split()
+    base/os security watchdog/protocol daemon/host daemon/storage config daemon/transport
+    daemon/raft_store daemon/api storage_helper cli/client cli/inventory cli/setup""".split()
 # Nothing includes a program.
-PROGRAMS = "daemon watchdog libvirt cli blockd".split()
+PROGRAMS = """
+    daemon watchdog libvirt cli blockd storage_helper/kernel storage_helper/rbd""".split()
 LIBRARIES = PURE_LIBRARIES + ADAPTERS + PROGRAMS
 # Add a header only if it gives no access to sockets, threads or files.
 PURE_HEADERS = set("""

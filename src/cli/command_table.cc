@@ -10,6 +10,7 @@ std::vector<CommandGroup> get_command_groups() {
   return {{"vm", "Define, inspect and move VMs"},
           {"host", "Inspect, drain, add and remove hosts"},
           {"rule", "Manage placement and start-order rules", {"rules"}},
+          {"datastore", "Declare, inspect and test shared storage"},
           {"cluster", "Found, configure, disarm and back up the cluster"},
           {"token", "Manage API tokens"},
           {"import", "Convert another manager's configuration to an inventory"}};
@@ -23,6 +24,7 @@ std::vector<Command> get_all_commands() {
            get_inventory_commands,
            get_host_commands,
            get_rule_commands,
+           get_datastore_commands,
            get_cluster_commands,
            get_token_commands,
            get_event_commands,

@@ -204,6 +204,17 @@ std::string format_status(const Json& status) {
   add_section("Quorum", describe_quorum(status.at("quorum")));
   add_section("Hosts", {format_counts(status.at("host_counts"))});
   add_section("VMs", {format_counts(status.at("vm_counts"))});
+  if (const Json datastores = status.value("datastores", Json::array()); !datastores.empty()) {
+    Lines lines;
+    for (const Json& datastore : datastores) {
+      lines.push_back(
+          fmt::format("{}: {}, available on {}", format_value(datastore.at("name")),
+                      format_count(datastore.at("vm_count"), "VM"),
+                      format_count(datastore.at("host_counts").at("available"), "host")));
+    }
+    truncate_lines(lines, lines.size(), "datastore list");
+    add_section("Storage", lines);
+  }
   add_section("Fencing", describe_fences(status.at("fences")));
   // A minority cannot know whether the hosts that are silent to it have failed.
   if (status.at("quorum").at("has_quorum")) {

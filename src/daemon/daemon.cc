@@ -62,6 +62,7 @@ Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, Opened
       runtime_(std::move(runtime)),
       own_mark_(runtime_ ? std::nullopt
                          : std::optional(open_boot_mark_file(config.mark_directory))),
+      storage_helpers_(config.runtime ? config.runtime->program_directory : ""),
       node_({.self = keyring->get_self(), .random_seed = generate_random_id()}, store.state,
             runtime_ ? runtime_->get_remembered_mark() : own_mark_->read_mark(),
             read_monotonic_time()),
@@ -83,6 +84,7 @@ Daemon::~Daemon() {
 
 bool Daemon::run_until_signal(int signal_descriptor) {
   const std::vector<int> descriptors{tasks_.get_descriptor(), transport_.get_poll_descriptor(),
+                                     storage_helpers_.get_poll_descriptor(),
                                      runtime_ ? runtime_->get_poll_descriptor() : -1,
                                      signal_descriptor};
   while (true) {
@@ -99,6 +101,10 @@ bool Daemon::run_until_signal(int signal_descriptor) {
         tasks_.run_tasks();
       } else if (descriptor == transport_.get_poll_descriptor()) {
         transport_.handle_events(read_monotonic_time());
+      } else if (descriptor == storage_helpers_.get_poll_descriptor()) {
+        for (storage_pb::Reply& reply : storage_helpers_.take_replies()) {
+          node_.handle_storage_reply(std::move(reply));
+        }
       } else if (descriptor == signal_descriptor) {
         return true;
       } else {
@@ -246,6 +252,9 @@ void Daemon::apply_node_output() {
     }
     for (const InstanceCommand& command : output.instance_commands) {
       runtime_->send_command(command);
+    }
+    for (const storage_pb::Request& request : output.storage_requests) {
+      storage_helpers_.send_request(request);
     }
   }
 

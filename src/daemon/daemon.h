@@ -13,6 +13,7 @@
 #include "daemon/node_backend.h"
 #include "daemon/raft_store/state_store.h"
 #include "daemon/status_log.h"
+#include "daemon/storage/storage_helpers.h"
 #include "daemon/transport/peer_transport.h"
 #include "daemon/witness.h"
 
@@ -55,6 +56,7 @@ class Daemon {
   std::unique_ptr<StateStore> store_;     // For the disk thread only.
   std::unique_ptr<HostRuntime> runtime_;  // Null on a host without a hypervisor.
   std::optional<MarkFile> own_mark_;      // Set if runtime_ is null.
+  StorageHelpers storage_helpers_;
   Node node_;
   NodeBackend backend_;
   ApiServer api_;

@@ -11,7 +11,7 @@ foreach(source ${core_sources})
 endforeach()
 target_compile_definitions(qfence_instrumented_core PUBLIC QFENCE_SIMULATION)
 target_include_directories(qfence_instrumented_core PUBLIC ${PROJECT_SOURCE_DIR}/src ..)
-target_link_libraries(qfence_instrumented_core PUBLIC qfence_routing_proto fmt::fmt tl::expected
+target_link_libraries(qfence_instrumented_core PUBLIC qfence_routing_proto qfence_storage_proto fmt::fmt tl::expected
                                                       qfence_lease_proto qfence_domain_xml PkgConfig::Zstd)
 
 qfence_add_library(simulation qfence_instrumented_core)

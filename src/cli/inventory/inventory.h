@@ -16,6 +16,7 @@ inline constexpr std::size_t kMaxInventoryBytes = std::size_t{48} << 20;
 struct Inventory {
   std::vector<cluster_pb::VmSpec> vms;
   std::vector<cluster_pb::Rule> rules;
+  std::vector<cluster_pb::DatastoreSpec> datastores;
   std::vector<std::string> warnings;  // What the source contains and the inventory omits.
   // The source line of each element of `vms` and `rules`, if they were parsed from one file.
   std::vector<std::size_t> vm_lines;

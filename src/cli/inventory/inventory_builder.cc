@@ -1,6 +1,7 @@
 #include "cli/inventory/inventory_builder.h"
 
 #include "base/text.h"
+#include "core/state/datastores/datastore_spec.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -40,6 +41,14 @@ void InventoryBuilder::add_rule(std::size_t line, cluster_pb::Rule rule) {
   }
 }
 
+void InventoryBuilder::add_datastore(std::size_t line, cluster_pb::DatastoreSpec datastore) {
+  if (check_status(line, validate_datastore_spec(fill_datastore_defaults(datastore))) &&
+      check_status(line, register_name("datastore", datastore.name(), line, kMaxDatastoreCount,
+                                       datastore_lines_))) {
+    inventory_.datastores.push_back(std::move(datastore));
+  }
+}
+
 void InventoryBuilder::add_warning(std::size_t line, std::string_view message) {
   inventory_.warnings.push_back(
       fmt::format("{}:{}: {}", source_name_, line, sanitize_text(message)));
@@ -71,7 +80,7 @@ Status InventoryBuilder::load_libvirt_xml(const std::string& path, cluster_pb::V
 }
 
 Result<Inventory> InventoryBuilder::finish_inventory() {
-  if (inventory_.vms.empty() && inventory_.rules.empty()) {
+  if (inventory_.vms.empty() && inventory_.rules.empty() && inventory_.datastores.empty()) {
     add_warning(1, "the file defines no VM and no rule");
   }
   if (error_count_ == 0) {

@@ -65,6 +65,9 @@ Json convert_inventory_to_json(const Inventory& inventory) {
   for (const cluster_pb::Rule& rule : inventory.rules) {
     document["rules"].push_back(convert_to_json(rule));
   }
+  for (const cluster_pb::DatastoreSpec& datastore : inventory.datastores) {
+    document["datastores"].push_back(convert_to_json(datastore));
+  }
   return document;
 }
 

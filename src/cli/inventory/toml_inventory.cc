@@ -79,6 +79,12 @@ void read_rule(toml::table& table, InventoryBuilder& builder) {
   }
 }
 
+void read_datastore(toml::table& table, InventoryBuilder& builder) {
+  if (cluster_pb::DatastoreSpec datastore; read_fields(table, datastore, builder)) {
+    builder.add_datastore(get_line(table), std::move(datastore));
+  }
+}
+
 // Written key by key because toml++ would sort `name` into the middle. A JSON scalar or array is
 // also a TOML value, except that TOML requires DEL to be escaped.
 void append_table(std::string_view name, const google::protobuf::Message& message,
@@ -105,16 +111,17 @@ Result<Inventory> parse_toml_inventory(std::string_view text, const std::string&
   InventoryBuilder builder(source_name, load_file);
   for (auto& [key, node] : *document) {
     toml::array* const tables = node.as_array();
-    if ((key != "vms" && key != "rules") || tables == nullptr ||
+    if ((key != "vms" && key != "rules" && key != "datastores") || tables == nullptr ||
         !(tables->empty() || tables->is_array_of_tables())) {
       builder.check_status(
           get_line(node),
           make_error(ErrorCode::kInvalidArgument,
-                     "unexpected '{}'; an inventory consists of [[vms]] and [[rules]] tables",
+                     "unexpected '{}'; an inventory consists of [[vms]], [[rules]] and "
+                     "[[datastores]] tables",
                      key.str()));
       continue;
     }
-    const auto read_table = key == "vms" ? read_vm : read_rule;
+    const auto read_table = key == "vms" ? read_vm : (key == "rules" ? read_rule : read_datastore);
     for (toml::node& table : *tables) {
       read_table(*table.as_table(), builder);
       table.as_table()->clear();  // Frees it while it is in the processor's cache.
@@ -125,6 +132,9 @@ Result<Inventory> parse_toml_inventory(std::string_view text, const std::string&
 
 std::string format_toml_inventory(const Inventory& inventory) {
   std::string text;
+  for (const cluster_pb::DatastoreSpec& datastore : inventory.datastores) {
+    append_table("datastores", datastore, text);
+  }
   for (const cluster_pb::VmSpec& vm : inventory.vms) {
     append_table("vms", vm, text);
   }

@@ -4,6 +4,7 @@
 
 #include "cli/setup/cluster_checks.h"
 #include "cli/setup/credential_client.h"
+#include "cli/setup/datastore_checks.h"
 #include "config/configured_keyring.h"
 #include "core/lease/timers.h"
 
@@ -15,6 +16,7 @@ struct ClusterFacts {
   Duration lease = kDefaultLease;
   std::vector<std::string> vm_names;
   std::vector<HostCheck> checks;
+  bool has_datastores = false;
 };
 
 Result<ClusterFacts> inspect_cluster(ApiClient* client) {
@@ -28,6 +30,12 @@ Result<ClusterFacts> inspect_cluster(ApiClient* client) {
                      .checks = check_cluster(*status, hosts->at("hosts"))};
   for (const Json& vm : vms->at("vms")) {
     facts.vm_names.push_back(vm.at("name"));
+  }
+  if (status->contains("datastores")) {
+    const Result<Json> datastores = client->fetch_json({.target = "/v1/datastores?stale=true"});
+    QFENCE_RETURN_IF_ERROR(datastores);
+    std::ranges::move(check_datastores(*datastores, facts.lease), std::back_inserter(facts.checks));
+    facts.has_datastores = !datastores->at("datastores").empty();
   }
   if (status->at("quorum").at("has_quorum") == true) {
     const Result<security_pb::KeyInventory> inventory = fetch_key_inventory(*client);
@@ -79,6 +87,10 @@ std::vector<HostCheck> check_local_host(const std::filesystem::path& config_path
     std::ranges::move(run_host_checks(*options, facts.lease,
                                       derive_lease_timers(facts.lease).stop_budget, facts.vm_names),
                       std::back_inserter(checks));
+    if (facts.has_datastores && options->storage_addresses.empty() &&
+        options->storage_probe_paths.empty()) {
+      std::erase_if(checks, [](const HostCheck& check) { return check.subject == "storage"; });
+    }
   }
   return checks;
 }

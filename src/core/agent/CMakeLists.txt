@@ -1,1 +1,1 @@
-qfence_add_library(agent qfence_state)
+qfence_add_library(agent qfence_storage)

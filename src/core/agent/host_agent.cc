@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/state/datastores/storage_fence.h"
+
 namespace qfence {
 namespace {
 
@@ -46,6 +48,11 @@ void HostAgent::handle_hypervisor_status(const HypervisorStatus& status) {
   schedule_update();
 }
 
+void HostAgent::handle_storage_reply(storage_pb::Reply reply) {
+  datastore_agent_.handle_reply(std::move(reply));
+  schedule_update();
+}
+
 void HostAgent::handle_applied_entry(const ClusterState& state, const ApplyResult& result) {
   const std::vector<VmId>& local_vms = state.get_vm_ids(self_);
   const auto is_local = [&](VmId id) {
@@ -53,6 +60,7 @@ void HostAgent::handle_applied_entry(const ClusterState& state, const ApplyResul
   };
   if (result.have_settings_changed || result.has_membership_changed ||
       std::ranges::binary_search(result.changed_hosts, self_) ||
+      (!result.changed_hosts.empty() && has_storage_fences(state)) ||
       std::ranges::any_of(result.changed_vms, is_local)) {
     schedule_update();
   }
@@ -68,8 +76,8 @@ void HostAgent::begin_shutdown() {
   schedule_update();
 }
 
-HostAgentOutput HostAgent::take_output(const ClusterState& state, Duration round_trip,
-                                       MonotonicTime now) {
+HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
+                                       Duration round_trip, MonotonicTime now) {
   HostAgentOutput output;
   if (now < next_wakeup_) {
     return output;
@@ -91,7 +99,11 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, Duration round
         vm_agent_.reconcile_instances(state, *host, get_launch_limit(hypervisor_.core_count), now);
     output.instance_commands = std::move(agent_output.instance_commands);
     std::ranges::move(agent_output.reports, std::back_inserter(output.leader_commands));
-    next_wakeup_ = agent_output.next_wakeup;
+    DatastoreAgentOutput storage_output = datastore_agent_.take_output(
+        state, *host, leader, vm_agent_.list_opened_vms(state, self_), now);
+    output.storage_requests = std::move(storage_output.requests);
+    std::ranges::move(storage_output.reports, std::back_inserter(output.leader_commands));
+    next_wakeup_ = std::min(agent_output.next_wakeup, storage_output.next_wakeup);
   }
   remove_recently_sent(output.leader_commands, round_trip, now);
   return output;

@@ -7,6 +7,7 @@
 
 #include "core/agent/vm_agent.h"
 #include "core/state/cluster_state.h"
+#include "core/storage/datastore_agent.h"
 
 namespace qfence {
 
@@ -19,6 +20,7 @@ struct HostAgentOutput {
   std::optional<WatchdogPolicy> watchdog_policy;
   std::vector<InstanceCommand> instance_commands;
   std::vector<cluster_pb::Command> leader_commands;
+  std::vector<storage_pb::Request> storage_requests;
 };
 
 // Represents this host in the cluster: joins, passes the committed membership to the watchdog, runs
@@ -31,6 +33,7 @@ class HostAgent {
   void handle_watchdog_status(const WatchdogStatus& status);
   void handle_instance_report(const InstanceReport& report);
   void handle_storage_health(bool is_reachable);
+  void handle_storage_reply(storage_pb::Reply reply);
   void handle_hypervisor_status(const HypervisorStatus& status);
   void handle_applied_entry(const ClusterState& state, const ApplyResult& result);
   // Also for an installed snapshot: evaluates everything again, and resends at once.
@@ -39,7 +42,8 @@ class HostAgent {
   void begin_shutdown();
 
   // Precondition: `state` was up to date at some time after this daemon started.
-  HostAgentOutput take_output(const ClusterState& state, Duration round_trip, MonotonicTime now);
+  HostAgentOutput take_output(const ClusterState& state, HostId leader, Duration round_trip,
+                              MonotonicTime now);
   MonotonicTime get_next_wakeup() const { return next_wakeup_; }
   const WatchdogStatus& get_watchdog_status() const { return watchdog_; }
   bool is_shutting_down() const { return is_shutting_down_; }
@@ -59,6 +63,7 @@ class HostAgent {
   WatchdogStatus watchdog_;
   std::optional<WatchdogPolicy> sent_policy_;
   VmAgent vm_agent_;
+  DatastoreAgent datastore_agent_;
   bool has_storage_ = true;
   bool is_shutting_down_ = false;
   std::map<std::string, MonotonicTime> send_times_;  // By serialized command.

@@ -33,6 +33,8 @@ class VmAgent {
  public:
   void handle_report(const InstanceReport& report);
   bool has_instance(VmId vm) const { return instances_.contains(vm); }
+  // The VMs whose current instance runs on `host`, or is paused before its first instruction.
+  std::vector<VmId> list_opened_vms(const ClusterState& state, HostId host) const;
   // Precondition: the watchdog is bound to host.incarnation.
   AgentOutput reconcile_instances(const ClusterState& state, const Host& host,
                                   std::size_t launch_limit, MonotonicTime now);

@@ -27,7 +27,8 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
         origin, {VmId(report.vm()), Epoch(report.epoch()),
                  static_cast<InstancePhase>(report.phase()), StopCause::kNone, report.detail()});
   }
-  return (command.has_report_storage() || command.has_report_hypervisor() || command.has_leave() ||
+  return (command.has_report_storage() || command.has_report_datastore() ||
+          command.has_report_hypervisor() || command.has_leave() ||
           command.has_acknowledge_arming()) &&
          !ClusterState(state)
               .apply_speculatively(command, state.get_cluster_time_ms())

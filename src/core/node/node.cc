@@ -167,9 +167,11 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   if (!is_synchronized()) {
     return;
   }
-  HostAgentOutput agent_output = agent_.take_output(get_state(), raft_.get_round_trip(), now);
+  HostAgentOutput agent_output =
+      agent_.take_output(get_state(), raft_.get_leader(), raft_.get_round_trip(), now);
   output.watchdog_policy = std::move(agent_output.watchdog_policy);
   output.instance_commands = std::move(agent_output.instance_commands);
+  output.storage_requests = std::move(agent_output.storage_requests);
   if (agent_output.leader_commands.empty()) {
     return;
   }

@@ -42,6 +42,7 @@ struct [[nodiscard]] NodeOutput {
   std::shared_ptr<const LeaseView> lease_view;  // Set if it changed.
   std::optional<WatchdogPolicy> watchdog_policy;
   std::vector<InstanceCommand> instance_commands;
+  std::vector<storage_pb::Request> storage_requests;
   std::vector<RequestOutcome> outcomes;
   // If set, compute its verdict on another thread, then call handle_admission_verdict.
   std::shared_ptr<const AdmissionCheck> admission_check;
@@ -92,6 +93,9 @@ class Node {
     agent_.handle_instance_report(report);
   }
   void handle_storage_health(bool is_reachable) { agent_.handle_storage_health(is_reachable); }
+  void handle_storage_reply(storage_pb::Reply reply) {
+    agent_.handle_storage_reply(std::move(reply));
+  }
   // Call before the first watchdog status, if the hypervisor detects a capacity.
   void handle_hypervisor_status(const HypervisorStatus& status) {
     agent_.handle_hypervisor_status(status);

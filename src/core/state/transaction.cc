@@ -173,6 +173,7 @@ void Transaction::update_disk_claims(const Assignment& previous, Vm& vm) {
   if (collect_writable_disks(*vm.spec) == collect_writable_disks(*previous.spec)) {
     return;
   }
+  data_.datastore_table.instances.erase(vm.id.get_value());
   // The disks change only between instances, so an instance in vm.host was assigned by this update.
   const Epoch epoch_floor = data_.epoch_floor;
   raise_disk_floors(vm);

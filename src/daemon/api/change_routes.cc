@@ -51,6 +51,11 @@ Status parse_rule(const RouteCall& call, Command& command) {
   return validate_rule(rule);
 }
 
+Status parse_datastore(const RouteCall& call, Command& command) {
+  command.mutable_set_datastore()->set_create_only(call.name.empty());
+  return parse_named_body(call, *command.mutable_set_datastore()->mutable_datastore());
+}
+
 // lease_ms alone is a configuration change. Beside other settings, the state accepts it only if it
 // is unchanged.
 Status parse_settings(const RouteCall& call, Command& command) {
@@ -144,6 +149,9 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
             make_parser(Command::kConfirmPoweredOffFieldNumber));
   add_route("PUT", "/v1/rules/{name}", parse_rule);
   add_route("DELETE", "/v1/rules/{name}", make_parser(Command::kRemoveRuleFieldNumber));
+  add_route("POST", "/v1/datastores", parse_datastore);
+  add_route("PATCH", "/v1/datastores/{name}", parse_datastore);
+  add_route("DELETE", "/v1/datastores/{name}", make_parser(Command::kRemoveDatastoreFieldNumber));
   add_route("PATCH", "/v1/settings", parse_settings);
   add_route("POST", "/v1/cluster/disarm", make_parser(Command::kDisarmFieldNumber));
   add_route("POST", "/v1/cluster/arm", make_parser(Command::kArmFieldNumber));

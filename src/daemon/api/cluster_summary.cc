@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "daemon/api/datastore_documents.h"
 
 namespace qfence {
 namespace {
@@ -137,6 +138,7 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
       warnings.push_back(fmt::format("{}: {}", description, count));
     }
   }
+  std::ranges::move(list_datastore_warnings(view.get_state()), std::back_inserter(warnings));
   if (headroom != nullptr) {
     add_headroom_warning("host", headroom->host_shortfalls, warnings);
     add_headroom_warning("rack", headroom->rack_shortfalls, warnings);

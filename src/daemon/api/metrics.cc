@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "daemon/api/cluster_summary.h"
+#include "daemon/api/datastore_documents.h"
 
 namespace qfence {
 namespace {
@@ -130,6 +131,24 @@ void add_vm_metrics(const ClusterView& view, MetricSet& metrics) {
                      to_seconds(from_milliseconds(view.get_cluster_time_ms() - oldest_ms)));
 }
 
+void add_datastore_metrics(const ClusterState& state, MetricSet& metrics) {
+  for (const DatastoreSummary& summary : summarize_datastores(state)) {
+    const Labels labels = {{"datastore", summary.datastore->get_name()}};
+    for (const auto& [health, hosts] : summary.hosts_by_health) {
+      metrics.add_sample("datastore_hosts", "Online hosts by their access to a datastore.",
+                         hosts.size(), {labels[0], {"health", health}});
+    }
+    metrics.add_sample("datastore_vms", "VMs with a disk on a datastore.", summary.vms.size(),
+                       labels);
+    metrics.add_sample("datastore_unprotected_vms", "Running VMs that have no second barrier.",
+                       summary.unprotected_vms.size(), labels);
+    metrics.add_sample("datastore_overdue_fences", "Storage fences that failed or are late.",
+                       summary.overdue_fence_count, labels);
+    metrics.add_sample("datastore_fence_failures_total", "Storage fences that have failed.",
+                       summary.datastore->failed_fence_count, labels);
+  }
+}
+
 void add_headroom_metrics(const char* domain, const std::vector<HeadroomShortfall>& shortfalls,
                           MetricSet& metrics) {
   const Labels labels = {{"domain", domain}};
@@ -155,6 +174,7 @@ std::string render_metrics(const ClusterView& view, const HeadroomPointer& headr
   add_consensus_metrics(view, metrics);
   add_fleet_metrics(view, metrics);
   add_vm_metrics(view, metrics);
+  add_datastore_metrics(view.get_state(), metrics);
   if (headroom) {
     add_headroom_metrics("host", headroom->headroom.host_shortfalls, metrics);
     add_headroom_metrics("rack", headroom->headroom.rack_shortfalls, metrics);

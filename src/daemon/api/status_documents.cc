@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "daemon/api/cluster_summary.h"
+#include "daemon/api/datastore_documents.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/recovery_history.h"
 #include "daemon/api/vm_formatter.h"
@@ -151,6 +152,7 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
              {"racks", encode_array(summary.racks, encode_rack)},
              {"fences", encode_array(summary.failing_hosts,
                                      [&](const Host* host) { return encode_fence(view, *host); })},
+             {"datastores", encode_datastores(state)},
              {"recovery", encode_recovery_counts(summary, find_latest_recovery(view))},
              {"queue", encode_queue_preview(view)},
              {"headroom", headroom ? encode_headroom(*headroom) : Json()},

@@ -8,11 +8,12 @@
 
 namespace qfence {
 
-HelperProcess::HelperProcess(std::vector<std::string> arguments)
+HelperProcess::HelperProcess(std::vector<std::string> arguments, int input_descriptor)
     : output_(::memfd_create("qfence-helper-output", MFD_CLOEXEC)) {
   const std::vector<char*> argv = make_argv(arguments);
   posix_spawn_file_actions_t actions{};
   ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, input_descriptor, STDIN_FILENO);
   ::posix_spawn_file_actions_adddup2(&actions, output_.get(), STDOUT_FILENO);
   ::posix_spawn_file_actions_adddup2(&actions, output_.get(), STDERR_FILENO);
   ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);

@@ -12,7 +12,7 @@ namespace qfence {
 // Runs a program that may hang, without blocking the caller. Destruction kills it.
 class HelperProcess {
  public:
-  explicit HelperProcess(std::vector<std::string> arguments);
+  explicit HelperProcess(std::vector<std::string> arguments, int input_descriptor = STDIN_FILENO);
   ~HelperProcess();
 
   const Process& get_process() const { return process_; }

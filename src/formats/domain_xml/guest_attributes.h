@@ -23,6 +23,10 @@ inline constexpr std::string_view kForeignMigration = "foreign_migration";
 // definition, and the daemon sets the same value once the committed definition reflects it.
 inline constexpr std::string_view kDevices = "devices";
 
+// The supervisor sets "paused" when QEMU has opened its disks and has not run. The daemon sets "0"
+// until the guest's storage clients are committed, and then "1".
+inline constexpr std::string_view kInspection = "inspection";
+
 // Set by the daemon, to "1" or "0".
 
 // The daemon acknowledges kDevices.

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
+#include "core/state/datastores/storage_fence.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -176,7 +177,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command
   for (const VmId id : std::vector(*host.vm_ids)) {
     transaction.update_vm(id, [&](Vm& vm) {
       if (vm.host == host_id) {
-        handle_host_fenced(vm, state.get_settings().io_drain_ms(), transaction.get_time_ms());
+        handle_host_fenced(vm, get_fence_drain_ms(state, vm), transaction.get_time_ms());
         vm.queued_since_ms = failure_start_ms;
       } else {
         finish_migration_abort(vm, transaction.get_time_ms());

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/datastores/datastore_handlers.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 
@@ -138,6 +139,9 @@ Status create_vm(Transaction& transaction, const VmSpec& spec) {
 }
 
 Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  for (const cluster_pb::DatastoreSpec& spec : command.datastores()) {
+    QFENCE_RETURN_IF_ERROR(define_datastore(transaction, spec, command.create_only()));
+  }
   for (const VmSpec& spec : command.vms()) {
     const Vm* existing = transaction.get_state().find_vm(spec.name());
     QFENCE_RETURN_IF_ERROR(check_disk_claims(transaction.get_state(),

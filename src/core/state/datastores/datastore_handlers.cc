@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/datastores/storage_fence.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -13,8 +14,9 @@ namespace {
 using cluster_pb::Attachment;
 using cluster_pb::DatastoreSpec;
 
-Datastore& get_mutable_datastore(Transaction& transaction, DatastoreId id) {
-  return transaction.get_data().datastore_table.datastores.get_mutable(id.get_value());
+tl::unexpected<Error> make_unknown_datastore_error(const std::string& name) {
+  return make_error(ErrorCode::kNotFound, "datastore \"{}\" does not exist",
+                    sanitize_text(name, kMaxNameLength));
 }
 
 void reindex_vm_datastores(Transaction& transaction) {
@@ -25,10 +27,15 @@ void reindex_vm_datastores(Transaction& transaction) {
 }
 
 Status check_definition(const ClusterState& state, const DatastoreSpec& spec) {
-  if (!state.has_feature_version(1)) {
-    return make_error(ErrorCode::kConflict, "datastores need qfence 0.5.0 or later on every voter");
-  }
   QFENCE_RETURN_IF_ERROR(validate_datastore_spec(spec));
+  for (const std::string& selector : spec.hosts()) {
+    if (std::ranges::none_of(state.get_hosts(), [&](const Host& host) {
+          return matches_host(selector, *host.spec);
+        })) {
+      return make_error(ErrorCode::kNotFound, "datastore {}: no host or rack is named {}",
+                        spec.name(), selector);
+    }
+  }
   for (const Datastore& other : get_datastores(state).datastores) {
     if (other.get_name() != spec.name() && are_overlapping(other.spec, spec)) {
       return make_error(ErrorCode::kConflict, "datastore {} overlaps datastore {}", spec.name(),
@@ -50,43 +57,70 @@ Status check_definition(const ClusterState& state, const DatastoreSpec& spec) {
   return {};
 }
 
+// The first report decides which storage the datastore is.
+Attachment check_claim_token(Datastore& datastore,
+                             const cluster_pb::ReportDatastore::Health& report) {
+  Attachment attachment = report.attachment();
+  attachment.set_error(sanitize_text(attachment.error()));
+  if (attachment.health() != Attachment::AVAILABLE) {
+    return attachment;
+  }
+  if (datastore.claim_token.empty()) {
+    datastore.claim_token = sanitize_text(report.claim_token());
+  } else if (datastore.claim_token != report.claim_token()) {
+    attachment.set_health(Attachment::UNUSABLE);
+    attachment.set_error("it is not the storage that the other hosts reach");
+  }
+  return attachment;
+}
+
 Status apply_health(Transaction& transaction, DatastoreId id, HostId host,
                     const cluster_pb::ReportDatastore::Health& report) {
-  QFENCE_RETURN_IF_ERROR(
-      validate_range("health", report.health(), Attachment::AVAILABLE, Attachment::UNUSABLE));
-  if (const Attachment& current =
-          get_datastores(transaction.get_state()).find_datastore(id)->get_attachment(host);
-      current.health() == report.health() && current.error() == sanitize_text(report.error())) {
-    return {};
+  if (!Attachment::Health_IsValid(report.attachment().health())) {
+    return make_error(ErrorCode::kInvalidArgument, "health={} is unknown",
+                      static_cast<int>(report.attachment().health()));
   }
   Datastore& datastore = get_mutable_datastore(transaction, id);
-  Attachment& attachment = datastore.attachments.get_mutable(host.get_value());
-  const Attachment::Health previous = attachment.health();
-  attachment.set_host(host.get_value());
-  attachment.set_health(report.health());
-  attachment.set_error(sanitize_text(report.error()));
-  if ((previous == Attachment::LOST) != (report.health() == Attachment::LOST)) {
-    attachment.set_changed_ms(transaction.get_time_ms());
+  const Attachment previous = datastore.get_attachment(host);
+  if (report.attachment().version() != previous.version()) {
+    return make_error(ErrorCode::kConflict, "the report on datastore {} is stale",
+                      datastore.get_name());
   }
-  const std::string detail = fmt::format(
-      "{}{}{}", datastore.get_name(), attachment.error().empty() ? "" : ": ", attachment.error());
+  Attachment attachment = check_claim_token(datastore, report);
+  attachment.set_host(host.get_value());
+  const bool has_changed =
+      (previous.health() == Attachment::LOST) != (attachment.health() == Attachment::LOST);
+  attachment.set_changed_ms(has_changed ? transaction.get_time_ms() : previous.changed_ms());
+  if (!attachment.is_registering() &&
+      attachment.SerializeAsString() == previous.SerializeAsString()) {
+    return {};
+  }
+  attachment.set_version(previous.version() + 1);
+  datastore.attachments.get_mutable(host.get_value()) = attachment;
   transaction.get_result().changed_hosts.push_back(host);
-  if (report.health() != Attachment::AVAILABLE && report.health() != previous) {
-    transaction.emit_host_event(ClusterEventKind::kDatastoreLost, host, detail);
-  } else if (report.health() != previous && previous != Attachment::UNKNOWN) {
-    transaction.emit_host_event(ClusterEventKind::kDatastoreRestored, host, detail);
+  if (attachment.health() == previous.health() || attachment.health() == Attachment::UNKNOWN) {
+    return {};
+  }
+  if (attachment.health() != Attachment::AVAILABLE) {
+    transaction.emit_host_event(ClusterEventKind::kDatastoreLost, host,
+                                datastore.get_name() + ": " + attachment.error());
+  } else if (previous.health() != Attachment::UNKNOWN) {
+    transaction.emit_host_event(ClusterEventKind::kDatastoreRestored, host, datastore.get_name());
   }
   return {};
 }
 
 }  // namespace
 
-Status define_datastore(Transaction& transaction, const DatastoreSpec& spec) {
+Status define_datastore(Transaction& transaction, const DatastoreSpec& spec, bool is_create_only) {
   const ClusterState& state = transaction.get_state();
   const DatastoreSpec stored = fill_datastore_defaults(spec);
   QFENCE_RETURN_IF_ERROR(check_definition(state, stored));
   DatastoreTable& table = transaction.get_data().datastore_table;
   const Datastore* existing = table.find_datastore(spec.name());
+  if (existing != nullptr && is_create_only) {
+    return make_error(ErrorCode::kConflict, "datastore {} exists", spec.name());
+  }
   if (existing != nullptr && existing->spec.SerializeAsString() == stored.SerializeAsString()) {
     return {};
   }
@@ -95,12 +129,16 @@ Status define_datastore(Transaction& transaction, const DatastoreSpec& spec) {
   Datastore& datastore = get_mutable_datastore(transaction, id);
   datastore.id = id;
   datastore.spec = stored;
+  if (!stored.fencing()) {
+    datastore.fences.clear();
+  }
   for (const Host& host : state.get_hosts()) {
     if (!includes_host(stored, *host.spec)) {
       datastore.attachments.erase(host.id.get_value());
     }
   }
   reindex_vm_datastores(transaction);
+  transaction.get_result().have_settings_changed = true;
   transaction.emit_event(ClusterEventKind::kDatastoresChanged, spec.name());
   return {};
 }
@@ -109,11 +147,11 @@ Status apply_command(Transaction& transaction, const cluster_pb::SetDatastore& c
   const DatastoreSpec& changes = command.datastore();
   const Datastore* existing =
       get_datastores(transaction.get_state()).find_datastore(changes.name());
-  if (existing == nullptr) {
-    return define_datastore(transaction, changes);
-  }
   if (command.create_only()) {
-    return make_error(ErrorCode::kConflict, "datastore {} exists", changes.name());
+    return define_datastore(transaction, changes, true);
+  }
+  if (existing == nullptr) {
+    return make_unknown_datastore_error(changes.name());
   }
   DatastoreSpec spec = existing->spec;
   if (!changes.monitors().empty()) {
@@ -123,18 +161,25 @@ Status apply_command(Transaction& transaction, const cluster_pb::SetDatastore& c
     spec.clear_hosts();
   }
   spec.MergeFrom(changes);
-  return define_datastore(transaction, spec);
+  return define_datastore(transaction, spec, false);
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveDatastore& command) {
   DatastoreTable& table = transaction.get_data().datastore_table;
   const Datastore* datastore = table.find_datastore(command.name());
   if (datastore == nullptr) {
-    return make_error(ErrorCode::kNotFound, "datastore \"{}\" does not exist",
-                      sanitize_text(command.name(), kMaxNameLength));
+    return make_unknown_datastore_error(command.name());
+  }
+  if (datastore->spec.type() == DatastoreSpec::SCSI && datastore->spec.fencing() &&
+      !datastore->claim_token.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "the reservation of datastore {} would remain, and reject the writes of a "
+                      "host after its next reboot; set fencing=false first",
+                      command.name());
   }
   table.datastores.erase(datastore->id.get_value());
   reindex_vm_datastores(transaction);
+  transaction.get_result().have_settings_changed = true;
   transaction.emit_event(ClusterEventKind::kDatastoresChanged, command.name());
   return {};
 }
@@ -150,10 +195,16 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportDatastore
     return make_error(ErrorCode::kConflict, "host id {} has no datastore id {}", host,
                       command.datastore());
   }
-  return apply_health(transaction, datastore->id, host, command.health());
+  if (command.has_instance()) {
+    return record_inspection(transaction, datastore->id, host, command.instance());
+  }
+  return command.has_fence_result()
+             ? apply_fence_result(transaction, datastore->id, host, command.fence_result())
+             : apply_health(transaction, datastore->id, host, command.health());
 }
 
 void close_attachments(Transaction& transaction, HostId host) {
+  request_storage_fences(transaction, host);
   const DatastoreTable table = get_datastores(transaction.get_state());
   for (const Datastore& datastore : table.datastores) {
     get_mutable_datastore(transaction, datastore.id).attachments.erase(host.get_value());

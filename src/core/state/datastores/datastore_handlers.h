@@ -10,9 +10,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::SetDatastore& c
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveDatastore& command);
 Status apply_command(Transaction& transaction, const cluster_pb::ReportDatastore& command);
 // Creates or replaces a datastore. Unset fields of `spec` get their defaults.
-Status define_datastore(Transaction& transaction, const cluster_pb::DatastoreSpec& spec);
+Status define_datastore(Transaction& transaction, const cluster_pb::DatastoreSpec& spec,
+                        bool is_create_only);
 
-// Call when the host is revoked.
+// Call when the host is revoked. Requests the storage fences of its incarnation.
 void close_attachments(Transaction& transaction, HostId host);
 
 }  // namespace qfence

@@ -28,7 +28,8 @@ Status validate_path(std::string_view field, const std::string& path) {
 
 Status validate_monitor(const std::string& monitor) {
   const auto is_address_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 || std::string_view(".:-_[]").find(character) != -1ULL;
+    return std::isalnum(character) != 0 ||
+           std::string_view(".:-_[]").find(static_cast<char>(character)) != std::string_view::npos;
   };
   if (monitor.empty() || monitor.size() > kMaxPathLength ||
       !std::ranges::all_of(monitor, is_address_character)) {
@@ -60,8 +61,8 @@ Status validate_path_fields(const DatastoreSpec& spec) {
                       "only type rbd has a pool, monitors, a user or a keyring");
   }
   QFENCE_RETURN_IF_ERROR(validate_path("path", spec.path()));
-  if (spec.type() != DatastoreSpec::SCSI && spec.fencing()) {
-    return make_error(ErrorCode::kInvalidArgument, "only types rbd and scsi support fencing=true");
+  if (spec.type() == DatastoreSpec::SHARED && spec.fencing()) {
+    return make_error(ErrorCode::kInvalidArgument, "type shared does not support fencing=true");
   }
   if (spec.volume_group().empty()) {
     return {};
@@ -80,6 +81,9 @@ Status validate_datastore_fields(const DatastoreSpec& spec) {
   QFENCE_RETURN_IF_ERROR(validate_range("host count", spec.hosts_size(), 0, kMaxHostCount));
   for (const std::string& host : spec.hosts()) {
     QFENCE_RETURN_IF_ERROR(validate_name("host or rack", host));
+  }
+  if (!spec.take_over_from().empty()) {
+    QFENCE_RETURN_IF_ERROR(validate_name("take_over_from", spec.take_over_from()));
   }
   return spec.type() == DatastoreSpec::RBD ? validate_rbd_fields(spec) : validate_path_fields(spec);
 }
@@ -113,7 +117,7 @@ DatastoreSpec fill_datastore_defaults(DatastoreSpec spec) {
     spec.set_failure_timeout_ms(kDefaultFailureTimeoutMs);
   }
   if (!spec.has_fencing()) {
-    spec.set_fencing(spec.type() == DatastoreSpec::RBD || spec.type() == DatastoreSpec::SCSI);
+    spec.set_fencing(spec.type() != DatastoreSpec::SHARED);
   }
   if (spec.type() == DatastoreSpec::RBD && spec.user().empty()) {
     spec.set_user("qfence");
@@ -148,10 +152,14 @@ bool are_overlapping(const DatastoreSpec& first, const DatastoreSpec& second) {
   return contains_disk(first, second.path()) || contains_disk(second, first.path());
 }
 
+bool matches_host(const std::string& selector, const cluster_pb::HostSpec& host) {
+  return selector == "all" || selector == host.name() || selector == host.rack();
+}
+
 bool includes_host(const DatastoreSpec& spec, const cluster_pb::HostSpec& host) {
   return !host.is_witness() &&
          (spec.hosts().empty() || std::ranges::any_of(spec.hosts(), [&](const std::string& name) {
-            return name == host.name() || name == host.rack();
+            return matches_host(name, host);
           }));
 }
 

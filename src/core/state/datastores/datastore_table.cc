@@ -6,6 +6,7 @@
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/disk_claims.h"
 #include "core/state/validation.h"
+#include "formats/domain_xml/external_state.h"
 
 namespace qfence {
 namespace {
@@ -19,6 +20,17 @@ std::vector<DatastoreId> list_disk_datastores(const DatastoreTable& table,
     }
   }
   return {ids.begin(), ids.end()};
+}
+
+bool is_fenceable(const DatastoreTable& table, const cluster_pb::VmSpec& spec,
+                  const WritableDiskSet& disks) {
+  return std::ranges::all_of(
+             disks,
+             [&](const WritableDisk& disk) {
+               const Datastore* datastore = table.find_disk_datastore(disk.identity);
+               return datastore != nullptr && datastore->spec.fencing() && !disk.is_shareable;
+             }) &&
+         !has_state_outside_disks(spec.libvirt_xml());
 }
 
 }  // namespace
@@ -45,10 +57,23 @@ const VmDatastores& DatastoreTable::get_vm_datastores(VmId vm) const {
   return entry != nullptr ? *entry : no_datastores;
 }
 
+const cluster_pb::InstanceRecord* DatastoreTable::find_instance(const Vm& vm) const {
+  const cluster_pb::InstanceRecord* record = instances.find(vm.id.get_value());
+  return record != nullptr && Epoch(record->epoch()) == vm.epoch ? record : nullptr;
+}
+
+bool DatastoreTable::is_inspected(const Vm& vm, DatastoreId datastore) const {
+  const cluster_pb::InstanceRecord* record = find_instance(vm);
+  return record != nullptr && std::ranges::count(record->inspections(), datastore.get_value(),
+                                                 &cluster_pb::Inspection::datastore) != 0;
+}
+
 void DatastoreTable::index_vm(const Vm& vm) {
   VmDatastores entry;
   if (!datastores.empty()) {
-    entry.current = list_disk_datastores(*this, collect_writable_disks(*vm.spec));
+    const WritableDiskSet disks = collect_writable_disks(*vm.spec);
+    entry.current = list_disk_datastores(*this, disks);
+    entry.is_fenceable = !entry.current.empty() && is_fenceable(*this, *vm.spec, disks);
     entry.required =
         vm.pending_spec
             ? list_disk_datastores(*this, collect_writable_disks(*vm.spec, vm.pending_spec.get()))
@@ -61,7 +86,10 @@ void DatastoreTable::index_vm(const Vm& vm) {
   }
 }
 
-void DatastoreTable::erase_vm(VmId vm) { vm_datastores.erase(vm.get_value()); }
+void DatastoreTable::erase_vm(VmId vm) {
+  vm_datastores.erase(vm.get_value());
+  instances.erase(vm.get_value());
+}
 
 cluster_pb::StoredDatastoreTable DatastoreTable::encode() const {
   cluster_pb::StoredDatastoreTable stored;
@@ -72,7 +100,11 @@ cluster_pb::StoredDatastoreTable DatastoreTable::encode() const {
     *record.mutable_spec() = datastore.spec;
     record.mutable_attachments()->Assign(datastore.attachments.begin(),
                                          datastore.attachments.end());
+    record.set_claim_token(datastore.claim_token);
+    record.mutable_fences()->Assign(datastore.fences.begin(), datastore.fences.end());
+    record.set_failed_fence_count(datastore.failed_fence_count);
   }
+  stored.mutable_instances()->Assign(instances.begin(), instances.end());
   return stored;
 }
 
@@ -83,12 +115,20 @@ Result<DatastoreTable> DatastoreTable::decode(const cluster_pb::StoredDatastoreT
     QFENCE_RETURN_IF_ERROR(validate_range("datastore id", record.id(), 1, stored.last_id()));
     QFENCE_RETURN_IF_ERROR(validate_datastore_spec(record.spec()));
     Datastore& datastore = table.datastores.get_mutable(record.id());
-    datastore = {.id = DatastoreId(record.id()), .spec = record.spec()};
+    datastore = {.id = DatastoreId(record.id()),
+                 .spec = record.spec(),
+                 .claim_token = record.claim_token(),
+                 .fences = {record.fences().begin(), record.fences().end()},
+                 .failed_fence_count = record.failed_fence_count()};
     for (const cluster_pb::Attachment& attachment : record.attachments()) {
       QFENCE_RETURN_IF_ERROR(validate_range("attached host id", attachment.host(), 1, kMaxId));
       QFENCE_RETURN_IF_ERROR(validate_range("changed_ms", attachment.changed_ms(), 0, kMaxTimeMs));
       datastore.attachments.get_mutable(attachment.host()) = attachment;
     }
+  }
+  for (const cluster_pb::InstanceRecord& record : stored.instances()) {
+    QFENCE_RETURN_IF_ERROR(validate_range("inspected VM id", record.vm(), 1, kMaxId));
+    table.instances.get_mutable(record.vm()) = record;
   }
   return table;
 }

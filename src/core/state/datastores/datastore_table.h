@@ -17,6 +17,11 @@ struct Datastore {
   DatastoreId id;
   cluster_pb::DatastoreSpec spec;
   ChunkedTable<cluster_pb::Attachment> attachments;  // By host id, for its online incarnation.
+  // From the first host that read this cluster's claim. A host that reads another one has mounted
+  // other storage at the same path.
+  std::string claim_token;
+  std::vector<cluster_pb::StorageFence> fences;  // The unconfirmed ones, oldest first.
+  std::uint64_t failed_fence_count = 0;
 
   const std::string& get_name() const { return spec.name(); }
   // Its health is UNKNOWN if the host has not reported.
@@ -27,6 +32,8 @@ struct Datastore {
 struct VmDatastores {
   std::vector<DatastoreId> current;   // Of Vm::spec.
   std::vector<DatastoreId> required;  // Of Vm::spec and Vm::pending_spec: a destination needs them.
+  // Vm::spec writes nothing but unshared disks of datastores with fencing=true.
+  bool is_fenceable = false;
 
   bool operator==(const VmDatastores&) const = default;
 };
@@ -37,6 +44,7 @@ struct DatastoreTable {
   DatastoreId last_id;
   // By VM id; derived from the definitions. A VM that uses no datastore has no entry.
   ChunkedTable<VmDatastores> vm_datastores;
+  ChunkedTable<cluster_pb::InstanceRecord> instances;  // By VM id.
 
   // Each returns nullptr for an unknown datastore.
   const Datastore* find_datastore(DatastoreId id) const { return datastores.find(id.get_value()); }
@@ -44,6 +52,9 @@ struct DatastoreTable {
   // Returns the datastore that holds the WritableDisk::identity `disk`, or nullptr.
   const Datastore* find_disk_datastore(const std::string& disk) const;
   const VmDatastores& get_vm_datastores(VmId vm) const;
+  // Returns nullptr unless the instance with Vm::epoch was inspected.
+  const cluster_pb::InstanceRecord* find_instance(const Vm& vm) const;
+  bool is_inspected(const Vm& vm, DatastoreId datastore) const;
 
   // Call after each change of the VM's definitions.
   void index_vm(const Vm& vm);

@@ -1,0 +1,67 @@
+#include "cli/setup/datastore_checks.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace qfence {
+namespace {
+
+// Promise P3, less an allowance for the launch and the guest's boot.
+constexpr std::int64_t kMaxLockTimeoutMs = 90'000;
+
+void check_datastore(const Json& datastore, std::int64_t lease_ms, std::vector<HostCheck>& checks) {
+  const std::string name = datastore.at("name");
+  const std::string remedy = fmt::format("`qfence datastore show {}` has the details", name);
+  const auto add_check = [&](bool has_passed, const std::string& finding,
+                             const std::string& advice) {
+    checks.push_back({"datastores", has_passed, name + ": " + finding, has_passed ? "" : advice});
+  };
+  for (const Json& problem : datastore.at("problems")) {
+    add_check(false, problem, remedy);
+  }
+  if (datastore.at("problems").empty()) {
+    add_check(true,
+              fmt::format("available on {} hosts",
+                          datastore.at("/host_counts/available"_json_pointer).dump()),
+              "");
+  }
+  if (const std::size_t count = datastore.at("unprotected_vm_count"); count > 0) {
+    add_check(
+        true,
+        fmt::format("{} running VMs have no second barrier, and would wait for io_drain_ms; {}",
+                    count, remedy),
+        "");
+  }
+  if (const Json& timeout = datastore.at("lock_timeout_ms"); timeout.is_number()) {
+    const std::int64_t timeout_ms = timeout;
+    add_check(
+        timeout_ms <= kMaxLockTimeoutMs,
+        fmt::format(
+            "the server keeps a dead host's locks for {} s, which adds up to {} s to a recovery",
+            timeout_ms / 1000, std::max<std::int64_t>(0, timeout_ms - lease_ms) / 1000),
+        fmt::format("lower the NFS server's lease time to {} s", lease_ms / 1000));
+  }
+}
+
+}  // namespace
+
+std::vector<HostCheck> check_datastores(const Json& response, Duration lease) {
+  std::vector<HostCheck> checks;
+  for (const Json& datastore : response.at("datastores")) {
+    check_datastore(datastore, to_milliseconds(lease), checks);
+  }
+  if (const std::size_t count = response.at("undeclared_vm_count"); count > 0) {
+    checks.push_back(
+        {"datastores", true,
+         fmt::format(
+             "{} VMs have no disk on a declared datastore. `qfence datastore add` would move "
+             "them when a host loses their storage, and keep a replaced cluster off it; on "
+             "Ceph, SCSI or NFSv4 it also adds a second barrier and saves up to {} s of each "
+             "recovery",
+             count, response.at("io_drain_ms").get<std::int64_t>() / 1000)});
+  }
+  return checks;
+}
+
+}  // namespace qfence

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "daemon/host/host_checks.h"
+#include "formats/json/json.h"
+
+namespace qfence {
+
+// The checks of `qfence doctor` on `response`, the document of GET /v1/datastores.
+std::vector<HostCheck> check_datastores(const Json& response, Duration lease);
+
+}  // namespace qfence

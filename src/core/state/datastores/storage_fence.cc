@@ -1,0 +1,242 @@
+#include "core/state/datastores/storage_fence.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "base/text.h"
+#include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/storage_access.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::DatastoreSpec;
+using cluster_pb::InstanceRecord;
+using cluster_pb::StorageFence;
+
+InstanceRecord& get_mutable_instance(Transaction& transaction, VmId vm) {
+  return transaction.get_data().datastore_table.instances.get_mutable(vm.get_value());
+}
+
+// The watch of a killed QEMU lasts 30 s, so its successor's inspection finds it too.
+void remove_known_clients(const InstanceRecord& previous, cluster_pb::RbdImage& image) {
+  for (const cluster_pb::Inspection& inspection : previous.inspections()) {
+    for (const cluster_pb::RbdImage& known : inspection.images()) {
+      auto& clients = *image.mutable_clients();
+      clients.erase(std::remove_if(clients.begin(), clients.end(),
+                                   [&](const std::string& client) {
+                                     return std::ranges::count(known.clients(), client) != 0;
+                                   }),
+                    clients.end());
+    }
+  }
+}
+
+// NFS needs no action: the successor cannot lock a disk until the server has dropped the old lock.
+bool needs_fence_action(const Datastore& datastore) {
+  return datastore.spec.fencing() && datastore.spec.type() != DatastoreSpec::NFS;
+}
+
+StorageFence make_fence(const ClusterState& state, const Datastore& datastore, const Host& host) {
+  StorageFence fence;
+  fence.set_host(host.id.get_value());
+  fence.set_incarnation(host.incarnation.get_value());
+  for (const VmId id : *host.vm_ids) {
+    const Vm& vm = *state.find_vm(id);
+    if (vm.host != host.id || !get_datastores(state).is_inspected(vm, datastore.id)) {
+      continue;
+    }
+    fence.add_vms(id.get_value());
+    fence.add_epochs(vm.epoch.get_value());
+    for (const auto& inspection : get_datastores(state).find_instance(vm)->inspections()) {
+      if (DatastoreId(inspection.datastore()) == datastore.id) {
+        fence.mutable_images()->MergeFrom(inspection.images());
+      }
+    }
+  }
+  return fence;
+}
+
+void close_instance(Transaction& transaction, const Vm& vm) {
+  InstanceRecord& record = get_mutable_instance(transaction, vm.id);
+  const DatastoreTable& table = get_datastores(transaction.get_state());
+  record.set_is_closed(true);
+  for (const DatastoreId id : table.get_vm_datastores(vm.id).current) {
+    if (needs_fence_action(*table.find_datastore(id))) {
+      record.add_awaited_datastores(id.get_value());
+    }
+  }
+}
+
+const InstanceRecord* find_excluded_instance(const ClusterState& state, const Vm& vm) {
+  const InstanceRecord* record = get_datastores(state).find_instance(vm);
+  return record != nullptr && record->is_closed() && record->awaited_datastores().empty() ? record
+                                                                                          : nullptr;
+}
+
+void confirm_instance(Transaction& transaction, const Vm& vm, DatastoreId id, bool needs_drain) {
+  const ClusterState& state = transaction.get_state();
+  InstanceRecord& record = get_mutable_instance(transaction, vm.id);
+  auto& awaited = *record.mutable_awaited_datastores();
+  awaited.erase(std::remove(awaited.begin(), awaited.end(), id.get_value()), awaited.end());
+  if (needs_drain) {
+    record.set_earliest_start_ms(transaction.get_time_ms() + state.get_settings().io_drain_ms());
+  }
+  // With a short lease, Fenced precedes the confirmation.
+  const std::int64_t drain_end_ms = std::max(transaction.get_time_ms(), record.earliest_start_ms());
+  if (!vm.host.is_set() && find_excluded_instance(state, vm) != nullptr &&
+      drain_end_ms < vm.io_drain_end_ms) {
+    QFENCE_PROBE("storage_fence_ends_drain");
+    transaction.update_vm(vm.id, [&](Vm& updated) { updated.io_drain_end_ms = drain_end_ms; });
+  }
+}
+
+}  // namespace
+
+Datastore& get_mutable_datastore(Transaction& transaction, DatastoreId id) {
+  return transaction.get_data().datastore_table.datastores.get_mutable(id.get_value());
+}
+
+std::vector<std::string> list_inspected_disks(const Vm& vm, const Datastore& datastore) {
+  std::vector<std::string> disks;
+  for (const WritableDisk& disk : collect_writable_disks(*vm.spec)) {
+    if (!disk.is_shareable && contains_disk(datastore.spec, disk.identity)) {
+      disks.push_back(disk.identity);
+    }
+  }
+  return disks;
+}
+
+Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
+                         const cluster_pb::ReportDatastore::Instance& report) {
+  const ClusterState& state = transaction.get_state();
+  const Vm* vm = state.find_vm(VmId(report.vm()));
+  // During a migration, the target has the images open too.
+  if (vm == nullptr || vm->host != host || vm->epoch != Epoch(report.epoch()) ||
+      vm->migration_phase != MigrationPhase::kNone || get_datastores(state).is_inspected(*vm, id) ||
+      !std::ranges::equal(report.disks(),
+                          list_inspected_disks(*vm, *get_datastores(state).find_datastore(id)))) {
+    return make_error(ErrorCode::kConflict, "the inspection of VM id {} at epoch {} is stale",
+                      report.vm(), report.epoch());
+  }
+  cluster_pb::Inspection inspection;
+  inspection.set_datastore(id.get_value());
+  *inspection.mutable_images() = report.images();
+  if (const InstanceRecord* previous = get_datastores(state).instances.find(report.vm())) {
+    for (cluster_pb::RbdImage& image : *inspection.mutable_images()) {
+      remove_known_clients(*previous, image);
+      if (image.clients().empty()) {
+        return make_error(ErrorCode::kConflict, "VM {} has no new client on image id {}",
+                          vm->get_name(), sanitize_text(image.id()));
+      }
+    }
+  }
+  InstanceRecord& record = get_mutable_instance(transaction, vm->id);
+  // The previous instance's stop was reported after its drain time, so its clients are obsolete.
+  if (record.epoch() != report.epoch()) {
+    record.Clear();
+    record.set_vm(report.vm());
+    record.set_epoch(report.epoch());
+  }
+  *record.add_inspections() = std::move(inspection);
+  transaction.get_result().changed_hosts.push_back(host);
+  return {};
+}
+
+void request_storage_fences(Transaction& transaction, HostId host_id) {
+  const ClusterState& state = transaction.get_state();
+  const DatastoreTable table = get_datastores(state);
+  const Host& host = *state.find_host(host_id);
+  for (const VmId id : *host.vm_ids) {
+    if (const Vm& vm = *state.find_vm(id); vm.host == host_id && has_storage_barrier(state, vm)) {
+      close_instance(transaction, vm);
+    }
+  }
+  for (const Datastore& datastore : table.datastores) {
+    StorageFence fence = make_fence(state, datastore, host);
+    const bool has_key = datastore.spec.type() == DatastoreSpec::SCSI &&
+                         datastore.attachments.find(host_id.get_value()) != nullptr;
+    if (needs_fence_action(datastore) && (has_key || !fence.vms().empty())) {
+      // This incarnation's Join proved that the guests of an earlier one are gone.
+      std::vector<StorageFence>& fences = get_mutable_datastore(transaction, datastore.id).fences;
+      std::erase_if(fences,
+                    [&](const StorageFence& other) { return other.host() == fence.host(); });
+      fences.push_back(std::move(fence));
+    }
+  }
+}
+
+Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId reporter,
+                          const cluster_pb::ReportDatastore::FenceResult& result) {
+  const ClusterState& state = transaction.get_state();
+  Datastore& datastore = get_mutable_datastore(transaction, id);
+  const auto match = std::ranges::find_if(datastore.fences, [&](const StorageFence& fence) {
+    return fence.host() == result.host() && fence.incarnation() == result.incarnation();
+  });
+  if (match == datastore.fences.end()) {
+    return make_error(ErrorCode::kConflict, "host id {} has no storage fence", result.host());
+  }
+  const StorageFence fence = *match;
+  const Host* host = state.find_host(HostId(fence.host()));
+  const bool is_obsolete = host == nullptr || host->incarnation != Incarnation(fence.incarnation());
+  const bool is_confirmed = result.error().empty();
+  if (!is_confirmed && !is_obsolete && !fence.error().empty()) {
+    return {};
+  }
+  transaction.get_result().changed_hosts.push_back(reporter);
+  match->set_error(sanitize_text(result.error()));
+  if (host != nullptr && (is_confirmed || fence.error().empty())) {
+    datastore.failed_fence_count += is_confirmed ? 0 : 1;
+    transaction.emit_host_event(
+        is_confirmed ? ClusterEventKind::kStorageFenced : ClusterEventKind::kStorageFenceFailed,
+        host->id, datastore.get_name() + (is_confirmed ? "" : ": " + match->error()));
+  }
+  if (is_confirmed || is_obsolete) {
+    datastore.fences.erase(match);
+  }
+  for (int index = 0; is_confirmed && index < std::min(fence.vms_size(), fence.epochs_size());
+       ++index) {
+    const Vm* vm = state.find_vm(VmId(fence.vms(index)));
+    const InstanceRecord* record =
+        vm != nullptr ? get_datastores(state).find_instance(*vm) : nullptr;
+    if (record != nullptr && record->is_closed() && Epoch(fence.epochs(index)) == vm->epoch) {
+      confirm_instance(transaction, *vm, id, result.needs_drain());
+    }
+  }
+  return {};
+}
+
+bool has_storage_fences(const ClusterState& state) {
+  return std::ranges::any_of(get_datastores(state).datastores,
+                             [](const Datastore& datastore) { return !datastore.fences.empty(); });
+}
+
+bool awaits_inspection(const ClusterState& state, const Vm& vm) {
+  const DatastoreTable& table = get_datastores(state);
+  return std::ranges::any_of(table.get_vm_datastores(vm.id).current, [&](DatastoreId id) {
+    const DatastoreSpec& spec = table.find_datastore(id)->spec;
+    return spec.type() == DatastoreSpec::RBD && spec.fencing() && !table.is_inspected(vm, id);
+  });
+}
+
+bool has_storage_barrier(const ClusterState& state, const Vm& vm) {
+  const DatastoreTable& table = get_datastores(state);
+  const VmDatastores& datastores = table.get_vm_datastores(vm.id);
+  return datastores.is_fenceable && std::ranges::all_of(datastores.current, [&](DatastoreId id) {
+           return table.is_inspected(vm, id) &&
+                  !table.find_datastore(id)->get_attachment(vm.host).is_registering();
+         });
+}
+
+std::int64_t get_fence_drain_ms(const ClusterState& state, const Vm& vm) {
+  const std::int64_t drain_ms = state.get_settings().io_drain_ms();
+  const InstanceRecord* record = find_excluded_instance(state, vm);
+  if (record == nullptr) {
+    return drain_ms;
+  }
+  QFENCE_PROBE("storage_fence_replaces_drain");
+  return std::clamp<std::int64_t>(record->earliest_start_ms() - state.get_cluster_time_ms(), 0,
+                                  drain_ms);
+}
+
+}  // namespace qfence

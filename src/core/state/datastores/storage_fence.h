@@ -1,0 +1,33 @@
+#pragma once
+
+// The second barrier on datastores. A host inspects each instance, Revoke requests a fence of the
+// inspected ones, and a confirmed fence replaces their drain time. spec/ has the models.
+//
+// Invariant: a VM starts before the end of its drain time only if the storage rejects its previous
+// instance on each of its disks. When in doubt, a fence is unconfirmed: a wrong confirmation would
+// defeat both barriers.
+
+#include "core/state/transaction.h"
+
+namespace qfence {
+
+Datastore& get_mutable_datastore(Transaction& transaction, DatastoreId id);
+
+// The unshared disks that the current definition of `vm` writes on `datastore`.
+std::vector<std::string> list_inspected_disks(const Vm& vm, const Datastore& datastore);
+Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
+                         const cluster_pb::ReportDatastore::Instance& report);
+// Call when `host` is revoked, while its attachments still exist.
+void request_storage_fences(Transaction& transaction, HostId host);
+Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId reporter,
+                          const cluster_pb::ReportDatastore::FenceResult& result);
+
+bool has_storage_fences(const ClusterState& state);
+// Whether a fence would miss the instance of `vm` unless it is inspected before its first write.
+bool awaits_inspection(const ClusterState& state, const Vm& vm);
+// Whether the storage could exclude the current instance of `vm`, if its host were revoked.
+bool has_storage_barrier(const ClusterState& state, const Vm& vm);
+// How long `vm` waits for the writes of its instance on a host that is being fenced.
+std::int64_t get_fence_drain_ms(const ClusterState& state, const Vm& vm);
+
+}  // namespace qfence

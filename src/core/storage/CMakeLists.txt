@@ -1,0 +1,2 @@
+qfence_add_proto_library(storage qfence_state_proto)
+qfence_add_library(storage qfence_storage_proto qfence_state)

@@ -1,0 +1,258 @@
+#include "core/storage/datastore_agent.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/storage_access.h"
+#include "core/state/datastores/storage_fence.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::Attachment;
+
+constexpr Duration kProbeInterval = 1s;
+constexpr int kMaxMissedProbeCount = kStorageDetectionMs / to_milliseconds(kProbeInterval);
+constexpr Duration kInspectionInterval = 10s;
+constexpr Duration kFenceInterval = 2s;
+// A Ceph monitor commits about once a second, and elects a leader within 5 s.
+constexpr Duration kFenceTimeout = 8s;
+constexpr std::size_t kBackupFencerCount = 2;
+
+bool is_available(const Datastore& datastore, HostId host) {
+  return datastore.get_attachment(host).health() == Attachment::AVAILABLE;
+}
+
+// A reservation rejects the writes of every host that has not registered.
+bool are_guest_hosts_registered(const ClusterState& state, const Datastore& datastore) {
+  return std::ranges::all_of(state.get_hosts(), [&](const Host& host) {
+    return host.state != HostState::kOnline || is_available(datastore, host.id) ||
+           std::ranges::none_of(*host.vm_ids, [&](VmId id) {
+             return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
+                                               datastore.id);
+           });
+  });
+}
+
+// Returns nullopt until the probes allow a verdict.
+std::optional<Attachment> derive_attachment(const Attachment& committed,
+                                            const std::optional<storage_pb::Reply>& reply,
+                                            int missed_round_count) {
+  const bool has_error = reply && !reply->error().empty();
+  const bool was_available =
+      committed.health() == Attachment::AVAILABLE || committed.health() == Attachment::LOST;
+  Attachment attachment = committed;
+  if (missed_round_count > kMaxMissedProbeCount || (has_error && !was_available) ||
+      (has_error && reply->is_misconfigured())) {
+    const bool is_lost = was_available && missed_round_count > kMaxMissedProbeCount;
+    attachment.set_health(is_lost ? Attachment::LOST : Attachment::UNUSABLE);
+    if (committed.health() != Attachment::LOST || !is_lost) {
+      attachment.set_error(has_error ? sanitize_text(reply->error()) : "it does not answer");
+    }
+    return attachment;
+  }
+  if (!reply || has_error) {
+    return std::nullopt;
+  }
+  attachment.set_is_registering(reply->needs_registration());
+  attachment.set_lock_timeout_ms(reply->lock_timeout_ms());
+  if (!reply->has_unregistered_path()) {
+    attachment.set_health(Attachment::AVAILABLE);
+    attachment.clear_error();
+  }
+  return attachment;
+}
+
+// The leader fences, because it is known to be alive. Others join in if it cannot.
+bool is_fencer(const ClusterState& state, const Datastore& datastore, HostId host, bool is_leader,
+               bool is_overdue) {
+  if (!is_available(datastore, host) || is_leader || !is_overdue) {
+    return is_leader && is_available(datastore, host);
+  }
+  std::size_t preceding_count = 0;
+  for (const Host& other : state.get_hosts()) {
+    preceding_count += other.id < host && is_available(datastore, other.id) ? 1 : 0;
+  }
+  return preceding_count < kBackupFencerCount;
+}
+
+}  // namespace
+
+cluster_pb::ReportDatastore& DatastoreAgent::Round::add_report(const Datastore& datastore) {
+  cluster_pb::ReportDatastore& report = *output.reports.emplace_back().mutable_report_datastore();
+  report.set_host(host.id.get_value());
+  report.set_incarnation(host.incarnation.get_value());
+  report.set_datastore(datastore.id.get_value());
+  return report;
+}
+
+void DatastoreAgent::handle_reply(storage_pb::Reply reply) {
+  for (auto& [key, task] : tasks_) {
+    if (task.request_id == reply.id()) {
+      task.request_id = 0;
+      if (reply.error().empty() || reply.is_misconfigured()) {
+        task.missed_round_count = 0;
+      }
+      task.reply = std::move(reply);
+      return;
+    }
+  }
+}
+
+DatastoreAgentOutput DatastoreAgent::take_output(const ClusterState& state, const Host& host,
+                                                 HostId leader,
+                                                 const std::vector<VmId>& running_vms,
+                                                 MonotonicTime now) {
+  Round round{state, host, now};
+  const DatastoreTable& table = get_datastores(state);
+  for (const Datastore& datastore : table.datastores) {
+    if (!includes_host(datastore.spec, *host.spec)) {
+      continue;
+    }
+    run_probe(round, datastore);
+    for (const cluster_pb::StorageFence& fence : datastore.fences) {
+      if (is_fencer(state, datastore, host.id, host.id == leader,
+                    !fence.error().empty() || !is_available(datastore, leader))) {
+        run_fence(round, datastore, fence);
+      }
+    }
+  }
+  for (const VmId id : running_vms) {
+    const Vm& vm = *state.find_vm(id);
+    for (const DatastoreId datastore_id : table.get_vm_datastores(id).current) {
+      const Datastore& datastore = *table.find_datastore(datastore_id);
+      if (datastore.spec.fencing() && is_available(datastore, host.id) &&
+          vm.migration_phase == MigrationPhase::kNone && !table.is_inspected(vm, datastore_id)) {
+        run_inspection(round, datastore, vm);
+      }
+    }
+  }
+  erase_unneeded_tasks(round);
+  return std::move(round.output);
+}
+
+DatastoreAgent::Task& DatastoreAgent::get_task(const TaskKey& key, MonotonicTime now) {
+  Task& task = tasks_.try_emplace(key, Task{.first_time = now, .next_time = now}).first->second;
+  task.is_needed = true;
+  return task;
+}
+
+storage_pb::Request* DatastoreAgent::start_request(Round& round, const Datastore& datastore,
+                                                   Task& task, Duration interval) {
+  const bool is_due = round.now >= task.next_time;
+  if (is_due) {
+    task.next_time = round.now + interval;
+    ++task.missed_round_count;
+  }
+  round.output.next_wakeup = std::min(round.output.next_wakeup, task.next_time);
+  if (!is_due || task.request_id != 0) {
+    return nullptr;
+  }
+  task.request_id = ++last_request_id_;
+  storage_pb::Request& request = round.output.requests.emplace_back();
+  request.set_id(task.request_id);
+  request.set_datastore(datastore.id.get_value());
+  *request.mutable_spec() = datastore.spec;
+  request.set_cluster_id(round.state.get_cluster_id());
+  request.set_host(round.host.id.get_value());
+  request.set_incarnation(round.host.incarnation.get_value());
+  return &request;
+}
+
+void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
+  const std::size_t definition_hash = std::hash<std::string>()(datastore.spec.SerializeAsString());
+  Task& task = get_task(
+      {TaskKind::kProbe, datastore.id, definition_hash, round.host.incarnation.get_value()},
+      round.now);
+  const Attachment& committed = datastore.get_attachment(round.host.id);
+  // Invariant: is_registering is committed from before a REGISTER until after its reply. This host
+  // cannot know whether a report that clears it has committed, so it must then set it anew.
+  if (task.reply && task.reply->error().empty() && !task.reply->needs_registration()) {
+    task.registration_version.reset();
+  }
+  const bool may_register = committed.is_registering() && task.registration_version &&
+                            committed.version() > *task.registration_version;
+  if (storage_pb::Request* request = start_request(round, datastore, task, kProbeInterval)) {
+    storage_pb::Request::Probe& probe = *request->mutable_probe();
+    probe.set_claim_token(datastore.claim_token);
+    probe.set_may_register(may_register);
+    probe.set_may_reserve(datastore.spec.type() == cluster_pb::DatastoreSpec::SCSI &&
+                          are_guest_hosts_registered(round.state, datastore));
+  }
+  const std::optional<Attachment> attachment =
+      derive_attachment(committed, task.reply, task.missed_round_count);
+  const bool awaits_permission = task.reply && task.reply->needs_registration() && !may_register;
+  if (awaits_permission) {
+    task.registration_version = committed.version();
+  }
+  if (attachment &&
+      (awaits_permission || attachment->SerializeAsString() != committed.SerializeAsString())) {
+    cluster_pb::ReportDatastore::Health& health = *round.add_report(datastore).mutable_health();
+    *health.mutable_attachment() = *attachment;
+    health.set_claim_token(task.reply ? task.reply->claim_token() : "");
+  }
+}
+
+void DatastoreAgent::run_inspection(Round& round, const Datastore& datastore, const Vm& vm) {
+  const std::vector<std::string> disks = list_inspected_disks(vm, datastore);
+  const std::size_t instance_hash =
+      std::hash<std::string>()(fmt::format("{} {}", vm.epoch, fmt::join(disks, " ")));
+  Task& task =
+      get_task({TaskKind::kInspect, datastore.id, vm.id.get_value(), instance_hash}, round.now);
+  if (storage_pb::Request* request = start_request(round, datastore, task, kInspectionInterval)) {
+    request->mutable_inspect()->mutable_disks()->Assign(disks.begin(), disks.end());
+  }
+  if (task.reply && task.reply->error().empty()) {
+    auto& instance = *round.add_report(datastore).mutable_instance();
+    instance.set_vm(vm.id.get_value());
+    instance.set_epoch(vm.epoch.get_value());
+    *instance.mutable_images() = task.reply->images();
+    instance.mutable_disks()->Assign(disks.begin(), disks.end());
+  }
+}
+
+void DatastoreAgent::run_fence(Round& round, const Datastore& datastore,
+                               const cluster_pb::StorageFence& fence) {
+  Task& task =
+      get_task({TaskKind::kFence, datastore.id, fence.host(), fence.incarnation()}, round.now);
+  const bool is_confirmed = task.reply && task.reply->error().empty();
+  if (storage_pb::Request* request =
+          is_confirmed ? nullptr : start_request(round, datastore, task, kFenceInterval)) {
+    *request->mutable_fence() = fence;
+  }
+  // The state keeps the first error, and drops a failed fence once its host has joined again.
+  const Host* host = round.state.find_host(HostId(fence.host()));
+  const bool needs_error = fence.error().empty() || host == nullptr ||
+                           host->incarnation != Incarnation(fence.incarnation());
+  if (is_confirmed ||
+      (needs_error && (task.reply || round.now >= task.first_time + kFenceTimeout))) {
+    auto& result = *round.add_report(datastore).mutable_fence_result();
+    result.set_host(fence.host());
+    result.set_incarnation(fence.incarnation());
+    result.set_error(task.reply ? sanitize_text(task.reply->error())
+                                : "the storage does not answer");
+    result.set_needs_drain(task.reply && task.reply->needs_drain());
+  }
+}
+
+void DatastoreAgent::erase_unneeded_tasks(Round& round) {
+  std::vector<storage_pb::Request> terminations;
+  for (auto entry = tasks_.begin(); entry != tasks_.end();) {
+    if (std::exchange(entry->second.is_needed, false)) {
+      ++entry;
+      continue;
+    }
+    if (std::get<TaskKind>(entry->first) == TaskKind::kProbe) {
+      terminations.emplace_back().set_datastore(std::get<DatastoreId>(entry->first).get_value());
+    }
+    entry = tasks_.erase(entry);
+  }
+  // A new definition or incarnation gets a new helper.
+  round.output.requests.insert(round.output.requests.begin(), terminations.begin(),
+                               terminations.end());
+}
+
+}  // namespace qfence

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "base/time.h"
+#include "core/state/cluster_state.h"
+#include "core/storage/storage_helper.pb.h"
+
+namespace qfence {
+
+struct [[nodiscard]] DatastoreAgentOutput {
+  std::vector<storage_pb::Request> requests;
+  // The caller repeats them until they are absent.
+  std::vector<cluster_pb::Command> reports;
+  MonotonicTime next_wakeup = MonotonicTime::max();
+};
+
+// One host's work on datastores: probes them, inspects its instances, and carries out the storage
+// fences of revoked hosts. Performs no I/O and reads no clock. Not thread-safe.
+class DatastoreAgent {
+ public:
+  void handle_reply(storage_pb::Reply reply);
+  // `host` is this host's online incarnation. running_vms are those whose instance with Vm::epoch
+  // has opened its disks. `state` is committed, so a fence follows its Revoke.
+  DatastoreAgentOutput take_output(const ClusterState& state, const Host& host, HostId leader,
+                                   const std::vector<VmId>& running_vms, MonotonicTime now);
+
+ private:
+  // A request that is repeated until the committed state reflects its result.
+  struct Task {
+    std::uint64_t request_id = 0;            // Set while a reply is outstanding.
+    std::optional<storage_pb::Reply> reply;  // The latest one.
+    MonotonicTime first_time;
+    MonotonicTime next_time;
+    // Probes count rounds, not time, so that a pause of the daemon is not mistaken for a loss.
+    int missed_round_count = 0;
+    // The Attachment.version that this task's request for is_registering replaces.
+    std::optional<std::uint64_t> registration_version;
+    bool is_needed = true;
+  };
+  enum class TaskKind { kProbe, kInspect, kFence };
+  // The two numbers are, for kProbe, the definition's hash and the incarnation; for kInspect, the
+  // VM and a hash of its instance; for kFence, the revoked host and its incarnation.
+  using TaskKey = std::tuple<TaskKind, DatastoreId, std::uint64_t, std::uint64_t>;
+  struct Round {
+    const ClusterState& state;
+    const Host& host;
+    MonotonicTime now;
+    DatastoreAgentOutput output;
+
+    cluster_pb::ReportDatastore& add_report(const Datastore& datastore);
+  };
+
+  Task& get_task(const TaskKey& key, MonotonicTime now);
+  // Returns a new request for the caller to complete, or nullptr if none is due.
+  storage_pb::Request* start_request(Round& round, const Datastore& datastore, Task& task,
+                                     Duration interval);
+  void run_probe(Round& round, const Datastore& datastore);
+  void run_inspection(Round& round, const Datastore& datastore, const Vm& vm);
+  void run_fence(Round& round, const Datastore& datastore, const cluster_pb::StorageFence& fence);
+  void erase_unneeded_tasks(Round& round);
+
+  std::map<TaskKey, Task> tasks_;
+  std::uint64_t last_request_id_ = 0;
+};
+
+}  // namespace qfence

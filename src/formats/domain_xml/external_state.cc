@@ -1,0 +1,18 @@
+#include "formats/domain_xml/external_state.h"
+
+#include <pugixml.hpp>
+
+namespace qfence {
+
+bool has_state_outside_disks(const std::string& xml) {
+  static const pugi::xpath_query writers(
+      "/domain/os[@firmware='efi' and not(loader/@stateless='yes')] | /domain/os/nvram | "
+      "/domain/os/loader[@type='pflash' and not(@stateless='yes')] | "
+      "/domain/devices/tpm/backend[@persistent_state='yes'] | "
+      "/domain/devices/filesystem[not(readonly)] | /domain/devices/memory/source/path | "
+      "/domain/devices/hostdev");
+  pugi::xml_document document;
+  return !document.load_string(xml.c_str()) || writers.evaluate_boolean(document);
+}
+
+}  // namespace qfence

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <string>
+
+namespace qfence {
+
+// Whether the domain can write storage other than its <disk> elements: UEFI variables, TPM state, a
+// shared directory, persistent memory or a host device. True if `xml` is malformed.
+bool has_state_outside_disks(const std::string& xml);
+
+}  // namespace qfence

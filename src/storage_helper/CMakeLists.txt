@@ -1,0 +1,1 @@
+qfence_add_library(storage_helper qfence_storage qfence_watchdog_protocol Threads::Threads)

@@ -1,0 +1,68 @@
+#include "storage_helper/driver.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "base/os/threads.h"
+#include "watchdog/protocol/packet_socket.h"
+
+namespace qfence {
+namespace {
+
+using storage_pb::Request;
+
+Status dispatch_request(StorageDriver& driver, const Request& request, storage_pb::Reply& reply) {
+  switch (request.kind_case()) {
+    case Request::kProbe:
+      return driver.probe(request, reply);
+    case Request::kInspect:
+      return driver.inspect(request, reply);
+    case Request::kFence:
+      return driver.fence(request, reply);
+    case Request::kTest:
+      return driver.test(request, reply);
+    case Request::KIND_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the request is unknown to this storage helper");
+}
+
+void answer_request(StorageDriver& driver, const Request& request) {
+  storage_pb::Reply reply;
+  reply.set_id(request.id());
+  const Status status = dispatch_request(driver, request, reply);
+  if (!status) {
+    reply.set_error(status.error().message);
+    reply.set_is_misconfigured(status.error().code != ErrorCode::kSystem);
+  }
+  const std::string packet = reply.SerializeAsString();
+  ::send(STDIN_FILENO, packet.data(), packet.size(), MSG_NOSIGNAL);
+  if (status && request.has_fence()) {
+    driver.release_locks(request);
+  }
+}
+
+}  // namespace
+
+int run_storage_helper(const DriverFactory& make_driver) {
+  std::unique_ptr<StorageDriver> driver;
+  for (pollfd input{.fd = STDIN_FILENO, .events = POLLIN}; ::poll(&input, 1, -1) != 0;) {
+    Request request;
+    const std::string packet = receive_packet(STDIN_FILENO).value_or("");
+    if (packet.empty() || !request.ParseFromString(packet)) {
+      break;
+    }
+    if (!driver) {
+      driver = make_driver(request.spec());
+    }
+    start_thread("request",
+                 std::function<void()>([&driver, request] { answer_request(*driver, request); }))
+        .detach();
+  }
+  if (!driver) {
+    fmt::print(stderr, "This program is a helper of qfenced, which starts it. See qfenced(8).\n");
+  }
+  ::_exit(driver ? 0 : 2);  // Threads may be blocked on the storage.
+}
+
+}  // namespace qfence

@@ -1,0 +1,2 @@
+qfence_add_library(kernel_storage_helper qfence_storage_helper)
+qfence_add_program(qfence-storage qfence_kernel_storage_helper)

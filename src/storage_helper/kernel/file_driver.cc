@@ -1,0 +1,109 @@
+#include "storage_helper/kernel/file_driver.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+
+#include "base/os/file_descriptor.h"
+#include "base/os/files.h"
+#include "storage_helper/claim.h"
+#include "storage_helper/kernel/nfs_mount.h"
+
+namespace qfence {
+namespace {
+
+using storage_pb::Reply;
+using storage_pb::Request;
+
+constexpr std::size_t kBlockBytes = 4096;
+
+// Hosts write at once, so each has its own temporary file.
+Status write_claim_file(const std::filesystem::path& path, std::uint64_t host,
+                        const std::string& content, bool may_replace) {
+  const std::string temporary_path = fmt::format("{}.host-{}", path.string(), host);
+  // The daemon's umask would hide the claim from a host whose root user is mapped differently.
+  if (::mkdir(path.parent_path().c_str(), 0755) == 0) {
+    ::chmod(path.parent_path().c_str(), 0755);
+  }
+  QFENCE_RETURN_IF_ERROR(write_file_atomically(temporary_path, content, 0644));
+  const int result = may_replace ? ::rename(temporary_path.c_str(), path.c_str())
+                                 : ::link(temporary_path.c_str(), path.c_str());
+  const Status status =
+      result == 0 || errno == EEXIST ? Status() : make_errno_error("write " + path.string());
+  ::unlink(temporary_path.c_str());
+  return status.and_then([&] { return synchronize_path(path.parent_path()); });
+}
+
+class FileDriver : public StorageDriver {
+ public:
+  Status probe(const Request& request, Reply& reply) override {
+    const std::filesystem::path root = request.spec().path();
+    struct stat status{};
+    if (::stat(root.c_str(), &status) != 0) {
+      return make_errno_error("access " + root.string());
+    }
+    if (request.spec().type() == cluster_pb::DatastoreSpec::NFS) {
+      const Result<NfsMount> mount = find_nfs_mount(root);
+      QFENCE_RETURN_IF_ERROR(mount);
+      QFENCE_RETURN_IF_ERROR(request.spec().fencing() ? check_lock_options(*mount) : Status());
+      reply.set_lock_timeout_ms(read_server_lease_ms(*mount));
+    }
+    if (!S_ISDIR(status.st_mode)) {
+      // A device has no room for a claim.
+      return read_first_block(root).map([](const auto& /*block*/) {});
+    }
+    const std::filesystem::path path = root / ".qfence" / "claim";
+    return check_claim({path, [&] { return read_first_block(path); },
+                        std::bind_front(write_claim_file, path, request.host())},
+                       request, reply);
+  }
+
+  Status inspect(const Request& request, Reply& /*reply*/) override {
+    const Result<NfsMount> mount = find_nfs_mount(request.spec().path());
+    QFENCE_RETURN_IF_ERROR(mount);
+    for (const std::string& disk : request.inspect().disks()) {
+      QFENCE_RETURN_IF_ERROR(check_image_lock(*mount, disk));
+    }
+    return check_lock_options(*mount);
+  }
+
+  Status fence(const Request& request, Reply& /*reply*/) override {
+    return make_error(ErrorCode::kInvalidArgument, "datastore {} has no fence action",
+                      request.spec().name());
+  }
+
+  Status test(const Request& request, Reply& reply) override {
+    const Result<NfsMount> mount = find_nfs_mount(request.spec().path());
+    QFENCE_RETURN_IF_ERROR(mount);
+    QFENCE_RETURN_IF_ERROR(check_lock_options(*mount));
+    reply.add_findings(
+        "the mount is NFSv4, sends locks to the server, and never regains a lost one");
+    QFENCE_RETURN_IF_ERROR(check_lock_conflict(
+        fmt::format("{}/.qfence/test-{}-{}", request.spec().path(), request.host(), ::getpid())));
+    reply.add_findings("a lock on a scratch file excluded a second owner");
+    reply.add_findings(fmt::format(
+        "not tested: that the server rejects a cut-off host's writes after its lease of {} s",
+        read_server_lease_ms(*mount) / 1000));
+    return {};
+  }
+};
+
+}  // namespace
+
+Result<std::optional<std::string>> read_first_block(const std::filesystem::path& path) {
+  alignas(kBlockBytes) std::array<char, kBlockBytes> block{};
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  if (!file.is_open() && errno == ENOENT) {
+    return std::nullopt;
+  }
+  const ssize_t size = file.is_open() ? ::read(file.get(), block.data(), block.size()) : -1;
+  if (size < 0) {
+    return make_errno_error(fmt::format("read {} with O_DIRECT", path.string()));
+  }
+  return std::string(block.data(), size);
+}
+
+std::unique_ptr<StorageDriver> make_file_driver() { return std::make_unique<FileDriver>(); }
+
+}  // namespace qfence

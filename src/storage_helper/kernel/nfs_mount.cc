@@ -1,0 +1,121 @@
+#include "storage_helper/kernel/nfs_mount.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "base/os/file_descriptor.h"
+#include "base/os/files.h"
+
+namespace qfence {
+namespace {
+
+// QEMU holds a read lock on this byte while it refuses to share the permission to write.
+constexpr std::uint64_t kUnsharedWriteByte = 201;
+
+Result<struct statx> read_mount_status(const std::filesystem::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID | STATX_INO, &status) != 0) {
+    return make_errno_error("access " + path.string());
+  }
+  return status;
+}
+
+}  // namespace
+
+Result<NfsMount> find_nfs_mount(const std::filesystem::path& path) {
+  const Result<struct statx> status = read_mount_status(path);
+  QFENCE_RETURN_IF_ERROR(status);
+  std::ifstream table("/proc/self/mountinfo");
+  // "ID PARENT DEVICE ROOT MOUNT_POINT ... - TYPE SOURCE OPTIONS"
+  for (std::string line, skipped; std::getline(table, line);) {
+    NfsMount mount;
+    std::istringstream(line) >> mount.id >> skipped >> skipped >> skipped >> mount.mount_point;
+    std::istringstream tail(line.substr(line.find(" - ") + 3));
+    tail >> mount.type >> skipped >> std::ws;
+    if (mount.id == status->stx_mnt_id && (mount.type == "nfs" || mount.type == "nfs4")) {
+      for (std::string option; std::getline(tail, option, ',');) {
+        mount.options.insert(option);
+      }
+      return mount;
+    }
+  }
+  return make_error(ErrorCode::kSystem, "{} is not on an NFS mount", path.string());
+}
+
+Status check_lock_options(const NfsMount& mount) {
+  const auto refuse = [&](std::string_view fault, std::string_view remedy) {
+    return make_error(ErrorCode::kConflict, "{} {}; {}, or set fencing=false", mount.mount_point,
+                      fault, remedy);
+  };
+  if (mount.type != "nfs4") {
+    return refuse("is not NFSv4, so a dead host's locks stay", "mount it with vers=4.2");
+  }
+  if (!mount.options.contains("local_lock=none") && !mount.options.contains("local_lock=flock")) {
+    return refuse("keeps its locks on this host", "mount it with local_lock=none");
+  }
+  if (read_file("/sys/module/nfs/parameters/recover_lost_locks", 16).value_or("") != "N\n") {
+    return refuse("would regain a lost lock and write again", "set nfs.recover_lost_locks=0");
+  }
+  return {};
+}
+
+std::uint32_t read_server_lease_ms(const NfsMount& mount) {
+  constexpr std::string_view kField = "lease_time=";
+  const std::string heading = fmt::format(" mounted on {} with fstype nfs4", mount.mount_point);
+  std::ifstream statistics("/proc/self/mountstats");
+  bool is_in_section = false;
+  for (std::string line; std::getline(statistics, line);) {
+    if (line.starts_with("device ")) {
+      is_in_section = line.find(heading) != std::string::npos;
+    } else if (const std::size_t index = line.find(kField);
+               is_in_section && index != std::string::npos) {
+      return 1000 * std::strtoul(&line[index + kField.size()], nullptr, 10);
+    }
+  }
+  return 0;
+}
+
+Status check_image_lock(const NfsMount& mount, const std::filesystem::path& image) {
+  const Result<struct statx> status = read_mount_status(image);
+  QFENCE_RETURN_IF_ERROR(status);
+  if (status->stx_mnt_id != mount.id) {
+    return make_error(ErrorCode::kConflict, "{} is not on the mount {}", image.string(),
+                      mount.mount_point);
+  }
+  const std::string file_id = fmt::format(" {:02x}:{:02x}:{} ", status->stx_dev_major,
+                                          status->stx_dev_minor, status->stx_ino);
+  // Unlike F_OFD_GETLK, this needs no permission on the image, which root_squash would deny.
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    std::uint64_t first_byte = 0;
+    std::uint64_t last_byte = 0;
+    if (const std::size_t index = line.find(file_id);
+        index != std::string::npos &&
+        std::istringstream(line.substr(index + file_id.size())) >> first_byte >> last_byte &&
+        first_byte <= kUnsharedWriteByte && kUnsharedWriteByte <= last_byte) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kConflict, "QEMU holds no lock on {}", image.string());
+}
+
+Status check_lock_conflict(const std::filesystem::path& scratch_file) {
+  const FileDescriptor first(
+      ::open(scratch_file.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const FileDescriptor second(::open(scratch_file.c_str(), O_RDWR | O_CLOEXEC));
+  const struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  Status status;
+  if (!first.is_open() || !second.is_open() || ::fcntl(first.get(), F_OFD_SETLK, &lock) != 0) {
+    status = make_errno_error("lock " + scratch_file.string());
+  } else if (::fcntl(second.get(), F_OFD_SETLK, &lock) == 0) {
+    status = make_error(ErrorCode::kConflict, "two owners locked {}", scratch_file.string());
+  }
+  ::unlink(scratch_file.c_str());
+  return status;
+}
+
+}  // namespace qfence

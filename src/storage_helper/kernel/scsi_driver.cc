@@ -1,0 +1,247 @@
+#include "storage_helper/kernel/scsi_driver.h"
+
+#include <algorithm>
+#include <boost/crc.hpp>
+
+#include "storage_helper/claim.h"
+#include "storage_helper/kernel/file_driver.h"
+#include "storage_helper/kernel/scsi_path.h"
+
+namespace qfence {
+namespace {
+
+using storage_pb::Reply;
+using storage_pb::Request;
+using KeyList = std::vector<std::uint64_t>;
+
+// A key is 24 bits of the cluster id's checksum, 20 bits of the host id and 20 of the incarnation.
+constexpr unsigned kKeyFieldBits = 20;
+
+std::uint64_t make_key(const std::string& cluster_id, std::uint64_t host,
+                       std::uint64_t incarnation) {
+  constexpr std::uint64_t kFieldMask = (1U << kKeyFieldBits) - 1;
+  boost::crc_32_type checksum;
+  checksum.process_bytes(cluster_id.data(), cluster_id.size());
+  return (std::uint64_t{checksum.checksum()} << (2 * kKeyFieldBits)) |
+         ((host & kFieldMask) << kKeyFieldBits) | (incarnation & kFieldMask);
+}
+
+std::uint64_t get_own_key(const Request& request) {
+  return make_key(request.cluster_id(), request.host(), request.incarnation());
+}
+
+bool is_key_of_cluster(std::uint64_t key, const std::string& cluster_id) {
+  return (key ^ make_key(cluster_id, 0, 0)) >> (2 * kKeyFieldBits) == 0;
+}
+
+// The paths of the datastore that the kernel considers usable.
+Result<std::vector<ScsiPath>> list_running_paths(const Request& request) {
+  const Result<std::set<ScsiPath>> paths = list_scsi_paths(request.spec().path());
+  QFENCE_RETURN_IF_ERROR(paths);
+  std::vector<ScsiPath> running_paths;
+  std::ranges::copy_if(*paths, std::back_inserter(running_paths), &ScsiPath::is_running);
+  if (running_paths.empty()) {
+    return make_error(ErrorCode::kSystem, "{} has no running SCSI path", request.spec().path());
+  }
+  for (const ScsiPath& path : running_paths) {
+    if (path.read_unit_id() != running_paths.front().read_unit_id()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} spans several logical units",
+                        request.spec().path());
+    }
+  }
+  return running_paths;
+}
+
+// Returns the result of the first path on which `operation` succeeds, or else of the last one.
+auto try_each_path(const std::vector<ScsiPath>& paths, const auto& operation) {
+  auto result = std::invoke(operation, paths.front());
+  for (std::size_t index = 1; !result && index < paths.size(); ++index) {
+    result = std::invoke(operation, paths[index]);
+  }
+  return result;
+}
+
+Status send_on_any_path(const std::vector<ScsiPath>& paths, ReservationAction action,
+                        std::uint64_t own_key, std::uint64_t action_key = 0) {
+  return try_each_path(
+      paths, [&](const ScsiPath& path) { return path.send_action(action, own_key, action_key); });
+}
+
+Status check_key_owners(const KeyList& keys, const Request& request) {
+  const std::string& predecessor = request.spec().take_over_from();
+  for (const std::uint64_t key : keys) {
+    if (!is_key_of_cluster(key, request.cluster_id()) &&
+        (predecessor.empty() || !is_key_of_cluster(key, predecessor))) {
+      return make_foreign_claim_error(fmt::format("the owner of reservation key {:#x}", key));
+    }
+  }
+  return {};
+}
+
+// Precondition: this host is registered, and each foreign key belongs to spec.take_over_from.
+Status update_reservation(const std::vector<ScsiPath>& paths, const KeyList& keys,
+                          const Request& request) {
+  const std::uint64_t own_key = get_own_key(request);
+  for (const std::uint64_t key : std::set(keys.begin(), keys.end())) {
+    if (!is_key_of_cluster(key, request.cluster_id())) {
+      QFENCE_RETURN_IF_ERROR(
+          send_on_any_path(paths, ReservationAction::kPreemptAndAbort, own_key, key));
+    }
+  }
+  const Result<std::uint8_t> type = try_each_path(paths, &ScsiPath::read_reservation_type);
+  QFENCE_RETURN_IF_ERROR(type);
+  if (!request.spec().fencing()) {
+    return *type == 0 ? Status() : send_on_any_path(paths, ReservationAction::kRelease, own_key);
+  }
+  return *type == kAllRegistrantsType || !request.probe().may_reserve()
+             ? Status()
+             : send_on_any_path(paths, ReservationAction::kReserve, own_key);
+}
+
+Status check_reservation(const std::vector<ScsiPath>& paths) {
+  const Result<std::uint8_t> type = try_each_path(paths, &ScsiPath::read_reservation_type);
+  QFENCE_RETURN_IF_ERROR(type);
+  if (*type != kAllRegistrantsType) {
+    return make_error(ErrorCode::kConflict, "the reservation has type {}; expected {}", *type,
+                      kAllRegistrantsType);
+  }
+  return {};
+}
+
+class ScsiDriver : public StorageDriver {
+ public:
+  Status probe(const Request& request, Reply& reply) override {
+    QFENCE_RETURN_IF_ERROR(read_first_block(request.spec().path()));
+    const Result<std::vector<ScsiPath>> paths = list_running_paths(request);
+    QFENCE_RETURN_IF_ERROR(paths);
+    const Result<KeyList> keys = try_each_path(*paths, &ScsiPath::read_keys);
+    QFENCE_RETURN_IF_ERROR(keys);
+    QFENCE_RETURN_IF_ERROR(check_key_owners(*keys, request));
+    reply.set_claim_token(paths->front().read_unit_id());
+    if (const std::string& expected = request.probe().claim_token();
+        !expected.empty() && expected != reply.claim_token()) {
+      return make_error(ErrorCode::kConflict, "it is logical unit {}; the other hosts reach {}",
+                        reply.claim_token(), expected);
+    }
+    if (std::cmp_less(std::ranges::count(*keys, get_own_key(request)), registered_paths_.size())) {
+      registered_paths_.clear();
+    }
+    for (const ScsiPath& path : *paths) {
+      QFENCE_RETURN_IF_ERROR(
+          registered_paths_.contains(path) ? Status() : register_path(path, request, reply));
+    }
+    reply.set_needs_registration(reply.has_unregistered_path() || !unanswered_paths_.empty());
+    return reply.has_unregistered_path() ? Status() : update_reservation(*paths, *keys, request);
+  }
+
+  Status inspect(const Request& request, Reply& /*reply*/) override {
+    const Result<std::set<ScsiPath>> own_paths = list_scsi_paths(request.spec().path());
+    QFENCE_RETURN_IF_ERROR(own_paths);
+    for (const std::string& disk : request.inspect().disks()) {
+      const Result<std::set<ScsiPath>> paths = list_scsi_paths(disk);
+      QFENCE_RETURN_IF_ERROR(paths);
+      if (paths->empty() || !std::ranges::includes(*own_paths, *paths)) {
+        return make_error(ErrorCode::kConflict, "{} does not lie on {} alone", disk,
+                          request.spec().path());
+      }
+    }
+    return {};
+  }
+
+  Status fence(const Request& request, Reply& reply) override {
+    const Result<std::vector<ScsiPath>> paths = list_running_paths(request);
+    QFENCE_RETURN_IF_ERROR(paths);
+    // A write carries no key, so a path that kept an earlier incarnation's key would admit it.
+    const cluster_pb::StorageFence& fence = request.fence();
+    const std::uint64_t last_key =
+        make_key(request.cluster_id(), fence.host(), fence.incarnation());
+    const auto read_closed_keys = [&] {
+      return try_each_path(*paths, &ScsiPath::read_keys).map([&](const KeyList& keys) {
+        const std::set<std::uint64_t> sorted_keys(keys.begin(), keys.end());
+        return KeyList(sorted_keys.lower_bound(make_key(request.cluster_id(), fence.host(), 0)),
+                       sorted_keys.upper_bound(last_key));
+      });
+    };
+    const Result<KeyList> closed_keys = read_closed_keys();
+    QFENCE_RETURN_IF_ERROR(closed_keys);
+    // Only a GOOD status shows that the commands are aborted.
+    reply.set_needs_drain(closed_keys->empty() || closed_keys->back() != last_key);
+    Status preemption;
+    for (const std::uint64_t key : *closed_keys) {
+      if (Status status = send_on_any_path(*paths, ReservationAction::kPreemptAndAbort,
+                                           get_own_key(request), key);
+          !status) {
+        preemption = std::move(status);
+        reply.set_needs_drain(true);
+      }
+    }
+    const Result<KeyList> remaining_keys = read_closed_keys();
+    QFENCE_RETURN_IF_ERROR(remaining_keys);
+    if (!remaining_keys->empty()) {
+      return make_error(ErrorCode::kConflict, "key {:#x} is still registered{}",
+                        remaining_keys->back(),
+                        preemption ? "" : ": " + preemption.error().message);
+    }
+    return check_reservation(*paths);
+  }
+
+  // Precondition: this host runs no guest on the datastore. Its daemon registers the path again.
+  Status test(const Request& request, Reply& reply) override {
+    const Result<std::vector<ScsiPath>> paths = list_running_paths(request);
+    QFENCE_RETURN_IF_ERROR(paths);
+    QFENCE_RETURN_IF_ERROR(check_reservation(*paths));
+    const ScsiPath& path = paths->front();
+    const std::uint64_t scratch_key = make_key(request.cluster_id(), request.host(), 0);
+    QFENCE_RETURN_IF_ERROR(
+        path.send_action(ReservationAction::kRegister, get_own_key(request), scratch_key));
+    QFENCE_RETURN_IF_ERROR(path.send_empty_write());
+    reply.add_findings(
+        fmt::format("path {} may write under the scratch key {:#x}", path.name, scratch_key));
+    if (paths->size() > 1) {
+      QFENCE_RETURN_IF_ERROR(paths->back().send_action(ReservationAction::kPreemptAndAbort,
+                                                       get_own_key(request), scratch_key));
+      reply.add_findings(fmt::format("path {} preempted that key", paths->back().name));
+    } else {
+      QFENCE_RETURN_IF_ERROR(path.send_action(ReservationAction::kRegister, scratch_key, 0));
+      reply.add_findings(
+          "it removed that key; not tested: PREEMPT AND ABORT, which needs a second path");
+    }
+    const Status write = path.send_empty_write();
+    if (write || write.error().code != ErrorCode::kConflict) {
+      return write ? make_error(ErrorCode::kConflict, "the unit accepted a write without a key")
+                   : write;
+    }
+    reply.add_findings("the logical unit rejected its next write");
+    return {};
+  }
+
+ private:
+  // Without may_register, REGISTER replaces the key by itself, which fails on an unregistered path.
+  Status register_path(const ScsiPath& path, const Request& request, Reply& reply) {
+    const bool may_register = request.probe().may_register();
+    const std::uint64_t key = get_own_key(request);
+    const Status status = may_register
+                              ? path.send_action(ReservationAction::kRegisterAndIgnoreKey, 0, key)
+                              : path.send_action(ReservationAction::kRegister, key, key);
+    if (status) {
+      registered_paths_.insert(path);
+      unanswered_paths_.erase(path.name);
+      return {};
+    }
+    reply.set_has_unregistered_path(true);
+    if (may_register && status.error().code == ErrorCode::kSystem) {
+      unanswered_paths_.insert(path.name);
+    }
+    return may_register && status.error().code != ErrorCode::kSystem ? status : Status();
+  }
+
+  // Only probe() uses these.
+  std::set<ScsiPath> registered_paths_;
+  std::set<std::string> unanswered_paths_;
+};
+
+}  // namespace
+
+std::unique_ptr<StorageDriver> make_scsi_driver() { return std::make_unique<ScsiDriver>(); }
+
+}  // namespace qfence

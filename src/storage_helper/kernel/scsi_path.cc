@@ -1,0 +1,154 @@
+#include "storage_helper/kernel/scsi_path.h"
+
+#include <endian.h>
+#include <fcntl.h>
+#include <scsi/scsi.h>
+#include <scsi/sg.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <span>
+
+#include "base/os/file_descriptor.h"
+#include "base/os/files.h"
+
+namespace qfence {
+namespace {
+
+using CommandBlock = std::array<std::uint8_t, 10>;
+
+constexpr unsigned kCommandTimeoutMs = 10'000;
+constexpr int kMaxUnitAttentionCount = 8;
+constexpr std::uint8_t kReservationConflictStatus = 0x18;
+constexpr std::uint8_t kReadKeysAction = 0;
+constexpr std::uint8_t kReadReservationAction = 1;
+constexpr std::size_t kMaxResponseWordCount = 8191;  // The allocation length has 16 bits.
+
+std::string read_attribute(const std::string& disk, const char* attribute) {
+  std::string text =
+      read_file(fmt::format("/sys/class/block/{}/{}", disk, attribute), 4096).value_or("");
+  text.erase(text.find_last_not_of("\n ") + 1);
+  return text;
+}
+
+void collect_paths(const std::filesystem::path& entry, std::set<ScsiPath>& paths) {
+  std::error_code error;
+  std::filesystem::path directory = std::filesystem::canonical(entry, error);
+  if (std::filesystem::exists(directory / "partition", error)) {
+    directory = directory.parent_path();
+  }
+  if (!std::filesystem::exists(directory / "dm", error)) {
+    paths.insert({directory.filename(), read_attribute(directory.filename(), "diskseq")});
+    return;
+  }
+  for (const auto& lower : std::filesystem::directory_iterator(directory / "slaves", error)) {
+    collect_paths(lower.path(), paths);
+  }
+}
+
+Status send_command(const std::string& disk, CommandBlock command, int direction,
+                    std::span<std::uint64_t> data) {
+  // Closing a writable descriptor would make udev scan the device.
+  const FileDescriptor device(::open(("/dev/" + disk).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  for (int attempt = 0;; ++attempt) {
+    std::array<std::uint8_t, 32> sense{};
+    sg_io_hdr_t header{.interface_id = 'S',
+                       .dxfer_direction = direction,
+                       .cmd_len = command.size(),
+                       .mx_sb_len = sense.size(),
+                       .dxfer_len = static_cast<unsigned>(data.size_bytes()),
+                       .dxferp = data.data(),
+                       .cmdp = command.data(),
+                       .sbp = sense.data(),
+                       .timeout = kCommandTimeoutMs};
+    if (!device.is_open() || ::ioctl(device.get(), SG_IO, &header) != 0) {
+      return make_errno_error("send a SCSI command to " + disk);
+    }
+    if (header.status == kReservationConflictStatus) {
+      return make_error(ErrorCode::kConflict, "{} reports a reservation conflict", disk);
+    }
+    if ((header.info & SG_INFO_OK_MASK) == SG_INFO_OK) {
+      return {};
+    }
+    const bool has_descriptor_format = (sense[0] & 0x7fU) >= 0x72;
+    const unsigned sense_key = sense[has_descriptor_format ? 1 : 2] & 0x0fU;
+    if (sense_key != UNIT_ATTENTION || attempt == kMaxUnitAttentionCount) {
+      return make_error(
+          sense_key == ILLEGAL_REQUEST ? ErrorCode::kInvalidArgument : ErrorCode::kSystem,
+          "SCSI command {:#x}, action {}, failed on {}: status={:#x}, host_status={:#x}, "
+          "sense_key={:#x}",
+          command[0], command[1], disk, header.status, header.host_status, sense_key);
+    }
+  }
+}
+
+// Returns the big-endian words that follow the header of a PERSISTENT RESERVE IN response.
+Result<std::vector<std::uint64_t>> read_reservation_data(const std::string& disk,
+                                                         std::uint8_t action) {
+  std::vector<std::uint64_t> words(kMaxResponseWordCount);
+  constexpr std::size_t kLength = kMaxResponseWordCount * sizeof(std::uint64_t);
+  QFENCE_RETURN_IF_ERROR(send_command(
+      disk, {PERSISTENT_RESERVE_IN, action, 0, 0, 0, 0, 0, kLength >> 8U, kLength & 0xffU},
+      SG_DXFER_FROM_DEV, words));
+  std::ranges::transform(words, words.begin(), [](std::uint64_t word) { return be64toh(word); });
+  const std::size_t word_count = static_cast<std::uint32_t>(words[0]) / sizeof(std::uint64_t);
+  if (word_count >= words.size()) {
+    return make_error(ErrorCode::kTooLarge, "{} has {} keys; the limit is {}", disk, word_count,
+                      words.size() - 1);
+  }
+  words.erase(words.begin());
+  words.resize(word_count);
+  return words;
+}
+
+}  // namespace
+
+std::string ScsiPath::read_unit_id() const { return read_attribute(name, "device/wwid"); }
+
+bool ScsiPath::is_running() const { return read_attribute(name, "device/state") == "running"; }
+
+Result<std::vector<std::uint64_t>> ScsiPath::read_keys() const {
+  return read_reservation_data(name, kReadKeysAction);
+}
+
+Result<std::uint8_t> ScsiPath::read_reservation_type() const {
+  return read_reservation_data(name, kReadReservationAction).map([](const auto& words) {
+    return static_cast<std::uint8_t>(words.size() < 2 ? 0 : (words[1] >> 16U) & 0x0fU);
+  });
+}
+
+Status ScsiPath::send_action(ReservationAction action, std::uint64_t own_key,
+                             std::uint64_t action_key) const {
+  const bool is_registration =
+      action == ReservationAction::kRegister || action == ReservationAction::kRegisterAndIgnoreKey;
+  constexpr std::uint64_t kPersistThroughPowerLoss = 1ULL << 24U;
+  std::array<std::uint64_t, 3> parameters{htobe64(own_key), htobe64(action_key),
+                                          htobe64(is_registration ? kPersistThroughPowerLoss : 0)};
+  return send_command(
+      name,
+      {PERSISTENT_RESERVE_OUT, static_cast<std::uint8_t>(action),
+       is_registration ? std::uint8_t{0} : kAllRegistrantsType, 0, 0, 0, 0, 0, sizeof(parameters)},
+      SG_DXFER_TO_DEV, parameters);
+}
+
+Status ScsiPath::send_empty_write() const {
+  return send_command(name, {WRITE_10}, SG_DXFER_NONE, {});
+}
+
+Result<std::set<ScsiPath>> list_scsi_paths(const std::filesystem::path& device) {
+  struct stat status{};
+  if (::stat(device.c_str(), &status) != 0) {
+    return make_errno_error("access " + device.string());
+  }
+  if (!S_ISBLK(status.st_mode)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a block device", device.string());
+  }
+  std::set<ScsiPath> paths;
+  collect_paths(fmt::format("/sys/dev/block/{}:{}", major(status.st_rdev), minor(status.st_rdev)),
+                paths);
+  return paths;
+}
+
+}  // namespace qfence

@@ -1,0 +1,51 @@
+#pragma once
+
+// Persistent reservations (SPC-4) on one path to a logical unit, through the kernel's SG_IO. A
+// registration belongs to one path. The ioctls IOC_PR_* cannot read keys, and on a multipath device
+// they undo every registration if one path is down.
+
+#include <cstdint>
+#include <filesystem>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace qfence {
+
+// Write Exclusive, All Registrants: it lasts as long as any key is registered.
+inline constexpr std::uint8_t kAllRegistrantsType = 7;
+
+enum class ReservationAction : std::uint8_t {
+  kRegister = 0,
+  kReserve = 1,
+  kRelease = 2,
+  kPreemptAndAbort = 5,
+  kRegisterAndIgnoreKey = 6,
+};
+
+// Errors: kConflict for RESERVATION CONFLICT, kInvalidArgument if the unit refuses the command, and
+// kSystem if the outcome is unknown.
+struct ScsiPath {
+  std::string name;      // Such as "sdb".
+  std::string sequence;  // The kernel's diskseq, which tells apart two devices that had this name.
+
+  std::string read_unit_id() const;
+  bool is_running() const;
+  // One element for each registered path of any host.
+  Result<std::vector<std::uint64_t>> read_keys() const;
+  // Returns 0 if there is no reservation.
+  Result<std::uint8_t> read_reservation_type() const;
+  Status send_action(ReservationAction action, std::uint64_t own_key,
+                     std::uint64_t action_key) const;
+  // A WRITE of no blocks, which a reservation rejects like any other.
+  Status send_empty_write() const;
+
+  auto operator<=>(const ScsiPath&) const = default;
+};
+
+// The disks below a block device, through any layers of partitions and device mapper.
+Result<std::set<ScsiPath>> list_scsi_paths(const std::filesystem::path& device);
+
+}  // namespace qfence

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <rados/librados.h>
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "core/state/datastore.pb.h"
+
+namespace qfence {
+
+// Converts the negative errno of a librados or librbd call.
+Status check_ceph_result(std::int64_t result, std::string_view operation);
+
+// One client instance of a Ceph cluster. Each operation has a timeout. Thread-safe.
+class CephClient {
+ public:
+  using Pool = std::unique_ptr<void, decltype(&::rados_ioctx_destroy)>;
+
+  static Result<std::shared_ptr<CephClient>> connect(const cluster_pb::DatastoreSpec& spec);
+  CephClient() = default;
+  CephClient(const CephClient&) = delete;
+  ~CephClient();
+
+  Result<Pool> open_pool(const std::string& namespace_name = {}) const;
+  // This instance, as "IP:0/NONCE".
+  Result<std::string> get_address() const;
+  // Succeeds once the monitors list each of `clients` for at least half of `duration`.
+  Status blocklist_clients(const std::vector<std::string>& clients,
+                           std::chrono::seconds duration) const;
+  // Makes later operations carry a map that has the entries, which the OSD then fetches first.
+  Status fetch_latest_map() const;
+
+ private:
+  Result<std::string> run_monitor_command(const std::string& command) const;
+
+  rados_t cluster_ = nullptr;
+  std::string pool_name_;
+};
+
+}  // namespace qfence

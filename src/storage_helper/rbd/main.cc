@@ -1,0 +1,3 @@
+#include "storage_helper/rbd/rbd_driver.h"
+
+int main() { return qfence::run_storage_helper(qfence::make_rbd_driver); }

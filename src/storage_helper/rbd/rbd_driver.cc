@@ -1,0 +1,239 @@
+#include "storage_helper/rbd/rbd_driver.h"
+
+#include <rbd/librbd.h>
+
+#include <array>
+#include <mutex>
+
+#include "base/os/threads.h"
+#include "base/time.h"
+#include "storage_helper/claim.h"
+#include "storage_helper/rbd/ceph_client.h"
+
+namespace qfence {
+namespace {
+
+using storage_pb::Reply;
+using storage_pb::Request;
+using Image = std::unique_ptr<void, decltype(&::rbd_close)>;
+
+constexpr const char* kClaimObject = "qfence_claim";
+constexpr const char* kLockName = "rbd_lock";
+// A frozen writer that wakes after its entry has expired takes the lock again.
+constexpr std::chrono::years kBlocklistDuration{10};
+constexpr std::chrono::hours kTestBlocklistDuration{1};
+constexpr std::size_t kMaxWatcherCount = 64;
+constexpr std::size_t kMaxTextBytes = 256;
+
+std::string get_ip_address(const std::string& client) {
+  return client.substr(0, client.rfind(':'));
+}
+
+ClaimRecord make_claim_record(rados_ioctx_t pool) {
+  const auto read = [pool]() -> Result<std::optional<std::string>> {
+    std::array<char, kMaxTextBytes> content{};
+    const int size = ::rados_read(pool, kClaimObject, content.data(), content.size(), 0);
+    if (size == -ENOENT) {
+      return std::nullopt;
+    }
+    QFENCE_RETURN_IF_ERROR(check_ceph_result(size, "read the claim"));
+    return std::string(content.data(), size);
+  };
+  const auto write = [pool](const std::string& content, bool may_replace) {
+    const std::unique_ptr<void, decltype(&::rados_release_write_op)> operation(
+        ::rados_create_write_op(), ::rados_release_write_op);
+    ::rados_write_op_create(operation.get(),
+                            may_replace ? LIBRADOS_CREATE_IDEMPOTENT : LIBRADOS_CREATE_EXCLUSIVE,
+                            nullptr);
+    ::rados_write_op_write_full(operation.get(), content.data(), content.size());
+    const int result = ::rados_write_op_operate(operation.get(), pool, kClaimObject, nullptr, 0);
+    return check_ceph_result(result == -EEXIST ? 0 : result, "write the claim");
+  };
+  return {fmt::format("object {}", kClaimObject), read, write};
+}
+
+// `name` is "IMAGE" or "NAMESPACE/IMAGE". A read-only open registers no watch of its own.
+Result<cluster_pb::RbdImage> inspect_image(const CephClient& client, const std::string& name) {
+  cluster_pb::RbdImage record;
+  const std::size_t separator = name.find('/');
+  record.set_namespace_name(separator == std::string::npos ? "" : name.substr(0, separator));
+  const Result<CephClient::Pool> pool = client.open_pool(record.namespace_name());
+  QFENCE_RETURN_IF_ERROR(pool);
+  const Result<std::string> own_address = client.get_address();
+  QFENCE_RETURN_IF_ERROR(own_address);
+  rbd_image_t handle = nullptr;
+  QFENCE_RETURN_IF_ERROR(check_ceph_result(
+      ::rbd_open_read_only(pool->get(), name.substr(separator + 1).c_str(), &handle, nullptr),
+      "open image " + name));
+  const Image image(handle, ::rbd_close);
+  std::array<char, kMaxTextBytes> id{};
+  QFENCE_RETURN_IF_ERROR(
+      check_ceph_result(::rbd_get_id(handle, id.data(), id.size()), "identify image " + name));
+  record.set_id(id.data());
+  std::array<rbd_image_watcher_t, kMaxWatcherCount> watchers{};
+  std::size_t watcher_count = watchers.size();
+  QFENCE_RETURN_IF_ERROR(
+      check_ceph_result(::rbd_watchers_list(handle, watchers.data(), &watcher_count),
+                        "list the watchers of " + name));
+  for (const rbd_image_watcher_t& watcher : std::span(watchers).first(watcher_count)) {
+    if (get_ip_address(watcher.addr) == get_ip_address(*own_address)) {
+      record.add_clients(watcher.addr);
+    }
+  }
+  ::rbd_watchers_list_cleanup(watchers.data(), watcher_count);
+  if (record.clients().empty()) {
+    return make_error(ErrorCode::kConflict, "no client of this host has image {} open", name);
+  }
+  return record;
+}
+
+// Otherwise librbd blocklists the owner again, and waits for another map, before the first write.
+Status break_lock(const CephClient& client, const cluster_pb::RbdImage& image) {
+  const Result<CephClient::Pool> pool = client.open_pool(image.namespace_name());
+  QFENCE_RETURN_IF_ERROR(pool);
+  const std::string header = "rbd_header." + image.id();
+  std::array<std::array<char, kMaxTextBytes>, 4> texts{};
+  std::array<std::size_t, 4> sizes{kMaxTextBytes, kMaxTextBytes, kMaxTextBytes, kMaxTextBytes};
+  auto& [tag, owner, cookie, address] = texts;
+  int is_exclusive = 0;
+  const ssize_t owner_count = ::rados_list_lockers(
+      pool->get(), header.c_str(), kLockName, &is_exclusive, tag.data(), sizes.data(), owner.data(),
+      &sizes[1], cookie.data(), &sizes[2], address.data(), &sizes[3]);
+  if (owner_count != 1 || std::ranges::count(image.clients(), std::string(address.data())) == 0) {
+    return {};
+  }
+  return check_ceph_result(
+      ::rados_break_lock(pool->get(), header.c_str(), kLockName, owner.data(), cookie.data()),
+      "break the lock");
+}
+
+Status blocklist_images(const CephClient& client, const cluster_pb::StorageFence& fence,
+                        std::chrono::seconds duration) {
+  std::vector<std::string> clients;
+  for (const cluster_pb::RbdImage& image : fence.images()) {
+    clients.insert(clients.end(), image.clients().begin(), image.clients().end());
+  }
+  return client.blocklist_clients(clients, duration);
+}
+
+// A second client instance stands for a guest.
+Status test_image_fence(const CephClient& client, const cluster_pb::DatastoreSpec& spec,
+                        const std::string& name, Reply& reply) {
+  const Result<std::shared_ptr<CephClient>> guest = CephClient::connect(spec);
+  QFENCE_RETURN_IF_ERROR(guest);
+  const Result<CephClient::Pool> pool = (*guest)->open_pool();
+  QFENCE_RETURN_IF_ERROR(pool);
+  rbd_image_t handle = nullptr;
+  QFENCE_RETURN_IF_ERROR(
+      check_ceph_result(::rbd_open(pool->get(), name.c_str(), &handle, nullptr), "open " + name));
+  const Image image(handle, ::rbd_close);
+  const auto write_block = [&] {
+    const ssize_t result = ::rbd_write(handle, 0, name.size(), name.data());
+    return result < 0 ? result : ::rbd_flush(handle);
+  };
+  QFENCE_RETURN_IF_ERROR(check_ceph_result(write_block(), "write " + name));
+  cluster_pb::StorageFence fence;
+  const Result<cluster_pb::RbdImage> record = inspect_image(client, name);
+  QFENCE_RETURN_IF_ERROR(record);
+  *fence.add_images() = *record;
+  reply.add_findings(fmt::format("client {} wrote the scratch image {}", record->clients(0), name));
+  QFENCE_RETURN_IF_ERROR(blocklist_images(client, fence, kTestBlocklistDuration));
+  QFENCE_RETURN_IF_ERROR(client.fetch_latest_map());
+  QFENCE_RETURN_IF_ERROR(break_lock(client, *record));
+  reply.add_findings("it was blocklisted, and the entry was read back");
+  // Ceph orders the writers of each object, so a client with the new map touches this one first.
+  const Result<CephClient::Pool> own_pool = client.open_pool();
+  QFENCE_RETURN_IF_ERROR(own_pool);
+  ::rados_stat(own_pool->get(), fmt::format("rbd_data.{}.{:016x}", record->id(), 0).c_str(),
+               nullptr, nullptr);
+  if (write_block() >= 0) {
+    return make_error(ErrorCode::kConflict, "Ceph accepted a write of the fenced client");
+  }
+  reply.add_findings("Ceph rejected its next write");
+  return {};
+}
+
+class RbdDriver : public StorageDriver {
+ public:
+  explicit RbdDriver(cluster_pb::DatastoreSpec spec) : spec_(std::move(spec)) {}
+
+  Status probe(const Request& request, Reply& reply) override {
+    const Result<std::shared_ptr<CephClient>> client = get_client();
+    QFENCE_RETURN_IF_ERROR(client);
+    const Status status = (*client)->open_pool().and_then([&](const CephClient::Pool& pool) {
+      return check_claim(make_claim_record(pool.get()), request, reply);
+    });
+    if (!status && status.error().code != ErrorCode::kConflict) {
+      // A new client reads the keyring again, and does not wait for TCP's back-off.
+      const std::lock_guard lock(mutex_);
+      client_.reset();
+    }
+    return status;
+  }
+
+  Status inspect(const Request& request, Reply& reply) override {
+    const Result<std::shared_ptr<CephClient>> client = get_client();
+    QFENCE_RETURN_IF_ERROR(client);
+    for (const std::string& disk : request.inspect().disks()) {
+      Result<cluster_pb::RbdImage> image = inspect_image(**client, disk.substr(disk.find('/') + 1));
+      QFENCE_RETURN_IF_ERROR(image);
+      *reply.add_images() = std::move(*image);
+    }
+    return {};
+  }
+
+  Status fence(const Request& request, Reply& /*reply*/) override {
+    return get_client().and_then([&](const std::shared_ptr<CephClient>& client) {
+      return blocklist_images(*client, request.fence(), kBlocklistDuration);
+    });
+  }
+
+  void release_locks(const Request& request) override {
+    const Result<std::shared_ptr<CephClient>> client = get_client();
+    if (!client || !(*client)->fetch_latest_map()) {
+      return;
+    }
+    std::vector<std::future<Status>> results;
+    for (const cluster_pb::RbdImage& image : request.fence().images()) {
+      results.push_back(run_async("break_lock", [&] { return break_lock(**client, image); }));
+    }
+  }
+
+  Status test(const Request& /*request*/, Reply& reply) override {
+    const Result<std::shared_ptr<CephClient>> client = get_client();
+    QFENCE_RETURN_IF_ERROR(client);
+    const Result<CephClient::Pool> pool = (*client)->open_pool();
+    QFENCE_RETURN_IF_ERROR(pool);
+    const std::string name = fmt::format(
+        "qfence-test-{}", ::rados_get_instance_id(::rados_ioctx_get_cluster(pool->get())));
+    constexpr std::uint64_t kImageBytes = 1 << 22;
+    int order = 0;
+    QFENCE_RETURN_IF_ERROR(check_ceph_result(
+        ::rbd_create(pool->get(), name.c_str(), kImageBytes, &order), "create image " + name));
+    const Status status = test_image_fence(**client, spec_, name, reply);
+    const int removal_result = ::rbd_remove(pool->get(), name.c_str());
+    return status ? check_ceph_result(removal_result, "remove image " + name) : status;
+  }
+
+ private:
+  Result<std::shared_ptr<CephClient>> get_client() {
+    const std::lock_guard lock(mutex_);
+    if (client_) {
+      return client_;
+    }
+    return CephClient::connect(spec_).map(
+        [&](std::shared_ptr<CephClient> client) { return client_ = std::move(client); });
+  }
+
+  const cluster_pb::DatastoreSpec spec_;
+  std::mutex mutex_;
+  std::shared_ptr<CephClient> client_;
+};
+
+}  // namespace
+
+std::unique_ptr<StorageDriver> make_rbd_driver(const cluster_pb::DatastoreSpec& spec) {
+  return std::make_unique<RbdDriver>(spec);
+}
+
+}  // namespace qfence
