@@ -12,14 +12,14 @@ class Ballot {
   Ballot(std::uint64_t round, QuorumTally tally) : round_(round), tally_(tally) {}
 
   // A grant is final. A later response replaces a refusal.
-  void record_response(HostId voter, DiskTrust trust, bool is_granted) {
+  void record_response(HostId voter, DiskStatus disk, bool is_granted) {
     Response& response = responses_[voter];
     if (response.is_granted) {
       return;
     }
-    response = {trust, is_granted};
+    response = {disk, is_granted};
     if (is_granted) {
-      tally_.add_voter(trust);
+      tally_.add_voter(disk);
     }
   }
 
@@ -32,21 +32,21 @@ class Ballot {
     return found != responses_.end() && found->second.is_granted;
   }
 
-  std::optional<DiskTrust> find_trust(HostId voter) const {
+  std::optional<DiskStatus> find_disk(HostId voter) const {
     const auto found = responses_.find(voter);
-    return found == responses_.end() ? std::nullopt : std::optional(found->second.trust);
+    return found == responses_.end() ? std::nullopt : std::optional(found->second.disk);
   }
 
   // Whether a voter with a usable disk refused, because it has a newer log or hears a leader.
   bool has_veto() const {
     return std::ranges::any_of(responses_, [](const auto& element) {
-      return !element.second.is_granted && element.second.trust != DiskTrust::kIncomplete;
+      return !element.second.is_granted && element.second.disk.trust != DiskTrust::kIncomplete;
     });
   }
 
  private:
   struct Response {
-    DiskTrust trust = DiskTrust::kIncomplete;
+    DiskStatus disk;
     bool is_granted = false;
   };
 

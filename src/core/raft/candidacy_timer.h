@@ -11,7 +11,7 @@ class CandidacyTimer {
  public:
   explicit CandidacyTimer(const RaftContext& context);
 
-  // Restarts the timer with an election timeout: a leader exists or is being elected.
+  // Restarts the timer with the leader timeout: a leader exists or is being elected.
   void wait_for_leader() { restart_timer(true); }
   // Restarts the timer with one heartbeat interval.
   void wait_for_retry() { restart_timer(false); }

@@ -37,7 +37,7 @@ void Candidate::handle_vote_response(HostId from, const raft_pb::Message& messag
   for (std::optional<Ballot>* ballot : {&pre_vote_, &vote_}) {
     if (*ballot && (*ballot)->get_round() == message.tag().round() &&
         context_.get_configuration().has_voter(from)) {
-      (*ballot)->record_response(from, static_cast<DiskTrust>(message.trust()),
+      (*ballot)->record_response(from, decode_disk_status(message),
                                  message.vote_response().is_granted());
     }
   }
@@ -117,13 +117,13 @@ bool Candidate::is_vote_open() const {
 
 bool Candidate::has_won_vote() {
   if (context_.is_vote_durable()) {
-    vote_->record_response(context_.options.self, context_.get_trust(), true);
+    vote_->record_response(context_.options.self, context_.get_disk_status(), true);
   }
   const QuorumTally& tally = vote_->get_tally();
   return tally.has_majority() || (is_cold_start_ && tally.has_cold_quorum());
 }
 
-// The cold-start quorum alone tolerates stale disks on a quarter of the voters. The delay and the
+// The cold-start quorum alone tolerates stale disks on a sixth of the voters. The delay and the
 // veto go further: any number may be stale if one voter with the newest log is reachable.
 bool Candidate::has_won_pre_vote() {
   if (pre_vote_->get_tally().has_majority()) {
@@ -143,7 +143,7 @@ bool Candidate::has_won_pre_vote() {
 
 void Candidate::start_pre_vote_ballot(std::uint64_t round) {
   pre_vote_.emplace(round, context_.make_tally());
-  pre_vote_->record_response(context_.options.self, context_.get_trust(), true);
+  pre_vote_->record_response(context_.options.self, context_.get_disk_status(), true);
 }
 
 void Candidate::finish_attempt() {
@@ -153,7 +153,7 @@ void Candidate::finish_attempt() {
   }
   cold_start_status_ =
       diagnose_cold_start(context_.get_voters(), context_.make_tally(),
-                          [&](HostId voter) { return pre_vote_->find_trust(voter); });
+                          [&](HostId voter) { return pre_vote_->find_disk(voter); });
   start_pre_vote_ballot(pre_vote_->get_round());
   attempt_start_time_.reset();
   timer_.wait_for_retry();

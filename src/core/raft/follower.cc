@@ -18,6 +18,9 @@ void Follower::handle_request(const raft_pb::Message& message) {
   }
   context_.outdated_voters =
       std::vector<HostId>(leader.outdated_voters().begin(), leader.outdated_voters().end());
+  context_.disk_faults = {leader.disk_fault_count(),
+                          std::vector<HostId>(leader.first_disk_fault_voters().begin(),
+                                              leader.first_disk_fault_voters().end())};
   if (is_append) {
     append_entries(message.append_request());
   } else {

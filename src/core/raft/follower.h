@@ -15,6 +15,8 @@ class Follower {
   void send_response();
   // Whether the leader's barrier entry for this boot is committed and durable here.
   bool has_recovered() const;
+  // Whether the leader has been sent a response of this verified boot.
+  bool has_responded_as_verified() const { return reported_trust_ == DiskTrust::kVerified; }
 
  private:
   void append_entries(const raft_pb::AppendRequest& request);

@@ -8,7 +8,7 @@ namespace {
 // An index or a round that one voter has reached.
 struct VoterProgress {
   std::uint64_t value = 0;
-  DiskTrust trust = DiskTrust::kIncomplete;
+  DiskStatus disk;
 };
 
 // The highest value that a set of voters which satisfies `is_quorum` has reached, or 0.
@@ -17,7 +17,7 @@ std::uint64_t find_quorum_value(std::vector<VoterProgress> voters, QuorumTally t
                                 Predicate is_quorum) {
   std::ranges::sort(voters, std::greater(), &VoterProgress::value);
   for (const VoterProgress& voter : voters) {
-    tally.add_voter(voter.trust);
+    tally.add_voter(voter.disk);
     if (is_quorum(tally)) {
       return voter.value;
     }
@@ -61,10 +61,10 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
                       "voter {} has not reported support for feature_version={}", outdated.front(),
                       configuration.feature_version);
   }
-  QuorumTally tally(configuration.voters.size(), false);
+  QuorumTally tally(configuration.voters.size());
   for (const HostId voter : configuration.voters) {
-    if (current.voters.size() == 1 || find_responsive_trust(voter) == DiskTrust::kVerified) {
-      tally.add_voter(DiskTrust::kVerified);
+    if (current.voters.size() == 1 || get_responsive_trust(voter) == DiskTrust::kVerified) {
+      tally.add_voter({DiskTrust::kVerified});
     }
   }
   if (!tally.has_majority()) {
@@ -91,24 +91,25 @@ void FollowerSet::change_configuration(const Configuration& configuration) {
   }
 }
 
-void FollowerSet::end_credit_if_recovered(HostId follower) {
-  if (follower == joining_voter_ && find_responsive_trust(follower) > DiskTrust::kIncomplete) {
+void FollowerSet::clear_joining_voter_if_recovered(HostId follower) {
+  if (follower == joining_voter_ && get_responsive_trust(follower) > DiskTrust::kIncomplete) {
     joining_voter_ = {};
   }
 }
 
-DiskTrust FollowerSet::get_counted_trust(HostId follower, const Replicator& replicator) const {
-  return follower == joining_voter_ ? DiskTrust::kVerified : replicator.get_trust();
+DiskTrust FollowerSet::get_responsive_trust(HostId voter) const {
+  return find_responsive_disk(voter).value_or(DiskStatus()).trust;
 }
 
 // The delay lets a voter that knows a higher term depose this leader before it commits on disks
 // that may have forgotten that term.
-DiskTrust FollowerSet::get_commit_trust(const Replicator& replicator) const {
-  const DiskTrust trust = replicator.get_trust();
+DiskStatus FollowerSet::get_commit_status(const Replicator& replicator) const {
+  const DiskStatus disk = replicator.get_acknowledging_disk_status();
   const MonotonicTime contact_time = replicator.get_boot_contact_time();
-  const bool is_delayed = trust == DiskTrust::kUnverified && contact_time >= cold_start_end_time_ &&
+  const bool is_delayed = disk.trust == DiskTrust::kUnverified &&
+                          contact_time >= cold_start_end_time_ &&
                           context_.now < contact_time + context_.get_cold_start_delay();
-  return is_delayed ? DiskTrust::kIncomplete : trust;
+  return is_delayed ? DiskStatus() : disk;
 }
 
 LogIndex FollowerSet::find_quorum_index() const {
@@ -116,36 +117,38 @@ LogIndex FollowerSet::find_quorum_index() const {
                   joining_voter_.is_set() ? find_quorum_index(joining_voter_) : LogIndex());
 }
 
-LogIndex FollowerSet::find_quorum_index(HostId credited_voter) const {
+LogIndex FollowerSet::find_quorum_index(HostId joining_voter) const {
   const LogIndex commit_index = context_.log.get_commit_index();
   std::vector<VoterProgress> voters;
   voters.reserve(replicators_.size() + 2);
-  voters.push_back({context_.log.get_durable_index().get_value(), context_.get_trust()});
+  voters.push_back({context_.log.get_durable_index().get_value(), context_.get_disk_status()});
   if (QFENCE_MUTANT("raft_commit_on_minority")) {
     voters.push_back(voters.front());
   }
   for (const auto& [follower, replicator] : replicators_) {
     const LogIndex index =
         std::max(replicator.get_durable_index(),
-                 follower == credited_voter ? context_.log.get_latest_configuration().position.index
-                                            : LogIndex());
+                 follower == joining_voter ? context_.log.get_latest_configuration().position.index
+                                           : LogIndex());
     if (index > commit_index) {
-      voters.push_back({index.get_value(), follower == credited_voter
-                                               ? DiskTrust::kVerified
-                                               : get_commit_trust(replicator)});
+      voters.push_back({index.get_value(), follower == joining_voter
+                                               ? DiskStatus{DiskTrust::kVerified}
+                                               : get_commit_status(replicator)});
     }
   }
   const auto is_quorum =
-      credited_voter.is_set() ? &QuorumTally::has_majority : &QuorumTally::has_any_quorum;
+      joining_voter.is_set() ? &QuorumTally::has_majority : &QuorumTally::has_any_quorum;
   return std::max(commit_index, LogIndex(find_quorum_value(std::move(voters), context_.make_tally(),
                                                            std::mem_fn(is_quorum))));
 }
 
 std::uint64_t FollowerSet::find_confirmed_round() const {
   std::vector<VoterProgress> voters{
-      {std::numeric_limits<std::uint64_t>::max(), context_.get_trust()}};
+      {std::numeric_limits<std::uint64_t>::max(), context_.get_disk_status()}};
   for (const auto& [follower, replicator] : replicators_) {
-    voters.push_back({replicator.get_answered_round(), get_counted_trust(follower, replicator)});
+    voters.push_back({replicator.get_answered_round(), follower == joining_voter_
+                                                           ? DiskStatus{DiskTrust::kVerified}
+                                                           : replicator.get_disk_status()});
   }
   return find_quorum_value(std::move(voters), context_.make_tally(),
                            std::mem_fn(&QuorumTally::has_majority));
@@ -161,26 +164,44 @@ std::size_t FollowerSet::count_missing_responses(
 }
 
 QuorumTally FollowerSet::count_responsive_voters(QuorumTally tally) const {
-  tally.add_voter(context_.get_trust());
+  tally.add_voter(context_.get_disk_status());
   for (const auto& [follower, replicator] : replicators_) {
     if (replicator.has_responded() && replicator.is_responsive()) {
       follower == joining_voter_ ? tally.add_joining_voter()
-                                 : tally.add_voter(replicator.get_trust());
+                                 : tally.add_voter(replicator.get_acknowledging_disk_status());
     }
   }
   return tally;
 }
 
-std::optional<DiskTrust> FollowerSet::find_responsive_trust(HostId voter) const {
+DiskFaults FollowerSet::count_disk_faults(std::size_t max_listed_count) const {
+  DiskFaults faults;
+  const auto add_fault = [&](HostId voter) {
+    if (faults.count++ < max_listed_count) {
+      faults.first_voters.push_back(voter);
+    }
+  };
+  if (context_.has_disk_fault) {
+    add_fault(context_.options.self);
+  }
+  for (const auto& [follower, replicator] : replicators_) {
+    if (replicator.has_disk_fault() && replicator.is_responsive()) {
+      add_fault(follower);
+    }
+  }
+  return faults;
+}
+
+std::optional<DiskStatus> FollowerSet::find_responsive_disk(HostId voter) const {
   if (voter == context_.options.self) {
-    return context_.get_trust();
+    return context_.get_disk_status();
   }
   const auto found = replicators_.find(voter);
   if (found == replicators_.end() || !found->second.has_responded() ||
       !found->second.is_responsive()) {
     return std::nullopt;
   }
-  return found->second.get_trust();
+  return found->second.get_disk_status();
 }
 
 std::vector<HostId> FollowerSet::list_outdated_voters(std::uint32_t feature_version,
@@ -200,7 +221,7 @@ std::vector<HostId> FollowerSet::list_outdated_voters(std::uint32_t feature_vers
 HostId FollowerSet::select_successor(const std::vector<HostId>& targets) const {
   HostId successor;
   for (const HostId target : targets.empty() ? context_.get_voters() : targets) {
-    if (target != context_.options.self && find_responsive_trust(target) == DiskTrust::kVerified &&
+    if (target != context_.options.self && get_responsive_trust(target) == DiskTrust::kVerified &&
         (!successor.is_set() || replicators_.at(target).get_durable_index() >
                                     replicators_.at(successor).get_durable_index())) {
       successor = target;

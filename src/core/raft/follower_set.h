@@ -31,20 +31,21 @@ class FollowerSet {
   // Adds this host and its responsive followers to `tally`.
   QuorumTally count_responsive_voters(QuorumTally tally) const;
   // Nothing if `voter` is not responsive.
-  std::optional<DiskTrust> find_responsive_trust(HostId voter) const;
+  std::optional<DiskStatus> find_responsive_disk(HostId voter) const;
+  DiskFaults count_disk_faults(std::size_t max_listed_count) const;
   // Up to max_count voters that have not reported support for `feature_version` in this term.
   std::vector<HostId> list_outdated_voters(std::uint32_t feature_version,
                                            std::size_t max_count) const;
   // Unset if none of `targets` (empty: of all followers) is responsive and recovered.
   HostId select_successor(const std::vector<HostId>& targets) const;
   // A joining voter becomes an ordinary one once its disk is usable.
-  void end_credit_if_recovered(HostId follower);
+  void clear_joining_voter_if_recovered(HostId follower);
 
  private:
-  // credited_voter is joining_voter_, or unset.
-  LogIndex find_quorum_index(HostId credited_voter) const;
-  DiskTrust get_counted_trust(HostId follower, const Replicator& replicator) const;
-  DiskTrust get_commit_trust(const Replicator& replicator) const;
+  // Counts joining_voter, which is joining_voter_ or unset, as a copy of the latest configuration.
+  LogIndex find_quorum_index(HostId joining_voter) const;
+  DiskTrust get_responsive_trust(HostId voter) const;  // kIncomplete if it is not responsive.
+  DiskStatus get_commit_status(const Replicator& replicator) const;
 
   RaftContext& context_;
   std::map<HostId, Replicator> replicators_;
@@ -55,7 +56,7 @@ class FollowerSet {
   // recovered, or one voter could never add a second. This is safe because the other members of
   // such a quorum are a majority of the previous configuration, and so intersect every majority, of
   // either configuration, that can elect the next leader. That argument needs verified disks, so
-  // the credit never completes the cold quorum of a commit.
+  // it never completes the cold quorum of a commit.
   HostId joining_voter_;
 };
 

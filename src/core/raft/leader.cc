@@ -13,7 +13,8 @@ constexpr int kBurstRoundCount = 3;
 constexpr std::size_t kVotersPerReserveWriter = 16;
 constexpr std::size_t kIdleReserveWriterCount = 64;
 constexpr std::size_t kMaxPendingReads = 100'000;
-constexpr std::size_t kMaxOutdatedVoterCount = 8;  // Each request lists them.
+constexpr std::size_t kMaxListedVoterCount =
+    8;  // Each request lists the outdated voters and disk faults.
 
 }  // namespace
 
@@ -64,12 +65,19 @@ void Leader::handle_append_response(HostId from, const raft_pb::Message& message
   }
   Replicator& replicator = found->second;
   replicator.handle_response(message);
-  followers_.end_credit_if_recovered(from);
+  followers_.clear_joining_voter_if_recovered(from);
   needs_barrier_ |= replicator.needs_barrier();
   needs_round_ |=
       replicator.has_pending_request() || (is_transferring() && from == transfer_target_);
   responses_until_commit_check_ -= responses_until_commit_check_ > 0 ? 1 : 0;
   responses_until_read_check_ -= responses_until_read_check_ > 0 ? 1 : 0;
+}
+
+void Leader::handle_shutdown_notice(HostId from, const raft_pb::Message& message) {
+  if (const auto found = followers_.get_replicators().find(from);
+      found != followers_.get_replicators().end()) {
+    found->second.handle_shutdown_notice(message);
+  }
 }
 
 void Leader::handle_read_request(HostId from, const raft_pb::RequestTag& tag) {
@@ -123,7 +131,8 @@ void Leader::append_recovery_barrier() {
 
 void Leader::check_quorum() {
   if (context_.accepts_bare_majority() &&
-      followers_.count_responsive_voters({context_.get_voters().size(), false}).has_majority()) {
+      followers_.count_responsive_voters(QuorumTally(context_.get_voters().size()))
+          .has_majority()) {
     context_.override_expiry = MonotonicTime::min();
   }
   const bool had_quorum = has_quorum_;
@@ -143,6 +152,9 @@ void Leader::advance_commit_index() {
   if (index > log.get_commit_index() && context_.now >= first_commit_time_ &&
       (index >= first_index_ || QFENCE_MUTANT("raft_commit_old_term_by_count"))) {
     log.commit_through(index);
+    for (auto& [follower, replicator] : followers_.get_replicators()) {
+      replicator.handle_commit();
+    }
     needs_round_ = has_unsent_commit_ = true;
   }
   is_sent_index_on_quorum_ = index >= sent_index_;
@@ -215,8 +227,9 @@ void Leader::send_round(bool is_heartbeat) {
   if (sends_entries) {
     previous_sent_index_ = std::exchange(sent_index_, context_.log.get_last_index());
   }
+  context_.disk_faults = followers_.count_disk_faults(kMaxListedVoterCount);
   context_.outdated_voters = followers_.list_outdated_voters(
-      context_.options.supported_feature_version, kMaxOutdatedVoterCount);
+      context_.options.supported_feature_version, kMaxListedVoterCount);
   ReplicationRound round{.number = ++context_.last_round,
                          .is_heartbeat = is_heartbeat,
                          .confirms_reads = std::exchange(needs_read_round_, false),

@@ -18,6 +18,7 @@ class Leader {
   Result<LogIndex> append_configuration(Configuration configuration, std::string payload);
   Status start_transfer(const std::vector<HostId>& targets);
   void handle_append_response(HostId from, const raft_pb::Message& message);
+  void handle_shutdown_notice(HostId from, const raft_pb::Message& message);
   void handle_read_request(HostId from, const raft_pb::RequestTag& tag);
   void handle_persisted() { responses_until_commit_check_ = 0; }
   void postpone_commits(MonotonicTime time) {

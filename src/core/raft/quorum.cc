@@ -4,16 +4,16 @@ namespace qfence {
 
 std::optional<ColdStartStatus> diagnose_cold_start(
     const std::vector<HostId>& voters, QuorumTally tally,
-    const std::function<std::optional<DiskTrust>(HostId)>& find_trust) {
+    const std::function<std::optional<DiskStatus>(HostId)>& find_disk) {
   ColdStartStatus status{.required_count = tally.get_cold_quorum_size()};
   bool has_restarted_voter = false;
   for (const HostId voter : voters) {
-    const std::optional<DiskTrust> trust = find_trust(voter);
-    if (trust) {
-      tally.add_voter(*trust);
-      has_restarted_voter |= trust != DiskTrust::kVerified;
+    const std::optional<DiskStatus> disk = find_disk(voter);
+    if (disk) {
+      tally.add_voter(*disk);
+      has_restarted_voter |= disk->trust != DiskTrust::kVerified;
     }
-    if (!trust || trust == DiskTrust::kIncomplete) {
+    if (!disk || disk->trust == DiskTrust::kIncomplete || disk->is_copy) {
       status.missing_hosts.push_back(voter);
     }
   }

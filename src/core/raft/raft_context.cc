@@ -11,7 +11,11 @@ raft_pb::Message& queue_message(RaftContext& context, HostId to) {
   raft_pb::Message& message = queue.back().message;
   message.set_term(context.hard_state.term.get_value());
   message.set_boot_id(context.hard_state.boot_id);
-  message.set_trust(static_cast<raft_pb::DiskTrust>(context.get_trust()));
+  const DiskStatus disk = context.get_disk_status();
+  message.set_trust(static_cast<raft_pb::DiskTrust>(disk.trust));
+  message.set_is_disk_copy(disk.is_copy);
+  message.set_trusts_intact_disks(disk.trusts_intact_disks);
+  message.set_has_disk_fault(context.has_disk_fault);
   message.set_supported_feature_version(context.options.supported_feature_version);
   if (const auto found = context.acknowledged_indexes.find(to);
       found != context.acknowledged_indexes.end()) {
@@ -28,12 +32,20 @@ RaftContext::RaftContext(const RaftOptions& node_options, const StoredState& sto
       now(start_time),
       log(stored),
       hard_state(stored.hard_state),
+      is_disk_copy(stored.is_copy),
       last_round(scramble_bits(~options.random_seed) >> 1) {
   hard_state.trust = assess_disk(stored.hard_state, mark);
   durable_hard_state = hard_state;
   if (hard_state.trust != DiskTrust::kVerified) {
     hard_state.boot_id = scramble_bits(options.random_seed) | 1;
   }
+}
+
+QuorumTally RaftContext::make_tally() const {
+  return QuorumTally(
+      get_voters().size(),
+      {accepts_bare_majority(), get_configuration().trusts_intact_disks,
+       log.get_configuration_at(log.get_commit_index()).configuration.voters.size()});
 }
 
 raft_pb::Message& RaftContext::send_request(HostId to, std::uint64_t round) {

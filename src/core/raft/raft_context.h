@@ -27,17 +27,27 @@ struct RaftContext {
   const std::vector<HostId>& get_voters() const { return get_configuration().voters; }
   // A recovery takes effect once it is durable, so that a restart of the daemon cannot undo it.
   DiskTrust get_trust() const { return std::min(hard_state.trust, durable_hard_state.trust); }
+  DiskStatus get_disk_status() const {
+    return {get_trust(), is_disk_copy && get_trust() == DiskTrust::kUnverified,
+            get_configuration().trusts_intact_disks};
+  }
   bool is_vote_durable() const {
     return durable_hard_state.term == hard_state.term && durable_hard_state.vote == hard_state.vote;
   }
   bool accepts_bare_majority() const { return now < override_expiry; }
-  QuorumTally make_tally() const { return {get_voters().size(), accepts_bare_majority()}; }
+  QuorumTally make_tally() const;
 
   // Also the retransmission interval. It does not depend on the round trip: requests are pipelined.
   // It grows with the voter count to bound the idle CPU of the leader and the relays.
   Duration get_heartbeat_interval() const {
     const auto voter_count = std::ssize(get_voters());
-    return std::min(std::max(250ms + voter_count * 1ms, voter_count * 7ms), 750ms);
+    return has_short_timers()
+               ? 250ms
+               : std::min(std::max(250ms + voter_count * 1ms, voter_count * 7ms), 750ms);
+  }
+  // A 0.4.0 leader, and one of many voters, sends too few heartbeats for the short timers.
+  bool has_short_timers() const {
+    return get_configuration().feature_version > 0 && get_voters().size() <= 100;
   }
   Duration get_max_quorum_wait() const {
     return std::ssize(get_voters()) * options.pacing.quorum_wait_per_voter;
@@ -45,6 +55,10 @@ struct RaftContext {
   Duration get_election_timeout() const {
     return 500ms + 2 * get_heartbeat_interval() + 2 * round_trips.get_estimate() +
            backoff.get_level() * std::ssize(get_voters()) * 2ms;
+  }
+  // How long a follower waits for its leader. Requests wait that long after the loss of a leader.
+  Duration get_leader_timeout() const {
+    return get_election_timeout() - (has_short_timers() ? 400ms : 0ms);
   }
   // How long every reachable voter gets to object before unverified disks count.
   Duration get_cold_start_delay() const {
@@ -63,6 +77,8 @@ struct RaftContext {
   RaftLog log;
   HardState hard_state;  // commit_index and write_sequence are those of the newest batch.
   HardState durable_hard_state;
+  bool is_disk_copy;
+  bool has_disk_fault = false;
   MonotonicTime entry_write_time = MonotonicTime::min();       // New entries wait until then.
   MonotonicTime snapshot_release_time = MonotonicTime::min();  // Postponed by each transfer.
   PeerRoundTripEstimator round_trips;
@@ -70,6 +86,7 @@ struct RaftContext {
   // Numbers requests. It starts at a random value, since a boot id can outlast a daemon.
   std::uint64_t last_round;
   std::vector<HostId> outdated_voters;  // As of the latest round of the leader.
+  DiskFaults disk_faults;               // Likewise.
   HostId last_leader;
   Term last_leader_term;
   std::optional<MonotonicTime> last_leader_contact;

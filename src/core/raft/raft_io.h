@@ -65,9 +65,15 @@ enum class RaftRole { kFollower, kCandidate, kLeader };
 
 // What the most recent election attempt that this host knows of lacked.
 struct ColdStartStatus {
-  std::size_t required_count = 0;     // Three quarters of the voters; a majority if overridden.
+  std::size_t required_count = 0;     // The cold-start quorum; a majority if overridden.
   std::size_t counted_count = 0;      // Voters that answered and have a usable disk.
-  std::vector<HostId> missing_hosts;  // No answer, or an empty, corrupt or stale disk.
+  std::vector<HostId> missing_hosts;  // No answer, or an empty, corrupt, stale or copied disk.
+};
+
+// The responsive voters that report a full, failing or stalled disk.
+struct DiskFaults {
+  std::size_t count = 0;
+  std::vector<HostId> first_voters;
 };
 
 struct RaftStatus {
@@ -86,6 +92,7 @@ struct RaftStatus {
   // While the configuration's feature version is below the leader's supported one: some of the
   // voters that have not reported that support in this term.
   std::vector<HostId> outdated_voters;
+  DiskFaults disk_faults;  // As the leader last knew them.
 };
 
 }  // namespace qfence

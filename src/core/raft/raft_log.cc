@@ -55,6 +55,9 @@ void RaftLog::append_entry(LogEntryPointer entry) {
                "cannot append index={}: commit_index={}, last_index={}", entry->index,
                commit_index_, get_last_index());
   truncate_after(get_previous_index(entry->index));
+  QFENCE_CHECK(entry->term >= get_last_position().term,
+               "entry index={} has term={}, below its predecessor's term={}", entry->index,
+               entry->term, get_last_position().term);
   if (entry->configuration) {
     // A leader changes the configuration only after it has committed the previous one.
     commit_through(configurations_.back().position.index);
@@ -63,6 +66,12 @@ void RaftLog::append_entry(LogEntryPointer entry) {
   const std::size_t begin_offset = slots_.empty() ? 0 : slots_.back().end_offset;
   const std::size_t end_offset = begin_offset + estimate_encoded_size(*entry);
   slots_.push_back({std::move(entry), begin_offset, end_offset});
+}
+
+void RaftLog::commit_through(LogIndex index) {
+  QFENCE_CHECK(index <= get_last_index(), "cannot commit index={}: last_index={}", index,
+               get_last_index());
+  commit_index_ = std::max(commit_index_, index);
 }
 
 void RaftLog::truncate_after(LogIndex index) {
@@ -133,6 +142,9 @@ void RaftLog::fill_write_batch(WriteBatch& batch) {
 }
 
 void RaftLog::mark_batch_durable() {
+  QFENCE_CHECK(durable_index_ <= written_index_ && written_index_ <= get_last_index(),
+               "durable_index={}, written_index={} and last_index={} must not decrease",
+               durable_index_, written_index_, get_last_index());
   durable_index_ = written_index_;
   highest_durable_index_ = std::max(highest_durable_index_, durable_index_);
 }

@@ -33,7 +33,8 @@ class RaftLog {
 
   // Replaces the entries from entry->index on, which must be uncommitted.
   void append_entry(LogEntryPointer entry);
-  void commit_through(LogIndex index) { commit_index_ = std::max(commit_index_, index); }
+  // Precondition: index <= get_last_index().
+  void commit_through(LogIndex index);
   void compact_through(LogIndex index, std::string payload, std::size_t retained_entry_count);
   // Frees retained entries. Precondition: index <= get_snapshot_index().
   void discard_through(LogIndex index);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "core/raft/raft_codec.h"
 #include "core/raft/role_coordinator.h"
 
@@ -14,6 +15,12 @@ constexpr Duration kMaxWakeupDelay = 1h;
 
 WriteBatch make_write_batch(RaftContext& context) {
   HardState& hard_state = context.hard_state;
+  const HardState& durable = context.durable_hard_state;
+  QFENCE_CHECK(hard_state.term > durable.term ||
+                   (hard_state.term == durable.term &&
+                    (!durable.vote.is_set() || hard_state.vote == durable.vote)),
+               "term={} and vote={} must not replace the stored term={} and vote={}",
+               hard_state.term, hard_state.vote, durable.term, durable.vote);
   hard_state.commit_index = context.log.get_commit_index();
   ++hard_state.write_sequence;
   const LogPosition last_position = context.log.get_last_position();
@@ -38,7 +45,11 @@ struct RaftNode::Components {
     if (outstanding_hard_state) {
       return MonotonicTime::max();
     }
-    if (context.hard_state != context.durable_hard_state) {
+    // The cold-start quorum depends on whether the latest configuration is known to be committed.
+    const LogIndex configuration_index =
+        context.log.get_configuration_at(context.log.get_commit_index()).position.index;
+    if (context.hard_state != context.durable_hard_state ||
+        context.hard_state.commit_index < configuration_index) {
       return context.now;
     }
     return context.log.has_unwritten_changes() ? context.entry_write_time : MonotonicTime::max();
@@ -183,6 +194,17 @@ Status RaftNode::accept_bare_majority(MonotonicTime now) {
   return {};
 }
 
+void RaftNode::begin_shutdown(MonotonicTime now) {
+  components_->context.now = now;
+  components_->roles.begin_shutdown();
+}
+
+bool RaftNode::is_shutdown_complete() const {
+  return components_->context.now >= components_->roles.get_shutdown_end_time();
+}
+
+void RaftNode::set_disk_fault(bool has_fault) { components_->context.has_disk_fault = has_fault; }
+
 bool RaftNode::is_leader() const { return get_leader() == components_->context.options.self; }
 
 bool RaftNode::can_propose() const {
@@ -253,13 +275,14 @@ RaftStatus RaftNode::get_status() const {
                     .durable_index = get_durable_index(),
                     .snapshot_index = get_snapshot_index(),
                     .cold_start = candidate.get_cold_start_status(),
-                    .outdated_voters = context.outdated_voters};
+                    .outdated_voters = context.outdated_voters,
+                    .disk_faults = context.disk_faults};
   if (is_leader()) {
     status.role = RaftRole::kLeader;
   } else if (const std::optional<Leader>& leader = components_->roles.get_leader_role()) {
     status.cold_start = diagnose_cold_start(
         context.get_voters(), context.make_tally(),
-        [&](HostId voter) { return leader->get_followers().find_responsive_trust(voter); });
+        [&](HostId voter) { return leader->get_followers().find_responsive_disk(voter); });
   }
   return status;
 }

@@ -54,6 +54,12 @@ class RaftNode {
   // The operator's override, on any one host with a usable disk: for the current cold start,
   // restarted voters count toward an ordinary majority. Fails with kConflict if there is a leader.
   Status accept_bare_majority(MonotonicTime now);
+  // The host shuts down: a verified follower tells its leader, so that its next boot can complete a
+  // bare majority. Exit once is_shutdown_complete(), at most three election timeouts later.
+  void begin_shutdown(MonotonicTime now);
+  bool is_shutdown_complete() const;
+  // Only reported to the other voters; see RaftStatus::disk_faults.
+  void set_disk_fault(bool has_fault);
 
   // False while a leader hears no quorum. It can become true again in the same term.
   bool is_leader() const;

@@ -27,6 +27,8 @@ struct Configuration {
   std::uint64_t generation = 1;  // Assigned by Raft: one more than the previous configuration's.
   // A program that supports only lower versions must never store this configuration.
   std::uint32_t feature_version = 0;
+  // A majority of unverified disks is a quorum if each of them holds this value.
+  bool trusts_intact_disks = false;
 
   bool has_voter(HostId host) const { return std::ranges::binary_search(voters, host); }
   bool operator==(const Configuration&) const = default;

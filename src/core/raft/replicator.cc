@@ -1,5 +1,6 @@
 #include "core/raft/replicator.h"
 
+#include "base/check.h"
 #include "core/raft/raft_codec.h"
 
 namespace qfence {
@@ -61,12 +62,16 @@ void Replicator::handle_response(const raft_pb::Message& message) {
       std::max(durable_index_, is_newest ? LogIndex(response.received_index()) : received_index_);
   window_index_ = std::max(window_index_, received_index_.get_next());
   next_index_ = std::max(next_index_, window_index_);
+  QFENCE_CHECK(durable_index_ <= received_index_ && received_index_ < window_index_,
+               "follower {}: durable_index={}, received_index={}, window_index={} must increase",
+               follower_, durable_index_, received_index_, window_index_);
   if (transfer_.snapshot && received_index_ >= transfer_.snapshot->position.index) {
     transfer_ = {};
   }
   if (is_newest) {
     answered_round_ = round;
-    trust_ = static_cast<DiskTrust>(message.trust());
+    disk_ = decode_disk_status(message);
+    has_disk_fault_ = message.has_disk_fault();
     supported_feature_version_ = message.supported_feature_version();
     if (round > superseded_round_) {
       update_send_position(response);
@@ -74,7 +79,24 @@ void Replicator::handle_response(const raft_pb::Message& message) {
   }
 }
 
+void Replicator::handle_shutdown_notice(const raft_pb::Message& message) {
+  if (message.boot_id() == boot_id_ && message.tag().round() > boot_contact_round_) {
+    QFENCE_PROBE("raft_shutdown_notice");
+    has_shutdown_notice_ = true;
+    // The barrier that this boot may have had is void: the next one is for the next boot.
+    disk_.trust = DiskTrust::kVerified;
+    recovery_index_ = LogIndex();
+  }
+}
+
+void Replicator::handle_commit() {
+  if (recovery_index_.is_set() && recovery_index_ <= context_.log.get_commit_index()) {
+    has_shutdown_notice_ = false;
+  }
+}
+
 void Replicator::handle_new_boot(std::uint64_t boot_id) {
+  boot_contact_round_ = context_.last_round;
   boot_id_ = boot_id;
   boot_contact_time_ = context_.now;
   durable_index_ = received_index_ = LogIndex();
@@ -178,7 +200,7 @@ bool Replicator::try_send_data(ReplicationRound& round, LogIndex last_index) {
 // The delay is pseudo-random, so that the postponed writes do not coincide.
 void Replicator::choose_write_delay(ReplicationRound& round) {
   const bool had_write_delay = std::exchange(write_delay_, {}) > 0s;
-  if (trust_ != DiskTrust::kVerified) {
+  if (disk_.trust != DiskTrust::kVerified) {
     return;
   }
   if (round.immediate_writer_count == 0) {
@@ -267,10 +289,15 @@ void Replicator::encode_leader_state(const ReplicationRound& round, raft_pb::Lea
   state.set_has_quorum(round.has_quorum);
   state.set_write_delay_us(write_delay_ / 1us);
   state.set_round_trip_us(context_.round_trips.get_estimate() / 1us);
+  state.set_has_shutdown_notice(has_shutdown_notice_);
+  state.set_disk_fault_count(context_.disk_faults.count);
+  for (const HostId voter : context_.disk_faults.first_voters) {
+    state.add_first_disk_fault_voters(voter.get_value());
+  }
   for (const HostId voter : context_.outdated_voters) {
     state.add_outdated_voters(voter.get_value());
   }
-  if (recovery_index_.is_set() && trust_ != DiskTrust::kVerified) {
+  if (recovery_index_.is_set() && disk_.trust != DiskTrust::kVerified) {
     state.set_recovery_boot_id(*boot_id_);
     state.set_recovery_index(recovery_index_.get_value());
   }

@@ -37,6 +37,9 @@ class Replicator {
   Replicator(RaftContext& context, HostId follower);
 
   void handle_response(const raft_pb::Message& message);
+  void handle_shutdown_notice(const raft_pb::Message& message);
+  // Ends the notice once the barrier entry of the follower's next boot is committed.
+  void handle_commit();
   void send_request(ReplicationRound& round);
   // Sends the commit index and the entries before it, if the follower lacks them.
   void send_commit_index(ReplicationRound& round);
@@ -45,7 +48,7 @@ class Replicator {
 
   // Whether the follower is recovering and has no barrier entry for its current boot.
   bool needs_barrier() const {
-    return boot_id_ && trust_ != DiskTrust::kVerified && !recovery_index_.is_set();
+    return boot_id_ && disk_.trust != DiskTrust::kVerified && !recovery_index_.is_set();
   }
   void set_recovery_index(LogIndex index) { recovery_index_ = index; }
 
@@ -57,7 +60,15 @@ class Replicator {
   MonotonicTime get_contact_time() const { return contact_time_; }
   // When the follower's current boot first responded.
   MonotonicTime get_boot_contact_time() const { return boot_contact_time_; }
-  DiskTrust get_trust() const { return trust_; }
+  DiskStatus get_disk_status() const { return disk_; }
+  // After a notice, an unverified disk acknowledges as a verified one does, even if it was rolled
+  // back: it has cast no verified vote in a later term. spec/reboot.pml checks this.
+  DiskStatus get_acknowledging_disk_status() const {
+    return has_shutdown_notice_ && disk_.trust == DiskTrust::kUnverified
+               ? DiskStatus{DiskTrust::kVerified}
+               : disk_;
+  }
+  bool has_disk_fault() const { return has_disk_fault_; }
   std::uint32_t get_supported_feature_version() const { return supported_feature_version_; }
   LogIndex get_durable_index() const { return durable_index_; }
   std::uint64_t get_answered_round() const { return answered_round_; }
@@ -91,7 +102,10 @@ class Replicator {
   RaftContext& context_;
   HostId follower_;
   std::optional<std::uint64_t> boot_id_;
-  DiskTrust trust_ = DiskTrust::kIncomplete;
+  DiskStatus disk_;
+  bool has_disk_fault_ = false;
+  bool has_shutdown_notice_ = false;
+  std::uint64_t boot_contact_round_ = 0;  // Only the current boot can have received a later round.
   std::uint32_t supported_feature_version_ = 0;
   MonotonicTime contact_time_;
   MonotonicTime boot_contact_time_;

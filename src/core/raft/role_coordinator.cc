@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/check.h"
+
 namespace qfence {
 namespace {
 
@@ -16,6 +18,10 @@ constexpr std::size_t kPingPeerCount = 5;
 }  // namespace
 
 void RoleCoordinator::handle_message(HostId from, const raft_pb::Message& message) {
+  if (notifier_) {
+    notifier_->handle_message(from, message);
+    return;
+  }
   detect_stale_disk(LogIndex(message.acknowledged_index()));
   switch (message.body_case()) {
     case raft_pb::Message::kVoteRequest:
@@ -112,6 +118,8 @@ void RoleCoordinator::handle_response(HostId from, const raft_pb::Message& messa
     if (leader_ && term == context_.hard_state.term) {
       leader_->handle_append_response(from, message);
     }
+  } else if (message.has_shutdown_notice() && leader_ && term == context_.hard_state.term) {
+    leader_->handle_shutdown_notice(from, message);
   }
 }
 
@@ -150,6 +158,19 @@ void RoleCoordinator::accept_bare_majority() {
   timer_.expire_now();
 }
 
+// A notice from the time of trust_intact_disks would stay in force after that setting is off.
+bool RoleCoordinator::can_send_notice() const {
+  return context_.get_trust() == DiskTrust::kVerified &&
+         !context_.get_configuration().trusts_intact_disks;
+}
+
+void RoleCoordinator::begin_shutdown() {
+  const bool may_notify = can_send_notice() && !leader_;
+  shutdown_deadline_ =
+      std::min(shutdown_deadline_,
+               may_notify ? context_.now + context_.get_election_timeout() : context_.now);
+}
+
 void RoleCoordinator::start_election() {
   const std::uint64_t step = context_.accepts_bare_majority() ? kOverrideTermStep : 1;
   advance_term(Term(context_.hard_state.term.get_value() + step));
@@ -162,6 +183,9 @@ void RoleCoordinator::run_candidate() {
       start_election();
       break;
     case Candidate::Outcome::kWonVote:
+      QFENCE_CHECK(!follower_ && context_.hard_state.vote == context_.options.self,
+                   "voter {} won term={}, in which it follows a leader or voted for {}",
+                   context_.options.self, context_.hard_state.term, context_.hard_state.vote);
       leader_.emplace(context_, candidate_.is_cold_start());
       break;
     case Candidate::Outcome::kUndecided:
@@ -170,6 +194,14 @@ void RoleCoordinator::run_candidate() {
 }
 
 void RoleCoordinator::run_timers() {
+  if (!notifier_ && shutdown_deadline_ != MonotonicTime::max() &&
+      context_.now < shutdown_deadline_ && follower_ && follower_->has_responded_as_verified() &&
+      can_send_notice()) {
+    notifier_.emplace(context_);
+  }
+  if (notifier_) {
+    return;
+  }
   context_.round_trips.update_estimate(context_.now);
   context_.backoff.expire_term_changes(context_.now);
   grantor_.send_durable_grant();
@@ -202,6 +234,10 @@ void RoleCoordinator::deliver_loopback() {
 }
 
 MonotonicTime RoleCoordinator::get_next_wakeup() const {
+  if (notifier_) {
+    return context_.now < notifier_->get_end_time() ? notifier_->get_end_time()
+                                                    : MonotonicTime::max();
+  }
   return std::min({leader_ ? leader_->get_next_wakeup() : candidate_.get_next_wakeup(),
                    reads_.get_next_wakeup(), get_next_ping_time()});
 }

@@ -4,6 +4,7 @@
 #include "core/raft/follower.h"
 #include "core/raft/leader.h"
 #include "core/raft/read_requester.h"
+#include "core/raft/shutdown_notifier.h"
 #include "core/raft/vote_grantor.h"
 
 namespace qfence {
@@ -23,6 +24,11 @@ class RoleCoordinator {
   void run_timers();
   MonotonicTime get_next_wakeup() const;
   void accept_bare_majority();
+  // The first run_timers() in which this host is a verified follower starts the notice.
+  void begin_shutdown();
+  MonotonicTime get_shutdown_end_time() const {
+    return notifier_ ? notifier_->get_end_time() : shutdown_deadline_;
+  }
 
   // Set while this host leads the current term, with or without a quorum.
   std::optional<Leader>& get_leader_role() { return leader_; }
@@ -38,6 +44,7 @@ class RoleCoordinator {
   // Enters `term` as a follower without a leader, if it exceeds the current term.
   void advance_term(Term term);
   void record_leader_contact(HostId leader);
+  bool can_send_notice() const;
   void start_election();
   void run_candidate();
   void deliver_loopback();
@@ -52,6 +59,8 @@ class RoleCoordinator {
   // At most one is set, and only until the term changes.
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
+  std::optional<ShutdownNotifier> notifier_;  // If set, it is the only role that runs.
+  MonotonicTime shutdown_deadline_ = MonotonicTime::max();
   MonotonicTime next_ping_time_ = MonotonicTime::min();
 };
 

@@ -21,6 +21,7 @@ struct StoredState {
   HardState hard_state;
   SnapshotPointer snapshot;              // Null only if `entries` is empty.
   std::vector<LogEntryPointer> entries;  // Consecutive, from the index after the snapshot.
+  bool is_copy = false;  // The files are not those to which the last verified daemon wrote.
 };
 
 // One atomic, idempotent write. The members apply in declaration order.

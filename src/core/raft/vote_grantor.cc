@@ -49,7 +49,8 @@ void VoteGrantor::send_durable_grant() {
 bool VoteGrantor::expects_leader() const {
   // Shorter than the timeout, since the first candidate may have missed the last heartbeat.
   const Duration interval = context_.get_election_timeout() - context_.get_heartbeat_interval();
-  return context_.has_leader_contact_within(interval) ||
+  return context_.has_leader_contact_within(
+             std::min(interval, context_.get_leader_timeout() - 100ms)) ||
          (has_current_grant() && (!grant_->is_durable || context_.now < grant_->time + interval));
 }
 

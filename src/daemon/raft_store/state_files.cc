@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "base/os/files.h"
 
@@ -38,6 +39,15 @@ Status flush_and_evict_file(const std::filesystem::path& path) {
   }
   errno = ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   return errno == 0 ? Status() : make_errno_error("evict the cached pages of " + path.string());
+}
+
+Result<std::string> read_file_identity(const std::filesystem::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    return make_errno_error("read the status of " + path.string());
+  }
+  return fmt::format("{} {}.{:09}", status.stx_ino, status.stx_btime.tv_sec,
+                     status.stx_btime.tv_nsec);
 }
 
 // The database goes first: without its write-ahead log it would look intact but stale, whereas

@@ -16,6 +16,10 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directo
 // Makes reads of the file, if it exists, return only durable data. Needs no free space.
 Status flush_and_evict_file(const std::filesystem::path& path);
 
+// The inode number and birth time, which no copy of the file shares. A rename, a copy over the
+// file, and a rollback of the file system keep them.
+Result<std::string> read_file_identity(const std::filesystem::path& path);
+
 // Renames raft.db, raft.db-wal and raft.log to names with ".corrupt".
 Status rename_corrupt_files(const std::filesystem::path& directory);
 

@@ -74,7 +74,10 @@ Status StateStore::initialize_directory(const std::filesystem::path& directory,
 Status StateStore::write_batch(const WriteBatch& batch) {
   record_batch(batch);
   has_replayed_log_ = false;
-  Status status = log_ && log_->can_append(batch) ? log_->append_batch(batch) : restart_log();
+  const bool ends_copy = is_copy_ && batch.hard_state.trust == DiskTrust::kVerified;
+  is_copy_ &= !ends_copy;
+  Status status =
+      log_ && log_->can_append(batch) && !ends_copy ? log_->append_batch(batch) : restart_log();
   if (!status) {
     log_.reset();
     database_.reset();
@@ -89,6 +92,10 @@ Result<StoredState> StateStore::read_state() {
        {database_path_.string(), database_path_.string() + "-wal", log_path_.string()}) {
     QFENCE_RETURN_IF_ERROR(flush_and_evict_file(path));
   }
+  const Result<std::string> file_identity = read_file_identity(database_path_);
+  QFENCE_RETURN_IF_ERROR(file_identity);
+  file_identity_ = *file_identity;
+  is_copy_ = false;
   const Result<std::unique_ptr<Database>> database = open_database(database_path_);
   QFENCE_RETURN_IF_ERROR(database);
   const Result<bool> has_tables = has_state_tables(**database);
@@ -104,6 +111,8 @@ Result<StoredState> StateStore::read_state() {
   if (log_id->is_set()) {
     QFENCE_RETURN_IF_ERROR(replay_log(*log_id, *state));
   }
+  const std::string stored_identity = read_stored_file_identity(**database);
+  state->is_copy = is_copy_ = !stored_identity.empty() && stored_identity != file_identity_;
   return state;
 }
 
@@ -149,7 +158,10 @@ Status StateStore::write_checkpoint(BatchLogId next_log_id) {
                          .snapshot = changes_.snapshot,
                          .first_index = LogIndex(end_index_.get_value() - changes_.entries.size()),
                          .entries = changes_.entries};
-  QFENCE_RETURN_IF_ERROR(write_state_tables(*database_, batch, next_log_id));
+  // A founding state, to which no daemon has written, is meant to be copied to its host.
+  const bool stores_identity = !is_copy_ && batch.hard_state.write_sequence != 0;
+  QFENCE_RETURN_IF_ERROR(
+      write_state_tables(*database_, batch, next_log_id, stores_identity ? file_identity_ : ""));
   changes_ = {.hard_state = batch.hard_state};
   return {};
 }

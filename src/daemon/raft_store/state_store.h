@@ -54,6 +54,8 @@ class StateStore {
   std::filesystem::path log_path_;
   std::string owner_;
   FileDescriptor lock_;
+  std::string file_identity_;
+  bool is_copy_ = false;  // The stored identity differs. It is kept until the voter is verified.
   // Both are unset before the first write and after a failure. The next write is then a checkpoint.
   std::unique_ptr<Database> database_;
   std::optional<BatchLogWriter> log_;

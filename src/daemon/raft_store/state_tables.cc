@@ -21,7 +21,8 @@ enum class RecordKey : std::uint64_t {
   kLastIndex = 3,
   kSnapshotMetadata = 4,  // Empty if there is no snapshot.
   kSnapshotPayload = 5,
-  kBatchLogId = 6,  // 0 if the tables are complete. Optional in kSelfContainedVersion.
+  kBatchLogId = 6,    // 0 if the tables are complete. Optional in kSelfContainedVersion.
+  kFileIdentity = 7,  // Absent until a daemon of 0.5.0 has written.
 };
 
 // `row` has the columns data and checksum.
@@ -193,8 +194,16 @@ Result<BatchLogId> read_batch_log_id(Database& database) {
   return BatchLogId(*id);
 }
 
-Status write_state_tables(Database& database, const WriteBatch& batch, BatchLogId log_id) {
+std::string read_stored_file_identity(Database& database) {
+  return read_record(database, RecordKey::kFileIdentity).value_or("");
+}
+
+Status write_state_tables(Database& database, const WriteBatch& batch, BatchLogId log_id,
+                          std::string_view file_identity) {
   QFENCE_RETURN_IF_ERROR(database.execute_statement("BEGIN"));
+  if (!file_identity.empty()) {
+    QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kFileIdentity, file_identity));
+  }
   const Result<std::string> version = read_record(database, RecordKey::kVersion);
   QFENCE_RETURN_IF_ERROR(version);
   if (*version != kFeatureVersion1) {

@@ -15,7 +15,9 @@ struct ScopedStopwatch {
 
 RaftCluster::RaftCluster(const Options& options)
     : options_(options), random_(options.seed), hosts_(options.voter_count + options.spare_count) {
-  reboot_hosts(list_voters(), make_founding_state({list_voters(), 8000}, "0"));
+  reboot_hosts(list_voters(), make_founding_state({list_voters(), 8000, 1, options.feature_version,
+                                                   options.trusts_intact_disks},
+                                                  "0"));
 }
 
 void RaftCluster::advance_time(Duration duration) {
@@ -65,7 +67,8 @@ Result<LogIndex> RaftCluster::propose_entry(HostId leader, std::size_t payload_b
 
 Result<LogIndex> RaftCluster::propose_voters(HostId leader, const HostList& voters) {
   schedule_output(leader);
-  return get_node(leader).propose_configuration({voters, 8000}, "change", now_);
+  return get_node(leader).propose_configuration(
+      {voters, 8000, 1, options_.feature_version, options_.trusts_intact_disks}, "change", now_);
 }
 
 RequestId RaftCluster::start_read(HostId host) {
@@ -97,6 +100,15 @@ void RaftCluster::stop_daemons(const HostList& hosts) {
     host.wakeup_time = MonotonicTime::max();
     ++host.run_count;
   }
+}
+
+void RaftCluster::shut_down_host(HostId host, Duration timeout) {
+  if (get_host(host).node) {
+    get_node(host).begin_shutdown(now_);
+    schedule_output(host);
+    run_until([&] { return get_node(host).is_shutdown_complete(); }, timeout);
+  }
+  crash_hosts({host});
 }
 
 void RaftCluster::crash_hosts(const HostList& hosts) {

@@ -23,6 +23,8 @@ class RaftCluster {
     std::size_t compaction_interval = 1'000'000;  // In entries.
     std::size_t snapshot_bytes = 100;
     RaftOptions node;
+    std::uint32_t feature_version = 0;
+    bool trusts_intact_disks = false;
   };
 
   struct Host {
@@ -73,6 +75,8 @@ class RaftCluster {
 
   void start_hosts(const HostList& hosts);
   void stop_daemons(const HostList& hosts);
+  // A clean shutdown of the host, which ends at once if `timeout` passes first.
+  void shut_down_host(HostId host, Duration timeout = 5s);
   // A power loss: the watchdog's mark is lost too.
   void crash_hosts(const HostList& hosts);
   // A power loss and a start, with `disk` if it is set.

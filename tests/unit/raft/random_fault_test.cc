@@ -12,14 +12,16 @@ constexpr int kStepCount = 300;
 // Applies random faults and requests, and then requires progress if the disks allow a quorum.
 class RandomFaultRun {
  public:
-  explicit RandomFaultRun(std::uint64_t seed)
+  RandomFaultRun(std::uint64_t seed, bool has_clean_shutdowns)
       : options_{.voter_count = std::array<std::size_t, 7>{2, 3, 3, 4, 5, 5, 9}[seed % 7],
                  .spare_count = seed % 3 == 0 ? 3U : 0U,
                  .seed = seed,
                  .compaction_interval = seed % 2 == 0 ? 7U : 1000U,
                  .node = {.max_message_bytes = seed % 5 == 0 ? 40U : 4000U,
                           .retained_entry_count = seed % 4,
-                          .pacing = seed % 7 < 3 ? PacingOptions{10ms, 0} : PacingOptions()}},
+                          .pacing = seed % 7 < 3 ? PacingOptions{10ms, 0} : PacingOptions()},
+                 .feature_version = has_clean_shutdowns ? 1U : 0U},
+        has_clean_shutdowns_(has_clean_shutdowns),
         cluster_(options_),
         hosts_(cluster_.list_voters()) {}
 
@@ -48,7 +50,7 @@ class RandomFaultRun {
 
   // Only as many hosts as the cold-start quorum tolerates ever have a stale disk.
   bool may_be_stale(HostId host) const {
-    const QuorumTally tally(options_.voter_count, false);
+    const QuorumTally tally(options_.voter_count);
     return options_.spare_count == 0 &&
            host.get_value() + options_.voter_count <
                tally.get_cold_quorum_size() + tally.get_majority_size();
@@ -70,6 +72,8 @@ class RandomFaultRun {
       backups_[host] = cluster_.get_host(host).disk;
     } else if (choice < 60) {
       cluster_.get_host(host).fsync_time = cluster_.draw_duration(choice % 8 == 0 ? 3s : 3ms);
+    } else if (choice < 80 && has_clean_shutdowns_) {
+      cluster_.shut_down_host(host, cluster_.draw_duration(2s));
     } else {
       cluster_.start_hosts({host});
     }
@@ -134,9 +138,12 @@ class RandomFaultRun {
     });
     const HostList voters =
         cluster_.get_node(newest_host).get_latest_configuration().configuration.voters;
-    QuorumTally tally(voters.size(), false);
+    // An uncommitted removal also needs the cold quorum of the voters before it.
+    const Configuration& committed =
+        cluster_.get_node(newest_host).get_committed_configuration().configuration;
+    QuorumTally tally(voters.size(), {.previous_voter_count = committed.voters.size()});
     for (const HostId voter : voters) {
-      tally.add_voter(cluster_.get_node(voter).get_status().trust);
+      tally.add_voter({cluster_.get_node(voter).get_status().trust});
     }
     if (voters.empty() || !tally.has_any_quorum()) {
       return false;
@@ -147,21 +154,26 @@ class RandomFaultRun {
   }
 
   RaftCluster::Options options_;
+  bool has_clean_shutdowns_;
   RaftCluster cluster_;
   HostList hosts_;
   std::map<HostId, StoredState> backups_;
 };
 
-TEST(RandomFaultTest, StaysSafeAndMakesProgress) {
+void run_seeds(bool has_clean_shutdowns) {
   const char* variable = std::getenv("QFENCE_RAFT_SEED_COUNT");
   const std::uint64_t seed_count = variable != nullptr ? std::stoull(variable) : 300;
   std::uint64_t quorum_count = 0;
   for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    quorum_count += RandomFaultRun(seed).run_and_check() ? 1 : 0;
+    quorum_count += RandomFaultRun(seed, has_clean_shutdowns).run_and_check() ? 1 : 0;
   }
   EXPECT_GT(quorum_count, seed_count * 3 / 4);
 }
+
+TEST(RandomFaultTest, StaysSafeAndMakesProgress) { run_seeds(false); }
+
+TEST(RandomFaultTest, StaysSafeAndMakesProgressWithCleanShutdowns) { run_seeds(true); }
 
 }  // namespace
 }  // namespace qfence

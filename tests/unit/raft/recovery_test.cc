@@ -56,9 +56,9 @@ TEST(RecoveryTest, NewClusterStartsUnderWatchdogsOfPreviousCluster) {
   EXPECT_TRUE(new_cluster.wait_for_convergence(cluster.voters).is_set());
 }
 
-TEST(RecoveryTest, ColdStartNeedsThreeQuartersAndEveryHostReportsWhatIsMissing) {
+TEST(RecoveryTest, ColdStartNeedsTwoThirdsAndEveryHostReportsWhatIsMissing) {
   ElectedCluster cluster({.voter_count = 81});
-  const HostList missing_hosts(cluster.voters.begin(), cluster.voters.begin() + 21);
+  const HostList missing_hosts(cluster.voters.begin(), cluster.voters.begin() + 28);
   HostList started_hosts = cluster.list_voters_except(missing_hosts);
   cluster.crash_hosts(cluster.voters);
   cluster.start_hosts(started_hosts);
@@ -67,8 +67,8 @@ TEST(RecoveryTest, ColdStartNeedsThreeQuartersAndEveryHostReportsWhatIsMissing) 
   cluster.advance_time(5s);
   for (const HostId host : started_hosts) {
     const ColdStartStatus status = cluster.get_node(host).get_status().cold_start.value();
-    EXPECT_EQ(status.required_count, 61U);
-    EXPECT_EQ(status.counted_count, 60U);
+    EXPECT_EQ(status.required_count, 54U);
+    EXPECT_EQ(status.counted_count, 53U);
     EXPECT_EQ(status.missing_hosts, missing_hosts);
   }
   started_hosts.push_back(missing_hosts[1]);

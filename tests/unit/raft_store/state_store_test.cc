@@ -143,6 +143,32 @@ TEST_F(StateStoreTest, WriteOfAFeatureVersionRaisesTheFormatForGood) {
   EXPECT_EQ(read_format(), 2);
 }
 
+TEST_F(StateStoreTest, ReportsACopyUntilAVerifiedWrite) {
+  const auto is_copy = [&] {
+    store.reset();
+    OpenedStateStore opened = StateStore::open_directory(directory, identity).value();
+    store = std::move(opened.store);
+    return opened.state.is_copy;
+  };
+  const auto copy_database = [&] {
+    store.reset();
+    fs::copy(directory / "raft.db", directory / "copy");
+    fs::rename(directory / "copy", directory / "raft.db");
+  };
+  copy_database();
+  EXPECT_FALSE(is_copy()) << "a founding state";
+  write_batch(make_batch(2, 1));
+  EXPECT_FALSE(is_copy());
+  copy_database();
+  EXPECT_TRUE(is_copy());
+  WriteBatch batch = make_batch(3, 1);
+  batch.hard_state.trust = DiskTrust::kUnverified;
+  write_batch(batch);
+  EXPECT_TRUE(is_copy());
+  write_batch(make_batch(4, 1));
+  EXPECT_FALSE(is_copy());
+}
+
 TEST_F(StateStoreTest, FilesAreReadableByOwnerOnly) {
   write_batch(make_batch(2, 1));
   for (const fs::directory_entry& file : fs::directory_iterator(directory)) {
