@@ -7,20 +7,16 @@
 namespace qfence {
 
 void Follower::handle_request(const raft_pb::Message& message) {
-  if (message.tag().round() >= newest_tag_.round()) {
-    newest_tag_ = message.tag();
-  }
   const bool is_append = message.has_append_request();
   const raft_pb::LeaderState& leader =
       is_append ? message.append_request().leader() : message.snapshot_request().leader();
   if (leader.write_delay_us() == 0 || !context_.log.has_unwritten_changes()) {
     context_.entry_write_time = context_.now + leader.write_delay_us() * 1us;
   }
-  context_.outdated_voters =
-      std::vector<HostId>(leader.outdated_voters().begin(), leader.outdated_voters().end());
-  context_.disk_faults = {leader.disk_fault_count(),
-                          std::vector<HostId>(leader.first_disk_fault_voters().begin(),
-                                              leader.first_disk_fault_voters().end())};
+  if (message.tag().round() >= newest_tag_.round()) {
+    newest_tag_ = message.tag();
+    adopt_observations(leader);
+  }
   if (is_append) {
     append_entries(message.append_request());
   } else {
@@ -30,6 +26,18 @@ void Follower::handle_request(const raft_pb::Message& message) {
   if (leader.recovery_index() != 0 && (leader.recovery_boot_id() == context_.hard_state.boot_id ||
                                        QFENCE_MUTANT("raft_ignore_boot_id"))) {
     recovery_index_ = LogIndex(leader.recovery_index());
+  }
+}
+
+void Follower::adopt_observations(const raft_pb::LeaderState& leader) {
+  const auto decode_voters = [](const auto& ids) {
+    return std::vector<HostId>(ids.begin(), ids.end());
+  };
+  context_.outdated_voters = decode_voters(leader.outdated_voters());
+  context_.disk_faults = {leader.disk_fault_count(),
+                          decode_voters(leader.first_disk_fault_voters())};
+  if (leader.has_quorum()) {
+    context_.round_trips.adopt_estimate(leader.round_trip_us() * 1us);
   }
 }
 

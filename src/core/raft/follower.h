@@ -19,6 +19,7 @@ class Follower {
   bool has_responded_as_verified() const { return reported_trust_ == DiskTrust::kVerified; }
 
  private:
+  void adopt_observations(const raft_pb::LeaderState& leader);
   void append_entries(const raft_pb::AppendRequest& request);
   void receive_snapshot_chunk(const raft_pb::SnapshotRequest& request);
   // Whether the log contains the leader's entry at `position`, or a snapshot that covers it.

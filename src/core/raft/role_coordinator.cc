@@ -85,7 +85,6 @@ void RoleCoordinator::handle_leader_request(HostId from, const raft_pb::Message&
   follower_->handle_request(message);
   if (state.has_quorum()) {
     record_leader_contact(from);
-    context_.round_trips.adopt_estimate(state.round_trip_us() * 1us);
     context_.override_expiry = MonotonicTime::min();
     timer_.wait_for_leader();
   }
