@@ -10,6 +10,8 @@
 #include "libvirt/domain_processes.h"
 #include "libvirt/firmware_state.h"
 #include "libvirt/image_locks.h"
+#include "libvirt/running_disks.h"
+#include "libvirt/top_image.h"
 
 namespace qfence {
 namespace {
@@ -51,38 +53,28 @@ Process attach_processes(DomainProcesses processes, ControlChannel& control) {
   return std::move(processes.qemu);
 }
 
-Result<AliasChecker> load_alias_checker(const LibvirtDriverOptions& options) {
+Result<std::vector<ActiveDisk>> load_foreign_disks(const LibvirtDriverOptions& options) {
   constexpr std::size_t kMaxFileBytes = std::size_t{1} << 30;
   const std::filesystem::path& path = options.active_disks_path;
   return (path.empty() ? Result<std::string>() : read_file(path, kMaxFileBytes))
       .and_then(decode_active_disks)
       .map([&](std::vector<ActiveDisk> disks) {
         std::erase_if(disks, [&](const ActiveDisk& disk) { return disk.vm_name == options.name; });
-        return AliasChecker(std::move(disks));
+        return disks;
       });
-}
-
-Status check_size(const LibvirtDriverOptions& options, const std::string& live_xml) {
-  const DomainSize size = get_domain_size(live_xml);
-  if (size.memory_kib > options.memory_mib * 1024 || size.vcpus > options.vcpus) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the domain has {} KiB and {} vCPUs, more than the VM's memory_mib={} and "
-                      "vcpus={}; raise those or shrink the domain",
-                      size.memory_kib, size.vcpus, options.memory_mib, options.vcpus);
-  }
-  return {};
 }
 
 // Only live_xml has the backing files that libvirt detected and the firmware that it selected.
 Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
                                           const LibvirtDomain& domain, const std::string& live_xml,
                                           const AliasChecker& alias_checker) {
-  QFENCE_RETURN_IF_ERROR(check_size(options, live_xml));
+  pugi::xml_document document;
+  document.load_string(live_xml.c_str());
+  QFENCE_RETURN_IF_ERROR(check_devices(document, options.get_context()));
   QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(live_xml));
   Result<DomainProcesses> processes = find_processes(options, domain, live_xml);
   QFENCE_RETURN_IF_ERROR(processes);
-  QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.state_directory,
-                                              options.storage_enforces_epochs));
+  QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.state_directory));
   return processes;
 }
 
@@ -124,20 +116,23 @@ Status remove_definition(const LibvirtDomain& domain) {
 }  // namespace
 
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
-                              const std::string& xml) {
+                              const std::string& stored_xml, const std::string& xml) {
   control.send_attribute(guest_attribute::kLaunchProgress, "waiting for libvirtd");
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
   control.send_attribute(guest_attribute::kLaunchProgress, "checking the disks");
-  const Result<AliasChecker> alias_checker = load_alias_checker(options);
-  QFENCE_RETURN_IF_ERROR(alias_checker);
+  const Result<std::vector<ActiveDisk>> foreign_disks = load_foreign_disks(options);
+  QFENCE_RETURN_IF_ERROR(foreign_disks);
+  const AliasChecker alias_checker(*foreign_disks);
   // Even a paused QEMU can write an image's metadata.
-  QFENCE_RETURN_IF_ERROR(alias_checker->check_domain(xml));
+  QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(xml));
+  QFENCE_RETURN_IF_ERROR(check_top_images(stored_xml, *foreign_disks));
+  remove_transient_overlays(xml, options.name);
   evict_predecessor(xml, options.owner.epoch);
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   QFENCE_RETURN_IF_ERROR(domain);
   Result<DomainProcesses> processes =
       read_domain_xml(*domain).and_then([&](const std::string& live_xml) {
-        return check_live_domain(options, *domain, live_xml, *alias_checker);
+        return check_live_domain(options, *domain, live_xml, alias_checker);
       });
   if (!processes) {
     virDomainDestroy(domain->get());
@@ -156,17 +151,18 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   }
   const Result<std::string> xml = read_domain_xml(*domain);
   QFENCE_RETURN_IF_ERROR(xml);
-  QFENCE_RETURN_IF_ERROR(
-      check_adopted_xml(*xml, options.owner.epoch, options.storage_enforces_epochs));
+  QFENCE_RETURN_IF_ERROR(check_adopted_xml(*xml, launch_xml, options.owner.epoch));
   if (has_persistent_tpm(launch_xml) && !has_persistent_tpm(*xml)) {
     return make_error(ErrorCode::kConflict,
                       "libvirt would delete the TPM state of the adopted domain when it stops; "
                       "restart it with persistent_state='yes' in its TPM's <backend>");
   }
-  const Result<AliasChecker> alias_checker = load_alias_checker(options);
-  QFENCE_RETURN_IF_ERROR(alias_checker);
-  Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml, *alias_checker);
+  const Result<std::vector<ActiveDisk>> foreign_disks = load_foreign_disks(options);
+  QFENCE_RETURN_IF_ERROR(foreign_disks);
+  const AliasChecker alias_checker(*foreign_disks);
+  Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml, alias_checker);
   QFENCE_RETURN_IF_ERROR(processes);
+  QFENCE_RETURN_IF_ERROR(secure_running_disks(*domain, *xml));
   QFENCE_RETURN_IF_ERROR(remove_definition(*domain));
   const std::string marker = fmt::format("<instance epoch='{}'/>", options.owner.epoch);
   if (virDomainSetMetadata(domain->get(), VIR_DOMAIN_METADATA_ELEMENT, marker.c_str(), "qfence",

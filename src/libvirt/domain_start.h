@@ -10,9 +10,9 @@
 
 namespace qfence {
 
-// Creates a paused transient domain from the result of prepare_launch_xml().
+// Creates a paused transient domain from `xml`, the result of prepare_launch_xml(stored_xml).
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
-                              const std::string& xml);
+                              const std::string& stored_xml, const std::string& xml);
 
 // Takes over a running domain, and makes it transient. A refusal leaves the domain running.
 Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control,

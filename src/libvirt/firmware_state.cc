@@ -51,16 +51,11 @@ bool has_persistent_tpm(const std::string& xml) {
   return !domain.select_nodes("/domain/devices/tpm/backend[@persistent_state='yes']").empty();
 }
 
-Status check_firmware_state(const std::string& live_xml, const std::filesystem::path& tpm_directory,
-                            bool storage_enforces_epochs) {
+Status check_firmware_state(const std::string& live_xml,
+                            const std::filesystem::path& tpm_directory) {
   pugi::xml_document domain;
   domain.load_string(live_xml.c_str());
   const std::vector<std::string> variable_paths = list_variable_paths(domain);
-  if (storage_enforces_epochs && (!variable_paths.empty() || !tpm_directory.empty())) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "UEFI variables and TPM state have no epoch; set storage_enforces_epochs = false");
-  }
   for (const std::string& path : variable_paths) {
     if (!path.empty() && !is_on_shared_file_system(path, domain)) {
       return make_error(ErrorCode::kInvalidArgument,

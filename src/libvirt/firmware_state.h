@@ -15,7 +15,7 @@ bool has_persistent_tpm(const std::string& xml);
 
 // Fails, naming the remedy, if a failover would lose that state, or if the page cache of a fenced
 // host could overwrite it. tpm_directory is empty for a domain without a persistent TPM.
-Status check_firmware_state(const std::string& live_xml, const std::filesystem::path& tpm_directory,
-                            bool storage_enforces_epochs);
+Status check_firmware_state(const std::string& live_xml,
+                            const std::filesystem::path& tpm_directory);
 
 }  // namespace qfence

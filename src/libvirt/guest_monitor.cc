@@ -17,13 +17,10 @@ class GuestMonitor : public SupervisorModule {
  public:
   explicit GuestMonitor(SupervisedDomain& domain) : domain_(domain) {}
 
+  // The daemon owns shutdown_timeout_ms, and forces the stop after it.
   void handle_line(const std::string& line) override {
     if (line == "shutdown") {
       shutdown_time_ = MonotonicTime();
-      request_shutdown(shutdown_time_);
-      domain_.get_qemu().wait_for_exit(
-          from_milliseconds(domain_.get_options().shutdown_timeout_ms));
-      std::_Exit(EXIT_SUCCESS);
     }
   }
 

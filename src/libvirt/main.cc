@@ -20,7 +20,7 @@ void define_run_options(CLI::App& command, LibvirtDriverOptions& options) {
   command.add_option("--vcpus", options.vcpus)->required();
   command.add_option("--pid-directory", options.pid_directory)->required();
   command.add_option("--active-disks", options.active_disks_path);
-  command.add_option("--shutdown-timeout-ms", options.shutdown_timeout_ms);
+  command.add_option("--shutdown-timeout-ms", "Ignored: qfenced forces the stop");
   command.add_option("--storage-address", options.owner.storage_addresses);
   command.add_flag("--storage-enforces-epochs", options.storage_enforces_epochs);
   command.add_flag("--adopt", options.is_adoption);

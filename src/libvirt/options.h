@@ -19,10 +19,13 @@ struct LibvirtDriverOptions {
   DomainOwner owner;
   std::uint64_t memory_mib = 0;
   std::uint32_t vcpus = 0;
-  std::uint32_t shutdown_timeout_ms = 0;
   bool storage_enforces_epochs = false;
   bool is_adoption = false;
   std::string standby_uri;  // Set for a migration target: how the source reaches this libvirtd.
+
+  DefinitionContext get_context() const {
+    return {name, memory_mib, vcpus, storage_enforces_epochs};
+  }
 };
 
 }  // namespace qfence

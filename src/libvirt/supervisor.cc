@@ -9,6 +9,7 @@
 #include "base/os/files.h"
 #include "base/os/signals.h"
 #include "base/os/task_queue.h"
+#include "libvirt/device_follower.h"
 #include "libvirt/domain_creation.h"
 #include "libvirt/domain_start.h"
 #include "libvirt/guest_freezer.h"
@@ -24,6 +25,7 @@ using SupervisorModules = std::vector<std::unique_ptr<SupervisorModule>>;
 SupervisorModules make_modules(SupervisedDomain& domain) {
   SupervisorModules modules;
   modules.push_back(make_guest_freezer(domain));
+  modules.push_back(make_device_follower(domain));
   modules.push_back(make_migration_sender(domain));
   modules.push_back(make_guest_monitor(domain));
   return modules;
@@ -55,10 +57,10 @@ Result<Process> start_domain(const LibvirtDriverOptions& options, ControlChannel
   }
   // An adopted VM is checked too, because a failover would start it from this XML.
   const Result<std::string> launch_xml =
-      prepare_launch_xml(stored_xml, options.name, options.owner, options.storage_enforces_epochs);
+      prepare_launch_xml(stored_xml, options.get_context(), options.owner);
   QFENCE_RETURN_IF_ERROR(launch_xml);
   return options.is_adoption ? adopt_domain(options, control, *launch_xml)
-                             : launch_domain(options, control, *launch_xml);
+                             : launch_domain(options, control, stored_xml, *launch_xml);
 }
 
 [[noreturn]] void run_until_exit(SupervisedDomain& domain, int wakeup_descriptor) {

@@ -87,18 +87,15 @@ def test_adopts_running_domain_and_recovers_it_after_io_drain(lab):
 
 def test_refuses_unsafe_domains_with_remedy(lab):
     no_retry = {"max_restart": 0, "max_relocate": 0, "initial_hosts": ["r2"]}
-    running_xml, _ = create_file_guest(lab, "running", "writeback")
+    running_xml, _ = create_file_guest(lab, "running", "unsafe")
     run_virsh(lab, "r2-h1", "create", "/dev/stdin", xml=running_xml)
     defined_xml, _ = create_file_guest(lab, "defined")
     run_virsh(lab, "r2-h1", "define", "/dev/stdin", xml=defined_xml)
     processes = list_vm_processes(lab)
 
-    add_vm(lab, "running", running_xml.replace("writeback", "none"), adopt_host="r2-h1")
+    add_vm(lab, "running", running_xml.replace("unsafe", "none"), adopt_host="r2-h1")
     add_vm(lab, "defined", defined_xml, **no_retry)
-    add_vm(lab, "cached", create_file_guest(lab, "cached", "writeback")[0], **no_retry)
-    add_vm(lab, "oversized", create_file_guest(lab, "oversized")[0], memory_mib=8, **no_retry)
-    for name, remedy in [("running", "set cache='none'"), ("defined", "virsh undefine"),
-                         ("cached", "set cache='none'"), ("oversized", "memory_mib=8")]:
+    for name, remedy in [("running", "set cache='none'"), ("defined", "virsh undefine")]:
         assert remedy in wait_for_state(lab, name, "error")["reason"]
     assert list_vm_processes(lab) == processes
 

@@ -1,6 +1,35 @@
 #include "formats/domain_xml/disk_elements.h"
 
+#include <filesystem>
+
 namespace qfence {
+namespace {
+
+std::string identify_network_source(pugi::xml_node source) {
+  const std::string protocol = get_attribute(source, "protocol");
+  std::string name = get_attribute(source, "name");
+  if (protocol == "iscsi" && name.find('/') == std::string::npos) {
+    name += "/0";  // The default logical unit.
+  }
+  // Other protocols reach one disk through any of several monitors, portals or servers.
+  if (protocol == "nbd") {
+    name += "@";
+    name += source.child("host").attribute("socket").as_string(get_server_address(source).c_str());
+  }
+  return protocol + ":" + name;
+}
+
+}  // namespace
+
+std::string identify_source(pugi::xml_node source) {
+  if (source.attribute("protocol")) {
+    return identify_network_source(source);
+  }
+  if (source.attribute("volume")) {
+    return "volume:" + get_attribute(source, "pool") + "/" + get_attribute(source, "volume");
+  }
+  return std::filesystem::path(get_source_path(source)).lexically_normal();
+}
 
 std::string get_attribute(pugi::xml_node node, const char* name) {
   return node.attribute(name).value();
@@ -17,6 +46,40 @@ std::string format_node(pugi::xml_node node) {
   document.append_copy(node);
   document.save(writer, "", pugi::format_raw | pugi::format_no_declaration);
   return std::move(writer.text);
+}
+
+pugi::xml_node ensure_child(pugi::xml_node parent, const char* name) {
+  return parent.child(name) ? parent.child(name) : parent.append_child(name);
+}
+
+void set_attribute(pugi::xml_node node, const char* name, const std::string& value) {
+  node.remove_attribute(name);
+  node.append_attribute(name) = value.c_str();
+}
+
+void set_default_attribute(pugi::xml_node node, const char* name, const std::string& value) {
+  if (!node.attribute(name)) {
+    set_attribute(node, name, value);
+  }
+}
+
+tl::unexpected<Error> make_disk_error(pugi::xml_node disk, const std::string& problem) {
+  return make_error(ErrorCode::kInvalidArgument, "libvirt_xml disk '{}': {}",
+                    get_attribute(disk.child("target"), "dev"), problem);
+}
+
+Status check_export(pugi::xml_node disk, const std::string& vm_name) {
+  if (const std::string name = get_nbd_disk_name(disk, vm_name); !nbd::is_valid_identifier(name)) {
+    return make_disk_error(disk, "export name '" + name + "' must consist of A-Z a-z 0-9 _ - . :");
+  }
+  return is_writable(disk) && disk.child("shareable")
+             ? make_disk_error(disk, "the block service admits one writer; remove <shareable/>")
+             : Status();
+}
+
+bool has_direct_io(pugi::xml_node disk) {
+  const std::string cache = get_attribute(disk.child("driver"), "cache");
+  return cache == "none" || cache == "directsync";
 }
 
 // libvirt reads every <devices> element, not only the first.

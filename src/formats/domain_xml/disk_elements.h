@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "formats/nbd/export_name.h"
 
 namespace qfence {
@@ -15,6 +16,15 @@ namespace qfence {
 std::string get_attribute(pugi::xml_node node, const char* name);
 // Returns `node` as XML, without added white space.
 std::string format_node(pugi::xml_node node);
+pugi::xml_node ensure_child(pugi::xml_node parent, const char* name);
+void set_attribute(pugi::xml_node node, const char* name, const std::string& value);
+void set_default_attribute(pugi::xml_node node, const char* name, const std::string& value);
+
+tl::unexpected<Error> make_disk_error(pugi::xml_node disk, const std::string& problem);
+// Fails if the block service cannot serve `disk`.
+Status check_export(pugi::xml_node disk, const std::string& vm_name);
+// Whether the disk's cache mode bypasses the host's page cache.
+bool has_direct_io(pugi::xml_node disk);
 
 std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document);
 bool is_writable(pugi::xml_node disk);
@@ -22,6 +32,8 @@ bool is_writable(pugi::xml_node disk);
 bool is_shareable(pugi::xml_node disk);
 // Returns an empty string unless `source` is a file or a block device.
 std::string get_source_path(pugi::xml_node source);
+// Returns a WritableDisk::identity, or an empty string for a drive without a medium.
+std::string identify_source(pugi::xml_node source);
 bool is_nbd_disk(pugi::xml_node disk);
 // Returns nullopt unless `disk` is an NBD export with an epoch.
 std::optional<nbd::ExportName> get_export_name(pugi::xml_node disk);

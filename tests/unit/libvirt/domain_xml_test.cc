@@ -18,7 +18,8 @@ std::string make_domain(const std::string& devices) {
 
 // Returns the prepared XML or the error message.
 std::string prepare_xml(const std::string& xml, bool storage_enforces_epochs = false) {
-  const auto result = prepare_launch_xml(xml, "db-1", make_owner(), storage_enforces_epochs);
+  const auto result =
+      prepare_launch_xml(xml, {"db-1", 64, 1, storage_enforces_epochs}, make_owner());
   return result ? *result : result.error().message;
 }
 
@@ -47,13 +48,14 @@ TEST(DomainXmlTest, TargetOpensAsStandbyAtItsOwnStorageAddress) {
 }
 
 TEST(DomainXmlTest, PreventsHostPageCacheOnStorageWithoutEpochs) {
-  EXPECT_THAT(prepare_xml(make_domain(kFileDisk)), HasSubstr(R"(cache="none")"));
+  EXPECT_THAT(prepare_xml(make_domain(kFileDisk)),
+              HasSubstr(R"(cache="none" error_policy="stop" io="native")"));
   EXPECT_THAT(
       prepare_xml(make_domain("<disk><driver cache='writeback'/><target dev='vdb'/></disk>")),
-      testing::MatchesRegex("libvirt_xml disk 'vdb'.*set cache='none'"));
+      HasSubstr(R"(<driver cache="none")"));
   EXPECT_THAT(prepare_xml(make_domain("<filesystem/>")), HasSubstr("add <readonly/>"));
-  EXPECT_FALSE(check_adopted_xml(make_domain(kFileDisk), Epoch(1), false));
-  EXPECT_TRUE(check_adopted_xml(make_domain("<disk device='cdrom'/>"), Epoch(1), true));
+  EXPECT_THAT(prepare_target_xml(make_domain(kFileDisk), make_owner(), make_owner()).value(),
+              HasSubstr(R"(cache="none" error_policy="stop" io="native")"));
 }
 
 TEST(DomainXmlTest, RefusesDisksThatContradictTheSpecOrBypassTheChecks) {
@@ -74,9 +76,9 @@ TEST(DomainXmlTest, AcceptsBomAndCrlfAndNamesLineOfSyntaxError) {
 
 TEST(DomainXmlTest, RefusesOtherWritersThatOutliveQemu) {
   EXPECT_THAT(prepare_xml(make_domain("<disk><driver io='io_uring'/></disk>")),
-              HasSubstr("set io='native'"));
+              HasSubstr(R"(io="native")"));
   EXPECT_THAT(prepare_xml(make_domain("</devices><devices><disk><driver cache='unsafe'/></disk>")),
-              HasSubstr("set cache='none'"));
+              HasSubstr(R"(cache="none")"));
   EXPECT_THAT(
       prepare_xml(make_domain("<memory model='nvdimm'><source><path>/a</path></source></memory>")),
       HasSubstr("set access='private'"));
@@ -109,17 +111,60 @@ TEST(DomainXmlTest, HidesBlockServiceRestartOnlyIfEveryWriteIsDurable) {
 TEST(DomainXmlTest, GuestKeepsItsHardwareIdentityAcrossStarts) {
   EXPECT_THAT(prepare_xml(make_domain("")),
               HasSubstr("<uuid>84168fb4-9ffc-56fe-888c-73a9260da633</uuid>"));
-  EXPECT_THAT(prepare_xml("<domain><uuid>own</uuid></domain>"),
-              HasSubstr("<uuid>own</uuid><name>db-1</name><metadata>"));
-  EXPECT_THAT(prepare_xml(make_domain("<interface type='bridge'/>")), HasSubstr("add <mac"));
+  EXPECT_THAT(
+      prepare_xml("<domain><uuid>7D3F5A10000040008000000000000001</uuid></domain>"),
+      HasSubstr(
+          "<uuid>7D3F5A10000040008000000000000001</uuid><name>db-1</name><memory>65536</memory>"));
+  EXPECT_THAT(prepare_xml(make_domain("<interface type='bridge'/>")),
+              HasSubstr(R"(<mac address="52:54:)"));
+  EXPECT_THAT(prepare_xml("<domain><uuid>own</uuid></domain>"), HasSubstr("32 hexadecimal digits"));
   EXPECT_THAT(prepare_xml(make_domain("<interface><mac address='52:54:00:00:00:01'/></interface>")),
               HasSubstr("<name>db-1</name>"));
 }
 
 TEST(DomainXmlTest, RefusesAdoptionIfFailoverWouldHaveStaleEpoch) {
   const std::string xml = prepare_xml(make_domain(kNbdDisk));
-  EXPECT_TRUE(check_adopted_xml(xml, Epoch(7), true));
-  EXPECT_FALSE(check_adopted_xml(xml, Epoch(6), true));
+  EXPECT_TRUE(check_adopted_xml(xml, xml, Epoch(7)));
+  EXPECT_FALSE(check_adopted_xml(xml, xml, Epoch(6)));
+}
+
+TEST(DomainXmlTest, RefusesAdoptionWithAnotherDiskOrSize) {
+  const std::string live_xml = prepare_xml(make_domain(kFileDisk));
+  EXPECT_THAT(check_adopted_xml(live_xml, prepare_xml(make_domain("")), Epoch(7)).error().message,
+              HasSubstr("in disk vdb;"));
+  EXPECT_THAT(check_adopted_xml(live_xml, make_domain(kFileDisk), Epoch(7)).error().message,
+              HasSubstr("its size (65536 KiB"));
+}
+
+TEST(DefinitionTest, ComparesMemoryInEveryUnit) {
+  for (const auto& [memory, is_accepted] :
+       std::vector<std::pair<std::string, bool>>{{">1048576", true},
+                                                 {">1048577", false},
+                                                 {"unit='G'>1", true},
+                                                 {"unit='gib'>2", false},
+                                                 {"unit='MB'>1073", true},
+                                                 {"unit='MB'>1074", false},
+                                                 {"unit='bytes'>1073741824", true},
+                                                 {"unit='EiB'>18446744073709551615", false}}) {
+    EXPECT_EQ(check_definition("<domain><memory " + memory + "</memory></domain>", {"a", 1024, 1})
+                  .has_value(),
+              is_accepted)
+        << memory;
+  }
+}
+
+TEST(DefinitionTest, CorrectsOnceAndKeepsComments) {
+  const DefinitionContext context{"a", 64, 1};
+  const CheckedDefinition first =
+      check_definition(
+          make_domain(
+              "\n <!-- uplink --><interface/><interface/><disk><driver cache='writeback'/></disk>"),
+          context)
+          .value();
+  EXPECT_THAT(first.corrections, testing::SizeIs(3));
+  EXPECT_NE(first.corrections[0].substr(0, 38), first.corrections[1].substr(0, 38));
+  EXPECT_THAT(first.xml, HasSubstr("\n <!-- uplink -->"));
+  EXPECT_THAT(check_definition(first.xml, context)->corrections, testing::IsEmpty());
 }
 
 }  // namespace

@@ -1,0 +1,247 @@
+#include "formats/domain_xml/definition.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/crc.hpp>
+#include <cctype>
+#include <cmath>
+
+#include "formats/domain_xml/disk_elements.h"
+
+namespace qfence {
+namespace {
+
+std::string convert_to_lowercase(std::string text) {
+  std::ranges::transform(text, text.begin(),
+                         [](unsigned char character) { return std::tolower(character); });
+  return text;
+}
+
+pugi::xml_node find_uuid_element(const pugi::xml_document& document) {
+  return document.select_node("/domain/uuid | /domain/sysinfo/system/entry[@name='uuid']").node();
+}
+
+// libvirt ignores hyphens and spaces between the digits.
+std::string normalize_uuid(pugi::xml_node element) {
+  constexpr std::size_t kDigitCount = 32;
+  std::string uuid = convert_to_lowercase(element.text().as_string());
+  std::erase_if(uuid, [](unsigned char character) {
+    return character == '-' || std::isspace(character) != 0;
+  });
+  if (uuid.size() != kDigitCount ||
+      uuid.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return {};
+  }
+  for (const std::size_t index : {8, 13, 18, 23}) {
+    uuid.insert(index, "-");
+  }
+  return uuid;
+}
+
+// `unit` is "b", "bytes", or a prefix with "B" for powers of 1000, or else of 1024.
+double convert_to_kib(double amount, pugi::xml_attribute unit_attribute) {
+  const std::string unit = convert_to_lowercase(unit_attribute.as_string("k"));
+  const std::size_t exponent = std::string_view("bkmgtpe").find(unit.substr(0, 1));
+  const double base = unit.size() == 2 ? 1000 : 1024;
+  return exponent == std::string_view::npos ? 0 : amount * std::pow(base, exponent) / 1024;
+}
+
+DomainSize read_size(const pugi::xml_document& document) {
+  constexpr double kMaxMemoryKib = 1e18;
+  const pugi::xml_node domain = document.child("domain");
+  const pugi::xml_node memory = domain.child("memory");
+  double cell_kib = 0;
+  for (const pugi::xml_node cell : domain.child("cpu").child("numa").children("cell")) {
+    cell_kib += convert_to_kib(static_cast<double>(cell.attribute("memory").as_ullong()),
+                               cell.attribute("unit"));
+  }
+  const double memory_kib = std::max(
+      cell_kib,
+      convert_to_kib(static_cast<double>(memory.text().as_ullong()), memory.attribute("unit")));
+  const pugi::xml_node vcpu = domain.child("vcpu");
+  return {static_cast<std::uint64_t>(std::ceil(std::min(memory_kib, kMaxMemoryKib))),
+          vcpu.attribute("current").as_uint(vcpu.text().as_uint(1))};
+}
+
+// QEMU accepts each option with one dash or two.
+bool is_storage_option(const pugi::xpath_node& argument) {
+  constexpr std::array kOptions{"-blockdev", "-drive",      "-fda", "-fdb",   "-fsdev",
+                                "-hda",      "-hdb",        "-hdc", "-hdd",   "-mtdblock",
+                                "-pflash",   "-readconfig", "-sd",  "-virtfs"};
+  const std::string value = get_attribute(argument.node(), "value");
+  return std::ranges::count(kOptions, value.substr(value.starts_with("--") ? 1 : 0)) != 0;
+}
+
+// Devices that write through the host's page cache or through another process.
+Status check_other_writers(const pugi::xml_document& document, bool storage_enforces_epochs) {
+  if (storage_enforces_epochs &&
+      document.select_node("/domain/devices/hostdev[@type='scsi' or @type='scsi_host']")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "libvirt_xml: a SCSI <hostdev> has no epoch; remove it, or set "
+                      "storage_enforces_epochs = false");
+  }
+  if (document.select_node(
+          "/domain/devices/memory[source/path and not(@access='private' or target/readonly)]")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "libvirt_xml: a persistent <memory> device writes through the host's page "
+                      "cache, which outlives a fenced VM; set access='private', or use a <disk>");
+  }
+  if (document.select_node("/domain/devices/filesystem[not(readonly)]")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "libvirt_xml: a <filesystem> writes through the host's page cache, which "
+                      "outlives a fenced VM; add <readonly/>, or mount it from inside the guest");
+  }
+  if (std::ranges::any_of(document.select_nodes("/domain/*/*[local-name()='arg']"),
+                          is_storage_option) ||
+      document.select_node("/domain/devices/disk[@type='vhostuser']")) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "libvirt_xml: a vhostuser disk, or a disk on the QEMU command line, cannot be "
+        "fenced; use a <disk> of type file, block or network");
+  }
+  return {};
+}
+
+Status check_disk(pugi::xml_node disk, const DefinitionContext& context) {
+  if (is_block_service_disk(disk, context.storage_enforces_epochs)) {
+    return check_export(disk, context.name);
+  }
+  if (context.storage_enforces_epochs && is_writable(disk)) {
+    return make_disk_error(
+        disk,
+        "it is not an NBD export with an epoch; move it to the block service, or "
+        "set storage_enforces_epochs = false");
+  }
+  return {};
+}
+
+Status check_firmware(const pugi::xml_document& document, const DefinitionContext& context) {
+  if (context.storage_enforces_epochs &&
+      document.select_node(
+          "/domain/os/nvram | /domain/os[(@firmware='efi' or loader/@type='pflash') and "
+          "not(loader/@stateless='yes')] | "
+          "/domain/devices/tpm/backend[@type='emulator' and not(@persistent_state='no')]")) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "UEFI variables and TPM state have no epoch; set storage_enforces_epochs = false");
+  }
+  return {};
+}
+
+// The address depends only on `seed`, so applying an inventory again changes nothing. Its 32
+// variable bits make a collision among 3,200 VMs about as likely as 1 in 800, and QEMU's usual
+// prefix, 52:54:00, would leave 24 bits and 1 in 4.
+std::string derive_mac_address(const std::string& seed) {
+  boost::crc_32_type checksum;
+  checksum.process_bytes(seed.data(), seed.size());
+  const std::uint32_t bits = checksum.checksum();
+  return fmt::format("52:54:{:02x}:{:02x}:{:02x}:{:02x}", bits >> 24U, (bits >> 16U) & 0xffU,
+                     (bits >> 8U) & 0xffU, bits & 0xffU);
+}
+
+// libvirt generates a missing address anew for each transient domain, so the guest would find
+// another network card after a failover.
+void assign_mac_addresses(pugi::xml_document& document, const std::string& vm_name,
+                          std::vector<std::string>& corrections) {
+  std::size_t number = 0;
+  for (const pugi::xpath_node& match : document.select_nodes("/domain/devices/interface")) {
+    ++number;
+    if (!match.node().select_node("self::*[@type='user'] | mac/@address")) {
+      const std::string address = derive_mac_address(fmt::format("{}/{}", vm_name, number));
+      set_attribute(ensure_child(match.node(), "mac"), "address", address);
+      corrections.push_back(
+          fmt::format("assigned MAC address {} to interface {}", address, number));
+    }
+  }
+}
+
+// A mode that is absent gets its default at the start.
+void correct_disk_modes(pugi::xml_node disk, std::vector<std::string>& corrections) {
+  const pugi::xml_node driver = disk.child("driver");
+  const auto correct_mode = [&](const char* attribute, const char* value, const char* cause) {
+    corrections.push_back(fmt::format("changed {}='{}' of disk {} to '{}', because {}", attribute,
+                                      get_attribute(driver, attribute),
+                                      get_attribute(disk.child("target"), "dev"), value, cause));
+    driver.attribute(attribute) = value;
+  };
+  if (driver.attribute("cache") && !has_direct_io(disk)) {
+    correct_mode("cache", "none", "the host's page cache outlives a fenced VM");
+  }
+  if (driver.attribute("io") && get_attribute(driver, "io") != "native" &&
+      !disk.child("source").attribute("protocol")) {
+    correct_mode("io", "native", "only then does QEMU's exit wait for its writes");
+  }
+}
+
+}  // namespace
+
+Status parse_domain(const std::string& xml, pugi::xml_document& document) {
+  if (xml.find_first_not_of(" \n") == std::string::npos) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the VM has no libvirt_xml; run `qfence vm set NAME --libvirt-xml-file FILE`");
+  }
+  const pugi::xml_parse_result result = document.load_string(
+      xml.c_str(), pugi::parse_default | pugi::parse_ws_pcdata | pugi::parse_comments);
+  if (!result) {
+    return make_error(ErrorCode::kInvalidArgument, "libvirt_xml line {}: {}",
+                      1 + std::ranges::count(xml.substr(0, result.offset), '\n'),
+                      result.description());
+  }
+  if (!document.child("domain")) {
+    return make_error(ErrorCode::kInvalidArgument, "libvirt_xml: the root element is not <domain>");
+  }
+  return {};
+}
+
+Status check_devices(const pugi::xml_document& document, const DefinitionContext& context) {
+  if (const DomainSize size = read_size(document);
+      size.memory_kib > context.memory_mib * 1024 || size.vcpus > context.vcpus) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the domain has {} KiB and {} vCPUs, more than the VM's memory_mib={} and "
+                      "vcpus={}; raise those or shrink the domain",
+                      size.memory_kib, size.vcpus, context.memory_mib, context.vcpus);
+  }
+  for (const pugi::xml_node disk : list_disks(document)) {
+    QFENCE_RETURN_IF_ERROR(check_disk(disk, context));
+  }
+  QFENCE_RETURN_IF_ERROR(check_firmware(document, context));
+  return check_other_writers(document, context.storage_enforces_epochs);
+}
+
+Result<CheckedDefinition> check_definition(const std::string& xml,
+                                           const DefinitionContext& context) {
+  pugi::xml_document document;
+  QFENCE_RETURN_IF_ERROR(parse_domain(xml, document));
+  if (const pugi::xml_node uuid = find_uuid_element(document);
+      uuid && normalize_uuid(uuid).empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "libvirt_xml: the UUID '{:.64}' does not have 32 hexadecimal digits; correct "
+                      "it, or remove it to get one that is derived from the VM's name",
+                      uuid.text().as_string());
+  }
+  QFENCE_RETURN_IF_ERROR(check_devices(document, context));
+  std::vector<std::string> corrections;
+  assign_mac_addresses(document, context.name, corrections);
+  for (const pugi::xml_node disk : list_disks(document)) {
+    if (is_writable(disk) && !is_block_service_disk(disk, context.storage_enforces_epochs)) {
+      correct_disk_modes(disk, corrections);
+    }
+  }
+  return CheckedDefinition{corrections.empty() ? xml : format_node(document.child("domain")),
+                           corrections};
+}
+
+std::string get_domain_uuid(const std::string& xml) {
+  pugi::xml_document document;
+  document.load_string(xml.c_str());
+  return normalize_uuid(find_uuid_element(document));
+}
+
+DomainSize get_domain_size(const std::string& xml) {
+  pugi::xml_document document;
+  document.load_string(xml.c_str());
+  return read_size(document);
+}
+
+}  // namespace qfence

@@ -1,0 +1,36 @@
+#pragma once
+
+// Keeps a VM's libvirt_xml in line with its running domain, which snapshots, block jobs and
+// hot-plugs change. `devices` is a result of extract_devices(). Performs no I/O.
+//
+// A stored disk has a <mirror> while the domain may switch to that image before the definition can
+// follow: during a block copy or commit, and after `qfence vm expect-disk`.
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace qfence {
+
+// Returns the name, disks, interfaces and SCSI controllers of a running domain, without the
+// values that belong to one QEMU process.
+std::string extract_devices(const std::string& live_xml);
+
+// Applies to `xml` what `devices` changes in stored_xml. Returns `xml` itself if that is nothing.
+// `xml` is stored_xml, or the definition that will replace it.
+std::string follow_devices(const std::string& xml, const std::string& stored_xml,
+                           const std::string& devices);
+
+// Returns "disk TARGET" for each writable disk that `devices` adds, removes or changes.
+std::vector<std::string> list_changed_disks(const std::string& stored_xml,
+                                            const std::string& devices);
+
+// Replaces the <mirror> of the disk `target` by one for `path`, or by none if `path` is empty.
+Result<std::string> set_expected_image(const std::string& xml, const std::string& target,
+                                       const std::string& path);
+
+// Fails if new_xml was written before a change of stored_xml's disks, and would undo it.
+Status check_replacement(const std::string& stored_xml, const std::string& new_xml);
+
+}  // namespace qfence

@@ -1,0 +1,18 @@
+#pragma once
+
+// A disk that qfence did not launch, because its domain was adopted or it was hot-plugged, can have
+// modes with which a write outlives QEMU.
+
+#include "libvirt/connection.h"
+#include "libvirt/options.h"
+
+namespace qfence {
+
+// Whether secure_running_disks() has anything to change or to check.
+bool has_foreign_disk_modes(const std::string& live_xml);
+
+// Makes QEMU reopen each cached file and block device with O_DIRECT, after a flush. The guest keeps
+// running. Fails, naming the remedy, for a mode that only a new QEMU process can change.
+Status secure_running_disks(const LibvirtDomain& domain, const std::string& live_xml);
+
+}  // namespace qfence

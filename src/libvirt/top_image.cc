@@ -1,0 +1,124 @@
+#include "libvirt/top_image.h"
+
+#include <endian.h>
+
+#include <fstream>
+#include <unordered_set>
+
+#include "formats/domain_xml/disk_elements.h"
+
+namespace qfence {
+namespace {
+
+using PathSet = std::unordered_set<std::string>;
+
+// Returns an empty path unless `image` is a qcow2 file with a backing file.
+std::filesystem::path read_backing_path(const std::filesystem::path& image) {
+  constexpr std::uint32_t kMagic = 0x514649fb;
+  constexpr std::uint32_t kMaxNameBytes = 1023;
+  struct {
+    std::uint32_t magic;
+    std::uint32_t version;
+    std::uint64_t backing_offset;
+    std::uint32_t backing_size;
+  } header{};
+  std::ifstream file(image, std::ios::binary);
+  if (!file.read(reinterpret_cast<char*>(&header), sizeof(header)) ||
+      be32toh(header.magic) != kMagic || header.backing_offset == 0) {
+    return {};
+  }
+  std::string name(std::min(be32toh(header.backing_size), kMaxNameBytes), '\0');
+  file.seekg(static_cast<std::streamoff>(be64toh(header.backing_offset)))
+      .read(name.data(), std::ssize(name));
+  return file ? image.parent_path() / name : std::filesystem::path();
+}
+
+// Several snapshots in a row leave a chain, of which only the last overlay may have been written.
+bool is_overlay_of(std::filesystem::path image, const std::filesystem::path& base) {
+  constexpr int kMaxChainLength = 200;  // libvirt's limit.
+  for (int length = 0; length < kMaxChainLength && !image.empty(); ++length) {
+    image = read_backing_path(image);
+    if (std::error_code error; std::filesystem::equivalent(image, base, error)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// An overlay that is older than its base was committed or abandoned before the VM's last write.
+std::filesystem::path find_newer_overlay(const std::filesystem::path& base,
+                                         const PathSet& active_paths) {
+  std::error_code error;
+  const auto base_time = std::filesystem::last_write_time(base, error);
+  if (error || !std::filesystem::is_regular_file(base, error)) {
+    return {};
+  }
+  for (std::filesystem::directory_iterator entry(base.parent_path(), error); entry != end(entry);
+       entry.increment(error)) {
+    if (entry->path() != base && !active_paths.contains(entry->path()) &&
+        entry->is_regular_file(error) && entry->last_write_time(error) >= base_time &&
+        is_overlay_of(entry->path(), base)) {
+      return entry->path();
+    }
+  }
+  return {};
+}
+
+// Returns an empty string if `disk` has no <mirror>, or if its file was never created.
+std::string find_mirror(pugi::xml_node disk) {
+  const std::string identity = identify_source(disk.child("mirror").child("source"));
+  std::error_code error;
+  return identity.starts_with('/') && !std::filesystem::exists(identity, error) && !error
+             ? ""
+             : identity;
+}
+
+}  // namespace
+
+Status check_top_images(const std::string& stored_xml,
+                        const std::vector<ActiveDisk>& active_disks) {
+  PathSet active_paths;
+  for (const ActiveDisk& active : active_disks) {
+    active_paths.insert(active.disk.identity);
+  }
+  pugi::xml_document document;
+  document.load_string(stored_xml.c_str());
+  for (const pugi::xml_node disk : list_disks(document)) {
+    if (!is_writable(disk) || disk.child("transient")) {
+      continue;
+    }
+    const std::string source = identify_source(disk.child("source"));
+    if (const std::string mirror = find_mirror(disk); !mirror.empty()) {
+      return make_disk_error(disk, fmt::format("its top image is uncertain: the VM stopped while "
+                                               "it could switch from {} to {}; make "
+                                               "the current one the disk's source, and remove the "
+                                               "<mirror> with `qfence vm expect-disk "
+                                               "--cancel`",
+                                               source, mirror));
+    }
+    if (const auto overlay =
+            source.starts_with('/') ? find_newer_overlay(source, active_paths) : "";
+        !overlay.empty()) {
+      return make_disk_error(
+          disk,
+          fmt::format(
+              "its top image is uncertain: {} is a newer overlay of {}; make it the disk's source, "
+              "with format qcow2, or move it to another directory if it is obsolete",
+              overlay.string(), source));
+    }
+  }
+  return {};
+}
+
+void remove_transient_overlays(const std::string& launch_xml, const std::string& vm_name) {
+  pugi::xml_document document;
+  document.load_string(launch_xml.c_str());
+  for (const pugi::xpath_node& path :
+       document.select_nodes("/domain/devices/disk[transient]/source/@file")) {
+    std::error_code error;
+    std::filesystem::remove(fmt::format("{}.TRANSIENT-{}", path.attribute().value(), vm_name),
+                            error);
+  }
+}
+
+}  // namespace qfence

@@ -1,0 +1,86 @@
+#include "formats/domain_xml/live_devices.h"
+
+#include <gmock/gmock.h>
+
+namespace qfence {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+std::string make_disk(const std::string& path, const std::string& elements = "",
+                      const std::string& target = "vda") {
+  return fmt::format(
+      "<disk type='file'><driver type='raw'/><source file='{}'/>{}<target dev='{}'/></disk>", path,
+      elements, target);
+}
+
+std::string wrap_devices(const std::string& devices) {
+  return "<domain><name>db</name><devices>" + devices + "</devices></domain>";
+}
+
+std::string follow_live_xml(const std::string& xml, const std::string& live_devices) {
+  return follow_devices(xml, xml, extract_devices(wrap_devices(live_devices)));
+}
+
+TEST(LiveDevicesTest, IgnoresWhatEachStartAdds) {
+  const std::string xml = wrap_devices(
+      make_disk("/a") +
+      "<disk><source protocol='nbd'/><target dev='vdb'/></disk><interface type='user'/>" +
+      make_disk("/t", "<transient/>", "vdc"));
+  EXPECT_EQ(
+      follow_live_xml(
+          xml,
+          make_disk("/a", "<backingStore><source file='/base'/></backingStore><alias name='d'/>") +
+              "<disk><source protocol='nbd' name='db/epoch=3/host=h1'><host "
+              "name='::1'/></source><target dev='vdb'/></disk>"
+              "<interface type='user'><mac address='52:54:00:00:00:01'/></interface><controller "
+              "type='scsi'/>" +
+              make_disk("/t.TRANSIENT-db", "<transient/>", "vdc")),
+      xml);
+}
+
+TEST(LiveDevicesTest, FollowsSnapshotAlsoInPendingDefinitionAndConverges) {
+  const std::string stored = wrap_devices(make_disk("/a"));
+  const std::string live = make_disk(
+      "/b", "<backingStore index='2'><source file='/a'><privateData/></source></backingStore>");
+  const std::string followed = follow_live_xml(stored, live);
+  EXPECT_THAT(followed, HasSubstr(R"(<source file="/b"/><backingStore><source file="/a"/>)"));
+  EXPECT_EQ(follow_live_xml(followed, live), followed);
+  EXPECT_THAT(follow_devices(wrap_devices(make_disk("/a") + make_disk("/new", "", "vdb")), stored,
+                             extract_devices(wrap_devices(live))),
+              testing::AllOf(HasSubstr("/new"), HasSubstr(R"(<source file="/b"/>)")));
+  EXPECT_THAT(follow_live_xml(followed, make_disk("/a")), Not(HasSubstr("/b")));
+}
+
+TEST(LiveDevicesTest, FollowsHotPlugAndUnplug) {
+  const std::string interface =
+      "<interface><mac address='52:54:00:00:00:01'/><target dev='vnet3'/></interface>";
+  const std::string plugged = follow_live_xml(
+      wrap_devices(make_disk("/a")), make_disk("/a") + make_disk("/b", "", "vdb") + interface);
+  EXPECT_THAT(plugged,
+              testing::AllOf(HasSubstr("/b"), HasSubstr("52:54"), Not(HasSubstr("vnet3"))));
+  EXPECT_THAT(follow_live_xml(plugged, make_disk("/a")),
+              testing::AllOf(Not(HasSubstr("/b")), Not(HasSubstr("52:54"))));
+}
+
+TEST(LiveDevicesTest, KeepsExpectedImageUntilDiskSwitches) {
+  const std::string expecting =
+      set_expected_image(wrap_devices(make_disk("/a")), "vda", "/b").value();
+  EXPECT_EQ(follow_live_xml(expecting, make_disk("/a")), expecting);
+  EXPECT_THAT(follow_live_xml(expecting, make_disk("/b")), Not(HasSubstr("<mirror")));
+  EXPECT_FALSE(set_expected_image(expecting, "vdz", "/b"));
+}
+
+TEST(LiveDevicesTest, RefusesDefinitionThatPredatesChange) {
+  const std::string original = wrap_devices(make_disk("/a"));
+  const std::string followed = follow_live_xml(original, make_disk("/b"));
+  EXPECT_THAT(check_replacement(followed, original).error().message, HasSubstr("now uses /b"));
+  EXPECT_TRUE(check_replacement(followed, wrap_devices(make_disk("/b"))));
+  std::string edited = followed;
+  EXPECT_TRUE(check_replacement(followed, edited.replace(edited.find("/b"), 2, "/a")));
+  EXPECT_TRUE(check_replacement(follow_live_xml(followed, make_disk("/a")), original));
+}
+
+}  // namespace
+}  // namespace qfence
