@@ -24,7 +24,9 @@ SETTING_FIELDS = {
     **dict.fromkeys(["admission_control", "preemption"], Field(parse_boolean, None)),
     **dict.fromkeys(["max_starts_per_host", "max_starts_per_cluster", "boot_window_ms",
                      "io_drain_ms", "migration_bandwidth_mib_s", "migration_timeout_ms",
-                     "max_migrations_per_host"], Field(_parse_count, None)),
+                     "max_migrations_per_host", "service_link_timeout_ms"],
+                    Field(_parse_count, None)),
+    "service_links": Field(expect_array(expect_integer(0, 3), allow_empty=False), None),
 }
 SIZE_FIELDS = {
     "memory_mib": Field(expect_integer(1, 2**40)),
@@ -83,6 +85,8 @@ def load_scenario(path: Path) -> Scenario:
 def parse_scenario(document: Table) -> Scenario:
     values = parse_table(document, DOCUMENT_FIELDS)
     cluster = values["cluster"]
+    if cluster["link_count"] > 1:
+        cluster = {"service_links": list(range(cluster["link_count"])), **cluster}
     witnesses = [HostSpec(WITNESS_NAME)] if cluster["witness"] else []
     scenario = Scenario(
         document=document, seed=values["seed"], duration_s=values["duration_s"],

@@ -15,7 +15,11 @@ using google::protobuf::FieldDescriptor;
 void read_setting(TomlReader& reader, const FieldDescriptor& field,
                   cluster_pb::Settings& settings) {
   const google::protobuf::Reflection& reflection = *cluster_pb::Settings::GetReflection();
-  if (field.type() == FieldDescriptor::TYPE_BOOL) {
+  if (field.is_repeated()) {
+    for (const std::uint32_t value : reader.get_integers(field.name())) {
+      reflection.AddUInt32(&settings, &field, value);
+    }
+  } else if (field.type() == FieldDescriptor::TYPE_BOOL) {
     reflection.SetBool(&settings, &field, reader.get_boolean(field.name(), false));
   } else if (field.type() == FieldDescriptor::TYPE_ENUM) {
     std::vector<std::string> choices(field.enum_type()->value_count());

@@ -93,6 +93,18 @@ std::string TomlReader::get_choice(std::string_view key, const std::vector<std::
   return value;
 }
 
+std::vector<std::uint32_t> TomlReader::get_integers(std::string_view key) {
+  std::vector<std::uint32_t> values;
+  for (const toml::node& node : find_array(key, toml::node_type::integer, "an array of integers")) {
+    const std::optional<std::uint32_t> value = node.value<std::uint32_t>();
+    if (!value) {
+      reject_key(key, fmt::format("must hold values from 0 to {}", UINT32_MAX));
+    }
+    values.push_back(value.value_or(0));
+  }
+  return values;
+}
+
 std::vector<std::string> TomlReader::get_strings(std::string_view key) {
   std::vector<std::string> values;
   for (const toml::node& node : find_array(key, toml::node_type::string, "an array of strings")) {

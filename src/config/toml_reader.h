@@ -33,6 +33,7 @@ class TomlReader {
   std::string get_string(std::string_view key, const std::string& fallback = "");
   // The value must be one of `choices`. The first choice is the fallback.
   std::string get_choice(std::string_view key, const std::vector<std::string>& choices);
+  std::vector<std::uint32_t> get_integers(std::string_view key);
   std::vector<std::string> get_strings(std::string_view key);
   std::filesystem::path get_path(std::string_view key, const std::string& fallback = "");
   // Both return addresses in canonical form.

@@ -46,6 +46,19 @@ void KeyManager::add_own_key(HostKey key, TaskQueue::Task done) {
                   std::move(done));
 }
 
+void KeyManager::report_key_mismatch(const KeyMismatch& mismatch, MonotonicTime now) {
+  if (mismatch.missing_own_generation == 0 || revocation_log_time_ > now - 60s) {
+    return;
+  }
+  revocation_log_time_ = now;
+  write_log(LogLevel::kError,
+            "this host's key is revoked: a peer expects a later generation; restore a keys "
+            "directory from after the rotation, or remove the host and add it again",
+            {{"peer_id", fmt::to_string(mismatch.peer.get_value())},
+             {"generation", fmt::to_string(keyring_->get_active_key().id.generation)},
+             {"expected_generation", fmt::to_string(mismatch.missing_own_generation)}});
+}
+
 void KeyManager::replace_keyring(KeyringPointer keyring, TaskQueue::Task done) {
   keyring_ = std::move(keyring);
   handle_change_(keyring_);

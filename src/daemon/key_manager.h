@@ -5,6 +5,7 @@
 
 #include "core/state/cluster_state.h"
 #include "daemon/disk_thread.h"
+#include "daemon/transport/datagram.h"
 #include "security/keyring.h"
 
 namespace qfence {
@@ -24,6 +25,9 @@ class KeyManager {
   // Calls `done` once `key` is durable.
   void add_own_key(HostKey key, TaskQueue::Task done);
 
+  // Logs, at most once a minute, that peers no longer accept this host's key.
+  void report_key_mismatch(const KeyMismatch& mismatch, MonotonicTime now);
+
  private:
   void replace_keyring(KeyringPointer keyring, TaskQueue::Task done);
 
@@ -31,6 +35,7 @@ class KeyManager {
   std::filesystem::path keys_directory_;
   DiskThread& disk_;
   ChangeHandler handle_change_;
+  std::optional<MonotonicTime> revocation_log_time_;
 };
 
 }  // namespace qfence

@@ -13,6 +13,17 @@ static_assert(kMaxLeaseDatagramBytes <= kMaxDatagramPayloadBytes);
 
 // A wakeup costs as much as several datagrams, so a burst of renewals is read at this interval.
 constexpr Duration kBurstReceiveInterval = 1ms;
+// Several renewal intervals at any lease.
+constexpr Duration kCensusWindow = 5s;
+
+LinkCensus count_peers_by_link(const std::vector<std::uint8_t>& link_masks) {
+  LinkCensus census{.peer_count = link_masks.size()};
+  for (std::size_t link = 0; link < kMaxLinkCount; ++link) {
+    census.peer_counts_by_link[link] = std::ranges::count_if(
+        link_masks, [&](std::uint8_t mask) { return (mask >> link & 1) != 0; });
+  }
+  return census;
+}
 
 }  // namespace
 
@@ -98,7 +109,10 @@ void LeaseThread::receive_inputs() {
     const bool is_burst = now - std::exchange(lease_receive_time_, now) < 2 * kBurstReceiveInterval;
     next_receive_time_ = is_burst ? wakeup_time + kBurstReceiveInterval : now;
   }
-  if (!peer_datagrams.empty() && callbacks_) {
+  if (!callbacks_) {
+    return;
+  }
+  if (!peer_datagrams.empty()) {
     callbacks_->handle_peer_datagrams(std::move(peer_datagrams));
   }
 }
@@ -114,6 +128,8 @@ void LeaseThread::send_outputs() {
     watchdog_->send_extension(*output.extension);
   }
   if (output.report && callbacks_) {
+    engine_.set_link_census(
+        count_peers_by_link(protocol_.get_link_masks_since(now - kCensusWindow)));
     callbacks_->handle_report(std::move(output.report), protocol_.get_link_masks());
   }
   for (const LeaseDatagram& datagram : output.datagrams) {

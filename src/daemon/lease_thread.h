@@ -17,6 +17,7 @@ struct LeaseThreadCallbacks {
   std::function<void(std::shared_ptr<const LeaseReport>, std::vector<std::uint8_t> link_masks)>
       handle_report;
   std::function<void(std::vector<ReceivedDatagram>)> handle_peer_datagrams;
+  std::function<void(KeyMismatch)> handle_key_mismatch;
 };
 
 // Runs the lease engine and owns the UDP sockets. It waits for no other thread, disk or stream.

@@ -33,6 +33,13 @@ bool is_integer(const FieldDescriptor& field) {
 // Text that does not match the field's type stays a string, which convert_from_json then reports.
 Json convert_text(const FieldDescriptor& field, std::string_view text, bool has_comma_groups) {
   const auto convert_parsed = [&](const auto& value) { return value ? Json(*value) : Json(text); };
+  if (is_integer(field) && field.is_repeated()) {
+    Json values = Json::array();
+    for (const std::string& item : split_list(text)) {
+      values.push_back(convert_parsed(parse_whole_number(item, false)));
+    }
+    return values;
+  }
   if (is_integer(field)) {
     return convert_parsed(parse_whole_number(text, has_comma_groups));
   }

@@ -9,6 +9,7 @@
 #include "config/daemon_config.h"
 #include "core/log/state_configuration.h"
 #include "core/state/founding.h"
+#include "core/state/service_links.h"
 #include "daemon/raft_store/state_store.h"
 #include "security/key_directory.h"
 #include "security/member_list.h"
@@ -96,6 +97,22 @@ Status write_host_files(const std::filesystem::path& directory,
   return {};
 }
 
+// Either guess would be harmful: VMs without a network, or VMs that restart for no reason.
+Status check_service_links(const cluster_pb::Founding& founding) {
+  int link_count = 0;
+  for (const cluster_pb::HostSpec& host : founding.hosts()) {
+    link_count = std::max(link_count, host.addresses_size());
+  }
+  if (link_count > 1 && founding.settings().service_links().empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the hosts have {} links, so [settings] needs service_links: the indexes "
+                      "into `addresses` of the links that fail together with the VMs' network, "
+                      "such as [0]; with every index, the loss of a link moves no VM",
+                      link_count);
+  }
+  return validate_service_links(founding.settings(), link_count);
+}
+
 }  // namespace
 
 Result<ClusterState> create_cluster(ClusterDescription description,
@@ -106,6 +123,9 @@ Result<ClusterState> create_cluster(ClusterDescription description,
       !std::filesystem::is_empty(output_directory, error)) {
     return make_error(ErrorCode::kInvalidArgument, "the output directory {} is not empty",
                       output_directory.string());
+  }
+  if (!backup) {
+    QFENCE_RETURN_IF_ERROR(check_service_links(description.founding));
   }
   const Result<Secrets> secrets = generate_secrets(description.founding);
   QFENCE_RETURN_IF_ERROR(secrets);

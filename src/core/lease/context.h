@@ -27,6 +27,7 @@ struct LeaseContext {
   bool has_record_changed = false;
   std::vector<HostId> all_voters;  // Of the committed and the latest configuration.
   LogIndex applied_index;
+  LinkCensus link_census;
   RenewalSchedule schedule{start_time};
 
   std::vector<LeaseDatagram> outgoing;

@@ -47,6 +47,7 @@ class LeaseEngine::Implementation {
 
   const GrantRecord& get_record() const { return context_.record; }
 
+  void set_link_census(const LinkCensus& census) { context_.link_census = census; }
   void set_applied_index(LogIndex applied_index) { context_.applied_index = applied_index; }
 
   void handle_datagram(HostId from, std::string_view bytes, MonotonicTime now) {
@@ -297,6 +298,10 @@ void LeaseEngine::resume_renewals(const WatchdogStatus& watchdog, MonotonicTime 
 
 void LeaseEngine::handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now) {
   implementation_->handle_view(std::move(view), now);
+}
+
+void LeaseEngine::set_link_census(const LinkCensus& census) {
+  implementation_->set_link_census(census);
 }
 
 void LeaseEngine::set_applied_index(LogIndex applied_index) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -7,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/links.h"
 #include "core/lease/grant_record.h"
 #include "core/lease/lease_report.h"
 #include "core/lease/lease_view.h"
@@ -25,6 +27,12 @@ struct LeaseEngineOptions {
 struct LeaseDatagram {
   std::vector<HostId> recipients;
   std::string bytes;  // At most kMaxLeaseDatagramBytes.
+};
+
+// The peers that this host heard first-hand within the last few seconds.
+struct LinkCensus {
+  std::size_t peer_count = 0;
+  std::array<std::size_t, kMaxLinkCount> peer_counts_by_link{};
 };
 
 // Effects of the inputs since the previous output.
@@ -62,7 +70,8 @@ class LeaseEngine {
   void resume_renewals(const WatchdogStatus& watchdog, MonotonicTime now);
   // Views arrive in order; intermediate ones may be skipped. O(hosts).
   void handle_view(std::shared_ptr<const LeaseView> view, MonotonicTime now);
-  // Carried by the next renewal; needs no take_output.
+  // Both affect the next renewal, and need no take_output.
+  void set_link_census(const LinkCensus& census);
   void set_applied_index(LogIndex applied_index);
   // `from` is authenticated. Ignores malformed bytes. Datagrams may be lost, duplicated, delayed
   // and reordered.

@@ -18,6 +18,9 @@ struct LeaseHostReport {
   bool lacks_quorum = false;
   // It holds a lease, and no renewal was overdue within the last quarter of a lease.
   bool renews_promptly = false;
+  // It reaches no majority on any service link, while a majority of the voters does.
+  bool lacks_service_link = false;
+  bool is_service_handover_due = false;  // That has lasted for service_link_timeout_ms.
   std::uint64_t pending_join_token = 0;  // That of its unbound watchdog, if announced recently.
   LogIndex applied_index;
   // The least usable lease that the host had left within the last one to two minutes.
@@ -54,6 +57,8 @@ struct LeaseReport {
   Duration round_trip{};                // To a majority.
   std::optional<Duration> slack;        // This host's usable lease at `time`, if it has any.
   bool uses_aggregated_rounds = false;
+  // Every lease of a configuration before the one of this generation has expired; or 0.
+  std::uint64_t sole_lease_generation = 0;
   std::vector<LeaseHostReport> hosts;  // Indexed by HostId; may lack a host that was just added.
 
   // Set on the leader only. An entry stays until the view shows the incarnation revoked or fenced.

@@ -63,6 +63,8 @@ struct LeaseView {
   WatchdogStatus watchdog;           // Default-constructed while the watchdog is not connected.
   RenewalMode renewal_mode = RenewalMode::kAutomatic;
   bool pauses_on_lease_loss = false;
+  std::vector<std::uint32_t> service_links;
+  Duration service_link_timeout{};
   // The feature version that excludes version 0.4.0 from this cluster is committed and stored.
   bool are_all_voters_upgraded = false;
 

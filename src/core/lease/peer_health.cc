@@ -7,7 +7,7 @@ namespace {
 
 // The divisors are the largest encoded sizes of one element.
 constexpr std::size_t kMaxQueryHosts = kLeasePayloadBytes / 3;
-constexpr std::size_t kMaxReplyEntries = kLeasePayloadBytes / 46;
+constexpr std::size_t kMaxReplyEntries = kLeasePayloadBytes / 48;
 // The time for a host to learn of its join, which a congested log stream can delay regardless of
 // the lease length. A failure, this timeout and the fence take 106 s at the default lease.
 constexpr Duration kJoinTimeout = 60s;
@@ -94,6 +94,12 @@ void PeerHealth::record_health(HostId host, const lease_pb::HostHealth& health, 
 
 bool PeerHealth::was_joining_since(HostId host, MonotonicTime time) const {
   return announcements_.get_value(host).joining_announcement_time > time;
+}
+
+const lease_pb::HostHealth* PeerHealth::find_health(HostId host, MonotonicTime now) const {
+  const Announcement& announcement = announcements_.get_value(host);
+  return now - announcement.health_time < context_.timers.silence_timeout ? &announcement.health
+                                                                          : nullptr;
 }
 
 bool PeerHealth::has_recent_health(HostId host, MonotonicTime now) const {

@@ -44,6 +44,8 @@ class PeerHealth {
   // True if the host announced after `time` that it reaches a majority, and that it waits for the
   // log entry of its join or for its first lease.
   bool was_joining_since(HostId host, MonotonicTime time) const;
+  // Null unless the host announced its health within the last silence_timeout.
+  const lease_pb::HostHealth* find_health(HostId host, MonotonicTime now) const;
   // Increases whenever a silent host is heard again or joins.
   std::uint64_t get_return_count() const { return return_count_; }
   std::size_t count_voters_heard_since(MonotonicTime time) const;

@@ -1,6 +1,7 @@
 #include "core/lease/renewal_sender.h"
 
 #include "base/instrumentation.h"
+#include "core/lease/service_links.h"
 
 namespace qfence {
 
@@ -120,6 +121,7 @@ void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now)
   health.set_renews_promptly(health.holds_lease() &&
                              now - slow_renewal_time_ > context_.timers.silence_timeout);
   health.set_lacks_quorum(lacks_quorum(now));
+  health.set_lacks_service_link(lacks_service_link(context_));
   const WatchdogStatus& watchdog = context_.view->watchdog;
   health.set_pending_join_token(watchdog.phase == WatchdogPhase::kUnbound ? watchdog.join_token
                                                                           : 0);

@@ -93,7 +93,7 @@ std::size_t LeaseReportPublisher::count_reached_voters(MonotonicTime now) const 
       std::min(oldest_time, now - context_.timers.get_grant_period()));
 }
 
-std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicTime now) const {
+std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicTime now) {
   const LeaseView& view = *context_.view;
   auto report = std::make_shared<LeaseReport>(LeaseReport{
       .time = now,
@@ -102,6 +102,8 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicT
       .round_trip = contact_.get_round_trip(),
       .slack = holder_.get_slack(now),
       .uses_aggregated_rounds = context_.uses_aggregated_rounds(),
+      .sole_lease_generation =
+          prover_.get_older_lease_expiry() + kFenceMargin < now ? view.committed.generation : 0,
       .hosts = std::vector<LeaseHostReport>(view.hosts.size()),
       .revocable = revocable_,
       .fenceable = fenceable_,
@@ -115,6 +117,7 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicT
       host_report.estimated_fence_time = grantor_.estimate_fence_time(host);
     }
   }
+  service_links_.update_timers(*report);
   return report;
 }
 

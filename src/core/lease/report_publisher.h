@@ -3,6 +3,7 @@
 #include "core/lease/fence_proof.h"
 #include "core/lease/grantor.h"
 #include "core/lease/holder.h"
+#include "core/lease/service_links.h"
 #include "core/lease/suspicion.h"
 
 namespace qfence {
@@ -28,7 +29,7 @@ class LeaseReportPublisher {
   MonotonicTime get_return_report_time() const;
   Duration get_contact_timeout() const;
   std::size_t count_reached_voters(MonotonicTime now) const;
-  std::shared_ptr<const LeaseReport> build_report(MonotonicTime now) const;
+  std::shared_ptr<const LeaseReport> build_report(MonotonicTime now);
 
   const LeaseContext& context_;
   const VoterContact& contact_;
@@ -37,6 +38,7 @@ class LeaseReportPublisher {
   const LeaseGrantor& grantor_;
   SuspicionTable suspicions_{context_, contact_, peers_};
   FenceProver prover_{context_};
+  ServiceLinkTimers service_links_{context_, peers_};
 
   std::vector<RevocableIncarnation> revocable_;
   std::vector<FenceableIncarnation> fenceable_;

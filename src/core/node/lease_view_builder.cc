@@ -77,6 +77,9 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
       .watchdog = watchdog,
       .renewal_mode = get_renewal_mode(state.get_settings()),
       .pauses_on_lease_loss = state.get_settings().on_lease_loss() == cluster_pb::Settings::PAUSE,
+      .service_links = {state.get_settings().service_links().begin(),
+                        state.get_settings().service_links().end()},
+      .service_link_timeout = from_milliseconds(state.get_settings().service_link_timeout_ms()),
       .are_all_voters_upgraded = is_upgrade_stored()};
   view.longest_lease = std::max({view.committed.lease, view.latest.lease,
                                  from_milliseconds(state.get_data().metadata->longest_lease_ms)});

@@ -89,6 +89,8 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.report_hypervisor());
     case Command::kReportInstance:
       return apply_command(transaction, command.report_instance());
+    case Command::kExpireLongerLeases:
+      return apply_command(transaction, command.expire_longer_leases());
     case Command::kPlanAction:
       return apply_command(transaction, command.plan_action());
     case Command::kRaiseFeatureVersion:

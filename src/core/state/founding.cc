@@ -141,6 +141,9 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
   }
   cluster_pb::Founding merged = founding;
   *merged.mutable_settings() = backup.settings();
+  if (!founding.settings().service_links().empty()) {
+    merged.mutable_settings()->clear_service_links();
+  }
   merged.mutable_settings()->MergeFrom(founding.settings());
   const Result<ClusterState> founded = make_founding_state(merged, wall_time_ms);
   QFENCE_RETURN_IF_ERROR(founded);

@@ -57,6 +57,8 @@ std::string_view describe_cause(VmCause cause) {
       return "migrated to make room for a queued VM";
     case VmCause::kRebalanced:
       return "moved to rebalance the cluster";
+    case VmCause::kServiceLinkLost:
+      return "its host lost the service link";
     case VmCause::kReturned:
       return "returned to its host after a drain";
     case VmCause::kAdopted:

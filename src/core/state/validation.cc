@@ -4,9 +4,11 @@
 #include <initializer_list>
 #include <unordered_set>
 
+#include "base/links.h"
 #include "base/text.h"
 #include "core/lease/timers.h"
 #include "core/state/rules/rule_set.h"
+#include "core/state/service_links.h"
 
 namespace qfence {
 namespace {
@@ -17,7 +19,7 @@ using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr std::uint32_t kHourMs = 3'600'000;
 constexpr std::uint32_t kMaxRetryCount = 1000;
-constexpr std::size_t kMaxLinkCount = 8;
+constexpr std::size_t kMaxAddressCount = 8;
 constexpr std::size_t kMaxAddressLength = 300;
 
 bool is_alphanumeric(char character) {
@@ -70,7 +72,8 @@ Status validate_address(std::string_view field, const std::string& address) {
 }
 
 Status validate_addresses(const cluster_pb::HostSpec& spec) {
-  QFENCE_RETURN_IF_ERROR(validate_range("address count", spec.addresses_size(), 0, kMaxLinkCount));
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("address count", spec.addresses_size(), 0, kMaxAddressCount));
   for (const std::string& address : spec.addresses()) {
     QFENCE_RETURN_IF_ERROR(validate_address("address", address));
   }
@@ -169,6 +172,8 @@ Status validate_settings(const Settings& settings) {
        validate_range("io_drain_ms", merged.io_drain_ms(), 0, kHourMs),
        validate_range("migration_timeout_ms", merged.migration_timeout_ms(), 1000, 24UL * kHourMs),
        validate_range("max_migrations_per_cluster", merged.max_migrations_per_cluster(), 0, 1024),
+       validate_service_links(merged, kMaxLinkCount),
+       validate_range("service_link_timeout_ms", merged.service_link_timeout_ms(), 5000, kHourMs),
        validate_range("max_migrations_per_host", merged.max_migrations_per_host(), 1, 64)});
 }
 
@@ -200,6 +205,7 @@ Settings get_default_settings() {
   settings.set_migration_bandwidth_mib_s(256);
   settings.set_migration_timeout_ms(kHourMs);
   settings.set_max_migrations_per_host(2);
+  settings.set_service_link_timeout_ms(45'000);
   settings.set_max_migrations_per_cluster(4);
   settings.set_auto_rebalance(false);
   return settings;

@@ -54,8 +54,9 @@ enum class VmCause : std::uint8_t {
   kDefragmented = 22,
   kRebalanced = 23,
   kReturned = 24,
+  kServiceLinkLost = 25,
 };
-inline constexpr std::size_t kVmCauseCount = 25;
+inline constexpr std::size_t kVmCauseCount = 26;
 
 enum class MigrationPhase : std::uint8_t {
   kNone = 0,

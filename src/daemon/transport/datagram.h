@@ -29,6 +29,14 @@ struct ReceivedDatagram {
   std::string payload;
 };
 
+// A packet named a key generation that this host lacks, so one of the two hosts missed a rotation.
+// Not authenticated: it may cause a connection attempt and a log line, and nothing else.
+struct KeyMismatch {
+  HostId peer;
+  // Set if the peer addressed this host by a generation that is newer than all of its keys.
+  std::uint32_t missing_own_generation = 0;
+};
+
 struct OutgoingDatagram {
   HostId to;
   std::string payload;

@@ -16,6 +16,7 @@ constexpr Duration kGreetingInterval = 250ms;
 constexpr Duration kMaxGreetingBacklog = 2s;
 constexpr std::size_t kKeysDerivedPerGreeting = 16;
 constexpr Duration kIdlePeerTimeout = 30s;
+constexpr Duration kKeyMismatchInterval = 1s;
 // A link is down once it has missed this many consecutive packets for this long.
 constexpr std::uint32_t kLinkDownMissedCount = 2;
 constexpr Duration kLinkDownTimeout = 3s;
@@ -98,7 +99,7 @@ std::optional<ReceivedDatagram> DatagramProtocol::handle_packet(std::size_t link
                                                                 std::string_view bytes,
                                                                 MonotonicTime now) {
   const std::optional<Header> header = decode_header<Header>(bytes);
-  std::optional<std::string> payload = header ? open_packet(*header, bytes) : std::nullopt;
+  std::optional<std::string> payload = header ? open_packet(*header, bytes, now) : std::nullopt;
   if (!payload) {
     return std::nullopt;
   }
@@ -117,7 +118,6 @@ std::optional<ReceivedDatagram> DatagramProtocol::handle_packet(std::size_t link
     for (Link& other_link : peer.links) {
       other_link.missed_count = std::min(other_link.missed_count + 1, kLinkDownMissedCount);
     }
-    // The replies of version 0.2.0 and earlier are empty.
     const bool is_reply = header->channel == DatagramChannel::kHelloReply;
     send_pending_datagrams(from, is_reply ? decode_header<WireUint64>(*payload) : std::nullopt,
                            now);
@@ -158,6 +158,17 @@ std::vector<std::uint8_t> DatagramProtocol::get_link_masks() const {
     }
   }
   return masks;
+}
+
+std::vector<std::uint8_t> DatagramProtocol::get_link_masks_since(MonotonicTime time) const {
+  const std::vector<std::uint8_t> masks = get_link_masks();
+  std::vector<std::uint8_t> recent_masks;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    if (peers_[index].last_receive_time >= time) {
+      recent_masks.push_back(masks[index]);
+    }
+  }
+  return recent_masks;
 }
 
 DatagramProtocol::Peer* DatagramProtocol::find_peer(HostId host) {
@@ -227,7 +238,8 @@ void DatagramProtocol::seal_packet(HostId to, DatagramChannel channel, std::uint
 }
 
 std::optional<std::string> DatagramProtocol::open_packet(const Header& header,
-                                                         std::string_view bytes) {
+                                                         std::string_view bytes,
+                                                         MonotonicTime now) {
   const HostId from(header.nonce.sender);
   const std::string_view ciphertext = bytes.substr(sizeof(header));
   if (header.version != kTransportVersion || ciphertext.size() < kTagBytes ||
@@ -235,14 +247,31 @@ std::optional<std::string> DatagramProtocol::open_packet(const Header& header,
     return std::nullopt;
   }
   const KeyBytes* key = find_key(from, header.receiver_generation, header.sender_generation);
+  if (key == nullptr) {
+    record_key_mismatch(header, now);
+    return std::nullopt;
+  }
   std::string payload(ciphertext.size() - kTagBytes, '\0');
-  if (key == nullptr || crypto_aead_xchacha20poly1305_ietf_decrypt(
-                            to_unsigned(payload.data()), nullptr, nullptr, to_unsigned(ciphertext),
-                            ciphertext.size(), to_unsigned(bytes), sizeof(header),
-                            to_unsigned(encode_header(header.nonce)), key->data()) != 0) {
+  if (crypto_aead_xchacha20poly1305_ietf_decrypt(
+          to_unsigned(payload.data()), nullptr, nullptr, to_unsigned(ciphertext), ciphertext.size(),
+          to_unsigned(bytes), sizeof(header), to_unsigned(encode_header(header.nonce)),
+          key->data()) != 0) {
     return std::nullopt;
   }
   return payload;
+}
+
+void DatagramProtocol::record_key_mismatch(const Header& header, MonotonicTime now) {
+  const HostId from(header.nonce.sender);
+  Peer& peer = *find_peer(from);
+  if (peer.key_mismatch_time > now - kKeyMismatchInterval) {
+    return;
+  }
+  peer.key_mismatch_time = now;
+  const std::uint32_t generation = header.receiver_generation;
+  const bool is_own_key_missing = std::ranges::all_of(
+      keyring_->get_own_keys(), [&](const HostKey& key) { return key.id.generation < generation; });
+  key_mismatches_.push_back({from, is_own_key_missing ? generation : 0});
 }
 
 bool DatagramProtocol::accept_counter(Peer& peer, const Header& header) {

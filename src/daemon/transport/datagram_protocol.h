@@ -39,6 +39,10 @@ class DatagramProtocol {
 
   // Indexed by HostId. Bit i is clear if that peer's packets arrive only on other links than i.
   std::vector<std::uint8_t> get_link_masks() const;
+  // The link masks of the peers that were heard since `time`.
+  std::vector<std::uint8_t> get_link_masks_since(MonotonicTime time) const;
+  // At most one for each peer in each kKeyMismatchInterval.
+  std::vector<KeyMismatch> take_key_mismatches() { return std::exchange(key_mismatches_, {}); }
 
  private:
   struct Header;
@@ -70,6 +74,7 @@ class DatagramProtocol {
     std::uint64_t peer_challenge = 0;
     std::uint64_t send_counter = 0;
     std::optional<MonotonicTime> last_receive_time;
+    std::optional<MonotonicTime> key_mismatch_time;
     std::vector<PendingDatagram> pending;
   };
 
@@ -79,7 +84,9 @@ class DatagramProtocol {
   void derive_missing_keys();
   void seal_packet(HostId to, DatagramChannel channel, std::uint64_t echo,
                    std::string_view payload);
-  std::optional<std::string> open_packet(const Header& header, std::string_view bytes);
+  std::optional<std::string> open_packet(const Header& header, std::string_view bytes,
+                                         MonotonicTime now);
+  void record_key_mismatch(const Header& header, MonotonicTime now);
   bool accept_counter(Peer& peer, const Header& header);
   void send_pending_datagrams(HostId to, std::optional<std::uint64_t> answered_counter,
                               MonotonicTime now);
@@ -88,6 +95,7 @@ class DatagramProtocol {
   std::uint64_t boot_id_;
   std::vector<Peer> peers_;  // Indexed by HostId.
   std::vector<OutgoingPacket> packets_;
+  std::vector<KeyMismatch> key_mismatches_;
   std::size_t greeting_index_;
   std::size_t derivation_index_ = 0;  // The active keys of all earlier peers are derived.
   std::optional<MonotonicTime> next_greeting_time_;

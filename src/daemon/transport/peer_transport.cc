@@ -82,6 +82,13 @@ void PeerTransport::handle_datagram(const ReceivedDatagram& datagram, MonotonicT
   }
 }
 
+void PeerTransport::handle_key_mismatch(HostId host, MonotonicTime now) {
+  const Peer& peer = peers_[host];
+  if (streams_.find_stream(host) == nullptr && peer.reconnect_policy.is_unprobed_attempt_due(now)) {
+    request_connection(host, peer.last_datagram_link, now);
+  }
+}
+
 std::vector<ReceivedMessage> PeerTransport::take_messages() { return std::exchange(messages_, {}); }
 
 void PeerTransport::send_message(HostId to, std::string_view bytes, bool maintains_stream,

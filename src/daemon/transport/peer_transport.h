@@ -45,6 +45,9 @@ class PeerTransport : private StreamObserver {
   int get_poll_descriptor() const { return streams_.get_poll_descriptor(); }
   void handle_events(MonotonicTime now);
   void handle_datagram(const ReceivedDatagram& datagram, MonotonicTime now);
+  // No datagram passes until the host that missed a key rotation has caught up. A stream needs only
+  // a certificate, so this opens one, which then carries the small messages too.
+  void handle_key_mismatch(HostId host, MonotonicTime now);
   std::vector<ReceivedMessage> take_messages();
 
   // Drops the message if the queue for `to` is full. With maintains_stream, a small message too

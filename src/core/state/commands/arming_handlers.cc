@@ -61,6 +61,15 @@ Status apply_command(Transaction& transaction, const cluster_pb::AcknowledgeArmi
                       "the acknowledgement of arm generation {} by host id {} is stale",
                       command.generation(), command.host());
   }
+  // The host has rebooted or killed its VMs. It needs a fence in order to join again, also while
+  // the cluster is disarmed.
+  if (command.is_abandoned() && current->state == HostState::kOnline &&
+      state.has_feature_version(1)) {
+    const HostId host_id = current->id;
+    revoke_host(transaction, host_id, "its watchdog stopped the VMs and abandoned the lease");
+    mark_armed(transaction, transaction.get_mutable_host(host_id));
+    return {};
+  }
   const bool is_armed = command.is_abandoned() || !state.is_disarmed();
   const bool may_be_disarmed = current->may_be_disarmed && !is_armed;
   if (current->acknowledged_arm_generation == state.get_arm_generation() &&

@@ -60,6 +60,7 @@ void release_reservations(Transaction& transaction, HostId host_id);
 Status apply_command(Transaction& transaction, const cluster_pb::Disarm& command);
 Status apply_command(Transaction& transaction, const cluster_pb::Arm& command);
 Status apply_command(Transaction& transaction, const cluster_pb::AcknowledgeArming& command);
+Status apply_command(Transaction& transaction, const cluster_pb::ExpireLongerLeases& command);
 Status apply_command(Transaction& transaction, const cluster_pb::ConfirmPoweredOff& command);
 
 // settings_handlers.cc

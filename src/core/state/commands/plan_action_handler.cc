@@ -60,6 +60,8 @@ VmCause get_move_cause(const ClusterState& state, const PlanAction& action, cons
       return VmCause::kDefragmented;
     case PlanAction::REBALANCING:
       return VmCause::kRebalanced;
+    case PlanAction::SERVICE_LINK:
+      return VmCause::kServiceLinkLost;
     case PlanAction::RETURN:
       return VmCause::kReturned;
     default:

@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/service_links.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 
@@ -11,6 +12,9 @@ namespace {
 Status merge_settings(Transaction& transaction, const cluster_pb::Settings& changes) {
   QFENCE_RETURN_IF_ERROR(validate_settings(changes));
   ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
+  if (!changes.service_links().empty()) {
+    metadata.settings.clear_service_links();
+  }
   metadata.settings.MergeFrom(changes);
   metadata.longest_lease_ms = std::max(metadata.longest_lease_ms, metadata.settings.lease_ms());
   transaction.get_result().have_settings_changed = true;
@@ -37,6 +41,13 @@ Status apply_command(Transaction& transaction, const cluster_pb::SetLease& comma
   return merge_settings(transaction, changes);
 }
 
+Status apply_command(Transaction& transaction, const cluster_pb::ExpireLongerLeases& /*command*/) {
+  ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
+  metadata.longest_lease_ms = metadata.settings.lease_ms();
+  transaction.get_result().have_settings_changed = true;
+  return {};
+}
+
 Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings& command) {
   const ClusterState& state = transaction.get_state();
   const cluster_pb::Settings& changes = command.settings();
@@ -49,6 +60,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings&
       QFENCE_RETURN_IF_ERROR(check_pause_mode(changes, *vm.spec));
       QFENCE_RETURN_IF_ERROR(check_pause_mode(changes, vm.get_latest_spec()));
     }
+  }
+  // A founding applies its settings before it adds the hosts.
+  if (state.get_hosts().size() > 0) {
+    QFENCE_RETURN_IF_ERROR(validate_service_links(changes, count_links(state)));
   }
   return merge_settings(transaction, changes);
 }
