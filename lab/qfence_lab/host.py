@@ -69,6 +69,9 @@ class Host:
     async def start(self) -> None:
         """Starts whatever is down."""
         nice_increment = HOST_NICE_INCREMENT if Process.shares_session else 0
+        if not self.get_processes():  # A boot starts with an empty tmpfs.
+            for path in self.runtime_directory.glob("grant-record-*"):
+                path.unlink()
         if not self.get_processes("watchdog"):
             await self._hypervisor.start_host(self)
             self.watchdog = self._start_watchdog(nice_increment)

@@ -15,6 +15,7 @@ namespace {
 struct ClusterFacts {
   Duration lease = kDefaultLease;
   std::vector<std::string> vm_names;
+  security_pb::KeyInventory keys;  // Empty without a quorum.
   std::vector<HostCheck> checks;
   bool has_datastores = false;
 };
@@ -41,11 +42,12 @@ Result<ClusterFacts> inspect_cluster(ApiClient* client) {
     const Result<security_pb::KeyInventory> inventory = fetch_key_inventory(*client);
     QFENCE_RETURN_IF_ERROR(inventory);
     facts.checks.push_back(check_key_rotation(*inventory));
+    facts.keys = *inventory;
   }
   return facts;
 }
 
-HostCheck check_keys(const DaemonConfig& config) {
+HostCheck check_keys(const DaemonConfig& config, const security_pb::KeyInventory& inventory) {
   using std::filesystem::perms;
   const Result<KeyringPointer> keyring = load_configured_keyring(config);
   if (!keyring) {
@@ -58,7 +60,18 @@ HostCheck check_keys(const DaemonConfig& config) {
     return {"keys", false, "other users have access to " + directory,
             "run `chmod -R go= " + directory + "`"};
   }
-  return {"keys", true, "this host has the private key of " + (*keyring)->get_own_member().name()};
+  const std::string& name = (*keyring)->get_own_member().name();
+  const auto entry =
+      std::ranges::find(inventory.hosts(), name, &security_pb::KeyInventory::Entry::name);
+  if (entry != inventory.hosts().end() &&
+      std::ranges::none_of((*keyring)->get_own_keys(), [&](const HostKey& key) {
+        return is_key_current(entry->credentials(), key.id);
+      })) {
+    return {"keys", false, fmt::format("the key of {} in {} is revoked", name, directory),
+            "restore a keys directory from after the last rotation, or remove the host and add it "
+            "again"};
+  }
+  return {"keys", true, "this host has the private key of " + name};
 }
 
 HostCheck check_state_directory(const std::filesystem::path& directory) {
@@ -80,7 +93,7 @@ std::vector<HostCheck> check_local_host(const std::filesystem::path& config_path
   if (!config) {
     return {{"configuration", false, config.error().message, "correct " + config_path.string()}};
   }
-  std::vector<HostCheck> checks{check_keys(*config),
+  std::vector<HostCheck> checks{check_keys(*config, facts.keys),
                                 check_state_directory(config->state_directory)};
   if (std::optional<HostRuntimeOptions> options = config->runtime) {
     options->host_name = "doctor";

@@ -144,7 +144,9 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
   }
   const std::uint64_t generation = state.get_arm_generation();
   const bool is_online = is_bound_to(host) && host.state == HostState::kOnline;
-  if ((is_unbound && host.may_be_disarmed) ||
+  // After a reboot, this revokes the previous incarnation without waiting for the voters.
+  const bool needs_revocation = host.state == HostState::kOnline && state.has_feature_version(1);
+  if ((is_unbound && (host.may_be_disarmed || needs_revocation)) ||
       (is_online && watchdog_.arm_generation == generation &&
        host.acknowledged_arm_generation < generation)) {
     auto& acknowledgement =
