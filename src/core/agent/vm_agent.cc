@@ -17,6 +17,7 @@ constexpr Duration kResendInterval = 2s;
 // A launch without progress for this long waits for I/O and uses no core, so it frees its slot.
 constexpr Duration kLaunchSlotTimeout = 3s;
 // Replaces kOverdueKillTime for a guest without storage, which must run elsewhere within P3.
+constexpr Duration kHeldWriteTimeout = 30s;
 constexpr Duration kOverdueKillTimeWithoutStorage = 5s;
 
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
@@ -29,7 +30,6 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .goal = desired.goal,
           .spec = vm.spec,
           .is_adoption = desired.is_adoption,
-          .has_lost_storage = has_lost_storage(state, vm, host),
           .migration_address = desired.migration_address,
           .target_host_name = peer != nullptr ? peer->get_name() : "",
           .target_epoch = desired.migration_epoch,
@@ -96,6 +96,10 @@ class VmAgent::Reconciliation {
     const bool is_resend = desired.is_confirmation_pending && now_ >= instance.resend_time;
     if (!instance.is_commanded || is_new_kill || is_resend) {
       InstanceCommand command = make_command(state_, host_, vm, desired);
+      // Writes that the network holds look like lost storage at first, and may still arrive.
+      command.has_lost_storage =
+          has_lost_storage(state_, vm, host_) &&
+          (vm.cause == VmCause::kStorageLost || now_ >= instance.goal_time + kHeldWriteTimeout);
       if (instance.kill_time) {
         command.goal = InstanceGoal::kStop;
         command.is_forced = true;
