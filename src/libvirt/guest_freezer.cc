@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -112,9 +113,8 @@ class GuestFreezer : public SupervisorModule {
     domain_.set_hold(kFreezeHold, true);
     const StorageTransport transport = inspect_storage_transport(domain_.get_qemu().get_pid());
     has_shared_locks_ = !transport.locked_descriptors.empty();
-    if (transport.path != StoragePath::kUnfiltered) {
-      send_answer(transport.path == StoragePath::kKernelTcp ? "kernel_tcp" : "process_tcp");
-    }
+    constexpr std::array kPathNames{"unfiltered", "process_tcp", "kernel_tcp", "nfs"};
+    send_answer(kPathNames.at(static_cast<std::size_t>(transport.path)));
     const std::string& xml = domain_.get_status().live_xml;
     image_paths_ = list_image_files(xml);
     if (image_paths_.empty() && (has_shared_locks_ || has_persistent_tpm(xml))) {

@@ -88,11 +88,14 @@ std::map<int, StoragePath> classify_mounts(const std::string& mount_table) {
     const auto has_option = [&](const char* prefix) {
       return options.find(prefix) != std::string::npos;
     };
-    const bool is_tcp = (type.starts_with("nfs") && has_option(",proto=tcp")) || type == "ceph" ||
-                        ((type == "cifs" || type == "smb3") && !has_option(",rdma"));
-    paths[std::atoi(line.c_str())] = is_tcp                       ? StoragePath::kKernelTcp
-                                     : local_types.contains(type) ? StoragePath::kProcessTcp
-                                                                  : StoragePath::kUnfiltered;
+    StoragePath& path = paths[std::atoi(line.c_str())];
+    if (local_types.contains(type)) {
+      path = StoragePath::kProcessTcp;
+    } else if ((type == "nfs" || type == "nfs4") && has_option(",proto=tcp")) {
+      path = StoragePath::kNfs;
+    } else if (type == "ceph" || ((type == "cifs" || type == "smb3") && !has_option(",rdma"))) {
+      path = StoragePath::kKernelTcp;
+    }
   }
   return paths;
 }

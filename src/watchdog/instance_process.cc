@@ -237,6 +237,8 @@ void InstanceProcess::handle_freeze_answer(std::string_view answer) {
     freeze_.path = StoragePath::kProcessTcp;
   } else if (is_answer("kernel_tcp")) {
     freeze_.path = StoragePath::kKernelTcp;
+  } else if (is_answer("nfs")) {
+    freeze_.path = StoragePath::kNfs;
   }
 }
 

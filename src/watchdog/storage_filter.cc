@@ -16,8 +16,9 @@ namespace {
 
 constexpr const char* kDeadlineMapPath = "/sys/fs/bpf/qfence/deadline_ns";
 constexpr std::uint32_t kDeadlineKey = 0;
-// Only the watchdog writes it, so it tells a closed filter from a deadline that has passed.
+// These tell a filter that a watchdog has closed from a deadline that has passed.
 constexpr std::uint64_t kClosedDeadline = 1;
+constexpr std::uint64_t kClosedExceptNfsDeadline = 2;
 constexpr Duration kInstallTimeout = 60s;
 // A sealed filter is sealed again at this interval, for new interfaces and restarted services.
 constexpr Duration kResealInterval = 5s;
@@ -47,11 +48,12 @@ Result<StorageFilter> StorageFilter::install(const std::filesystem::path& script
   if (::bpf_map_lookup_elem(filter.deadline_map_.get(), &kDeadlineKey, &deadline) != 0) {
     return make_errno_error(fmt::format("read {}", kDeadlineMapPath));
   }
-  filter.is_pinned_ = deadline == kClosedDeadline;
+  filter.is_pinned_ = deadline == kClosedDeadline || deadline == kClosedExceptNfsDeadline;
   return filter;
 }
 
-void StorageFilter::set_block_time(std::optional<MonotonicTime> block_time, EventPoller& poller) {
+void StorageFilter::set_block_time(std::optional<MonotonicTime> block_time, bool passes_nfs,
+                                   EventPoller& poller) {
   // CLOCK_BOOTTIME is read first, so a stall here cannot delay the block.
   const Duration boot_time = read_clock(CLOCK_BOOTTIME);
   const MonotonicTime now = read_monotonic_time();
@@ -62,12 +64,13 @@ void StorageFilter::set_block_time(std::optional<MonotonicTime> block_time, Even
     goal_ = Goal::kNone;
     return;
   }
-  if (!std::exchange(is_closed_, true)) {
-    write_deadline(kClosedDeadline);
+  if (should_close) {
+    write_deadline(passes_nfs ? kClosedExceptNfsDeadline : kClosedDeadline);
+    is_closed_ = true;
   }
   const Goal goal = should_close ? Goal::kSeal : Goal::kDisconnect;
   if (std::exchange(goal_, goal) != goal) {
-    is_script_current_ = is_disconnected_ = false;
+    is_script_current_ = is_sealed_ = is_disconnected_ = false;
     next_script_time_ = now;
   }
   if (!script_ && now >= next_script_time_) {

@@ -29,7 +29,8 @@ class StorageFilter {
 
   // Call it in each turn of the main loop; the exit of the script wakes `poller`. Once block_time
   // has passed, the filter is sealed. It opens again after the storage connections are destroyed.
-  void set_block_time(std::optional<MonotonicTime> block_time, EventPoller& poller);
+  void set_block_time(std::optional<MonotonicTime> block_time, bool passes_nfs,
+                      EventPoller& poller);
   // Returns whether the filter is closed on every interface, and the qdiscs have been purged.
   bool check_seal();
   bool is_open() const { return !is_closed_; }

@@ -7,10 +7,14 @@ import subprocess
 import pytest
 
 from debian_packages import unpack_files
+from mock_bmc import MockBmc
 from qfence_lab.processes import get_program_path
 
 MODULES = ("watchdog.ko", "i6300esb.ko", "softdog.ko", "ipmi_msghandler.ko", "ipmi_si.ko",
-           "ipmi_watchdog.ko")
+           "ipmi_watchdog.ko", "lpc_ich.ko", "intel_pmc_bxt.ko", "iTCO_vendor_support.ko",
+           "iTCO_wdt.ko", "sch_ingress.ko", "sch_netem.ko", "cls_bpf.ko", "inet_diag.ko",
+           "tcp_diag.ko")
+FILTER_PROGRAMS = ("bash", "bpftool", "ip", "ss", "stat", "tc")
 
 
 def run_command(*command, **options):
@@ -28,8 +32,13 @@ def kernel_directory():
 @pytest.fixture(scope="module")
 def run_guest(kernel_directory, tmp_path_factory):
     root = tmp_path_factory.mktemp("guest")
-    for name, program in [("init", "watchdog-guest-init"), ("qfence-watchdog", "qfence-watchdog")]:
-        shutil.copy(get_program_path(program), root / name)
+    programs = {"init": get_program_path("watchdog-guest-init"),
+                "bin/qfence-watchdog": get_program_path("qfence-watchdog")} | {
+        f"bin/{name}": shutil.which(name, path="/usr/sbin:/usr/bin") for name in FILTER_PROGRAMS}
+    (root / "bin").mkdir()
+    shutil.copytree(programs["init"].parents[1] / "libexec", root / "libexec")
+    for name, program in programs.items():
+        shutil.copy(program, root / name)
         for library in re.findall(r"\s/(\S+)", run_command("ldd", root / name)):
             (root / library).parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(f"/{library}", root / library)
@@ -37,15 +46,20 @@ def run_guest(kernel_directory, tmp_path_factory):
         shutil.copy(kernel_directory / module, root)
     (root / "proc").mkdir()
     (root / "sys").mkdir()
+    (root / "tmp").mkdir()
     run_command("find . ! -name initrd | cpio --quiet -o -H newc -O initrd", shell=True, cwd=root)
 
-    def run(fault):
+    def run(fault, bmc=None):
         """Returns the guest's console output, and whether the device reset the guest."""
         console_path = root / f"{fault}.log"
+        bmc_options = ("-device", "ipmi-bmc-sim,id=bmc") if bmc is None else (
+            "-chardev", f"socket,id=mock,host=127.0.0.1,port={bmc.port},reconnect=1",
+            "-device", "ipmi-bmc-extern,id=bmc,chardev=mock")
         run_command(
             "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none",
             "-serial", f"file:{console_path}", "-no-reboot", "-device", "i6300esb",
-            "-device", "ipmi-bmc-sim,id=bmc", "-device", "isa-ipmi-kcs,bmc=bmc",
+            *(("-machine", "q35") if fault.startswith("itco") else ()),
+            *bmc_options, "-device", "isa-ipmi-kcs,bmc=bmc",
             "-action", "watchdog=reset", "-kernel", kernel_directory / "vmlinuz",
             "-initrd", root / "initrd", "-append",
             f"console=ttyS0 quiet no_timer_check panic=-1 qfence_guest_fault={fault}", timeout=300)
@@ -63,7 +77,7 @@ def get_last_remaining_ms(output):
 
 @pytest.mark.parametrize(
     "fault", ["freeze", "kill", "freeze_then_kill", "hung_stop", "kill_and_restart_with_survivor",
-              "ipmi_freeze_then_kill"])
+              "ipmi_freeze_then_kill", "itco_freeze_then_kill"])
 def test_device_resets_guest_before_deadline(run_guest, fault):
     output, was_reset = run_guest(fault)
     print(f"{fault}: reset {get_last_remaining_ms(output)} ms before the deadline")
@@ -86,8 +100,50 @@ def test_verified_stop_causes_no_reset(run_guest, fault):
 def test_device_that_cannot_meet_deadline_admits_no_vm(run_guest):
     output, was_reset = run_guest("slow_device")
     assert "vm running" not in output
-    assert "doctor false /dev/watchdog needs a stop budget of 125500 ms" in output
+    assert ("doctor false /dev/watchdog (i6300ESB timer, timeout 30 s) needs a stop budget of "
+            "36875 ms") in output
     assert not was_reset
+
+
+def test_device_gets_next_timeout_that_it_accepts(run_guest):
+    output, was_reset = run_guest("itco_lease_expiry")
+    assert ("(iTCO_wdt, timeout 3 s) is in use, with a stop budget of 11500 ms; this host's VMs "
+            "run through a blackout of 32250 ms") in output
+    assert "vm stopped" in output and not was_reset
+
+
+def test_bmc_that_refuses_keepalives_from_the_start_gives_no_lease(run_guest):
+    with MockBmc(first_failed_keepalive=1) as bmc:
+        output, _ = run_guest("ipmi_mock_broken", bmc)
+    assert "cannot send the first keepalive" in output and "vm running" not in output
+
+
+def test_bmc_that_begins_to_refuse_keepalives_ends_the_lease(run_guest):
+    with MockBmc(first_failed_keepalive=16) as bmc:
+        output, _ = run_guest("ipmi_mock_failing", bmc)
+    assert re.search("vm running.*device_failed.*vm stopped", output, re.DOTALL)
+
+
+def test_slow_bmc_resets_no_healthy_host(run_guest):
+    with MockBmc(slow_keepalive=16) as bmc:
+        output, _ = run_guest("ipmi_mock_slow", bmc)
+    assert "vm running" in output and "vm stopped" not in output
+    assert MockBmc.DELAY_S < bmc.get_longest_interval_s() < bmc.timeout_s
+    assert len(bmc.keepalive_times) < 4.5 * (bmc.keepalive_times[-1] - bmc.keepalive_times[0])
+
+
+@pytest.mark.parametrize("fault", ["block_and_resume", "block_and_revoke", "block_and_restart"])
+def test_filter_holds_writes_of_undrained_guest(run_guest, fault):
+    output, was_reset = run_guest(fault)
+    assert "stall ended" in output, output
+    stall, remainder = output.split("stall ended")
+    before_deadline, after_deadline = stall.split("remaining_ms -", 1)
+    assert "storage written" in before_deadline and "storage" not in after_deadline
+    if fault == "block_and_resume":
+        assert re.search("storage connected.*storage written", remainder, re.DOTALL)
+        assert "vm stopped" not in output and not was_reset
+    else:
+        assert "storage written" not in remainder and was_reset
 
 
 @pytest.mark.parametrize("fault, message", [("softdog_refused", "is softdog"),

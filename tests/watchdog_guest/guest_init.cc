@@ -6,8 +6,10 @@
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/reboot.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <array>
 #include <csignal>
 #include <cstdlib>
 #include <thread>
@@ -15,6 +17,7 @@
 #include "base/check.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
+#include "base/os/sockets.h"
 #include "daemon/host/helper_process.h"
 #include "daemon/host/host_checks.h"
 #include "daemon/host/watchdog_client.h"
@@ -25,11 +28,17 @@ namespace {
 constexpr Duration kLease = 10s;
 constexpr Duration kStopBudget = 2s;
 constexpr Incarnation kIncarnation{1};
+constexpr const char* kStorageAddress = "127.0.0.1:10809";
 
 void load_module(const std::string& name, const char* parameters = "") {
   const FileDescriptor module(::open(("/" + name + ".ko").c_str(), O_RDONLY));
   QFENCE_CHECK(::syscall(SYS_finit_module, module.get(), parameters, 0) == 0, "{}: errno={}", name,
                errno);
+}
+
+void run_shell(const std::string& command) {
+  const auto output = HelperProcess({"/bin/bash", "-c", command}).wait_for_output(60s);
+  QFENCE_CHECK(output && *output, "{}: {}", command, output ? output->error().message : "timeout");
 }
 
 void prepare_guest(std::string_view fault) {
@@ -41,19 +50,44 @@ void prepare_guest(std::string_view fault) {
     load_module("ipmi_msghandler");
     load_module("ipmi_si");
     load_module("ipmi_watchdog", fault == "ipmi_refused" ? "action=none" : "");
+  } else if (fault.starts_with("itco")) {
+    for (const char* name : {"lpc_ich", "intel_pmc_bxt", "iTCO_vendor_support", "iTCO_wdt"}) {
+      load_module(name);
+    }
   } else if (fault == "softdog_refused") {
     load_module("softdog", "soft_margin=5");
   } else {
     load_module("i6300esb");
   }
+  if (fault.starts_with("block")) {
+    QFENCE_CHECK(::mount("bpf", "/sys/fs/bpf", "bpf", 0, nullptr) == 0 &&
+                     ::mount("cgroup", "/sys/fs/cgroup", "cgroup2", 0, nullptr) == 0,
+                 "mount: errno={}", errno);
+    for (const char* name : {"sch_ingress", "sch_netem", "cls_bpf", "inet_diag", "tcp_diag"}) {
+      load_module(name);
+    }
+    run_shell("/bin/ip link set lo up");
+  }
 }
 
 class GuestHost {
  public:
+  // A timeout_s of 0 selects the default.
   void start_watchdog(int timeout_s) {
-    watchdog_.emplace(std::vector<std::string>{"/qfence-watchdog", "--device", "/dev/watchdog",
-                                               "--host", "guest", "--device-timeout-s",
-                                               std::to_string(timeout_s)});
+    std::vector<std::string> arguments{
+        "/bin/qfence-watchdog", "--device",    "/dev/watchdog", "--host", "guest",
+        "--event-log",          "/dev/console"};
+    if (timeout_s != 0) {
+      arguments.insert(arguments.end(), {"--device-timeout-s", std::to_string(timeout_s)});
+    }
+    watchdog_.emplace(arguments);
+  }
+
+  void send_policy() { client_.send_message(policy); }
+
+  void renew_lease(Duration duration, Duration stop_budget) {
+    deadline_ = read_monotonic_time() + duration;
+    client_.send_message(LeaseExtension{kIncarnation, deadline_, stop_budget});
   }
 
   void request_vm() {
@@ -68,8 +102,9 @@ class GuestHost {
       client_.exchange_messages();
     }
     print_watchdog_properties();
-    client_.send_message(WatchdogPolicy{client_.get_status()->join_token, kIncarnation});
-    renew_lease();
+    policy.join_token = client_.get_status()->join_token;
+    send_policy();
+    renew_lease(lease, kStopBudget);
     client_.send_message(InstanceRequest{kIncarnation,
                                          VmId(1),
                                          Epoch(1),
@@ -81,10 +116,11 @@ class GuestHost {
   void print_progress(Duration duration, std::optional<InstancePhase> phase = std::nullopt) {
     for (const MonotonicTime end = read_monotonic_time() + duration; read_monotonic_time() < end;) {
       if (phase) {
-        renew_lease();
+        renew_lease(lease, kStopBudget);
       }
       std::this_thread::sleep_for(50ms);
       fmt::print(stderr, "remaining_ms {}\n", to_milliseconds(deadline_ - read_monotonic_time()));
+      print_storage_traffic();
       for (const InstanceReport& report : client_.exchange_messages()) {
         if (report.phase != InstancePhase::kStarting) {
           fmt::print(stderr, "vm {}\n",
@@ -99,10 +135,24 @@ class GuestHost {
 
   void signal_watchdog(int signal_number) { watchdog_->get_process().send_signal(signal_number); }
 
+  void listen_as_storage() {
+    listener_ = open_tcp_listener(*parse_socket_address(kStorageAddress)).value();
+  }
+
+  WatchdogPolicy policy{.incarnation = kIncarnation};
+  Duration lease = kLease;
+
  private:
-  void renew_lease() {
-    deadline_ = read_monotonic_time() + kLease;
-    client_.send_message(LeaseExtension{kIncarnation, deadline_, kStopBudget});
+  void print_storage_traffic() {
+    if (const int socket = ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC);
+        socket >= 0) {
+      fmt::print(stderr, "storage connected\n");
+      connection_.reset(socket);
+    }
+    if (std::array<char, 4096> bytes{};
+        ::recv(connection_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT) > 0) {
+      fmt::print(stderr, "storage written\n");
+    }
   }
 
   void print_watchdog_properties() {
@@ -118,16 +168,57 @@ class GuestHost {
   WatchdogClient client_{HostRuntimeOptions().watchdog_directory, poller_};
   std::optional<HelperProcess> watchdog_;
   MonotonicTime deadline_;
+  FileDescriptor listener_;
+  FileDescriptor connection_;
 };
+
+// The guest never drains, and a queue holds its writes until after the deadline.
+void run_blocked_freeze(GuestHost& host, std::string_view fault) {
+  host.print_progress(3s, InstancePhase::kStopped);
+  host.renew_lease(26s, 22s);
+  run_shell("/bin/tc qdisc add dev lo root netem delay 27s");
+  host.print_progress(32s);
+  run_shell("/bin/tc qdisc change dev lo root netem delay 0s");
+  fmt::print(stderr, "stall ended\n");
+  if (fault == "block_and_resume") {
+    host.print_progress(15s, InstancePhase::kStopped);
+    return;
+  }
+  if (fault == "block_and_restart") {
+    host.signal_watchdog(SIGKILL);
+    host.print_progress(50ms);
+    host.start_watchdog(1);
+  } else {
+    host.policy.is_revoked = true;
+    host.send_policy();
+  }
+  host.print_progress(35s);
+}
 
 void run_fault(std::string_view fault) {
   GuestHost host;
-  host.start_watchdog(fault == "slow_device" ? 30 : 1);
+  const bool is_blocked = fault.starts_with("block");
+  const bool has_mock_bmc = fault.starts_with("ipmi_mock");
+  if (is_blocked) {
+    host.listen_as_storage();
+    host.policy.pauses_on_lease_loss = true;
+  }
+  if (has_mock_bmc || fault.starts_with("itco")) {
+    host.lease = 18s;
+  }
+  host.start_watchdog(fault == "slow_device" ? 30 : has_mock_bmc ? 0 : 1);
   host.request_vm();
   host.print_progress(kLease, InstancePhase::kRunning);
+  if (is_blocked) {
+    return run_blocked_freeze(host, fault);
+  }
+  if (has_mock_bmc) {
+    return host.print_progress(20s, InstancePhase::kStopped);
+  }
   if (fault.find("freeze") != std::string_view::npos) {
     host.signal_watchdog(SIGSTOP);
-    host.print_progress(500ms);
+    // The exit is one more keepalive, so it comes as late as it safely can.
+    host.print_progress(fault.starts_with("itco") ? 4500ms : 500ms);
   }
   if (fault.find("kill") != std::string_view::npos) {
     host.signal_watchdog(SIGKILL);
@@ -139,10 +230,32 @@ void run_fault(std::string_view fault) {
   if (fault == "terminate") {
     host.signal_watchdog(SIGTERM);
   }
-  host.print_progress(kLease + 1s);
+  host.print_progress(host.lease + 1s);
+}
+
+// Stands for the kernel, which resends a stopped guest's writes and reconnects by itself.
+[[noreturn]] void write_to_storage() {
+  const SocketAddress address = *parse_socket_address(kStorageAddress);
+  while (true) {
+    const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+    std::ignore = ::connect(socket.get(), &address.generic, address.get_length());
+    while (::send(socket.get(), "x", 1, MSG_NOSIGNAL) == 1) {
+      std::this_thread::sleep_for(100ms);
+    }
+  }
 }
 
 void run_vm(std::string_view fault) {
+  if (fault.starts_with("block")) {
+    if (::fork() == 0) {
+      ::close(3);  // The watchdog's lock, which the kernel does not hold.
+      write_to_storage();
+    }
+    ::dprintf(STDOUT_FILENO, "running\n");
+    std::array<char, 64> line{};
+    std::ignore = ::read(STDIN_FILENO, line.data(), line.size());
+    ::dprintf(STDOUT_FILENO, "frozen 1 kernel_tcp\n");
+  }
   if (fault == "hung_stop") {
     ::dprintf(STDOUT_FILENO, "create\n");
   }

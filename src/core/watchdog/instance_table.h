@@ -55,7 +55,8 @@ struct InstanceAction {
 enum class StoragePath {
   kUnfiltered,  // Unknown, or past the storage filter: Fibre Channel, RDMA, an offloading adapter.
   kProcessTcp,  // QEMU's own TCP connections, which end with it: RBD, NBD.
-  kKernelTcp,   // The kernel's TCP connections, which keep a write after QEMU's exit: NFS, iSCSI.
+  kKernelTcp,   // The kernel's TCP connections, which keep a write after QEMU's exit: iSCSI, SMB.
+  kNfs,         // The same, and at least one file is on NFS.
 };
 
 // The answer to the latest kFreeze.

@@ -137,6 +137,7 @@ WatchdogOutput WatchdogCore::take_output(MonotonicTime now) {
   }
   if (is_filter_closed()) {
     output.block_time = now;
+    output.passes_nfs = blocked_path_ != StoragePath::kNfs;
   }
   check_invariants(output, now);
   if (published_status_ != status_) {
@@ -231,7 +232,7 @@ void WatchdogCore::verify_stop(MonotonicTime now) {
   }
   // The kernel would send those writes, over a successor's, as soon as the filter opens. Only the
   // reset discards them on every kind of storage.
-  if (blocked_path_ == StoragePath::kKernelTcp) {
+  if (blocked_path_ >= StoragePath::kKernelTcp) {
     QFENCE_PROBE("watchdog_resets_to_discard_writes");
     return;
   }

@@ -29,6 +29,8 @@ struct [[nodiscard]] WatchdogOutput {
   std::optional<MonotonicTime> reset_time;
   // In every output: the storage filter drops this host's storage traffic from this time on.
   std::optional<MonotonicTime> block_time;
+  // It passes NFS, since every guest there has drained and must be able to release its locks.
+  bool passes_nfs = false;
   std::vector<InstanceAction> actions;
   std::vector<InstanceReport> reports;
   std::optional<WatchdogStatus> status;  // Set if it changed. Deliver it before `reports`.

@@ -9,7 +9,8 @@
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 
-enum { kSshPort = 22, kBgpPort = 179, kMaxCgroupLevel = 4 };
+enum { kSshPort = 22, kBgpPort = 179, kNfsPort = 2049, kMaxCgroupLevel = 4 };
+enum { kClosedExceptNfsDeadline = 2 };
 // TCP does not back off after a drop that reports congestion.
 enum { kCgroupPass = 1, kCgroupDropAsCongestion = 2 };
 
@@ -41,6 +42,9 @@ static __always_inline int is_blocked(struct __sk_buff* packet) {
   }
   if (socket->src_port == kSshPort || socket->src_port == kBgpPort ||
       socket->dst_port == bpf_htons(kBgpPort)) {
+    return 0;
+  }
+  if (*deadline == kClosedExceptNfsDeadline && socket->dst_port == bpf_htons(kNfsPort)) {
     return 0;
   }
   for (int level = 1; level <= kMaxCgroupLevel; ++level) {

@@ -285,8 +285,9 @@ TEST_F(WatchdogCoreTest, DrainedGuestsLeaveFilterOpenAndGetTimeToExit) {
 }
 
 TEST_F(WatchdogCoreTest, RenewalOpensFilterAndVoidsEarlierFreeze) {
-  block_guest(StoragePath::kKernelTcp);
+  block_guest(StoragePath::kNfs);
   EXPECT_THAT(advance_time(600s), IsEmpty());
+  EXPECT_FALSE(output.passes_nfs);
   EXPECT_EQ(output.block_time, now);
   EXPECT_THAT(extend_lease(), ElementsAre(kThaw));
   EXPECT_EQ(output.block_time, now + 8s);
@@ -308,6 +309,7 @@ TEST_F(WatchdogCoreTest, FilterStaysClosedUntilRevokedGuestHasExited) {
 
 TEST_F(WatchdogCoreTest, WritesThatKernelHoldsAtRevocationAreDiscardedByReset) {
   block_guest(StoragePath::kKernelTcp);
+  EXPECT_TRUE(output.passes_nfs);
   revoke_host();
   report_phase(InstancePhase::kStopped, 5);
   EXPECT_EQ(get_phase(), kStopping);
