@@ -42,7 +42,8 @@ class MockBmc:
             frame = b""
             while byte := stream.read(1):
                 if byte == b"\xa0":
-                    request = re.sub(b"(?s)\xaa(.)", lambda match: bytes([match[1][0] & ~16]), frame)
+                    request = re.sub(b"(?s)\xaa(.)", lambda match: bytes([match[1][0] & ~16]),
+                                     frame)
                     reply = bytes([request[0], request[1] | 4, request[2]]) + self._execute(
                         request[2], request[3:-1])
                     connection.sendall(re.sub(
