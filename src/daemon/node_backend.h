@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <unordered_map>
 
@@ -21,6 +22,8 @@ class NodeBackend : public ApiBackend {
   void accept_bare_majority(StatusCallback done) override;
   std::shared_ptr<const ClusterState> get_local_state() override;
   LocalView get_local_view() override;
+  Duration get_main_loop_stall() const override { return main_loop_stall_; }
+  void publish_main_loop_stall(Duration stall) { main_loop_stall_ = stall; }
 
   // The remaining methods are for the node thread.
   // Calls Node::take_output, the only function that changes the state, and publishes the status.
@@ -42,6 +45,7 @@ class NodeBackend : public ApiBackend {
   std::unordered_map<RequestId, RevisionCallback> callbacks_;
   std::mutex view_mutex_;  // Also guards the node's state. Never held during I/O.
   LocalView view_;
+  std::atomic<Duration> main_loop_stall_{};
 };
 
 }  // namespace qfence

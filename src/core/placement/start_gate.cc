@@ -1,5 +1,7 @@
 #include "core/placement/start_gate.h"
 
+#include <array>
+
 #include "base/instrumentation.h"
 #include "core/state/rules/constraints.h"
 
@@ -7,35 +9,45 @@ namespace qfence {
 namespace {
 
 constexpr std::int64_t kRecoveryDeadlineMs = 120'000;  // Promise P3.
+// The time that a VM gets from its start to its first write: this, or boot_ms and the launch.
 constexpr std::int64_t kBootAllowanceMs = 30'000;
+constexpr std::int64_t kLaunchAllowanceMs = 10'000;
+constexpr std::int64_t kMinBootDurationMs = 1000;  // The launch alone.
 
-// A throttle must not break P3: up to a lease has passed when a VM is queued, and it has yet to
-// boot.
-std::int64_t get_throttle_end_ms(const ClusterState& state, const Vm& vm) {
-  return vm.queued_since_ms + kRecoveryDeadlineMs - state.get_settings().lease_ms() -
-         kBootAllowanceMs - vm.spec->boot_ms();
+// How long after its queueing a throttle may hold `vm` without breaking P3. Up to a lease has
+// passed when a VM is queued.
+std::int64_t get_throttle_duration_ms(const ClusterState& state, const Vm& vm) {
+  const std::int64_t allowance_ms =
+      std::max(kBootAllowanceMs, vm.spec->boot_ms() + kLaunchAllowanceMs);
+  return std::max<std::int64_t>(
+      0, kRecoveryDeadlineMs - state.get_settings().lease_ms() - allowance_ms);
+}
+
+std::int64_t get_boot_duration_ms(const ClusterState& state, const Vm& vm) {
+  return std::max(state.get_settings().boot_window_ms(), vm.spec->boot_ms());
 }
 
 }  // namespace
 
 std::int64_t get_boot_end_ms(const ClusterState& state, const Vm& vm) {
-  return vm.state_since_ms + std::max(state.get_settings().boot_window_ms(), vm.spec->boot_ms());
+  return vm.state_since_ms + get_boot_duration_ms(state, vm);
 }
 
 bool StartGate::admit_start(const Vm& vm, const Host& host) {
+  const std::array throttles{&get_host_throttle(host), &get_cluster_throttle()};
+  for (Throttle* throttle : throttles) {
+    throttle->waiting_count -= vm.state == VmState::kWaiting && throttle->waiting_count > 0 ? 1 : 0;
+  }
   if (!context_.has_reached(get_earliest_start_ms(context_.state, vm)) ||
       !have_dependencies_booted(vm)) {
     return false;
   }
-  if (is_throttled(host) && !context_.has_reached(get_throttle_end_ms(context_.state, vm))) {
+  if (is_throttled(vm, *throttles[0]) || is_throttled(vm, *throttles[1])) {
     QFENCE_PROBE("start_throttled");
     return false;
   }
-  if (const auto entry = boot_counts_.find(host.id); entry != boot_counts_.end()) {
-    ++entry->second;
-  }
-  if (cluster_boot_count_) {
-    ++*cluster_boot_count_;
+  for (Throttle* throttle : throttles) {
+    ++throttle->booting_count;
   }
   return true;
 }
@@ -55,31 +67,51 @@ bool StartGate::is_booting(const Vm& vm) {
           !context_.has_reached(get_boot_end_ms(context_.state, vm)));
 }
 
-bool StartGate::is_throttled(const Host& host) {
-  const std::size_t host_limit = context_.state.get_settings().max_starts_per_host();
-  const std::size_t cluster_limit = context_.state.get_settings().max_starts_per_cluster();
-  const bool is_host_at_limit = host_limit != 0 && get_boot_count(host) >= host_limit;
-  const bool is_cluster_at_limit = cluster_limit != 0 && get_cluster_boot_count() >= cluster_limit;
-  return is_host_at_limit || is_cluster_at_limit;
+// At the limit, `vm` starts at the latest time that still lets the VMs behind it start within P3,
+// one interval apart. That is the interval that the booting VMs sustain, or a shorter one that
+// spreads all starts evenly over the throttle's duration.
+bool StartGate::is_throttled(const Vm& vm, const Throttle& throttle) {
+  if (throttle.limit == 0 || throttle.booting_count < throttle.limit) {
+    return false;
+  }
+  const std::int64_t duration_ms = get_throttle_duration_ms(context_.state, vm);
+  const std::int64_t boot_ms =
+      std::max(kMinBootDurationMs, get_boot_duration_ms(context_.state, vm));
+  const std::int64_t lead_time_ms = std::min(
+      throttle.waiting_count * boot_ms / throttle.booting_count,
+      throttle.waiting_count * duration_ms / (throttle.booting_count + throttle.waiting_count));
+  return !context_.has_reached(vm.queued_since_ms + duration_ms - lead_time_ms);
 }
 
-std::size_t& StartGate::get_boot_count(const Host& host) {
-  const auto [entry, is_new] = boot_counts_.try_emplace(host.id);
+// An overdue start uses no resource that a throttle protects.
+void StartGate::add_host_vms(const Host& host, Throttle& throttle) {
+  if (throttle.limit == 0 || !context_.is_reachable(host)) {
+    return;
+  }
+  for (const VmId id : *host.vm_ids) {
+    const Vm& vm = *context_.state.find_vm(id);
+    throttle.booting_count += is_booting(vm) && !vm.is_overdue() ? 1 : 0;
+    throttle.waiting_count += vm.state == VmState::kWaiting ? 1 : 0;
+  }
+}
+
+StartGate::Throttle& StartGate::get_host_throttle(const Host& host) {
+  const auto [entry, is_new] = host_throttles_.try_emplace(
+      host.id, Throttle{context_.state.get_settings().max_starts_per_host()});
   if (is_new) {
-    entry->second = std::ranges::count_if(
-        *host.vm_ids, [&](VmId id) { return is_booting(*context_.state.find_vm(id)); });
+    add_host_vms(host, entry->second);
   }
   return entry->second;
 }
 
-std::size_t& StartGate::get_cluster_boot_count() {
-  if (!cluster_boot_count_) {
-    cluster_boot_count_ = 0;
+StartGate::Throttle& StartGate::get_cluster_throttle() {
+  if (!cluster_throttle_) {
+    cluster_throttle_ = {context_.state.get_settings().max_starts_per_cluster()};
     for (const Host& host : context_.state.get_hosts()) {
-      *cluster_boot_count_ += context_.is_reachable(host) ? get_boot_count(host) : 0;
+      add_host_vms(host, *cluster_throttle_);
     }
   }
-  return *cluster_boot_count_;
+  return *cluster_throttle_;
 }
 
 }  // namespace qfence

@@ -19,15 +19,23 @@ class StartGate {
   bool admit_start(const Vm& vm, const Host& host);
 
  private:
+  // The starts of one host or of the cluster.
+  struct Throttle {
+    std::int64_t limit = 0;  // 0 is unlimited.
+    std::int64_t booting_count = 0;
+    std::int64_t waiting_count = 0;  // Waiting VMs that admit_start() has not seen yet.
+  };
+
   bool have_dependencies_booted(const Vm& vm);
   bool is_booting(const Vm& vm);
-  bool is_throttled(const Host& host);
-  std::size_t& get_boot_count(const Host& host);
-  std::size_t& get_cluster_boot_count();
+  bool is_throttled(const Vm& vm, const Throttle& throttle);
+  void add_host_vms(const Host& host, Throttle& throttle);
+  Throttle& get_host_throttle(const Host& host);
+  Throttle& get_cluster_throttle();
 
   PlanContext& context_;
-  std::map<HostId, std::size_t> boot_counts_;  // Both are computed on first use.
-  std::optional<std::size_t> cluster_boot_count_;
+  std::map<HostId, Throttle> host_throttles_;  // Both are computed on first use.
+  std::optional<Throttle> cluster_throttle_;
 };
 
 }  // namespace qfence

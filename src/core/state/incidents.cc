@@ -48,31 +48,58 @@ void IncidentLog::evict_old_incidents() {
   failures.erase(failures.begin(), failures.begin() + static_cast<std::ptrdiff_t>(evicted_count));
 }
 
-HostFailure* IncidentLog::find_mutable_failure(const Host& host) {
-  for (std::size_t index = failures_->size(); index-- > 0;) {
-    const HostFailure& failure = *(*failures_)[index];
-    if (failure.host() == host.get_name() &&
-        Incarnation(failure.incarnation()) == host.incarnation) {
-      return &failures_.get_mutable()[index].get_mutable();
+const HostFailure* IncidentLog::find_failure(const Host& host, Incarnation incarnation) const {
+  for (const HostFailurePointer& failure : std::views::reverse(*failures_)) {
+    if (failure->host() == host.get_name() && Incarnation(failure->incarnation()) == incarnation) {
+      return &*failure;
     }
   }
   return nullptr;
 }
 
+HostFailure* IncidentLog::find_mutable_failure(const Host& host) {
+  const HostFailure* failure = find_failure(host, host.incarnation);
+  if (failure == nullptr) {
+    return nullptr;
+  }
+  const std::size_t index = failure->id() - failures_->front()->id();
+  return &failures_.get_mutable()[index].get_mutable();
+}
+
+std::optional<std::pair<std::size_t, int>> IncidentLog::find_down_row(std::uint64_t id,
+                                                                      VmId vm) const {
+  if (failures_->empty() || id < failures_->front()->id() || id > failures_->back()->id()) {
+    return std::nullopt;
+  }
+  const std::size_t index = id - failures_->front()->id();
+  const auto& rows = (*failures_)[index]->vms();
+  const auto row = std::ranges::lower_bound(rows, vm.get_value(), {}, &AffectedVm::id);
+  if (row == rows.end() || VmId(row->id()) != vm || row->outcome() != AffectedVm::DOWN ||
+      row->previous_failure_id() >= id) {
+    return std::nullopt;
+  }
+  return std::pair(index, static_cast<int>(row - rows.begin()));
+}
+
+std::optional<std::int64_t> IncidentLog::find_fault_time_ms(const Vm& vm) const {
+  std::optional<std::int64_t> time_ms;
+  for (std::uint64_t id = vm.failure_id; const auto position = find_down_row(id, vm.id);) {
+    const HostFailure& failure = *(*failures_)[position->first];
+    time_ms = failure.fault_time_ms();
+    id = failure.vms(position->second).previous_failure_id();
+  }
+  return time_ms;
+}
+
 void IncidentLog::record_outcome(const Vm& vm, const Host* recovery_host,
                                  std::int64_t cluster_time_ms) {
-  std::vector<HostFailurePointer>& failures = failures_.get_mutable();
-  std::uint64_t id = vm.failure_id;
-  while (!failures.empty() && id >= failures.front()->id() && id <= failures.back()->id()) {
-    auto& rows = *failures[id - failures.front()->id()].get_mutable().mutable_vms();
-    const auto row = std::ranges::lower_bound(rows, vm.id.get_value(), {}, &AffectedVm::id);
-    if (row == rows.end() || row->id() != vm.id.get_value() || row->outcome() != AffectedVm::DOWN) {
-      return;
-    }
-    row->set_outcome(recovery_host != nullptr ? AffectedVm::RECOVERED : AffectedVm::WITHDRAWN);
-    row->set_end_time_ms(cluster_time_ms);
-    row->set_recovery_host(recovery_host != nullptr ? recovery_host->get_name() : "");
-    id = row->previous_failure_id();
+  for (std::uint64_t id = vm.failure_id; const auto position = find_down_row(id, vm.id);) {
+    AffectedVm& row =
+        *failures_.get_mutable()[position->first].get_mutable().mutable_vms(position->second);
+    row.set_outcome(recovery_host != nullptr ? AffectedVm::RECOVERED : AffectedVm::WITHDRAWN);
+    row.set_end_time_ms(cluster_time_ms);
+    row.set_recovery_host(recovery_host != nullptr ? recovery_host->get_name() : "");
+    id = row.previous_failure_id();
   }
 }
 

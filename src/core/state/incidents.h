@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -35,9 +36,15 @@ class IncidentLog {
   Status restore_failure(const cluster_pb::HostFailure& failure);
 
   const std::vector<HostFailurePointer>& get_failures() const { return *failures_; }
+  // Of the earliest recorded failure from which `vm` has not recovered.
+  std::optional<std::int64_t> find_fault_time_ms(const Vm& vm) const;
+  // Returns nullptr if that incarnation's failure is not recorded.
+  const cluster_pb::HostFailure* find_failure(const Host& host, Incarnation incarnation) const;
   std::vector<Incident> list_incidents() const;  // Oldest first.
 
  private:
+  // The index of failure `id` in failures_, and that of `vm` in it if the VM is still DOWN there.
+  std::optional<std::pair<std::size_t, int>> find_down_row(std::uint64_t id, VmId vm) const;
   void evict_old_incidents();
 
   CopyOnWrite<std::vector<HostFailurePointer>> failures_;  // Ascending by id, without gaps.

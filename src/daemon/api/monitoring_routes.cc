@@ -62,6 +62,15 @@ void get_metrics(ApiContext& context, const RouteCallPointer& call) {
 
 HttpResponse make_healthy_response() { return {.content_type = "text/plain", .body = "ok\n"}; }
 
+Result<HttpResponse> check_liveness(const ApiBackend& backend) {
+  constexpr Duration kMaxMainLoopStall = 4s;
+  if (const Duration stall = backend.get_main_loop_stall(); stall >= kMaxMainLoopStall) {
+    return make_error(ErrorCode::kNoQuorum, "this daemon's main loop has not run for {} ms",
+                      to_milliseconds(stall));
+  }
+  return make_healthy_response();
+}
+
 Result<HttpResponse> check_readiness(const ClusterView& view) {
   const LocalView& local = view.get_local();
   if (!view.reaches_majority()) {
@@ -77,17 +86,22 @@ Result<HttpResponse> check_readiness(const ClusterView& view) {
 }  // namespace
 
 std::vector<Route> make_monitoring_routes(ApiContext& context) {
-  return {{"GET",
-           "/v1/status",
-           Access::kReadOnly,
-           std::bind_front(get_status, std::ref(context)),
-           {"stale"}},
-          {"GET", "/metrics", Access::kReadOnly, std::bind_front(get_metrics, std::ref(context))},
-          {"GET", "/healthz", Access::kPublic,
-           [](const RouteCallPointer& call) { call->respond(make_healthy_response()); }},
-          {"GET", "/readyz", Access::kPublic, [&context](const RouteCallPointer& call) {
-             call->respond(check_readiness(context.make_view(true)));
-           }}};
+  return {
+      {"GET",
+       "/v1/status",
+       Access::kReadOnly,
+       std::bind_front(get_status, std::ref(context)),
+       {"stale"}},
+      {"GET", "/metrics", Access::kReadOnly, std::bind_front(get_metrics, std::ref(context))},
+      {"GET", "/healthz", Access::kPublic,
+       [&context](const RouteCallPointer& call) {
+         call->respond(check_liveness(context.backend));
+       }},
+      {"GET", "/readyz", Access::kPublic, [&context](const RouteCallPointer& call) {
+         call->respond(check_liveness(context.backend).and_then([&](const HttpResponse& /*alive*/) {
+           return check_readiness(context.make_view(true));
+         }));
+       }}};
 }
 
 }  // namespace qfence

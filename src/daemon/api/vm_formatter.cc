@@ -11,27 +11,41 @@ std::string quote_name(const std::string& name) { return '"' + name + '"'; }
 
 }  // namespace
 
+std::string explain_vm(const ClusterView& view, const Vm& vm) {
+  if (vm.is_overdue() && !view.is_failing(*view.get_state().find_host(vm.get_blocking_host()))) {
+    return *vm.overdue_detail;
+  }
+  std::string reason = explain_vm_state(view.get_state(), view.get_health(), vm);
+  if (vm.awaits_start() && !vm.failure_detail->empty()) {
+    reason += fmt::format("; {}: {}", describe_cause(vm.cause), *vm.failure_detail);
+  }
+  return reason;
+}
+
 std::string VmFormatter::format_vm(const Vm& vm) {
   const ClusterState& state = view_.get_state();
   const Host* host = state.find_host(vm.get_assigned_host());
   const bool has_host = host != nullptr;
   const bool has_host_failed = has_host && view_.is_failing(*host);
   const bool is_settled = vm.state == VmState::kRunning && has_host && !has_host_failed &&
-                          !vm.is_misplaced && host->accepts_vms();
+                          !vm.is_misplaced && !host->is_evacuating();
   std::string text = fmt::format(
       R"({{"name":"{}","enabled":{},"state":"{}","host":{},"rack":{},"epoch":{},"host_failed":{},)"
       R"("reason":{},"memory_mib":{},"vcpus":{},"priority":{},"ha":{})",
       vm.get_name(), vm.is_enabled, get_state_name(vm.state),
       has_host ? quote_name(host->get_name()) : "null",
       has_host ? quote_name(host->spec->rack()) : "null", vm.epoch, has_host_failed,
-      is_settled ? "null" : quote_json_string(explain_vm_state(state, view_.get_health(), vm)),
-      vm.spec->memory_mib(), vm.spec->vcpus(), vm.spec->priority(), vm.spec->ha());
+      is_settled ? "null" : quote_json_string(explain_vm(view_, vm)), vm.spec->memory_mib(),
+      vm.spec->vcpus(), vm.spec->priority(), vm.spec->ha());
   if (vm.state == VmState::kQueued) {
     text += fmt::format(R"(,"queue_position":{},"waiting_ms":{})", get_queue_position(vm.id),
                         view_.get_cluster_time_ms() - vm.queued_since_ms);
   }
   if (const Host* target = state.find_host(vm.target_host); target != nullptr && vm.host.is_set()) {
     text += R"(,"target_host":)" + quote_name(target->get_name());
+  }
+  if (vm.is_overdue()) {
+    text += R"(,"overdue":true)";
   }
   if (vm.pending_spec) {
     text += R"(,"restart_pending":true)";

@@ -8,6 +8,9 @@
 
 namespace qfence {
 
+// Why the VM is in its state, with the hypervisor's latest error and any overdue start or stop.
+std::string explain_vm(const ClusterView& view, const Vm& vm);
+
 // Writes the JSON text of VMs without building a Json value, because the VM list is the API's
 // largest response; see journal/api-load.md. Sorts the queue only if a VM is queued.
 class VmFormatter {

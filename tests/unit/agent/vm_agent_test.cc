@@ -36,6 +36,18 @@ class VmAgentTest : public ClusterFixture {
     return names;
   }
 
+  bool is_killed(const std::string& name) {
+    return std::ranges::any_of(reconcile_instances().instance_commands, [&](const auto& command) {
+      return command.vm == get_vm(name).id && command.is_forced;
+    });
+  }
+
+  void commit_reports() {
+    for (const cluster_pb::Command& command : reconcile_instances().reports) {
+      execute(command);
+    }
+  }
+
   void report_phase(const std::string& name, InstancePhase phase) {
     agent.handle_report({get_vm(name).id, get_vm(name).epoch, phase});
   }
@@ -95,6 +107,49 @@ TEST_F(VmAgentTest, ReportsARecoveredVmAtOnce) {
   start_recovery();
   report_phase("10", InstancePhase::kRunning);
   EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
+}
+
+TEST_F(VmAgentTest, HungLaunchesReleaseTheirSlots) {
+  start_recovery();
+  now += 3s;
+  EXPECT_THAT(list_launches(), testing::IsSupersetOf({"2", "1"}));
+}
+
+TEST_F(VmAgentTest, KillsALaunchOnlyWithoutProgress) {
+  start_recovery();
+  for (int second = 0; second < 100; ++second) {
+    agent.handle_report({get_vm("10").id, get_vm("10").epoch, InstancePhase::kStarting,
+                         StopCause::kNone, std::to_string(second)});
+    now += 1s;
+    ASSERT_FALSE(is_killed("10"));
+  }
+  now += kLaunchTimeout;
+  EXPECT_TRUE(is_killed("10"));
+}
+
+TEST_F(VmAgentTest, TimedOutStartUsesNoRestartOnceItsExitIsVerified) {
+  start_recovery();
+  now += kOverdueStartTime;
+  commit_reports();
+  EXPECT_EQ(get_vm("10").state, VmState::kStarting);
+  EXPECT_THAT(*get_vm("10").overdue_detail, HasSubstr("pinned to host r2-h1"));
+  report_phase("10", InstancePhase::kStopped);
+  commit_reports();
+  EXPECT_EQ(get_vm("10").state, VmState::kQueued);
+  EXPECT_EQ(get_vm("10").cause, VmCause::kStartTimedOut);
+  EXPECT_EQ(get_vm("10").restart_count, 0U);
+  EXPECT_FALSE(get_vm("10").is_overdue());
+}
+
+TEST_F(VmAgentTest, ForcedDisableEndsAShutdown) {
+  start_vm("guest", "r2-h1", 512, "libvirt_xml: '<domain/>' shutdown_timeout_ms: 600000");
+  report_phase("guest", InstancePhase::kRunning);
+  execute("disable_vm { vm: 'guest' }");
+  EXPECT_FALSE(is_killed("guest"));
+  now += 9min;
+  EXPECT_FALSE(is_killed("guest"));
+  execute("disable_vm { vm: 'guest' force: true }");
+  EXPECT_TRUE(is_killed("guest"));
 }
 
 }  // namespace

@@ -218,9 +218,11 @@ TEST_F(ShortageTest, ClusterThrottleLiftsBeforeTheRecoveryDeadline) {
   }
   settle();
   EXPECT_EQ(get_state().count_vms(VmState::kRunning), 2U);
-  advance_time(*run_planner().replan_time_ms - get_time_ms());
-  settle();
-  EXPECT_EQ(get_state().count_vms(VmState::kRunning), 4U);
+  for (const std::size_t expected_count : {3U, 4U}) {
+    advance_time(*run_planner().replan_time_ms - get_time_ms());
+    settle();
+    EXPECT_EQ(get_state().count_vms(VmState::kRunning), expected_count);
+  }
   EXPECT_LT(get_time_ms() + 8500, 120'000);
 }
 

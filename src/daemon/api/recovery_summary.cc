@@ -1,0 +1,100 @@
+#include "daemon/api/recovery_summary.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+namespace qfence {
+namespace {
+
+using cluster_pb::AffectedVm;
+
+constexpr std::int64_t kRecoveryRetentionMs = to_milliseconds(10min);
+
+bool has_down_vm(Incident incident) {
+  return std::ranges::any_of(incident, [](const HostFailurePointer& failure) {
+    return std::ranges::count(failure->vms(), AffectedVm::DOWN, &AffectedVm::outcome) > 0;
+  });
+}
+
+std::int64_t get_last_change_ms(Incident incident) {
+  std::int64_t time_ms = 0;
+  for (const HostFailurePointer& failure : incident) {
+    time_ms = std::max({time_ms, failure->revoked_time_ms(), failure->fenced_time_ms()});
+    for (const AffectedVm& row : failure->vms()) {
+      time_ms = std::max(time_ms, row.end_time_ms());
+    }
+  }
+  return time_ms;
+}
+
+// A VM that has recovered from one failure may be down from a later one, or await a fence.
+void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
+  const ClusterState& state = view.get_state();
+  const std::vector<Incident> incidents = state.get_data().incidents.list_incidents();
+  std::unordered_set<VmId> recovered_ids;
+  for (const Incident& incident : incidents) {
+    const bool is_latest = &incident == &incidents.back();
+    if (!has_down_vm(incident) &&
+        !(is_latest &&
+          view.get_cluster_time_ms() < get_last_change_ms(incident) + kRecoveryRetentionMs)) {
+      continue;
+    }
+    if (is_latest) {
+      summary.current_incident = incident;
+    }
+    for (const HostFailurePointer& failure : incident) {
+      for (const AffectedVm& row : failure->vms()) {
+        const Vm* vm = state.find_vm(VmId(row.id()));
+        const Host* host = vm != nullptr ? state.find_host(vm->host) : nullptr;
+        const bool is_down_again =
+            (vm != nullptr && vm->failure_id != 0) || (host != nullptr && view.is_failing(*host));
+        if (row.outcome() == AffectedVm::RECOVERED && !is_down_again) {
+          recovered_ids.emplace(row.id());
+        }
+      }
+    }
+  }
+  summary.recovered_count = recovered_ids.size();
+}
+
+void add_vm(const ClusterView& view, const Vm& vm, RecoverySummary& summary) {
+  const Host* host = view.get_state().find_host(vm.host);
+  if (host != nullptr && view.is_failing(*host)) {
+    return;
+  }
+  summary.overdue_count += vm.is_overdue() ? 1 : 0;
+  // A fence before feature version 1 has no incident.
+  const bool is_displaced = vm.failure_id != 0 || vm.cause == VmCause::kHostFenced;
+  if (!vm.is_enabled || !(is_displaced || vm.is_overdue())) {
+    return;
+  }
+  const std::int64_t down_since_ms =
+      view.get_state().get_data().incidents.find_fault_time_ms(vm).value_or(vm.state_since_ms);
+  const DownVm& down =
+      summary.down_vms.emplace_back(&vm, view.get_cluster_time_ms() - down_since_ms);
+  if (is_displaced) {
+    ++(down.needs_operator()          ? summary.stopped_count
+       : vm.state == VmState::kQueued ? summary.queued_count
+                                      : summary.starting_count);
+  }
+}
+
+}  // namespace
+
+RecoverySummary summarize_recovery(const ClusterView& view) {
+  RecoverySummary summary;
+  count_recovered_vms(view, summary);
+  for (std::size_t index = 0; index < kVmStateCount; ++index) {
+    if (const auto vm_state = static_cast<VmState>(index); vm_state != VmState::kRunning) {
+      for (const VmId id : view.get_state().list_vm_ids(vm_state)) {
+        add_vm(view, *view.get_state().find_vm(id), summary);
+      }
+    }
+  }
+  std::ranges::stable_sort(summary.down_vms, std::greater(), [](const DownVm& down) {
+    return std::pair(down.needs_operator(), down.downtime_ms);
+  });
+  return summary;
+}
+
+}  // namespace qfence

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "daemon/host/helper_process.h"
+#include "daemon/host/host_runtime_options.h"
+
+namespace qfence {
+
+// Decides whether libvirtd answers. One failed probe is tolerated, because a restart of libvirtd
+// causes one. No method blocks.
+class HypervisorProbe {
+ public:
+  // `options` must outlive this object.
+  explicit HypervisorProbe(const HostRuntimeOptions& options) : options_(options) {}
+
+  // Ends the previous probe and starts the next, if that is due.
+  void run_round(MonotonicTime now);
+  bool is_responsive() const { return failure_count_ < 2; }
+
+ private:
+  const HostRuntimeOptions& options_;
+  std::optional<HelperProcess> probe_;
+  MonotonicTime next_probe_time_;
+  int failure_count_ = 0;  // Consecutive.
+};
+
+}  // namespace qfence

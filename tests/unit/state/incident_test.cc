@@ -1,0 +1,96 @@
+#include "core/state/commands.h"
+#include "unit/state/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::AffectedVm;
+
+class IncidentTest : public ClusterFixture {
+ protected:
+  std::vector<Incident> list_incidents() const {
+    return get_state().get_data().incidents.list_incidents();
+  }
+};
+
+TEST_F(IncidentTest, RecordsEachVmFromTheFaultAndOutlivesLaterChanges) {
+  start_vm("web", "r1-h1");
+  start_vm("manual", "r1-h1", 1024, "ha: false");
+  start_vm("db", "r1-h2");
+  advance_time(100'000);
+  submit_for_host("revoke", "r1-h1", "reason: 'silent' time_since_renewal_ms: 7000");
+  advance_time(2000);
+  fence_rack("r1");
+  advance_time(300);
+  settle();
+  execute("set_lease { lease_ms: 20000 }");
+  execute("remove_vm { vm: 'web' }");
+  settle();
+
+  const Result<ClusterState> state = ClusterState::decode_snapshot(get_state().encode_snapshot());
+  const std::vector<Incident> incidents = state.value().get_data().incidents.list_incidents();
+  ASSERT_EQ(incidents.size(), 1U);
+  ASSERT_EQ(incidents[0].size(), 2U);
+  const cluster_pb::HostFailure& failure = *incidents[0][0];
+  ASSERT_EQ(failure.vms_size(), 2);
+  EXPECT_EQ(failure.reason(), "silent");
+  EXPECT_EQ(failure.vms(0).name(), "web");
+  EXPECT_EQ(failure.vms(0).outcome(), AffectedVm::RECOVERED);
+  EXPECT_EQ(failure.vms(0).end_time_ms() - failure.fault_time_ms(), 9300);
+  EXPECT_EQ(failure.vms(1).outcome(), AffectedVm::DOWN);
+
+  execute("disable_vm { vm: 'manual' }");
+  EXPECT_EQ(list_incidents()[0][0]->vms(1).outcome(), AffectedVm::WITHDRAWN);
+}
+
+TEST_F(IncidentTest, VmThatLosesItsDestinationIsDownInBothIncidents) {
+  start_vm("db", "r1-h1");
+  fence_host("r1-h1");
+  run_planner();
+  advance_time(20'000);
+  fence_host(get_state().find_host(get_vm("db").host)->get_name());
+  settle();
+  ASSERT_EQ(list_incidents().size(), 2U);
+  for (const Incident& incident : list_incidents()) {
+    EXPECT_EQ(incident[0]->vms(0).outcome(), AffectedVm::RECOVERED);
+    EXPECT_EQ(incident[0]->vms(0).end_time_ms(), get_time_ms());
+  }
+}
+
+TEST_F(IncidentTest, DowntimeIgnoresTheWallClock) {
+  start_vm("db", "r1-h1");
+  fence_host("r1-h1");
+  run_planner();
+  ClusterState state = get_state();
+  const Host& host = *state.find_host(get_vm("db").host);
+  cluster_pb::Entry entry;
+  entry.set_cluster_time_ms(get_time_ms() + 1000);
+  entry.set_wall_time_ms(1);
+  *entry.add_commands() = make_report_command(
+      host.id, host.incarnation, {get_vm("db").id, get_vm("db").epoch, InstancePhase::kRunning});
+  state.apply(state.get_revision().get_next(), entry);
+  const cluster_pb::HostFailure& failure = *state.get_data().incidents.get_failures()[0];
+  EXPECT_EQ(failure.vms(0).end_time_ms() - failure.fault_time_ms(), 8000 + 500 + 1000);
+}
+
+TEST_F(IncidentTest, CleanShutdownIsNoFailure) {
+  start_vm("db", "r1-h1");
+  submit_for_host("leave", "r1-h1");
+  settle();
+  fence_host("r1-h1");
+  EXPECT_TRUE(list_incidents().empty());
+  EXPECT_THAT(get_host("r1-h1").fences->back().revocation_reason, HasSubstr("shut down cleanly"));
+}
+
+TEST_F(IncidentTest, EvictsTheOldestIncidents) {
+  for (std::size_t count = 0; count < IncidentLog::kMaxIncidentCount + 5; ++count) {
+    advance_time(60'000);
+    fence_host("r1-h1");
+    join_host("r1-h1");
+  }
+  EXPECT_EQ(list_incidents().size(), IncidentLog::kMaxIncidentCount);
+  EXPECT_EQ(list_incidents().front()[0]->incident_id(), 6U);
+}
+
+}  // namespace
+}  // namespace qfence
