@@ -11,6 +11,7 @@ std::vector<CommandGroup> get_command_groups() {
           {"host", "Inspect, drain, add and remove hosts"},
           {"rule", "Manage placement and start-order rules", {"rules"}},
           {"datastore", "Declare, inspect and test shared storage"},
+          {"incident", "Inspect past outages", {"incidents"}},
           {"cluster", "Found, configure, disarm and back up the cluster"},
           {"token", "Manage API tokens"},
           {"import", "Convert another manager's configuration to an inventory"}};
@@ -27,6 +28,7 @@ std::vector<Command> get_all_commands() {
            get_datastore_commands,
            get_cluster_commands,
            get_token_commands,
+           get_incident_commands,
            get_event_commands,
            get_setup_commands,
            get_lab_commands,

@@ -103,9 +103,11 @@ Lines describe_recovery(const Json& recovery) {
   std::size_t total_count = recovery.at("recovered");
   const std::size_t recovered_count = total_count;
   std::string remainder;
-  for (const auto& [key, label] :
-       {std::pair{"waiting", "wait for a fence"}, {"starting", "starting"}, {"queued", "queued"}}) {
-    if (const std::size_t count = recovery.at(key); count > 0) {
+  for (const auto& [key, label] : {std::pair{"waiting", "wait for a fence"},
+                                   {"starting", "starting"},
+                                   {"queued", "queued"},
+                                   {"stopped", "need an operator"}}) {
+    if (const std::size_t count = recovery.value(key, 0U); count > 0) {
       total_count += count;
       remainder += fmt::format(", {} {}", count, label);
     }
@@ -116,6 +118,19 @@ Lines describe_recovery(const Json& recovery) {
   return {fmt::format("[{:.<{}}] {} of {} recovered{}",
                       std::string(kBarWidth * recovered_count / total_count, '#'), kBarWidth,
                       recovered_count, format_count(total_count, "VM"), remainder)};
+}
+
+// The queue has its own section.
+Lines describe_down_vms(const Json& down_vms) {
+  Lines lines;
+  for (const Json& vm : down_vms) {
+    if (vm.at("state") != "queued") {
+      lines.push_back(fmt::format("{} for {}: {}", format_value(vm.at("vm")),
+                                  format_duration(vm.at("downtime_ms")),
+                                  format_value(vm.at("reason"))));
+    }
+  }
+  return lines;
 }
 
 Lines describe_queue(const Json& status) {
@@ -219,6 +234,7 @@ std::string format_status(const Json& status) {
   // A minority cannot know whether the hosts that are silent to it have failed.
   if (status.at("quorum").at("has_quorum")) {
     add_section("Recovery", describe_recovery(status.at("recovery")));
+    add_section("Down", describe_down_vms(status.value("down_vms", Json::array())));
     add_section("Headroom", {describe_headroom(status.at("headroom"), "host"),
                              describe_headroom(status.at("headroom"), "rack")});
   }

@@ -4,6 +4,7 @@
 #include "config/configured_keyring.h"
 #include "daemon/credential_routes.h"
 #include "daemon/lease_startup.h"
+#include "daemon/main_loop_monitor.h"
 #include "security/tokens.h"
 
 namespace qfence {
@@ -83,6 +84,8 @@ Daemon::~Daemon() {
 }
 
 bool Daemon::run_until_signal(int signal_descriptor) {
+  const MainLoopMonitor monitor(tasks_,
+                                std::bind_front(&NodeBackend::publish_main_loop_stall, &backend_));
   const std::vector<int> descriptors{tasks_.get_descriptor(), transport_.get_poll_descriptor(),
                                      storage_helpers_.get_poll_descriptor(),
                                      runtime_ ? runtime_->get_poll_descriptor() : -1,
@@ -180,6 +183,10 @@ void Daemon::receive_runtime_output() {
   }
   if (output.is_storage_reachable) {
     node_.handle_storage_health(*output.is_storage_reachable);
+  }
+  if (output.is_hypervisor_responsive) {
+    node_.handle_hypervisor_status(
+        {std::thread::hardware_concurrency(), *output.is_hypervisor_responsive});
   }
   if (output.status) {
     handle_watchdog_status(*output.status);

@@ -5,6 +5,7 @@
 
 #include "base/text.h"
 #include "daemon/api/datastore_documents.h"
+#include "daemon/api/recovery_summary.h"
 
 namespace qfence {
 namespace {
@@ -21,6 +22,8 @@ void count_conditions(const ClusterView& view, const Host& host, ClusterSummary&
       {"draining", host.is_drained || host.is_leaving},
       {"quarantined", host.is_quarantined(view.get_cluster_time_ms())},
       {"storage_failed", host.state == HostState::kOnline && !host.has_storage},
+      {"hypervisor_unresponsive",
+       host.state == HostState::kOnline && host.is_hypervisor_unresponsive},
       {"link_down", !is_silent && host.spec->addresses_size() > 1 && !are_links_up}};
   for (const auto& [name, applies] : conditions) {
     summary.host_counts_by_condition[name] += applies ? 1 : 0;
@@ -124,13 +127,18 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
                                        const Headroom* headroom) {
   std::vector<std::string> warnings;
   add_fencing_warnings(view, summary, warnings);
+  const RecoverySummary recovery = summarize_recovery(view);
   const auto& conditions = summary.host_counts_by_condition;
   const std::pair<std::string_view, std::size_t> counts[] = {
+      {"VMs of fenced hosts that need an operator", recovery.stopped_count},
+      {"VMs whose start or stop is overdue", recovery.overdue_count},
       {"VMs in the error state", view.get_state().count_vms(VmState::kError)},
       {"VMs whose host violates a hard rule",
        view.get_state().get_data().misplaced_vm_ids.list_ids().size()},
       {"witnesses that are silent", summary.silent_witness_count},
       {"hosts that cannot reach storage", conditions.at("storage_failed")},
+      {"hosts whose libvirtd does not answer, and which get no new VM",
+       conditions.at("hypervisor_unresponsive")},
       {"hosts with a link down", conditions.at("link_down")},
       {"hosts in quarantine after repeated fences", conditions.at("quarantined")}};
   for (const auto& [description, count] : counts) {

@@ -4,9 +4,11 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
+#include "daemon/api/recovery_summary.h"
 
 namespace qfence {
 namespace {
@@ -149,6 +151,33 @@ void add_datastore_metrics(const ClusterState& state, MetricSet& metrics) {
   }
 }
 
+// A label has few values, so it omits the hypervisor's error text.
+std::string describe_down_cause(const Vm& vm) {
+  if (vm.is_overdue()) {
+    return vm.state == VmState::kStarting ? "its start is overdue" : "its stop is overdue";
+  }
+  if (vm.cause == VmCause::kHostFenced && vm.state == VmState::kQueued) {
+    return "no host has the capacity or is permitted";
+  }
+  return fmt::format("{}{}", describe_cause(vm.cause), vm.spec->ha() ? "" : ", and ha=false");
+}
+
+void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
+  constexpr std::size_t kMaxNamedVmCount = 50;
+  const RecoverySummary recovery = summarize_recovery(view);
+  const auto& failures = view.get_state().get_data().incidents.get_failures();
+  metrics.add_sample("incidents_total", "Outages of one or more hosts.",
+                     failures.empty() ? 0 : failures.back()->incident_id());
+  metrics.add_sample("vms_down", "Enabled VMs of fenced hosts that are not back, and overdue ones.",
+                     recovery.down_vms.size());
+  metrics.add_sample("vms_overdue", "VMs whose start or stop is overdue.", recovery.overdue_count);
+  for (const DownVm& down : recovery.down_vms | std::views::take(kMaxNamedVmCount)) {
+    metrics.add_sample("vm_down_seconds", "Downtime of the first 50 VMs of qfence_vms_down.",
+                       to_seconds(from_milliseconds(down.downtime_ms)),
+                       {{"vm", down.vm->get_name()}, {"cause", describe_down_cause(*down.vm)}});
+  }
+}
+
 void add_headroom_metrics(const char* domain, const std::vector<HeadroomShortfall>& shortfalls,
                           MetricSet& metrics) {
   const Labels labels = {{"domain", domain}};
@@ -174,6 +203,7 @@ std::string render_metrics(const ClusterView& view, const HeadroomPointer& headr
   add_consensus_metrics(view, metrics);
   add_fleet_metrics(view, metrics);
   add_vm_metrics(view, metrics);
+  add_recovery_metrics(view, metrics);
   add_datastore_metrics(view.get_state(), metrics);
   if (headroom) {
     add_headroom_metrics("host", headroom->headroom.host_shortfalls, metrics);

@@ -8,7 +8,7 @@ namespace {
 
 using cluster_pb::AffectedVm;
 
-constexpr std::int64_t kRecoveryRetentionMs = to_milliseconds(10min);
+constexpr std::int64_t kCurrentIncidentMs = to_milliseconds(10min);
 
 bool has_down_vm(Incident incident) {
   return std::ranges::any_of(incident, [](const HostFailurePointer& failure) {
@@ -36,7 +36,7 @@ void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
     const bool is_latest = &incident == &incidents.back();
     if (!has_down_vm(incident) &&
         !(is_latest &&
-          view.get_cluster_time_ms() < get_last_change_ms(incident) + kRecoveryRetentionMs)) {
+          view.get_cluster_time_ms() < get_last_change_ms(incident) + kCurrentIncidentMs)) {
       continue;
     }
     if (is_latest) {

@@ -8,6 +8,7 @@
 #include "base/os/files.h"
 #include "daemon/host/capacity_detector.h"
 #include "daemon/host/drivers.h"
+#include "daemon/host/hypervisor_probe.h"
 #include "daemon/host/mark_file.h"
 #include "daemon/host/storage_monitor.h"
 #include "daemon/host/watchdog_client.h"
@@ -64,6 +65,8 @@ class WatchdogHostRuntime : public HostRuntime {
     output.capacity = take_change(published_capacity_, capacity_.get_capacity());
     output.is_storage_reachable =
         take_change<bool>(published_storage_health_, storage_.get_health().has_value());
+    output.is_hypervisor_responsive =
+        take_change<bool>(published_hypervisor_health_, hypervisor_.is_responsive());
     output.status = take_change<WatchdogStatus>(published_status_, get_status());
     output.warnings = std::exchange(warnings_, {});
     return output;
@@ -88,6 +91,7 @@ class WatchdogHostRuntime : public HostRuntime {
       watchdog_.send_ping();
     }
     warn_on_error(storage_.get_health(), now);
+    hypervisor_.run_round(now);
     warn_on_error(capacity_.update_capacity(now), now);
     warn_on_error(check_watchdog_device(), now);
     const bool is_ready = watchdog_.is_connected() && capacity_.get_capacity();
@@ -133,6 +137,8 @@ class WatchdogHostRuntime : public HostRuntime {
   WatchdogClient watchdog_{options_.watchdog_directory, poller_};
   MarkFile mark_file_{options_.watchdog_directory};
   CapacityDetector capacity_{options_};
+  HypervisorProbe hypervisor_{options_};
+  std::optional<bool> published_hypervisor_health_;
   std::optional<DurableMark> remembered_mark_;
   MonotonicTime next_probe_time_;
   std::optional<DetectedCapacity> published_capacity_;

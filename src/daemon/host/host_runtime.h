@@ -21,8 +21,9 @@ struct DetectedCapacity {
 
 // What changed since the previous output. Deliver the fields in the order of their declaration.
 struct [[nodiscard]] HostRuntimeOutput {
-  std::optional<DetectedCapacity> capacity;  // Precedes or accompanies the first kUnbound.
-  std::optional<bool> is_storage_reachable;  // Initially true.
+  std::optional<DetectedCapacity> capacity;      // Precedes or accompanies the first kUnbound.
+  std::optional<bool> is_storage_reachable;      // Initially true.
+  std::optional<bool> is_hypervisor_responsive;  // Set in the first output.
   // kStopping also stands for "no watchdog is connected" and "this host cannot run VMs".
   std::optional<WatchdogStatus> status;
   std::vector<InstanceReport>

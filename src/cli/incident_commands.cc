@@ -1,0 +1,114 @@
+#include <fmt/chrono.h>
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command_table.h"
+#include "cli/requests.h"
+#include "cli/text_format.h"
+
+namespace qfence::cli {
+namespace {
+
+// Quotes as RFC 4180 does. The apostrophe keeps a spreadsheet from evaluating a text as a formula.
+std::string format_csv_cell(const std::string& key, const Json& value) {
+  if (value.is_null()) {
+    return {};
+  }
+  if (key == "fault_time_ms") {
+    return fmt::format("{:%FT%TZ}", fmt::gmtime(value.get<std::time_t>() / 1000));
+  }
+  const std::string text = format_value(value);
+  if (value.is_number()) {
+    return text;
+  }
+  std::string cell = text.find_first_of("=+-@") == 0 ? "\"'" : "\"";
+  for (const char character : text) {
+    cell.append(character == '"' ? 2 : 1, character);
+  }
+  return cell + '"';
+}
+
+std::string format_csv(const Json& elements, const std::vector<std::string>& keys) {
+  Row cells(keys.size());
+  std::ranges::replace_copy(keys, cells.begin(), "fault_time_ms", "fault_time");
+  std::string text = fmt::format("{}\n", fmt::join(cells, ","));
+  for (const Json& element : elements) {
+    std::ranges::transform(keys, cells.begin(), [&](const std::string& key) {
+      return format_csv_cell(key, element.at(key));
+    });
+    text += fmt::format("{}\n", fmt::join(cells, ","));
+  }
+  return text;
+}
+
+std::string format_incidents(const Json& incidents) {
+  return format_table(incidents, {{"ID", "id"},
+                                  {"FAULT", "fault_time_ms", format_time},
+                                  {"HOSTS", "host_count"},
+                                  {"RACKS", "racks"},
+                                  {"VMS", "vm_count"},
+                                  {"RECOVERED", "recovered_count"},
+                                  {"DOWN", "down_count"},
+                                  {"MAX DOWNTIME", "max_downtime_ms", format_duration},
+                                  {"FIRST HOST", "first_host"},
+                                  {"REASON", "reason"}});
+}
+
+std::string format_incident(const Json& response) {
+  return fmt::format("{}\n{}\n{}", format_incidents(Json::array({response.at("incident")})),
+                     format_table(response.at("hosts"), {{"HOST", "host"},
+                                                         {"FAULT", "fault_time_ms", format_time},
+                                                         {"FENCED", "fenced_time_ms", format_time},
+                                                         {"VMS", "vm_count"},
+                                                         {"REASON", "reason"},
+                                                         {"WATCHDOG", "watchdog_reason"}}),
+                     format_table(response.at("vms"), {{"VM", "vm"},
+                                                       {"FROM", "host"},
+                                                       {"TO", "recovery_host"},
+                                                       {"OUTCOME", "outcome"},
+                                                       {"DOWNTIME", "downtime_ms", format_duration},
+                                                       {"REASON", "reason"}}));
+}
+
+// With --csv, prints `csv_keys` of each element of the response's array `list_key`.
+Status print_incident_resource(Invocation& invocation, const std::string& target,
+                               const Formatter& format, const char* list_key,
+                               const std::vector<std::string>& csv_keys) {
+  const bool is_csv = invocation.has_argument("--csv");
+  if (is_csv && invocation.has_argument("--json")) {
+    return make_error(ErrorCode::kInvalidArgument, "specify either --csv or --json");
+  }
+  return print_resource(invocation, target, [&](const Json& response) {
+    return is_csv ? format_csv(response.at(list_key), csv_keys) : format(response);
+  });
+}
+
+Status list_incidents(Invocation& invocation) {
+  return print_incident_resource(
+      invocation, "/v1/incidents",
+      [](const Json& response) { return format_incidents(response.at("incidents")); }, "incidents",
+      {"id", "fault_time_ms", "host_count", "racks", "vm_count", "recovered_count", "down_count",
+       "withdrawn_count", "max_downtime_ms", "first_host", "reason"});
+}
+
+Status show_incident(Invocation& invocation) {
+  const std::string id = invocation.has_argument("ID") ? invocation.get_string("ID") : "latest";
+  return print_incident_resource(
+      invocation, "/v1/incidents/" + encode_url_component(id), format_incident, "vms",
+      {"vm", "host", "recovery_host", "outcome", "downtime_ms", "reason"});
+}
+
+}  // namespace
+
+std::vector<Command> get_incident_commands() {
+  return {{"incident", "list", "List past outages, newest first",
+           make_read_parameters({{"--csv", Arity::kFlag, "Print one CSV row for each incident"}}),
+           list_incidents},
+          {"incident", "show", "Show an outage's hosts, and the downtime of each of its VMs",
+           make_read_parameters({{"ID", Arity::kOptional, "The incident; default the latest"},
+                                 {"--csv", Arity::kFlag, "Print one CSV row for each VM"}}),
+           show_incident}};
+}
+
+}  // namespace qfence::cli
