@@ -66,6 +66,11 @@ void DiskHandle::flush_data(IoCompletion completion) {
 }
 
 Result<Disk*> DiskHandle::admit_client(const nbd::ExportName& name) {
+  if (!name.is_read_only && store_.is_superseded(name.epoch)) {
+    return make_error(ErrorCode::kConflict,
+                      "epoch={} is stale: a restored cluster has claimed this block service",
+                      name.epoch);
+  }
   Result<Disk*> disk = store_.get_disk(name.disk);
   if (!disk || mode_ == Mode::kAudit || name.is_read_only) {
     return disk;
@@ -100,7 +105,7 @@ void DiskHandle::raise_epoch_if_newer() {
 // The check and the write run on the thread that changes owners, so no open can come between them.
 std::uint32_t DiskHandle::apply_write(std::uint64_t offset, std::string_view data) {
   const bool is_permitted =
-      !name_.is_read_only &&
+      !name_.is_read_only && !store_.is_superseded(name_.epoch) &&
       (mode_ == Mode::kAudit || classify_claim(disk_->owner, name_) == Claim::kOwner);
   const std::uint32_t error =
       is_permitted ? image_->write_range(offset, data) : nbd::kErrorPermission;

@@ -28,6 +28,7 @@ Status DiskStore::open_directory() {
   for (const auto& [slot_index, owner] : *owners) {
     disks_[owner.disk] = {.owner = owner, .durable_epoch = owner.epoch, .slot_index = slot_index};
     last_slot_index_ = slot_index;
+    generation_ = std::max(generation_, nbd::get_generation(owner.epoch));
   }
   return {};
 }
@@ -61,6 +62,7 @@ void DiskStore::set_owner(Disk& disk, const nbd::ExportName& owner) {
     disk.slot_index = ++last_slot_index_;
   }
   disk.owner = owner;
+  generation_ = std::max(generation_, nbd::get_generation(owner.epoch));
   uncommitted_owners_[disk.slot_index] = owner;
   start_commit();
 }

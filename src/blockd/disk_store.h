@@ -10,6 +10,7 @@
 #include "blockd/disk_image.h"
 #include "blockd/epoch_file.h"
 #include "blockd/worker_pool.h"
+#include "formats/nbd/epoch_generation.h"
 
 namespace qfence::blockd {
 
@@ -42,6 +43,8 @@ class DiskStore {
   std::uint64_t get_image_size(const std::string& name) const;
   Result<std::shared_ptr<DiskImage>> open_image(Disk& disk);
 
+  // Whether a disk has an owner from a later restore of the cluster than `epoch` belongs to.
+  bool is_superseded(std::uint64_t epoch) const { return nbd::get_generation(epoch) < generation_; }
   // Takes effect at once, and is durable later. Precondition: owner.epoch > disk.owner.epoch.
   void set_owner(Disk& disk, const nbd::ExportName& owner);
   // Runs `callback`, possibly at once, when the disk's current owner is durable.
@@ -70,6 +73,7 @@ class DiskStore {
   EpochFile epoch_file_;
   std::unordered_map<std::string, Disk> disks_;
   std::size_t last_slot_index_ = 0;
+  std::uint64_t generation_ = 0;  // The highest of any owner.
 
   // Group commit: owners set while one commit runs share the next one.
   OwnerSlots uncommitted_owners_;

@@ -10,6 +10,13 @@ SPEC_DIRECTORY = Path(__file__).parents[2] / "spec"
 
 # Model name to the values of BUG, each of which drops one rule.
 VARIANTS = {
+    "ceph": """clients_listed listing_fences_healthy resume_before_record hot_plug_not_recorded
+               record_after_revoke record_removed_at_exit fence_before_commit timeout_confirms
+               successor_created_early expiry_not_read fallback_without_drain
+               rejection_is_reachable""",
+    "scsi": """register_without_commit permission_reused stale_report_accepted cleared_before_reply
+               fence_ignores_registration preempt_before_commit preempt_without_abort
+               absent_key_skips_drain keys_not_read confirmation_is_reachable""",
     "fencing": """minority_of_grants minority_of_reports no_fence_margin grant_after_revoke
                   grant_before_catch_up no_assumed_lease report_before_durable
                   catch_up_not_durable deadline_from_acknowledgement grant_for_previous_run

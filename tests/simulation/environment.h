@@ -8,6 +8,7 @@
 #include <string>
 
 #include "core/routing/node_types.h"
+#include "core/storage/storage_helper.pb.h"
 #include "simulation/network.h"
 #include "simulation/request_checker.h"
 #include "simulation/write_checker.h"
@@ -15,6 +16,7 @@
 namespace qfence {
 
 class SimulatedDaemon;
+using StorageReplyHandler = std::function<void(const storage_pb::Reply&)>;
 
 // Faults that follow one VM from host to host. Each operation continues when its fault ends.
 struct VmFault {
@@ -48,6 +50,9 @@ struct Environment {
   Duration min_hang_time = 1s;
   std::map<std::string, VmFault> vm_faults;  // By VM name.
   bool is_tracing = false;
+  // Needed once a datastore is declared.
+  std::function<void(const storage_pb::Request&, const StorageReplyHandler&)>
+      handle_storage_request;
   std::function<void(HostId from, const PeerMessage&)> observe_message;  // Optional.
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/instrumentation.h"
+#include "simulation/datastore_run.h"
 #include "simulation/local_fault_run.h"
 #include "simulation/nemesis.h"
 #include "simulation/progress_checker.h"
@@ -12,7 +13,7 @@
 namespace qfence {
 namespace {
 
-// Only these seeds add a run with local faults, which simulates several minutes.
+// Only these seeds add a run with local faults or with datastores, which simulates several minutes.
 constexpr std::uint64_t kLocalFaultSeedInterval = 4;
 
 // Large clusters are rare because their cost grows with the square of their size.
@@ -202,8 +203,10 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, bool is_tracing) 
     RandomRun run(options);
     run.run_phases();
     const bool has_local_faults = seed % kLocalFaultSeedInterval == 0;
+    const bool has_datastores = seed % kLocalFaultSeedInterval == 2;
     return {options.host_count, "",
-            run.get_fingerprint() ^ (has_local_faults ? run_local_faults(options) : 0)};
+            run.get_fingerprint() ^ (has_local_faults ? run_local_faults(options) : 0) ^
+                (has_datastores ? run_datastore_faults(options) : 0)};
   } catch (const std::exception& error) {
     return {options.host_count, error.what()};
   }

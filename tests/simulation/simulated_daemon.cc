@@ -28,6 +28,7 @@ void SimulatedDaemon::start_process() {
                 disk_, watchdog_.get_mark(), get_now());
   lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits()}, get_now());
   checked_index_ = {};
+  ++start_count_;
   for (SimulatedThread* thread : {&node_thread_, &lease_thread_, &disk_thread_}) {
     thread->set_alive(true);
   }
@@ -118,6 +119,14 @@ void SimulatedDaemon::run_node_step() {
   }
   for (const InstanceCommand& command : output.instance_commands) {
     watchdog_.send_command(command);
+  }
+  for (const storage_pb::Request& request : output.storage_requests) {
+    environment_.handle_storage_request(
+        request, [this, start_count = start_count_](const storage_pb::Reply& reply) {
+          if (start_count == start_count_) {
+            node_thread_.run_task([this, reply] { node_->handle_storage_reply(reply); });
+          }
+        });
   }
   node_thread_.request_wakeup(clock_.to_true_time(node_->get_next_wakeup()));
 }

@@ -61,6 +61,7 @@ class SimulatedDaemon {
   TrueTime disk_stall_end_time_{};
   LogIndex checked_index_;
   bool has_storage_ = true;
+  std::uint64_t start_count_ = 0;
 };
 
 }  // namespace qfence

@@ -23,7 +23,9 @@ void WriteChecker::record_first_write(const std::string& disk, HostId host, Inca
   std::vector<WriterRecord>& writers = writers_[disk];
   if (!writers.empty()) {
     const WriterRecord& previous = writers.back();
-    QFENCE_REQUIRE(previous.last_write_time <= scheduler_.get_time(),
+    QFENCE_REQUIRE(previous.last_write_time <= scheduler_.get_time() ||
+                       (previous.last_write_time != TrueTime::max() &&
+                        exclusions_.contains({disk, previous.epoch})),
                    "P1: {} has two writers, epoch {} on host {} and epoch {} on host {}", disk,
                    previous.epoch, previous.host, epoch, host);
     QFENCE_REQUIRE(previous.epoch <= epoch, "P1: {} is written under epoch {} after epoch {}", disk,

@@ -21,7 +21,7 @@ struct WriterRecord {
   TrueTime last_write_time = TrueTime::max();  // Includes writes that land after its death.
 };
 
-// Checks P1 and P2 in true time, for storage that accepts every write.
+// Checks P1 and P2 in true time, for storage that accepts every write unless it was fenced.
 class WriteChecker {
  public:
   explicit WriteChecker(const Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -30,6 +30,8 @@ class WriteChecker {
   void record_first_write(const std::string& disk, HostId host, Incarnation incarnation,
                           Epoch epoch);
   void record_last_write(const std::string& disk, Duration landing_delay);
+  // The storage rejects the instance from now on, also its writes in flight.
+  void record_exclusion(const std::string& disk, Epoch epoch) { exclusions_.emplace(disk, epoch); }
   void record_deadline(HostId host, Incarnation incarnation, TrueTime deadline);
   void record_fence(HostId host, Incarnation incarnation);
 
@@ -42,6 +44,7 @@ class WriteChecker {
  private:
   const Scheduler& scheduler_;
   std::set<std::pair<std::string, Epoch>> launches_;
+  std::set<std::pair<std::string, Epoch>> exclusions_;
   std::map<std::string, std::vector<WriterRecord>> writers_;
   std::map<std::pair<HostId, Incarnation>, TrueTime> deadlines_;
   std::set<std::pair<HostId, Incarnation>> fences_;

@@ -1,0 +1,32 @@
+#pragma once
+
+// An epoch also tells which restore of a cluster assigned it. A block service that has seen one
+// generation refuses the earlier ones on all of its disks, also in audit mode: that is the restored
+// cluster's claim. It needs nothing from the replaced cluster, which may run any release.
+
+#include <algorithm>
+#include <cstdint>
+
+namespace qfence::nbd {
+
+// The epochs of restored clusters lie between this value and 2^53, JSON's largest exact integer.
+inline constexpr std::uint64_t kFirstRestoredEpoch = std::uint64_t{1} << 52U;
+inline constexpr std::uint64_t kGenerationMs = 1U << 16U;
+inline constexpr std::uint64_t kEpochsPerGeneration = 1U << 26U;
+
+// Returns 0 for a cluster that was never restored.
+constexpr std::uint64_t get_generation(std::uint64_t epoch) {
+  return epoch / kFirstRestoredEpoch == 1 ? epoch / kEpochsPerGeneration : 0;
+}
+
+// The epoch above which a restored cluster starts. It grows by 512 each millisecond, faster than an
+// earlier cluster can commit epochs of one VM, and leaves 2^25 epochs in its generation.
+constexpr std::uint64_t get_restored_epoch_floor(std::uint64_t wall_time_ms,
+                                                 std::uint64_t highest_known_epoch) {
+  const std::uint64_t floor =
+      kFirstRestoredEpoch + wall_time_ms / kGenerationMs * kEpochsPerGeneration +
+      wall_time_ms % kGenerationMs * (kEpochsPerGeneration / kGenerationMs / 2);
+  return std::max(floor, (get_generation(highest_known_epoch) + 1) * kEpochsPerGeneration);
+}
+
+}  // namespace qfence::nbd

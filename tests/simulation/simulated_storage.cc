@@ -1,0 +1,124 @@
+#include "simulation/simulated_storage.h"
+
+#include "base/instrumentation.h"
+#include "core/state/datastores/storage_access.h"
+#include "simulation/violation.h"
+
+namespace qfence {
+
+std::string SimulatedStorage::make_domain_xml(const std::string& vm) const {
+  return fmt::format("<domain><devices><disk><source {}/{}'/></disk></devices></domain>",
+                     spec_.type() == cluster_pb::DatastoreSpec::RBD
+                         ? "protocol='rbd' name='" + spec_.pool()
+                         : "dev='/dev/" + spec_.volume_group(),
+                     vm);
+}
+
+void SimulatedStorage::cut_host(HostId host, Duration duration) {
+  cut_end_times_[host] = std::max(cut_end_times_[host], environment_.get_time() + duration);
+}
+
+void SimulatedStorage::handle_request(const storage_pb::Request& request,
+                                      const StorageReplyHandler& respond) {
+  Random& random = environment_.random;
+  const bool is_late = random.draw_percent(fault_percent_);
+  const bool is_reply_lost = random.draw_percent(fault_percent_);
+  const Duration delay = std::max(random.draw_duration(1ms, is_late ? 60s : 100ms),
+                                  cut_end_times_[HostId(request.host())] - environment_.get_time());
+  storage_pb::Reply timeout;
+  timeout.set_id(request.id());
+  timeout.set_error("timed out");
+  // A fence can take effect after its helper has given up.
+  const bool has_timeout = request.has_fence() && delay > 10s;
+  if (has_timeout) {
+    environment_.scheduler.schedule_task(10s, [=] { respond(timeout); });
+  }
+  environment_.scheduler.schedule_task(delay, [=, this] {
+    storage_pb::Reply reply;
+    reply.set_id(request.id());
+    execute_request(request, reply);
+    if (!has_timeout) {
+      respond(is_reply_lost ? timeout : reply);
+    }
+  });
+}
+
+void SimulatedStorage::execute_request(const storage_pb::Request& request,
+                                       storage_pb::Reply& reply) {
+  const Key key{HostId(request.host()), Incarnation(request.incarnation())};
+  const bool is_scsi = spec_.type() == cluster_pb::DatastoreSpec::SCSI;
+  if (request.has_probe() && is_scsi) {
+    const auto needs_registration = [&] {
+      return !keys_.contains(key) || hosts_with_new_path_.contains(key.first);
+    };
+    if (needs_registration() && request.probe().may_register()) {
+      register_key(key);
+    }
+    reply.set_needs_registration(needs_registration());
+    reply.set_has_unregistered_path(needs_registration());
+  } else if (request.has_inspect() && !is_scsi) {
+    const std::string& disk = request.inspect().disks(0);
+    const std::string vm = disk.substr(disk.find('/') + 1);
+    const std::vector<WriterRecord> writers = environment_.writes.get_writers(vm);
+    if (writers.empty() || writers.back().host != key.first) {
+      reply.set_error("no client of this host has the image open");
+      return;
+    }
+    cluster_pb::RbdImage& image = *reply.add_images();
+    image.set_id(vm);
+    image.add_clients(std::to_string(writers.back().epoch.get_value()));
+  } else if (request.has_fence() && is_scsi && !keys_.contains(key)) {
+    reply.set_error("reservation conflict");
+  } else if (request.has_fence()) {
+    fence_host(request.fence(), reply);
+  }
+}
+
+// A registration admits each write of the host, whatever was preempted before.
+void SimulatedStorage::register_key(const Key& key) {
+  keys_.insert(key);
+  hosts_with_new_path_.erase(key.first);
+  const ClusterState& state = cluster_.get_state();
+  const DatastoreId id = get_datastores(state).find_datastore(spec_.name())->id;
+  for (const Vm& vm : state.get_vms()) {
+    const cluster_pb::InstanceRecord* record = get_datastores(state).find_instance(vm);
+    for (const WriterRecord& writer : environment_.writes.get_writers(vm.get_name())) {
+      QFENCE_REQUIRE(Key(writer.host, writer.incarnation) != key || writer.epoch != vm.epoch ||
+                         !get_datastores(state).is_inspected(vm, id) || !record->is_closed(),
+                     "P1: host {} registers again, although its fence counts for {}", key.first,
+                     vm.get_name());
+    }
+  }
+}
+
+void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage_pb::Reply& reply) {
+  const ClusterState& state = cluster_.get_state();
+  const Key victim{HostId(fence.host()), Incarnation(fence.incarnation())};
+  if (const Host& host = *state.find_host(victim.first); host.incarnation != victim.second) {
+    QFENCE_PROBE("storage_fence_after_join");
+  }
+  const bool is_scsi = spec_.type() == cluster_pb::DatastoreSpec::SCSI;
+  reply.set_needs_drain(is_scsi && !keys_.contains(victim));
+  keys_.erase(keys_.lower_bound({victim.first, Incarnation()}), keys_.upper_bound(victim));
+  for (const Vm& vm : state.get_vms()) {
+    for (const WriterRecord& writer : environment_.writes.get_writers(vm.get_name())) {
+      const bool is_listed =
+          std::ranges::any_of(fence.images(), [&](const cluster_pb::RbdImage& image) {
+            return image.id() == vm.get_name() &&
+                   image.clients(0) == std::to_string(writer.epoch.get_value());
+          });
+      const bool is_preempted = is_scsi && writer.host == victim.first &&
+                                writer.incarnation <= victim.second &&
+                                vm.spec->libvirt_xml() == make_domain_xml(vm.get_name());
+      if (!is_listed && !is_preempted) {
+        continue;
+      }
+      const Host& host = *state.find_host(writer.host);
+      QFENCE_REQUIRE(host.incarnation != writer.incarnation || host.state != HostState::kOnline,
+                     "cascade: a storage fence hits {} on healthy host {}", vm.get_name(), host.id);
+      environment_.writes.record_exclusion(vm.get_name(), writer.epoch);
+    }
+  }
+}
+
+}  // namespace qfence

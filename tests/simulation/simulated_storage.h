@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <utility>
+
+#include "core/storage/storage_helper.pb.h"
+#include "simulation/simulated_cluster.h"
+
+namespace qfence {
+
+// One Ceph pool or SCSI logical unit, with the helpers of all hosts. A request that was sent takes
+// effect even if its sender has died or was deposed meanwhile.
+class SimulatedStorage {
+ public:
+  SimulatedStorage(SimulatedCluster& cluster, cluster_pb::DatastoreSpec spec)
+      : cluster_(cluster), environment_(cluster.get_environment()), spec_(std::move(spec)) {}
+
+  const cluster_pb::DatastoreSpec& get_spec() const { return spec_; }
+  std::string make_domain_xml(const std::string& vm) const;
+  void handle_request(const storage_pb::Request& request, const StorageReplyHandler& respond);
+
+  // The host's requests wait until the end.
+  void cut_host(HostId host, Duration duration);
+  // SCSI: the host gets a path that is not registered.
+  void add_path(HostId host) { hosts_with_new_path_.insert(host); }
+  // This share of the requests arrives up to a minute late, and the same share loses its reply.
+  void set_fault_percent(std::size_t percent) { fault_percent_ = percent; }
+
+ private:
+  using Key = std::pair<HostId, Incarnation>;
+
+  void execute_request(const storage_pb::Request& request, storage_pb::Reply& reply);
+  void register_key(const Key& key);
+  void fence_host(const cluster_pb::StorageFence& fence, storage_pb::Reply& reply);
+
+  SimulatedCluster& cluster_;
+  Environment& environment_;
+  cluster_pb::DatastoreSpec spec_;
+  std::map<HostId, TrueTime> cut_end_times_;
+  std::size_t fault_percent_ = 0;
+  std::set<Key> keys_;
+  std::set<HostId> hosts_with_new_path_;
+};
+
+}  // namespace qfence

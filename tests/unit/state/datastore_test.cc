@@ -1,0 +1,130 @@
+#include "core/state/datastores/storage_access.h"
+#include "core/state/datastores/storage_fence.h"
+#include "unit/state/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+// Datastore 1 is the pool "ceph", and datastore 2 the NFS mount "filer".
+class DatastoreTest : public ClusterFixture {
+ protected:
+  DatastoreTest() {
+    execute("set_datastore { create_only: true datastore { name: 'ceph' type: RBD pool: 'vms' } }");
+    execute(
+        "set_datastore { create_only: true datastore { name: 'filer' type: NFS path: '/srv/' } }");
+    for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
+      report_health(host, 1, "AVAILABLE");
+      report_health(host, 2, "AVAILABLE");
+    }
+  }
+
+  Status report(const std::string& host, int datastore, const std::string& fields) {
+    return submit_for_host("report_datastore", host,
+                           fmt::format("datastore: {} {}", datastore, fields))
+        .status;
+  }
+
+  void report_health(const std::string& host, int datastore, const std::string& health) {
+    const auto& attachment = get_datastores(get_state())
+                                 .find_datastore(DatastoreId(datastore))
+                                 ->get_attachment(get_host(host).id);
+    ASSERT_TRUE(report(host, datastore,
+                       fmt::format("health {{ attachment {{ health: {} version: {} }} }}", health,
+                                   attachment.version())));
+  }
+
+  static std::string make_definition(const std::string& devices) {
+    return "libvirt_xml: \"<domain><devices>" + devices + "</devices></domain>\"";
+  }
+
+  Status inspect_guest() {
+    return report(
+        "r1-h1", 1,
+        "instance { vm: 1 epoch: 1 disks: 'rbd:vms/db' images { id: 'a' clients: '1:0/7' } }");
+  }
+
+  void report_fence(const std::string& fields = "") {
+    ASSERT_TRUE(report("r2-h1", 1, "fence_result { host: 1 incarnation: 1 " + fields + " }"));
+  }
+
+  std::int64_t get_remaining_drain_ms() const {
+    return std::max<std::int64_t>(0, get_vm("db").io_drain_end_ms - get_time_ms());
+  }
+
+  const std::string rbd_disk_ = "<disk><source protocol='rbd' name='vms/db'/></disk>";
+  const std::string nfs_disk_ = "<disk><source file='/srv/a.img'/></disk>";
+};
+
+TEST_F(DatastoreTest, OnlyTheVmsOfALostDatastoreMoveAndOnlyAfterTheTimeout) {
+  start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
+  start_vm("web", "r1-h1", 1024, make_definition(nfs_disk_));
+  report_health("r1-h1", 1, "LOST");
+  advance_time(24'999);
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
+  advance_time(1);
+  settle();
+  EXPECT_NE(get_vm("db").get_assigned_host(), get_host("r1-h1").id);
+  EXPECT_EQ(get_vm("db").cause, VmCause::kStorageLost);
+  EXPECT_EQ(locate_vm("web"), "r1-h1");
+}
+
+TEST_F(DatastoreTest, MisconfiguredHostKeepsItsVms) {
+  start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
+  report_health("r1-h1", 1, "UNUSABLE");
+  advance_time(600'000);
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
+}
+
+TEST_F(DatastoreTest, ConfirmationBeforeFencedSurvivesASnapshotAndReplacesTheDrainTime) {
+  start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
+  ASSERT_TRUE(inspect_guest());
+  revoke_host("r1-h1");
+  const std::string snapshot = get_state().encode_snapshot();
+  EXPECT_TRUE(has_storage_fences(*ClusterState::decode_snapshot(snapshot)));
+  EXPECT_EQ(ClusterState::decode_snapshot(snapshot)->encode_snapshot(), snapshot);
+  report_fence();
+  settle();
+  EXPECT_EQ(get_vm("db").epoch, Epoch(1)) << "P2: the lease must end first";
+  fence_host("r1-h1");
+  EXPECT_EQ(get_remaining_drain_ms(), 0);
+}
+
+TEST_F(DatastoreTest, FailedFenceKeepsTheDrainTimeUntilItIsConfirmed) {
+  start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
+  ASSERT_TRUE(inspect_guest());
+  fence_host("r1-h1");
+  report_fence("error: 'timed out'");
+  EXPECT_EQ(get_remaining_drain_ms(), 10'000);
+  report_fence();
+  EXPECT_EQ(get_remaining_drain_ms(), 0);
+}
+
+TEST_F(DatastoreTest, InspectionAfterRevokeIsRefused) {
+  start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
+  revoke_host("r1-h1");
+  EXPECT_FALSE(inspect_guest());
+  fence_host("r1-h1");
+  EXPECT_EQ(get_remaining_drain_ms(), 10'000);
+}
+
+class UnfencedWriterTest : public DatastoreTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(UnfencedWriterTest, KeepsTheDrainTime) {
+  start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_ + GetParam()));
+  ASSERT_TRUE(inspect_guest());
+  fence_host("r1-h1");
+  report_fence();
+  EXPECT_EQ(get_remaining_drain_ms(), 10'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Devices, UnfencedWriterTest,
+    testing::Values("<disk><source file='/srv/uninspected.img'/></disk>",
+                    "<disk><source file='/srv2/undeclared.img'/></disk>",
+                    "<disk><source protocol='rbd' name='vms/quorum'/><shareable/></disk>",
+                    "<tpm><backend type='emulator' persistent_state='yes'/></tpm>"));
+
+}  // namespace
+}  // namespace qfence
