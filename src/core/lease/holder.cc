@@ -153,11 +153,6 @@ std::optional<Duration> LeaseHolder::get_slack(MonotonicTime now) const {
   return slack > 0s ? std::optional(slack) : std::nullopt;
 }
 
-bool LeaseHolder::has_grant_since(HostId voter, MonotonicTime time) const {
-  const AcceptedTerms& terms = terms_.get_value(voter);
-  return is_countable(terms) && deadlines_.get_voter_time(voter) - terms.lease > time;
-}
-
 std::optional<Duration> LeaseHolder::get_smallest_slack() const {
   const Duration slack = std::ranges::min(smallest_slack_);
   return slack == Duration::max() ? std::nullopt : std::optional(slack);

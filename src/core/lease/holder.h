@@ -37,8 +37,6 @@ class LeaseHolder {
   MonotonicTime get_stop_time() const;
   // The time until the watchdog stops the VMs. Empty without a usable lease obtained by this run.
   std::optional<Duration> get_slack(MonotonicTime now) const;
-  // True if `voter` granted a renewal that was sent after `time`.
-  bool has_grant_since(HostId voter, MonotonicTime time) const;
   std::optional<Duration> get_smallest_slack() const;
   // True for one lease after this run learned of an incarnation, until it obtains a lease for it.
   bool is_acquiring(MonotonicTime now) const;

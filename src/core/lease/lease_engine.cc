@@ -214,9 +214,7 @@ class LeaseEngine::Implementation {
     if (request.incarnation.is_set() && grantor_.handle_renewal(request, now)) {
       *grant.mutable_terms() = grantor_.get_terms();
     }
-    if (HostId(renewal.surplus_voter()) != context_.options.self) {
-      context_.send_datagram({from}, std::move(answer));
-    }
+    context_.send_datagram({from}, std::move(answer));
   }
 
   void handle_round(HostId collector, const lease_pb::Round& round, MonotonicTime now,

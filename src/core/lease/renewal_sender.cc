@@ -157,7 +157,7 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   if (context_.uses_aggregated_rounds()) {
     return send_aggregated_renewal(std::move(datagram), is_last_resort, now);
   }
-  std::vector<HostId> voters = select_all_to_all_recipients(*datagram.mutable_renewal(), now);
+  std::vector<HostId> voters = select_all_to_all_recipients(now);
   context_.send_datagram(voters, std::move(datagram));
   return voters;
 }
@@ -166,8 +166,7 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
 // receives triggers the broadcast. A blackout then does not end in a backlog of retries. The
 // silence may also be the onset of a delay, so broadcasts are never more than a renewal interval
 // apart.
-std::vector<HostId> RenewalSender::select_all_to_all_recipients(lease_pb::Renewal& renewal,
-                                                                MonotonicTime now) {
+std::vector<HostId> RenewalSender::select_all_to_all_recipients(MonotonicTime now) {
   const bool has_heard_peer = std::exchange(has_heard_peer_, false);
   // The few voters may all have failed, so one of the last two retries must reach the others.
   const MonotonicTime last_resort_time =
@@ -180,37 +179,7 @@ std::vector<HostId> RenewalSender::select_all_to_all_recipients(lease_pb::Renewa
     return probe_.select_voters(now);
   }
   broadcast_time_ = now;
-  return omit_surplus_voters(renewal, now);
-}
-
-// A voter need not answer every renewal, provided that a majority and kSpareVoterCount more do, all
-// of which granted recently. Under loss or delay, all answer.
-std::vector<HostId> RenewalSender::omit_surplus_voters(lease_pb::Renewal& renewal,
-                                                       MonotonicTime now) {
-  constexpr std::size_t kSpareVoterCount = 5;
-  std::vector<HostId> voters = context_.all_voters;
-  // The last voters are never omitted, so each host has its own order.
-  std::ranges::rotate(voters, std::ranges::upper_bound(voters, context_.options.self));
-  const auto has_granted = [&](HostId voter) {
-    return holder_.has_grant_since(voter, now - context_.timers.get_grant_period());
-  };
-  std::size_t granting_count = std::ranges::count_if(voters, has_granted);
-  const std::uint64_t omitted_parity = ++broadcast_count_ % 2;
-  const auto try_omit_voter = [&](HostId voter) {
-    const bool is_omitted =
-        granting_count > context_.view->committed.get_majority() + kSpareVoterCount &&
-        voter.get_value() % 2 == omitted_parity && has_granted(voter) &&
-        voter != context_.options.self;
-    granting_count -= is_omitted ? 1 : 0;
-    return is_omitted;
-  };
-  // The leader needs the health in every renewal, so only its answer is omitted.
-  const HostId leader = context_.view->leader;
-  if (try_omit_voter(leader)) {
-    renewal.set_surplus_voter(static_cast<std::uint32_t>(leader.get_value()));
-  }
-  std::erase_if(voters, [&](HostId voter) { return voter != leader && try_omit_voter(voter); });
-  return voters;
+  return context_.all_voters;
 }
 
 // Such a host only waits for the end of its outage, and has no lease that a slow retry could lose.

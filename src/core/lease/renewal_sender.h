@@ -47,8 +47,7 @@ class RenewalSender {
   bool is_lease_expiring(MonotonicTime now) const;
   std::size_t choose_overdue_collector_count(MonotonicTime now) const;
   void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
-  std::vector<HostId> select_all_to_all_recipients(lease_pb::Renewal& renewal, MonotonicTime now);
-  std::vector<HostId> omit_surplus_voters(lease_pb::Renewal& renewal, MonotonicTime now);
+  std::vector<HostId> select_all_to_all_recipients(MonotonicTime now);
   std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
   std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, bool is_last_resort,
                                               MonotonicTime now);
@@ -67,7 +66,6 @@ class RenewalSender {
   MonotonicTime broadcast_time_ = kDistantPast;
   MonotonicTime leader_send_time_ = kDistantPast;
   MonotonicTime slow_renewal_time_ = kDistantPast;
-  std::uint64_t broadcast_count_ = 0;
   bool has_heard_peer_ = false;  // Since the last renewal.
   bool is_broadcast_deferred_ = false;
   bool has_announced_lease_ = false;

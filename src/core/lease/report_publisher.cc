@@ -81,16 +81,12 @@ MonotonicTime LeaseReportPublisher::get_next_wakeup() const {
 
 std::size_t LeaseReportPublisher::count_reached_voters(MonotonicTime now) const {
   const MonotonicTime oldest_time = now - get_contact_timeout() + 1ns;
-  if (!has_quorum_) {
-    return contact_.count_answers_since(oldest_time);
-  }
-  // A tally omits the voters that answer after the majority, and a direct renewal the surplus ones.
-  if (context_.uses_aggregated_rounds()) {
+  // A tally omits the voters that answer after the majority.
+  if (has_quorum_ && context_.uses_aggregated_rounds()) {
     return std::max(contact_.count_answers_since(oldest_time),
                     peers_.count_voters_heard_since(oldest_time));
   }
-  return contact_.count_answers_since(
-      std::min(oldest_time, now - context_.timers.get_grant_period()));
+  return contact_.count_answers_since(oldest_time);
 }
 
 std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicTime now) {

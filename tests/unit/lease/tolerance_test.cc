@@ -243,11 +243,8 @@ TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
   EXPECT_TRUE(cluster.get_host(kFailedHost).fence_time);
 }
 
-TEST(AllToAllTest, OmitsSurplusVotersAndStillToleratesBlackoutsWithRackDown) {
+TEST(AllToAllTest, ToleratesBlackoutsWithRackDown) {
   LeaseCluster cluster({.host_count = 80});
-  const std::uint64_t initial_count = cluster.get_host(kFailedHost).datagram_count;
-  cluster.advance_time(1s);
-  EXPECT_LT(cluster.get_host(kFailedHost).datagram_count - initial_count, 400U);
   EXPECT_EQ(cluster.get_host(kFailedHost).report->reached_voter_count, 80U);
 
   for (const HostId host : make_host_range(61, 80)) {
@@ -260,16 +257,6 @@ TEST(AllToAllTest, OmitsSurplusVotersAndStillToleratesBlackoutsWithRackDown) {
     cluster.heal_network();
   }
   EXPECT_EQ(cluster.find_disturbed_hosts(), make_host_range(61, 80));
-}
-
-TEST(AllToAllTest, OmissionsReduceTheTrafficOfEveryVoterAndOfTheLeader) {
-  LeaseCluster cluster({.host_count = 80});
-  for (const HostId host : {kLeaderHost, HostId(2), HostId(40), HostId(80)}) {
-    const std::uint64_t initial_count = cluster.get_host(host).datagram_count;
-    cluster.advance_time(1s);
-    EXPECT_LE(cluster.get_host(host).datagram_count - initial_count,
-              host == kLeaderHost ? 420U : 370U);
-  }
 }
 
 TEST(AllToAllTest, BlackoutDoesNotMultiplyTheSendRate) {
