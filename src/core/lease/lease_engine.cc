@@ -64,7 +64,7 @@ class LeaseEngine::Implementation {
         sender_.request_renewal(now);  // Peers may have discarded the earlier ones as expired.
         schedule_step_time_ = now;
       }
-      sender_.record_peer_datagram(now);
+      sender_.record_peer_datagram();
       dispatch_datagram(from, datagram, now);
     }
   }

@@ -23,14 +23,6 @@ void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
       view.watchdog.abandoned_lease != previous.watchdog.abandoned_lease ||
       view.committed.lease != previous.committed.lease || view.may_grant != previous.may_grant) {
     due_time_ = now;
-    broadcast_time_ = kDistantPast;
-  }
-}
-
-void RenewalSender::record_peer_datagram(MonotonicTime now) {
-  has_heard_peer_ = true;
-  if (std::exchange(is_broadcast_deferred_, false)) {
-    due_time_ = now;
   }
 }
 
@@ -157,28 +149,7 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   if (context_.uses_aggregated_rounds()) {
     return send_aggregated_renewal(std::move(datagram), is_last_resort, now);
   }
-  std::vector<HostId> voters = select_all_to_all_recipients(now);
-  context_.send_datagram(voters, std::move(datagram));
-  return voters;
-}
-
-// While this host hears nobody, retries go to a few voters only, and the first datagram that it
-// receives triggers the broadcast. A blackout then does not end in a backlog of retries. The
-// silence may also be the onset of a delay, so broadcasts are never more than a renewal interval
-// apart.
-std::vector<HostId> RenewalSender::select_all_to_all_recipients(MonotonicTime now) {
-  const bool has_heard_peer = std::exchange(has_heard_peer_, false);
-  // The few voters may all have failed, so one of the last two retries must reach the others.
-  const MonotonicTime last_resort_time =
-      holder_.get_stop_time() - 2 * context_.timers.retry_interval;
-  const bool is_last_resort = broadcast_time_ < last_resort_time && last_resort_time <= now;
-  is_broadcast_deferred_ = !has_heard_peer && !is_last_resort &&
-                           context_.all_voters.size() > 2 * kProbesPerRenewal &&
-                           due_time_ - broadcast_time_ <= context_.timers.renewal_interval;
-  if (is_broadcast_deferred_) {
-    return probe_.select_voters(now);
-  }
-  broadcast_time_ = now;
+  context_.send_datagram(context_.all_voters, std::move(datagram));
   return context_.all_voters;
 }
 

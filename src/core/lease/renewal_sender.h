@@ -17,7 +17,7 @@ class RenewalSender {
                 const PeerHealth& peers);
 
   void handle_view(const LeaseView& previous, MonotonicTime now);
-  void record_peer_datagram(MonotonicTime now);
+  void record_peer_datagram() { has_heard_peer_ = true; }
   void request_renewal(MonotonicTime now) { due_time_ = now; }
   // Cancels a retry that the new deadline makes unnecessary.
   void record_extension(MonotonicTime now);
@@ -47,7 +47,6 @@ class RenewalSender {
   bool is_lease_expiring(MonotonicTime now) const;
   std::size_t choose_overdue_collector_count(MonotonicTime now) const;
   void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
-  std::vector<HostId> select_all_to_all_recipients(MonotonicTime now);
   std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
   std::vector<HostId> send_aggregated_renewal(lease_pb::Datagram datagram, bool is_last_resort,
                                               MonotonicTime now);
@@ -63,11 +62,9 @@ class RenewalSender {
 
   MonotonicTime send_time_ = kDistantPast;
   MonotonicTime due_time_ = kDistantPast;
-  MonotonicTime broadcast_time_ = kDistantPast;
   MonotonicTime leader_send_time_ = kDistantPast;
   MonotonicTime slow_renewal_time_ = kDistantPast;
   bool has_heard_peer_ = false;  // Since the last renewal.
-  bool is_broadcast_deferred_ = false;
   bool has_announced_lease_ = false;
   bool has_announced_quorum_ = false;
   bool has_announced_send_only_ = false;
