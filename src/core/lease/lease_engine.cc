@@ -1,7 +1,7 @@
 #include "core/lease/lease_engine.h"
 
 #include "base/instrumentation.h"
-#include "core/lease/aggregation/collector.h"
+#include "core/lease/aggregation/aggregation.h"
 #include "core/lease/aggregation/round_codec.h"
 #include "core/lease/renewal_sender.h"
 #include "core/lease/report_publisher.h"
@@ -41,6 +41,7 @@ class LeaseEngine::Implementation {
     grantor_.handle_view(*previous, now);
     peers_.handle_view(*previous, now);
     sender_.handle_view(*previous, now);
+    aggregation_.handle_view();
     publisher_.handle_view(now);
     record_view();
   }
@@ -64,7 +65,7 @@ class LeaseEngine::Implementation {
         sender_.request_renewal(now);  // Peers may have discarded the earlier ones as expired.
         schedule_step_time_ = now;
       }
-      sender_.record_peer_datagram();
+      aggregation_.record_peer_datagram();
       dispatch_datagram(from, datagram, now);
     }
   }
@@ -88,7 +89,7 @@ class LeaseEngine::Implementation {
         sender_.record_extension(now);
       }
       has_sent_renewal |= send_due_renewal(now);
-      collector_.run_timers(now);
+      aggregation_.run_timers(now);
       reporter_.run_timers(now);
     } while (!context_.loopback.empty());
     output.has_record_changed =
@@ -103,7 +104,7 @@ class LeaseEngine::Implementation {
     if (!has_voters()) {
       return MonotonicTime::max();
     }
-    return std::min({sender_.get_next_wakeup(), collector_.get_next_wakeup(),
+    return std::min({sender_.get_next_wakeup(), aggregation_.get_next_wakeup(),
                      reporter_.get_next_wakeup(), publisher_.get_next_wakeup()});
   }
 
@@ -144,9 +145,9 @@ class LeaseEngine::Implementation {
       case lease_pb::Datagram::kGrant:
         return handle_grant(from, datagram.grant(), now);
       case lease_pb::Datagram::kRound:
-        return handle_round(from, datagram.round(), now, delay);
+        return aggregation_.handle_round(from, datagram.round(), now, delay);
       case lease_pb::Datagram::kRoundGrant:
-        return collector_.handle_round_grant(from, datagram.round_grant(), now);
+        return aggregation_.get_collector().handle_round_grant(from, datagram.round_grant(), now);
       case lease_pb::Datagram::kTally:
         return handle_tally(from, datagram.tally(), now);
       case lease_pb::Datagram::kVoterReport:
@@ -197,15 +198,7 @@ class LeaseEngine::Implementation {
         from, Incarnation(is_send_only(from, renewal) ? 0 : renewal.incarnation()),
         renewal.health().holds_lease()};
     if (renewal.is_for_collector()) {
-      if (renewal.is_for_reserve() && sender_.has_responsive_candidate(now)) {
-        QFENCE_PROBE("lease_reserve_declined");
-      } else {
-        collector_.handle_renewal(request, renewal, now);
-      }
-      return;
-    }
-    if (renewal.is_last_resort()) {
-      sender_.record_last_resort_renewal(from, now);
+      return aggregation_.get_collector().handle_renewal(request, renewal, now);
     }
     lease_pb::Datagram answer;
     lease_pb::Grant& grant = *answer.mutable_grant();
@@ -217,35 +210,9 @@ class LeaseEngine::Implementation {
     context_.send_datagram({from}, std::move(answer));
   }
 
-  void handle_round(HostId collector, const lease_pb::Round& round, MonotonicTime now,
-                    Duration delay) {
-    const std::vector<RenewalRequest> requests = decode_renewals(round);
-    if (requests.empty()) {
-      return;
-    }
-    sender_.record_round(collector, now);
-    lease_pb::Datagram answer;
-    lease_pb::RoundGrant& grant = *answer.mutable_round_grant();
-    grant.set_run_id(round.run_id());
-    grant.set_sequence(round.sequence());
-    *grant.mutable_terms() = grantor_.get_terms();
-    std::uint32_t previous_host = round.first_host();
-    for (const RenewalRequest& request : requests) {
-      const auto host = static_cast<std::uint32_t>(request.host.get_value());
-      const bool is_stale =
-          std::ranges::binary_search(round.stale_offsets(), host - round.first_host());
-      peers_.record_heartbeat(request.host, request.holds_lease, now,
-                              is_stale ? context_.timers.lease : delay);
-      if (!grantor_.handle_renewal(request, now)) {
-        grant.add_refused_offsets(host - std::exchange(previous_host, host));
-      }
-    }
-    context_.send_datagram({collector}, std::move(answer));
-  }
-
   void handle_grant(HostId voter, const lease_pb::Grant& grant, MonotonicTime now) {
     if (const auto renewal = holder_.find_renewal(grant.run_id(), grant.sequence())) {
-      sender_.record_direct_answer(voter, renewal->send_time, now);
+      aggregation_.record_direct_answer(voter, renewal->send_time, now);
       record_answer(voter, *renewal, grant.terms(), now);
     }
   }
@@ -253,12 +220,7 @@ class LeaseEngine::Implementation {
   void handle_tally(HostId collector, const lease_pb::Tally& tally, MonotonicTime now) {
     const lease_pb::Grant& grant = tally.grant();
     if (const auto renewal = holder_.find_renewal(grant.run_id(), grant.sequence())) {
-      const std::vector<HostId> voters = decode_voters(tally);
-      sender_.record_tally(collector, voters.size(), now);
-      if (tally.is_health_forwarded()) {
-        sender_.record_health_sent_to_leader(now);
-      }
-      for (const HostId voter : voters) {
+      for (const HostId voter : aggregation_.handle_tally(collector, tally, now)) {
         record_answer(voter, *renewal, grant.terms(), now);
       }
     }
@@ -276,10 +238,10 @@ class LeaseEngine::Implementation {
   PeerHealth peers_{context_};
   VoterContact contact_{context_, peers_};
   LeaseHolder holder_{context_};
-  RenewalSender sender_{context_, holder_, contact_, peers_};
-  RenewalCollector collector_{context_, peers_};
   StallGrace grace_{context_};
   LeaseGrantor grantor_{context_, grace_};
+  Aggregation aggregation_{context_, peers_, grantor_};
+  RenewalSender sender_{context_, holder_, contact_, peers_, aggregation_};
   VoterReporter reporter_{context_, grantor_};
   LeaseReportPublisher publisher_{context_, contact_, peers_, holder_, grantor_};
 };

@@ -26,7 +26,7 @@ class RenewalSchedule {
   }
 
   // The time since a peer took `reading_us`. Too long if that peer had not adopted this host's
-  // schedule yet. Version 0.1.0 sends no reading.
+  // schedule yet.
   Duration estimate_delay(std::uint64_t reading_us, MonotonicTime now) const {
     const std::uint64_t own_reading_us = get_reading_us(now);
     return reading_us == 0 || reading_us > own_reading_us

@@ -1,4 +1,4 @@
-#include "core/lease/reachability_probe.h"
+#include "core/lease/aggregation/reachability_probe.h"
 
 #include <algorithm>
 #include <numeric>
@@ -31,11 +31,6 @@ void ReachabilityProbe::record_answer(HostId voter, MonotonicTime send_time, Mon
       sample.round_trip = now - send_time;
     }
   }
-}
-
-bool ReachabilityProbe::may_conclude_within(Duration duration) const {
-  return duration > kTallyTimeoutInRounds * context_.timers.round_interval ||
-         std::ranges::any_of(samples_, &Sample::is_answered);
 }
 
 bool ReachabilityProbe::suggests_direct_renewal(MonotonicTime now) const {
