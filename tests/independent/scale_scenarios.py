@@ -173,7 +173,7 @@ def make_minority_losses(generator, action, lease_s, blackout_s, count):
 
 def make_last_resort_scenarios(seed):
     generator = random.Random(seed)
-    for name, lease_s, blackout_s, count in (("", 8, 6, 5), ("-default-lease", 45, 38, 1)):
+    for name, lease_s, blackout_s, count in (("", 8, 5, 5), ("-default-lease", 45, 35, 1)):
         for action in ("blackout", "partition"):
             yield f"last-resort-{action}{name}", make_scenario(
                 make_load(100),

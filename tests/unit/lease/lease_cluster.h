@@ -64,6 +64,9 @@ class LeaseCluster {
   void kill_daemon(HostId host);
   void restart_daemon(HostId host);
   void set_watchdog_status(HostId host, const WatchdogStatus& status);
+  void set_link_census(HostId host, const LinkCensus& census) {
+    hosts_[host.get_value()].engine->set_link_census(census);
+  }
   void disarm_hosts(bool is_disarmed = true);
   void change_view(const std::function<void(LeaseView&)>& change);
 

@@ -1,0 +1,46 @@
+#include "daemon/grant_record_file.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+namespace qfence {
+namespace {
+
+class GrantRecordFileTest : public testing::Test {
+ protected:
+  GrantRecordFileTest() {
+    GrantRecord record{.scalars = {.is_complete = true},
+                       .committed = {3, Term(2), {HostId(1), HostId(4)}, 8s}};
+    const std::unique_ptr<GrantRecordFile> file = GrantRecordFile::open_file(path, "a/1").value();
+    file->write_record(record);
+    record.hosts[HostId(500)].grant_expiry = MonotonicTime(7s);
+    file->write_record(record);
+  }
+  ~GrantRecordFileTest() override { std::filesystem::remove(path); }
+
+  GrantRecord read_record(const std::string& owner) const {
+    return GrantRecordFile::open_file(path, owner).value()->read_record();
+  }
+
+  const std::filesystem::path path =
+      std::filesystem::temp_directory_path() / fmt::format("grant-record-test-{}", ::getpid());
+};
+
+TEST_F(GrantRecordFileTest, ReturnsTheLastRecordToItsOwnerOnly) {
+  const GrantRecord record = read_record("a/1");
+  EXPECT_TRUE(record.scalars.is_complete);
+  EXPECT_EQ(record.committed, LeaseConfiguration(3, Term(2), {HostId(1), HostId(4)}, 8s));
+  EXPECT_EQ(record.hosts.get_value(HostId(500)).grant_expiry, MonotonicTime(7s));
+  EXPECT_FALSE(read_record("b/1").scalars.is_complete);
+}
+
+TEST_F(GrantRecordFileTest, IgnoresAPartlyWrittenOrTruncatedRecord) {
+  std::fstream(path, std::ios::in | std::ios::out).seekp(9000) << "partial";
+  EXPECT_FALSE(read_record("a/1").scalars.is_complete);
+  std::filesystem::resize_file(path, 4096);
+  EXPECT_FALSE(read_record("a/1").scalars.is_complete);
+}
+
+}  // namespace
+}  // namespace qfence
