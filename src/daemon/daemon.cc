@@ -163,7 +163,13 @@ LeaseThreadCallbacks Daemon::make_lease_callbacks() {
       }
     });
   };
-  return {handle_report, handle_peer_datagrams};
+  const auto handle_key_mismatch = [this](KeyMismatch mismatch) {
+    tasks_.post_task([this, mismatch] {
+      transport_.handle_key_mismatch(mismatch.peer, read_monotonic_time());
+      keys_.report_key_mismatch(mismatch, read_monotonic_time());
+    });
+  };
+  return {handle_report, handle_peer_datagrams, handle_key_mismatch};
 }
 
 void Daemon::distribute_keyring(const KeyringPointer& keyring) {

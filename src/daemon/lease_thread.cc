@@ -115,6 +115,7 @@ void LeaseThread::receive_inputs() {
   if (!peer_datagrams.empty()) {
     callbacks_->handle_peer_datagrams(std::move(peer_datagrams));
   }
+  std::ranges::for_each(protocol_.take_key_mismatches(), callbacks_->handle_key_mismatch);
 }
 
 void LeaseThread::send_outputs() {

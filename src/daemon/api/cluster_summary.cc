@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/state/service_links.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/recovery_summary.h"
 
@@ -73,6 +74,26 @@ void add_fencing_warnings(const ClusterView& view, const ClusterSummary& summary
   }
 }
 
+void add_service_link_warning(const ClusterView& view, std::vector<std::string>& warnings) {
+  const ClusterState& state = view.get_state();
+  if (state.get_settings().service_links().empty() && count_links(state) > 1) {
+    warnings.emplace_back(
+        "service_links is not set, so VMs stay on a host that has lost their network but not its "
+        "other link; run `qfence cluster set service_links=INDEX,...`");
+  }
+  std::vector<std::string> names;
+  for (const Host& host : state.get_hosts()) {
+    if (view.get_lease_report(host).lacks_service_link) {
+      names.push_back(host.get_name());
+    }
+  }
+  if (!names.empty()) {
+    warnings.push_back(fmt::format(
+        "hosts without a service link, whose VMs move after {} ms if there is room: {}",
+        state.get_settings().service_link_timeout_ms(), format_names(names, kMaxListedNameCount)));
+  }
+}
+
 void add_headroom_warning(std::string_view domain, const std::vector<HeadroomShortfall>& shortfalls,
                           std::vector<std::string>& warnings) {
   if (!shortfalls.empty()) {
@@ -127,6 +148,7 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
                                        const Headroom* headroom) {
   std::vector<std::string> warnings;
   add_fencing_warnings(view, summary, warnings);
+  add_service_link_warning(view, warnings);
   const RecoverySummary recovery = summarize_recovery(view);
   const auto& conditions = summary.host_counts_by_condition;
   const std::pair<std::string_view, std::size_t> counts[] = {
