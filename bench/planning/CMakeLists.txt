@@ -16,3 +16,5 @@ add_packing_test(one_scarce --scarce 1)
 add_packing_test(both_scarce_up_to_95 --scarce 2 --full 90 95)
 add_packing_test(both_scarce_97 --scarce 2 --full 97)
 add_packing_test(both_scarce_99 --scarce 2 --full 99)
+
+add_test(NAME recovery_quality COMMAND qfence-planning-bench recovery --seed 1001 --fleets 2 --full 65 72 75)

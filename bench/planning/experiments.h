@@ -15,6 +15,7 @@ struct ExperimentOptions {
   std::vector<int> utilization_percents = {90, 95, 97, 99};
   std::vector<int> scarce_resource_counts = {1, 2};
   std::vector<bool> irregular_size_flags = {false, true};
+  std::vector<int> fill_percents = {60, 65, 70, 72, 74, 75};  // Before the loss.
 
   Fleet make_fleet(int index, double utilization, bool has_irregular_sizes = false,
                    bool are_both_resources_scarce = false) const {
@@ -27,6 +28,7 @@ struct ExperimentOptions {
 void measure_planning_time(const ExperimentOptions& options);
 // Returns whether the planner reached 99.5% of the bound in each priority class.
 bool measure_packing_quality(const ExperimentOptions& options);
-void compare_strategies(const ExperimentOptions& options);
+// Returns whether no verdict was false, and CBC found no better recovery.
+bool measure_recovery_quality(const ExperimentOptions& options);
 
 }  // namespace qfence

@@ -31,18 +31,20 @@ int main(int argument_count, char** arguments) try {
   packing->add_option(
       "--irregular", options.irregular_size_flags,
       "Whether VM memory is any multiple of 512 MiB, or a power of two (default: both)");
-  const CLI::App* strategies = app.add_subcommand("strategies", "Spreading against best fit");
+  CLI::App* recovery = app.add_subcommand("recovery", "Racks fenced in waves, judged by CBC");
+  recovery->add_option("--full", options.fill_percents, "Utilizations before the loss, in percent")
+      ->check(CLI::Range(1, 95))
+      ->capture_default_str();
   CLI11_PARSE(app, argument_count, arguments);
   options.host_count -= options.host_count % 4;
 
   if (packing->parsed()) {
     return qfence::measure_packing_quality(options) ? 0 : 1;
   }
-  if (strategies->parsed()) {
-    qfence::compare_strategies(options);
-  } else {
-    qfence::measure_planning_time(options);
+  if (recovery->parsed()) {
+    return qfence::measure_recovery_quality(options) ? 0 : 1;
   }
+  qfence::measure_planning_time(options);
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

@@ -1,60 +1,14 @@
 #include "packing_bound.h"
 
-#include <Cbc_C_Interface.h>
-
 #include <algorithm>
-#include <cmath>
-#include <memory>
 #include <numeric>
 #include <vector>
 
 #include "base/check.h"
+#include "integer_program.h"
 
 namespace qfence {
 namespace {
-
-constexpr const char* kMaxNodeCount = "100";
-
-struct LinearSum {
-  std::vector<int> columns;
-  std::vector<double> coefficients;
-
-  void add_term(int column, std::int64_t coefficient) {
-    columns.push_back(column);
-    coefficients.push_back(static_cast<double>(coefficient));
-  }
-};
-
-class IntegerProgram {
- public:
-  int add_variable(std::int64_t maximum, bool is_maximized) {
-    Cbc_addCol(model_.get(), fmt::format("x{}", column_count_).c_str(), 0,
-               static_cast<double>(maximum), is_maximized ? -1 : 0, 1, 0, nullptr, nullptr);
-    return column_count_++;
-  }
-
-  void limit_sum(const LinearSum& sum, std::int64_t maximum) {
-    Cbc_addRow(model_.get(), fmt::format("r{}", row_count_++).c_str(),
-               static_cast<int>(sum.columns.size()), sum.columns.data(), sum.coefficients.data(),
-               'L', static_cast<double>(maximum));
-  }
-
-  int compute_upper_bound() {
-    Cbc_setLogLevel(model_.get(), 0);
-    Cbc_setParameter(model_.get(), "maxNodes", kMaxNodeCount);
-    Cbc_setParameter(model_.get(), "heuristicsOnOff", "off");
-    Cbc_solve(model_.get());
-    const double minimum = Cbc_isProvenOptimal(model_.get()) != 0
-                               ? Cbc_getObjValue(model_.get())
-                               : Cbc_getBestPossibleObjValue(model_.get());
-    return static_cast<int>(std::floor(1e-4 - minimum));
-  }
-
- private:
-  std::unique_ptr<Cbc_Model, decltype(&Cbc_deleteModel)> model_{Cbc_newModel(), Cbc_deleteModel};
-  int column_count_ = 0;
-  int row_count_ = 0;
-};
 
 // One variable for each size and host, and one for each size and priority.
 int compute_class_bound(const ClusterState& state, std::uint32_t priority,

@@ -137,13 +137,14 @@ ApplyResult ClusterModel::report_instance(std::string_view host, std::string_vie
 }
 
 void ClusterModel::apply_plan(const Plan& decisions) {
+  hints_ = decisions.hints;
   cluster_pb::Entry entry;
   entry.mutable_commands()->Assign(decisions.commands.begin(), decisions.commands.end());
   require_success(apply_entry(std::move(entry)).status);
 }
 
 Plan ClusterModel::run_planner() {
-  Plan result = plan(state_, health_, now_ms_);
+  Plan result = compute_plan();
   apply_plan(result);
   return result;
 }

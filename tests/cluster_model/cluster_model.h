@@ -43,6 +43,7 @@ class ClusterModel {
   ApplyResult report_instance(std::string_view host, std::string_view vm, InstancePhase phase,
                               StopCause cause = StopCause::kNone);
 
+  Plan compute_plan() const { return plan(state_, health_, now_ms_, hints_); }
   void apply_plan(const Plan& decisions);
   // Computes and applies one plan, and returns it.
   Plan run_planner();
@@ -63,6 +64,7 @@ class ClusterModel {
  private:
   ClusterState state_;
   HostHealth health_;
+  PlanHints hints_;
   EntryObserver entry_observer_;
   std::int64_t now_ms_ = 1;
   std::uint64_t last_join_token_ = 0;

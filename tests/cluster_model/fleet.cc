@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <random>
+#include <span>
 
 namespace qfence {
 namespace {
@@ -30,6 +31,25 @@ Resources draw_vm_size(std::mt19937_64& random, bool is_irregular) {
       static_cast<std::int64_t>(is_irregular ? drawn_mib / 512 * 512 : std::bit_floor(drawn_mib));
   return {memory_mib,
           std::clamp<std::int64_t>(memory_mib / draw_element(random, kMemoryPerVcpu), 1, 32)};
+}
+
+// Adds a rule for the last VMs of `fleet`.
+void add_random_rule(std::mt19937_64& random, Fleet& fleet) {
+  using cluster_pb::Rule;
+  Rule rule;
+  rule.set_name(fmt::format("rule-{}", fleet.rules.size()));
+  rule.set_kind(static_cast<Rule::Kind>(1 + random() % Rule::START_AFTER));
+  const std::size_t vm_count = 2 + random() % 2;
+  for (const cluster_pb::VmSpec& vm : std::span(fleet.vms).last(vm_count)) {
+    (rule.kind() == Rule::START_AFTER && rule.after().empty() ? *rule.add_after()
+                                                              : *rule.add_vms()) = vm.name();
+  }
+  if (rule.kind() == Rule::REQUIRED_LOCATION || rule.kind() == Rule::PREFERRED_LOCATION) {
+    const std::uint64_t rack = random() % 4;
+    rule.add_racks(fmt::format("r{}", rack + 1));
+    rule.add_racks(fmt::format("r{}", (rack + 1 + random() % 3) % 4 + 1));
+  }
+  fleet.rules.emplace(fleet.vms.size() - 1, std::move(rule));
 }
 
 }  // namespace
@@ -67,15 +87,56 @@ Fleet generate_fleet(const FleetOptions& options) {
   return fleet;
 }
 
-ClusterModel start_fleet(const Fleet& fleet, const PlacementStep& start_queued_vms) {
+Fleet generate_mixed_fleet(std::uint64_t seed, int hosts_per_rack, double utilization) {
+  constexpr std::array<Resources, 4> kGenerations = {
+      {{512, 160}, {768, 192}, {1024, 256}, {1536, 384}}};
+  constexpr std::array<std::int64_t, 15> kSizesGib = {1,  2,  4,  6,   8,   12,  16, 32,
+                                                      48, 64, 96, 128, 256, 384, 512};
+  constexpr std::array<std::int64_t, 5> kGibPerVcpu = {2, 4, 4, 8, 8};
+  constexpr std::size_t kVmsPerRule = 15;
+  std::discrete_distribution<std::size_t> size_indexes(
+      {70, 150, 240, 50, 200, 40, 120, 66, 14, 26, 7, 10, 4.5, 1, 1.5});
+  std::mt19937_64 random(seed);
+  Fleet fleet{.hosts = make_uniform_hosts(4, hosts_per_rack, {})};
+  Resources remaining;
+  for (cluster_pb::HostSpec& host : fleet.hosts) {
+    const Resources shape = draw_element(random, kGenerations);
+    host.set_memory_mib(shape.memory_mib * kGib);
+    host.set_vcpus(shape.vcpus);
+    remaining += {std::llround(utilization * static_cast<double>(host.memory_mib())),
+                  std::llround(utilization * host.vcpus())};
+  }
+  while (true) {
+    const std::int64_t memory_gib = kSizesGib[size_indexes(random)];
+    const Resources size{
+        memory_gib * kGib,
+        std::clamp<std::int64_t>(memory_gib / draw_element(random, kGibPerVcpu), 1, 64)};
+    if (!size.fits_in(remaining)) {
+      return fleet;
+    }
+    remaining -= size;
+    fleet.vms.push_back(make_vm_spec(fmt::format("vm-{}", fleet.vms.size() + 1), size,
+                                     draw_element(random, kFleetPriorities)));
+    if (fleet.vms.size() % kVmsPerRule == 0) {
+      add_random_rule(random, fleet);
+    }
+  }
+}
+
+ClusterModel start_fleet(const Fleet& fleet) {
   ClusterModel cluster(fleet.hosts);
   const auto get_boundary = [&](std::ptrdiff_t batch) {
-    return fleet.vms.begin() + std::ssize(fleet.vms) * batch / kBatchCount;
+    return std::ssize(fleet.vms) * batch / kBatchCount;
   };
   for (std::ptrdiff_t batch = 0; batch < kBatchCount; ++batch) {
-    cluster.execute(make_apply_command({get_boundary(batch), get_boundary(batch + 1)}));
-    start_queued_vms(cluster);
-    cluster.run_agents();
+    cluster_pb::Command command = make_apply_command(
+        {fleet.vms.begin() + get_boundary(batch), fleet.vms.begin() + get_boundary(batch + 1)});
+    for (auto rule = fleet.rules.lower_bound(get_boundary(batch));
+         rule != fleet.rules.lower_bound(get_boundary(batch + 1)); ++rule) {
+      *command.mutable_apply_vms()->add_rules() = rule->second;
+    }
+    cluster.execute(command);
+    cluster.settle();
   }
   return cluster;
 }

@@ -2,7 +2,7 @@
 
 #include <array>
 #include <cstdint>
-#include <functional>
+#include <map>
 #include <vector>
 
 #include "cluster_model/cluster_model.h"
@@ -27,13 +27,16 @@ struct FleetOptions {
 struct Fleet {
   std::vector<cluster_pb::HostSpec> hosts;
   std::vector<cluster_pb::VmSpec> vms;
+  std::multimap<std::size_t, cluster_pb::Rule> rules;  // By the index of their last VM.
 };
 
 Fleet generate_fleet(const FleetOptions& options);
 
-using PlacementStep = std::function<void(ClusterModel&)>;
+// Four racks of four host generations, filled to `utilization` of the scarcer resource with VMs of
+// 1 to 512 GiB. About a sixth of the VMs is in a rule, of any kind but spread, and in at most one.
+Fleet generate_mixed_fleet(std::uint64_t seed, int hosts_per_rack, double utilization);
+
 // Adds the VMs in 20 batches and starts each batch, as in a cluster that has grown.
-ClusterModel start_fleet(const Fleet& fleet,
-                         const PlacementStep& start_queued_vms = &ClusterModel::run_planner);
+ClusterModel start_fleet(const Fleet& fleet);
 
 }  // namespace qfence

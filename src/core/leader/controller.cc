@@ -209,7 +209,8 @@ void Controller::append_joins(const LeaseReport& report, const LeaderTimes& time
 
 void Controller::append_plan(const LeaderTimes& times) {
   const ClusterState& state = log_.get_state();
-  Plan result = plan(state, health_.get_health(), times.cluster_time_ms);
+  Plan result = plan(state, health_.get_health(), times.cluster_time_ms, plan_hints_);
+  plan_hints_ = std::move(result.hints);
   const bool has_changed_vms =
       !result.commands.empty() &&
       !log_.append_commands(std::move(result.commands), times).changed_vms.empty();

@@ -54,6 +54,7 @@ class Controller {
   std::vector<cluster_pb::Command> reports_;
   std::map<HostId, PendingJoin> joins_;
   MonotonicTime fence_append_time_ = MonotonicTime::max();
+  PlanHints plan_hints_;
   MonotonicTime plan_time_;
   MonotonicTime earliest_plan_time_;
 };

@@ -1,11 +1,13 @@
 #include "core/placement/admission.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/placement/headroom_loss.h"
 #include "core/placement/queue.h"
+#include "core/placement/rule_satisfiability.h"
 #include "core/placement/speculation.h"
-#include "core/state/rules/rule_satisfiability.h"
+#include "core/state/rules/eligibility.h"
 
 namespace qfence {
 namespace {
@@ -15,6 +17,7 @@ using cluster_pb::Command;
 // A request for one VM gets no warning check if this many VMs of its size fit in the margin. That
 // keeps a packing per host and rack out of the path of frequent requests while capacity is ample.
 constexpr std::int64_t kMarginFactor = 4;
+constexpr std::size_t kMaxBlockedVmWarningCount = 10;
 
 // The states without and with a command, once the planner has acted.
 struct Outcome {
@@ -62,11 +65,6 @@ bool exceeds_every_host(const ClusterState& state, const Vm& vm) {
   });
 }
 
-bool lacks_host(const ClusterState& state, const Vm& vm) {
-  return vm.state == VmState::kQueued || (vm.is_misplaced && !vm.target_host.is_set()) ||
-         exceeds_every_host(state, vm);
-}
-
 std::string describe_missing_host(const ClusterState& state, const HostHealth& health,
                                   const Vm& vm) {
   if (const Resources size = vm.get_latest_size(); exceeds_every_host(state, vm)) {
@@ -78,18 +76,37 @@ std::string describe_missing_host(const ClusterState& state, const HostHealth& h
                      explain_vm_state(state, health, vm));
 }
 
-std::optional<std::string> describe_unplaced_vms(const Outcome& outcome, const HostHealth& health) {
+std::vector<VmId> list_blocked_vms(const ClusterState& state, const HostHealth& health) {
+  std::vector<VmId> ids = plan(state, health, state.get_cluster_time_ms()).blocked_vms;
+  std::ranges::sort(ids);
+  return ids;
+}
+
+// One warning for the command's VMs that get no host, and one for each of the first VMs that it
+// tells to leave their host although they cannot.
+void add_placement_warnings(const Outcome& outcome, const HostHealth& health, Warnings& warnings) {
   const ClusterState& state = outcome.after;
   std::vector<VmId> ids = outcome.changed_vms;
   std::erase_if(ids, [&](VmId id) {
     const Vm* vm = state.find_vm(id);
-    return vm == nullptr || !lacks_host(state, *vm);
+    return vm == nullptr || !(vm->state == VmState::kQueued || exceeds_every_host(state, *vm));
   });
-  if (ids.empty()) {
-    return std::nullopt;
+  if (!ids.empty()) {
+    const std::string text = describe_missing_host(state, health, *state.find_vm(ids.front()));
+    warnings.push_back(
+        ids.size() > 1 ? fmt::format("{} VMs have no suitable host; {}", ids.size(), text) : text);
   }
-  const std::string text = describe_missing_host(state, health, *state.find_vm(ids.front()));
-  return ids.size() > 1 ? fmt::format("{} VMs have no suitable host; {}", ids.size(), text) : text;
+  std::vector<VmId> blocked_vms;
+  std::ranges::set_difference(list_blocked_vms(state, health),
+                              list_blocked_vms(outcome.before, health),
+                              std::back_inserter(blocked_vms));
+  for (const VmId id : blocked_vms | std::views::take(kMaxBlockedVmWarningCount)) {
+    warnings.push_back(describe_missing_host(state, health, *state.find_vm(id)));
+  }
+  if (blocked_vms.size() > kMaxBlockedVmWarningCount) {
+    warnings.push_back(
+        fmt::format("{} further VMs cannot move", blocked_vms.size() - kMaxBlockedVmWarningCount));
+  }
 }
 
 // The command's rules that differ from the stored ones.
@@ -132,6 +149,14 @@ bool is_within_margin(const ClusterState& state, const Headroom& headroom, const
   if (vm == nullptr || state.get_rule_set().has_rules(vm->id)) {
     return false;
   }
+  // The margin says nothing about which host has it.
+  const HostRequirements requirements = get_host_requirements(state, *vm);
+  if (requirements != HostRequirements{} &&
+      std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+        return host.accepts_vms() && find_ineligibility(state, requirements, host);
+      })) {
+    return false;
+  }
   const Resources size = vm->get_latest_size();
   return Resources{kMarginFactor * size.memory_mib, kMarginFactor * size.vcpus}.fits_in(
       headroom.margin);
@@ -152,12 +177,10 @@ Warnings list_request_warnings(const ClusterState& state, const HostHealth& heal
                                const Command& command) {
   Warnings warnings;
   if (const std::optional<Outcome> outcome = predict_outcome(state, health, command)) {
-    for (const auto& warning : {describe_lost_headroom(outcome->before, outcome->after),
-                                describe_unplaced_vms(*outcome, health)}) {
-      if (warning) {
-        warnings.push_back(*warning);
-      }
+    if (const auto warning = describe_lost_headroom(outcome->before, outcome->after)) {
+      warnings.push_back(*warning);
     }
+    add_placement_warnings(*outcome, health, warnings);
   }
   return warnings;
 }

@@ -5,6 +5,9 @@
 namespace qfence {
 
 bool DependencyResolver::is_blocked(VmId vm) {
+  if (state_.get_rule_set().inherited_priorities.empty()) {
+    return false;
+  }
   if (const auto result = results_.find(vm); result != results_.end()) {
     return result->second;
   }

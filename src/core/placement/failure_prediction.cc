@@ -10,24 +10,6 @@
 namespace qfence {
 namespace {
 
-ClusterState fence_hosts(const ClusterState& state, const std::set<HostId>& ids) {
-  ClusterState outcome = state;
-  cluster_pb::Entry fences;
-  for (const HostId id : ids) {
-    const Host& host = *state.find_host(id);
-    cluster_pb::Command revocation;  // Unlike Revoke, it also works in a disarmed cluster.
-    revocation.mutable_confirm_powered_off()->set_host(host.get_name());
-    outcome.apply_speculatively(revocation, state.get_cluster_time_ms());
-    fences.set_cluster_time_ms(
-        std::max(fences.cluster_time_ms(), outcome.find_host(id)->earliest_fence_ms));
-    cluster_pb::Fenced& fenced = *fences.add_commands()->mutable_fenced();
-    fenced.set_host(id.get_value());
-    fenced.set_incarnation(host.incarnation.get_value());
-  }
-  outcome.apply(outcome.get_revision().get_next(), fences);
-  return outcome;
-}
-
 PredictedPlacement predict_placement(const ClusterState& outcome, const HostHealth& health,
                                      const Vm& vm, HostId source) {
   PredictedPlacement placement{vm.id, source, vm.get_final_host()};

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <map>
 
-#include "core/placement/demand.h"
-#include "core/placement/packer.h"
+#include "core/placement/demands.h"
+#include "core/placement/problem_builder.h"
 #include "core/placement/quorum.h"
+#include "core/placement/solver.h"
+#include "core/placement/speculation.h"
 #include "core/placement/what_if.h"
 #include "core/state/validation.h"
 
@@ -16,24 +18,18 @@ constexpr std::size_t kMaxBlockingRuleCount = 5;
 
 std::int64_t compute_volume(const Resources& free) { return free.memory_mib * free.vcpus; }
 
-Resources get_largest_remainder(const Packing& packing) {
-  Resources largest;
-  for (const PackingHost& host : packing.get_hosts()) {
-    largest = std::ranges::max(largest, host.free, {}, compute_volume);
-  }
-  return largest;
-}
-
-// The rules that forbid the hosts that have capacity for an unplaced item.
-std::set<std::string> collect_blocking_rules(const Packing& packing, const PackingItem& item) {
+// The rules that forbid the hosts that have capacity for an unplaced VM.
+std::set<std::string> collect_blocking_rules(const ClusterState& state, const Demand& demand,
+                                             const std::vector<ProblemHost>& hosts,
+                                             const PlacementAssumptions& assumptions) {
   std::set<std::string> names;
-  if (!item.has_rules) {
+  if (!state.get_rule_set().has_rules(demand.vm->id)) {
     return names;
   }
-  const RuleFilter filter(packing.get_state(), *item.vm, packing.get_assumptions());
-  for (const PackingHost& host : packing.get_hosts()) {
+  const RuleFilter filter(state, *demand.vm, assumptions);
+  for (const ProblemHost& host : hosts) {
     if (const auto* rule =
-            item.size.fits_in(host.free) ? filter.find_violated_rule(*host.record) : nullptr) {
+            demand.size.fits_in(host.free) ? filter.find_violated_rule(*host.record) : nullptr) {
       names.insert(rule->name());
     }
   }
@@ -53,26 +49,25 @@ void add_queued_vm(const Resources& size, std::set<std::string> blocking_rules,
 // Evaluates losses against the placement that results once the moves in progress have ended.
 class LossEvaluator {
  public:
-  explicit LossEvaluator(const ClusterState& state)
-      : state_(state), final_vms_(state.get_next_host_id().get_value()) {
-    Resources largest_size;
-    for (const Vm& vm : state.get_vms()) {
+  explicit LossEvaluator(const PlanContext& context)
+      : state_(context.state),
+        builder_(context),
+        final_vms_(state_.get_next_host_id().get_value()),
+        hosts_(collect_usable_hosts(context)) {
+    for (const Vm& vm : state_.get_vms()) {
       if (vm.get_final_host().is_set()) {
-        largest_size = get_componentwise_maximum(largest_size, vm.get_latest_size());
         final_vms_[vm.get_final_host().get_value()].push_back(&vm);
+      } else if (vm.state == VmState::kQueued && state_.get_rule_set().has_rules(vm.id)) {
+        queued_demands_.push_back({&vm});
       }
     }
-    hosts_ = collect_usable_hosts({state, HostHealth{}, state.get_cluster_time_ms()});
-    for (PackingHost& host : hosts_) {
+    remove_blocked_demands(state_, {}, queued_demands_);
+    for (ProblemHost& host : hosts_) {
       host.free = host.capacity;
-      for (const Vm* vm : final_vms_[host.record->id.get_value()]) {
+      for (const Vm* vm : final_vms_[host.id]) {
         host.free -= vm->get_size();
       }
-      if (largest_size.fits_in(host.free)) {
-        sufficient_capacities_.push_back(host.free);
-      }
     }
-    std::ranges::stable_sort(sufficient_capacities_, std::greater(), compute_volume);
   }
 
   // Adds to `shortfalls` if the loss is not survivable.
@@ -80,8 +75,7 @@ class LossEvaluator {
                      std::vector<HeadroomShortfall>& shortfalls) {
     HeadroomShortfall shortfall{.name = name,
                                 .has_quorum = has_quorum_without(state_, failed_hosts)};
-    const Resources margin =
-        place_items(build_problem(failed_hosts, shortfall), failed_hosts, shortfall);
+    const Resources margin = place_lost_vms(failed_hosts, shortfall);
     if (shortfall.queued_vm_count > 0 || !shortfall.has_quorum) {
       shortfalls.push_back(std::move(shortfall));
     } else {
@@ -93,24 +87,35 @@ class LossEvaluator {
 
  private:
   // Returns what some host has left.
-  Resources place_items(PackingProblem problem, const std::set<HostId>& failed_hosts,
-                        HeadroomShortfall& shortfall) const {
-    // If each item can have a host to itself, no packing is needed.
-    if (const std::size_t host_count = problem.items.size() + failed_hosts.size();
-        host_count < sufficient_capacities_.size() &&
-        std::ranges::none_of(problem.items, &PackingItem::is_constrained)) {
-      return sufficient_capacities_[host_count];
-    }
-    std::ranges::copy_if(hosts_, std::back_inserter(problem.hosts), [&](const PackingHost& host) {
-      return !failed_hosts.contains(host.record->id);
-    });
-    const Packing packing = solve_packing(state_, problem);
-    for (const PackingItem& item : packing.get_items()) {
-      if (!item.is_placed()) {
-        add_queued_vm(item.size, collect_blocking_rules(packing, item), shortfall);
+  Resources place_lost_vms(const std::set<HostId>& failed_hosts, HeadroomShortfall& shortfall) {
+    PlacementAssumptions assumptions;
+    std::vector<Demand> demands = collect_demands(failed_hosts, assumptions, shortfall);
+    std::vector<ProblemHost> hosts = hosts_;
+    std::erase_if(hosts,
+                  [&](const ProblemHost& host) { return failed_hosts.contains(host.record->id); });
+    Problem problem = builder_.build_problem(std::move(hosts), std::move(demands), assumptions);
+    const Solution solution = solve_problem(problem);
+    for (std::size_t index = 0; index < solution.size(); ++index) {
+      if (const Demand& demand = problem.demands[index]; solution[index] != kNoHost) {
+        problem.hosts[solution[index]].free -= demand.size;
+        if (state_.get_rule_set().has_rules(demand.vm->id)) {
+          assumptions.arriving_vms[demand.vm->id] = problem.hosts[solution[index]].record->id;
+        }
       }
     }
-    return get_largest_remainder(packing);
+    for (std::size_t index = 0; index < solution.size(); ++index) {
+      if (const Demand& demand = problem.demands[index];
+          solution[index] == kNoHost && demand.kind == DemandKind::kExpected) {
+        add_queued_vm(demand.size,
+                      collect_blocking_rules(state_, demand, problem.hosts, assumptions),
+                      shortfall);
+      }
+    }
+    Resources largest_remainder;
+    for (const ProblemHost& host : problem.hosts) {
+      largest_remainder = std::ranges::max(largest_remainder, host.free, {}, compute_volume);
+    }
+    return largest_remainder;
   }
 
   // The START_AFTER rules under which `vm` would wait for a VM that does not run again.
@@ -131,37 +136,52 @@ class LossEvaluator {
     return names;
   }
 
-  // The problem has no hosts yet. A VM that could start on none goes to `shortfall` instead.
-  PackingProblem build_problem(const std::set<HostId>& failed_hosts,
-                               HeadroomShortfall& shortfall) const {
-    PackingProblem problem;
+  // A VM that could start on no host goes to `shortfall` instead.
+  std::vector<Demand> collect_demands(const std::set<HostId>& failed_hosts,
+                                      PlacementAssumptions& assumptions,
+                                      HeadroomShortfall& shortfall) const {
+    std::vector<Demand> demands = queued_demands_;
     for (const HostId host : failed_hosts) {
       for (const Vm* vm : final_vms_[host.get_value()]) {
         if (auto rules = collect_unmet_rules(*vm, failed_hosts); vm->spec->ha() && !rules.empty()) {
           add_queued_vm(vm->get_latest_size(), std::move(rules), shortfall);
         } else if (vm->spec->ha()) {
-          problem.items.emplace_back(state_, *vm, DemandKind::kQueued).order.queued_since_ms = 0;
+          demands.push_back({vm, DemandKind::kExpected});
         }
         if (state_.get_rule_set().has_rules(vm->id)) {
-          problem.assumptions.departing_vms.insert(vm->id);
+          assumptions.departing_vms.insert(vm->id);
         }
       }
     }
-    return problem;
+    return demands;
   }
 
   const ClusterState& state_;
+  ProblemBuilder builder_;
   std::vector<std::vector<const Vm*>> final_vms_;  // By host id.
-  std::vector<PackingHost> hosts_;
-  // The free resources of the hosts that any one VM fits on, largest first.
-  std::vector<Resources> sufficient_capacities_;
+  std::vector<ProblemHost> hosts_;
+  // A loss frees no capacity, so only a queued VM that a rule binds can get a host through it.
+  std::vector<Demand> queued_demands_;
   Resources margin_{kMaxMemoryMib, kMaxVcpus};
 };
 
 }  // namespace
 
-Headroom compute_headroom(const ClusterState& state) {
-  LossEvaluator evaluator(state);
+Headroom compute_headroom(const ClusterState& current_state) {
+  // The queued VMs and those of revoked hosts take their capacity before any further loss.
+  std::set<HostId> revoked_hosts;
+  for (const Host& host : current_state.get_hosts()) {
+    if (host.state == HostState::kRevoked) {
+      revoked_hosts.insert(host.id);
+    }
+  }
+  const HostHealth health;
+  ClusterState state = fence_hosts(current_state, revoked_hosts);
+  if (state.count_vms(VmState::kQueued) > 0) {
+    settle_placements(state, health);
+  }
+  const PlanContext context{state, health, state.get_cluster_time_ms()};
+  LossEvaluator evaluator(context);
   Headroom headroom;
   std::map<std::string, std::set<HostId>> racks;
   for (const Host& host : state.get_hosts()) {

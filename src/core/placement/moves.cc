@@ -1,52 +1,93 @@
 #include "core/placement/moves.h"
 
-#include <map>
+#include "core/state/datastores/storage_access.h"
+#include "core/state/rules/constraints.h"
 
 namespace qfence {
 namespace {
 
 using cluster_pb::PlanAction;
 
-// Whether a member of the item's affinity group would stay behind on the item's host.
-bool would_split_group(const ClusterState& state, const PackingItem& item) {
-  const auto member_count =
-      std::ranges::count_if(state.get_rule_set().get_affinity_group(item.vm->id), [&](VmId id) {
-        const Vm& member = *state.find_vm(id);
-        return member.get_final_host() == item.vm->get_assigned_host();
-      });
-  return member_count > std::ssize(item.companions) + 1;
+// Whether a member of the demand's affinity group would stay behind on the demand's host.
+bool would_split_group(const ClusterState& state, const Demand& demand) {
+  const auto member_count = std::ranges::count_if(
+      state.get_rule_set().get_affinity_group(demand.vm->id),
+      [&](VmId id) { return state.find_vm(id)->get_final_host() == demand.vm->host; });
+  return member_count > std::ssize(demand.companions) + 1;
 }
 
 }  // namespace
 
-void move_placed_vms(PlanContext& context, const Packing& packing) {
+std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm,
+                                              bool allows_restart) {
   const ClusterState& state = context.state;
-  std::map<HostId, std::size_t> migration_counts;
-  for (const VmId id : state.list_vm_ids(VmState::kMigrating)) {
-    ++migration_counts[state.find_vm(id)->host];
+  const auto is_movable = [&](const Vm& member) {
+    return member.state == VmState::kRunning && member.host == vm.host && !member.is_misplaced &&
+           !context.handled_vms.contains(member.id) && member.cause != VmCause::kMigrationAborted &&
+           !has_lost_storage(state, member, *state.find_host(vm.host)) &&
+           (member.spec->live_migration() || (allows_restart && !member.pending_spec &&
+                                              find_unmet_dependency(state, member) == nullptr)) &&
+           context.has_reached(member.backoff_end_ms);
+  };
+  if (!is_movable(vm)) {
+    return std::nullopt;
   }
-  for (const PackingItem& item : packing.get_items()) {
-    if (!item.is_placed() || item.kind == DemandKind::kExpected || !item.vm->host.is_set()) {
-      continue;
+  Resident resident{&vm, vm.get_size()};
+  for (const VmId id : state.get_rule_set().get_affinity_group(vm.id)) {
+    if (const Vm& member = *state.find_vm(id); id != vm.id && member.is_active()) {
+      if (id < vm.id || !is_movable(member)) {
+        return std::nullopt;
+      }
+      resident.size += member.get_size();
+      ++resident.vm_count;
     }
-    const Host& source = *state.find_host(item.vm->host);
-    std::size_t& migration_count = migration_counts[source.id];
-    bool must_wait = would_split_group(state, item);
-    item.visit_vms([&](const Vm& vm) {
-      must_wait |= should_migrate_live(vm, source) &&
-                   (migration_count >= state.get_settings().max_migrations_per_host() ||
-                    !context.has_reached(vm.backoff_end_ms));
-    });
-    if (must_wait) {
-      continue;
-    }
-    item.visit_vms([&](const Vm& vm) {
-      const bool is_live = should_migrate_live(vm, source);
-      migration_count += is_live ? 1 : 0;
-      context.add_action(is_live ? PlanAction::MIGRATE : PlanAction::RELOCATE, vm,
-                         packing.get_hosts()[item.host_index].record);
-    });
   }
+  return resident;
+}
+
+Mover::Mover(PlanContext& context) : context_(context) {
+  for (const VmId id : context.state.list_vm_ids(VmState::kMigrating)) {
+    ++migration_counts_[context.state.find_vm(id)->host];
+    ++move_count_;
+  }
+  // A VM that an optional move restarts counts until it runs again.
+  for (const VmState vm_state : {VmState::kStopping, VmState::kWaiting, VmState::kStarting}) {
+    for (const VmId id : context.state.list_vm_ids(vm_state)) {
+      const VmCause cause = context.state.find_vm(id)->cause;
+      move_count_ += cause == VmCause::kRebalanced || cause == VmCause::kReturned ? 1 : 0;
+    }
+  }
+}
+
+bool Mover::is_cluster_at_limit() const {
+  return move_count_ >= context_.state.get_settings().max_migrations_per_cluster();
+}
+
+bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::Purpose purpose) {
+  const ClusterState& state = context_.state;
+  const auto is_live = [&](const Vm& vm) {
+    return should_migrate_live(vm, *state.find_host(vm.host));
+  };
+  bool must_wait = would_split_group(state, demand) ||
+                   (purpose != PlanAction::EVACUATION && is_cluster_at_limit());
+  demand.visit_vms([&](const Vm& vm) {
+    must_wait |= is_live(vm) &&
+                 (migration_counts_[vm.host] >= state.get_settings().max_migrations_per_host() ||
+                  !context_.has_reached(vm.backoff_end_ms));
+  });
+  if (must_wait) {
+    return false;
+  }
+  demand.visit_vms([&](const Vm& vm) {
+    if (vm.host != destination.id) {
+      migration_counts_[vm.host] += is_live(vm) ? 1 : 0;
+      ++move_count_;
+      context_
+          .add_action(is_live(vm) ? PlanAction::MIGRATE : PlanAction::RELOCATE, vm, &destination)
+          .set_purpose(purpose);
+    }
+  });
+  return true;
 }
 
 }  // namespace qfence

@@ -2,12 +2,42 @@
 
 // The actions for VMs that have an instance.
 
-#include "core/placement/packing.h"
-#include "core/placement/plan_context.h"
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "core/placement/problem.h"
 
 namespace qfence {
 
-// Migrates or relocates each placed item that has an instance.
-void move_placed_vms(PlanContext& context, const Packing& packing);
+// A running VM with the other active members of its affinity group.
+struct Resident {
+  const Vm* vm = nullptr;
+  Resources size;
+  std::size_t vm_count = 1;
+};
+
+// Set if the planner may move `vm` and its group although nothing forces them to leave. Only one
+// member stands for a group. With `allows_restart`, a VM without live_migration qualifies too.
+std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm,
+                                              bool allows_restart = false);
+
+// Issues moves within max_migrations_per_host and max_migrations_per_cluster. It refers to
+// `context`.
+class Mover {
+ public:
+  explicit Mover(PlanContext& context);
+
+  // Moves all VMs of `demand` or, if a limit or a back-off applies, none, and returns whether it
+  // did. A move with a `purpose` is optional, and only such a move waits for the cluster's limit.
+  bool move_vms(const Demand& demand, const Host& destination,
+                cluster_pb::PlanAction::Purpose purpose = cluster_pb::PlanAction::EVACUATION);
+  bool is_cluster_at_limit() const;
+
+ private:
+  PlanContext& context_;
+  std::map<HostId, std::size_t> migration_counts_;  // By source.
+  std::size_t move_count_ = 0;
+};
 
 }  // namespace qfence

@@ -1,223 +1,162 @@
 #include "core/placement/overload_search.h"
 
 #include <algorithm>
-#include <deque>
-#include <numeric>
+#include <limits>
+#include <optional>
+#include <ranges>
+#include <set>
 
 namespace qfence {
 namespace {
 
-// For one insertion. An item of n times the mean weight gets n times the minimum.
-constexpr double kMinStepCount = 300;
-constexpr double kMaxStepCount = 3000;
-constexpr std::size_t kSampledDestinationCount = 6;  // Examined in one step.
-constexpr double kPriceFactor = 2.5;
-// A move that strands scarce capacity is taken only after the prices have risen by this factor.
-constexpr double kUnclaimedValueFactor = 30;
-constexpr double kMaxPrice = 1e100;  // Keeps every cost finite.
+// For this many moves, a group does not return to the host that it left.
+constexpr std::size_t kTabuLength = 8;
 
-bool is_overloaded(const Resources& unclaimed) { return !Resources{}.fits_in(unclaimed); }
+// A tabu search on the total overload.
+class OverloadSearch {
+ public:
+  OverloadSearch(Packing& packing, std::int64_t& step_budget)
+      : packing_(packing), step_budget_(step_budget) {}
 
-bool reduces_overload(const Resources& unclaimed, const Resources& removed) {
-  return (unclaimed.memory_mib < 0 && removed.memory_mib > 0) ||
-         (unclaimed.vcpus < 0 && removed.vcpus > 0);
-}
+  bool place_group(GroupIndex group) {
+    const HostIndex host = choose_first_host(group);
+    if (host == kNoHost) {
+      return false;
+    }
+    move_group(group, host);
+    while (!overloaded_hosts_.empty()) {
+      const std::optional<Exchange> exchange =
+          step_budget_ > 0 ? find_exchange(*overloaded_hosts_.begin()) : std::nullopt;
+      if (!exchange) {
+        for (const auto& [moved_group, source] : moves_ | std::views::reverse) {
+          packing_.move_group(moved_group, source);
+        }
+        return false;
+      }
+      if (exchange->returning_group) {
+        move_group(*exchange->returning_group, packing_.get_group(exchange->group).host);
+      }
+      move_group(exchange->group, exchange->destination);
+    }
+    return true;
+  }
+
+ private:
+  struct Exchange {
+    GroupIndex group = 0;
+    HostIndex destination = kNoHost;
+    std::optional<GroupIndex> returning_group;
+  };
+
+  double compute_overload(const Resources& free) const {
+    return -packing_.get_problem().weights.compute_weight(get_componentwise_minimum(free, {}));
+  }
+
+  // Much lighter groups can usually go elsewhere, so their overload counts only in a tie.
+  HostIndex choose_first_host(GroupIndex group) {
+    const Packing::GroupUsage& usage = packing_.get_group(group);
+    HostIndex best_host = kNoHost;
+    std::pair<double, double> best_cost;
+    for (HostIndex host = 0; host < packing_.get_host_count(); ++host) {
+      if (!may_move(group, host)) {
+        continue;
+      }
+      const Resources free = packing_.get_host(host).free - usage.size;
+      Resources free_without_lighter = free;
+      for (const GroupIndex other : packing_.get_host(host).group_indexes) {
+        if (2 * packing_.get_group(other).weight > usage.weight) {
+          break;
+        }
+        free_without_lighter += packing_.get_group(other).size;
+      }
+      const std::pair cost(compute_overload(free_without_lighter), compute_overload(free));
+      if (best_host == kNoHost || cost < best_cost) {
+        best_host = host;
+        best_cost = cost;
+      }
+    }
+    step_budget_ -= packing_.get_host_count();
+    return best_host;
+  }
+
+  bool may_move(GroupIndex group, HostIndex host) const {
+    const auto recent_moves = std::span(moves_).last(std::min(kTabuLength, moves_.size()));
+    return packing_.get_group(group).size.fits_in(packing_.get_problem().hosts[host].free) &&
+           packing_.permits_host(group, host) &&
+           std::ranges::none_of(recent_moves, [&](const auto& move) {
+             return move.second == host &&
+                    packing_.get_group(move.first).size == packing_.get_group(group).size;
+           });
+  }
+
+  // The best exchange with the first host that lowers the total overload. If there is none, the one
+  // that raises it least while it relieves `source`.
+  std::optional<Exchange> find_exchange(HostIndex source) {
+    std::optional<Exchange> best;
+    double best_change = std::numeric_limits<double>::infinity();
+    const Packing::HostUsage& from = packing_.get_host(source);
+    const double source_overload = compute_overload(from.free);
+    for (HostIndex step = 0; step < packing_.get_host_count() && best_change >= 0; ++step) {
+      cursor_ = (cursor_ + 1) % packing_.get_host_count();
+      const Packing::HostUsage& to = packing_.get_host(cursor_);
+      const double destination_overload = compute_overload(to.free);
+      const auto compare_exchange = [&](const Resources& moved, const Exchange& exchange) {
+        --step_budget_;
+        const double relief = source_overload - compute_overload(from.free + moved);
+        const double change = compute_overload(to.free - moved) - destination_overload - relief;
+        if (relief > 0 && change < best_change && may_move(exchange.group, cursor_) &&
+            (!exchange.returning_group || may_move(*exchange.returning_group, source))) {
+          best = exchange;
+          best_change = change;
+        }
+      };
+      if (cursor_ != source) {
+        visit_distinct_groups(from, [&](GroupIndex group, const Resources& size) {
+          compare_exchange(size, {group, cursor_});
+          visit_distinct_groups(to, [&](GroupIndex other, const Resources& other_size) {
+            compare_exchange(size - other_size, {group, cursor_, other});
+          });
+        });
+      }
+    }
+    return best;
+  }
+
+  // Skips a group that has the size and the constraints of the previous one.
+  void visit_distinct_groups(const Packing::HostUsage& host, auto&& visit) const {
+    std::optional<GroupIndex> previous;
+    for (const GroupIndex group : host.group_indexes) {
+      if (!previous || !packing_.are_interchangeable(*previous, group)) {
+        visit(group, packing_.get_group(group).size);
+      }
+      previous = group;
+    }
+  }
+
+  void move_group(GroupIndex group, HostIndex destination) {
+    const HostIndex source = packing_.get_group(group).host;
+    moves_.emplace_back(group, source);
+    packing_.move_group(group, destination);
+    for (const HostIndex host : {source, destination}) {
+      if (host == kNoHost || Resources{}.fits_in(packing_.get_host(host).free)) {
+        overloaded_hosts_.erase(host);
+      } else {
+        overloaded_hosts_.insert(host);
+      }
+    }
+  }
+
+  Packing& packing_;
+  std::int64_t& step_budget_;
+  std::vector<std::pair<GroupIndex, HostIndex>> moves_;  // With the host that the group left.
+  std::set<HostIndex> overloaded_hosts_;
+  HostIndex cursor_ = 0;
+};
 
 }  // namespace
 
-OverloadSearch::OverloadSearch(Packing& packing, std::int64_t work_budget)
-    : packing_(packing),
-      work_budget_(work_budget),
-      classes_(packing.get_hosts().size()),
-      prices_(packing.get_hosts().size(),
-              {packing.compute_weight({1, 0}), packing.compute_weight({0, 1})}) {
-  for (const PackingHost& host : packing.get_hosts()) {
-    Resources& unclaimed = unclaimed_.emplace_back(host.free);
-    for (const std::size_t index : host.item_indexes) {
-      unclaimed += packing.get_items()[index].size;
-    }
-    unclaimed_value_ += packing.get_scarcity().compute_value(unclaimed);
-  }
-  unpinned_ = unclaimed_;
-  for (const PackingItem& item : packing.get_items()) {
-    mean_weight_ +=
-        packing.compute_weight(item.size) / static_cast<double>(packing.get_items().size());
-  }
-}
-
-std::vector<OverloadSearch::ItemClass>::iterator OverloadSearch::find_class(
-    std::size_t item_index) {
-  const PackingItem& item = packing_.get_items()[item_index];
-  return std::ranges::find_if(classes_[item.host_index], [&](const ItemClass& item_class) {
-    const std::size_t member = item_class.item_indexes.front();
-    return item_class.size == item.size &&
-           (member == item_index || !(item.has_rules || packing_.get_items()[member].has_rules));
-  });
-}
-
-void OverloadSearch::admit_item(std::size_t item_index) {
-  const PackingItem& item = packing_.get_items()[item_index];
-  unclaimed_[item.host_index] -= item.size;
-  unclaimed_value_ -= packing_.get_scarcity().compute_value(item.size);
-  if (item.is_pinned) {
-    unpinned_[item.host_index] -= item.size;
-  } else if (const auto item_class = find_class(item_index);
-             item_class != classes_[item.host_index].end()) {
-    item_class->item_indexes.push_back(item_index);
-  } else {
-    classes_[item.host_index].push_back({item.size, {item_index}});
-  }
-}
-
-void OverloadSearch::move_item(std::size_t item_index, std::size_t host_index) {
-  if (const PackingItem& item = packing_.get_items()[item_index]; item.is_placed()) {
-    const auto item_class = find_class(item_index);
-    std::erase(item_class->item_indexes, item_index);
-    if (item_class->item_indexes.empty()) {
-      classes_[item.host_index].erase(item_class);
-    }
-    unclaimed_[item.host_index] += item.size;
-    unclaimed_value_ += packing_.get_scarcity().compute_value(item.size);
-    packing_.unassign_item(item_index);
-  }
-  if (host_index != kNoHost) {
-    packing_.assign_item(item_index, host_index);
-    admit_item(item_index);
-  }
-}
-
-void OverloadSearch::move_reversibly(std::size_t item_index, std::size_t host_index) {
-  undo_log_.emplace_back(item_index, packing_.get_items()[item_index].host_index);
-  move_item(item_index, host_index);
-}
-
-inline double OverloadSearch::compute_cost(std::size_t host_index,
-                                           const Resources& unclaimed) const {
-  const Resources overload = get_componentwise_maximum(Resources{} - unclaimed, {});
-  return static_cast<double>(overload.memory_mib) * prices_[host_index].memory +
-         static_cast<double>(overload.vcpus) * prices_[host_index].vcpu -
-         kUnclaimedValueFactor * packing_.get_scarcity().compute_value(unclaimed);
-}
-
-bool OverloadSearch::is_permitted(std::size_t item_index, std::size_t host_index) const {
-  const PackingItem& item = packing_.get_items()[item_index];
-  return item.size.fits_in(unpinned_[host_index]) &&
-         HostFilter(packing_, item).permits_host(packing_.get_hosts()[host_index]);
-}
-
-std::size_t OverloadSearch::choose_host_to_overload(std::size_t item_index) const {
-  std::size_t best_index = kNoHost;
-  double best_cost = std::numeric_limits<double>::infinity();
-  for (std::size_t index = 0; index < unclaimed_.size(); ++index) {
-    const double cost =
-        compute_cost(index, unclaimed_[index] - packing_.get_items()[item_index].size);
-    if (cost < best_cost && is_permitted(item_index, index)) {
-      best_cost = cost;
-      best_index = index;
-    }
-  }
-  return best_index;
-}
-
-void OverloadSearch::improve_exchange(std::size_t source, const ItemClass& leaving,
-                                      std::size_t destination, Exchange& best) {
-  const double cost_before =
-      compute_cost(source, unclaimed_[source]) + compute_cost(destination, unclaimed_[destination]);
-  const auto compute_change = [&](const Resources& moved) {
-    return compute_cost(source, unclaimed_[source] + moved) +
-           compute_cost(destination, unclaimed_[destination] - moved) - cost_before;
-  };
-  const std::size_t item_index = leaving.item_indexes.back();
-  if (const double change = compute_change(leaving.size);
-      change < best.cost_change && is_permitted(item_index, destination)) {
-    best = {item_index, destination, std::nullopt, change};
-  }
-  for (const ItemClass& returning : classes_[destination]) {
-    if (!reduces_overload(unclaimed_[source], leaving.size - returning.size)) {
-      continue;
-    }
-    const double change = compute_change(leaving.size - returning.size);
-    if (change < best.cost_change && is_permitted(item_index, destination) &&
-        is_permitted(returning.item_indexes.back(), source)) {
-      best = {item_index, destination, returning.item_indexes.back(), change};
-    }
-  }
-  work_budget_ -= std::ssize(classes_[destination]) + 1;
-}
-
-OverloadSearch::Exchange OverloadSearch::find_best_exchange(std::size_t source) {
-  Exchange best;
-  for (std::size_t step = 0; step < std::min(kSampledDestinationCount, unclaimed_.size()); ++step) {
-    host_cursor_ = (host_cursor_ + 1) % unclaimed_.size();
-    for (const ItemClass& leaving : classes_[source]) {
-      if (host_cursor_ != source && leaving.size.fits_in(unpinned_[host_cursor_])) {
-        improve_exchange(source, leaving, host_cursor_, best);
-      }
-    }
-  }
-  return best;
-}
-
-void OverloadSearch::raise_prices(std::size_t host_index) {
-  const auto raise_price = [](double& price, std::int64_t unclaimed) {
-    price = std::min(unclaimed < 0 ? price * kPriceFactor : price, kMaxPrice);
-  };
-  raise_price(prices_[host_index].memory, unclaimed_[host_index].memory_mib);
-  raise_price(prices_[host_index].vcpu, unclaimed_[host_index].vcpus);
-}
-
-bool OverloadSearch::remove_overload(std::size_t first_host_index, int step_count) {
-  std::deque<std::size_t> overloaded_hosts = {first_host_index};
-  for (int step = 0; !overloaded_hosts.empty() && step < step_count && work_budget_ > 0; ++step) {
-    const std::size_t source = overloaded_hosts.front();
-    const Exchange exchange = find_best_exchange(source);
-    if (exchange.destination == kNoHost) {
-      raise_prices(source);
-    } else {
-      move_reversibly(exchange.item_index, exchange.destination);
-    }
-    if (exchange.returning_item_index) {
-      move_reversibly(*exchange.returning_item_index, source);
-    }
-    for (const std::size_t host_index : {exchange.destination, source}) {
-      std::erase(overloaded_hosts, host_index);
-      if (host_index != kNoHost && is_overloaded(unclaimed_[host_index])) {
-        overloaded_hosts.push_back(host_index);
-      }
-    }
-  }
-  return overloaded_hosts.empty();
-}
-
-bool OverloadSearch::insert_item(std::size_t item_index) {
-  const PackingItem& item = packing_.get_items()[item_index];
-  const auto is_smaller = [&](const Resources& size) { return size.fits_in(item.size); };
-  if (work_budget_ <= 0 || packing_.get_scarcity().compute_value(item.size) > unclaimed_value_ ||
-      std::ranges::any_of(rejected_sizes_, is_smaller) ||
-      !item.size.fits_in(std::accumulate(unclaimed_.begin(), unclaimed_.end(), Resources{}))) {
-    return false;
-  }
-  const std::size_t host_index = choose_host_to_overload(item_index);
-  if (host_index == kNoHost) {
-    return false;
-  }
-  const std::vector<Prices> previous_prices = prices_;
-  undo_log_.clear();
-  move_reversibly(item_index, host_index);
-  const double step_count =
-      std::clamp(kMinStepCount * packing_.compute_weight(item.size) / mean_weight_, kMinStepCount,
-                 kMaxStepCount);
-  if (remove_overload(host_index, static_cast<int>(step_count))) {
-    return true;
-  }
-  for (auto move = undo_log_.rbegin(); move != undo_log_.rend(); ++move) {
-    move_item(move->first, move->second);
-  }
-  prices_ = previous_prices;
-  if (!item.has_rules) {
-    rejected_sizes_.push_back(item.size);
-  }
-  return false;
+bool place_by_exchanges(Packing& packing, GroupIndex group, std::int64_t& step_budget) {
+  return OverloadSearch(packing, step_budget).place_group(group);
 }
 
 }  // namespace qfence

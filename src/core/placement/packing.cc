@@ -1,169 +1,82 @@
 #include "core/placement/packing.h"
 
 #include <algorithm>
-#include <numeric>
-#include <utility>
 
 namespace qfence {
-namespace {
 
-constexpr int kQuarantinePenalty = 1 << 21;
-constexpr int kAvoidedHostPenalty = 1 << 20;
-constexpr double kTieBreakFactor = 0.01;
-
-// One unit's share of the supply, times the ratio of demand to supply.
-double compute_unit_weight(std::int64_t demand, std::int64_t supply) {
-  const auto available = static_cast<double>(std::max<std::int64_t>(supply, 1));
-  return static_cast<double>(demand) / available / available;
-}
-
-// A changed size takes effect at the next launch. Until then, a move reserves the current size.
-Resources get_needed_size(const Vm& vm, DemandKind kind) {
-  if (is_for_stopped_vm(kind)) {
-    return vm.get_latest_size();
-  }
-  return vm.spec->live_migration() ? vm.get_size()
-                                   : get_componentwise_maximum(vm.get_size(), vm.get_latest_size());
-}
-
-}  // namespace
-
-PackingItem::PackingItem(const ClusterState& state, const Vm& first_vm, DemandKind demand_kind)
-    : vm(&first_vm),
-      kind(demand_kind),
-      size(get_needed_size(first_vm, demand_kind)),
-      order(get_service_order(state, first_vm)),
-      has_rules(state.get_rule_set().has_rules(first_vm.id)),
-      requirements(get_host_requirements(state, first_vm)),
-      excluded_host(is_for_stopped_vm(demand_kind) ? HostId() : first_vm.host),
-      avoided_host(first_vm.avoids_previous_host ? first_vm.previous_host : HostId()) {}
-
-Packing::Packing(const ClusterState& state, std::vector<PackingHost> hosts,
-                 std::vector<PackingItem> items, PlacementAssumptions assumptions)
-    : state_(&state),
-      hosts_(std::move(hosts)),
-      items_(std::move(items)),
-      assumptions_(std::move(assumptions)) {
-  const Resources demand = sum_unplaced_sizes();
-  const Resources supply = sum_free_resources();
-  memory_weight_ = compute_unit_weight(demand.memory_mib, supply.memory_mib);
-  vcpu_weight_ = compute_unit_weight(demand.vcpus, supply.vcpus);
-  smallest_size_ = demand;
-  for (const PackingItem& item : items_) {
-    smallest_size_ = get_componentwise_minimum(smallest_size_, item.size);
+Packing::Packing(const Problem& problem)
+    : problem_(&problem), groups_(problem.groups.size()), separations_(problem.separations) {
+  hosts_.reserve(problem.hosts.size());
+  for (const ProblemHost& host : problem.hosts) {
+    hosts_.push_back({host.free, host.start_count});
   }
 }
 
-void Packing::assign_item(std::size_t item_index, std::size_t host_index) {
-  PackingItem& item = items_[item_index];
-  PackingHost& host = hosts_[host_index];
-  item.host_index = host_index;
-  host.free -= item.size;
-  host.item_indexes.push_back(item_index);
-  if (item.has_rules) {
-    item.visit_vms([&](const Vm& vm) { assumptions_.arriving_vms[vm.id] = host.record->id; });
+std::vector<GroupIndex> Packing::list_placed_groups() const {
+  std::vector<GroupIndex> indexes;
+  for (const HostUsage& host : hosts_) {
+    indexes.insert(indexes.end(), host.group_indexes.begin(), host.group_indexes.end());
   }
-}
-
-void Packing::unassign_item(std::size_t item_index) {
-  PackingItem& item = items_[item_index];
-  PackingHost& host = hosts_[std::exchange(item.host_index, kNoHost)];
-  item.is_pinned = false;
-  host.free += item.size;
-  std::erase(host.item_indexes, item_index);
-  if (item.has_rules) {
-    item.visit_vms([&](const Vm& vm) { assumptions_.arriving_vms.erase(vm.id); });
-  }
-}
-
-void Packing::round_down_free_resources() {
-  Resources divisor;
-  for (const PackingItem& item : items_) {
-    divisor = {std::gcd(divisor.memory_mib, item.size.memory_mib),
-               std::gcd(divisor.vcpus, item.size.vcpus)};
-  }
-  divisor = get_componentwise_maximum(divisor, {1, 1});
-  for (PackingHost& host : hosts_) {
-    host.free -= {host.free.memory_mib % divisor.memory_mib, host.free.vcpus % divisor.vcpus};
-  }
-}
-
-void Packing::reweigh_items(double vcpu_factor, Scarcity scarcity) {
-  vcpu_weight_ *= vcpu_factor;
-  scarcity_ = std::move(scarcity);
-  std::ranges::stable_sort(items_, {}, [&](const PackingItem& item) {
-    return std::pair(item.get_rank(), scarcity_.compute_value(item.size) +
-                                          kTieBreakFactor * compute_weight(item.size));
-  });
-}
-
-bool Packing::has_capacity_for(const Resources& size) const {
-  return std::ranges::any_of(hosts_,
-                             [&](const PackingHost& host) { return size.fits_in(host.free); });
-}
-
-void Packing::pin_item(std::size_t item_index, std::size_t host_index) {
-  assign_item(item_index, host_index);
-  items_[item_index].is_pinned = true;
-}
-
-std::vector<std::size_t> Packing::list_item_indexes() const {
-  std::vector<std::size_t> indexes(items_.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::stable_sort(indexes, std::greater(),
+                           [&](GroupIndex index) { return groups_[index].weight; });
   return indexes;
 }
 
-std::vector<std::size_t> Packing::list_unplaced_by_weight(
-    std::span<const std::size_t> item_indexes) const {
-  std::vector<std::pair<double, std::size_t>> entries;
-  for (const std::size_t index : item_indexes) {
-    if (!items_[index].is_placed()) {
-      entries.emplace_back(-compute_weight(items_[index].size), index);
+void Packing::change_group(const Demand& demand, int sign) {
+  GroupUsage& group = groups_[demand.group_index];
+  group.size += {sign * demand.size.memory_mib, sign * demand.size.vcpus};
+  group.weight = problem_->weights.compute_weight(group.size);
+  group.vm_count += sign * (1 + demand.companions.size());
+}
+
+void Packing::move_group(GroupIndex group, HostIndex host) {
+  GroupUsage& usage = groups_[group];
+  if (usage.host != kNoHost) {
+    HostUsage& source = hosts_[usage.host];
+    source.free += usage.size;
+    source.start_count -= usage.vm_count;
+    source.group_indexes.erase(std::ranges::find(source.group_indexes, group));
+    count_separations(group, -1);
+    --placed_count_;
+  }
+  usage.host = host;
+  if (host != kNoHost) {
+    HostUsage& destination = hosts_[host];
+    destination.free -= usage.size;
+    destination.start_count += usage.vm_count;
+    destination.group_indexes.insert(
+        std::ranges::upper_bound(destination.group_indexes, usage.weight, {},
+                                 [&](GroupIndex index) { return groups_[index].weight; }),
+        group);
+    count_separations(group, 1);
+    ++placed_count_;
+  }
+}
+
+void Packing::count_separations(GroupIndex group, int change) {
+  for (const std::uint32_t index : problem_->groups[group].separation_indexes) {
+    Separation& separation = separations_[index];
+    separation.vm_counts[separation.get_domain(problem_->hosts[groups_[group].host])] += change;
+  }
+}
+
+int Packing::add_separation_penalty(GroupIndex group, HostIndex host, int penalty) const {
+  if (penalty == kForbidden) {
+    return kForbidden;
+  }
+  const HostIndex current = groups_[group].host;
+  for (const std::uint32_t index : problem_->groups[group].separation_indexes) {
+    const Separation& separation = separations_[index];
+    const std::uint32_t domain = separation.get_domain(problem_->hosts[host]);
+    const bool is_counted =
+        current != kNoHost && separation.get_domain(problem_->hosts[current]) == domain;
+    const int peer_count = separation.vm_counts[domain] - (is_counted ? 1 : 0);
+    if (separation.is_hard && peer_count > 0) {
+      return kForbidden;
     }
+    penalty += peer_count;
   }
-  std::ranges::sort(entries);
-  std::vector<std::size_t> indexes(entries.size());
-  std::ranges::transform(entries, indexes.begin(), [](const auto& entry) { return entry.second; });
-  return indexes;
-}
-
-Resources Packing::sum_free_resources() const {
-  Resources total;
-  for (const PackingHost& host : hosts_) {
-    total += host.free;
-  }
-  return total;
-}
-
-Resources Packing::sum_unplaced_sizes() const {
-  Resources total;
-  for (const PackingItem& item : items_) {
-    total += item.is_placed() ? Resources{} : item.size;
-  }
-  return total;
-}
-
-HostFilter::HostFilter(const Packing& packing, const PackingItem& item)
-    : state_(&packing.get_state()), item_(&item) {
-  if (item.has_rules) {
-    rules_.emplace(packing.get_state(), *item.vm, packing.get_assumptions());
-  }
-}
-
-bool HostFilter::permits_host(const PackingHost& host) const {
-  return host.record->id != item_->excluded_host &&
-         !find_ineligibility(*state_, item_->requirements, *host.record) &&
-         (item_->storage_context == nullptr ||
-          has_stable_storage(*item_->storage_context, *item_->vm, *host.record)) &&
-         (!rules_ || rules_->find_violated_rule(*host.record) == nullptr);
-}
-
-int HostFilter::compute_penalty(const PackingHost& host) const {
-  int penalty = host.is_quarantined ? kQuarantinePenalty : 0;
-  if (item_->avoided_host.is_set() && host.record->id == item_->avoided_host) {
-    penalty += kAvoidedHostPenalty;
-  }
-  return rules_ ? penalty + rules_->count_unmet_preferences(*host.record) : penalty;
+  return penalty;
 }
 
 }  // namespace qfence

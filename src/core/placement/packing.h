@@ -1,142 +1,76 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
-#include <limits>
-#include <optional>
-#include <span>
-#include <tuple>
 #include <vector>
 
-#include "core/placement/departures.h"
-#include "core/placement/scarcity.h"
-#include "core/placement/service_order.h"
-#include "core/state/rules/constraints.h"
+#include "core/placement/problem.h"
 
 namespace qfence {
 
-inline constexpr std::size_t kNoHost = std::numeric_limits<std::size_t>::max();
+using GroupIndex = std::uint32_t;  // Of Problem::groups.
 
-// A host that may receive VMs.
-struct PackingHost {
-  const Host* record = nullptr;
-  Resources capacity;
-  Resources free;
-  bool is_quarantined = false;
-  std::size_t start_count = 0;  // Starts in progress, before this packing.
-  std::vector<std::size_t> item_indexes;
-};
-
-inline bool is_for_stopped_vm(DemandKind kind) {
-  return kind == DemandKind::kQueued || kind == DemandKind::kExpected;
-}
-
-// One VM, or the members of an affinity group that need a host together.
-struct PackingItem {
-  PackingItem(const ClusterState& state, const Vm& first_vm, DemandKind demand_kind);
-
-  const Vm* vm;
-  std::vector<const Vm*> companions;  // The other members.
-  DemandKind kind;
-  Resources size;
-  ServiceOrder order;
-  bool has_rules;
-  HostRequirements requirements;
-  const PlanContext* storage_context = nullptr;  // Set if the destination needs stable storage.
-  HostId excluded_host;
-  HostId avoided_host;  // Used only as a last resort.
-
-  std::size_t host_index = kNoHost;
-  bool is_pinned = false;  // Placed by initial_hosts; no later step moves it.
-
-  bool is_placed() const { return host_index != kNoHost; }
-  // Whether anything but its size distinguishes the hosts for it.
-  bool is_constrained() const {
-    return has_rules || is_pinned || storage_context != nullptr ||
-           requirements != HostRequirements{} || excluded_host.is_set() || avoided_host.is_set();
-  }
-  // Items of one rank have an equal claim to capacity.
-  auto get_rank() const {
-    return std::tuple(kind == DemandKind::kVoluntary, order.negated_priority,
-                      order.queued_since_ms);
-  }
-  template <typename Visitor>
-  void visit_vms(Visitor&& visit) const {
-    visit(*vm);
-    for (const Vm* companion : companions) {
-      visit(*companion);
-    }
-  }
-};
-
-// A partial assignment of items to hosts. It refers to `state`, which must outlive it unchanged.
+// A partial assignment of a problem's groups to its hosts. It refers to the problem.
 class Packing {
  public:
-  // Precondition: `items` are in service order and unplaced.
-  Packing(const ClusterState& state, std::vector<PackingHost> hosts, std::vector<PackingItem> items,
-          PlacementAssumptions assumptions = {});
+  struct HostUsage {
+    Resources free;  // Negative while a search overloads the host.
+    std::uint32_t start_count = 0;
+    std::vector<GroupIndex> group_indexes;  // Lightest first.
+  };
+  // The sum over the demands that were added to the group.
+  struct GroupUsage {
+    Resources size;
+    double weight = 0;
+    std::uint32_t vm_count = 0;
+    HostIndex host = kNoHost;
+  };
 
-  // Precondition: the item is unplaced. The caller must remove any overload before it is done.
-  void assign_item(std::size_t item_index, std::size_t host_index);
-  void unassign_item(std::size_t item_index);
-  // Precondition of both: no item is placed.
-  // Drops what exceeds a multiple of the greatest common divisor of the items' sizes.
-  void round_down_free_resources();
-  // Multiplies the weight of vCPUs by `vcpu_factor`, and orders the items of each rank by ascending
-  // value under `scarcity`, then by weight.
-  void reweigh_items(double vcpu_factor, Scarcity scarcity);
-  void pin_item(std::size_t item_index, std::size_t host_index);
+  explicit Packing(const Problem& problem);
 
-  const ClusterState& get_state() const { return *state_; }
-  const std::vector<PackingHost>& get_hosts() const { return hosts_; }
-  const std::vector<PackingItem>& get_items() const { return items_; }
-  const PlacementAssumptions& get_assumptions() const { return assumptions_; }
-  const Scarcity& get_scarcity() const { return scarcity_; }
+  const Problem& get_problem() const { return *problem_; }
+  HostIndex get_host_count() const { return static_cast<HostIndex>(hosts_.size()); }
+  const HostUsage& get_host(HostIndex index) const { return hosts_[index]; }
+  const GroupUsage& get_group(GroupIndex index) const { return groups_[index]; }
+  std::size_t get_placed_count() const { return placed_count_; }
+  // Heaviest first.
+  std::vector<GroupIndex> list_placed_groups() const;
 
-  // A scalar size, in which each resource counts by its scarcity.
-  double compute_weight(const Resources& amount) const {
-    return static_cast<double>(amount.memory_mib) * memory_weight_ +
-           static_cast<double>(amount.vcpus) * vcpu_weight_;
+  // Precondition of both: the demand's group is unplaced.
+  void add_demand(const Demand& demand) { change_group(demand, 1); }
+  void remove_demand(const Demand& demand) { change_group(demand, -1); }
+  // kNoHost makes the group unplaced. It checks neither capacity nor rules.
+  void move_group(GroupIndex group, HostIndex host);
+
+  // Considers the other placed groups, but not capacity.
+  int get_penalty(GroupIndex group, HostIndex host) const {
+    const Group& definition = problem_->groups[group];
+    const int penalty = (*definition.penalties)[problem_->hosts[host].id];
+    return definition.separation_indexes.empty() ? penalty
+                                                 : add_separation_penalty(group, host, penalty);
   }
-  bool is_first_of_rank(std::size_t item_index) const {
-    return item_index == 0 || items_[item_index].get_rank() != items_[item_index - 1].get_rank();
+  bool permits_host(GroupIndex group, HostIndex host) const {
+    return get_penalty(group, host) != kForbidden;
   }
-  std::vector<std::size_t> list_item_indexes() const;
-  // The unplaced ones among `item_indexes`, heaviest first.
-  std::vector<std::size_t> list_unplaced_by_weight(std::span<const std::size_t> item_indexes) const;
-  // The least memory and the fewest vCPUs of any item.
-  const Resources& get_smallest_size() const { return smallest_size_; }
-  Resources get_usable_part(const Resources& free) const {
-    return smallest_size_.fits_in(free) ? free : Resources{};
+  bool can_place(GroupIndex group, HostIndex host) const {
+    return groups_[group].size.fits_in(hosts_[host].free) && permits_host(group, host);
   }
-  bool has_capacity_for(const Resources& size) const;
-  Resources sum_free_resources() const;
-  Resources sum_unplaced_sizes() const;
+  bool are_interchangeable(GroupIndex left, GroupIndex right) const {
+    const std::vector<Group>& groups = problem_->groups;
+    return groups_[left].size == groups_[right].size &&
+           groups[left].penalties == groups[right].penalties &&
+           groups[left].separation_indexes == groups[right].separation_indexes;
+  }
 
  private:
-  const ClusterState* state_;
-  std::vector<PackingHost> hosts_;
-  std::vector<PackingItem> items_;
-  PlacementAssumptions assumptions_;
-  Scarcity scarcity_;
-  Resources smallest_size_;
-  double memory_weight_ = 0;
-  double vcpu_weight_ = 0;
-};
+  void change_group(const Demand& demand, int sign);
+  void count_separations(GroupIndex group, int change);
+  int add_separation_penalty(GroupIndex group, HostIndex host, int penalty) const;
 
-// Which hosts one item may use, capacity aside, given the items that are placed at construction.
-class HostFilter {
- public:
-  HostFilter(const Packing& packing, const PackingItem& item);
-
-  bool permits_host(const PackingHost& host) const;
-  // 0 for an ideal host. A lower penalty outweighs every other criterion of a host choice.
-  int compute_penalty(const PackingHost& host) const;
-
- private:
-  const ClusterState* state_;
-  const PackingItem* item_;
-  std::optional<RuleFilter> rules_;
+  const Problem* problem_;
+  std::vector<HostUsage> hosts_;
+  std::vector<GroupUsage> groups_;
+  std::vector<Separation> separations_;  // Their vm_counts include the placed groups.
+  std::size_t placed_count_ = 0;
 };
 
 }  // namespace qfence

@@ -28,7 +28,8 @@ struct PlanContext {
   }
 
   bool is_usable(const Host& host) const {
-    return host.accepts_vms() && is_reachable(host) && !health.lagging_hosts.contains(host.id);
+    return host.accepts_vms() && is_reachable(host) && !health.lagging_hosts.contains(host.id) &&
+           !health.hosts_without_service_link.contains(host.id);
   }
 
   // Whether the host will be fenced unless it is heard again.
@@ -37,8 +38,14 @@ struct PlanContext {
            (host.state == HostState::kRevoked || !state.is_disarmed());
   }
 
-  void add_action(cluster_pb::PlanAction::Kind kind, const Vm& vm,
-                  const Host* destination = nullptr) {
+  bool is_any_fence_expected() const {
+    return std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+      return !host.vm_ids->empty() && is_fence_expected(host);
+    });
+  }
+
+  cluster_pb::PlanAction& add_action(cluster_pb::PlanAction::Kind kind, const Vm& vm,
+                                     const Host* destination = nullptr) {
     cluster_pb::PlanAction& action = *result.commands.emplace_back().mutable_plan_action();
     handled_vms.set_membership(vm.id, true);
     action.set_kind(kind);
@@ -48,6 +55,7 @@ struct PlanContext {
       action.set_host(destination->id.get_value());
       action.set_incarnation(destination->incarnation.get_value());
     }
+    return action;
   }
 };
 

@@ -3,13 +3,12 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
-#include "core/placement/completion.h"
-#include "core/placement/demand.h"
+#include "core/placement/demands.h"
 #include "core/placement/dependencies.h"
-#include "core/placement/free_space.h"
-#include "core/placement/moves.h"
-#include "core/placement/packer.h"
-#include "core/placement/preemption.h"
+#include "core/placement/rebalancer.h"
+#include "core/placement/room_making.h"
+#include "core/placement/service_order.h"
+#include "core/placement/solver.h"
 #include "core/placement/start_gate.h"
 
 namespace qfence {
@@ -17,102 +16,116 @@ namespace {
 
 using cluster_pb::PlanAction;
 
+using KeptHosts = decltype(PlanHints::kept_hosts);
+
 struct StartCandidate {
   ServiceOrder order;
   const Vm* vm;
   const Host* host;
 };
 
-bool has_dependencies(const ClusterState& state) {
-  return !state.get_rule_set().inherited_priorities.empty();
-}
+struct Placement {
+  Problem problem;
+  Solution solution;
 
-VmIdSet collect_vm_ids(const std::vector<PackingItem>& items, bool is_placed) {
-  VmIdSet ids;
-  for (const PackingItem& item : items) {
-    item.visit_vms([&](const Vm& vm) { ids.set_membership(vm.id, item.is_placed() == is_placed); });
+  VmIdSet collect_placed_vms() const {
+    VmIdSet ids;
+    for (std::size_t index = 0; index < solution.size(); ++index) {
+      problem.demands[index].visit_vms(
+          [&](const Vm& vm) { ids.set_membership(vm.id, solution[index] != kNoHost); });
+    }
+    return ids;
   }
-  return ids;
-}
+};
 
-// Returns whether it removed an item.
-bool remove_blocked_items(const ClusterState& state, const VmIdSet& placed_vms,
-                          std::vector<PackingItem>& items) {
-  DependencyResolver resolver(state, placed_vms);
-  return std::erase_if(items, [&](const PackingItem& item) {
-           return item.vm->awaits_start() && resolver.is_blocked(item.vm->id);
-         }) > 0;
-}
-
-// Leaves out what fits on no host, so that a lasting queue costs little and forces no tight
-// packing.
-PackingProblem build_problem(PlanContext& context, const std::vector<PackingItem>& moving_items) {
-  const ClusterState& state = context.state;
-  PackingProblem problem{.hosts = collect_usable_hosts(context)};
-  const FreeSpaceIndex free_space(state, problem.hosts);
-  const auto add_fitting_items = [&](const std::vector<PackingItem>& items) {
-    std::ranges::copy_if(items, std::back_inserter(problem.items),
-                         [&](const PackingItem& item) { return free_space.can_host(*item.vm); });
-  };
-  problem.items.reserve(moving_items.size() + state.count_vms(VmState::kQueued));
-  add_fitting_items(moving_items);
-  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
-    const Vm& vm = *state.find_vm(id);
-    if (state.get_settings().preemption() || free_space.can_host(vm)) {
-      problem.items.emplace_back(state, vm, DemandKind::kQueued);
-    } else if (!state.get_rule_set().has_rules(id)) {
-      ++context.result.oversized_vm_count;
+Solution make_hint(const Problem& problem, const KeptHosts& kept_hosts) {
+  Solution hint(kept_hosts.empty() ? 0 : problem.demands.size(), kNoHost);
+  for (std::size_t index = 0; index < hint.size(); ++index) {
+    if (const auto entry = kept_hosts.find(problem.demands[index].vm->id);
+        entry != kept_hosts.end()) {
+      hint[index] = problem.find_host(entry->second);
     }
   }
-  if (has_dependencies(state)) {
-    remove_blocked_items(state, collect_vm_ids(problem.items, false), problem.items);
-  }
-  if (!problem.items.empty()) {
-    add_fitting_items(collect_expected_vms(context));
-  }
-  return problem;
+  return hint;
 }
 
-std::optional<Packing> choose_hosts(PlanContext& context, PackingProblem problem) {
-  const ClusterState& state = context.state;
-  if (problem.items.empty()) {
-    return std::nullopt;
-  }
-  const bool is_fence_expected = problem.items.back().kind == DemandKind::kExpected;
-  // The hosts of one failure are fenced at slightly different times. If capacity is short, placing
-  // each host's VMs by themselves would waste capacity, so they wait for the others or the window's
-  // end.
-  if (is_fence_expected && context.now_ms < state.get_data().failure_window_end_ms) {
-    std::optional<Packing> packing = solve_by_spreading(state, problem);
-    if (!packing) {
-      QFENCE_PROBE("placement_deferred_for_further_fences");
-      context.has_reached(state.get_data().failure_window_end_ms);
+// Empty unless capacity is kept for a VM whose host is not fenced yet.
+KeptHosts collect_kept_hosts(const Placement& placement) {
+  KeptHosts kept_hosts;
+  for (std::size_t index = 0; index < placement.solution.size(); ++index) {
+    const Demand& demand = placement.problem.demands[index];
+    if (const HostIndex host = placement.solution[index];
+        host != kNoHost && demand.kind == DemandKind::kExpected) {
+      kept_hosts[demand.vm->id] = placement.problem.hosts[host].record->id;
     }
-    return packing;
   }
-  Packing packing = solve_packing(state, problem);
-  while (has_dependencies(state) &&
-         remove_blocked_items(state, collect_vm_ids(packing.get_items(), true), problem.items)) {
-    packing = solve_packing(state, problem);
-  }
-  if (state.get_settings().preemption()) {
-    preempt_lower_priorities(context, packing);
-  }
-  if (is_fence_expected) {
-    defer_overtaking_items(packing);
-  }
-  return packing;
+  return kept_hosts;
 }
 
-std::vector<StartCandidate> collect_placed_candidates(const ClusterState& state,
-                                                      const Packing& packing) {
+// A VM whose dependency gets no host must hold no capacity, so the problem is solved again.
+Placement place_demands(PlanContext& context, ProblemBuilder& builder, std::vector<Demand> demands,
+                        const KeptHosts& kept_hosts) {
+  std::vector<ProblemHost> hosts = collect_usable_hosts(context);
+  count_starts(context, demands, hosts);
+  while (true) {
+    Placement placement{builder.build_problem(hosts, demands)};
+    placement.solution = solve_problem(placement.problem, make_hint(placement.problem, kept_hosts));
+    if (!remove_blocked_demands(context.state, placement.collect_placed_vms(), demands)) {
+      return placement;
+    }
+  }
+}
+
+// A silent host may return, and release the capacity that is kept for its VMs. A queued VM that
+// would then fit must not find a VM of lower priority there.
+void defer_overtaking_demands(Placement& placement) {
+  const Problem& problem = placement.problem;
+  std::vector<Resources> available(problem.hosts.size());  // As if no capacity were kept.
+  std::ranges::transform(problem.hosts, available.begin(), &ProblemHost::free);
+  std::vector<std::uint32_t> minimum_priorities(problem.hosts.size());
+  for (std::size_t index = 0; index < problem.demands.size(); ++index) {
+    const Demand& demand = problem.demands[index];
+    HostIndex& host = placement.solution[index];
+    if (demand.kind != DemandKind::kQueued || !demand.fits_alone) {
+      continue;
+    }
+    if (host == kNoHost) {
+      const HostPenalties& penalties = *problem.groups[demand.group_index].penalties;
+      for (HostIndex other = 0; other < problem.hosts.size(); ++other) {
+        if (demand.size.fits_in(available[other]) &&
+            penalties[problem.hosts[other].id] != kForbidden) {
+          minimum_priorities[other] = std::max(minimum_priorities[other], demand.priority);
+        }
+      }
+    } else if (demand.priority < minimum_priorities[host]) {
+      QFENCE_PROBE("overtaking_start_deferred");
+      host = kNoHost;
+    } else {
+      available[host] -= demand.size;
+    }
+  }
+}
+
+// Moves the placed VMs that run, and returns those that await their start.
+std::vector<StartCandidate> apply_placement(PlanContext& context, Mover& mover,
+                                            const Placement& placement) {
   std::vector<StartCandidate> candidates;
-  for (const PackingItem& item : packing.get_items()) {
-    if (item.is_placed() && item.kind != DemandKind::kExpected && item.vm->awaits_start()) {
-      item.visit_vms([&](const Vm& vm) {
-        candidates.push_back(
-            {get_service_order(state, vm), &vm, packing.get_hosts()[item.host_index].record});
+  for (std::size_t index = 0; index < placement.solution.size(); ++index) {
+    const Demand& demand = placement.problem.demands[index];
+    if (placement.solution[index] == kNoHost) {
+      context.result.oversized_vm_count += demand.kind == DemandKind::kQueued &&
+                                           !demand.fits_alone &&
+                                           !context.state.get_rule_set().has_rules(demand.vm->id);
+      continue;
+    }
+    const Host& host = *placement.problem.hosts[placement.solution[index]].record;
+    if (demand.vm->awaits_start()) {
+      demand.visit_vms([&](const Vm& vm) {
+        candidates.push_back({get_service_order(context.state, vm), &vm, &host});
       });
+    } else if (demand.kind != DemandKind::kExpected) {
+      mover.move_vms(demand, host,
+                     demand.required_host.is_set() ? PlanAction::RETURN : PlanAction::EVACUATION);
     }
   }
   return candidates;
@@ -123,19 +136,17 @@ void add_waiting_candidates(PlanContext& context, const VmIdSet& placed_vms,
                             std::vector<StartCandidate>& candidates) {
   const ClusterState& state = context.state;
   DependencyResolver resolver(state, placed_vms);
-  const auto is_blocked = [&](VmId id) {
-    return has_dependencies(state) && resolver.is_blocked(id);
-  };
   // A dependency may have lost its planned host to a preemption or a deferral.
-  std::erase_if(candidates,
-                [&](const StartCandidate& candidate) { return is_blocked(candidate.vm->id); });
+  std::erase_if(candidates, [&](const StartCandidate& candidate) {
+    return resolver.is_blocked(candidate.vm->id);
+  });
   for (const VmId id : state.list_vm_ids(VmState::kWaiting)) {
     const Vm& vm = *state.find_vm(id);
     const Host& host = *state.find_host(vm.target_host);
     if (context.handled_vms.contains(id) || placed_vms.contains(id)) {
       continue;
     }
-    if (is_blocked(id)) {
+    if (resolver.is_blocked(id)) {
       context.add_action(PlanAction::REQUEUE, vm);
     } else if (context.is_usable(host)) {
       candidates.push_back({get_service_order(state, vm), &vm, &host});
@@ -157,26 +168,41 @@ void start_candidates(PlanContext& context, std::vector<StartCandidate> candidat
 
 }  // namespace
 
-Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms) {
-  PlanContext context{state, health, cluster_time_ms};
+Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms,
+          const PlanHints& hints) {
+  PlanContext context{state, health, cluster_time_ms, {.hints = hints}};
+  KeptHosts& kept_hosts = context.result.hints.kept_hosts;
   abort_overdue_migrations(context);
   const std::vector<Departure> departures = collect_departures(context);
-  const std::vector<PackingItem> moving_items = make_moving_items(context, departures);
+  std::vector<Demand> demands = collect_demands(context, departures);
+  Mover mover(context);
   VmIdSet placed_vms;
   std::vector<StartCandidate> candidates;
-  if (!moving_items.empty() || state.count_vms(VmState::kQueued) > 0) {
-    if (const auto packing = choose_hosts(context, build_problem(context, moving_items))) {
-      move_placed_vms(context, *packing);
-      placed_vms = collect_vm_ids(packing->get_items(), true);
-      candidates = collect_placed_candidates(state, *packing);
+  if (!demands.empty()) {
+    ProblemBuilder builder(context);
+    Placement placement = place_demands(context, builder, std::move(demands), kept_hosts);
+    make_room(context, builder, mover, placement.problem, placement.solution);
+    kept_hosts = collect_kept_hosts(placement);
+    if (!kept_hosts.empty()) {
+      defer_overtaking_demands(placement);
     }
+    candidates = apply_placement(context, mover, placement);
+    placed_vms = placement.collect_placed_vms();
+  } else if (!context.is_any_fence_expected()) {
+    kept_hosts.clear();
   }
-  if (!moving_items.empty()) {
+  if (!departures.empty()) {
+    for (const Departure& departure : departures) {
+      if (departure.vm->host.is_set() && !placed_vms.contains(departure.vm->id)) {
+        context.result.blocked_vms.push_back(departure.vm->id);
+      }
+    }
     requeue_stranded_vms(context, departures, placed_vms);
     schedule_host_changes(context);
   }
   add_waiting_candidates(context, placed_vms, candidates);
   start_candidates(context, std::move(candidates));
+  continue_rebalancing(context, mover);
   return std::move(context.result);
 }
 

@@ -3,18 +3,31 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "core/state/cluster_state.h"
 
 namespace qfence {
 
-// What the lease layer knows beyond the committed state. Neither kind of host gets a VM.
+// What the lease layer knows beyond the committed state. A silent or lagging host gets no VM.
 struct HostHealth {
   std::set<HostId> silent_hosts;  // Capacity is kept for their VMs, by priority.
   std::set<HostId> lagging_hosts;
+  // They get a queued VM only if no other host has room.
+  std::set<HostId> hosts_without_service_link;
+  std::set<HostId> service_handover_hosts;  // Their VMs must leave.
+  std::set<HostId> heard_hosts;             // Some voter hears them, whatever their state.
 
   bool operator==(const HostHealth&) const = default;
+};
+
+// What one plan passes to the next. Any value is safe, so a new leader starts with the default.
+struct PlanHints {
+  // Where capacity was kept for the VMs of hosts that were about to be fenced. The hosts of one
+  // failure so recover by one solution, although they are fenced in waves.
+  std::unordered_map<VmId, HostId> kept_hosts;
+  std::int64_t next_rebalance_ms = 0;  // Until then, auto_rebalance looks for no move.
 };
 
 struct Plan {
@@ -23,13 +36,16 @@ struct Plan {
   std::optional<std::int64_t> replan_time_ms;
   // Queued VMs without rules that fit on no host. They cost far less time than the other ones.
   std::size_t oversized_vm_count = 0;
+  PlanHints hints;
+  std::vector<VmId> blocked_vms;  // They should leave their host, and have no destination.
 };
 
 // A deterministic, level-triggered function. Call it when the state or `health` has changed and at
 // replan_time_ms, on a state that includes the commands already proposed. It visits no VM while
 // none is queued, waiting or due to move. Precondition: cluster_time_ms is at least the state's,
 // and the entry that carries the commands is stamped no earlier.
-Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms);
+Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms,
+          const PlanHints& hints = {});
 
 // The leader calls this before it proposes an operator command; any other command is refused. It
 // adds the MoveHints to a RelocateVm or MigrateVm. Only the state refuses such a request, because

@@ -1,67 +1,21 @@
 #include "core/placement/queue.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
-#include <set>
 
-#include "core/placement/plan_context.h"
+#include "core/placement/cluster_restart.h"
+#include "core/placement/dependencies.h"
 #include "core/placement/service_order.h"
 #include "core/placement/start_gate.h"
-#include "core/state/rules/constraints.h"
+#include "core/state/datastores/storage_access.h"
+#include "core/state/rules/destinations.h"
 
 namespace qfence {
 namespace {
 
-// How the hosts compare with the needs of one VM.
-struct HostSurvey {
-  std::size_t usable_count = 0;
-  bool has_suitable_host = false;
-  std::optional<Ineligibility> ineligibility;
-  bool is_any_fence_expected = false;
-  Resources most_free;                        // The maximum of each resource over the usable hosts.
-  std::set<std::string_view> blocking_rules;  // Those that forbid a host that has capacity.
-};
-
-HostSurvey survey_hosts(const PlanContext& context, const Vm& vm) {
-  const RuleFilter filter(context.state, vm);
-  const Resources size = vm.get_size();
-  HostSurvey survey;
-  for (const Host& host : context.state.get_hosts()) {
-    if (!context.is_usable(host)) {
-      survey.is_any_fence_expected |= !host.vm_ids->empty() && context.is_fence_expected(host);
-      continue;
-    }
-    ++survey.usable_count;
-    const Resources free = host.get_free_resources();
-    survey.most_free = get_componentwise_maximum(survey.most_free, free);
-    if (!size.fits_in(free)) {
-      continue;
-    }
-    if (const cluster_pb::Rule* rule = filter.find_violated_rule(host)) {
-      survey.blocking_rules.insert(rule->name());
-    } else if (const auto reason = find_ineligibility(
-                   context.state, get_host_requirements(context.state, vm), host)) {
-      survey.ineligibility = reason;
-    } else {
-      survey.has_suitable_host = true;
-    }
-  }
-  return survey;
-}
-
-std::string describe_missing_capacity(const Resources& size, const Resources& most_free) {
-  if (size.memory_mib > most_free.memory_mib) {
-    return fmt::format(
-        "no capacity: it needs memory_mib={}, and no usable host has more than {} free",
-        size.memory_mib, most_free.memory_mib);
-  }
-  if (size.vcpus > most_free.vcpus) {
-    return fmt::format("no capacity: it needs vcpus={}, and no usable host has more than {} free",
-                       size.vcpus, most_free.vcpus);
-  }
-  return fmt::format("no capacity: no usable host has both memory_mib={} and vcpus={} free",
-                     size.memory_mib, size.vcpus);
+std::optional<std::string> explain_unplaced(const PlanContext& context, const Vm& vm,
+                                            std::span<const VmId> vms) {
+  return explain_missing_destination(context.state, vms, RuleFilter(context.state, vm),
+                                     [&](const Host& host) { return context.is_usable(host); });
 }
 
 std::optional<std::string> describe_dependency(const PlanContext& context, const Vm& vm) {
@@ -77,22 +31,24 @@ std::optional<std::string> describe_dependency(const PlanContext& context, const
 }
 
 std::string explain_queued(const PlanContext& context, const Vm& vm) {
-  const HostSurvey survey = survey_hosts(context, vm);
-  if (survey.usable_count == 0) {
-    return "no capacity: every host is offline, silent, lagging, drained or without storage";
+  const ClusterState& state = context.state;
+  if (ClusterRestart(context).get_wait_end_ms(vm)) {
+    return context.now_ms < state.get_data().restore_wait_end_ms
+               ? "the leases from before the restore have yet to expire"
+               : fmt::format(
+                     "the cluster has restarted, and its hosts get up to {} ms to join again",
+                     get_rejoin_wait_ms(state));
   }
-  if (!survey.has_suitable_host && survey.ineligibility) {
-    return "every host with capacity " + survey.ineligibility->format_text();
-  }
-  if (!survey.has_suitable_host && survey.blocking_rules.empty()) {
-    return describe_missing_capacity(vm.get_size(), survey.most_free);
-  }
-  if (!survey.has_suitable_host) {
-    return fmt::format("every host with capacity is excluded by rule {}",
-                       fmt::join(survey.blocking_rules, " or "));
+  if (const auto reason = explain_unplaced(context, vm, {&vm.id, 1})) {
+    const auto migration_count = std::ranges::count_if(
+        state.list_vm_ids(VmState::kMigrating),
+        [&](VmId id) { return state.find_vm(id)->cause == VmCause::kDefragmented; });
+    return migration_count == 0
+               ? *reason
+               : fmt::format("{}; {} live migrations are making room", *reason, migration_count);
   }
   return describe_dependency(context, vm)
-      .value_or(survey.is_any_fence_expected
+      .value_or(context.is_any_fence_expected()
                     ? "the free capacity is kept for the VMs of hosts that are about to be fenced"
                     : "it fits, and is placed once the VMs ahead of it are");
 }
@@ -114,7 +70,7 @@ std::string explain_waiting(const PlanContext& context, const Vm& vm) {
   }
   if (context.now_ms < vm.backoff_end_ms) {
     return fmt::format("back-off of {} ms after repeated failures",
-                       vm.backoff_end_ms - vm.queued_since_ms);
+                       vm.backoff_end_ms - vm.state_since_ms);
   }
   for (const VmId id : context.state.get_rule_set().list_dependencies(vm.id)) {
     if (const Vm& dependency = *context.state.find_vm(id);
@@ -134,7 +90,12 @@ std::string describe_latest_cause(const Vm& vm) {
 
 std::string describe_exclusion(const ClusterState& state, const Vm& vm, const Host& host) {
   const cluster_pb::Rule* rule = RuleFilter(state, vm).find_violated_rule(host);
-  return rule != nullptr ? "excluded by rule " + rule->name() : "excluded by a rule";
+  return rule != nullptr ? "is excluded by rule " + rule->name() : "is excluded by a rule";
+}
+
+bool must_leave_host(const ClusterState& state, const Vm& vm) {
+  return vm.is_movable() && (vm.is_misplaced || state.find_host(vm.host)->is_evacuating() ||
+                             has_lost_storage(state, vm, *state.find_host(vm.host)));
 }
 
 std::string explain_instance(const PlanContext& context, const Vm& vm) {
@@ -146,11 +107,21 @@ std::string explain_instance(const PlanContext& context, const Vm& vm) {
                            ? "the VM leaves it only once it is fenced"
                            : "it cannot be fenced while it may be disarmed");
   }
-  if (vm.is_movable() && (vm.is_misplaced || !host.accepts_vms())) {
-    return fmt::format("host {} is {}; the VM moves once a destination is available",
-                       host.get_name(),
-                       vm.is_misplaced ? describe_exclusion(context.state, vm, host)
-                                       : describe_unavailability(host));
+  if (must_leave_host(context.state, vm)) {
+    const auto ineligibility =
+        find_ineligibility(context.state, get_host_requirements(context.state, vm), host);
+    return fmt::format(
+        "host {} {}; {}", host.get_name(),
+        ineligibility ? ineligibility->format_text() : describe_exclusion(context.state, vm, host),
+        explain_blocked_move(context.state, context.health, vm)
+            .value_or(
+                "the VM waits for its turn and for the capacity that the VMs ahead of it leave"));
+  }
+  if (const Host* home = context.state.find_host(vm.drained_from);
+      home != nullptr && !home->is_drained) {
+    return fmt::format(
+        "it returns to host {} once that is possible; `qfence host undrain {}` cancels the return",
+        home->get_name(), home->get_name());
   }
   return describe_latest_cause(vm);
 }
@@ -165,6 +136,27 @@ std::vector<VmId> list_queue(const ClusterState& state) {
   std::ranges::sort(orders);
   std::ranges::transform(orders, ids.begin(), &ServiceOrder::vm);
   return ids;
+}
+
+std::optional<std::string> explain_blocked_move(const ClusterState& state, const HostHealth& health,
+                                                const Vm& vm) {
+  if (!must_leave_host(state, vm)) {
+    return std::nullopt;
+  }
+  const PlanContext context{state, health, state.get_cluster_time_ms()};
+  std::vector<VmId> vms = list_vms_moving_with(state, vm);
+  std::erase_if(vms, [&](VmId id) { return state.find_vm(id)->host != vm.host; });
+  for (const VmId id : vms) {
+    const Vm& member = *state.find_vm(id);
+    const std::string subject =
+        id == vm.id ? "" : fmt::format("it moves with VM {}: ", member.get_name());
+    if (!member.spec->live_migration() && DependencyResolver(state, {}).is_blocked(id)) {
+      return fmt::format(
+          "{}it could not start again: {}", subject,
+          describe_dependency(context, member).value_or("a VM that it starts after cannot start"));
+    }
+  }
+  return explain_unplaced(context, vm, vms);
 }
 
 std::string explain_vm_state(const ClusterState& state, const HostHealth& health, const Vm& vm) {

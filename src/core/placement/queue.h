@@ -2,7 +2,7 @@
 
 // Explains to the operator why VMs are not running.
 
-#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,7 +14,10 @@ namespace qfence {
 // element i is i + 1, and its waiting time is the cluster time minus Vm::queued_since_ms.
 std::vector<VmId> list_queue(const ClusterState& state);
 
-// Why `vm` is in its state; never empty. Costs O(hosts) for a queued VM, otherwise O(1).
+// Why `vm` cannot leave the host that it should leave; empty if it can, or need not.
+std::optional<std::string> explain_blocked_move(const ClusterState& state, const HostHealth& health,
+                                                const Vm& vm);
+// Why `vm` is in its state; never empty. O(hosts) for a VM that needs a host, otherwise O(1).
 std::string explain_vm_state(const ClusterState& state, const HostHealth& health, const Vm& vm);
 
 }  // namespace qfence

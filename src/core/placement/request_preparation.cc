@@ -1,8 +1,8 @@
 #include <random>
 
-#include "core/placement/demand.h"
-#include "core/placement/packer.h"
 #include "core/placement/planner.h"
+#include "core/placement/problem_builder.h"
+#include "core/placement/solver.h"
 #include "core/state/commands.h"
 
 namespace qfence {
@@ -10,36 +10,41 @@ namespace {
 
 constexpr std::size_t kSampleHostCount = 96;
 
-// A relocation's cost must not grow with the cluster. A sample of the hosts suffices for a VM
-// without rules that fits on most of them: spreading keeps capacity for large VMs on at most half.
-std::vector<PackingHost> collect_candidate_hosts(const PlanContext& context, const Vm& vm) {
-  const ClusterState& state = context.state;
-  if (state.get_hosts().size() > kSampleHostCount && vm.epoch.is_set() &&
-      !state.get_rule_set().has_rules(vm.id)) {
-    std::vector<PackingHost> sample = collect_usable_hosts(
-        context, kSampleHostCount, std::mt19937_64(state.get_revision().get_value())());
-    const Resources size = get_componentwise_maximum(vm.get_size(), vm.get_latest_size());
-    const std::size_t suitable_count = std::ranges::count_if(sample, [&](const PackingHost& host) {
-      return !host.is_quarantined && size.fits_in(host.free);
-    });
-    if (suitable_count >= kSampleHostCount * 2 / 3) {
-      return sample;
-    }
+HostId choose_host(const PlanContext& context, std::vector<ProblemHost> hosts,
+                   const std::vector<VmId>& ids, HostId first_candidate = {}) {
+  std::vector<Demand> demands;
+  demands.reserve(ids.size());
+  for (const VmId id : ids) {
+    demands.push_back({context.state.find_vm(id), DemandKind::kEvacuation});
   }
-  return collect_usable_hosts(context);
+  Problem problem = ProblemBuilder(context).build_problem(
+      std::move(hosts), std::move(demands), {.departing_vms = {ids.begin(), ids.end()}});
+  problem.first_candidate = first_candidate.is_set() ? problem.find_host(first_candidate) : 0;
+  const HostIndex host = solve_problem(problem).front();
+  return host != kNoHost ? problem.hosts[host].record->id : HostId();
 }
 
-// The destination for the VM and its affinity group; unset if there is none.
+// The destination for the VM and its affinity group; unset if there is none. In a large cluster, a
+// VM without rules first tries a sample of the hosts.
 HostId choose_other_host(const PlanContext& context, const Vm& vm) {
-  const std::vector<VmId> ids = list_vms_moving_with(context.state, vm);
-  PackingProblem problem{.hosts = collect_candidate_hosts(context, vm),
-                         .assumptions = {.departing_vms = {ids.begin(), ids.end()}}};
-  for (const VmId id : ids) {
-    problem.items.emplace_back(context.state, *context.state.find_vm(id), DemandKind::kEvacuation);
+  const ClusterState& state = context.state;
+  const std::vector<VmId> ids = list_vms_moving_with(state, vm);
+  std::vector<ProblemHost> hosts = collect_usable_hosts(context);
+  if (hosts.size() > kSampleHostCount && !state.get_rule_set().has_rules(vm.id)) {
+    const auto first = static_cast<std::ptrdiff_t>(
+        std::mt19937_64(state.get_revision().get_value())() % hosts.size());
+    std::vector<ProblemHost> sample;
+    for (std::ptrdiff_t index = first; sample.size() < kSampleHostCount; ++index) {
+      sample.push_back(hosts[index % std::ssize(hosts)]);
+    }
+    std::ranges::sort(sample, {}, &ProblemHost::id);
+    if (const Host* host =
+            state.find_host(choose_host(context, std::move(sample), ids, hosts[first].record->id));
+        host != nullptr && !host->is_quarantined(context.now_ms)) {
+      return host->id;
+    }
   }
-  const Packing packing = solve_packing(context.state, problem);
-  const PackingItem& item = packing.get_items().front();
-  return item.is_placed() ? packing.get_hosts()[item.host_index].record->id : HostId();
+  return choose_host(context, std::move(hosts), ids);
 }
 
 template <typename Move>
@@ -66,6 +71,12 @@ Status check_host_silence(const PlanContext& context, const std::string& name) {
                       "cannot confirm that host {} is powered off: it has just renewed its lease; "
                       "check the name, or repeat once `qfence host list` shows it as silent",
                       name);
+  }
+  if (host != nullptr && host->state != HostState::kFenced &&
+      context.health.heard_hosts.contains(host->id)) {
+    return make_error(
+        ErrorCode::kConflict,
+        "cannot confirm that host {} is powered off: a voter still hears it; check the name", name);
   }
   return {};
 }

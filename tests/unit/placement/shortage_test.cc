@@ -60,14 +60,12 @@ TEST_F(ShortageTest, ReleasesKeptCapacityWhenTheSilentHostReturns) {
   EXPECT_EQ(locate_vm("db"), "r1-h2");
 }
 
-TEST_F(ShortageTest, HigherPriorityWaitsForFurtherFencesAtMostAQuarterLease) {
+TEST_F(ShortageTest, HigherPriorityDoesNotWaitForFurtherFences) {
   start_vm("db", "r1-h1", 8192, "priority: 900");
   start_vm("dev", "r1-h2", 8192, "priority: 100");
   start_vm("resident", "r2-h1", 8192);
   silence_host("r1-h2");
   fence_host("r1-h1");
-  EXPECT_EQ(run_planner().replan_time_ms, get_time_ms() + 2000);
-  advance_time(2000);
   settle();
   EXPECT_EQ(locate_vm("db"), "r2-h2");
 }

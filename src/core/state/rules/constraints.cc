@@ -19,6 +19,14 @@ HostId get_affinity_host(const Vm& peer, const Vm& vm) {
   return is_departing ? HostId() : peer.host;
 }
 
+bool is_joining_group(const ClusterState& state, const Vm& vm) {
+  return vm.is_misplaced &&
+         std::ranges::any_of(state.get_rule_set().get_affinity_group(vm.id), [&](VmId id) {
+           const Vm& member = *state.find_vm(id);
+           return member.host.is_set() && !member.is_misplaced && !member.target_host.is_set();
+         });
+}
+
 // The VMs whose hosts matter to `member` under an affinity or anti-affinity rule.
 std::vector<VmId> list_peers(const RuleSet& rule_set, const ResolvedRule& rule, VmId member) {
   if (rule.definition.kind() == Rule::AFFINITY) {
@@ -84,7 +92,10 @@ void RuleFilter::add_peer(const ClusterState& state, const Rule& rule, const Vm&
   if (rule.kind() == Rule::AFFINITY) {
     add_location(get_affinity_host(peer, vm));
   } else {
-    add_location(peer.host);
+    // Two misplaced VMs would otherwise each bar the other from joining its affinity group.
+    if (!(peer.is_misplaced && state.has_feature_version(1) && is_joining_group(state, vm))) {
+      add_location(peer.host);
+    }
     add_location(peer.target_host);
   }
 }

@@ -43,6 +43,11 @@ struct RuleSet {
   std::uint32_t get_effective_priority(const Vm& vm) const;
 };
 
+inline bool is_anti_affinity_rule(const cluster_pb::Rule& rule) {
+  return rule.kind() == cluster_pb::Rule::HOST_ANTI_AFFINITY ||
+         rule.kind() == cluster_pb::Rule::RACK_ANTI_AFFINITY;
+}
+
 inline bool is_spread_rule(const cluster_pb::Rule& rule) {
   return rule.kind() == cluster_pb::Rule::HOST_SPREAD ||
          rule.kind() == cluster_pb::Rule::RACK_SPREAD;

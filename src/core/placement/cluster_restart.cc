@@ -1,0 +1,106 @@
+#include "core/placement/cluster_restart.h"
+
+#include <algorithm>
+
+namespace qfence {
+namespace {
+
+constexpr std::int64_t kMaxRejoinWaitMs = 20'000;
+// The lease and the wait leave 30 s of the two-minute recovery time for the boot.
+constexpr std::int64_t kMaxLeaseAndWaitMs = 90'000;
+
+bool is_missing(const PlanContext& context, const Host& host) {
+  return !context.is_usable(host) && !host.is_drained && !host.is_retired &&
+         !host.spec->is_witness();
+}
+
+}  // namespace
+
+std::int64_t get_rejoin_wait_ms(const ClusterState& state) {
+  const std::int64_t lease_ms = state.get_settings().lease_ms();
+  return std::clamp<std::int64_t>(std::min(lease_ms, kMaxLeaseAndWaitMs - lease_ms), 0,
+                                  kMaxRejoinWaitMs);
+}
+
+ClusterRestart::ClusterRestart(const PlanContext& context) : context_(context) {
+  std::vector<LogIndex> joined_revisions;
+  for (const Host& host : context.state.get_hosts()) {
+    if (host.spec->is_witness()) {
+      joined_revisions.emplace_back(1);
+    } else if (context.is_reachable(host)) {
+      joined_revisions.push_back(host.joined_revision);
+    }
+  }
+  const std::size_t half_count = (context.state.get_hosts().size() + 1) / 2;
+  if (half_count > 0 && joined_revisions.size() >= half_count) {
+    const auto median = joined_revisions.begin() + static_cast<std::ptrdiff_t>(half_count - 1);
+    std::ranges::nth_element(joined_revisions, median);
+    quorum_revision_ = *median;
+  }
+  const bool is_restoring = context.now_ms < context.state.get_data().restore_wait_end_ms;
+  is_any_host_missing_ = std::ranges::any_of(context.state.get_hosts(), [&](const Host& host) {
+    return is_missing(context, host) && (is_restoring || has_stopped_host(host));
+  });
+}
+
+bool ClusterRestart::has_stopped_host(const Host& host) const {
+  return !quorum_revision_.is_set() ||
+         (host.revoked_revision.is_set() && host.revoked_revision < quorum_revision_);
+}
+
+bool ClusterRestart::has_stopped_vm(const Vm& vm) const {
+  const Host* host = context_.state.find_host(vm.previous_host);
+  return vm.cause == VmCause::kHostFenced && host != nullptr && has_stopped_host(*host);
+}
+
+bool ClusterRestart::is_host_awaited(const Host& host) const {
+  const ClusterState& state = context_.state;
+  return has_stopped_host(host) && is_missing(context_, host) &&
+         context_.now_ms < state.get_data().failure_window_start_ms + get_rejoin_wait_ms(state);
+}
+
+bool ClusterRestart::is_last_host_missing(const Vm& vm) const {
+  return has_stopped_vm(vm) && is_missing(context_, *context_.state.find_host(vm.previous_host)) &&
+         context_.now_ms < vm.queued_since_ms + get_rejoin_wait_ms(context_.state);
+}
+
+std::uint32_t ClusterRestart::find_highest_missing_priority() const {
+  const ClusterState& state = context_.state;
+  std::uint32_t priority = 0;
+  for (const Vm& vm : state.get_vms()) {
+    const Host* host = state.find_host(vm.host);
+    if (vm.state == VmState::kQueued
+            ? is_last_host_missing(vm)
+            : host != nullptr && vm.is_enabled && vm.spec->ha() &&
+                  context_.is_fence_expected(*host) && is_host_awaited(*host)) {
+      priority = std::max(priority, state.get_rule_set().get_effective_priority(vm));
+    }
+  }
+  return priority;
+}
+
+std::optional<std::int64_t> ClusterRestart::get_wait_end_ms(const Vm& vm) const {
+  const ClusterState& state = context_.state;
+  if (!is_any_host_missing_) {
+    return std::nullopt;
+  }
+  // No VM may start before that time anyway.
+  if (context_.now_ms < state.get_data().restore_wait_end_ms) {
+    return state.get_data().restore_wait_end_ms;
+  }
+  const std::int64_t end_ms =
+      (vm.cause == VmCause::kHostFenced ? vm.queued_since_ms
+                                        : state.get_data().failure_window_start_ms) +
+      get_rejoin_wait_ms(state);
+  if (context_.now_ms >= end_ms) {
+    return std::nullopt;
+  }
+  if (!highest_missing_priority_) {
+    highest_missing_priority_ = find_highest_missing_priority();
+  }
+  const bool must_wait = is_last_host_missing(vm) || state.get_rule_set().get_effective_priority(
+                                                         vm) < *highest_missing_priority_;
+  return must_wait ? std::optional(end_ms) : std::nullopt;
+}
+
+}  // namespace qfence

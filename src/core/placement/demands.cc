@@ -1,0 +1,155 @@
+#include "core/placement/demands.h"
+
+#include <algorithm>
+
+#include "base/instrumentation.h"
+#include "core/placement/cluster_restart.h"
+#include "core/placement/dependencies.h"
+#include "core/state/datastores/storage_access.h"
+#include "core/state/rules/destinations.h"
+
+namespace qfence {
+namespace {
+
+void add_expected_demands(const ClusterState& state, const Host& host,
+                          std::vector<Demand>& demands) {
+  for (const VmId id : *host.vm_ids) {
+    const Vm& vm = *state.find_vm(id);
+    if (vm.is_enabled && vm.spec->ha() && !vm.target_host.is_set()) {
+      demands.push_back({&vm, DemandKind::kExpected});
+    }
+  }
+}
+
+// A voluntary move does not stop a VM that could not start again.
+bool needs_dependencies(const Demand& demand) {
+  return demand.vm->awaits_start() ||
+         (demand.kind == DemandKind::kVoluntary && !demand.vm->spec->live_migration());
+}
+
+// A misplaced VM that cannot join its affinity group takes the whole group to a host that can hold
+// it. Returns whether it replaced the group's demands by such a one.
+bool gather_group(const PlanContext& context, const Vm& misplaced, std::vector<Demand>& demands) {
+  const ClusterState& state = context.state;
+  const auto has_destination = [&](std::span<const VmId> ids) {
+    return !explain_missing_destination(state, ids, RuleFilter(state, *state.find_vm(ids.front())),
+                                        [&](const Host& host) { return context.is_usable(host); });
+  };
+  std::vector<VmId> ids = list_vms_moving_with(state, misplaced);
+  std::vector<VmId> neighbor_ids = ids;
+  std::erase_if(neighbor_ids, [&](VmId id) { return state.find_vm(id)->host != misplaced.host; });
+  std::ranges::stable_partition(ids, [&](VmId id) { return !state.find_vm(id)->is_misplaced; });
+  const auto is_movable = [&](VmId id) {
+    const Vm& vm = *state.find_vm(id);
+    return vm.state == VmState::kRunning && vm.cause != VmCause::kMigrationAborted &&
+           context.is_usable(*state.find_host(vm.host)) &&
+           find_unmet_dependency(state, vm) == nullptr;
+  };
+  if (state.find_vm(ids.front())->is_misplaced || !std::ranges::all_of(ids, is_movable) ||
+      has_destination(neighbor_ids) || !has_destination(ids)) {
+    return false;
+  }
+  std::erase_if(demands,
+                [&](const Demand& demand) { return std::ranges::count(ids, demand.vm->id) != 0; });
+  demands.push_back({state.find_vm(ids.front()), DemandKind::kVoluntary});
+  for (const VmId id : std::span(ids).subspan(1)) {
+    demands.back().companions.push_back(state.find_vm(id));
+  }
+  return true;
+}
+
+// One at a time, because each move can give the other misplaced VMs a destination.
+void gather_blocked_group(const PlanContext& context, std::vector<Demand>& demands) {
+  const ClusterState& state = context.state;
+  const std::vector<VmId> ids = state.get_data().misplaced_vm_ids.list_ids();
+  if (std::ranges::none_of(ids, [&](VmId id) { return state.find_vm(id)->target_host.is_set(); })) {
+    for (const VmId id : ids) {
+      if (gather_group(context, *state.find_vm(id), demands)) {
+        return;
+      }
+    }
+  }
+}
+
+// The VMs that a drain moved, once `undrain --restore` has made their host usable.
+void add_returning_demands(const PlanContext& context, std::vector<Demand>& demands) {
+  const ClusterState& state = context.state;
+  for (const VmId id : state.get_data().drained_vm_ids.list_ids()) {
+    const Vm& vm = *state.find_vm(id);
+    if (const Host* home = state.find_host(vm.drained_from);
+        home != nullptr && context.is_usable(*home) && vm.state == VmState::kRunning &&
+        !vm.is_misplaced && context.is_usable(*state.find_host(vm.host)) &&
+        !has_lost_storage(state, vm, *state.find_host(vm.host))) {
+      demands.push_back({.vm = &vm, .kind = DemandKind::kVoluntary, .required_host = home->id});
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<Demand> collect_demands(PlanContext& context,
+                                    const std::vector<Departure>& departures) {
+  const ClusterState& state = context.state;
+  std::vector<Demand> demands;
+  add_returning_demands(context, demands);
+  if (demands.empty() && departures.empty() && state.count_vms(VmState::kQueued) == 0) {
+    return demands;
+  }
+  const ClusterRestart restart(context);
+  for (const Departure& departure : departures) {
+    demands.push_back({departure.vm, departure.kind, departure.needs_stable_storage});
+  }
+  gather_blocked_group(context, demands);
+  VmIdSet queued_vms;
+  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
+    const Vm& vm = *state.find_vm(id);
+    if (const std::optional<std::int64_t> wait_end_ms = restart.get_wait_end_ms(vm)) {
+      QFENCE_PROBE("placement_awaits_joining_hosts");
+      context.has_reached(*wait_end_ms);
+    } else {
+      demands.push_back({&vm, DemandKind::kQueued});
+      queued_vms.set_membership(id, true);
+    }
+  }
+  remove_blocked_demands(state, queued_vms, demands);
+  for (const Host& host : state.get_hosts()) {
+    if (!demands.empty() && context.is_fence_expected(host) && !restart.is_host_awaited(host)) {
+      add_expected_demands(state, host, demands);
+    }
+  }
+  return demands;
+}
+
+bool remove_blocked_demands(const ClusterState& state, const VmIdSet& placed_vms,
+                            std::vector<Demand>& demands) {
+  DependencyResolver resolver(state, placed_vms);
+  return std::erase_if(demands, [&](const Demand& demand) {
+           return resolver.is_blocked(demand.vm->id) && needs_dependencies(demand);
+         }) > 0;
+}
+
+void count_starts(const PlanContext& context, const std::vector<Demand>& demands,
+                  std::vector<ProblemHost>& hosts) {
+  const ClusterState& state = context.state;
+  std::vector<std::uint32_t> counts(state.get_next_host_id().get_value());
+  for (const VmState vm_state : {VmState::kStarting, VmState::kWaiting}) {
+    for (const VmId id : state.list_vm_ids(vm_state)) {
+      ++counts[state.find_vm(id)->get_assigned_host().get_value()];
+    }
+  }
+  const std::int64_t recent_ms = context.now_ms - state.get_settings().lease_ms() / 2;
+  if (std::ranges::any_of(demands, [&](const Demand& demand) {
+        return demand.vm->cause == VmCause::kHostFenced && demand.vm->queued_since_ms >= recent_ms;
+      })) {
+    for (const Vm& vm : state.get_vms()) {
+      counts[vm.host.get_value()] += vm.state == VmState::kRunning &&
+                                     vm.cause == VmCause::kHostFenced &&
+                                     vm.queued_since_ms >= recent_ms;
+    }
+  }
+  for (ProblemHost& host : hosts) {
+    host.start_count = counts[host.id];
+  }
+}
+
+}  // namespace qfence

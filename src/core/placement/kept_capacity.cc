@@ -1,0 +1,72 @@
+#include "core/placement/kept_capacity.h"
+
+#include <algorithm>
+#include <optional>
+#include <ranges>
+
+namespace qfence {
+namespace {
+
+// A VM is large if it needs more than this part of the average host.
+constexpr std::int64_t kLargeVmDivisor = 4;
+
+double get_slot_count(const Resources& free, const Resources& size) {
+  return std::min(static_cast<double>(free.memory_mib) / static_cast<double>(size.memory_mib),
+                  static_cast<double>(free.vcpus) / static_cast<double>(size.vcpus));
+}
+
+// The host with the most room for `size` that keeps nothing yet, if possible outside
+// `avoided_rack`.
+ProblemHost* find_roomiest_host(std::vector<ProblemHost>& hosts, const Resources& size,
+                                std::optional<std::uint32_t> avoided_rack) {
+  ProblemHost* best = nullptr;
+  std::pair<bool, double> best_score;
+  for (ProblemHost& host : hosts) {
+    if (host.kept == Resources{} && size.fits_in(host.free)) {
+      const std::pair score(host.rack != avoided_rack, get_slot_count(host.free, size));
+      if (score > best_score) {
+        best = &host;
+        best_score = score;
+      }
+    }
+  }
+  return best;
+}
+
+}  // namespace
+
+// Each large size gets slots for half of its VMs, and at least two in different racks, because one
+// slot can fail together with the VM.
+void keep_capacity_for_large_vms(const ClusterState& state, Problem& problem) {
+  Resources total_capacity;
+  Resources spare;
+  for (const ProblemHost& host : problem.hosts) {
+    total_capacity += host.capacity;
+    spare += host.free;
+  }
+  for (const Demand& demand : problem.demands) {
+    spare -= demand.fits_alone ? demand.size : Resources{};
+  }
+  const std::int64_t factor = kLargeVmDivisor * std::ssize(problem.hosts);
+  std::size_t remaining_count = (problem.hosts.size() + 1) / 2;
+  std::optional<std::uint32_t> previous_rack;
+  for (const auto& [size, vm_count] : *state.get_data().vm_counts_by_size | std::views::reverse) {
+    if (Resources{factor * size.memory_mib, factor * size.vcpus}.fits_in(total_capacity)) {
+      continue;
+    }
+    for (std::size_t slot = 0; slot < std::max<std::size_t>(2, (vm_count + 1) / 2) &&
+                               remaining_count > 0 && size.fits_in(spare);
+         ++slot) {
+      ProblemHost* host = find_roomiest_host(problem.hosts, size, previous_rack);
+      if (host == nullptr) {
+        break;
+      }
+      host->kept = size;
+      spare -= size;
+      previous_rack = host->rack;
+      --remaining_count;
+    }
+  }
+}
+
+}  // namespace qfence

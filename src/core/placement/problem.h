@@ -1,0 +1,114 @@
+#pragma once
+
+// A placement problem. ProblemBuilder derives it from the state, and solve_problem() solves it.
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <vector>
+
+#include "core/placement/departures.h"
+#include "core/placement/stranding.h"
+
+namespace qfence {
+
+using HostIndex = std::uint32_t;  // Of Problem::hosts.
+inline constexpr HostIndex kNoHost = std::numeric_limits<HostIndex>::max();
+
+struct ProblemHost {
+  const Host* record = nullptr;
+  std::uint32_t id = 0;  // The value of record->id.
+  std::uint32_t rack = 0;
+  Resources capacity;
+  Resources free;
+  Resources kept;  // The part of `free` that should remain for a large VM.
+  std::uint32_t start_count = 0;
+};
+
+// By host id. 0 is an ideal host, and a lower penalty outweighs load and starts.
+using HostPenalties = std::vector<int>;
+inline constexpr int kUnmetPreferencePenalty = 1 << 10;
+inline constexpr int kAvoidedHostPenalty = 1 << 24;
+inline constexpr int kQuarantinePenalty = 1 << 25;
+inline constexpr int kForbidden = 1 << 26;
+
+// An anti-affinity or spread rule.
+struct Separation {
+  bool is_by_rack = false;
+  bool is_hard = false;
+  // For a soft rule, the VMs that stay in each domain. HostPenalties covers those of a hard rule.
+  std::vector<int> vm_counts;
+
+  std::uint32_t get_domain(const ProblemHost& host) const {
+    return is_by_rack ? host.rack : host.id;
+  }
+};
+
+// What needs one host: a VM, or the members of an affinity group.
+struct Group {
+  std::shared_ptr<const HostPenalties> penalties;
+  std::vector<std::uint32_t> separation_indexes;
+  HostIndex home = kNoHost;  // An initial or last host. It outranks every penalty but kForbidden.
+};
+
+// What is placed either entirely or not at all: a VM, or running members of an affinity group.
+struct Demand {
+  const Vm* vm = nullptr;
+  DemandKind kind = DemandKind::kQueued;
+  bool needs_stable_storage = false;
+  HostId required_host;
+  bool may_stay = false;  // Its current host is a permitted one.
+  // ProblemBuilder adds the members that leave the host of `vm`, and sets the further fields.
+  std::vector<const Vm*> companions;
+  Resources size;
+  std::uint32_t priority = 0;
+  std::uint32_t group_index = 0;
+  bool fits_alone = false;  // A permitted host has `size` free.
+
+  bool is_for_stopped_vm() const {
+    return kind == DemandKind::kQueued || kind == DemandKind::kExpected;
+  }
+  void visit_vms(auto&& visit) const {
+    visit(*vm);
+    for (const Vm* companion : companions) {
+      visit(*companion);
+    }
+  }
+};
+
+// Turns resources into a scalar size.
+struct ResourceWeights {
+  double memory = 1;
+  double vcpus = 1;
+
+  double compute_weight(const Resources& amount) const {
+    return memory * static_cast<double>(amount.memory_mib) +
+           vcpus * static_cast<double>(amount.vcpus);
+  }
+};
+
+// It refers to the state that it was built from.
+struct Problem {
+  std::vector<ProblemHost> hosts;  // In id order.
+  std::vector<Demand> demands;     // In service order: an earlier one never yields to a later one.
+  std::vector<Group> groups;
+  std::vector<Separation> separations;
+  HostIndex first_candidate = 0;  // Of equally good hosts, the first from here on is chosen.
+  ResourceWeights weights;
+  StrandingModel stranding;
+  // Stranding capacity counts like at most this much more utilization of a host.
+  double max_stranding_cost = 0;
+  bool is_tight = false;     // The demands need nearly all free resources, or more.
+  bool is_recovery = false;  // Even starts then matter more than even load.
+
+  // kNoHost unless `hosts` has it.
+  HostIndex find_host(HostId id) const {
+    const auto host = std::ranges::lower_bound(hosts, id.get_value(), {}, &ProblemHost::id);
+    return host != hosts.end() && host->id == id.get_value() ? host - hosts.begin() : kNoHost;
+  }
+};
+
+using Solution = std::vector<HostIndex>;  // For each demand.
+
+}  // namespace qfence

@@ -1,0 +1,126 @@
+#include "core/placement/rule_satisfiability.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "core/placement/exact_search.h"
+#include "core/state/rules/rule_analyzer.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::Rule;
+
+constexpr std::size_t kMaxConnectedVmCount = 64;
+constexpr std::int64_t kRuleSearchSteps = 10'000'000;
+
+// The anti-affinity rules that shared VMs connect to `first`.
+RuleIndexes collect_connected_rules(const RuleSet& rule_set, const RuleAnalyzer& analyzer,
+                                    VmId first, std::set<VmId>& visited_vms) {
+  RuleIndexes rules;
+  std::vector<VmId> vms = {first};
+  while (!vms.empty()) {
+    const VmId vm = rule_set.get_group_representative(vms.back());
+    vms.pop_back();
+    if (!visited_vms.insert(vm).second) {
+      continue;
+    }
+    for (const Rule::Kind kind : {Rule::HOST_ANTI_AFFINITY, Rule::RACK_ANTI_AFFINITY}) {
+      for (const std::uint32_t index : analyzer.collect_rules(vm, kind)) {
+        if (rules.insert(index).second) {
+          std::ranges::copy(rule_set.rules[index].vms, std::back_inserter(vms));
+        }
+      }
+    }
+  }
+  return rules;
+}
+
+// Whether the search proves that the VMs of `rules` cannot be separated within their locations.
+bool is_unsatisfiable(const ClusterState& state, RuleAnalyzer& analyzer, const RuleIndexes& rules,
+                      std::int64_t& step_budget) {
+  const std::size_t id_count = state.get_next_host_id().get_value();
+  std::map<VmId, Group> groups;
+  Problem problem;
+  for (const std::uint32_t index : rules) {
+    const ResolvedRule& rule = state.get_rule_set().rules[index];
+    for (const VmId vm : rule.vms) {
+      groups[state.get_rule_set().get_group_representative(vm)].separation_indexes.push_back(
+          problem.separations.size());
+    }
+    if (groups.size() > kMaxConnectedVmCount || step_budget <= 0) {
+      return false;
+    }
+    problem.separations.push_back(
+        {rule.definition.kind() == Rule::RACK_ANTI_AFFINITY, true, std::vector<int>(id_count)});
+  }
+  for (auto& [vm, group] : groups) {
+    HostPenalties penalties(id_count, kForbidden);
+    for (const Host* host : analyzer.get_permitted_hosts(vm)) {
+      penalties[host->id.get_value()] = 0;
+    }
+    group.penalties = std::make_shared<const HostPenalties>(std::move(penalties));
+    problem.groups.push_back(std::move(group));
+  }
+  // If only racks are separated, one of the like hosts of a rack stands for all.
+  const bool is_by_rack = std::ranges::all_of(problem.separations, &Separation::is_by_rack);
+  std::map<std::string, std::uint32_t> racks;
+  std::set<std::vector<int>> host_classes;
+  for (const Host& host : state.get_hosts()) {
+    const auto id = static_cast<std::uint32_t>(host.id.get_value());
+    const std::uint32_t rack = racks.try_emplace(host.spec->rack(), racks.size()).first->second;
+    std::vector<int> host_class = {static_cast<int>(is_by_rack ? rack : id)};
+    for (const Group& group : problem.groups) {
+      host_class.push_back((*group.penalties)[id]);
+    }
+    if (host_classes.insert(host_class).second) {
+      problem.hosts.push_back({.record = &host, .id = id, .rack = rack});
+    }
+  }
+  std::vector<GroupIndex> indexes(groups.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  Packing packing(problem);
+  return place_exactly(packing, indexes, step_budget) == SearchResult::kInfeasible;
+}
+
+}  // namespace
+
+Status check_rule_satisfiability(const ClusterState& state,
+                                 const std::set<std::string>& rule_names) {
+  const RuleSet& rule_set = state.get_rule_set();
+  const auto is_named = [&](std::uint32_t index) {
+    return rule_names.contains(rule_set.rules[index].definition.name());
+  };
+  RuleAnalyzer analyzer(state, rule_set);
+  std::set<VmId> visited_vms;
+  std::int64_t step_budget = kRuleSearchSteps;
+  for (const std::string& name : rule_names) {
+    for (const VmId vm : rule_set.find_rule(name)->vms) {
+      RuleIndexes rules = collect_connected_rules(rule_set, analyzer, vm, visited_vms);
+      if (rules.size() < 2 || !is_unsatisfiable(state, analyzer, rules, step_budget)) {
+        continue;
+      }
+      RuleIndexes location_rules;
+      for (const std::uint32_t index : RuleIndexes(rules)) {
+        rules.erase(index);
+        if (!is_unsatisfiable(state, analyzer, rules, step_budget)) {
+          rules.insert(index);
+          for (const VmId member : rule_set.rules[index].vms) {
+            location_rules.merge(analyzer.collect_location_rules(member));
+            location_rules.merge(analyzer.collect_rules(member, Rule::AFFINITY));
+          }
+        }
+      }
+      rules.merge(location_rules);
+      if (std::ranges::any_of(rules, is_named)) {
+        return make_error(ErrorCode::kConflict,
+                          "rules {} contradict each other: no placement on the cluster's hosts and "
+                          "racks satisfies all of them; change or remove one",
+                          analyzer.join_names(rules));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace qfence

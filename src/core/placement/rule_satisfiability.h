@@ -1,0 +1,18 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "core/state/cluster_state.h"
+
+namespace qfence {
+
+// Refuses hard rules of `state` that no placement satisfies together, whatever the capacity, if one
+// of `rule_names` is needed for that. The error names the rules. The problem includes graph
+// coloring, so rules that a bounded search does not decide are accepted.
+//
+// It must not become part of apply(): stored logs contain such rules.
+Status check_rule_satisfiability(const ClusterState& state,
+                                 const std::set<std::string>& rule_names);
+
+}  // namespace qfence

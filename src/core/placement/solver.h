@@ -1,0 +1,12 @@
+#pragma once
+
+#include "core/placement/problem.h"
+
+namespace qfence {
+
+// Places the demands in service order: one stays unplaced only if a bounded search finds no way to
+// hold it beside the earlier ones. Deterministic. `hint` is empty, or has a host or kNoHost for
+// each demand; the result is no worse than the part of it that is still feasible.
+Solution solve_problem(const Problem& problem, const Solution& hint = {});
+
+}  // namespace qfence

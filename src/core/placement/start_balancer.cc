@@ -1,0 +1,128 @@
+#include "core/placement/start_balancer.h"
+
+#include <algorithm>
+#include <set>
+
+namespace qfence {
+namespace {
+
+constexpr std::int64_t kBalancingStepsPerGroup = 500;
+// Relieving a host with so few starts is not worth the capacity that is kept for large VMs.
+constexpr std::uint32_t kNegligibleStartCount = 2;
+
+class StartBalancer {
+ public:
+  explicit StartBalancer(Packing& packing)
+      : packing_(packing),
+        step_budget_(kBalancingStepsPerGroup *
+                     static_cast<std::int64_t>(packing.get_placed_count())) {
+    for (HostIndex host = 0; host < packing.get_host_count(); ++host) {
+      hosts_by_density_.emplace(get_density(host), host);
+    }
+  }
+
+  void balance_hosts() {
+    while (step_budget_ > 0 && hosts_by_density_.size() > 1) {
+      const HostIndex busiest = hosts_by_density_.rbegin()->second;
+      hosts_by_density_.erase(std::prev(hosts_by_density_.end()));
+      if (relieve_host(busiest, false) || relieve_host(busiest, true)) {
+        hosts_by_density_.emplace(get_density(busiest), busiest);
+      }
+    }
+  }
+
+ private:
+  double get_density(HostIndex host, std::int64_t added_count = 0) const {
+    return static_cast<double>(packing_.get_host(host).start_count + added_count) /
+           static_cast<double>(packing_.get_problem().hosts[host].capacity.vcpus + 1);
+  }
+
+  bool may_move(GroupIndex group, HostIndex destination) const {
+    const HostIndex source = packing_.get_group(group).host;
+    return source != packing_.get_problem().groups[group].home &&
+           packing_.get_penalty(group, destination) <= packing_.get_penalty(group, source);
+  }
+
+  bool relieve_host(HostIndex source, bool is_exchange) {
+    if (packing_.get_host(source).group_indexes.empty()) {
+      return false;
+    }
+    const auto entry = std::ranges::find_if(hosts_by_density_, [&](const auto& candidate) {
+      const HostIndex destination = candidate.second;
+      if (get_density(destination, 1) >= get_density(source)) {
+        return false;
+      }
+      if (!is_exchange) {
+        return move_groups(source, destination, std::nullopt);
+      }
+      return std::ranges::any_of(
+          std::vector(packing_.get_host(destination).group_indexes), [&](GroupIndex group) {
+            return may_move(group, source) && move_groups(source, destination, group);
+          });
+    });
+    if (entry == hosts_by_density_.end()) {
+      return false;
+    }
+    const HostIndex destination = entry->second;
+    hosts_by_density_.erase(entry);
+    hosts_by_density_.emplace(get_density(destination), destination);
+    return true;
+  }
+
+  // Moves the lightest groups of `source` to `destination`, in exchange for `returning_group`.
+  bool move_groups(HostIndex source, HostIndex destination,
+                   std::optional<GroupIndex> returning_group) {
+    const Packing::HostUsage& from = packing_.get_host(source);
+    Resources available = packing_.get_host(destination).free;
+    if (from.start_count <= kNegligibleStartCount) {
+      available -= packing_.get_problem().hosts[destination].kept;
+    }
+    Resources moved;  // Both are net amounts.
+    std::int64_t moved_count = 0;
+    if (returning_group) {
+      moved -= packing_.get_group(*returning_group).size;
+      moved_count -= packing_.get_group(*returning_group).vm_count;
+    }
+    selected_groups_.clear();
+    bool has_separation = false;  // may_move() does not see the other selected groups.
+    for (const GroupIndex group : from.group_indexes) {
+      --step_budget_;
+      const Packing::GroupUsage& usage = packing_.get_group(group);
+      const bool is_separated = !packing_.get_problem().groups[group].separation_indexes.empty();
+      if (!(moved + usage.size).fits_in(available) || (has_separation && is_separated) ||
+          get_density(destination, moved_count + usage.vm_count) >= get_density(source) ||
+          !may_move(group, destination)) {
+        continue;
+      }
+      has_separation |= is_separated;
+      moved += usage.size;
+      moved_count += usage.vm_count;
+      selected_groups_.push_back(group);
+      if (moved_count > 0 && Resources{}.fits_in(from.free + moved)) {
+        break;
+      }
+    }
+    if (moved_count <= 0 || !Resources{}.fits_in(from.free + moved)) {
+      return false;
+    }
+    for (const GroupIndex group : selected_groups_) {
+      packing_.move_group(group, destination);
+    }
+    if (returning_group) {
+      packing_.move_group(*returning_group, source);
+    }
+    return true;
+  }
+
+  Packing& packing_;
+  std::int64_t step_budget_;
+  // Without the hosts that cannot be relieved.
+  std::set<std::pair<double, HostIndex>> hosts_by_density_;
+  std::vector<GroupIndex> selected_groups_;
+};
+
+}  // namespace
+
+void balance_starts(Packing& packing) { StartBalancer(packing).balance_hosts(); }
+
+}  // namespace qfence
