@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/os/files.h"
+#include "base/text.h"
 #include "cli/command_table.h"
 #include "cli/invocation.h"
 #include "cli/setup/doctor.h"
@@ -53,6 +54,14 @@ Status restore_cluster(Invocation& invocation) {
   if (!backup) {
     return make_error(ErrorCode::kInvalidArgument, "--backup {}: {}",
                       invocation.get_string("--backup"), backup.error().message);
+  }
+  if (const std::vector<std::string> names = list_unclaimable_vms(*backup);
+      !names.empty() && !invocation.has_argument("--old-state-is-erased")) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the storage of {} cannot be claimed, so old hosts that regain power would "
+                      "start a second copy; erase the state directory of every old host, then pass "
+                      "--old-state-is-erased",
+                      format_names(names));
   }
   return write_cluster(invocation, *backup);
 }
@@ -180,7 +189,10 @@ std::vector<Command> get_setup_commands() {
        {description,
         output,
         {"--backup", Arity::kRequired, "The output of `cluster backup`"},
-        {"--old-hosts-are-stopped", Arity::kFlag, "Confirm that no host of the old cluster runs"}},
+        {"--old-hosts-are-stopped", Arity::kFlag, "Confirm that no host of the old cluster runs"},
+        {"--old-state-is-erased", Arity::kFlag,
+         "Confirm that the old hosts have no state directory; needed for disks outside "
+         "datastores"}},
        restore_cluster},
       {"cluster",
        "rotate-keys",

@@ -23,6 +23,7 @@ void define_run_options(CLI::App& command, LibvirtDriverOptions& options) {
   command.add_option("--shutdown-timeout-ms", "Ignored: qfenced forces the stop");
   command.add_option("--storage-address", options.owner.storage_addresses);
   command.add_flag("--storage-enforces-epochs", options.storage_enforces_epochs);
+  command.add_flag("--await-inspection", options.awaits_inspection);
   command.add_flag("--adopt", options.is_adoption);
   command.add_option("--standby", options.standby_uri);
 }

@@ -14,6 +14,7 @@
 #include "libvirt/domain_start.h"
 #include "libvirt/guest_freezer.h"
 #include "libvirt/guest_monitor.h"
+#include "libvirt/inspection_gate.h"
 #include "libvirt/outgoing_migration.h"
 
 namespace qfence {
@@ -27,6 +28,7 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
   modules.push_back(make_guest_freezer(domain));
   modules.push_back(make_device_follower(domain));
   modules.push_back(make_migration_sender(domain));
+  modules.push_back(make_inspection_gate(domain));
   modules.push_back(make_guest_monitor(domain));
   return modules;
 }

@@ -98,6 +98,11 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
     AgentOutput agent_output =
         vm_agent_.reconcile_instances(state, *host, get_launch_limit(hypervisor_.core_count), now);
     output.instance_commands = std::move(agent_output.instance_commands);
+    for (InstanceCommand& command : output.instance_commands) {
+      if (!watchdog_.forwards_attributes) {
+        command.attributes.clear();  // The supervisor would wait for them in vain.
+      }
+    }
     std::ranges::move(agent_output.reports, std::back_inserter(output.leader_commands));
     DatastoreAgentOutput storage_output = datastore_agent_.take_output(
         state, *host, leader, vm_agent_.list_opened_vms(state, self_), now);

@@ -8,7 +8,9 @@
 #include "core/state/active_disk_list.h"
 #include "core/state/commands.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/datastores/storage_fence.h"
 #include "core/state/vm_lifecycle.h"
+#include "formats/domain_xml/guest_attributes.h"
 
 namespace qfence {
 namespace {
@@ -35,6 +37,14 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .target_epoch = desired.migration_epoch,
           .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
           .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>()};
+}
+
+InstanceAttributes make_attributes(const ClusterState& state, const Vm& vm) {
+  InstanceAttributes attributes;
+  if (!get_required_datastores(state, vm).empty()) {
+    attributes.emplace(guest_attribute::kInspection, awaits_inspection(state, vm) ? "0" : "1");
+  }
+  return attributes;
 }
 
 // By priority, but the retry of a launch that hung follows every other one.
@@ -94,8 +104,11 @@ class VmAgent::Reconciliation {
       instance.has_launch_timed_out = desired.goal != InstanceGoal::kStop;
     }
     const bool is_resend = desired.is_confirmation_pending && now_ >= instance.resend_time;
-    if (!instance.is_commanded || is_new_kill || is_resend) {
+    const InstanceAttributes attributes = make_attributes(state_, vm);
+    if (!instance.is_commanded || is_new_kill || is_resend ||
+        attributes != instance.sent_attributes) {
       InstanceCommand command = make_command(state_, host_, vm, desired);
+      command.attributes = instance.sent_attributes = attributes;
       // Writes that the network holds look like lost storage at first, and may still arrive.
       command.has_lost_storage =
           has_lost_storage(state_, vm, host_) &&
@@ -218,6 +231,20 @@ void VmAgent::handle_report(const InstanceReport& report) {
         report.vm, report.epoch, InstancePhase::kStopped, StopCause::kStartTimedOut,
         fmt::format("the launch made no progress for {} ms", to_milliseconds(kLaunchTimeout))};
   }
+}
+
+std::vector<VmId> VmAgent::list_opened_vms(const ClusterState& state, HostId host) const {
+  std::vector<VmId> ids;
+  for (const auto& [id, instance] : instances_) {
+    const Vm* vm = state.find_vm(id);
+    if (vm != nullptr && vm->host == host && vm->epoch == instance.epoch && instance.report &&
+        (instance.get_phase() == InstancePhase::kRunning ||
+         (instance.get_phase() == InstancePhase::kStarting &&
+          instance.report->attributes.contains(std::string(guest_attribute::kInspection))))) {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& host,

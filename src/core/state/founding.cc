@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "core/state/checksum.h"
+#include "core/state/datastores/datastore_spec.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
+#include "formats/nbd/epoch_generation.h"
 
 namespace qfence {
 namespace {
@@ -12,10 +14,6 @@ namespace {
 using cluster_pb::Command;
 
 constexpr std::uint32_t kBackupFormatVersion = 1;
-// A restore starts its epochs at wall_time_ms times this factor. Each epoch of one VM needs its own
-// commit, so no earlier cluster can have reached that value. It stays below 2^53 until the year
-// 2248.
-constexpr std::uint64_t kEpochsPerMillisecond = 1024;
 // Covers the fence margin and the clock drift over the longest lease.
 constexpr std::int64_t kRestoreMarginMs = 2000;
 
@@ -27,7 +25,8 @@ Status apply_founding_command(ClusterState& state, const Command& command) {
 }
 
 // Drops the selectors that refer to the old cluster's first placement.
-Command make_inventory_command(const cluster_pb::Backup& backup) {
+Command make_inventory_command(const cluster_pb::Backup& backup,
+                               const cluster_pb::Founding& founding) {
   Command command;
   cluster_pb::ApplyVms& inventory = *command.mutable_apply_vms();
   *inventory.mutable_vms() = backup.vms();
@@ -35,6 +34,16 @@ Command make_inventory_command(const cluster_pb::Backup& backup) {
   for (cluster_pb::VmSpec& spec : *inventory.mutable_vms()) {
     spec.clear_initial_hosts();
     spec.clear_adopt_host();
+  }
+  for (const cluster_pb::DatastoreSpec& original : backup.datastores()) {
+    cluster_pb::DatastoreSpec& spec = *inventory.add_datastores() = original;
+    spec.set_take_over_from(backup.cluster_id());
+    spec.clear_hosts();
+    for (const std::string& selector : original.hosts()) {
+      if (std::ranges::any_of(founding.hosts(), std::bind_front(matches_host, selector))) {
+        spec.add_hosts(selector);
+      }
+    }
   }
   return command;
 }
@@ -102,6 +111,9 @@ std::string encode_backup(const ClusterState& state) {
   for (const ResolvedRule& rule : state.get_rule_set().rules) {
     *backup.add_rules() = rule.definition;
   }
+  for (const Datastore& datastore : state.get_data().datastore_table.datastores) {
+    *backup.add_datastores() = datastore.spec;
+  }
   backup.set_checksum(compute_checksum(backup));
   return backup.SerializeAsString();
 }
@@ -125,13 +137,35 @@ Result<cluster_pb::Backup> decode_backup(std::string_view bytes) {
   return backup;
 }
 
+std::vector<std::string> list_unclaimable_vms(const cluster_pb::Backup& backup) {
+  const auto is_claimable = [&](const WritableDisk& disk) {
+    const bool is_block_service =
+        disk.identity.starts_with("nbd:") && disk.identity.find('@') == std::string::npos;
+    return is_block_service ||
+           std::ranges::any_of(backup.datastores(), [&](const cluster_pb::DatastoreSpec& spec) {
+             const bool is_plain_device =
+                 spec.type() == cluster_pb::DatastoreSpec::SHARED &&
+                 (spec.path().starts_with("/dev/") || spec.path() == disk.identity);
+             return !is_plain_device && contains_disk(spec, disk.identity);
+           });
+  };
+  std::vector<std::string> names;
+  for (const cluster_pb::VmSpec& spec : backup.vms()) {
+    if (const WritableDiskSet disks = collect_writable_disks(spec);
+        !disks.empty() && std::ranges::none_of(disks, is_claimable)) {
+      names.push_back(spec.name());
+    }
+  }
+  return names;
+}
+
 Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
                                          const cluster_pb::Backup& backup,
                                          std::int64_t wall_time_ms) {
   if (founding.cluster_id() == backup.cluster_id()) {
     return make_error(ErrorCode::kInvalidArgument, "a restored cluster needs a new cluster_id");
   }
-  const Epoch epoch_floor(static_cast<std::uint64_t>(wall_time_ms) * kEpochsPerMillisecond);
+  const Epoch epoch_floor(nbd::get_restored_epoch_floor(wall_time_ms, backup.highest_epoch()));
   if (wall_time_ms < backup.wall_time_ms() || epoch_floor <= Epoch(backup.highest_epoch())) {
     return make_error(ErrorCode::kConflict,
                       "cannot restore: this machine's wall_time_ms={} is behind the backup "
@@ -153,7 +187,7 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
       std::max(backup.longest_lease_ms(), merged.settings().lease_ms()) + kRestoreMarginMs +
       (std::ranges::any_of(backup.vms(), needs_io_drain) ? merged.settings().io_drain_ms() : 0);
   ClusterState state(std::move(data));
-  QFENCE_RETURN_IF_ERROR(apply_founding_command(state, make_inventory_command(backup)));
+  QFENCE_RETURN_IF_ERROR(apply_founding_command(state, make_inventory_command(backup, founding)));
   return state;
 }
 

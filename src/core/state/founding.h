@@ -26,4 +26,8 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
                                          const cluster_pb::Backup& backup,
                                          std::int64_t wall_time_ms);
 
+// The VMs that the old cluster could start again after a restore, because none of their disks is on
+// storage that the restored cluster can claim.
+std::vector<std::string> list_unclaimable_vms(const cluster_pb::Backup& backup);
+
 }  // namespace qfence

@@ -1,6 +1,7 @@
 #include "daemon/host/drivers.h"
 
 #include "core/state/records.pb.h"
+#include "formats/domain_xml/guest_attributes.h"
 #include "formats/nbd/export_name.h"
 
 namespace qfence {
@@ -60,6 +61,10 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
     append_option(launch, "--standby", get_migration_uri(options));
   } else if (command.is_adoption) {
     launch.arguments.emplace_back("--adopt");
+  } else if (const auto inspection =
+                 command.attributes.find(std::string(guest_attribute::kInspection));
+             inspection != command.attributes.end() && inspection->second == "0") {
+    launch.arguments.emplace_back("--await-inspection");
   }
   return launch;
 }
