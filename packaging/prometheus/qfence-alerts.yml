@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: "{{ $value }} VMs are no longer restarted. Run qfence vm list --state error."
 
+      - alert: QfenceVmNotRecovered
+        expr: |
+          max by (job, vm, cause) (qfence_vm_down_seconds and on (job, instance) qfence_is_leader == 1) > 120
+        labels: {severity: critical}
+        annotations:
+          summary: "VM {{ $labels.vm }} is still down: {{ $labels.cause }}. Run qfence vm explain."
+
       - alert: QfenceNoHeadroom
         expr: min by (job, domain) (qfence_loss_survivable and on (job, instance) qfence_is_leader == 1) == 0
         for: 5m
@@ -75,7 +82,7 @@ groups:
       - alert: QfenceHostsDegraded
         expr: |
           max by (job, condition) (
-            qfence_host_conditions{condition=~"link_down|quarantined|storage_failed"}
+            qfence_host_conditions{condition=~"hypervisor_unresponsive|link_down|quarantined|storage_failed"}
               and on (job, instance) qfence_is_leader == 1
           ) > 0
         for: 2m

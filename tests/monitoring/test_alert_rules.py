@@ -35,6 +35,10 @@ CLUSTER_CASES = {
     "QfenceVmsInError": (
         {'vms state="error"': 2}, {},
         "2 VMs are no longer restarted. Run qfence vm list --state error."),
+    "QfenceVmNotRecovered": (
+        {'vm_down_seconds vm="db",cause="its start is overdue"': 121},
+        {"vm": "db", "cause": "its start is overdue"},
+        "VM db is still down: its start is overdue. Run qfence vm explain."),
     "QfenceNoHeadroom": (
         {'loss_survivable domain="rack"': 0}, {"domain": "rack"},
         "The loss of one rack is not survivable. Run qfence status."),

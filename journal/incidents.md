@@ -1,0 +1,26 @@
+# Incidents: record an outage instead of reconstructing it
+
+## Problem
+
+0.4.0 derived "the latest recovery" from each host's last fence, each VM's last 12 transitions and the wall clock. Reviews found it
+wrong in five ways: a host with 7 VMs of which 3 stayed down read "4 of 4 recovered", because a later failure overwrote the cause;
+45 s of downtime read "+5.6 s", because it began at the revocation; a changed `lease_ms` moved past fault times; a second outage
+merged with the first; and after 10 minutes nothing was left.
+
+## Decision
+
+`Revoke` writes one `HostFailure` into the replicated state, with a row for each enabled VM. A VM keeps the id of its failure until it
+runs again or is disabled, whatever its cause becomes. If its destination fails too, the new row points to the old one, and both end
+together. Durations are cluster time; one wall time anchors an incident's timestamps.
+
+- **The fault's time** is the last renewal that the leader granted, sent in `Revoke`. Subtracting a lease from the time of `Fenced`
+  is right only when nothing delays the fence, so it remains as an upper bound, for a host that the leader still heard.
+- **One record for each host**, not for each incident: the state is copied on write, so a `running` report copies 40 rows, not 800.
+- **An event log file** on the leader was rejected: it is split at each change of leader, and the leader's rack is the headline case.
+- **Grouping** by half a lease from the first revocation. The old rule, a gap of two leases, could chain without end.
+
+## Limits
+
+Cluster time does not advance without a leader, so the downtime of a power loss of every host is a lower bound. Downtime ends when the
+disk is opened, not at the guest's first write. VMs that move because their host lost storage are in no incident. While a replica may
+run 0.4.0 nothing is recorded, and only the counts of VMs that are still down are shown.
