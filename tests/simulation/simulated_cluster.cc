@@ -35,9 +35,8 @@ SimulatedCluster::SimulatedCluster(const SimulationOptions& options)
   if (options.uses_aggregated_rounds) {
     founding.mutable_settings()->set_renewal_mode(cluster_pb::Settings::AGGREGATED);
   }
-  if (options.pauses_on_lease_loss) {
-    founding.mutable_settings()->set_on_lease_loss(cluster_pb::Settings::PAUSE);
-  }
+  founding.mutable_settings()->set_on_lease_loss(
+      options.pauses_on_lease_loss ? cluster_pb::Settings::PAUSE : cluster_pb::Settings::KILL);
   for (std::size_t index = 1; index <= options.host_count; ++index) {
     cluster_pb::HostSpec& spec = *founding.add_hosts() = make_host_spec(HostId(index));
     if (options.has_witness && index == options.host_count) {

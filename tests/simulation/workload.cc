@@ -10,8 +10,7 @@ Workload::Workload(SimulatedCluster& cluster)
         make_vm_spec(fmt::format("vm{}", index), 1024U << random_.draw_index(4)));
     spec.set_vcpus(1U << random_.draw_index(4));
     spec.set_priority(random_.draw_element<std::uint32_t>({100, 500, 900}));
-    spec.set_storage_enforces_epochs(cluster.get_options().pauses_on_lease_loss ||
-                                     random_.draw_percent(70));
+    spec.set_storage_enforces_epochs(random_.draw_percent(70));
     spec.set_live_migration(random_.draw_percent(50));
     if (random_.draw_percent(15)) {
       spec.set_libvirt_xml("<domain/>");

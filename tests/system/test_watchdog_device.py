@@ -14,6 +14,7 @@ MODULES = ("watchdog.ko", "i6300esb.ko", "softdog.ko", "ipmi_msghandler.ko", "ip
            "ipmi_watchdog.ko", "lpc_ich.ko", "intel_pmc_bxt.ko", "iTCO_vendor_support.ko",
            "iTCO_wdt.ko", "sch_ingress.ko", "sch_netem.ko", "cls_bpf.ko", "inet_diag.ko",
            "tcp_diag.ko")
+ITCO_OPTIONS = ("-machine", "q35", "-global", "ICH9-LPC.noreboot=off")
 FILTER_PROGRAMS = ("bash", "bpftool", "ip", "ss", "stat", "tc")
 
 
@@ -58,7 +59,7 @@ def run_guest(kernel_directory, tmp_path_factory):
         run_command(
             "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none",
             "-serial", f"file:{console_path}", "-no-reboot", "-device", "i6300esb",
-            *(("-machine", "q35") if fault.startswith("itco") else ()),
+            *(ITCO_OPTIONS if fault.startswith("itco") else ()),
             *bmc_options, "-device", "isa-ipmi-kcs,bmc=bmc",
             "-action", "watchdog=reset", "-kernel", kernel_directory / "vmlinuz",
             "-initrd", root / "initrd", "-append",

@@ -91,15 +91,14 @@ class GuestHost {
   }
 
   void request_vm() {
-    while (!client_.open_connection()) {
+    while (!client_.get_status()) {
       if (const auto output = watchdog_->wait_for_output(20ms)) {
         fmt::print(stderr, "the watchdog ended: {}\n", output->error().message);
         return;
       }
-    }
-    while (!client_.get_status()) {
-      poller_.wait_for_events(1s);
-      client_.exchange_messages();
+      if (client_.is_connected() || client_.open_connection()) {
+        client_.exchange_messages();
+      }
     }
     print_watchdog_properties();
     policy.join_token = client_.get_status()->join_token;

@@ -194,7 +194,7 @@ cluster_pb::VmSpec fill_vm_defaults(const cluster_pb::VmSpec& spec) {
 Settings get_default_settings() {
   Settings settings;
   settings.set_lease_ms(45'000);
-  settings.set_on_lease_loss(Settings::KILL);
+  settings.set_on_lease_loss(Settings::PAUSE);
   settings.set_renewal_mode(Settings::AUTOMATIC);
   settings.set_admission_control(false);
   settings.set_preemption(false);

@@ -101,6 +101,20 @@ TEST_F(HostTest, QuarantineStartsAtTheThirdFenceAndDoubles) {
   EXPECT_EQ(measure_quarantine_ms(), 0);
 }
 
+TEST_F(HostTest, OutagesOfMostHostsQuarantineNone) {
+  const std::array hosts{"r1-h1", "r1-h2", "r2-h1"};
+  for (int outage = 0; outage < 4; ++outage) {
+    for (const char* name : hosts) {
+      fence_host(name);
+    }
+    for (const char* name : hosts) {
+      join_host(name);
+      EXPECT_FALSE(get_host(name).is_quarantined(get_time_ms())) << name;
+    }
+    advance_time(130'000);
+  }
+}
+
 using ArmingTest = ClusterFixture;
 
 TEST_F(ArmingTest, FencedWaitsForTheAcknowledgementOfTheNextArm) {

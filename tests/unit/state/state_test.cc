@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "core/state/commands/handlers.h"
 #include "core/state/founding.h"
 #include "core/state/request_log.h"
 #include "core/state/snapshot.pb.h"
@@ -57,14 +58,22 @@ TEST_F(StateTest, RefusesUnsafeSettings) {
   EXPECT_THAT(get_refusal("set_lease { lease_ms: 10 }"), HasSubstr("lease_ms"));
   EXPECT_THAT(get_refusal("update_settings { settings { lease_ms: 9000 } }"),
               HasSubstr("request of its own"));
-  update_settings("on_lease_loss: PAUSE");
-  const std::string add =
-      "apply_vms { vms { name: 'san' memory_mib: 1 vcpus: 1 libvirt_xml: '<domain/>' } }";
-  EXPECT_THAT(get_refusal(add), HasSubstr("storage_enforces_epochs=false"));
+}
+
+TEST_F(StateTest, PauseIsDefaultAndNeedsEpochsOnlyUntilEveryHostIsUpgraded) {
+  EXPECT_EQ(get_state().get_settings().on_lease_loss(), cluster_pb::Settings::PAUSE);
+  execute("apply_vms { vms { name: 'san' memory_mib: 1 vcpus: 1 libvirt_xml: '<domain/>' } }");
   update_settings("on_lease_loss: KILL");
-  execute(add);
-  EXPECT_THAT(get_refusal("update_settings { settings { on_lease_loss: PAUSE } }"),
-              HasSubstr("VM san"));
+  const auto refuses_pause = [&](std::uint32_t feature_version) {
+    StateData data = get_state().get_data();
+    data.metadata.get_mutable().feature_version = feature_version;
+    cluster_pb::Settings settings;
+    settings.set_on_lease_loss(cluster_pb::Settings::PAUSE);
+    return !check_pause_mode(ClusterState(std::move(data)), settings, *get_vm("san").spec);
+  };
+  EXPECT_TRUE(refuses_pause(0));
+  EXPECT_FALSE(refuses_pause(1));
+  update_settings("on_lease_loss: PAUSE");
 }
 
 TEST_F(StateTest, CopyIsUnaffectedByConcurrentChanges) {

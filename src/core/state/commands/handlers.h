@@ -67,8 +67,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::ConfirmPoweredO
 Status apply_command(Transaction& transaction, const cluster_pb::SetLease& command);
 Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings& command);
 Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVersion& command);
-// Refuses on_lease_loss=pause together with a VM whose storage does not enforce epochs.
-Status check_pause_mode(const cluster_pb::Settings& settings, const cluster_pb::VmSpec& spec);
+// Refuses on_lease_loss=pause together with a VM whose storage does not enforce epochs, while a
+// host may run version 0.4.0.
+Status check_pause_mode(const ClusterState& state, const cluster_pb::Settings& settings,
+                        const cluster_pb::VmSpec& spec);
 
 // credential_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::CreateApiToken& command);

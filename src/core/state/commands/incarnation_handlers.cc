@@ -1,6 +1,7 @@
 // The life of an incarnation: Join, Leave, storage reports, Revoke and Fenced.
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/instrumentation.h"
 #include "base/text.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr std::size_t kMaxFenceRecordCount = 4;
 // A host that stays online and out of quarantine this long starts a new series of fences.
 constexpr std::int64_t kStableOnlineMs = 600'000;
+constexpr std::int64_t kOutageWindowMs = 120'000;
 constexpr std::uint32_t kFenceCountForQuarantine = 3;
 constexpr std::int64_t kInitialQuarantineMs = 120'000;
 constexpr std::uint32_t kMaxQuarantineDoublings = 5;
@@ -50,6 +52,31 @@ void count_fence(Host& host, std::int64_t now_ms) {
     host.recent_fence_count = 0;
   } else {
     host.recent_fence_count = was_stable ? 1 : host.recent_fence_count + 1;
+  }
+}
+
+// No host is to blame once more than half of them were revoked within kOutageWindowMs.
+void forgive_cluster_wide_outage(Transaction& transaction) {
+  const ClusterState& state = transaction.get_state();
+  std::vector<HostId> revoked_hosts;
+  std::size_t host_count = 0;
+  for (const Host& host : state.get_hosts()) {
+    host_count += host.incarnation.is_set() && !host.spec->is_witness() ? 1 : 0;
+    if (!host.fences->empty() &&
+        std::abs(state.get_wall_time_ms() - host.fences->back().revoked_wall_time_ms) <
+            kOutageWindowMs) {
+      revoked_hosts.push_back(host.id);
+    }
+  }
+  if (revoked_hosts.size() < 2 || 2 * revoked_hosts.size() <= host_count) {
+    return;
+  }
+  for (const HostId id : revoked_hosts) {
+    if (state.find_host(id)->recent_fence_count != 0) {
+      Host& host = transaction.get_mutable_host(id);
+      host.recent_fence_count = 0;
+      host.quarantine_end_ms = 0;
+    }
   }
 }
 
@@ -100,6 +127,9 @@ void revoke_host(Transaction& transaction, HostId host_id, std::string_view reas
                               fences.back().revocation_reason);
   close_attachments(transaction, host_id);
   release_reservations(transaction, host_id);
+  if (state.has_feature_version(1)) {
+    forgive_cluster_wide_outage(transaction);
+  }
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::Join& command) {

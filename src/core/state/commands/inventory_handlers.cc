@@ -27,7 +27,7 @@ NameSet collect_selectors(const ClusterState& state) {
 Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_create_only,
                         const NameSet& selectors) {
   QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
-  QFENCE_RETURN_IF_ERROR(check_pause_mode(state.get_settings(), spec));
+  QFENCE_RETURN_IF_ERROR(check_pause_mode(state, state.get_settings(), spec));
   const Vm* existing = state.find_vm(spec.name());
   if (existing != nullptr && existing->is_removed) {
     return make_error(ErrorCode::kConflict,

@@ -25,10 +25,13 @@ Status merge_settings(Transaction& transaction, const cluster_pb::Settings& chan
 
 }  // namespace
 
-Status check_pause_mode(const cluster_pb::Settings& settings, const cluster_pb::VmSpec& spec) {
-  if (settings.on_lease_loss() == cluster_pb::Settings::PAUSE && needs_io_drain(spec)) {
+Status check_pause_mode(const ClusterState& state, const cluster_pb::Settings& settings,
+                        const cluster_pb::VmSpec& spec) {
+  if (!state.has_feature_version(1) && settings.on_lease_loss() == cluster_pb::Settings::PAUSE &&
+      needs_io_drain(spec)) {
     return make_error(ErrorCode::kConflict,
-                      "on_lease_loss=\"pause\" needs storage that enforces epochs, but VM {} has "
+                      "on_lease_loss=\"pause\" needs storage that enforces epochs until every host "
+                      "is upgraded, but VM {} has "
                       "storage_enforces_epochs=false; use on_lease_loss=\"kill\"",
                       spec.name());
   }
@@ -57,8 +60,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings&
   }
   if (changes.has_on_lease_loss()) {
     for (const Vm& vm : state.get_vms()) {
-      QFENCE_RETURN_IF_ERROR(check_pause_mode(changes, *vm.spec));
-      QFENCE_RETURN_IF_ERROR(check_pause_mode(changes, vm.get_latest_spec()));
+      QFENCE_RETURN_IF_ERROR(check_pause_mode(state, changes, *vm.spec));
+      QFENCE_RETURN_IF_ERROR(check_pause_mode(state, changes, vm.get_latest_spec()));
     }
   }
   // A founding applies its settings before it adds the hosts.
