@@ -135,7 +135,7 @@ def make_reserve_scenarios():
     """Every collector candidate fails, and its successor, during a tolerated blackout."""
     hosts = [get_host_name(index)
              for first_index in CANDIDATE_INDEXES for index in (first_index, first_index + 1)]
-    for name, lease_s, blackout_s in (("", 8, 6), ("-default-lease", 45, 38)):
+    for name, lease_s, blackout_s in (("", 8, 5), ("-default-lease", 45, 35)):
         for action in ("crash", "blackout"):
             yield f"reserve-{action}{name}", make_scenario(
                 make_load(2 * lease_s), make_event(2, "blackout", hosts=["all"], for_s=blackout_s),

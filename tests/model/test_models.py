@@ -17,6 +17,23 @@ VARIANTS = {
     "scsi": """register_without_commit permission_reused stale_report_accepted cleared_before_reply
                fence_ignores_registration preempt_before_commit preempt_without_abort
                absent_key_skips_drain keys_not_read confirmation_is_reachable""",
+    "grant_record": """send_before_record unrecorded_grant_counts missing_record_means_no_grant
+                       first_daemon_by_empty_tmpfs inherited_bound_not_recorded
+                       inherited_expiry_recorded record_trusted_without_feature
+                       record_of_previous_boot record_on_slewed_clock
+                       grant_before_state_is_read suspicion_not_recorded restart_assumes_grant
+                       report_after_restart_is_reachable downgrade_is_reachable""",
+    "power_loss": """leader_uptime_suffices wall_clock_measures_outage cold_start_proves_expiry
+                     grant_before_catch_up suspicion_restarts_at_recovery
+                     immediate_fence_is_reachable""",
+    "stall": """no_grace grace_of_half_lease grace_only_after_lease_loss grace_ends_when_heard
+                grace_restarts_on_election grace_lost_on_restart no_grace_limit
+                leader_decides_alone late_return_is_reachable recovery_after_stall_is_reachable""",
+    "service_link": """majority_not_required timer_pauses no_timer_limit timeout_below_lag
+                       destination_without_link destination_not_reserved
+                       stop_before_destination handover_not_rechecked
+                       link_required_for_every_start handover_is_reachable
+                       restart_on_source_is_reachable""",
     "fencing": """minority_of_grants minority_of_reports no_fence_margin grant_after_revoke
                   grant_before_catch_up no_assumed_lease report_before_durable
                   catch_up_not_durable deadline_from_acknowledgement grant_for_previous_run

@@ -27,6 +27,10 @@ class LocalFaultRun {
         {"a changed shutdown timeout", &LocalFaultRun::change_shutdown_timeout},
         {"a changed definition", &LocalFaultRun::change_definition},
         {"a hung hypervisor", &LocalFaultRun::hang_hypervisor},
+        {"restarts during a fence", &LocalFaultRun::restart_daemons_during_fence},
+        {"a reboot while disarmed", &LocalFaultRun::reboot_disarmed_host},
+        {"an early arm", &LocalFaultRun::arm_before_link_returns},
+        {"an uneven stall", &LocalFaultRun::stall_network},
         {"a full state disk", &LocalFaultRun::fill_state_disk}};
     settle_cluster(cluster_, {}, "the start");
     add_vms();
@@ -177,6 +181,91 @@ class LocalFaultRun {
       cluster_.advance_time(5s);
     }
     checker.require_stability("a full state disk");
+  }
+
+  // One daemon after the other restarts, until the host that lost power is fenced.
+  void restart_daemons_during_fence(const std::string& vm, StabilityChecker& checker) {
+    const HostId victim = get_vm(vm).host;
+    const Duration lease = cluster_.get_options().lease;
+    checker.exempt_host(victim);
+    cluster_.advance_time(lease);  // The record of a first daemon assumes a grant.
+    cluster_.get_host(victim).cut_power();
+    const TrueTime deadline = environment_.get_time() + lease + 2 * kCommitTime;
+    while (cluster_.get_state().find_host(victim)->state != HostState::kFenced) {
+      QFENCE_REQUIRE(environment_.get_time() < deadline,
+                     "P3: restarts of daemons postpone the fence of host {}", victim);
+      // An election would add a time of its own, and a restart during a write needs a recovery.
+      const HostId id = random_.draw_element(cluster_.get_voters());
+      SimulatedHost& host = cluster_.get_host(id);
+      const HostId leader = cluster_.find_leader();
+      if (id != victim && leader.is_set() && id != leader && host.is_recovered()) {
+        host.get_daemon().kill_process();
+        cluster_.advance_time(random_.draw_duration(1ms, 300ms));
+        host.start_processes();
+      }
+      cluster_.advance_time(1s);
+    }
+    cluster_.get_host(victim).start_processes();
+  }
+
+  void reboot_disarmed_host(const std::string& vm, StabilityChecker& checker) {
+    const HostId id = get_vm(vm).host;
+    const Incarnation incarnation = cluster_.get_state().find_host(id)->incarnation;
+    checker.exempt_host(id);
+    set_disarmed(true);
+    cluster_.get_host(id).cut_power();
+    cluster_.advance_time(random_.draw_duration(1s, 60s));
+    cluster_.get_host(id).start_processes();
+    const auto has_rejoined = [&] {
+      return cluster_.get_state().find_host(id)->incarnation > incarnation;
+    };
+    QFENCE_REQUIRE(cluster_.run_until(has_rejoined, kP3Limit),
+                   "P3: host {} cannot rejoin the disarmed cluster", id);
+    require_writer(vm, true, kP3Limit, "P3: a reboot while disarmed stops");
+    set_disarmed(false);
+  }
+
+  void arm_before_link_returns(const std::string& vm, StabilityChecker& /*checker*/) {
+    const HostId id = get_vm(vm).host;
+    set_disarmed(true);
+    cluster_.partition_hosts({id});
+    cluster_.advance_time(2 * cluster_.get_options().lease + kCommitTime);
+    cluster_pb::Command command;
+    command.mutable_arm();
+    cluster_.submit_change(cluster_.find_leader(), command);
+    cluster_.advance_time(random_.draw_duration(1s, 60s));
+    cluster_.heal_network();
+    cluster_.advance_time(cluster_.get_options().lease + kCommitTime);
+  }
+
+  // The host of `vm` returns up to 20 s after the others. Only pause mode promises to keep its VMs.
+  void stall_network(const std::string& vm, StabilityChecker& checker) {
+    if (!cluster_.get_options().pauses_on_lease_loss) {
+      return;
+    }
+    std::ranges::for_each(names_, std::bind_front(&StabilityChecker::exempt_vm, &checker));
+    const Duration duration = random_.draw_duration(5s, 200s);
+    const Duration lag = random_.draw_duration(0s, 20s);
+    const TrueTime end_time = environment_.get_time() + duration;
+    environment_.network.add_fault(
+        {.hosts = make_host_set(cluster_.get_voters()), .end_time = end_time});
+    environment_.network.add_fault(
+        {.hosts = make_host_set({get_vm(vm).host}), .end_time = end_time + lag});
+    cluster_.advance_time(duration + lag);
+    require_writer(vm, true, 2s, "progress: the end of a stall does not resume");
+    cluster_.advance_time(kCommitTime);
+  }
+
+  // Returns once every host has confirmed it.
+  void set_disarmed(bool is_disarmed) {
+    cluster_pb::Command command;
+    if (is_disarmed) {
+      command.mutable_disarm();
+    } else {
+      command.mutable_arm();
+    }
+    execute_command(command);
+    cluster_.advance_time(kCommitTime);
   }
 
   const Vm& get_vm(const std::string& name) { return *cluster_.get_state().find_vm(name); }

@@ -26,7 +26,8 @@ void SimulatedDaemon::start_process() {
   node_.emplace(NodeOptions{host_, random.draw_bits(), options_.snapshot_entry_count,
                             options_.rack_relays, options_.pacing},
                 disk_, watchdog_.get_mark(), get_now());
-  lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits()}, get_now());
+  lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits()}, get_now(), grant_record_);
+  lease_engine_->resume_renewals(watchdog_status_, get_now());
   checked_index_ = {};
   ++start_count_;
   for (SimulatedThread* thread : {&node_thread_, &lease_thread_, &disk_thread_}) {
@@ -45,6 +46,11 @@ void SimulatedDaemon::kill_process() {
   published_view_.reset();
 }
 
+void SimulatedDaemon::erase_runtime_directory() {
+  grant_record_ = {};
+  watchdog_status_ = {};
+}
+
 void SimulatedDaemon::pause_process(Duration duration) {
   for (SimulatedThread* thread : {&node_thread_, &lease_thread_, &disk_thread_}) {
     thread->pause_for(duration);
@@ -60,6 +66,7 @@ void SimulatedDaemon::handle_watchdog_output(const std::optional<WatchdogStatus>
                                              const std::vector<InstanceReport>& reports) {
   node_thread_.post_task(kThreadDelay, [this, status, reports] {
     if (status) {
+      watchdog_status_ = *status;
       node_->handle_watchdog_status(*status);
     }
     for (const InstanceReport& report : reports) {
@@ -182,6 +189,9 @@ void SimulatedDaemon::deliver_view() {
 void SimulatedDaemon::run_lease_step() {
   deliver_view();
   LeaseOutput output = lease_engine_->take_output(get_now());
+  if (output.has_record_changed) {
+    grant_record_ = lease_engine_->get_record();
+  }
   if (output.extension) {
     watchdog_.send_extension(*output.extension);
   }

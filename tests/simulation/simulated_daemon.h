@@ -24,6 +24,8 @@ class SimulatedDaemon {
 
   void start_process();
   void kill_process();
+  // Precondition: the daemon is down.
+  void erase_runtime_directory();
   void pause_process(Duration duration);
   void pause_node_thread(Duration duration) { node_thread_.pause_for(duration); }
   void stall_disk(Duration duration) { disk_stall_end_time_ = environment_.get_time() + duration; }
@@ -58,6 +60,8 @@ class SimulatedDaemon {
   std::optional<LeaseEngine> lease_engine_;
   std::shared_ptr<const LeaseView> published_view_;
   StoredState disk_;
+  GrantRecord grant_record_;
+  WatchdogStatus watchdog_status_;  // The last one; the next daemon first renews with it.
   TrueTime disk_stall_end_time_{};
   LogIndex checked_index_;
   bool has_storage_ = true;

@@ -36,6 +36,7 @@ class SimulatedHost {
   void cut_power() {
     has_power_ = false;
     daemon_.kill_process();
+    daemon_.erase_runtime_directory();
     watchdog_.cut_power();
   }
 

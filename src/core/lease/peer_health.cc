@@ -18,6 +18,9 @@ constexpr Duration kJoinTimeout = 60s;
 void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
   const LeaseView& view = *context_.view;
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
+    if (previous.get_host(host).may_be_disarmed && !view.get_host(host).may_be_disarmed) {
+      announcements_[host].arm_time = now;
+    }
     if (view.get_host(host).state == IncarnationState::kActive &&
         view.get_host(host).incarnation != previous.get_host(host).incarnation) {
       Peer& peer = peers_[host];

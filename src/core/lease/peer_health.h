@@ -44,6 +44,8 @@ class PeerHealth {
   // True if the host announced after `time` that it reaches a majority, and that it waits for the
   // log entry of its join or for its first lease.
   bool was_joining_since(HostId host, MonotonicTime time) const;
+  // When a view last showed that the host had confirmed an arm.
+  MonotonicTime get_arm_time(HostId host) const { return announcements_.get_value(host).arm_time; }
   // Null unless the host announced its health within the last silence_timeout.
   const lease_pb::HostHealth* find_health(HostId host, MonotonicTime now) const;
   // Increases whenever a silent host is heard again or joins.
@@ -66,6 +68,7 @@ class PeerHealth {
     lease_pb::HostHealth health;
     MonotonicTime health_time = kDistantPast;
     MonotonicTime join_time = kDistantPast;  // When a view first showed its incarnation.
+    MonotonicTime arm_time = kDistantPast;
     MonotonicTime joining_announcement_time = kDistantPast;
   };
 

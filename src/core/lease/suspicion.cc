@@ -50,9 +50,12 @@ bool SuspicionTable::has_lost_lease(HostId host, const Suspect& suspect, Monoton
   // The voters learn of a first lease, and retract, up to one round trip later than this host.
   const bool is_joining = peers_.was_joining_since(
       host, now - context_.timers.silence_timeout - contact_.get_round_trip());
-  // A host that may be disarmed cannot be fenced, so a revocation would only stop its VMs.
-  if (view.get_host(host).may_be_disarmed || !contact_start || peers_.claims_lease(host, now) ||
-      is_joining) {
+  // A host that may be disarmed cannot be fenced, so a revocation would only stop its VMs. It
+  // confirms the arm as soon as it has a lease, which is before the voters retract their reports.
+  const bool is_arming = view.get_host(host).may_be_disarmed ||
+                         now - peers_.get_arm_time(host) <
+                             context_.timers.get_grant_period() + 2 * contact_.get_round_trip();
+  if (is_arming || !contact_start || peers_.claims_lease(host, now) || is_joining) {
     return false;
   }
   // Reports that arrive right after an outage of this host may have been queued during it. Voters

@@ -239,7 +239,9 @@ TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
   cluster.advance_time(3 * get_lease());
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
   cluster.disarm_hosts(false);
-  cluster.advance_time(2s);
+  cluster.advance_time(1s);
+  EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
+  cluster.advance_time(3s);
   EXPECT_TRUE(cluster.get_host(kFailedHost).fence_time);
 }
 
