@@ -7,6 +7,7 @@
 #include "core/state/commands.h"
 #include "core/state/commands/handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/request_log.h"
 #include "core/state/validation.h"
 
@@ -33,6 +34,12 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.set_rule());
     case Command::kRemoveRule:
       return apply_command(transaction, command.remove_rule());
+    case Command::kReportGuest:
+      return apply_command(transaction, command.report_guest());
+    case Command::kExpectDisk:
+      return apply_command(transaction, command.expect_disk());
+    case Command::kCancelMigration:
+      return apply_command(transaction, command.cancel_migration());
     case Command::kSetDatastore:
       return apply_command(transaction, command.set_datastore());
     case Command::kRemoveDatastore:

@@ -34,6 +34,11 @@ std::string get_raw_subject(const Command& command) {
       return describe_move(command.relocate_vm().vm(), command.relocate_vm().to());
     case Command::kMigrateVm:
       return describe_move(command.migrate_vm().vm(), command.migrate_vm().to());
+    case Command::kExpectDisk:
+      return fmt::format("{} {} {}", command.expect_disk().vm(), command.expect_disk().target(),
+                         command.expect_disk().path());
+    case Command::kCancelMigration:
+      return command.cancel_migration().vm();
     case Command::kSetRule:
       return command.set_rule().rule().name();
     case Command::kRemoveRule:

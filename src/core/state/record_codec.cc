@@ -113,6 +113,9 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   stored.set_is_stop_forced(vm.is_stop_forced);
   stored.set_overdue_detail(*vm.overdue_detail);
   stored.set_failure_id(vm.failure_id);
+  if (vm.guest_status->epoch() != 0) {
+    *stored.mutable_guest_status() = *vm.guest_status;
+  }
   *stored.mutable_spec() = *vm.spec;
   if (vm.pending_spec) {
     *stored.mutable_pending_spec() = *vm.pending_spec;
@@ -154,6 +157,9 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   vm.overdue_detail = decode_text(stored.overdue_detail());
   vm.failure_id = stored.failure_id();
   vm.spec = std::make_shared<const cluster_pb::VmSpec>(stored.spec());
+  if (stored.has_guest_status()) {
+    vm.guest_status.get_mutable() = stored.guest_status();
+  }
   if (stored.has_pending_spec()) {
     vm.pending_spec = std::make_shared<const cluster_pb::VmSpec>(stored.pending_spec());
   }

@@ -14,6 +14,7 @@
 #include "core/state/containers/vm_id_set.h"
 #include "core/state/datastores/datastore_table.h"
 #include "core/state/disk_claims.h"
+#include "core/state/guests/definition_index.h"
 #include "core/state/host.h"
 #include "core/state/incidents.h"
 #include "core/state/rules/rule_set.h"
@@ -92,6 +93,7 @@ struct StateData {
   VmId last_vm_id;
   CopyOnWrite<RuleSet> rule_set;
   DatastoreTable datastore_table;
+  DefinitionIndex definition_index;
 
   // A VM may reuse a disk that another released, so it inherits these maxima over all releases.
   Epoch epoch_floor;

@@ -65,6 +65,7 @@ void index_vm(StateData& data, const Vm& vm) {
   data.vm_ids.insert(vm.get_name(), vm.id.get_value());
   data.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
   data.datastore_table.index_vm(vm);
+  data.definition_index.index_vm(vm);
   set_state_membership(data, vm.state, vm.id, true);
   data.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
   data.drained_vm_ids.set_membership(vm.id, vm.drained_from.is_set());
@@ -170,11 +171,19 @@ void Transaction::update_disk_claims(const Assignment& previous, Vm& vm) {
       vm.id, collect_writable_disks(*previous.spec, previous.pending_spec.get()));
   data_.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
   data_.datastore_table.index_vm(vm);
+  data_.definition_index.index_vm(vm);
   if (collect_writable_disks(*vm.spec) == collect_writable_disks(*previous.spec)) {
     return;
   }
   data_.datastore_table.instances.erase(vm.id.get_value());
-  // The disks change only between instances, so an instance in vm.host was assigned by this update.
+  // After a snapshot or a hot-plug, the instance keeps its epoch, and a migration its target's.
+  if (vm.host.is_set() && vm.host == previous.host && vm.epoch == previous.epoch) {
+    raise_disk_floors(vm);
+    vm.highest_epoch =
+        vm.migration_phase == MigrationPhase::kNone ? data_.epoch_floor : vm.highest_epoch;
+    return;
+  }
+  // An instance in vm.host was assigned by this update.
   const Epoch epoch_floor = data_.epoch_floor;
   raise_disk_floors(vm);
   vm.io_drain_end_ms = data_.io_drain_floor_ms;
@@ -202,6 +211,7 @@ void Transaction::delete_vm(const Vm& vm) {
   raise_disk_floors(vm);
   data_.disk_claims.remove_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
   data_.datastore_table.erase_vm(vm.id);
+  data_.definition_index.erase_vm(vm.id);
   set_state_membership(data_, vm.state, vm.id, false);
   count_size(data_, vm.get_size(), vm.is_enabled, -1);
   data_.vm_ids.erase(vm.get_name(), vm.id.get_value());

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "core/state/containers/copy_on_write.h"
+#include "core/state/guest.pb.h"
 #include "core/state/records.pb.h"
 #include "core/state/resources.h"
 #include "core/state/vm_history.h"
@@ -125,6 +126,7 @@ struct Vm {
   // Why the start or stop on get_blocking_host() is late; empty if it is not.
   CopyOnWrite<std::string> overdue_detail;
   std::uint64_t failure_id = 0;  // The latest HostFailure from which it has not recovered, or 0.
+  CopyOnWrite<cluster_pb::GuestStatus> guest_status;  // Read it with get_guest_status().
   VmHistory history;
 
   const std::string& get_name() const { return spec->name(); }

@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
@@ -211,6 +212,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
       vm.io_drain_end_ms = transaction.get_time_ms() + state.get_settings().io_drain_ms();
     }
     apply_effect(effect, vm, host, report, has_storage, transaction.get_time_ms());
+    if (effect == ReportEffect::kTargetStopped && vm.cause == VmCause::kMigrationAborted &&
+        state.has_feature_version(1)) {
+      count_migration_failure(vm);
+    }
   });
   return {};
 }

@@ -1,6 +1,7 @@
 // The operator's commands that move many VMs: drain, undrain and rebalance.
 
 #include "core/state/commands/handlers.h"
+#include "core/state/guests/guest_status.h"
 
 namespace qfence {
 namespace {
@@ -29,6 +30,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& comm
   const Result<std::set<HostId>> hosts = resolve_subjects(transaction.get_state(), command);
   QFENCE_RETURN_IF_ERROR(hosts);
   for (const HostId id : *hosts) {
+    reset_migration_failures(transaction, id);
     if (!transaction.get_state().find_host(id)->is_drained) {
       transaction.get_mutable_host(id).is_drained = true;
       transaction.emit_host_event(ClusterEventKind::kHostDrained, id);
@@ -43,6 +45,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& co
   const Result<std::set<HostId>> hosts = resolve_subjects(state, command);
   QFENCE_RETURN_IF_ERROR(hosts);
   for (const HostId id : *hosts) {
+    reset_migration_failures(transaction, id);
     Host& host = transaction.get_mutable_host(id);
     host.is_drained = false;
     host.is_retired = false;

@@ -1,0 +1,62 @@
+#include "core/state/guests/definition_index.h"
+
+#include "base/text.h"
+
+namespace qfence {
+
+void DefinitionIndex::index_vm(const Vm& vm) {
+  erase_vm(vm.id);
+  const cluster_pb::VmSpec& spec = vm.get_latest_spec();
+  if (spec.libvirt_xml().empty()) {
+    return;
+  }
+  const Result<CheckedDefinition> checked =
+      check_definition(spec.libvirt_xml(), get_definition_context(spec));
+  const Definition definition{get_domain_uuid(spec.libvirt_xml()),
+                              checked ? "" : sanitize_text(checked.error().message)};
+  if (!definition.uuid.empty()) {
+    vms_by_uuid_.get_mutable(definition.uuid).insert(vm.id);
+  }
+  if (!definition.uuid.empty() || !checked) {
+    definitions_.get_mutable(std::to_string(vm.id.get_value())) = definition;
+  }
+}
+
+void DefinitionIndex::erase_vm(VmId id) {
+  const Definition* definition = definitions_.find(std::to_string(id.get_value()));
+  if (definition == nullptr) {
+    return;
+  }
+  if (const std::string& uuid = definition->uuid; !uuid.empty()) {
+    std::set<VmId>& ids = vms_by_uuid_.get_mutable(uuid);
+    ids.erase(id);
+    if (ids.empty()) {
+      vms_by_uuid_.erase(uuid);
+    }
+  }
+  definitions_.erase(std::to_string(id.get_value()));
+}
+
+VmId DefinitionIndex::find_other_vm(const std::string& uuid, VmId vm) const {
+  if (const std::set<VmId>* ids = vms_by_uuid_.find(uuid)) {
+    for (const VmId id : *ids) {
+      if (id != vm) {
+        return id;
+      }
+    }
+  }
+  return {};
+}
+
+std::string DefinitionIndex::describe_refusal(VmId id) const {
+  const Definition* definition = definitions_.find(std::to_string(id.get_value()));
+  if (definition == nullptr) {
+    return {};
+  }
+  return definition->refusal.empty() && find_other_vm(definition->uuid, id).is_set()
+             ? fmt::format("another VM also has the UUID {}, and no host can run both; change one",
+                           definition->uuid)
+             : definition->refusal;
+}
+
+}  // namespace qfence

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "core/state/containers/chunked_map.h"
+#include "core/state/vm.h"
+#include "formats/domain_xml/definition.h"
+
+namespace qfence {
+
+inline DefinitionContext get_definition_context(const cluster_pb::VmSpec& spec) {
+  return {spec.name(), spec.memory_mib(), spec.vcpus(), spec.storage_enforces_epochs()};
+}
+
+// What follows from the latest libvirt_xml of each VM. No snapshot holds it, and no command's
+// result depends on it.
+class DefinitionIndex {
+ public:
+  // Replaces what is known about `vm`.
+  void index_vm(const Vm& vm);
+  void erase_vm(VmId id);
+
+  // Returns a VM other than `vm` whose domain has `uuid`, or an unset id.
+  VmId find_other_vm(const std::string& uuid, VmId vm) const;
+  // Why a start from the VM's definition would be refused; empty if it would not.
+  std::string describe_refusal(VmId id) const;
+
+ private:
+  struct Definition {
+    std::string uuid;
+    std::string refusal;
+  };
+
+  ChunkedMap<Definition> definitions_;  // By VM id. Omits a VM that has neither value.
+  ChunkedMap<std::set<VmId>> vms_by_uuid_;
+};
+
+}  // namespace qfence

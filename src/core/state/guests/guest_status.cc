@@ -1,0 +1,185 @@
+#include "core/state/guests/guest_status.h"
+
+#include "base/text.h"
+#include "core/state/validation.h"
+#include "core/state/vm_lifecycle.h"
+#include "formats/domain_xml/live_devices.h"
+
+namespace qfence {
+namespace {
+
+// The second attempt covers a target that failed meanwhile.
+constexpr std::uint32_t kMaxMigrationAttempts = 2;
+
+cluster_pb::GuestStatus& get_mutable_guest_status(Vm& vm) {
+  cluster_pb::GuestStatus& status = vm.guest_status.get_mutable();
+  if (status.epoch() != vm.epoch.get_value()) {
+    status.Clear();
+    status.set_epoch(vm.epoch.get_value());
+  }
+  return status;
+}
+
+std::shared_ptr<const cluster_pb::VmSpec> replace_xml(const cluster_pb::VmSpec& spec,
+                                                      const std::string& xml) {
+  auto changed = std::make_shared<cluster_pb::VmSpec>(spec);
+  changed->set_libvirt_xml(xml);
+  return changed;
+}
+
+// latest_xml is that of Vm::get_latest_spec().
+void store_xml(Transaction& transaction, VmId id, const std::string& xml,
+               const std::string& latest_xml) {
+  transaction.redefine_vm(id, [&](Vm& vm) {
+    vm.spec = replace_xml(*vm.spec, xml);
+    if (vm.pending_spec) {
+      vm.pending_spec = replace_xml(*vm.pending_spec, latest_xml);
+    }
+  });
+}
+
+Status check_xml_size(const std::string& xml) {
+  return validate_range("libvirt_xml length", xml.size(), 0, kMaxLibvirtXmlBytes);
+}
+
+}  // namespace
+
+const cluster_pb::GuestStatus& get_guest_status(const Vm& vm) {
+  return vm.host.is_set() && vm.guest_status->epoch() == vm.epoch.get_value()
+             ? *vm.guest_status
+             : cluster_pb::GuestStatus::default_instance();
+}
+
+bool has_failed_to_migrate(const Vm& vm) {
+  return get_guest_status(vm).migration_failure_count() >= kMaxMigrationAttempts;
+}
+
+void count_migration_failure(Vm& vm) {
+  cluster_pb::GuestStatus& status = get_mutable_guest_status(vm);
+  status.set_migration_failure_count(status.migration_failure_count() + 1);
+  status.set_migration_failure(vm.failure_detail->empty() ? "it timed out, or its target failed"
+                                                          : *vm.failure_detail);
+}
+
+void reset_migration_failures(Transaction& transaction, HostId host) {
+  for (const VmId id : std::vector(transaction.get_state().get_vm_ids(host))) {
+    if (get_guest_status(*transaction.get_state().find_vm(id)).migration_failure_count() != 0) {
+      transaction.update_vm(
+          id, [](Vm& vm) { get_mutable_guest_status(vm).clear_migration_failure_count(); });
+    }
+  }
+}
+
+std::string describe_guest(const Vm& vm) {
+  const cluster_pb::GuestCondition& condition = get_guest_status(vm).condition();
+  if (vm.state == VmState::kMigrating &&
+      condition.migration_transferred_mib() + condition.migration_remaining_mib() != 0) {
+    return fmt::format("its migration has sent {} MiB, and {} MiB remain",
+                       condition.migration_transferred_mib(), condition.migration_remaining_mib());
+  }
+  if (vm.state != VmState::kRunning || condition.state().empty()) {
+    return {};
+  }
+  return condition.state() == "io_blocked"
+             ? "its guest is paused by an I/O error, and is retried every 2 s"
+             : "its guest is " + condition.state();
+}
+
+std::string describe_problem(const ClusterState& state, const Vm& vm) {
+  const std::string& problem = get_guest_status(vm).condition().problem();
+  return problem.empty() && !vm.get_latest_spec().libvirt_xml().empty()
+             ? state.get_data().definition_index.describe_refusal(vm.id)
+             : problem;
+}
+
+Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,
+                                         const std::string& devices) {
+  const std::string& stored_xml = vm.spec->libvirt_xml();
+  std::string xml = follow_devices(stored_xml, stored_xml, devices);
+  if (xml == stored_xml) {
+    return xml;
+  }
+  QFENCE_RETURN_IF_ERROR(check_xml_size(xml));
+  QFENCE_RETURN_IF_ERROR(
+      check_xml_size(follow_devices(vm.get_latest_spec().libvirt_xml(), stored_xml, devices)));
+  for (const WritableDisk& disk : collect_writable_disks(*replace_xml(*vm.spec, xml))) {
+    if (const VmId other = state.get_data().disk_claims.find_conflict(vm.id, disk);
+        other.is_set()) {
+      return make_error(ErrorCode::kConflict,
+                        "its new disk {} is also writable by VM {}; detach it", disk.identity,
+                        state.find_vm(other)->get_name());
+    }
+  }
+  return xml;
+}
+
+// A revoked host's report still counts: its guest may have written to the new disks.
+Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& command) {
+  const VmId id(command.vm());
+  const Vm* vm = transaction.get_state().find_vm(id);
+  if (vm == nullptr || !vm->host.is_set() || vm->host != HostId(command.host()) ||
+      vm->epoch != Epoch(command.epoch())) {
+    return make_error(ErrorCode::kConflict, "the guest report for VM id {} at epoch {} is stale",
+                      id, command.epoch());
+  }
+  if (!command.devices().empty()) {
+    const Result<std::string> xml =
+        compute_followed_xml(transaction.get_state(), *vm, command.devices());
+    QFENCE_RETURN_IF_ERROR(xml);
+    store_xml(transaction, id, *xml,
+              follow_devices(vm->get_latest_spec().libvirt_xml(), vm->spec->libvirt_xml(),
+                             command.devices()));
+  }
+  transaction.update_vm(id, [&](Vm& changed) {
+    *get_mutable_guest_status(changed).mutable_condition() = command.condition();
+    if (command.has_escaped()) {
+      disable_vm(changed, VmCause::kDisabled);
+      set_cause(changed, VmCause::kDisabled,
+                "it left its host in a migration that qfence did not order; destroy that domain, "
+                "then run `qfence vm enable`");
+    }
+  });
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::ExpectDisk& command) {
+  const Result<const Vm*> vm = resolve_vm(transaction.get_state(), command.vm());
+  QFENCE_RETURN_IF_ERROR(vm);
+  const std::string& path = command.path();
+  if (!path.empty() &&
+      (!path.starts_with('/') ||
+       std::ranges::any_of(path, [](unsigned char character) { return character < ' '; }))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "path \"{}\" must be absolute, without control characters",
+                      sanitize_text(path));
+  }
+  const Result<std::string> xml =
+      set_expected_image((*vm)->spec->libvirt_xml(), command.target(), path);
+  QFENCE_RETURN_IF_ERROR(xml);
+  const std::string& pending_xml = (*vm)->get_latest_spec().libvirt_xml();
+  const std::string latest_xml =
+      set_expected_image(pending_xml, command.target(), path).value_or(pending_xml);
+  QFENCE_RETURN_IF_ERROR(check_xml_size(*xml));
+  QFENCE_RETURN_IF_ERROR(check_xml_size(latest_xml));
+  store_xml(transaction, (*vm)->id, *xml, latest_xml);
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::CancelMigration& command) {
+  const Result<const Vm*> vm = resolve_vm(transaction.get_state(), command.vm());
+  QFENCE_RETURN_IF_ERROR(vm);
+  if ((*vm)->state != VmState::kMigrating) {
+    return make_error(ErrorCode::kConflict, "VM {} is {}, not migrating", command.vm(),
+                      get_state_name((*vm)->state));
+  }
+  transaction.update_vm((*vm)->id, [](Vm& changed) {
+    set_cause(changed, VmCause::kMigrationAborted, "an operator cancelled it");
+    release_target(changed);
+    // Otherwise a drain would begin it again.
+    get_mutable_guest_status(changed).set_migration_failure_count(kMaxMigrationAttempts);
+    get_mutable_guest_status(changed).set_migration_failure(*changed.failure_detail);
+  });
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,32 @@
+#pragma once
+
+// The commands about a libvirt VM's guest, and the meaning of Vm::guest_status.
+
+#include "core/state/transaction.h"
+
+namespace qfence {
+
+// Returns the default value if nothing is known about the VM's current instance.
+const cluster_pb::GuestStatus& get_guest_status(const Vm& vm);
+
+// Whether the planner has given up the VM's live migration, and leaves it running where it is.
+bool has_failed_to_migrate(const Vm& vm);
+void count_migration_failure(Vm& vm);
+void reset_migration_failures(Transaction& transaction, HostId host);
+
+// Tells why a guest does not execute, or how its migration goes. Empty if there is nothing to tell.
+std::string describe_guest(const Vm& vm);
+
+// Tells why the VM's next start would be refused, or why its running domain is unsafe. Usually
+// empty.
+std::string describe_problem(const ClusterState& state, const Vm& vm);
+
+// Returns the libvirt_xml of the VM's instance after it has followed `devices`.
+Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,
+                                         const std::string& devices);
+
+Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& command);
+Status apply_command(Transaction& transaction, const cluster_pb::ExpectDisk& command);
+Status apply_command(Transaction& transaction, const cluster_pb::CancelMigration& command);
+
+}  // namespace qfence
