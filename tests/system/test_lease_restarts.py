@@ -99,3 +99,15 @@ def test_host_with_a_revoked_key_is_told_so(direct_cluster, tmp_path):
     wait_until(lambda: "key is revoked" in (directory / "qfenced.log").read_text())
     wait_until(lambda: "h3 in" in direct_cluster.run_cli(
         "doctor", "--daemon-config", directory / "qfenced.toml", via=1).stdout)
+
+
+def test_confirm_off_refuses_a_host_that_can_only_send(start_lab):
+    lab = start_lab(make_pinned_fleet(lease_ms=4000))
+    lab.inject("disarm")
+    wait_until(lambda: all(host["disarmed"] for host in lab.get_hosts().values()))
+    lab.inject("partition", hosts=["r1", "r3"], peers=["r2"], one_way=True)
+    time.sleep(4)
+    reply = lab.send_request("POST", "/v1/hosts/r2-h1/confirm-off", via="r1")
+    assert reply.status == 409
+    lab.inject("heal")
+    assert lab.stop().get_interrupted_vms() == set()

@@ -100,6 +100,14 @@ void Controller::append_entries(const ClusterState& applied,
                       *report);
     }
     fence_append_time_ = times.now;
+    // Without this entry, a voter would assume a former, longer lease after every reboot.
+    const ClusterState& state = log_.get_state();
+    if (state.get_data().metadata->longest_lease_ms > state.get_settings().lease_ms() &&
+        report->sole_lease_generation ==
+            raft_.get_latest_configuration().configuration.generation &&
+        state.has_feature_version(1)) {
+      commands_.emplace_back().mutable_expire_longer_leases();
+    }
   }
   if (!reports_.empty()) {
     log_.append_commands(std::exchange(reports_, {}), times);

@@ -44,6 +44,15 @@ void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& 
   // A host that reaches only a minority can rejoin before the next report, but can run nothing.
   for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
     const LeaseHostReport& host_report = report.hosts[host.get_value()];
+    if (!host_report.is_silent) {
+      health_.heard_hosts.insert(host);
+    }
+    if (host_report.lacks_service_link) {
+      health_.hosts_without_service_link.insert(host);
+    }
+    if (host_report.is_service_handover_due) {
+      health_.service_handover_hosts.insert(host);
+    }
     if (host_report.lacks_quorum || host_report.is_presumed_alive ||
         has_other_watchdog(state, host, host_report)) {
       health_.lagging_hosts.insert(host);

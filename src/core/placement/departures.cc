@@ -28,13 +28,15 @@ std::vector<Departure> collect_departures(PlanContext& context) {
   std::vector<Departure> departures;
   VmIdSet departing_vms;
   for (const Host& host : state.get_hosts()) {
-    if (!(host.is_evacuating() || has_lost_any_storage(state, host)) ||
+    const bool needs_handover = context.health.service_handover_hosts.contains(host.id);
+    if (!(host.is_evacuating() || needs_handover || has_lost_any_storage(state, host)) ||
         !context.is_reachable(host)) {
       continue;
     }
     for (const VmId id : *host.vm_ids) {
       const Vm& vm = *state.find_vm(id);
-      const bool is_urgent = host.is_leaving || has_storage_failed(context, vm, host);
+      const bool is_urgent =
+          host.is_leaving || needs_handover || has_storage_failed(context, vm, host);
       if (vm.is_movable() && (is_urgent || host.is_drained)) {
         departures.push_back({&vm, is_urgent ? DemandKind::kEvacuation : DemandKind::kVoluntary,
                               has_lost_storage(state, vm, host)});

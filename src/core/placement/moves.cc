@@ -65,11 +65,14 @@ bool Mover::is_cluster_at_limit() const {
 
 bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::Purpose purpose) {
   const ClusterState& state = context_.state;
+  // A migration could outlast the two minutes in which a VM must have a network again.
+  const bool is_handover = context_.health.service_handover_hosts.contains(demand.vm->host);
+  purpose = is_handover ? PlanAction::SERVICE_LINK : purpose;
   const auto is_live = [&](const Vm& vm) {
-    return should_migrate_live(vm, *state.find_host(vm.host));
+    return !is_handover && should_migrate_live(vm, *state.find_host(vm.host));
   };
   bool must_wait = would_split_group(state, demand) ||
-                   (purpose != PlanAction::EVACUATION && is_cluster_at_limit());
+                   (purpose != PlanAction::EVACUATION && !is_handover && is_cluster_at_limit());
   demand.visit_vms([&](const Vm& vm) {
     must_wait |= is_live(vm) &&
                  (migration_counts_[vm.host] >= state.get_settings().max_migrations_per_host() ||

@@ -166,10 +166,8 @@ void start_candidates(PlanContext& context, std::vector<StartCandidate> candidat
   }
 }
 
-}  // namespace
-
-Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms,
-          const PlanHints& hints) {
+Plan compute_plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms,
+                  const PlanHints& hints) {
   PlanContext context{state, health, cluster_time_ms, {.hints = hints}};
   KeptHosts& kept_hosts = context.result.hints.kept_hosts;
   abort_overdue_migrations(context);
@@ -204,6 +202,36 @@ Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t clus
   start_candidates(context, std::move(candidates));
   continue_rebalancing(context, mover);
   return std::move(context.result);
+}
+
+// A VM that fits on no host with a service link still starts, on one without.
+void add_starts_without_service_link(const ClusterState& state, HostHealth health,
+                                     std::int64_t cluster_time_ms, Plan& result) {
+  health.hosts_without_service_link.clear();
+  health.service_handover_hosts.clear();
+  Plan fallback = compute_plan(state, health, cluster_time_ms, result.hints);
+  for (cluster_pb::Command& command : fallback.commands) {
+    const PlanAction& action = command.plan_action();
+    if (action.kind() == PlanAction::START || action.kind() == PlanAction::RESERVE) {
+      result.commands.push_back(std::move(command));
+    }
+  }
+  if (fallback.replan_time_ms) {
+    result.replan_time_ms =
+        std::min(*fallback.replan_time_ms, result.replan_time_ms.value_or(INT64_MAX));
+  }
+}
+
+}  // namespace
+
+Plan plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms,
+          const PlanHints& hints) {
+  Plan result = compute_plan(state, health, cluster_time_ms, hints);
+  if (!health.hosts_without_service_link.empty() && result.commands.empty() &&
+      state.count_vms(VmState::kQueued) + state.count_vms(VmState::kWaiting) > 0) {
+    add_starts_without_service_link(state, health, cluster_time_ms, result);
+  }
+  return result;
 }
 
 }  // namespace qfence
