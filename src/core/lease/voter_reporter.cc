@@ -43,6 +43,14 @@ void VoterReporter::run_timers(MonotonicTime now) {
 // Splits the report into datagrams whose host ranges cover all host ids.
 void VoterReporter::send_report(std::vector<lease_pb::Observation> observations) {
   ++sequence_;
+  // While the leader itself is suspected, any voter may be elected. With the reports in advance, it
+  // can revoke one round trip earlier. With aggregated rounds, that traffic would be too high.
+  const bool is_leader_suspected =
+      !context_.uses_aggregated_rounds() &&
+      std::ranges::count(observations, leader_.get_value(), &lease_pb::Observation::host) > 0;
+  // The last broadcast retracts the earlier ones.
+  const bool is_broadcast =
+      std::exchange(was_leader_suspected_, is_leader_suspected) || is_leader_suspected;
   auto next = observations.begin();
   for (std::uint32_t first_host = 1; first_host <= kMaxLeaseHostId;) {
     lease_pb::Datagram datagram;
@@ -56,7 +64,8 @@ void VoterReporter::send_report(std::vector<lease_pb::Observation> observations)
     report.set_first_host(first_host);
     report.set_last_host(next == observations.end() ? kMaxLeaseHostId : next->host() - 1);
     first_host = report.last_host() + 1;
-    context_.send_datagram({leader_}, std::move(datagram));
+    context_.send_datagram(is_broadcast ? context_.all_voters : std::vector{leader_},
+                           std::move(datagram));
   }
 }
 

@@ -26,6 +26,7 @@ class VoterReporter {
   MonotonicTime send_time_ = kDistantPast;
   std::uint64_t sequence_ = 0;
   bool was_empty_ = true;
+  bool was_leader_suspected_ = false;
 };
 
 }  // namespace qfence

@@ -24,9 +24,9 @@ bool has_json_form(const FieldDescriptor& field) {
   switch (field.type()) {
     case FieldDescriptor::TYPE_STRING:
     case FieldDescriptor::TYPE_MESSAGE:
+    case FieldDescriptor::TYPE_UINT32:
       return true;
     case FieldDescriptor::TYPE_BOOL:
-    case FieldDescriptor::TYPE_UINT32:
     case FieldDescriptor::TYPE_UINT64:
     case FieldDescriptor::TYPE_ENUM:
       return !field.is_repeated();
@@ -57,9 +57,13 @@ Json read_repeated_field(const Message& message, const FieldDescriptor& field) {
   const auto& reflection = *message.GetReflection();
   Json array = Json::array();
   for (int index = 0; index < reflection.FieldSize(message, &field); ++index) {
-    array.push_back(field.message_type() != nullptr
-                        ? convert_to_json(reflection.GetRepeatedMessage(message, &field, index))
-                        : Json(reflection.GetRepeatedString(message, &field, index)));
+    if (field.type() == FieldDescriptor::TYPE_MESSAGE) {
+      array.push_back(convert_to_json(reflection.GetRepeatedMessage(message, &field, index)));
+    } else if (field.type() == FieldDescriptor::TYPE_UINT32) {
+      array.push_back(reflection.GetRepeatedUInt32(message, &field, index));
+    } else {
+      array.push_back(reflection.GetRepeatedString(message, &field, index));
+    }
   }
   return array;
 }
@@ -99,7 +103,11 @@ Status write_value(const Json& value, const FieldDescriptor& field, Message& mes
           check_value(value.is_number_unsigned() &&
                           value.get<std::uint64_t>() <= std::numeric_limits<std::uint32_t>::max(),
                       "an integer from 0 to 4294967295", value));
-      reflection.SetUInt32(&message, &field, value);
+      if (field.is_repeated()) {
+        reflection.AddUInt32(&message, &field, value);
+      } else {
+        reflection.SetUInt32(&message, &field, value);
+      }
       return {};
     case FieldDescriptor::TYPE_UINT64:
       QFENCE_RETURN_IF_ERROR(

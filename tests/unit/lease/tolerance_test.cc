@@ -271,6 +271,17 @@ TEST(AllToAllTest, BlackoutRaisesTheSendRateAtMostFourfold) {
   EXPECT_LE(cluster.get_host(kFailedHost).datagram_count - initial_count, regular_count * 4);
 }
 
+TEST(AllToAllTest, NewLeaderRevokesTheOldOneWithoutWaitingForReports) {
+  LeaseCluster cluster({.host_count = 12});
+  cluster.degrade_network(1500ms, 0);
+  cluster.advance_time(8s);
+  cluster.crash_host(kLeaderHost);
+  cluster.advance_time(12s);
+  cluster.change_view([](LeaseView& view) { view.leader = HostId(7); });
+  cluster.advance_time(10ms);
+  EXPECT_EQ(cluster.find_disturbed_hosts(), HostSet{kLeaderHost});
+}
+
 TEST(AllToAllTest, LateWakeupsDoNotReduceTheToleratedDelay) {
   for (const auto& [lease, delay] : {std::pair(8s, 3200ms), {45s, 19400ms}}) {
     LeaseCluster cluster({.host_count = 20, .lease = lease, .max_wakeup_latency = 1ms});
