@@ -16,7 +16,7 @@ from qfence_lab.errors import LabError
 from . import deployment, image
 from .machine import SSH_CONFIG_PATH, WATCHDOG_DEVICES
 from .network import DATA_NETWORKS
-from .scenarios import SCENARIOS, run_scenario
+from .scenarios import SCENARIOS, run_scenarios
 from .storage import STORAGE_TYPES, CephStorage
 from .suite import SUITES, run_suite
 from .system import RUNTIME_DIRECTORY, log_progress, map_concurrently, run_command
@@ -48,14 +48,15 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
                               epilog="scenarios:\n" + "\n".join(
                                   f"  {name:24}{scenario.function.__doc__}"
                                   for name, scenario in SCENARIOS.items()))
-    run.add_argument("--scenario", choices=SCENARIOS, default="power-loss", metavar="NAME")
+    run.add_argument("--scenario", dest="scenarios", nargs="+", choices=SCENARIOS, metavar="NAME",
+                     default=["power-loss"], help="several run in turn, on one cluster")
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--stall-s", type=int, default=90, help="the length of a stall; default 90")
     run.add_argument("--previous-package", default="", metavar="DEB",
                      help="the package that the upgrade scenario starts from")
     up = commands.add_parser("up", help="deploy a cluster, and keep it until `down` or a signal")
     up.add_argument("--duration-s", type=int, default=3600, help="then it stops by itself")
-    up.set_defaults(scenario=None)
+    up.set_defaults(scenarios=[])
     for command in (run, up):
         command.set_defaults(function=_start_testbed)
         command.add_argument("--storage", choices=STORAGE_TYPES, default="nfs")
@@ -134,10 +135,10 @@ def _start_testbed(arguments: argparse.Namespace) -> int:
     if arguments.profile == "fast":
         options.link_count = 2
         options.settings.append("lease_ms = 8000")
-    if arguments.scenario:
-        options = SCENARIOS[arguments.scenario].adjust_options(options)
+    for name in arguments.scenarios:
+        options = SCENARIOS[name].adjust_options(options)
     if options.starts_with_previous_package and not options.previous_package:
-        raise LabError(f"--scenario {arguments.scenario} needs --previous-package")
+        raise LabError("--scenario upgrade needs --previous-package")
     directory = _create_output_directory(arguments.output)
     (directory / "work").mkdir()
     options.package = options.package or str(_build_package(directory / "work"))
@@ -160,8 +161,8 @@ def _run_testbed(testbed: Testbed, arguments: argparse.Namespace) -> int:
     run_command("mount", "-t", "tmpfs", "tmpfs", RUNTIME_DIRECTORY.parent)
     RUNTIME_DIRECTORY.mkdir()
     deployment.deploy_cluster(testbed)
-    if arguments.scenario:
-        return 0 if run_scenario(testbed, SCENARIOS[arguments.scenario]) else 1
+    if arguments.scenarios:
+        return 0 if run_scenarios(testbed, arguments.scenarios) else 1
     log_progress(f"ready; try ./run testbed exec {testbed.output_directory} qfence status")
     time.sleep(arguments.duration_s)
     return 0

@@ -84,8 +84,13 @@ def _record_events(testbed: Testbed, host: Machine) -> None:
 
 
 def _record_resets(testbed: Testbed, host: Machine) -> None:
+    """The firmware follows each reset, also that of a power-on, with several of its own."""
+    firmware_end_s = 0.0
     for message in host.follow_monitor():
-        if message.get("event") == "RESET" and message["data"]["guest"]:
+        if message.get("event") != "RESET" or time.monotonic() < firmware_end_s:
+            continue
+        firmware_end_s = time.monotonic() + 15
+        if message["data"]["reason"] != "host-qmp-system-reset":
             append_row(testbed.work_directory / f"{host.name}-events.jsonl", {
                 "time_ns": time.monotonic_ns(), "type": "host", "host": host.name,
                 "event": "reset", "reason": "the machine was reset or rebooted"})

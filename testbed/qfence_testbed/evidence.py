@@ -2,6 +2,8 @@
 
 import csv
 import json
+from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 from qfence_lab.evidence import Evidence, PlacementRow
@@ -28,23 +30,36 @@ def write_evidence(directory: Path, inventory: Table) -> None:
 
 def _write_rows(path: Path, records: list[Record], placements: list[PlacementRow]) -> None:
     """The storage sees only writes. An instance opens with its first, and closes with its last if
-    it has a successor. Its host and epoch are those of the last start before its first write."""
-    last_records = {(record.disk, record.instance): record for record in records}
-    last_instances = {disk: instance for disk, instance in last_records}
-    starts: dict[tuple[str, int], PlacementRow] = {}
+    it has a successor."""
+    instances: dict[tuple[str, int], list[Record]] = defaultdict(list)
+    for record in records:
+        instances[record.disk, record.instance].append(record)
+    last_instances = {disk: instance for disk, instance in instances}
+    rows = []
+    for (disk, instance), writes in instances.items():
+        starts = _list_starts([row for row in placements if row.vm == disk], writes[0].time_ns)
+        operations = [("open", writes[0]), *(("write", record) for record in writes)]
+        if instance != last_instances[disk]:
+            operations.append(("close", writes[-1]))
+        for operation, record in operations:
+            start = max(row for row in starts if row.time_ns < record.time_ns)
+            rows.append((record.time_ns, operation, disk, start.host, instance, start.epoch,
+                         "accepted", record.sequence, record.error_count))
     with path.open("w") as file:
-        writer = csv.writer(file, lineterminator="\n")
-        writer.writerow(_COLUMNS)
-        for record in records:
-            key, operations = (record.disk, record.instance), ["write"]
-            if key not in starts:
-                operations.insert(0, "open")
-                starts[key] = max((row for row in placements if row.vm == record.disk
-                                   and row.state == "starting" and row.time_ns < record.time_ns),
-                                  default=PlacementRow(0, 0, record.disk, "", "", 0))
-            if record is last_records[key] and record.instance != last_instances[record.disk]:
-                operations.append("close")
-            writer.writerows(
-                (record.time_ns, operation, record.disk, starts[key].host, record.instance,
-                 starts[key].epoch, "accepted", record.sequence, record.error_count)
-                for operation in operations)
+        csv.writer(file, lineterminator="\n").writerows(
+            [_COLUMNS, *sorted(rows, key=lambda row: row[0])])
+
+
+def _list_starts(placements: list[PlacementRow], first_write_ns: int) -> list[PlacementRow]:
+    """Returns the last start before `first_write_ns`, and the migrations that follow it."""
+    starts = [PlacementRow(0, 0, "", "", "", 0)]
+    for previous, row in pairwise([starts[0], *placements]):
+        if row.state != "starting":
+            continue
+        if row.time_ns < first_write_ns:
+            starts = [row]
+        elif previous.state == "migrating":
+            starts.append(row)
+        else:
+            break
+    return starts

@@ -13,7 +13,7 @@ _CORES_PER_RUN = 4
 _RUN_TIMEOUT_S = 1500
 _NEGATIVE_CONTROL = "iscsi negative-control"
 
-# Each case is a storage type, a scenario, and further options. The longest come first.
+# Each case is a storage type, scenarios, and further options. The longest come first.
 SUITES = {
     "quick": [
         "nfs power-loss", "iscsi power-loss", "ceph power-loss", _NEGATIVE_CONTROL],
@@ -36,13 +36,13 @@ SUITES = {
 def run_suite(cases: list[str], command: list[str], output_directory: Path) -> bool:
     """`command` runs one scenario. Returns whether every case had its expected result."""
     def run_case(case: str) -> bool:
-        storage, scenario, *options = case.split()
+        storage, *words = case.split()
         directory = output_directory / "-".join(word.lstrip("-") for word in case.split())
         log_path = directory.with_suffix(".log")
         with log_path.open("w") as log:
             status = subprocess.call(
                 ["setpriv", "--pdeathsig=TERM", "timeout", str(_RUN_TIMEOUT_S), *command,
-                 "--storage", storage, "--scenario", scenario, *options, "--output", directory],
+                 "--storage", storage, "--scenario", *words, "--output", directory],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         is_expected = status == 0
         if case == _NEGATIVE_CONTROL:

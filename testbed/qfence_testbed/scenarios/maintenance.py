@@ -46,7 +46,7 @@ def _reboot_host(testbed: Testbed) -> None:
     testbed.resettable_hosts.add(host.name)
     boot_id = host.run_script("cat /proc/sys/kernel/random/boot_id")
     with testbed.record_fault("shutdown", [host]):
-        host.run_script("systemd-run --on-active=1 systemctl reboot")
+        host.run_script("systemd-run sh -c 'sleep 1; systemctl reboot'")
     wait_until(lambda: host.run_script("cat /proc/sys/kernel/random/boot_id") != boot_id,
                f"{host.name} has rebooted")
     testbed.wait_for_daemon(host)

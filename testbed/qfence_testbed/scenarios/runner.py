@@ -39,13 +39,16 @@ def define_scenario(name: str, **fixed_options: Any) -> Callable[[Function], Fun
     return register_function
 
 
-def run_scenario(testbed: Testbed, scenario: Scenario) -> bool:
+def run_scenarios(testbed: Testbed, names: list[str]) -> bool:
     """Returns whether every check passed."""
     hosts = testbed.query_qfence("host", "list")["hosts"]
     lease_ms = testbed.get_lease_ms()
     start_ns, failures = time.monotonic_ns(), []
     try:
-        scenario.function(testbed)
+        for name in names:
+            log_progress(f"scenario {name}")
+            SCENARIOS[name].function(testbed)
+            testbed.wait_for_vms()
     except LabError as error:
         failures.append(str(error))
     time.sleep(_OBSERVATION_S)
