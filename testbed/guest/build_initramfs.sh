@@ -2,15 +2,14 @@
 # Runs on a host. Builds the Linux guest's initramfs in the directory that holds its `writer`.
 set -euo pipefail
 cd "$(dirname "$0")"
-modules="virtio virtio_ring virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci virtio_blk
-  button evdev efivarfs"
+modules=$(modprobe --all --show-depends virtio_pci virtio_blk button evdev efivarfs |
+  awk '$1 == "insmod" && !seen[$2]++ { print $2 }')
 mkdir -p root/{dev,efivars}
-cp writer /bin/busybox root/
-for module in $modules; do cp "$(modinfo --filename "$module")" root/; done
+cp writer /bin/busybox $modules root/
 cat >root/init <<INIT
 #!/busybox sh
 /busybox mount -t devtmpfs none /dev
-for module in $(echo $modules); do /busybox insmod /\$module.ko; done
+$(basename --multiple $modules | sed 's|^|/busybox insmod /|')
 /busybox mount -t efivarfs none /efivars
 exec /writer "\$vm_name" "\$guest"
 INIT

@@ -48,6 +48,8 @@ def deploy_cluster(testbed: Testbed) -> None:
     log_progress("founding the cluster")
     install_cli(package_path)
     _found_cluster(testbed)
+    if testbed.options.has_datastores:
+        add_datastores(testbed)
     if testbed.vm_names:
         log_progress("adding the VMs")
         _add_vms(testbed)
@@ -124,8 +126,9 @@ def _install_libvirt_certificates(host: Machine) -> None:
 
 def _found_cluster(testbed: Testbed) -> None:
     lines = ['name = "production"', "[settings]", *testbed.options.settings, "[daemon]",
-             'event_log = "/run/qfence-events.jsonl"',
-             f"storage_probe_paths = {json.dumps(testbed.storage.probe_paths)}"]
+             'event_log = "/run/qfence-events.jsonl"']
+    if not testbed.options.has_datastores:
+        lines.append(f"storage_probe_paths = {json.dumps(testbed.storage.probe_paths)}")
     for host in testbed.hosts:
         addresses = [f"{get_address(network, host.index)}:7400"
                      for network in testbed.link_networks]
@@ -153,6 +156,13 @@ def _found_cluster(testbed: Testbed) -> None:
     (viewer_directory / "viewer.token").touch(0o600)
     (viewer_directory / "viewer.token").write_text(testbed.run_qfence("token", "add", "viewer"))
     map_concurrently(lambda host: host.copy_files(viewer_directory, "/etc/qfence"), testbed.hosts)
+
+
+def add_datastores(testbed: Testbed) -> None:
+    for arguments in testbed.storage.list_datastores():
+        testbed.run_qfence("datastore", "add", *arguments.split(), "--wait",
+                           "--wait-timeout-s", 120)
+    testbed.options.has_datastores = True
 
 
 def _add_vms(testbed: Testbed) -> None:

@@ -81,9 +81,8 @@ class Machine:
         return run_command("ssh", "-F", SSH_CONFIG_PATH, self.name, f"set -e\n{script}",
                            input_data=input_data, timeout_s=timeout_s)
 
-    def write_file(self, path: str, content: str | bytes) -> None:
-        self.run_script(f"install -D -m 644 /dev/stdin {path}",
-                        content.encode() if isinstance(content, str) else content)
+    def write_file(self, path: str, content: str, mode: str = "644") -> None:
+        self.run_script(f"install -D -m {mode} /dev/stdin {path}", content.encode())
 
     def copy_files(self, source_directory: Path, destination: str) -> None:
         """Copies the content of `source_directory` into the directory `destination`."""

@@ -20,7 +20,7 @@ _PROBE_DISK = "probe"
 
 
 class Storage(ABC):
-    # The `storage_probe_paths` of each host.
+    # The `storage_probe_paths` of each host, if no datastore is declared.
     probe_paths: list[str] = []
 
     def __init__(self, disk_names: list[str], hosts: list[Machine]) -> None:
@@ -35,6 +35,10 @@ class Storage(ABC):
     @abstractmethod
     def attach_host(self, host: Machine) -> None:
         pass
+
+    @abstractmethod
+    def list_datastores(self) -> list[str]:
+        """Returns the arguments of each `qfence datastore add`."""
 
     @abstractmethod
     def get_disk_source(self, name: str) -> tuple[str, str]:
@@ -75,6 +79,9 @@ class NfsStorage(Storage):
             echo '{get_address("storage", SERVER.index)}:/srv/vms /srv/vms nfs4 hard,_netdev 0 0' \\
               >>/etc/fstab
             mount /srv/vms""")
+
+    def list_datastores(self) -> list[str]:
+        return ["vms --type nfs --path /srv/vms"]
 
     def get_disk_source(self, name: str) -> tuple[str, str]:
         return "file", f"<source file='/srv/vms/{name}'/>"
@@ -130,6 +137,9 @@ multipaths {{
                     {len(self._PORTALS) * len(self._get_serial_numbers())} ]; do sleep 1; done
             udevadm settle""")
 
+    def list_datastores(self) -> list[str]:
+        return [f"{name} --type scsi --path /dev/mapper/{name}" for name in self.disk_names]
+
     def get_disk_source(self, name: str) -> tuple[str, str]:
         return "block", f"<source dev='/dev/mapper/{name}'/>"
 
@@ -170,8 +180,11 @@ auth_allow_insecure_global_id_reclaim = false
             export CEPH_CONF={self.CONFIG_PATH}
             ceph-authtool -C keyring -g -n mon. --cap mon 'allow *'
             ceph-authtool keyring -g -n client.admin --cap mon 'allow *' --cap osd 'allow *'
-            ceph-authtool keyring -g -n client.qemu --cap mon 'profile rbd' \\
-              --cap osd 'profile rbd pool=vms'
+            for user in qemu qfence; do
+              ceph-authtool -C $user.keyring -g -n client.$user --cap mon 'profile rbd' \\
+                --cap osd 'profile rbd pool=vms'
+              ceph-authtool keyring --import-keyring $user.keyring
+            done
             ceph-authtool keyring -g -n osd.0 --cap mon 'allow profile osd' --cap osd 'allow *'
             monmaptool --create --fsid {fsid} --addv a '[v2:{self._MONITOR_ADDRESS}:3300]' monmap
             ceph-mon -i a --mkfs --monmap monmap
@@ -190,11 +203,16 @@ auth_allow_insecure_global_id_reclaim = false
                           self.CONFIG_PATH.parent / "keyring")
         host.write_file("/etc/ceph/ceph.conf",
                         f"[global]\nmon_host = [v2:{self._MONITOR_ADDRESS}:3300]\n")
+        host.write_file("/etc/ceph/ceph.client.qfence.keyring",
+                        (self.CONFIG_PATH.parent / "qfence.keyring").read_text(), mode="600")
         host.write_file("/root/secret.xml", f"""<secret><uuid>{self._SECRET_UUID}</uuid>
             <usage type='ceph'><name>client.qemu</name></usage></secret>""")
         host.write_file("/root/secret.key", key.strip())
         host.run_script(f"virsh 'secret-define /root/secret.xml; "
                         f"secret-set-value {self._SECRET_UUID} --file /root/secret.key'")
+
+    def list_datastores(self) -> list[str]:
+        return ["vms --type rbd --pool vms"]
 
     def get_disk_source(self, name: str) -> tuple[str, str]:
         return "network", f"""<source protocol='rbd' name='vms/{name}'>

@@ -97,6 +97,10 @@ class Testbed:
                                and not host["silent"] and all(link["up"] for link in host["links"])
                                for host in self.query_qfence("host", "list")["hosts"]),
                    "every host is online")
+        wait_until(lambda: not self.options.has_datastores or all(
+            datastore["host_counts"]["available"] == len(self.hosts)
+            for datastore in self.query_qfence("datastore", "list")["datastores"]),
+            "every host has every datastore")
 
     def wait_for_daemon(self, host: Machine) -> None:
         address = network.get_address("management", host.index)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from qfence_lab.errors import LabError
 
-from ..deployment import install_cli, install_package
+from ..deployment import add_datastores, install_cli, install_package
 from ..machine import Machine
 from ..system import wait_until
 from ..testbed import Testbed
@@ -65,9 +65,9 @@ def _fail_after_snapshot(testbed: Testbed) -> None:
         testbed.cut_power([host])
 
 
-@define_scenario("upgrade", starts_with_previous_package=True)
+@define_scenario("upgrade", starts_with_previous_package=True, has_datastores=False)
 def _upgrade_hosts(testbed: Testbed) -> None:
-    """each host is upgraded from --previous-package; one is then cut off, with its old watchdog"""
+    """hosts are upgraded from --previous-package and get datastores; then one is cut off"""
     package_path = Path(testbed.options.package)
     for host in testbed.hosts:
         with testbed.record_fault("upgrade", [host]):
@@ -75,6 +75,7 @@ def _upgrade_hosts(testbed: Testbed) -> None:
         testbed.wait_for_daemon(host)
         testbed.wait_for_hosts()
     install_cli(package_path)
+    add_datastores(testbed)
     with testbed.expect_failover(host := testbed.choose_host()):
         testbed.partition_hosts([host], testbed.link_networks)
     testbed.heal_hosts([host])
