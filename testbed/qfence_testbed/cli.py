@@ -16,11 +16,12 @@ from qfence_lab.errors import LabError
 from . import deployment, image
 from .machine import SSH_CONFIG_PATH, WATCHDOG_DEVICES
 from .network import DATA_NETWORKS
+from .options import Options
 from .scenarios import SCENARIOS, run_scenarios
 from .storage import STORAGE_TYPES, CephStorage
 from .suite import SUITES, run_suite
 from .system import RUNTIME_DIRECTORY, log_progress, map_concurrently, run_command
-from .testbed import CLUSTER_DIRECTORY, PROGRAM_DIRECTORY, Options, Testbed
+from .testbed import CLUSTER_DIRECTORY, PROGRAM_DIRECTORY, Testbed
 
 # Set in a process that runs in the testbed's namespaces.
 _NAMESPACE_VARIABLE = "QFENCE_TESTBED_NAMESPACE"
@@ -70,6 +71,8 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
                              help="start the guests unconfined, which is several times faster")
         command.add_argument("--no-datastores", dest="has_datastores", action="store_false",
                              help="declare no datastore, so that self-fencing is the only barrier")
+        command.add_argument("--nfs-lease-s", type=int, default=Options.nfs_lease_s,
+                             help="the NFS server's lease; default 90, as in Linux")
         command.add_argument("--profile", choices=("default", "fast"), default="default",
                              help="fast: two links and an 8 s lease")
         command.add_argument("--set", dest="settings", action="append", default=[],

@@ -11,6 +11,7 @@ import rados  # type: ignore[import]
 
 from .machine import Machine
 from .network import BRIDGE_INDEX, STORAGE_NETWORKS, get_address
+from .options import Options
 from .records import RING_END, RecordLog
 from .system import RUNTIME_DIRECTORY, SOURCE_DIRECTORY, run_command
 
@@ -23,7 +24,8 @@ class Storage(ABC):
     # The `storage_probe_paths` of each host, if no datastore is declared.
     probe_paths: list[str] = []
 
-    def __init__(self, disk_names: list[str], hosts: list[Machine]) -> None:
+    def __init__(self, options: Options, disk_names: list[str], hosts: list[Machine]) -> None:
+        self.options = options
         self.disk_names = disk_names
         self.hosts = hosts
 
@@ -69,7 +71,8 @@ class NfsStorage(Storage):
     def start_server(self, disk_directory: Path, image_directory: Path,
                      work_directory: Path) -> None:
         _boot_server(disk_directory, image_directory, work_directory)
-        SERVER.run_script("""
+        SERVER.run_script(f"""
+            nfsconf --set nfsd lease-time {self.options.nfs_lease_s}
             echo '/srv/vms 10.1.0.0/24(rw,sync,no_root_squash,no_subtree_check)' >/etc/exports
             systemctl start nfs-server""")
 

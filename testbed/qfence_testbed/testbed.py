@@ -4,7 +4,6 @@ import json
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass, field
 from pathlib import Path
 
 from qfence_lab.json_lines import append_row
@@ -12,6 +11,7 @@ from qfence_lab.schema import Table
 
 from . import network
 from .machine import Machine
+from .options import Options
 from .records import Record, read_records
 from .storage import STORAGE_TYPES
 from .system import RUNTIME_DIRECTORY, log_progress, run_command, wait_until
@@ -21,25 +21,6 @@ CLUSTER_DIRECTORY = RUNTIME_DIRECTORY / "production"
 PROGRAM_DIRECTORY = RUNTIME_DIRECTORY / "package/usr/bin"
 
 
-@dataclass
-class Options:
-    storage: str = "nfs"
-    host_count: int = 3
-    vm_count: int = 3
-    link_count: int = 1
-    watchdog: str = "i6300esb"
-    has_apparmor: bool = True
-    settings: list[str] = field(default_factory=list)  # TOML lines for [settings].
-    has_datastores: bool = True
-    guest: str = "boot-sector"
-    seed: int = 1
-    stall_s: int = 90
-    starts_with_previous_package: bool = False
-    package: str = ""
-    previous_package: str = ""
-    image_directory: str = ""
-
-
 class Testbed:
     def __init__(self, options: Options, output_directory: Path) -> None:
         self.options = options
@@ -47,7 +28,7 @@ class Testbed:
         self.work_directory = output_directory / "work"
         self.hosts = [Machine(f"h{index}", index) for index in range(1, options.host_count + 1)]
         self.vm_names = [f"vm{index}" for index in range(1, options.vm_count + 1)]
-        self.storage = STORAGE_TYPES[options.storage](self.vm_names, self.hosts)
+        self.storage = STORAGE_TYPES[options.storage](options, self.vm_names, self.hosts)
         self.link_networks = network.NETWORKS[:options.link_count]
         self.boot_ms = 0  # The guests' first boot, if it is long enough to matter.
         self.restartable_instances: list[int] = []

@@ -11,8 +11,9 @@ from qfence_lab.errors import LabError
 from .. import guests
 from ..checker import check_run
 from ..evidence import write_evidence
+from ..options import Options
 from ..system import log_progress
-from ..testbed import Options, Testbed
+from ..testbed import Testbed
 
 Function = Callable[[Testbed], None]
 # How long a run continues after its scenario, for a late writer or restart to show.

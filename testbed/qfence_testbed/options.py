@@ -1,0 +1,23 @@
+"""What a testbed consists of. `./run testbed run --help` describes the options."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Options:
+    storage: str = "nfs"
+    host_count: int = 3
+    vm_count: int = 3
+    link_count: int = 1
+    watchdog: str = "i6300esb"
+    has_apparmor: bool = True
+    settings: list[str] = field(default_factory=list)  # TOML lines for [settings].
+    has_datastores: bool = True
+    nfs_lease_s: int = 90
+    guest: str = "boot-sector"
+    seed: int = 1
+    stall_s: int = 90
+    starts_with_previous_package: bool = False
+    package: str = ""
+    previous_package: str = ""
+    image_directory: str = ""
