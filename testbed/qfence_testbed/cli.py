@@ -131,8 +131,8 @@ def _load_testbed(directory: Path) -> Testbed:
 
 
 def _start_testbed(arguments: argparse.Namespace) -> int:
-    if name := os.environ.get(_NAMESPACE_VARIABLE):
-        return _run_testbed(_load_testbed(Path(name)), arguments)
+    if directory_name := os.environ.get(_NAMESPACE_VARIABLE):
+        return _run_testbed(_load_testbed(Path(directory_name)), arguments)
     options = Options(**{field.name: getattr(arguments, field.name)
                          for field in dataclasses.fields(Options) if field.name in arguments})
     if arguments.profile == "fast":
@@ -189,8 +189,8 @@ def _stop_testbed(arguments: argparse.Namespace) -> int:
 
 
 def _enter_testbed(arguments: argparse.Namespace) -> int:
-    if name := os.environ.get(_NAMESPACE_VARIABLE):
-        arguments.inner_function(_load_testbed(Path(name)), arguments)
+    if directory_name := os.environ.get(_NAMESPACE_VARIABLE):
+        arguments.inner_function(_load_testbed(Path(directory_name)), arguments)
         return 0
     pid = _read_pid(arguments.directory)
     return subprocess.call(
