@@ -125,8 +125,9 @@ def _install_libvirt_certificates(host: Machine) -> None:
 
 
 def _found_cluster(testbed: Testbed) -> None:
-    lines = ['name = "production"', "[settings]", *testbed.options.settings, "[daemon]",
-             'event_log = "/run/qfence-events.jsonl"']
+    service_links = ["service_links = [0]"] if testbed.options.link_count > 1 else []
+    lines = ['name = "production"', "[settings]", *service_links, *testbed.options.settings,
+             "[daemon]", 'event_log = "/run/qfence-events.jsonl"']
     if not testbed.options.has_datastores:
         lines.append(f"storage_probe_paths = {json.dumps(testbed.storage.probe_paths)}")
     for host in testbed.hosts:
@@ -160,9 +161,9 @@ def _found_cluster(testbed: Testbed) -> None:
 
 def add_datastores(testbed: Testbed) -> None:
     for arguments in testbed.storage.list_datastores():
-        testbed.run_qfence("datastore", "add", *arguments.split(), "--wait",
-                           "--wait-timeout-s", 120)
+        testbed.run_qfence("datastore", "add", *arguments.split())
     testbed.options.has_datastores = True
+    testbed.wait_for_hosts()
 
 
 def _add_vms(testbed: Testbed) -> None:

@@ -80,7 +80,7 @@ class Testbed:
                    "every host is online")
         wait_until(lambda: not self.options.has_datastores or all(
             datastore["host_counts"]["available"] == len(self.hosts)
-            for datastore in self.query_qfence("datastore", "list")["datastores"]),
+            for datastore in self.query_qfence("status")["datastores"]),
             "every host has every datastore")
 
     def wait_for_daemon(self, host: Machine) -> None:
