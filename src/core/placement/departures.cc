@@ -7,6 +7,14 @@
 namespace qfence {
 namespace {
 
+// systemd kills the guests of a host that has been shutting down for 28 minutes. Live migration
+// ends early enough for the remaining guests to shut down cleanly.
+bool is_handover_overdue(PlanContext& context, const Host& host) {
+  constexpr std::int64_t kLiveHandoverMs = std::int64_t{15} * 60 * 1000;
+  return host.is_leaving && host.leaving_since_ms != 0 &&
+         context.has_reached(host.leaving_since_ms + kLiveHandoverMs);
+}
+
 bool has_storage_failed(PlanContext& context, const Vm& vm, const Host& host) {
   const std::optional<std::int64_t> failure_ms = get_storage_failure_ms(context.state, vm, host);
   return failure_ms && context.has_reached(*failure_ms);
@@ -78,9 +86,10 @@ void schedule_host_changes(PlanContext& context) {
 }
 
 // A migration needs storage at the source. A shutdown cannot wait for a second attempt.
-bool should_migrate_live(const Vm& vm, const Host& source) {
+bool should_migrate_live(PlanContext& context, const Vm& vm, const Host& source) {
   return vm.spec->live_migration() && vm.state == VmState::kRunning && source.has_storage &&
-         !(source.is_leaving && vm.cause == VmCause::kMigrationAborted);
+         !(source.is_leaving && vm.cause == VmCause::kMigrationAborted) &&
+         !is_handover_overdue(context, source);
 }
 
 void requeue_stranded_vms(PlanContext& context, const std::vector<Departure>& departures,
@@ -105,7 +114,8 @@ void abort_overdue_migrations(PlanContext& context) {
     const bool is_in_progress = vm.migration_phase == MigrationPhase::kPreparing ||
                                 vm.migration_phase == MigrationPhase::kSending;
     if (is_in_progress &&
-        context.has_reached(vm.state_since_ms + state.get_settings().migration_timeout_ms())) {
+        (context.has_reached(vm.state_since_ms + state.get_settings().migration_timeout_ms()) ||
+         is_handover_overdue(context, *state.find_host(vm.host)))) {
       QFENCE_PROBE("migration_timed_out");
       context.add_action(cluster_pb::PlanAction::ABORT_MIGRATION, vm);
     }

@@ -32,7 +32,7 @@ bool has_stable_storage(const PlanContext& context, const Vm& vm, const Host& ho
 void schedule_host_changes(PlanContext& context);
 
 // If false, the VM is stopped and started on its destination.
-bool should_migrate_live(const Vm& vm, const Host& source);
+bool should_migrate_live(PlanContext& context, const Vm& vm, const Host& source);
 // Queues those of `departures` that got no destination and cannot stay: the VMs of a host that
 // shuts down, and affinity groups with an unusable reservation.
 void requeue_stranded_vms(PlanContext& context, const std::vector<Departure>& departures,

@@ -69,7 +69,7 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
   const bool is_handover = context_.health.service_handover_hosts.contains(demand.vm->host);
   purpose = is_handover ? PlanAction::SERVICE_LINK : purpose;
   const auto is_live = [&](const Vm& vm) {
-    return !is_handover && should_migrate_live(vm, *state.find_host(vm.host));
+    return !is_handover && should_migrate_live(context_, vm, *state.find_host(vm.host));
   };
   bool must_wait = would_split_group(state, demand) ||
                    (purpose != PlanAction::EVACUATION && !is_handover && is_cluster_at_limit());

@@ -45,6 +45,7 @@ struct Host {
   bool is_drained = false;
   bool is_retired = false;
   bool is_leaving = false;
+  std::int64_t leaving_since_ms = 0;  // Of the latest Leave; 0 below feature version 1.
   bool has_storage = true;
   std::int64_t storage_changed_ms = 0;
   bool is_hypervisor_unresponsive = false;  // It keeps its VMs, and gets no new ones.

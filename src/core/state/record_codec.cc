@@ -180,6 +180,7 @@ void encode_record(const Host& host, cluster_pb::StoredHost& stored) {
   stored.set_is_drained(host.is_drained);
   stored.set_is_retired(host.is_retired);
   stored.set_is_leaving(host.is_leaving);
+  stored.set_leaving_since_ms(host.leaving_since_ms);
   stored.set_has_storage(host.has_storage);
   stored.set_is_hypervisor_unresponsive(host.is_hypervisor_unresponsive);
   stored.set_storage_changed_ms(host.storage_changed_ms);
@@ -213,6 +214,7 @@ Result<Host> decode_record(const cluster_pb::StoredHost& stored) {
   host.is_drained = stored.is_drained();
   host.is_retired = stored.is_retired();
   host.is_leaving = stored.is_leaving();
+  host.leaving_since_ms = stored.leaving_since_ms();
   host.has_storage = stored.has_storage();
   host.is_hypervisor_unresponsive = stored.is_hypervisor_unresponsive();
   host.storage_changed_ms = stored.storage_changed_ms();

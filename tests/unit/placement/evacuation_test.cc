@@ -70,6 +70,27 @@ TEST_F(EvacuationTest, ShutdownMovesByPriorityAndQueuesTheRest) {
   EXPECT_EQ(locate_vm("dev"), "queued");
 }
 
+TEST_F(EvacuationTest, ShutdownEndsLiveMigrationAfterFifteenMinutes) {
+  for (const char* name : {"a", "b", "c"}) {
+    start_vm(name, "r1-h1", 1024, "live_migration: true");
+  }
+  submit_for_host("leave", "r1-h1");
+  run_planner();
+  advance_time(899'999);
+  EXPECT_EQ(run_planner().replan_time_ms, get_time_ms() + 1);
+  EXPECT_EQ(get_state().count_vms(VmState::kMigrating), 2U);
+
+  advance_time(1);
+  run_planner();
+  for (const char* name : {"a", "b"}) {
+    report_instance("r1-h2", name, InstancePhase::kStopped, StopCause::kRequested);
+  }
+  run_planner();
+  EXPECT_EQ(get_state().count_vms(VmState::kStopping), 3U);
+  settle();
+  EXPECT_EQ(get_host("r1-h2").vm_ids->size(), 3U);
+}
+
 TEST_F(EvacuationTest, HostThatLostStorageGivesUpItsVms) {
   start_vm("db", "r1-h1");
   report_storage("r1-h1", false, 24'999);

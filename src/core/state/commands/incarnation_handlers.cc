@@ -226,7 +226,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::Leave& command)
   if (state.find_host(host_id)->is_leaving == is_leaving) {
     return {};
   }
-  transaction.get_mutable_host(host_id).is_leaving = is_leaving;
+  Host& host = transaction.get_mutable_host(host_id);
+  host.is_leaving = is_leaving;
+  host.leaving_since_ms = state.has_feature_version(1) ? transaction.get_time_ms() : 0;
   transaction.emit_host_event(ClusterEventKind::kHostLeaving, host_id,
                               is_leaving ? "" : "cancelled");
   if (is_leaving) {
