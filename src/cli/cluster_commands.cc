@@ -17,7 +17,15 @@ Status show_settings(Invocation& invocation) {
 }
 
 Status change_settings(Invocation& invocation) {
-  const std::vector<std::string> assignments = invocation.get_list("SETTING");
+  std::vector<std::string> assignments;
+  for (const std::string& item : invocation.get_list("SETTING")) {
+    // The parser has split a list such as service_links=0,1 at its commas.
+    if (!assignments.empty() && parse_whole_number(item, false)) {
+      assignments.back() += "," + item;
+    } else {
+      assignments.push_back(item);
+    }
+  }
   cluster_pb::Settings settings;
   for (const std::string& assignment : assignments) {
     const std::size_t index = assignment.find('=');
