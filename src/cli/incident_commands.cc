@@ -18,7 +18,7 @@ std::string format_csv_cell(const std::string& key, const Json& value) {
   if (key == "fault_time_ms") {
     return fmt::format("{:%FT%TZ}", fmt::gmtime(value.get<std::time_t>() / 1000));
   }
-  const std::string text = format_value(value);
+  std::string text = format_value(value);
   if (value.is_number()) {
     return text;
   }
