@@ -59,12 +59,15 @@ cluster_pb::Command Workload::make_vm_command() {
     command.mutable_migrate_vm()->set_to(destination);
   } else if (percentile < 82) {
     command.mutable_remove_vm()->set_vm(spec.name());
-  } else if (percentile < 92) {
+  } else if (percentile < 91) {
     *command.mutable_apply_vms()->add_vms() = spec;
+  } else if (percentile < 92) {
+    command.mutable_rebalance()->set_mode(cluster_pb::Rebalance::WITH_RESTARTS);
   } else if (percentile < 94) {
     command.mutable_drain_host()->set_host(host);
   } else if (percentile < 97) {
     command.mutable_undrain_host()->set_host(host);
+    command.mutable_undrain_host()->set_restore(percentile > 94);
   } else if (percentile < 98) {
     cluster_pb::Settings& settings = *command.mutable_update_settings()->mutable_settings();
     settings.set_renewal_mode(random_.draw_percent(30) ? cluster_pb::Settings::AGGREGATED

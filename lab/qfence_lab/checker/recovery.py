@@ -9,6 +9,7 @@ from ..schema import Table
 from .capacity import check_placements, check_running_capacity
 from .connectivity import get_fault_interval
 from .history import History
+from .optimality import check_optimal_recovery
 from .outages import find_outages
 
 RECOVERY_LIMIT_NS = 120 * NS_PER_S
@@ -26,6 +27,7 @@ def check_recovery(history: History) -> Iterator[str]:
     evidence = history.evidence
     yield from check_running_capacity(evidence)
     yield from check_placements(history)
+    yield from check_optimal_recovery(history)
     failed_instances = set()
     for outage in find_outages(history):
         failed_instances.add((outage.old.disk, outage.old.epoch))

@@ -12,10 +12,9 @@
 namespace qfence {
 namespace {
 
-std::optional<std::string> explain_unplaced(const PlanContext& context, const Vm& vm,
-                                            std::span<const VmId> vms) {
-  return explain_missing_destination(context.state, vms, RuleFilter(context.state, vm),
-                                     [&](const Host& host) { return context.is_usable(host); });
+std::string describe_unusable_host(const Host& host) {
+  return fmt::format("host {} is {}", host.get_name(),
+                     host.accepts_vms() ? "silent or lagging" : describe_unavailability(host));
 }
 
 std::optional<std::string> describe_dependency(const PlanContext& context, const Vm& vm) {
@@ -39,7 +38,9 @@ std::string explain_queued(const PlanContext& context, const Vm& vm) {
                      "the cluster has restarted, and its hosts get up to {} ms to join again",
                      get_rejoin_wait_ms(state));
   }
-  if (const auto reason = explain_unplaced(context, vm, {&vm.id, 1})) {
+  if (const auto reason =
+          explain_missing_destination(state, {&vm.id, 1}, RuleFilter(state, vm),
+                                      [&](const Host& host) { return context.is_usable(host); })) {
     const auto migration_count = std::ranges::count_if(
         state.list_vm_ids(VmState::kMigrating),
         [&](VmId id) { return state.find_vm(id)->cause == VmCause::kDefragmented; });
@@ -56,8 +57,7 @@ std::string explain_queued(const PlanContext& context, const Vm& vm) {
 std::string explain_waiting(const PlanContext& context, const Vm& vm) {
   const Host& host = *context.state.find_host(vm.target_host);
   if (!context.is_usable(host)) {
-    return fmt::format("host {} is {}", host.get_name(),
-                       host.accepts_vms() ? "silent or lagging" : describe_unavailability(host));
+    return describe_unusable_host(host);
   }
   if (const auto dependency = describe_dependency(context, vm)) {
     return *dependency;
@@ -91,6 +91,25 @@ std::string describe_latest_cause(const Vm& vm) {
 std::string describe_exclusion(const ClusterState& state, const Vm& vm, const Host& host) {
   const cluster_pb::Rule* rule = RuleFilter(state, vm).find_violated_rule(host);
   return rule != nullptr ? "is excluded by rule " + rule->name() : "is excluded by a rule";
+}
+
+// Why `vm` cannot move to a host that satisfies `is_candidate`.
+std::optional<std::string> explain_move(const PlanContext& context, const Vm& vm,
+                                        const std::function<bool(const Host&)>& is_candidate) {
+  const ClusterState& state = context.state;
+  std::vector<VmId> vms = list_vms_moving_with(state, vm);
+  std::erase_if(vms, [&](VmId id) { return state.find_vm(id)->host != vm.host; });
+  for (const VmId id : vms) {
+    const Vm& member = *state.find_vm(id);
+    const std::string subject =
+        id == vm.id ? "" : fmt::format("it moves with VM {}: ", member.get_name());
+    if (!member.spec->live_migration() && DependencyResolver(state, {}).is_blocked(id)) {
+      return fmt::format(
+          "{}it could not start again: {}", subject,
+          describe_dependency(context, member).value_or("a VM that it starts after cannot start"));
+    }
+  }
+  return explain_missing_destination(state, vms, RuleFilter(state, vm), is_candidate);
 }
 
 bool must_leave_host(const ClusterState& state, const Vm& vm) {
@@ -144,19 +163,20 @@ std::optional<std::string> explain_blocked_move(const ClusterState& state, const
     return std::nullopt;
   }
   const PlanContext context{state, health, state.get_cluster_time_ms()};
-  std::vector<VmId> vms = list_vms_moving_with(state, vm);
-  std::erase_if(vms, [&](VmId id) { return state.find_vm(id)->host != vm.host; });
-  for (const VmId id : vms) {
-    const Vm& member = *state.find_vm(id);
-    const std::string subject =
-        id == vm.id ? "" : fmt::format("it moves with VM {}: ", member.get_name());
-    if (!member.spec->live_migration() && DependencyResolver(state, {}).is_blocked(id)) {
-      return fmt::format(
-          "{}it could not start again: {}", subject,
-          describe_dependency(context, member).value_or("a VM that it starts after cannot start"));
-    }
+  return explain_move(context, vm, [&](const Host& host) { return context.is_usable(host); });
+}
+
+std::optional<std::string> explain_blocked_return(const ClusterState& state,
+                                                  const HostHealth& health, const Vm& vm) {
+  const Host* home = state.find_host(vm.drained_from);
+  if (home == nullptr || home->is_drained || vm.state != VmState::kRunning) {
+    return std::nullopt;
   }
-  return explain_unplaced(context, vm, vms);
+  const PlanContext context{state, health, state.get_cluster_time_ms()};
+  if (!context.is_usable(*home)) {
+    return describe_unusable_host(*home);
+  }
+  return explain_move(context, vm, [&](const Host& host) { return &host == home; });
 }
 
 std::string explain_vm_state(const ClusterState& state, const HostHealth& health, const Vm& vm) {

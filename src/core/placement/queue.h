@@ -17,6 +17,9 @@ std::vector<VmId> list_queue(const ClusterState& state);
 // Why `vm` cannot leave the host that it should leave; empty if it can, or need not.
 std::optional<std::string> explain_blocked_move(const ClusterState& state, const HostHealth& health,
                                                 const Vm& vm);
+// Why `vm` cannot return to Vm::drained_from; empty if it can, or need not.
+std::optional<std::string> explain_blocked_return(const ClusterState& state,
+                                                  const HostHealth& health, const Vm& vm);
 // Why `vm` is in its state; never empty. O(hosts) for a VM that needs a host, otherwise O(1).
 std::string explain_vm_state(const ClusterState& state, const HostHealth& health, const Vm& vm);
 

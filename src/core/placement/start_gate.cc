@@ -12,6 +12,7 @@ constexpr std::int64_t kRecoveryDeadlineMs = 120'000;  // Promise P3.
 // The time that a VM gets from its start to its first write: this, or boot_ms and the launch.
 constexpr std::int64_t kBootAllowanceMs = 30'000;
 constexpr std::int64_t kLaunchAllowanceMs = 10'000;
+constexpr std::int64_t kUsualLaunchMs = 5000;
 constexpr std::int64_t kMinBootDurationMs = 1000;  // The launch alone.
 
 // How long after its queueing a throttle may hold `vm` without breaking P3. Up to a lease has
@@ -42,14 +43,35 @@ bool StartGate::admit_start(const Vm& vm, const Host& host) {
       !have_dependencies_booted(vm)) {
     return false;
   }
+  const std::uint32_t priority = context_.state.get_rule_set().get_effective_priority(vm);
+  const bool is_recovered = vm.cause == VmCause::kHostFenced;
   if (is_throttled(vm, *throttles[0]) || is_throttled(vm, *throttles[1])) {
     QFENCE_PROBE("start_throttled");
+    if (is_recovered && priority > throttled_priority_ && is_progressing(host)) {
+      throttled_priority_ = priority;
+    }
+    return false;
+  }
+  // The second half of the duration is left for the VM's own throttles.
+  if (is_recovered && priority < throttled_priority_ &&
+      !context_.has_reached(vm.queued_since_ms +
+                            get_throttle_duration_ms(context_.state, vm) / 2)) {
     return false;
   }
   for (Throttle* throttle : throttles) {
     ++throttle->booting_count;
   }
+  throttles[0]->has_started_vm = true;
   return true;
+}
+
+// A host whose starts hang does not delay the lower priorities of other hosts.
+bool StartGate::is_progressing(const Host& host) {
+  return get_host_throttle(host).has_started_vm || std::ranges::any_of(*host.vm_ids, [&](VmId id) {
+           const Vm& vm = *context_.state.find_vm(id);
+           return is_booting(vm) &&
+                  !context_.has_reached(get_boot_end_ms(context_.state, vm) + kUsualLaunchMs);
+         });
 }
 
 bool StartGate::have_dependencies_booted(const Vm& vm) {

@@ -24,10 +24,12 @@ class StartGate {
     std::int64_t limit = 0;  // 0 is unlimited.
     std::int64_t booting_count = 0;
     std::int64_t waiting_count = 0;  // Waiting VMs that admit_start() has not seen yet.
+    bool has_started_vm = false;
   };
 
   bool have_dependencies_booted(const Vm& vm);
   bool is_booting(const Vm& vm);
+  bool is_progressing(const Host& host);
   bool is_throttled(const Vm& vm, const Throttle& throttle);
   void add_host_vms(const Host& host, Throttle& throttle);
   Throttle& get_host_throttle(const Host& host);
@@ -36,6 +38,8 @@ class StartGate {
   PlanContext& context_;
   std::map<HostId, Throttle> host_throttles_;  // Both are computed on first use.
   std::optional<Throttle> cluster_throttle_;
+  // While a throttle holds a recovered VM, those of lower priority wait on every host.
+  std::uint32_t throttled_priority_ = 0;
 };
 
 }  // namespace qfence

@@ -41,7 +41,7 @@ std::string RandomOperations::draw_rule() {
 }
 
 std::string RandomOperations::draw_request() {
-  switch (draw_number(0, 12)) {
+  switch (draw_number(0, 14)) {
     case 0:
       return fmt::format(
           "apply_vms {{ vms {{ name: {} memory_mib: {} vcpus: {} priority: {} ha: {} "
@@ -73,6 +73,10 @@ std::string RandomOperations::draw_request() {
           1000 * draw_number(0, 1));
     case 9:
       return fmt::format("remove_rule {{ name: 'rule-{}' }}", draw_number(1, 10));
+    case 10:
+      return fmt::format("rebalance {{ mode: {} }}", draw_number(0, 2));
+    case 11:
+      return fmt::format("undrain_host {{ selectors: 'r{}' restore: true }}", draw_number(1, 3));
     default:
       return draw_rule();
   }
