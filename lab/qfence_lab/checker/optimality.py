@@ -22,7 +22,7 @@ def check_optimal_recovery(history: History) -> Iterator[str]:
     lost_vms = {row.vm for row in evidence.placements if row.host in failed_hosts}
     if not lost_vms <= evidence.vms.keys() & evidence.final_vms.keys():
         return
-    hosts = {name: vm["host"] for name, vm in evidence.final_vms.items() if vm["host"]}
+    hosts = {name: vm["host"] for name, vm in evidence.final_vms.items() if vm.get("host")}
     if failed_hosts & set(hosts.values()):
         return
     for name in sorted(lost_vms):
