@@ -3,6 +3,7 @@
 #include "base/os/clock.h"
 #include "config/configured_keyring.h"
 #include "daemon/credential_routes.h"
+#include "daemon/domain_guard.h"
 #include "daemon/lease_startup.h"
 #include "daemon/main_loop_monitor.h"
 #include "security/tokens.h"
@@ -22,6 +23,10 @@ Result<std::unique_ptr<HostRuntime>> create_runtime(std::optional<HostRuntimeOpt
   options->host_name = host_name;
   options->member_identity = get_member_identity(keyring);
   return HostRuntime::create(*options);
+}
+
+bool runs_libvirt_guests(const DaemonConfig& config) {
+  return config.runtime && config.runtime->hypervisor == HypervisorKind::kLibvirt;
 }
 
 ApiCertificate get_api_certificate(const Keyring& keyring) {
@@ -68,7 +73,7 @@ Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, Opened
             runtime_ ? runtime_->get_remembered_mark() : own_mark_->read_mark(),
             read_monotonic_time()),
       backend_(keyring->get_self(), node_, tasks_),
-      api_(backend_),
+      api_(backend_, {.requires_libvirt_xml = runs_libvirt_guests(config)}),
       transport_(keyring, {lease->get_boot_id(), config.uses_datagram_fallback}),
       disk_(std::in_place, tasks_),
       lease_(std::move(lease)),
@@ -136,6 +141,12 @@ Status Daemon::open_endpoints(const DaemonConfig& config) {
   wait_for_watchdog_status();
   // Loads the stored state, without which the API would refuse every token.
   apply_node_output();
+  if (runs_libvirt_guests(config)) {
+    domain_guard_ = start_domain_guard(*config.runtime, [this] {
+      const LocalView view = backend_.get_local_view();
+      return view.node.is_synchronized ? view.state : nullptr;
+    });
+  }
   QFENCE_RETURN_IF_ERROR(api_.set_certificate(get_api_certificate(*keys_.get_keyring())));
   add_credential_routes(api_, backend_, keys_);
   const SocketAddress api_address = *parse_socket_address(config.api_listen_address);

@@ -65,6 +65,7 @@ class Daemon {
   std::unique_ptr<LeaseThread> lease_;
   KeyManager keys_;
   BackgroundWorker admission_worker_;
+  std::jthread domain_guard_;
   bool is_writing_ = false;
 };
 

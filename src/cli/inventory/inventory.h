@@ -17,7 +17,8 @@ struct Inventory {
   std::vector<cluster_pb::VmSpec> vms;
   std::vector<cluster_pb::Rule> rules;
   std::vector<cluster_pb::DatastoreSpec> datastores;
-  std::vector<std::string> warnings;  // What the source contains and the inventory omits.
+  std::vector<std::string> warnings;     // What the source contains and the inventory omits.
+  std::vector<std::string> corrections;  // Those that the cluster will make to libvirt_xml.
   // The source line of each element of `vms` and `rules`, if they were parsed from one file.
   std::vector<std::size_t> vm_lines;
   std::vector<std::size_t> rule_lines;

@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/guests/definition_index.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -26,11 +27,33 @@ Status register_name(std::string_view kind, const std::string& name, std::size_t
 }  // namespace
 
 void InventoryBuilder::add_vm(std::size_t line, cluster_pb::VmSpec vm) {
-  if (check_status(line, validate_vm_spec(vm)) &&
+  if (check_status(line, validate_vm_spec(vm)) && check_status(line, check_libvirt_xml(line, vm)) &&
       check_status(line, register_name("VM", vm.name(), line, kMaxVmCount, vm_lines_))) {
     inventory_.vms.push_back(std::move(vm));
     inventory_.vm_lines.push_back(line);
   }
+}
+
+// The cluster makes the corrections, when it runs the same check.
+Status InventoryBuilder::check_libvirt_xml(std::size_t line, const cluster_pb::VmSpec& vm) {
+  if (vm.libvirt_xml().empty()) {
+    return {};
+  }
+  Result<CheckedDefinition> checked =
+      check_definition(vm.libvirt_xml(), get_definition_context(vm));
+  if (const std::string uuid = get_domain_uuid(vm.libvirt_xml()); checked && !uuid.empty()) {
+    if (const auto [owner, is_new] = names_by_uuid_.emplace(uuid, vm.name()); !is_new) {
+      checked = make_uuid_conflict(uuid, owner->second);
+    }
+  }
+  if (!checked) {
+    return make_error(checked.error().code, "VM {}: {}", vm.name(), checked.error().message);
+  }
+  for (const std::string& correction : checked->corrections) {
+    inventory_.corrections.push_back(
+        fmt::format("{}:{}: VM {}: {}", source_name_, line, vm.name(), sanitize_text(correction)));
+  }
+  return {};
 }
 
 void InventoryBuilder::add_rule(std::size_t line, cluster_pb::Rule rule) {

@@ -31,6 +31,9 @@ class InventoryBuilder {
   Result<Inventory> finish_inventory();
 
  private:
+  Status check_libvirt_xml(std::size_t line, const cluster_pb::VmSpec& vm);
+
+  std::unordered_map<std::string, std::string> names_by_uuid_;
   using LinesByName = std::unordered_map<std::string, std::size_t>;
 
   std::string source_name_;

@@ -105,6 +105,9 @@ std::vector<HostCheck> check_hosts(const Json& hosts, std::int64_t lease_ms) {
 std::vector<HostCheck> check_cluster(const Json& status, const Json& hosts) {
   std::vector<HostCheck> checks{check_quorum(status.at("quorum")), check_voter_count(hosts)};
   std::ranges::move(check_hosts(hosts, status.at("lease_ms")), std::back_inserter(checks));
+  checks.push_back(check_none("definitions", "VMs that cannot be recovered safely",
+                              status.value("problem_vms", std::vector<std::string>()),
+                              "`qfence vm show NAME` names the problem and its remedy"));
   if (status.at("arming").at("disarmed") == true) {
     checks.push_back({"fencing", false, "the cluster is disarmed, so no VM is recovered",
                       "run `qfence cluster arm`"});

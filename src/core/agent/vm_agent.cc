@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/instrumentation.h"
+#include "core/agent/guest_reporter.h"
 #include "core/agent/io_drain.h"
 #include "core/state/active_disk_list.h"
 #include "core/state/commands.h"
@@ -84,6 +85,16 @@ class VmAgent::Reconciliation {
     return true;
   }
 
+  // Returns whether the state has yet to learn something about the guest.
+  bool report_guest(const Vm& vm, Instance& instance) {
+    GuestUpdate update = reconcile_guest(state_, host_, vm, instance.report);
+    instance.guest_attributes = std::move(update.attributes);
+    if (update.command) {
+      output_.reports.push_back(std::move(*update.command));
+    }
+    return update.command.has_value();
+  }
+
   void update_goal(const Vm& vm, const DesiredInstance& desired, Instance& instance) const {
     const std::pair goal{desired.goal, desired.migration_epoch};
     const bool is_new_goal = std::exchange(instance.goal, goal) != goal;
@@ -104,7 +115,8 @@ class VmAgent::Reconciliation {
       instance.has_launch_timed_out = desired.goal != InstanceGoal::kStop;
     }
     const bool is_resend = desired.is_confirmation_pending && now_ >= instance.resend_time;
-    const InstanceAttributes attributes = make_attributes(state_, vm);
+    InstanceAttributes attributes = make_attributes(state_, vm);
+    attributes.insert(instance.guest_attributes.begin(), instance.guest_attributes.end());
     if (!instance.is_commanded || is_new_kill || is_resend ||
         attributes != instance.sent_attributes) {
       InstanceCommand command = make_command(state_, host_, vm, desired);
@@ -222,10 +234,10 @@ void VmAgent::handle_report(const InstanceReport& report) {
     return;
   }
   if (!instance->has_launch_timed_out) {
-    if (instance->report && instance->report != report) {
+    if (instance->report && instance->report != classify_stop(report)) {
       instance->progress_time.reset();
     }
-    instance->report = report;
+    instance->report = classify_stop(report);
   } else if (report.phase == InstancePhase::kStopped) {
     instance->report = {
         report.vm, report.epoch, InstancePhase::kStopped, StopCause::kStartTimedOut,
@@ -259,10 +271,15 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
   for (const VmId id : state.get_vm_ids(host.id)) {
     const std::optional<DesiredInstance> desired = state.get_desired_instance(host.id, id);
     Instance* instance = desired ? find_or_add_instance(id, desired->epoch) : nullptr;
-    if (instance == nullptr || pass.report_phase(*instance)) {
+    if (instance == nullptr) {
       continue;
     }
     const Vm& vm = *state.find_vm(id);
+    // The next instance must start from the disks that a stopped one had last.
+    if ((pass.report_guest(vm, *instance) && instance->get_phase() == InstancePhase::kStopped) ||
+        pass.report_phase(*instance)) {
+      continue;
+    }
     pass.update_goal(vm, *desired, *instance);
     const bool is_launch =
         desired->goal == InstanceGoal::kRun && instance->get_phase() == InstancePhase::kStarting;

@@ -47,6 +47,7 @@ class VmAgent {
     MonotonicTime goal_time;
     bool is_commanded = false;  // The current goal was sent to the watchdog.
     MonotonicTime resend_time;
+    InstanceAttributes guest_attributes;  // Of the latest GuestUpdate.
     InstanceAttributes sent_attributes;
     // Of the first command or the latest progress report; unset until the next reconciliation.
     std::optional<MonotonicTime> progress_time;

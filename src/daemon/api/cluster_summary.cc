@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/text.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/service_links.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/recovery_summary.h"
@@ -148,6 +149,11 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
                                        const Headroom* headroom) {
   std::vector<std::string> warnings;
   add_fencing_warnings(view, summary, warnings);
+  if (const std::vector<const Vm*> vms = list_vms_with_problem(view.get_state()); !vms.empty()) {
+    warnings.push_back(fmt::format("VMs that cannot be recovered safely: {}; VM {}: {}", vms.size(),
+                                   vms.front()->get_name(),
+                                   describe_problem(view.get_state(), *vms.front())));
+  }
   add_service_link_warning(view, warnings);
   const RecoverySummary recovery = summarize_recovery(view);
   const auto& conditions = summary.host_counts_by_condition;

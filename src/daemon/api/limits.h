@@ -30,6 +30,7 @@ struct ApiLimits {
   Duration handshake_timeout = 15s;
   Duration idle_timeout = 300s;
   Duration transfer_timeout = 60s;
+  bool requires_libvirt_xml = false;  // The host runs libvirt guests, and no stand-in VM.
 };
 
 }  // namespace qfence

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/state/guests/guest_status.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/recovery_summary.h"
@@ -170,6 +171,15 @@ void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
                      failures.empty() ? 0 : failures.back()->incident_id());
   metrics.add_sample("vms_down", "Enabled VMs of fenced hosts that are not back, and overdue ones.",
                      recovery.down_vms.size());
+  metrics.add_sample("vms_with_problem",
+                     "VMs whose definition or running domain cannot be recovered safely.",
+                     list_vms_with_problem(view.get_state()).size());
+  metrics.add_sample(
+      "guests_not_executing",
+      "Running VMs whose guest is paused, suspended, panicked or blocked by an I/O error.",
+      std::ranges::count_if(view.get_state().list_vm_ids(VmState::kRunning), [&](VmId id) {
+        return !get_guest_status(*view.get_state().find_vm(id)).condition().state().empty();
+      }));
   metrics.add_sample("vms_overdue", "VMs whose start or stop is overdue.", recovery.overdue_count);
   for (const DownVm& down : recovery.down_vms | std::views::take(kMaxNamedVmCount)) {
     metrics.add_sample("vm_down_seconds", "Downtime of the first 50 VMs of qfence_vms_down.",

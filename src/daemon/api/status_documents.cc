@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/state/guests/guest_status.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/json_values.h"
@@ -133,6 +134,14 @@ Json encode_progress(const std::vector<std::int64_t>& running_times_ms) {
   return points;
 }
 
+Json encode_problem_vms(const ClusterState& state) {
+  Json names = Json::array();
+  for (const Vm* vm : list_vms_with_problem(state)) {
+    names.push_back(vm->get_name());
+  }
+  return names;
+}
+
 }  // namespace
 
 HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom) {
@@ -156,6 +165,7 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
              {"recovery", encode_recovery_counts(summary, find_latest_recovery(view))},
              {"queue", encode_queue_preview(view)},
              {"headroom", headroom ? encode_headroom(*headroom) : Json()},
+             {"problem_vms", encode_problem_vms(view.get_state())},
              {"warnings", list_warnings(view, summary, headroom ? &headroom->headroom : nullptr)}});
 }
 

@@ -1,6 +1,7 @@
 #include "daemon/api/vm_formatter.h"
 
 #include "core/placement/queue.h"
+#include "core/state/guests/guest_status.h"
 #include "formats/json/json.h"
 
 namespace qfence {
@@ -15,6 +16,10 @@ std::string explain_vm(const ClusterView& view, const Vm& vm) {
   if (vm.is_overdue() && !view.is_failing(*view.get_state().find_host(vm.get_blocking_host()))) {
     return *vm.overdue_detail;
   }
+  if (std::string text = describe_guest(vm);
+      !text.empty() && !view.is_failing(*view.get_state().find_host(vm.host))) {
+    return text;
+  }
   std::string reason = explain_vm_state(view.get_state(), view.get_health(), vm);
   if (vm.awaits_start() && !vm.failure_detail->empty()) {
     reason += fmt::format("; {}: {}", describe_cause(vm.cause), *vm.failure_detail);
@@ -27,8 +32,9 @@ std::string VmFormatter::format_vm(const Vm& vm) {
   const Host* host = state.find_host(vm.get_assigned_host());
   const bool has_host = host != nullptr;
   const bool has_host_failed = has_host && view_.is_failing(*host);
+  const cluster_pb::GuestCondition& guest = get_guest_status(vm).condition();
   const bool is_settled = vm.state == VmState::kRunning && has_host && !has_host_failed &&
-                          !vm.is_misplaced && !host->is_evacuating();
+                          !vm.is_misplaced && guest.state().empty() && !host->is_evacuating();
   std::string text = fmt::format(
       R"({{"name":"{}","enabled":{},"state":"{}","host":{},"rack":{},"epoch":{},"host_failed":{},)"
       R"("reason":{},"memory_mib":{},"vcpus":{},"priority":{},"ha":{})",
@@ -46,6 +52,16 @@ std::string VmFormatter::format_vm(const Vm& vm) {
   }
   if (vm.is_overdue()) {
     text += R"(,"overdue":true)";
+  }
+  if (!guest.state().empty()) {
+    text += R"(,"guest_state":)" + quote_json_string(guest.state());
+  }
+  if (vm.state == VmState::kMigrating) {
+    text += fmt::format(R"(,"migration":{{"transferred_mib":{},"remaining_mib":{}}})",
+                        guest.migration_transferred_mib(), guest.migration_remaining_mib());
+  }
+  if (const std::string problem = describe_problem(state, vm); !problem.empty()) {
+    text += R"(,"problem":)" + quote_json_string(problem);
   }
   if (vm.pending_spec) {
     text += R"(,"restart_pending":true)";

@@ -238,6 +238,13 @@ std::string get_domain_uuid(const std::string& xml) {
   return normalize_uuid(find_uuid_element(document));
 }
 
+tl::unexpected<Error> make_uuid_conflict(const std::string& uuid, const std::string& other_vm) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "libvirt_xml: VM {} already has the UUID {}, and no host can run both; change "
+                    "it, or remove it to get one that is derived from the VM's name",
+                    other_vm, uuid);
+}
+
 DomainSize get_domain_size(const std::string& xml) {
   pugi::xml_document document;
   document.load_string(xml.c_str());

@@ -38,6 +38,8 @@ Status parse_domain(const std::string& xml, pugi::xml_document& document);
 // Returns the UUID in libvirt's notation, or an empty string if the domain has no valid one.
 std::string get_domain_uuid(const std::string& xml);
 
+tl::unexpected<Error> make_uuid_conflict(const std::string& uuid, const std::string& other_vm);
+
 struct DomainSize {
   std::uint64_t memory_kib = 0;  // 0 if the domain states none.
   std::uint32_t vcpus = 0;

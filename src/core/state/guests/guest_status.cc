@@ -92,6 +92,16 @@ std::string describe_problem(const ClusterState& state, const Vm& vm) {
              : problem;
 }
 
+std::vector<const Vm*> list_vms_with_problem(const ClusterState& state) {
+  std::vector<const Vm*> vms;
+  for (const Vm& vm : state.get_vms()) {
+    if (!describe_problem(state, vm).empty()) {
+      vms.push_back(&vm);
+    }
+  }
+  return vms;
+}
+
 Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,
                                          const std::string& devices) {
   const std::string& stored_xml = vm.spec->libvirt_xml();

@@ -20,6 +20,7 @@ std::string describe_guest(const Vm& vm);
 // Tells why the VM's next start would be refused, or why its running domain is unsafe. Usually
 // empty.
 std::string describe_problem(const ClusterState& state, const Vm& vm);
+std::vector<const Vm*> list_vms_with_problem(const ClusterState& state);
 
 // Returns the libvirt_xml of the VM's instance after it has followed `devices`.
 Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,

@@ -1,0 +1,83 @@
+#include "core/agent/guest_reporter.h"
+
+#include <array>
+#include <cstdlib>
+
+#include "base/text.h"
+#include "core/state/guests/guest_status.h"
+#include "formats/domain_xml/guest_attributes.h"
+
+namespace qfence {
+namespace {
+
+std::string find_guest_attribute(const InstanceReport& report, std::string_view key) {
+  const auto position = report.attributes.find(std::string(key));
+  return position == report.attributes.end() ? "" : position->second;
+}
+
+cluster_pb::GuestCondition read_condition(const InstanceReport& report) {
+  cluster_pb::GuestCondition condition;
+  condition.set_state(sanitize_text(find_guest_attribute(report, guest_attribute::kGuestState)));
+  condition.set_problem(sanitize_text(find_guest_attribute(report, guest_attribute::kProblem)));
+  const std::string progress = find_guest_attribute(report, guest_attribute::kMigrationProgress);
+  char* separator = nullptr;
+  condition.set_migration_transferred_mib(std::strtoull(progress.c_str(), &separator, 10));
+  condition.set_migration_remaining_mib(std::strtoull(separator, nullptr, 10));
+  return condition;
+}
+
+}  // namespace
+
+InstanceReport classify_stop(InstanceReport report) {
+  constexpr std::array<std::pair<std::string_view, StopCause>, 3> kCauses{
+      {{failure_prefix::kDiskLocked, StopCause::kDiskLocked},
+       {failure_prefix::kStorageUnavailable, StopCause::kStorageUnavailable},
+       {failure_prefix::kHypervisorUnavailable, StopCause::kHypervisorUnavailable}}};
+  for (const auto& [prefix, cause] : kCauses) {
+    if (report.phase == InstancePhase::kStopped && report.detail.starts_with(prefix)) {
+      report.detail.erase(0, prefix.size());
+      report.stop_cause = cause;
+    }
+  }
+  return report;
+}
+
+GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const Vm& vm,
+                            const std::optional<InstanceReport>& report) {
+  GuestUpdate update;
+  if (vm.spec->libvirt_xml().empty() || !state.has_feature_version(1)) {
+    return update;
+  }
+  update.attributes = {{std::string(guest_attribute::kFollowsDevices), "1"},
+                       {std::string(guest_attribute::kRestartsGuest), vm.spec->ha() ? "1" : "0"}};
+  if (!report || vm.host != host.id || vm.epoch != report->epoch) {
+    return update;
+  }
+  const bool is_stopped = report->phase == InstancePhase::kStopped;
+  const cluster_pb::GuestCondition& stored_condition = get_guest_status(vm).condition();
+  cluster_pb::ReportGuest guest;
+  *guest.mutable_condition() = is_stopped ? stored_condition : read_condition(*report);
+  guest.set_has_escaped(is_stopped && vm.is_enabled &&
+                        !find_guest_attribute(*report, guest_attribute::kForeignMigration).empty());
+  if (const std::string devices = find_guest_attribute(*report, guest_attribute::kDevices);
+      !devices.empty()) {
+    const Result<std::string> xml = compute_followed_xml(state, vm, devices);
+    if (!xml) {
+      guest.mutable_condition()->set_problem(sanitize_text(xml.error().message));
+    } else if (*xml == vm.spec->libvirt_xml()) {
+      update.attributes.emplace(guest_attribute::kDevices, devices);
+    } else {
+      guest.set_devices(devices);
+    }
+  }
+  if (guest.has_escaped() || !guest.devices().empty() ||
+      guest.condition().SerializeAsString() != stored_condition.SerializeAsString()) {
+    guest.set_host(host.id.get_value());
+    guest.set_vm(vm.id.get_value());
+    guest.set_epoch(vm.epoch.get_value());
+    *update.command.emplace().mutable_report_guest() = std::move(guest);
+  }
+  return update;
+}
+
+}  // namespace qfence
