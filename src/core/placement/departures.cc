@@ -2,6 +2,7 @@
 
 #include "base/instrumentation.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/rules/constraints.h"
 
 namespace qfence {
@@ -29,6 +30,14 @@ bool is_reservation_unusable(PlanContext& context, const Vm& vm, const Host& hos
          context.has_reached(vm.state_since_ms + get_detection_time_ms(context.state));
 }
 
+// A move that nothing forces never stops a guest that was to migrate live. After an aborted
+// migration, the source is kStarting until it has confirmed that it runs.
+bool is_kept_by_migration_failure(const Vm& vm) {
+  return vm.spec->live_migration() &&
+         (has_failed_to_migrate(vm) ||
+          (vm.state == VmState::kStarting && vm.cause == VmCause::kMigrationAborted));
+}
+
 }  // namespace
 
 std::vector<Departure> collect_departures(PlanContext& context) {
@@ -45,7 +54,8 @@ std::vector<Departure> collect_departures(PlanContext& context) {
       const Vm& vm = *state.find_vm(id);
       const bool is_urgent =
           host.is_leaving || needs_handover || has_storage_failed(context, vm, host);
-      if (vm.is_movable() && (is_urgent || host.is_drained)) {
+      if (vm.is_movable() &&
+          (is_urgent || (host.is_drained && !is_kept_by_migration_failure(vm)))) {
         departures.push_back({&vm, is_urgent ? DemandKind::kEvacuation : DemandKind::kVoluntary,
                               has_lost_storage(state, vm, host)});
         departing_vms.set_membership(id, true);
@@ -56,7 +66,7 @@ std::vector<Departure> collect_departures(PlanContext& context) {
     const Vm& vm = *state.find_vm(id);
     const Host& host = *state.find_host(vm.host);
     if (vm.is_movable() && host.accepts_vms() && context.is_reachable(host) &&
-        !departing_vms.contains(id)) {
+        !departing_vms.contains(id) && !is_kept_by_migration_failure(vm)) {
       departures.push_back({&vm, DemandKind::kVoluntary});
     }
   }

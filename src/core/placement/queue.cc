@@ -7,6 +7,7 @@
 #include "core/placement/service_order.h"
 #include "core/placement/start_gate.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/rules/destinations.h"
 
 namespace qfence {
@@ -103,6 +104,12 @@ std::optional<std::string> explain_move(const PlanContext& context, const Vm& vm
     const Vm& member = *state.find_vm(id);
     const std::string subject =
         id == vm.id ? "" : fmt::format("it moves with VM {}: ", member.get_name());
+    if (member.spec->live_migration() && has_failed_to_migrate(member)) {
+      return fmt::format(
+          "{}its live migration failed: {}; drain its host again to retry, or restart it elsewhere "
+          "with `qfence vm relocate`",
+          subject, get_guest_status(member).migration_failure());
+    }
     if (!member.spec->live_migration() && DependencyResolver(state, {}).is_blocked(id)) {
       return fmt::format(
           "{}it could not start again: {}", subject,
@@ -189,10 +196,10 @@ std::string explain_vm_state(const ClusterState& state, const HostHealth& health
     case VmState::kStopped:
       return vm.is_enabled
                  ? describe_latest_cause(vm) + ", and ha=false; enable it to start it again"
-                 : "it is disabled";
+                 : "it is disabled" + (vm.failure_detail->empty() ? "" : ": " + *vm.failure_detail);
     case VmState::kError:
       return vm.cause == VmCause::kAdoptionFailed
-                 ? describe_latest_cause(vm) + "; enable the VM to retry the adoption"
+                 ? describe_latest_cause(vm) + "; change or enable the VM to retry the adoption"
                  : fmt::format(
                        "{}; max_restart={} and max_relocate={} are used up; enable it to retry",
                        describe_latest_cause(vm), vm.spec->max_restart(), vm.spec->max_relocate());

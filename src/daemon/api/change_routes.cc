@@ -3,6 +3,7 @@
 #include "core/lease/timers.h"
 #include "core/state/validation.h"
 #include "daemon/api/change_submitter.h"
+#include "daemon/api/definition_checks.h"
 #include "daemon/api/request_bodies.h"
 #include "daemon/api/routes.h"
 #include "security/tokens.h"
@@ -72,22 +73,44 @@ Status parse_settings(const RouteCall& call, Command& command) {
   return {};
 }
 
-void apply_inventory(ChangeSubmitter& changes, const RouteCallPointer& call) {
+void refuse_vms(const RouteCallPointer& call, int vm_count,
+                const std::vector<ErrorDetail>& details) {
+  const std::string message = fmt::format("{} of {} VMs are invalid; vms[{}]: {}", details.size(),
+                                          vm_count, details.front().index, details.front().message);
+  call->respond(make_error_response({ErrorCode::kInvalidArgument, message}, details));
+}
+
+// The response's warnings list the corrections of the VMs' definitions.
+void check_and_submit(ApiContext& context, ChangeSubmitter& changes, const RouteCallPointer& call,
+                      Command command) {
+  DefinitionFindings findings;
+  if (command.has_apply_vms()) {
+    findings =
+        correct_definitions(*context.backend.get_local_state(), context.limits.requires_libvirt_xml,
+                            *command.mutable_apply_vms());
+  }
+  if (findings.errors.empty()) {
+    changes.submit_command(call, std::move(command), {.warnings = std::move(findings.corrections)});
+  } else if (command.apply_vms().create_only() && command.apply_vms().vms_size() == 1) {
+    call->respond(make_error(ErrorCode::kInvalidArgument, "{}", findings.errors.front().message));
+  } else {
+    refuse_vms(call, command.apply_vms().vms_size(), findings.errors);
+  }
+}
+
+void apply_inventory(ApiContext& context, ChangeSubmitter& changes, const RouteCallPointer& call) {
   Result<ParsedInventory> inventory = parse_inventory_body(call->request.body);
   if (!inventory) {
     call->respond(tl::unexpected(inventory.error()));
     return;
   }
-  if (const std::vector<ErrorDetail>& details = inventory->invalid_vms; !details.empty()) {
-    const std::string message =
-        fmt::format("{} of {} VMs are invalid; vms[{}]: {}", details.size(),
-                    inventory->command.vms_size(), details.front().index, details.front().message);
-    call->respond(make_error_response({ErrorCode::kInvalidArgument, message}, details));
+  if (!inventory->invalid_vms.empty()) {
+    refuse_vms(call, inventory->command.vms_size(), inventory->invalid_vms);
     return;
   }
   Command command;
   *command.mutable_apply_vms() = std::move(inventory->command);
-  changes.submit_command(call, std::move(command));
+  check_and_submit(context, changes, call, std::move(command));
 }
 
 void create_token(ChangeSubmitter& changes, const RouteCallPointer& call) {
@@ -111,24 +134,25 @@ void accept_bare_majority(ApiContext& context, const RouteCallPointer& call) {
 }  // namespace
 
 std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& changes) {
-  std::vector<Route> routes = {{"POST",
-                                "/v1/vms/apply",
-                                Access::kAdmin,
-                                std::bind_front(apply_inventory, std::ref(changes)),
-                                {"dry_run"},
-                                /*accepts_bulk_body=*/true},
-                               {"POST",
-                                "/v1/tokens",
-                                Access::kAdmin,
-                                std::bind_front(create_token, std::ref(changes)),
-                                {"dry_run"}},
-                               {"POST", "/v1/cluster/accept-bare-majority", Access::kAdmin,
-                                std::bind_front(accept_bare_majority, std::ref(context))}};
+  std::vector<Route> routes = {
+      {"POST",
+       "/v1/vms/apply",
+       Access::kAdmin,
+       std::bind_front(apply_inventory, std::ref(context), std::ref(changes)),
+       {"dry_run"},
+       /*accepts_bulk_body=*/true},
+      {"POST",
+       "/v1/tokens",
+       Access::kAdmin,
+       std::bind_front(create_token, std::ref(changes)),
+       {"dry_run"}},
+      {"POST", "/v1/cluster/accept-bare-majority", Access::kAdmin,
+       std::bind_front(accept_bare_majority, std::ref(context))}};
   const auto add_route = [&](const char* method, const char* path, const CommandParser& parse) {
-    const auto handle = [&changes, parse](const RouteCallPointer& call) {
+    const auto handle = [&context, &changes, parse](const RouteCallPointer& call) {
       Command command;
       if (const Status status = parse(*call, command)) {
-        changes.submit_command(call, std::move(command));
+        check_and_submit(context, changes, call, std::move(command));
       } else {
         call->respond(tl::unexpected(status.error()));
       }
@@ -141,6 +165,9 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
   add_route("POST", "/v1/vms/{name}/disable", make_parser(Command::kDisableVmFieldNumber));
   add_route("POST", "/v1/vms/{name}/relocate", make_parser(Command::kRelocateVmFieldNumber));
   add_route("POST", "/v1/vms/{name}/migrate", make_parser(Command::kMigrateVmFieldNumber));
+  add_route("POST", "/v1/vms/{name}/cancel-migration",
+            make_parser(Command::kCancelMigrationFieldNumber));
+  add_route("POST", "/v1/vms/{name}/expect-disk", make_parser(Command::kExpectDiskFieldNumber));
   add_route("DELETE", "/v1/hosts/{name}", make_parser(Command::kRemoveHostFieldNumber));
   add_route("POST", "/v1/hosts/{name}/drain", make_parser(Command::kDrainHostFieldNumber));
   add_route("POST", "/v1/hosts/{name}/undrain", make_parser(Command::kUndrainHostFieldNumber));

@@ -117,10 +117,15 @@ Status change_vm(Transaction& transaction, const Vm& existing, const VmSpec& spe
   const VmId id = existing.id;
   const bool is_toggled = spec.has_enabled() && spec.enabled() != existing.is_enabled;
   const std::shared_ptr<const VmSpec> stored = make_stored_spec(spec);
+  // A corrected definition must not leave the error of the previous one.
+  const bool is_retry = existing.state == VmState::kError && existing.is_enabled && !is_toggled &&
+                        transaction.get_state().has_feature_version(1) &&
+                        (spec.libvirt_xml() != existing.spec->libvirt_xml() ||
+                         get_spec_size(spec) != existing.get_size());
   if (stored->SerializeAsString() != existing.get_latest_spec().SerializeAsString()) {
     transaction.redefine_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
   }
-  if (is_toggled && spec.enabled()) {
+  if (is_retry || (is_toggled && spec.enabled())) {
     return activate_vm(transaction, id, VmCause::kEnabled);
   }
   if (is_toggled) {
