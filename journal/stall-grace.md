@@ -1,0 +1,22 @@
+# The grace period after a stall
+
+## Problem
+
+In pause mode, 0.4.0's leader waited half a lease after it regained contact. At an 8 s lease, a rack whose switch returned 20 s after the others was therefore revoked. The same wait followed every restart of the leader's daemon, and repeated stalls postponed a recovery without limit.
+
+## Rule
+
+Each voter defers its own suspicions for 25 s after a stall, except for a host that has been silent for a lease plus 25 s of contact. `spec/stall.pml` shows why the leader cannot decide alone, and why the period cannot depend on the lease. We depart from the model in four ways. Each was found by reasoning about a target, and has a test in `tests/unit/lease`.
+
+| The model | What it would cost | The code |
+|---|---|---|
+| Any gap in the answers is a stall. | The onset of a 1.5 s delay is a gap of 3 s, so it would add up to 20 s to a recovery at an 8 s lease. | The gap is measured between the *send* times of answered renewals. A delay leaves none. Answers that take longer than the usable lease do not count, so held packets still show a stall. |
+| Nothing but time ends the period. | Every daemon starts without a record, so a rack that fails within 25 s of a founding or a stall would be recovered late. | It ends for a host whose renewals with a lease span two renewal intervals. Held packets arrive at once, so they do not. A rack that returns and then fails again is a new failure. |
+| A restart starts the period. | Rolling restarts would postpone a fence. | With a complete record, the downtime is subtracted unless it outlasted the lease. |
+| Only a voter with a majority suspects. | If only the leader reaches a majority, nobody would be recovered. | After one lease without a majority, renewals of a leader that holds a lease count as contact. |
+
+A stall shorter than four renewal intervals (2 s at an 8 s lease) starts no period. While a voter may run 0.4.0, the leader keeps its wait of half a lease.
+
+# Service links
+
+Each host announces whether it hears a majority on a service link, and every host runs the timers of all hosts from those announcements, so an election resets nothing. With aggregated rounds only the leader receives them, and a new leader starts at zero. We did not put the condition in the log: as a condition of eligibility it would forbid the start of a queued VM when no connected host has room, which `spec/service_link.pml` requires. The planner instead plans a second time without the condition, and keeps only the starts. A handover never migrates: a migration has no bound that fits two minutes. A host judges its links by what it receives, so a link that fails only outbound is not detected.
