@@ -28,7 +28,7 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
                  static_cast<InstancePhase>(report.phase()), StopCause::kNone, report.detail()});
   }
   return (command.has_report_storage() || command.has_report_datastore() ||
-          command.has_report_hypervisor() || command.has_leave() ||
+          command.has_report_hypervisor() || command.has_report_guest() || command.has_leave() ||
           command.has_acknowledge_arming()) &&
          !ClusterState(state)
               .apply_speculatively(command, state.get_cluster_time_ms())
