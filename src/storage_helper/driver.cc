@@ -33,7 +33,8 @@ void answer_request(StorageDriver& driver, const Request& request) {
   const Status status = dispatch_request(driver, request, reply);
   if (!status) {
     reply.set_error(status.error().message);
-    reply.set_is_misconfigured(status.error().code != ErrorCode::kSystem);
+    reply.set_is_misconfigured(status.error().code != ErrorCode::kSystem &&
+                               status.error().code != ErrorCode::kNotFound);
   }
   const std::string packet = reply.SerializeAsString();
   ::send(STDIN_FILENO, packet.data(), packet.size(), MSG_NOSIGNAL);

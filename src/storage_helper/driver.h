@@ -9,8 +9,8 @@
 namespace qfence {
 
 // The I/O for one type of datastore. Each method may block for any time, and runs on a thread of
-// its own; probe() never runs twice at once. ErrorCode::kSystem means that the storage failed, and
-// any other code that it is misconfigured.
+// its own; probe() never runs twice at once. ErrorCode::kSystem and kNotFound mean that the storage
+// failed, and any other code that it is misconfigured.
 class StorageDriver {
  public:
   virtual ~StorageDriver() = default;

@@ -65,7 +65,7 @@ def test_frozen_watchdog_is_tolerated_within_lease_and_stops_renewals(run_lab):
 
 
 def test_vms_leave_host_that_loses_only_storage(run_lab):
-    evidence = run_lab(make_small_fleet(), duration_s=18, events=[
+    evidence = run_lab(make_small_fleet(), duration_s=39, events=[
         make_event(1, "partition", hosts=["r2"], peers=[], storage=True),
         make_event(15, "request", op="relocate", vm="vm-1", to="r2-h1")])
     assert not evidence.get_fenced_hosts()
@@ -74,6 +74,14 @@ def test_vms_leave_host_that_loses_only_storage(run_lab):
     assert evidence.requests[0]["result"] == "refused"
     assert all(vm["state"] == "running" and vm["host"] != "r2-h1"
                for vm in evidence.final_vms.values())
+
+
+def test_path_failover_and_outage_with_an_uneven_end_restart_nothing(run_lab):
+    evidence = run_lab(make_small_fleet(), duration_s=42, events=[
+        make_event(1, "partition", hosts=["r1"], peers=[], storage=True, for_s=20),
+        make_event(1, "partition", hosts=["r2", "r3", "r4", "r5"], peers=[], storage=True,
+                   for_s=35)])
+    assert not evidence.get_fenced_hosts() and not evidence.get_interrupted_vms()
 
 
 def test_nothing_moves_when_every_host_loses_storage(run_lab):

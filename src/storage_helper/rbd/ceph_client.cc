@@ -62,6 +62,8 @@ Result<std::shared_ptr<CephClient>> CephClient::connect(const cluster_pb::Datast
   if (!spec.keyring().empty()) {
     options["keyring"] = spec.keyring();
   }
+  // With the default, "cephx, none", a missing or wrong key looks like an outage: a timeout.
+  ::rados_conf_set(client->cluster_, "auth_client_required", "cephx");
   ::rados_conf_read_file(client->cluster_, nullptr);  // A host may have no ceph.conf.
   for (const auto& [name, value] : options) {
     QFENCE_RETURN_IF_ERROR(check_ceph_result(

@@ -122,7 +122,8 @@ Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
   cluster_pb::Inspection inspection;
   inspection.set_datastore(id.get_value());
   *inspection.mutable_images() = report.images();
-  if (const InstanceRecord* previous = get_datastores(state).instances.find(report.vm())) {
+  if (const InstanceRecord* previous = get_datastores(state).instances.find(report.vm());
+      previous != nullptr && previous->epoch() != report.epoch()) {
     for (cluster_pb::RbdImage& image : *inspection.mutable_images()) {
       remove_known_clients(*previous, image);
       if (image.clients().empty()) {

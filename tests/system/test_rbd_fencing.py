@@ -1,0 +1,155 @@
+"""The two barriers of QEMU guests on Ceph RBD."""
+
+import itertools
+import signal
+import time
+
+import pytest
+
+from ceph_cluster import start_ceph_cluster
+from libvirt_guests import add_vm, find_pids, wait_for_state
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.live import wait_until
+from qfence_lab.processes import send_signal
+
+# A recovery that waits for this drain time exceeds every timeout below.
+ENDLESS_DRAIN_MS = 600_000
+# The guest writes 18 times a second, so a new instance stays below this for 5 s.
+OLD_INSTANCE_COUNTER = 90
+vm_names = (f"vm-{number}" for number in itertools.count(1))
+
+
+@pytest.fixture(scope="module")
+def ceph():
+    with start_ceph_cluster() as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def name():
+    return next(vm_names)
+
+
+def declare_datastore(lab, ceph, *options):
+    ceph.remove_claim()
+    result = lab.run_cli("datastore", "add", "ceph", *ceph.get_datastore_options(), *options,
+                         "--wait")
+    assert result.returncode == 0, result.stderr
+
+
+def start_guest(start_lab, ceph, name, *options, io_drain_ms=ENDLESS_DRAIN_MS):
+    """Returns a lab whose host r1-h1 runs the guest."""
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=io_drain_ms))
+    declare_datastore(lab, ceph, *options)
+    add_vm(lab, name, ceph.create_guest(name), initial_hosts=["r1"], shutdown_timeout_ms=0)
+    assert wait_for_state(lab, name, "running")["host"] == "r1-h1"
+    wait_until(lambda: ceph.read_counter(name) > OLD_INSTANCE_COUNTER)
+    return lab
+
+
+def wait_for_successor(ceph, name):
+    wait_until(lambda: ceph.read_counter(name) < OLD_INSTANCE_COUNTER, 90, "a write of a successor")
+
+
+def count_writers(ceph, name):
+    """Observes the disk for 3 s. A counter that decreases shows a second writer."""
+    counters, end_s = [], time.monotonic() + 3
+    while time.monotonic() < end_s:
+        counters.append(ceph.read_counter(name))
+    return 1 if counters == sorted(counters) and counters[0] < counters[-1] else 2
+
+
+def list_events(lab, kind):
+    return [event for event in lab.get_json("/v1/events?after=0")["events"]
+            if event["event"] == kind]
+
+
+def test_blocklist_alone_keeps_one_writer_and_replaces_the_drain_time(start_lab, ceph, name):
+    lab = start_guest(start_lab, ceph, name)
+    (old_client,), (old_pid,) = ceph.list_clients(name), find_pids(lab, name)
+    lab.inject("sabotage", hosts=["r1"])
+    lab.inject("partition", hosts=["r1"])
+    wait_for_successor(ceph, name)
+    assert old_pid in find_pids(lab, name)
+    assert count_writers(ceph, name) == 1
+    assert ceph.get_blocklist()[old_client] >= time.gmtime().tm_year + 9
+    assert [event["host"] for event in list_events(lab, "storage_fenced")] == ["r1-h1"]
+
+
+def test_sabotaged_host_gives_two_writers_without_storage_fencing(start_lab, ceph, name):
+    lab = start_guest(start_lab, ceph, name, "--fencing", "false", io_drain_ms=1000)
+    lab.inject("sabotage", hosts=["r1"])
+    lab.inject("partition", hosts=["r1"])
+    wait_for_successor(ceph, name)
+    assert count_writers(ceph, name) == 2
+
+
+def test_self_fencing_alone_keeps_one_writer(start_lab, ceph, name):
+    lab = start_guest(start_lab, ceph, name, "--fencing", "false", io_drain_ms=1000)
+    lab.inject("partition", hosts=["r1"])
+    wait_for_successor(ceph, name)
+    assert count_writers(ceph, name) == 1
+    assert not list_events(lab, "storage_fenced")
+
+
+def test_write_that_is_held_until_after_the_recovery_is_rejected(start_lab, ceph, name):
+    lab = start_guest(start_lab, ceph, name)
+    (old_pid,) = find_pids(lab, name)
+    lab.inject("sabotage", hosts=["r1"])
+    send_signal(old_pid, signal.SIGSTOP)
+    lab.inject("partition", hosts=["r1"])
+    wait_for_successor(ceph, name)
+    send_signal(old_pid, signal.SIGCONT)
+    assert count_writers(ceph, name) == 1
+
+
+def test_guest_that_ran_before_the_declaration_is_fenced_too(start_lab, ceph, name):
+    lab = start_guest(start_lab, ceph, name)
+    assert lab.run_cli("datastore", "remove", "ceph").returncode == 0
+    assert "1 VMs have no disk on a declared datastore" in lab.run_cli("doctor").stdout
+    declare_datastore(lab, ceph)
+    wait_until(lambda: lab.get_json("/v1/datastores/ceph")["unprotected_vms"] == [])
+    lab.inject("crash", hosts=["r1"])
+    wait_for_successor(ceph, name)
+
+
+def test_entry_that_expires_early_confirms_nothing(start_lab, ceph, name):
+    lab = start_guest(start_lab, ceph, name)
+    (old_client,) = ceph.list_clients(name)
+    ceph.run_command("ceph", "osd", "blocklist", "add", old_client, 25)
+    lab.inject("crash", hosts=["r1"])
+    (failure,) = wait_until(lambda: list_events(lab, "storage_fence_failed"))
+    assert "expires early" in failure["reason"]
+    assert "the fence of r1-h1 is unconfirmed" in lab.run_cli("status").stdout
+    wait_for_state(lab, name, "waiting")
+    # The fence is repeated, and lists the client anew once the short entry is gone.
+    wait_for_successor(ceph, name)
+    assert ceph.get_blocklist()[old_client] >= time.gmtime().tm_year + 9
+
+
+def test_fence_that_gets_no_answer_is_reported_and_repeated(start_lab, ceph, name):
+    lab = start_guest(start_lab, ceph, name)
+    ceph.monitor.send_signal(signal.SIGSTOP)
+    try:
+        lab.inject("crash", hosts=["r1"])
+        wait_until(lambda: list_events(lab, "storage_fence_failed"))
+        assert lab.get_vms()[name]["state"] in ("queued", "waiting")
+        metrics = lab.send_request("GET", "/metrics").content.decode()
+        assert 'qfence_datastore_overdue_fences{datastore="ceph"} 1' in metrics
+    finally:
+        ceph.monitor.send_signal(signal.SIGCONT)
+    wait_for_successor(ceph, name)
+
+
+def test_test_command_and_wrong_keyring(start_lab, ceph):
+    lab = start_lab(make_small_fleet(3, vm_count=0))
+    declare_datastore(lab, ceph)
+    images = ceph.list_images()
+    result = lab.run_cli("datastore", "test", "ceph")
+    assert "Ceph rejected its next write" in result.stdout, result.stderr
+    assert ceph.list_images() == images
+
+    assert lab.run_cli("datastore", "set", "ceph", "--keyring", "/missing").returncode == 0
+    wait_until(lambda: "unusable on r1-h1, r2-h1, r3-h1: cannot connect to Ceph as client.qfence "
+               "with the keyring /missing" in lab.run_cli("datastore", "list").stdout)
+    assert lab.run_cli("datastore", "test", "ceph").returncode == 1
