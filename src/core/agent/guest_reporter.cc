@@ -57,7 +57,7 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
   const cluster_pb::GuestCondition& stored_condition = get_guest_status(vm).condition();
   cluster_pb::ReportGuest guest;
   *guest.mutable_condition() = is_stopped ? stored_condition : read_condition(*report);
-  guest.set_has_escaped(is_stopped && vm.is_enabled &&
+  guest.set_has_escaped(is_stopped &&
                         !find_guest_attribute(*report, guest_attribute::kForeignMigration).empty());
   if (const std::string devices = find_guest_attribute(*report, guest_attribute::kDevices);
       !devices.empty()) {
@@ -70,11 +70,10 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
       guest.set_devices(devices);
     }
   }
-  if (guest.has_escaped() || !guest.devices().empty() ||
-      guest.condition().SerializeAsString() != stored_condition.SerializeAsString()) {
-    guest.set_host(host.id.get_value());
-    guest.set_vm(vm.id.get_value());
-    guest.set_epoch(vm.epoch.get_value());
+  guest.set_host(host.id.get_value());
+  guest.set_vm(vm.id.get_value());
+  guest.set_epoch(vm.epoch.get_value());
+  if (is_guest_report_needed(state, guest)) {
     *update.command.emplace().mutable_report_guest() = std::move(guest);
   }
   return update;

@@ -6,6 +6,7 @@
 #include "core/leader/revocation_policy.h"
 #include "core/lease/timers.h"
 #include "core/state/commands.h"
+#include "core/state/guests/guest_status.h"
 
 namespace qfence {
 namespace {
@@ -27,8 +28,11 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
         origin, {VmId(report.vm()), Epoch(report.epoch()),
                  static_cast<InstancePhase>(report.phase()), StopCause::kNone, report.detail()});
   }
+  if (command.has_report_guest()) {
+    return is_guest_report_needed(state, command.report_guest());
+  }
   return (command.has_report_storage() || command.has_report_datastore() ||
-          command.has_report_hypervisor() || command.has_report_guest() || command.has_leave() ||
+          command.has_report_hypervisor() || command.has_leave() ||
           command.has_acknowledge_arming()) &&
          !ClusterState(state)
               .apply_speculatively(command, state.get_cluster_time_ms())

@@ -42,6 +42,15 @@ Status check_xml_size(const std::string& xml) {
   return validate_range("libvirt_xml length", xml.size(), 0, kMaxLibvirtXmlBytes);
 }
 
+// Returns null unless `report` is about the VM's current instance.
+const Vm* find_reported_vm(const ClusterState& state, const cluster_pb::ReportGuest& report) {
+  const Vm* vm = state.find_vm(VmId(report.vm()));
+  return vm != nullptr && vm->host.is_set() && vm->host == HostId(report.host()) &&
+                 vm->epoch == Epoch(report.epoch())
+             ? vm
+             : nullptr;
+}
+
 }  // namespace
 
 const cluster_pb::GuestStatus& get_guest_status(const Vm& vm) {
@@ -123,12 +132,23 @@ Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm
   return xml;
 }
 
+bool is_guest_report_needed(const ClusterState& state, const cluster_pb::ReportGuest& report) {
+  const Vm* vm = find_reported_vm(state, report);
+  if (vm == nullptr) {
+    return false;
+  }
+  const std::string& xml = vm->spec->libvirt_xml();
+  return (report.has_escaped() && vm->is_enabled) ||
+         (!report.devices().empty() && follow_devices(xml, xml, report.devices()) != xml) ||
+         report.condition().SerializeAsString() !=
+             get_guest_status(*vm).condition().SerializeAsString();
+}
+
 // A revoked host's report still counts: its guest may have written to the new disks.
 Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& command) {
   const VmId id(command.vm());
-  const Vm* vm = transaction.get_state().find_vm(id);
-  if (vm == nullptr || !vm->host.is_set() || vm->host != HostId(command.host()) ||
-      vm->epoch != Epoch(command.epoch())) {
+  const Vm* vm = find_reported_vm(transaction.get_state(), command);
+  if (vm == nullptr) {
     return make_error(ErrorCode::kConflict, "the guest report for VM id {} at epoch {} is stale",
                       id, command.epoch());
   }

@@ -25,6 +25,8 @@ std::vector<const Vm*> list_vms_with_problem(const ClusterState& state);
 // Returns the libvirt_xml of the VM's instance after it has followed `devices`.
 Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,
                                          const std::string& devices);
+// Whether `report` would change the state.
+bool is_guest_report_needed(const ClusterState& state, const cluster_pb::ReportGuest& report);
 
 Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& command);
 Status apply_command(Transaction& transaction, const cluster_pb::ExpectDisk& command);
