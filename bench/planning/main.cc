@@ -32,9 +32,13 @@ int main(int argument_count, char** arguments) try {
       "--irregular", options.irregular_size_flags,
       "Whether VM memory is any multiple of 512 MiB, or a power of two (default: both)");
   CLI::App* recovery = app.add_subcommand("recovery", "Racks fenced in waves, judged by CBC");
-  recovery->add_option("--full", options.fill_percents, "Utilizations before the loss, in percent")
-      ->check(CLI::Range(1, 95))
-      ->capture_default_str();
+  CLI::App* rebalancing =
+      app.add_subcommand("rebalancing", "Moves after a rack has returned, against a lower bound");
+  for (CLI::App* command : {recovery, rebalancing}) {
+    command->add_option("--full", options.fill_percents, "Utilizations before the loss, in percent")
+        ->check(CLI::Range(1, 95))
+        ->capture_default_str();
+  }
   CLI11_PARSE(app, argument_count, arguments);
   options.host_count -= options.host_count % 4;
 
@@ -44,7 +48,11 @@ int main(int argument_count, char** arguments) try {
   if (recovery->parsed()) {
     return qfence::measure_recovery_quality(options) ? 0 : 1;
   }
-  qfence::measure_planning_time(options);
+  if (rebalancing->parsed()) {
+    qfence::measure_rebalancing(options);
+  } else {
+    qfence::measure_planning_time(options);
+  }
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

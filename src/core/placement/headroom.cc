@@ -94,6 +94,8 @@ class LossEvaluator {
     std::erase_if(hosts,
                   [&](const ProblemHost& host) { return failed_hosts.contains(host.record->id); });
     Problem problem = builder_.build_problem(std::move(hosts), std::move(demands), assumptions);
+    problem.is_recovery =
+        failed_hosts.size() > 1;  // Balancing one host's starts changes no verdict.
     const Solution solution = solve_problem(problem);
     for (std::size_t index = 0; index < solution.size(); ++index) {
       if (const Demand& demand = problem.demands[index]; solution[index] != kNoHost) {

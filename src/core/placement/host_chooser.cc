@@ -44,6 +44,7 @@ HostIndex HostChooser::choose_host(GroupIndex group, std::span<const Resources> 
   const double memory_fraction = compute_ratio(size.memory_mib, total_capacity_.memory_mib);
   const double memory_share =
       memory_fraction / (memory_fraction + compute_ratio(size.vcpus, total_capacity_.vcpus));
+  const double value = stranding_.compute_value(size);
   const HostIndex host_count = packing_.get_host_count();
   HostIndex best_host = kNoHost;
   std::pair<int, double> best_cost{2 * kForbidden - 1, 0};
@@ -58,7 +59,8 @@ HostIndex HostChooser::choose_host(GroupIndex group, std::span<const Resources> 
         2 * packing_.get_penalty(group, host) + (kept[host].fits_in(free - size) ? 0 : 1);
     if (tier <= best_cost.first) {
       candidate_count += tier == 0 ? 1 : 0;
-      if (const std::pair cost(tier, compute_cost(size, memory_share, host)); cost < best_cost) {
+      if (const std::pair cost(tier, compute_cost(size, memory_share, value, host));
+          cost < best_cost) {
         best_cost = cost;
         best_host = host;
       }
@@ -69,7 +71,8 @@ HostIndex HostChooser::choose_host(GroupIndex group, std::span<const Resources> 
 
 // The load is the 4-norm of the two utilizations, each weighted by the group's share of that
 // resource. So a VM that needs mostly memory goes where memory is spare.
-double HostChooser::compute_cost(const Resources& size, double memory_share, HostIndex host) const {
+double HostChooser::compute_cost(const Resources& size, double memory_share, double value,
+                                 HostIndex host) const {
   const Resources& capacity = packing_.get_problem().hosts[host].capacity;
   const Packing::HostUsage& usage = packing_.get_host(host);
   const Resources used = capacity - usage.free + size;
@@ -80,9 +83,8 @@ double HostChooser::compute_cost(const Resources& size, double memory_share, Hos
   if (const Problem& problem = packing_.get_problem(); problem.max_stranding_cost > 0) {
     const double lost_value =
         stranding_.compute_value(usage.free) - stranding_.compute_value(usage.free - size);
-    stranding_cost =
-        std::min(kUtilizationPerStrandedGroup * (lost_value / stranding_.compute_value(size) - 1),
-                 problem.max_stranding_cost);
+    stranding_cost = std::min(kUtilizationPerStrandedGroup * (lost_value / value - 1),
+                              problem.max_stranding_cost);
   }
   return load + stranding_cost +
          kUtilizationPerStart * usage.start_count *

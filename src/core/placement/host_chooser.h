@@ -16,7 +16,8 @@ class HostChooser {
   HostIndex choose_host(GroupIndex group, std::span<const Resources> kept);
 
  private:
-  double compute_cost(const Resources& size, double memory_share, HostIndex host) const;
+  double compute_cost(const Resources& size, double memory_share, double value,
+                      HostIndex host) const;
 
   const Packing& packing_;
   const StrandingModel& stranding_;

@@ -1,8 +1,8 @@
 #include "core/placement/room_making.h"
 
 #include <algorithm>
-#include <set>
-#include <tuple>
+#include <map>
+#include <unordered_set>
 
 #include "base/instrumentation.h"
 #include "core/placement/packing.h"
@@ -192,8 +192,21 @@ class RoomMaker {
     return hosts;
   }
 
+  const Residents& get_movable_residents(HostIndex host) {
+    const auto [entry, is_new] = movable_residents_.try_emplace(host);
+    for (const VmId id :
+         is_new ? std::span(*problem_.hosts[host].record->vm_ids) : std::span<const VmId>()) {
+      if (const auto resident = find_movable_resident(context_, *state_.find_vm(id))) {
+        entry->second.push_back(*resident);
+      }
+    }
+    return entry->second;
+  }
+
   HostIndex migrate_residents(const Demand& demand, const std::vector<HostIndex>& hosts) {
-    if (!state_.has_feature_version(1) || trial_count_ >= kMaxTrialsPerPlan) {
+    // The limit is also 0 while the feature version is.
+    if (state_.get_settings().max_migrations_per_cluster() == 0 ||
+        trial_count_ >= kMaxTrialsPerPlan) {
       return kNoHost;
     }
     const std::vector<ProblemHost> destinations = list_destinations();
@@ -224,13 +237,10 @@ class RoomMaker {
       }
     };
     for (const HostIndex host : hosts) {
-      Residents candidates;
-      for (const VmId id : *problem_.hosts[host].record->vm_ids) {
-        if (const auto resident = find_movable_resident(context_, *state_.find_vm(id));
-            resident && has_destination(resident->size) && !taken_vms_.contains(id)) {
-          candidates.push_back(*resident);
-        }
-      }
+      Residents candidates = get_movable_residents(host);
+      std::erase_if(candidates, [&](const Resident& resident) {
+        return !has_destination(resident.size) || taken_vms_.contains(resident.vm->id);
+      });
       add_option(host, std::move(candidates));
     }
     for (int trial = 0; trial < kMaxTrialsPerDemand && !options.empty(); ++trial, ++trial_count_) {
@@ -328,8 +338,9 @@ class RoomMaker {
   std::vector<Resources> released_;   // For each host: what leaves it, less what migrates to it.
   std::vector<Resources> unplanned_;  // For each host: what stays free after this plan.
   PlacementAssumptions assumptions_;
+  std::map<HostIndex, Residents> movable_residents_;  // Computed on first use.
   std::map<VmId, HostIndex> group_hosts_;  // By the representative of the affinity group.
-  std::set<VmId> taken_vms_;               // They are demands, or were selected to leave.
+  std::unordered_set<VmId> taken_vms_;     // They are demands, or were selected to leave.
   // No room can be made for a later demand with these penalties and at least this size.
   std::vector<std::pair<const HostPenalties*, Resources>> failures_;
   int trial_count_ = 0;

@@ -44,12 +44,13 @@ class StartBalancer {
   }
 
   bool relieve_host(HostIndex source, bool is_exchange) {
-    if (packing_.get_host(source).group_indexes.empty()) {
+    if (packing_.get_host(source).group_indexes.empty() ||
+        packing_.get_host(source).start_count <= 1) {
       return false;
     }
     const auto entry = std::ranges::find_if(hosts_by_density_, [&](const auto& candidate) {
       const HostIndex destination = candidate.second;
-      if (get_density(destination, 1) >= get_density(source)) {
+      if (--step_budget_ <= 0 || get_density(destination, 1) >= get_density(source)) {
         return false;
       }
       if (!is_exchange) {
