@@ -93,9 +93,11 @@ class _Run:
 
     def find_late_recoveries(self) -> Iterator[str]:
         for row in self.interruptions:
-            boot_s = self.evidence.vms[row["vm"]]["boot_ms"] / 1000
-            if row["next_write_s"] > RECOVERY_LIMIT_S + boot_s:
-                yield f"{row['vm']} wrote again {row['next_write_s']} s after {row['counted_from']}"
+            # A boot of Linux under nested emulation takes minutes, and does not count.
+            has_slow_boot = row["is_restart"] and self.evidence.vms[row["vm"]]["boot_ms"] > 0
+            key = "running_s" if has_slow_boot else "next_write_s"
+            if row[key] > RECOVERY_LIMIT_S:
+                yield f"{row['vm']}: {key}={row[key]}, counted from {row['counted_from']}"
         for name in self.evidence.vms:
             writes = self.writes.get(name)
             if not writes or writes[-1].time_ns < self.evidence.end_ns - _GAP_NS:
@@ -142,8 +144,9 @@ class _Run:
                "old_host": previous.host, "new_host": write.host, "counted_from": origin["action"],
                "last_write_s": get_offset_s(previous.time_ns)}
         if is_restart:
-            row["start_issued_s"] = get_offset_s(min(
-                (start.time_ns for start in self.evidence.placements if start.vm == disk
-                 and start.state == "starting" and start.epoch > previous.epoch),
-                default=write.time_ns))
+            for key, state in (("start_issued_s", "starting"), ("running_s", "running")):
+                row[key] = get_offset_s(min(
+                    (change.time_ns for change in self.evidence.placements if change.vm == disk
+                     and change.state == state and change.epoch > previous.epoch),
+                    default=write.time_ns))
         return row | {"next_write_s": get_offset_s(write.time_ns)}
