@@ -5,15 +5,14 @@
 #include "core/state/guests/guest_status.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
+#include "daemon/api/incident_documents.h"
 #include "daemon/api/json_values.h"
-#include "daemon/api/recovery_history.h"
 #include "daemon/api/vm_formatter.h"
 
 namespace qfence {
 namespace {
 
 constexpr std::size_t kQueuePreviewCount = 10;
-constexpr std::size_t kMaxProgressPointCount = 100;
 
 Json encode_quorum(const ClusterView& view) {
   const LocalView& local = view.get_local();
@@ -78,13 +77,6 @@ Json encode_fence(const ClusterView& view, const Host& host) {
           {"reason", describe_failure(host)}};
 }
 
-Json encode_recovery_counts(const ClusterSummary& summary, const Recovery& recovery) {
-  return {{"waiting", summary.failing_vm_count},
-          {"starting", recovery.starting_count},
-          {"queued", recovery.queued_count},
-          {"recovered", recovery.running_times_ms.size()}};
-}
-
 Json encode_queue_preview(const ClusterView& view) {
   VmFormatter formatter(view);
   return encode_array(formatter.get_queue() | std::views::take(kQueuePreviewCount), [&](VmId id) {
@@ -111,29 +103,6 @@ Json encode_headroom(const CachedHeadroom& cached) {
           {"rack", encode_domain(cached.headroom.rack_shortfalls)}};
 }
 
-Json encode_rack_fences(const RackFences& fences) {
-  return {
-      {"name", fences.rack},
-      {"host_count", fences.host_count},
-      {"fenced_count", fences.fenced_count},
-      {"first_revoked_time_ms", fences.first_revoked_time_ms},
-      {"first_fenced_time_ms",
-       fences.fenced_count > 0 ? Json(fences.first_fenced_time_ms) : Json()},
-      {"last_fenced_time_ms", fences.fenced_count > 0 ? Json(fences.last_fenced_time_ms) : Json()}};
-}
-
-// Evenly spaced samples that include the first and the last VM.
-Json encode_progress(const std::vector<std::int64_t>& running_times_ms) {
-  Json points = Json::array();
-  const std::size_t point_count = std::min(running_times_ms.size(), kMaxProgressPointCount);
-  for (std::size_t point = 0; point < point_count; ++point) {
-    const std::size_t index =
-        point == 0 ? 0 : point * (running_times_ms.size() - 1) / (point_count - 1);
-    points.push_back({{"time_ms", running_times_ms[index]}, {"recovered", index + 1}});
-  }
-  return points;
-}
-
 Json encode_problem_vms(const ClusterState& state) {
   Json names = Json::array();
   for (const Vm* vm : list_vms_with_problem(state)) {
@@ -147,6 +116,7 @@ Json encode_problem_vms(const ClusterState& state) {
 HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headroom) {
   const ClusterState& state = view.get_state();
   const ClusterSummary summary = summarize_cluster(view);
+  const RecoverySummary recovery = summarize_recovery(view);
   return make_read_response(
       view, {{"cluster_name", state.get_cluster_name()},
              {"host", encode_text(view.find_host_name(view.get_local().self))},
@@ -162,20 +132,12 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
              {"fences", encode_array(summary.failing_hosts,
                                      [&](const Host* host) { return encode_fence(view, *host); })},
              {"datastores", encode_datastores(state)},
-             {"recovery", encode_recovery_counts(summary, find_latest_recovery(view))},
+             {"recovery", encode_recovery_counts(summary, recovery)},
+             {"down_vms", encode_down_vms(view, recovery)},
              {"queue", encode_queue_preview(view)},
              {"headroom", headroom ? encode_headroom(*headroom) : Json()},
              {"problem_vms", encode_problem_vms(view.get_state())},
              {"warnings", list_warnings(view, summary, headroom ? &headroom->headroom : nullptr)}});
-}
-
-HttpResponse render_recovery(const ClusterView& view) {
-  const Recovery recovery = find_latest_recovery(view);
-  return make_read_response(view,
-                            {{"time_ms", view.get_wall_time_ms()},
-                             {"counts", encode_recovery_counts(summarize_cluster(view), recovery)},
-                             {"racks", encode_array(recovery.racks, encode_rack_fences)},
-                             {"progress", encode_progress(recovery.running_times_ms)}});
 }
 
 HttpResponse render_prediction(const ClusterView& view, const FailurePrediction& prediction) {

@@ -1,3 +1,4 @@
+#include "core/state/commands.h"
 #include "core/state/founding.h"
 #include "unit/api/api_assertions.h"
 
@@ -77,13 +78,39 @@ TEST(ApiReadTest, StatusFollowsARackFailure) {
   fail_rack(api, "r1");
   api.backend.model.advance_time(700);
   status = request_json(api, "GET /v1/status");
-  EXPECT_EQ(status["recovery"],
-            Json({{"waiting", 0}, {"starting", 0}, {"queued", 16}, {"recovered", 84}}));
+  EXPECT_EQ(
+      status["recovery"],
+      Json({{"waiting", 0}, {"starting", 0}, {"queued", 16}, {"stopped", 0}, {"recovered", 84}}));
   EXPECT_EQ(status["queue"][9]["queue_position"], 10);
   EXPECT_EQ(status["queue"][9]["waiting_ms"], 700);
   EXPECT_THAT(status["queue"][9]["reason"].dump(), HasSubstr("no capacity"));
   EXPECT_EQ(request_json(api, "GET /v1/vms/" + status["queue"][9]["name"].get<std::string>())["vm"],
             status["queue"][9]);
+}
+
+TEST(ApiReadTest, VmThatDoesNotStartAgainIsCountedAndNamed) {
+  ApiHarness api(0);
+  ClusterModel& model = api.backend.model;
+  model.add_vm("db", {1024, 1}, 500, "r1-h1");
+  model.add_vm("web", {1024, 1}, 500, "r1-h1");
+  model.settle();
+  model.fence_host("r1-h1");
+  model.run_planner();
+  const Vm& vm = model.get_vm("db");
+  model.execute(make_report_command(
+      vm.host, model.get_state().find_host(vm.host)->incarnation,
+      {vm.id, vm.epoch, InstancePhase::kStopped, StopCause::kDiskLocked, "held"}));
+  model.settle();
+  const Json status = request_json(api, "GET /v1/status");
+  EXPECT_EQ(status["recovery"]["recovered"], 1);
+  EXPECT_EQ(status["recovery"]["starting"], 1);
+  EXPECT_THAT(status["down_vms"][0]["reason"].dump(), HasSubstr("lock on its disk: held"));
+  const Json incident = request_json(api, "GET /v1/incidents/latest");
+  EXPECT_THAT(collect_field(incident["vms"], "outcome"), ElementsAre("down", "recovered"));
+  EXPECT_EQ(incident["vms"][0]["reason"], status["down_vms"][0]["reason"]);
+  const auto metrics = api.start_request("GET /metrics");
+  api.advance_time(200ms);
+  EXPECT_THAT(metrics->value().body, HasSubstr("qfence_vm_down_seconds{vm=\"db\",cause=\"another"));
 }
 
 TEST(ApiReadTest, RecoveryCoversOnlyTheLatestSeriesOfFences) {

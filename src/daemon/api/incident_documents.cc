@@ -1,0 +1,211 @@
+#include "daemon/api/incident_documents.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "base/text.h"
+#include "daemon/api/json_values.h"
+#include "daemon/api/status_documents.h"
+#include "daemon/api/vm_formatter.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::AffectedVm;
+using cluster_pb::HostFailure;
+
+constexpr std::size_t kDownVmPreviewCount = 10;
+constexpr std::size_t kMaxProgressPointCount = 100;
+
+// All times of an incident use this record's clock, so that a change of leader reorders none.
+const HostFailure& get_first_failure(Incident incident) {
+  return **std::ranges::min_element(
+      incident, {}, [](const HostFailurePointer& failure) { return failure->fault_time_ms(); });
+}
+
+std::int64_t get_downtime_ms(const ClusterView& view, const HostFailure& failure,
+                             const AffectedVm& row) {
+  return (row.outcome() == AffectedVm::DOWN ? view.get_cluster_time_ms() : row.end_time_ms()) -
+         failure.fault_time_ms();
+}
+
+Json encode_rack_fences(Incident incident, const std::string& rack) {
+  const HostFailure& clock = get_first_failure(incident);
+  std::vector<std::int64_t> fault_times_ms;
+  std::vector<std::int64_t> revoked_times_ms;
+  std::vector<std::int64_t> fenced_times_ms;
+  for (const HostFailurePointer& failure : incident) {
+    if (failure->rack() == rack) {
+      fault_times_ms.push_back(to_wall_time_ms(clock, failure->fault_time_ms()));
+      revoked_times_ms.push_back(to_wall_time_ms(clock, failure->revoked_time_ms()));
+      if (failure->has_fenced_time_ms()) {
+        fenced_times_ms.push_back(to_wall_time_ms(clock, failure->fenced_time_ms()));
+      }
+    }
+  }
+  const bool has_fence = !fenced_times_ms.empty();
+  return {{"name", rack},
+          {"host_count", revoked_times_ms.size()},
+          {"fenced_count", fenced_times_ms.size()},
+          {"first_fault_time_ms", std::ranges::min(fault_times_ms)},
+          {"first_revoked_time_ms", std::ranges::min(revoked_times_ms)},
+          {"first_fenced_time_ms", has_fence ? Json(std::ranges::min(fenced_times_ms)) : Json()},
+          {"last_fenced_time_ms", has_fence ? Json(std::ranges::max(fenced_times_ms)) : Json()}};
+}
+
+// A witness has no rack.
+std::set<std::string> collect_racks(Incident incident) {
+  std::set<std::string> racks;
+  for (const HostFailurePointer& failure : incident) {
+    racks.insert(failure->rack());
+  }
+  racks.erase("");
+  return racks;
+}
+
+// Evenly spaced samples that include the first and the last recovered VM.
+Json encode_progress(Incident incident) {
+  const HostFailure& clock = get_first_failure(incident);
+  std::vector<std::int64_t> times_ms;
+  for (const HostFailurePointer& failure : incident) {
+    for (const AffectedVm& row : failure->vms()) {
+      if (row.outcome() == AffectedVm::RECOVERED) {
+        times_ms.push_back(to_wall_time_ms(clock, row.end_time_ms()));
+      }
+    }
+  }
+  std::ranges::sort(times_ms);
+  Json points = Json::array();
+  const std::size_t point_count = std::min(times_ms.size(), kMaxProgressPointCount);
+  for (std::size_t point = 0; point < point_count; ++point) {
+    const std::size_t index = point == 0 ? 0 : point * (times_ms.size() - 1) / (point_count - 1);
+    points.push_back({{"time_ms", times_ms[index]}, {"recovered", index + 1}});
+  }
+  return points;
+}
+
+Json encode_incident_summary(const ClusterView& view, Incident incident) {
+  std::map<AffectedVm::Outcome, std::size_t> counts;
+  std::size_t vm_count = 0;
+  std::optional<std::int64_t> max_downtime_ms;
+  for (const HostFailurePointer& failure : incident) {
+    for (const AffectedVm& row : failure->vms()) {
+      ++vm_count;
+      ++counts[row.outcome()];
+      max_downtime_ms = std::max(max_downtime_ms.value_or(0), get_downtime_ms(view, *failure, row));
+    }
+  }
+  const HostFailure& first = get_first_failure(incident);
+  return {{"id", first.incident_id()},
+          {"fault_time_ms", first.fault_wall_time_ms()},
+          {"first_host", first.host()},
+          {"reason", first.reason()},
+          {"host_count", incident.size()},
+          {"racks", collect_racks(incident)},
+          {"vm_count", vm_count},
+          {"recovered_count", counts[AffectedVm::RECOVERED]},
+          {"down_count", counts[AffectedVm::DOWN]},
+          {"withdrawn_count", counts[AffectedVm::WITHDRAWN]},
+          {"max_downtime_ms", max_downtime_ms ? Json(*max_downtime_ms) : Json()}};
+}
+
+Json encode_failed_host(const HostFailure& clock, const HostFailure& failure) {
+  return {{"host", failure.host()},
+          {"rack", encode_text(failure.rack())},
+          {"reason", failure.reason()},
+          {"watchdog_reason", encode_text(failure.watchdog_reason())},
+          {"fault_time_ms", to_wall_time_ms(clock, failure.fault_time_ms())},
+          {"revoked_time_ms", to_wall_time_ms(clock, failure.revoked_time_ms())},
+          {"fenced_time_ms", failure.has_fenced_time_ms()
+                                 ? Json(to_wall_time_ms(clock, failure.fenced_time_ms()))
+                                 : Json()},
+          {"vm_count", failure.vms_size()}};
+}
+
+Json encode_affected_vm(const ClusterView& view, const HostFailure& failure,
+                        const AffectedVm& row) {
+  const Vm* vm =
+      row.outcome() == AffectedVm::DOWN ? view.get_state().find_vm(VmId(row.id())) : nullptr;
+  return {{"vm", row.name()},
+          {"host", failure.host()},
+          {"outcome", row.outcome() == AffectedVm::DOWN        ? "down"
+                      : row.outcome() == AffectedVm::RECOVERED ? "recovered"
+                                                               : "withdrawn"},
+          {"downtime_ms", get_downtime_ms(view, failure, row)},
+          {"recovery_host", encode_text(row.recovery_host())},
+          {"reason", vm != nullptr ? Json(explain_vm(view, *vm)) : Json()}};
+}
+
+}  // namespace
+
+Json encode_recovery_counts(const ClusterSummary& summary, const RecoverySummary& recovery) {
+  return {{"waiting", summary.failing_vm_count},
+          {"starting", recovery.starting_count},
+          {"queued", recovery.queued_count},
+          {"stopped", recovery.stopped_count},
+          {"recovered", recovery.recovered_count}};
+}
+
+Json encode_down_vms(const ClusterView& view, const RecoverySummary& recovery) {
+  return encode_array(recovery.down_vms | std::views::take(kDownVmPreviewCount),
+                      [&](const DownVm& down) {
+                        return Json{{"vm", down.vm->get_name()},
+                                    {"state", get_state_name(down.vm->state)},
+                                    {"downtime_ms", down.downtime_ms},
+                                    {"needs_operator", down.needs_operator()},
+                                    {"reason", explain_vm(view, *down.vm)}};
+                      });
+}
+
+HttpResponse render_recovery(const ClusterView& view) {
+  const RecoverySummary recovery = summarize_recovery(view);
+  Json fields = {{"time_ms", view.get_wall_time_ms()},
+                 {"incident", nullptr},
+                 {"counts", encode_recovery_counts(summarize_cluster(view), recovery)},
+                 {"racks", Json::array()},
+                 {"progress", Json::array()}};
+  if (const std::optional<Incident>& incident = recovery.current_incident) {
+    fields["time_ms"] = to_wall_time_ms(get_first_failure(*incident), view.get_cluster_time_ms());
+    fields["incident"] = incident->front()->incident_id();
+    fields["racks"] =
+        encode_array(collect_racks(*incident), std::bind_front(encode_rack_fences, *incident));
+    fields["progress"] = encode_progress(*incident);
+  }
+  return make_read_response(view, std::move(fields));
+}
+
+HttpResponse render_incident_list(const ClusterView& view) {
+  const std::vector<Incident> incidents = view.get_state().get_data().incidents.list_incidents();
+  return make_read_response(
+      view, Json::object_t{{"incidents", encode_array(std::views::reverse(incidents),
+                                                      std::bind_front(encode_incident_summary,
+                                                                      std::cref(view)))}});
+}
+
+Result<HttpResponse> render_incident(const ClusterView& view, std::string_view id) {
+  const std::vector<Incident> incidents = view.get_state().get_data().incidents.list_incidents();
+  const auto incident = std::ranges::find_if(incidents, [&](const Incident& candidate) {
+    return id == "latest" ? &candidate == &incidents.back()
+                          : id == std::to_string(candidate.front()->incident_id());
+  });
+  if (incident == incidents.end()) {
+    return make_error(ErrorCode::kNotFound, "incident \"{}\" does not exist; {} are recorded",
+                      sanitize_text(id), incidents.size());
+  }
+  const HostFailure& clock = get_first_failure(*incident);
+  Json hosts = Json::array();
+  Json vms = Json::array();
+  for (const HostFailurePointer& failure : *incident) {
+    hosts.push_back(encode_failed_host(clock, *failure));
+    for (const AffectedVm& row : failure->vms()) {
+      vms.push_back(encode_affected_vm(view, *failure, row));
+    }
+  }
+  return make_read_response(view, {{"incident", encode_incident_summary(view, *incident)},
+                                   {"hosts", std::move(hosts)},
+                                   {"vms", std::move(vms)}});
+}
+
+}  // namespace qfence
