@@ -90,6 +90,28 @@ groups:
         annotations:
           summary: "{{ $value }} hosts are in the condition {{ $labels.condition }}."
 
+      - alert: QfenceDatastoreUnavailable
+        expr: |
+          max by (job, datastore) (
+            qfence_datastore_hosts{health=~"lost|unusable"} and on (job, instance) qfence_is_leader == 1
+          ) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} hosts cannot use datastore {{ $labels.datastore }}. Run qfence datastore list."
+
+      # The counter also shows a failure that a later attempt has repaired.
+      - alert: QfenceStorageFenceFailed
+        expr: |
+          max by (job, datastore) (
+            (qfence_datastore_overdue_fences > 0 or increase(qfence_datastore_fence_failures_total[15m]) > 0)
+              and on (job, instance) qfence_is_leader == 1
+          )
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: A fence on datastore {{ $labels.datastore }} failed, so VMs were recovered with one barrier.
+
       - alert: QfenceWatchdogDisconnected
         expr: qfence_watchdog_connected == 0
         for: 1m

@@ -48,6 +48,12 @@ CLUSTER_CASES = {
     "QfenceHostsFenced": (
         {'hosts state="fenced"': 2}, {},
         "2 hosts are fenced. Run qfence host list --state fenced."),
+    "QfenceDatastoreUnavailable": (
+        {'datastore_hosts datastore="ceph",health="lost"': 2}, {"datastore": "ceph"},
+        "2 hosts cannot use datastore ceph. Run qfence datastore list."),
+    "QfenceStorageFenceFailed": (
+        {'datastore_overdue_fences datastore="ceph"': 1}, {"datastore": "ceph"},
+        "A fence on datastore ceph failed, so VMs were recovered with one barrier."),
     "QfenceHostsDegraded": (
         {'host_conditions condition="link_down"': 4}, {"condition": "link_down"},
         "4 hosts are in the condition link_down."),

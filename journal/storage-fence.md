@@ -1,0 +1,73 @@
+# The storage fence on Ceph, SCSI and NFSv4
+
+## Problem
+
+The second barrier existed only on our own block service. On other storage, 0.4.0 had one barrier and waited
+10 s after every fence: a start was issued 55 s after the fault, at a 45 s lease. None of the real storage
+systems compares epochs. Each excludes an identity, and has no conditional update.
+
+## Design
+
+`Revoke` creates a fence in the replicated state. The leader's agent sends it to a helper process, and the reply
+comes back as a report. `Fenced` then sets no drain time for the VMs that the fence covers; a later confirmation
+shortens it. One path serves all types: a host *inspects* each instance (which clients it has, or that its
+disks really lie on the declared unit or mount), and only an inspected instance can skip the drain time. A wrong
+declaration therefore costs 10 s, and never a barrier.
+
+Three hosts, one QEMU guest, Ceph 16.2 on loopback, default settings, a power loss of the leader. The machine's load
+was about 90 on 32 cores. Seconds after the fault, three runs each, the same program:
+
+| | revoked | storage fenced | start issued | first write |
+|---|---|---|---|---|
+| No datastore, as in 0.4.0 | 39.6-39.8 | | 55.1-55.3 | 56.9 |
+| Datastore declared | 39.7-39.9 | 39.8-40.0 | **45.2-45.4** | 47.0-48.1 |
+
+## Options
+
+**Which Ceph clients to blocklist**
+
+| Option | Result |
+|---|---|
+| The host's address | Also hits its other clients, needs an unfence, and a late unfence removes the next fence. Not built. |
+| Watchers and lock owners, listed at the fence | Misses a client whose watch has expired, and includes a migration's source (`ceph.pml`). |
+| The supervisor records its QEMU's clients | Loads librados into one process for each guest, and misses adopted guests and later declarations. |
+| **The daemon's helper lists the image's watchers from its own address** | Chosen. The launch waits for the commit, for at most 5 s; a guest without a record keeps the drain time. |
+
+librados' nonce is random, so a watcher cannot be tied to a process. The list is a superset; the clients of the VM's
+previous record are removed, because a killed QEMU's watch lasts 30 s. What remains open: a disk that `virsh` attaches
+is unrecorded until the definition follows, and another local client could be recorded instead of a guest whose watch has lapsed.
+
+An earlier measurement of 800 starts showed that blocklisting alone gains nothing (p99 14.3 s against 13.2 s), because librbd
+then breaks each lock and waits for another map. With the locks broken it was 11.2 s, the floor. The helper breaks them
+after its reply, since safety does not depend on that.
+
+**When a SCSI host may register.** Writes carry no key, so any registration readmits the host's old guests.
+
+| Option | Result |
+|---|---|
+| multipathd registers new paths | A fenced host registers again. |
+| Register, confirm by a linearizable read, and only then add the path to the map | Safe, but multipathd owns the map and adds a path at once. |
+| Register only while the host has no guest on the unit | A fabric that returns after a host's boot would restart its VMs. |
+| **Commit `is_registering` first; a fence during it counts for nothing** | Chosen. It also covers a declaration under running guests. |
+
+My first form let a host register whenever its copy of the log showed the flag. A host that is cut off just after its clearing
+report has committed sees the flag forever, and registers again after the preemption. So a permission holds only for the
+version that the host itself requested, until it sends a clearing report (`permission_reused` in `scsi.pml`).
+
+The commands go to single paths through `SG_IO`. The `IOC_PR_*` ioctls cannot read keys on Linux 6.1, and on a multipath
+device they remove the healthy path's key when another path is down.
+
+**NFSv4** needs no action, because the successor cannot lock the image until the server has dropped the old client. Its
+drain time is skipped only if the mount options are right on every destination, and `/proc/locks` showed QEMU's lock.
+
+**Who fences.** The leader, because it is known to be alive. If it lacks the datastore or has failed, the first two hosts that have it join in.
+
+**Not built: fencing one datastore of a live host.** A guest whose kill is unverified may still hold its other barrier's
+assumptions open, so its successor would have one barrier. The host's revocation covers that case.
+
+## Wrong guesses
+
+- I kept the clients of an instance's predecessor in its record. That is unnecessary: a stop on a live host is reported
+  only after the drain time. It would also have made fences unconfirmable for an hour, because librbd lists a crashed lock owner with a short expiry.
+- I expected a missing or wrong key to fail at once. With librados' default `auth_client_required = cephx, none` it timed out
+  after 5.0 s, like an outage, and the host's healthy VMs would have moved. With `cephx` alone a missing keyring fails in 7 ms.
