@@ -45,7 +45,7 @@ SimulationOptions draw_options(std::uint64_t seed) {
               .rack_relays = random.draw_percent(50)
                                  ? RackRelayOptions{0, 1, random.draw_element<std::size_t>({2, 96})}
                                  : RackRelayOptions(),
-              .pacing = random.draw_percent(50) ? PacingOptions{5ms, 0} : PacingOptions()}};
+              .pacing = random.draw_percent(50) ? PacingOptions{5ms} : PacingOptions()}};
 }
 
 class RandomRun {

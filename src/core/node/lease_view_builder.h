@@ -18,8 +18,6 @@ class LeaseViewBuilder {
   // Returns null if the view is unchanged.
   std::shared_ptr<const LeaseView> take_view(const ClusterState& state,
                                              const WatchdogStatus& watchdog);
-  // Whether a fence proof lacks this voter's report until an applied Revoke is durable here.
-  bool awaits_durability() const { return awaits_durability_; }
 
  private:
   LogIndex get_durable_commit_index() const;

@@ -80,9 +80,6 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
   output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
-  if (view_builder_.awaits_durability()) {
-    raft_.end_write_delay();
-  }
   output.messages = rack_router_.take_messages(now);
   return output;
 }

@@ -10,9 +10,6 @@ void Follower::handle_request(const raft_pb::Message& message) {
   const bool is_append = message.has_append_request();
   const raft_pb::LeaderState& leader =
       is_append ? message.append_request().leader() : message.snapshot_request().leader();
-  if (leader.write_delay_us() == 0 || !context_.log.has_unwritten_changes()) {
-    context_.entry_write_time = context_.now + leader.write_delay_us() * 1us;
-  }
   if (message.tag().round() >= newest_tag_.round()) {
     newest_tag_ = message.tag();
     adopt_observations(leader);

@@ -10,8 +10,6 @@ namespace {
 // carries all entries since the previous one. An idle leader sends kBurstRoundCount rounds at once.
 constexpr Duration kRequestCost = 50us;
 constexpr int kBurstRoundCount = 3;
-constexpr std::size_t kVotersPerReserveWriter = 16;
-constexpr std::size_t kIdleReserveWriterCount = 64;
 constexpr std::size_t kMaxPendingReads = 100'000;
 constexpr std::size_t kMaxListedVoterCount =
     8;  // Each request lists the outdated voters and disk faults.
@@ -204,28 +202,11 @@ MonotonicTime Leader::get_round_time() const {
   return is_sent_index_on_quorum_ || has_unsent_commit_ ? time : std::max(time, quorum_wait_end_);
 }
 
-// A majority and a reserve store each round at once, and the other voters store several together.
-// The reserve is larger after a pause. All voters write at once if the
-// quorum is late although they could have helped.
-std::size_t Leader::count_immediate_writers(bool sends_entries) const {
-  const bool has_wait_ended = context_.now >= quorum_wait_end_;
-  const bool is_overloaded = sends_entries && !has_postponed_writes_;
-  if ((has_wait_ended && !is_sent_index_on_quorum_ && !is_overloaded) || is_transferring()) {
-    return SIZE_MAX;
-  }
-  const std::size_t voter_count = context_.get_voters().size();
-  const std::size_t min_reserve_count = has_wait_ended && is_sent_index_on_quorum_
-                                            ? kIdleReserveWriterCount
-                                            : context_.options.pacing.min_reserve_writer_count;
-  return voter_count / 2 + std::max(min_reserve_count, voter_count / kVotersPerReserveWriter);
-}
-
 void Leader::send_round(bool is_heartbeat) {
   const bool sends_entries = sent_index_ < context_.log.get_last_index() &&
                              (is_sent_index_on_quorum_ || context_.now >= quorum_wait_end_);
-  const LogIndex overdue_index = previous_sent_index_;
   if (sends_entries) {
-    previous_sent_index_ = std::exchange(sent_index_, context_.log.get_last_index());
+    sent_index_ = context_.log.get_last_index();
   }
   context_.disk_faults = followers_.count_disk_faults(kMaxListedVoterCount);
   context_.outdated_voters = followers_.list_outdated_voters(
@@ -235,11 +216,7 @@ void Leader::send_round(bool is_heartbeat) {
                          .confirms_reads = std::exchange(needs_read_round_, false),
                          .has_quorum = has_quorum_,
                          .transfer_target = is_transferring() ? transfer_target_ : HostId(),
-                         .last_index = sent_index_,
-                         .has_new_entries = sends_entries,
-                         .awaits_quorum = sends_entries || !is_sent_index_on_quorum_,
-                         .overdue_index = overdue_index,
-                         .immediate_writer_count = count_immediate_writers(sends_entries)};
+                         .last_index = sent_index_};
   const std::int64_t queued_count = std::ssize(context_.outbox);
   context_.outbox.reserve(queued_count + context_.get_voters().size());
   needs_round_ = has_unsent_commit_ = false;
@@ -258,8 +235,6 @@ void Leader::send_round(bool is_heartbeat) {
                      (1 + std::ssize(context_.outbox) - queued_count) * kRequestCost;
   if (sends_entries) {
     is_sent_index_on_quorum_ = false;
-    has_postponed_writes_ = round.immediate_writer_count == 0;
-    needs_round_ |= has_postponed_writes_;
     quorum_wait_end_ = context_.now + context_.get_max_quorum_wait();
   }
   if (is_heartbeat) {

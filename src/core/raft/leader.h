@@ -54,7 +54,6 @@ class Leader {
   void notify_commit_waiters();
   void send_round(bool is_heartbeat);
   MonotonicTime get_round_time() const;
-  std::size_t count_immediate_writers(bool sends_entries) const;
 
   RaftContext& context_;
   FollowerSet followers_;
@@ -67,12 +66,10 @@ class Leader {
   bool needs_read_round_ = false;
   MonotonicTime next_heartbeat_time_;
   MonotonicTime next_round_time_ = MonotonicTime::min();
-  LogIndex sent_index_;           // The last index of the latest round that carried new entries.
-  LogIndex previous_sent_index_;  // That of the one before.
+  LogIndex sent_index_;  // The last index of the latest round that carried new entries.
   std::multimap<LogIndex, HostId> commit_waiters_;
   MonotonicTime notification_time_ = MonotonicTime::min();
   bool is_sent_index_on_quorum_ = true;
-  bool has_postponed_writes_ = false;  // In the latest round that carried new entries.
   bool has_unsent_commit_ = false;
   MonotonicTime quorum_wait_end_ = MonotonicTime::min();
   // These keep the O(voters) quorum computations from running for each response.

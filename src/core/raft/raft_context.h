@@ -79,7 +79,6 @@ struct RaftContext {
   HardState durable_hard_state;
   bool is_disk_copy;
   bool has_disk_fault = false;
-  MonotonicTime entry_write_time = MonotonicTime::min();       // New entries wait until then.
   MonotonicTime snapshot_release_time = MonotonicTime::min();  // Postponed by each transfer.
   PeerRoundTripEstimator round_trips;
   ElectionBackoff backoff;

@@ -13,8 +13,6 @@ struct PacingOptions {
   // New entries wait, at most this long, until a quorum has stored the previous ones. They would
   // only queue behind the followers' fsyncs, and their round then carries the commit index too.
   Duration quorum_wait_per_voter = 200us;
-  // Under load, at least this many voters beyond a majority store each round at once.
-  std::size_t min_reserve_writer_count = 6;
 };
 
 struct RaftOptions {

@@ -41,18 +41,13 @@ tl::unexpected<Error> make_not_leader_error(HostId self) {
 struct RaftNode::Components {
   explicit Components(RaftContext initial_context) : context(std::move(initial_context)) {}
 
-  MonotonicTime get_write_time() const {
-    if (outstanding_hard_state) {
-      return MonotonicTime::max();
-    }
+  bool is_write_due() const {
     // The cold-start quorum depends on whether the latest configuration is known to be committed.
     const LogIndex configuration_index =
         context.log.get_configuration_at(context.log.get_commit_index()).position.index;
-    if (context.hard_state != context.durable_hard_state ||
-        context.hard_state.commit_index < configuration_index) {
-      return context.now;
-    }
-    return context.log.has_unwritten_changes() ? context.entry_write_time : MonotonicTime::max();
+    return !outstanding_hard_state && (context.hard_state != context.durable_hard_state ||
+                                       context.hard_state.commit_index < configuration_index ||
+                                       context.log.has_unwritten_changes());
   }
 
   RaftContext context;
@@ -92,17 +87,14 @@ void RaftNode::handle_persisted(std::uint64_t sequence, MonotonicTime now) {
   }
 }
 
-void RaftNode::end_write_delay() { components_->context.entry_write_time = MonotonicTime::min(); }
-
 RaftOutput RaftNode::take_output(MonotonicTime now) {
   RaftContext& context = components_->context;
   context.now = now;
   components_->roles.run_timers();
   RaftOutput output{.messages = std::exchange(context.outbox, {}),
                     .reads = components_->reads.take_results()};
-  if (now >= components_->get_write_time()) {
+  if (components_->is_write_due()) {
     output.write = make_write_batch(context);
-    end_write_delay();
     components_->outstanding_hard_state = context.hard_state;
   }
   context.log.deliver_committed(output);
@@ -114,8 +106,8 @@ RaftOutput RaftNode::take_output(MonotonicTime now) {
 
 MonotonicTime RaftNode::get_next_wakeup() const {
   const MonotonicTime now = components_->context.now;
-  return std::clamp(std::min(components_->roles.get_next_wakeup(), components_->get_write_time()),
-                    now + kMinWakeupDelay, now + kMaxWakeupDelay);
+  return std::clamp(components_->roles.get_next_wakeup(), now + kMinWakeupDelay,
+                    now + kMaxWakeupDelay);
 }
 
 Result<LogIndex> RaftNode::propose(std::string payload, MonotonicTime now) {

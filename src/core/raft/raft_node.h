@@ -21,8 +21,6 @@ class RaftNode {
   // Ignores a malformed message. `from` need not be a known voter.
   void handle_message(HostId from, const raft_pb::Message& message, MonotonicTime now);
   void handle_persisted(std::uint64_t sequence, MonotonicTime now);
-  // Writes the entries whose write the leader allowed this follower to postpone.
-  void end_write_delay();
   RaftOutput take_output(MonotonicTime now);
   // Valid after take_output.
   MonotonicTime get_next_wakeup() const;

@@ -13,10 +13,6 @@ constexpr std::size_t kBudgetMessageCount = 16;  // For each sender in a RoundBu
 constexpr std::size_t kMaxRepeatedBytes = std::size_t{32} * 1024;
 // A follower that lacks at most this much is exempt from the RoundBudget: commits wait for it.
 constexpr std::size_t kMaxExemptBytes = std::size_t{64} * 1024;
-// A follower that postpones its writes gets one in this many rounds with new entries. Consecutive
-// ids, which usually share a relay, get the same rounds.
-constexpr std::uint64_t kRoundsPerBatch = 4;
-constexpr std::uint64_t kIdsPerBatchPhase = 8;
 // The hosts of a rack that return one after the other share one encoded snapshot.
 constexpr Duration kSnapshotRetention = 60s;
 
@@ -39,8 +35,7 @@ Replicator::Replicator(RaftContext& context, HostId follower)
       follower_(follower),
       contact_time_(context.now),
       window_index_(context.log.get_last_index().get_next()),
-      next_index_(window_index_),
-      batch_phase_(follower.get_value() / kIdsPerBatchPhase) {}
+      next_index_(window_index_) {}
 
 void Replicator::handle_response(const raft_pb::Message& message) {
   const raft_pb::AppendResponse& response = message.append_response();
@@ -146,16 +141,10 @@ void Replicator::send_request(ReplicationRound& round) {
     }
     return;
   }
-  const bool had_write_delay = write_delay_ > 0s;
-  choose_write_delay(round);
-  const bool is_batch_due = round.has_new_entries && ++batch_phase_ % kRoundsPerBatch == 0;
-  const bool is_batched =
-      had_write_delay && write_delay_ > 0s && round.awaits_quorum && !is_batch_due;
-  if (is_batched || !try_send_data(round, round.last_index)) {
+  if (!try_send_data(round, round.last_index)) {
     if (round.is_heartbeat) {
       send_heartbeat(round);
-    } else if (round.confirms_reads || round.transfer_target == follower_ ||
-               (lacks_commit_index() && !is_batched) || (had_write_delay && write_delay_ == 0s)) {
+    } else if (round.confirms_reads || round.transfer_target == follower_ || lacks_commit_index()) {
       send_append(round, next_index_);
     }
   }
@@ -195,23 +184,6 @@ bool Replicator::try_send_data(ReplicationRound& round, LogIndex last_index) {
   needs_snapshot() ? send_snapshot_chunk(round) : send_entries(round, next_index_);
   round.budget.add_payload(relay, context_.outbox.back().payload);
   return true;
-}
-
-// The delay is pseudo-random, so that the postponed writes do not coincide.
-void Replicator::choose_write_delay(ReplicationRound& round) {
-  const bool had_write_delay = std::exchange(write_delay_, {}) > 0s;
-  if (disk_.trust != DiskTrust::kVerified) {
-    return;
-  }
-  if (round.immediate_writer_count == 0) {
-    QFENCE_PROBE("raft_write_postponed");
-    const Duration min_delay = 2 * context_.get_max_quorum_wait();
-    write_delay_ =
-        min_delay + Duration(scramble_bits(round.number ^ scramble_bits(follower_.get_value())) %
-                             (2 * min_delay.count()));
-  } else if (had_write_delay || durable_index_ >= round.overdue_index) {
-    --round.immediate_writer_count;
-  }
 }
 
 void Replicator::send_heartbeat(ReplicationRound& round) {
@@ -287,7 +259,6 @@ void Replicator::encode_leader_state(const ReplicationRound& round, raft_pb::Lea
   sent_commit_index_ = context_.log.get_commit_index();
   state.set_commit_index(sent_commit_index_.get_value());
   state.set_has_quorum(round.has_quorum);
-  state.set_write_delay_us(write_delay_ / 1us);
   state.set_round_trip_us(context_.round_trips.get_estimate() / 1us);
   state.set_has_shutdown_notice(has_shutdown_notice_);
   state.set_disk_fault_count(context_.disk_faults.count);

@@ -20,11 +20,6 @@ struct ReplicationRound {
   bool has_quorum = false;
   HostId transfer_target;
   LogIndex last_index;  // A follower that has this entry gets no later one.
-  bool has_new_entries = false;
-  bool awaits_quorum = false;  // If so, another round follows.
-  LogIndex overdue_index;      // An immediate writer that has not stored this entry is replaced.
-  // How many more followers must write at once, before the others may postpone their writes.
-  std::size_t immediate_writer_count = SIZE_MAX;
   RoundBudget budget;
   std::map<LogIndex, EncodedEntries> encoded_entries;  // By first index; most followers share one.
   std::map<std::pair<LogIndex, std::size_t>, PayloadPointer> chunks;  // By snapshot and offset.
@@ -90,7 +85,6 @@ class Replicator {
   }
   bool can_send_data() const;
   bool lacks_commit_index() const;
-  void choose_write_delay(ReplicationRound& round);
   bool try_send_data(ReplicationRound& round, LogIndex last_index);
   void send_entries(ReplicationRound& round, LogIndex first_index);
   void send_snapshot_chunk(ReplicationRound& round);
@@ -123,8 +117,6 @@ class Replicator {
   // Responses to rounds up to this one predate the latest rewind or chunk, and cause no resend.
   std::uint64_t superseded_round_ = 0;
   SnapshotTransfer transfer_;
-  Duration write_delay_{};     // That of the latest request.
-  std::uint64_t batch_phase_;  // Advances with each round that has new entries.
 };
 
 }  // namespace qfence

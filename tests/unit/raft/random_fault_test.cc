@@ -19,7 +19,7 @@ class RandomFaultRun {
                  .compaction_interval = seed % 2 == 0 ? 7U : 1000U,
                  .node = {.max_message_bytes = seed % 5 == 0 ? 40U : 4000U,
                           .retained_entry_count = seed % 4,
-                          .pacing = seed % 7 < 3 ? PacingOptions{10ms, 0} : PacingOptions()},
+                          .pacing = seed % 7 < 3 ? PacingOptions{10ms} : PacingOptions()},
                  .feature_version = has_clean_shutdowns ? 1U : 0U},
         has_clean_shutdowns_(has_clean_shutdowns),
         cluster_(options_),
