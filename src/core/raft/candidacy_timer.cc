@@ -65,7 +65,8 @@ MonotonicTime CandidacyTimer::get_candidacy_time() const {
   }
   const std::int64_t voter_count = std::ssize(context_.get_voters());
   // The time in which one candidate collects one round of responses.
-  const Duration slot = 100ms + voter_count * 100us + context_.round_trips.get_estimate();
+  const Duration slot = (context_.has_short_timers() ? 50ms : 100ms) + voter_count * 100us +
+                        context_.round_trips.get_estimate();
   MonotonicTime time = start_time_ + (expects_leader_ ? context_.get_leader_timeout()
                                                       : context_.get_heartbeat_interval());
   // A voter whose log is newer than every candidate's may be the only one that can win.

@@ -11,7 +11,7 @@ namespace qfence {
 
 struct RackRelayOptions {
   // A cluster or a rack below these sizes gets its messages directly.
-  std::size_t min_voter_count = 32;
+  std::size_t min_voter_count = 101;
   std::size_t min_rack_size = 4;
   // If more paths than this are slow, the cause is overload, which direct copies would worsen.
   std::size_t max_direct_count = 96;

@@ -52,7 +52,9 @@ class RackRelayTest : public testing::Test {
     return cluster.get_host(leader).get_daemon().find_node()->get_raft().get_term();
   }
 
-  RunningCluster cluster{{.host_count = kHostCount, .lease = 45s}};
+  RunningCluster cluster{{.host_count = kHostCount,
+                          .lease = 45s,
+                          .daemon = {.rack_relays = {.min_voter_count = kHostCount}}}};
   HostId leader = cluster.find_leader();
   std::vector<HostId> relays = list_leader_recipients();
 };
@@ -143,9 +145,10 @@ TEST_F(RackRelayTest, RackWithEmptyDisksGetsTheLogThroughItsRelay) {
 }
 
 TEST(RackRelayOverloadTest, LargeEntriesUseSlowRelaysIfMostPathsAreSlow) {
-  RunningCluster cluster({.host_count = kHostCount,
-                          .lease = 45s,
-                          .daemon = {.rack_relays = {.max_direct_count = 12}}});
+  RunningCluster cluster(
+      {.host_count = kHostCount,
+       .lease = 45s,
+       .daemon = {.rack_relays = {.min_voter_count = kHostCount, .max_direct_count = 12}}});
   const HostId leader = cluster.find_leader();
   cluster.get_environment().network.add_fault(
       {.hosts = ~HostSet(), .loss_percent = 0, .delay = 300ms});
