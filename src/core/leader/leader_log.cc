@@ -6,6 +6,7 @@
 #include "core/log/entry_codec.h"
 #include "core/log/feature_gate.h"
 #include "core/state/commands.h"
+#include "core/state/request_log.h"
 
 namespace qfence {
 namespace {
@@ -13,6 +14,25 @@ namespace {
 void set_times(cluster_pb::Entry& entry, const LeaderTimes& times) {
   entry.set_cluster_time_ms(times.cluster_time_ms);
   entry.set_wall_time_ms(times.wall_time_ms);
+}
+
+// An inventory that is applied again and again would otherwise fill the log with its domain XML.
+void remove_unchanged_vms(ClusterState state, cluster_pb::Entry& entry) {
+  cluster_pb::Command& command = *entry.mutable_commands(0);
+  if (command.apply_vms().vms_size() < 2 || !state.has_feature_version(1)) {
+    return;
+  }
+  const ApplyResult result = state.apply(state.get_revision().get_next(), entry);
+  if (!result.status) {
+    return;
+  }
+  command.set_request_hash(hash_command(command));
+  auto& specs = *command.mutable_apply_vms()->mutable_vms();
+  const auto is_unchanged = [&](const cluster_pb::VmSpec& spec) {
+    const Vm* vm = state.find_vm(spec.name());
+    return vm != nullptr && !std::ranges::binary_search(result.changed_vms, vm->id);
+  };
+  specs.erase(std::remove_if(specs.begin(), specs.end(), is_unchanged), specs.end());
 }
 
 }  // namespace
@@ -49,6 +69,8 @@ Configuration LeaderLog::predict_configuration(cluster_pb::Entry entry,
 
 Status LeaderLog::append_request(cluster_pb::Entry& entry, const LeaderTimes& times) {
   QFENCE_RETURN_IF_ERROR(check_feature_version(state_, entry.commands(0)));
+  set_times(entry, times);
+  remove_unchanged_vms(state_, entry);
   return append_entry(entry, times);
 }
 

@@ -8,7 +8,8 @@ namespace qfence {
 // The Raft configuration that `state` calls for.
 inline Configuration make_configuration(const ClusterState& state) {
   Configuration configuration{.lease_ms = state.get_settings().lease_ms(),
-                              .feature_version = state.get_data().metadata->feature_version};
+                              .feature_version = state.get_data().metadata->feature_version,
+                              .trusts_intact_disks = state.get_settings().trust_intact_disks()};
   for (const Host& host : state.get_hosts()) {
     configuration.voters.push_back(host.id);
   }

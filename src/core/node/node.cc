@@ -77,6 +77,9 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
     process_raft_output(now, output);
   }
 
+  if (has_left_cluster()) {
+    raft_.begin_shutdown(now);
+  }
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
   output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
@@ -127,7 +130,7 @@ void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOut
 
 void Node::handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
                                 const ApplyResult& result, MonotonicTime now, NodeOutput& output) {
-  uncompacted_bytes_ += log_entry.payload.size();
+  uncompacted_bytes_ += entry.ByteSizeLong();
   clock_.observe_time(log_entry.term, get_state().get_cluster_time_ms(), now);
   requests_.handle_applied_entry(entry, result);
   agent_.handle_applied_entry(get_state(), result);
@@ -230,10 +233,13 @@ bool Node::compact_log_if_due() {
   const std::size_t threshold = base_count + options_.random_seed % base_count;
   if (applier_.get_position().index.get_value() <
           raft_.get_snapshot_index().get_value() + threshold &&
-      uncompacted_bytes_ < kMaxUncompactedBytes && !raft_.needs_snapshot()) {
+      uncompacted_bytes_ < std::max(kMaxUncompactedBytes, snapshot_bytes_) &&
+      !raft_.needs_snapshot()) {
     return false;
   }
-  raft_.compact_log(applier_.get_position().index, get_state().encode_snapshot());
+  std::string snapshot = get_state().encode_snapshot();
+  snapshot_bytes_ = snapshot.size();
+  raft_.compact_log(applier_.get_position().index, std::move(snapshot));
   uncompacted_bytes_ = 0;
   return true;
 }
@@ -256,7 +262,7 @@ bool Node::is_synchronized() const {
          !raft_.is_recovering();
 }
 
-bool Node::is_host_shutdown_complete() const {
+bool Node::has_left_cluster() const {
   if (!agent_.is_shutting_down()) {
     return false;
   }
@@ -282,7 +288,8 @@ NodeStatus Node::get_status() const {
   return {.raft = raft_.get_status(),
           .is_synchronized = is_synchronized(),
           .relay = controller_ ? HostId() : router_.get_relay(raft_.get_leader()),
-          .pending_request_count = requests_.count_requests()};
+          .pending_request_count = requests_.count_requests(),
+          .state_disk_fault = state_disk_fault_};
 }
 
 }  // namespace qfence

@@ -63,6 +63,7 @@ struct NodeStatus {
   bool is_synchronized = false;
   HostId relay;  // Set while traffic to the leader passes through another host.
   std::size_t pending_request_count = 0;
+  std::string state_disk_fault;
 };
 
 // One host's control logic: log replica, request handling, VM agent and, while it leads, the
@@ -113,7 +114,12 @@ class Node {
 
   // Clean shutdown of the host: moves its VMs and the leadership to other hosts.
   void begin_host_shutdown() { agent_.begin_shutdown(); }
-  bool is_host_shutdown_complete() const;
+  bool is_host_shutdown_complete() const { return raft_.is_shutdown_complete(); }
+  // `fault` describes why the state directory cannot be written; it is empty if it can.
+  void set_state_disk_fault(std::string fault) {
+    raft_.set_disk_fault(!fault.empty());
+    state_disk_fault_ = std::move(fault);
+  }
 
   // wall_time_ms is Unix time, stamped on entries for display only.
   NodeOutput take_output(MonotonicTime now, std::int64_t wall_time_ms);
@@ -140,11 +146,14 @@ class Node {
   void transfer_leadership_if_ineligible(MonotonicTime now);
   bool compact_log_if_due();
   bool is_synchronized() const;
+  bool has_left_cluster() const;
 
   NodeOptions options_;
   RaftNode raft_;
   EntryApplier applier_;
-  std::size_t uncompacted_bytes_ = 0;
+  std::size_t uncompacted_bytes_ = 0;  // Decompressed, since that decides the time of a replay.
+  std::size_t snapshot_bytes_ = 0;
+  std::string state_disk_fault_;
   std::optional<LogIndex> synchronization_index_;
   ClusterClock clock_;
   Router router_;

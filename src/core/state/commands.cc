@@ -84,6 +84,7 @@ bool is_operator_command(const Command& command) {
 
 bool is_configuration_command(const Command& command) {
   return command.has_add_host() || command.has_remove_host() || command.has_set_lease() ||
+         command.update_settings().settings().has_trust_intact_disks() ||
          command.has_raise_feature_version();
 }
 

@@ -14,15 +14,6 @@ std::string make_scoped_key(const cluster_pb::Entry& entry) {
   return sanitize_text(entry.actor(), kMaxActorLength) + '\n' + entry.idempotency_key();
 }
 
-std::uint64_t hash_command(const cluster_pb::Command& command) {
-  if (!command.has_move_hints()) {
-    return compute_checksum(command);
-  }
-  cluster_pb::Command request = command;
-  request.clear_move_hints();
-  return compute_checksum(request);
-}
-
 Status get_status(const IdempotencyRecord& record) {
   if (record.error_code == 0) {
     return {};
@@ -31,6 +22,18 @@ Status get_status(const IdempotencyRecord& record) {
 }
 
 }  // namespace
+
+std::uint64_t hash_command(const cluster_pb::Command& command) {
+  if (command.has_request_hash()) {
+    return command.request_hash();
+  }
+  if (!command.has_move_hints()) {
+    return compute_checksum(command);
+  }
+  cluster_pb::Command request = command;
+  request.clear_move_hints();
+  return compute_checksum(request);
+}
 
 std::optional<RecordedOutcome> find_earlier_outcome(const StateData& data,
                                                     const cluster_pb::Entry& entry) {

@@ -23,5 +23,7 @@ void record_request(StateData& data, const cluster_pb::Entry& entry, const Statu
 
 // Evicts the oldest record at capacity.
 void append_idempotency_record(StateData& data, const IdempotencyRecord& record);
+// Identifies the request to which an idempotency key belongs.
+std::uint64_t hash_command(const cluster_pb::Command& command);
 
 }  // namespace qfence

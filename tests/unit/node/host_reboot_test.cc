@@ -1,0 +1,67 @@
+#include "cluster_model/command_builders.h"
+#include "core/log/entry_codec.h"
+#include "unit/node/running_cluster.h"
+
+namespace qfence {
+namespace {
+
+// Three hosts, one of which is down and fenced.
+struct BareMajorityCluster : RunningCluster {
+  BareMajorityCluster() : RunningCluster({.host_count = 3, .pauses_on_lease_loss = true}) {
+    get_host(find_follower(1)).cut_power();
+    advance_time(15s);
+  }
+
+  bool recovers_from_reboot(HostId host) {
+    get_host(host).cut_power();
+    advance_time(30s);
+    get_host(host).start_processes();
+    return run_until([&] { return get_host(host).is_recovered(); }, 60s);
+  }
+};
+
+TEST(HostRebootTest, CleanRebootOfEitherHostCompletesABareMajority) {
+  for (const bool is_leader : {false, true}) {
+    BareMajorityCluster cluster;
+    const HostId host = is_leader ? cluster.find_leader() : cluster.find_follower();
+    SimulatedDaemon& daemon = cluster.get_host(host).get_daemon();
+    daemon.run_on_node([](Node& node, MonotonicTime) { node.begin_host_shutdown(); });
+    ASSERT_TRUE(
+        cluster.run_until([&] { return daemon.find_node()->is_host_shutdown_complete(); }, 30s));
+    EXPECT_TRUE(cluster.recovers_from_reboot(host)) << "is_leader=" << is_leader;
+  }
+}
+
+TEST(HostRebootTest, CrashCompletesABareMajorityOnlyUnderTrustIntactDisks) {
+  for (const bool trusts : {false, true}) {
+    BareMajorityCluster cluster;
+    cluster.commit_change(
+        cluster.find_leader(),
+        parse_command(
+            fmt::format("update_settings {{ settings {{ trust_intact_disks: {} }} }}", trusts)));
+    cluster.advance_time(1s);
+    EXPECT_EQ(cluster.recovers_from_reboot(cluster.find_follower()), trusts);
+  }
+}
+
+TEST(InventoryEntryTest, HoldsOnlyChangedVmsAndKeepsItsIdempotencyKey) {
+  RunningCluster cluster;
+  const HostId leader = cluster.find_leader();
+  const RaftNode& raft = cluster.get_host(leader).get_daemon().find_node()->get_raft();
+  cluster_pb::Command command;
+  for (const char* name : {"a", "b", "c"}) {
+    (*command.mutable_apply_vms()->add_vms() = make_vm_spec(name, 1)).set_enabled(false);
+  }
+  cluster.commit_change(leader, command);
+  command.mutable_apply_vms()->mutable_vms(1)->set_priority(7);
+  for (const int expected_vm_count : {1, 0}) {  // The second request is a retry.
+    ASSERT_TRUE(cluster.wait_for_outcome(cluster.submit_change(leader, command, "key")));
+    EXPECT_EQ(
+        decode_entry(raft.get_entry(raft.get_last_index()))->commands(0).apply_vms().vms_size(),
+        expected_vm_count);
+  }
+  EXPECT_EQ(cluster.get_state().find_vm("b")->spec->priority(), 7U);
+}
+
+}  // namespace
+}  // namespace qfence
