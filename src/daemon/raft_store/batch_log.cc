@@ -1,5 +1,7 @@
 #include "daemon/raft_store/batch_log.h"
 
+#include <fcntl.h>
+
 #include "base/os/binary_header.h"
 #include "base/os/files.h"
 #include "core/raft/raft_codec.h"
@@ -17,6 +19,7 @@ namespace {
 constexpr std::size_t kExtentBytes = std::size_t{32} << 10;
 constexpr std::size_t kBlockBytes = 4096;
 constexpr std::size_t kMaxLogBytes = std::size_t{8} << 20;
+constexpr off_t kReservedLogBytes = 512 << 10;
 
 struct RecordHeader {
   WireUint64 log_id;
@@ -81,6 +84,8 @@ Result<BatchLogWriter> BatchLogWriter::open_file(const std::filesystem::path& pa
     }
     QFENCE_RETURN_IF_ERROR(synchronize_path(path.parent_path()));
   }
+  // Holds a recovery even if the file system is full. Without this space, only that is lost.
+  ::fallocate(file->get(), FALLOC_FL_KEEP_SIZE, 0, kReservedLogBytes);
   BatchLogWriter writer;
   writer.path_ = path;
   writer.file_ = std::move(*file);

@@ -1,5 +1,6 @@
 #include "daemon/raft_store/state_store.h"
 
+#include "daemon/raft_store/space_reserve.h"
 #include "daemon/raft_store/state_files.h"
 #include "daemon/raft_store/state_tables.h"
 
@@ -23,6 +24,7 @@ StateStore::StateStore(const std::filesystem::path& directory, const StoreIdenti
                        FileDescriptor lock)
     : database_path_(directory / "raft.db"),
       log_path_(directory / "raft.log"),
+      reserve_path_(directory / "raft.reserve"),
       owner_(fmt::format("host {} of cluster {}", identity.host, identity.cluster_id)),
       lock_(std::move(lock)) {}
 
@@ -50,6 +52,7 @@ Result<OpenedStateStore> StateStore::open_directory(const std::filesystem::path&
     return make_error(state.error().code, "cannot open state directory {}: {}", directory.string(),
                       state.error().message);
   }
+  store.snapshot_bytes_ = state->snapshot ? state->snapshot->payload.size() : 0;
   opened.state = std::move(*state);
   return opened;
 }
@@ -81,8 +84,22 @@ Status StateStore::write_batch(const WriteBatch& batch) {
   if (!status) {
     log_.reset();
     database_.reset();
+    // Retries at once, before the program that fills the file system takes the released space.
+    if (::unlink(reserve_path_.c_str()) == 0) {
+      return write_batch(batch);
+    }
   }
   return status;
+}
+
+// A checkpoint writes its changes to SQLite's write-ahead log, and then to the database.
+Status StateStore::check_disk() {
+  constexpr std::size_t kMinReserveBytes = std::size_t{1} << 20;
+  std::size_t changed_bytes = snapshot_bytes_;
+  for (const LogEntryPointer& entry : changes_.entries) {
+    changed_bytes += entry->payload.size();
+  }
+  return renew_space_reserve(reserve_path_, kMinReserveBytes + 2 * changed_bytes);
 }
 
 Result<StoredState> StateStore::read_state() {
@@ -140,6 +157,7 @@ Status StateStore::replay_log(BatchLogId log_id, StoredState& state) {
 
 void StateStore::record_batch(const WriteBatch& batch) {
   apply_write_batch(changes_, batch);
+  snapshot_bytes_ = batch.snapshot ? batch.snapshot->payload.size() : snapshot_bytes_;
   end_index_ = LogIndex(batch.first_index.get_value() + batch.entries.size());
 }
 

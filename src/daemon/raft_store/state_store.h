@@ -39,6 +39,9 @@ class StateStore {
   // Applies `batch` atomically; it is durable on success. After a failure (a full or failing disk),
   // call it again with the same batch, after a delay.
   Status write_batch(const WriteBatch& batch);
+  // Tests that the disk accepts writes and has space. Reserves the space for one checkpoint, which
+  // a failed write_batch releases.
+  Status check_disk();
 
  private:
   StateStore(const std::filesystem::path& directory, const StoreIdentity& identity,
@@ -52,6 +55,8 @@ class StateStore {
 
   std::filesystem::path database_path_;
   std::filesystem::path log_path_;
+  std::filesystem::path reserve_path_;
+  std::size_t snapshot_bytes_ = 0;
   std::string owner_;
   FileDescriptor lock_;
   std::string file_identity_;
