@@ -31,7 +31,8 @@ bool is_operational(SimulatedCluster& cluster, const ClusterState& state, const 
 void trace_hosts(SimulatedCluster& cluster) {
   for (const HostId host : cluster.get_voters()) {
     if (const Node* node = cluster.get_host(host).get_daemon().find_node()) {
-      const auto [raft, is_synchronized, relay, request_count] = node->get_status();
+      const auto [raft, is_synchronized, relay, request_count, state_disk_fault] =
+          node->get_status();
       cluster.get_environment().trace_event(
           "host {}: term={} leader={} trust={} snapshot={} commit={} durable={} last={} "
           "synchronized={} relay={}",
