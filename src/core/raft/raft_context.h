@@ -58,7 +58,7 @@ struct RaftContext {
   }
   // How long a follower waits for its leader. Requests wait that long after the loss of a leader.
   Duration get_leader_timeout() const {
-    return get_election_timeout() - (has_short_timers() ? 500ms : 0ms);
+    return get_election_timeout() - (has_short_timers() ? 400ms : 0ms);
   }
   // How long every reachable voter gets to object before unverified disks count.
   Duration get_cold_start_delay() const {
