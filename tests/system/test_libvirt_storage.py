@@ -54,8 +54,9 @@ def test_refuses_alias_of_disk_that_is_open_on_another_host(lab):
     subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", "-u", "-F", "raw", "-b", path,
                     overlay_path, "1M"], check=True)
     # The XML does not name the backing file, so QEMU's image lock refuses it first.
-    reason = get_refusal(lab, "overlay", overlay_xml.replace("cache=", "type='qcow2' cache="))
-    assert "Failed to get shared" in reason
+    add_vm(lab, "overlay", overlay_xml.replace("cache=", "type='qcow2' cache="))
+    wait_until(lambda: "Failed to get shared" in (lab.get_vms()["overlay"]["reason"] or ""))
+    assert lab.get_vms()["overlay"]["state"] != "running"
     assert wait_for_state(lab, "owner", "running")["epoch"] == epoch
 
 
@@ -65,7 +66,9 @@ def test_refuses_firmware_state_that_a_failover_would_lose_or_not_drain(lab):
     tpm_xml = add_tpm(make_domain_xml("vm"))
     for name, xml in [("nvram", nvram_xml), ("tpm", tpm_xml)]:
         assert "shared file system" in get_refusal(lab, name, xml)
-        assert "no epoch" in get_refusal(lab, f"{name}-2", xml, storage_enforces_epochs=True)
+        assert "no epoch" in lab.send_request("POST", "/v1/vms", {
+            "name": "other", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml,
+            "storage_enforces_epochs": True}).parse_body()["error"]["message"]
         assert not find_pids(lab, name)
 
     xml = add_tpm(create_file_guest(lab, "legacy")[0])

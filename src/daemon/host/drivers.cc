@@ -28,6 +28,8 @@ LaunchSpec make_stand_in_launch(const HostRuntimeOptions& options, const Instanc
   return launch;
 }
 
+}  // namespace
+
 std::string get_migration_uri(const HostRuntimeOptions& options) {
   if (!options.libvirt_migration_uri.empty()) {
     return options.libvirt_migration_uri;
@@ -36,6 +38,8 @@ std::string get_migration_uri(const HostRuntimeOptions& options) {
   const bool is_ipv6 = address.find(':') != std::string::npos;
   return fmt::format("qemu+tls://{}/system", is_ipv6 ? "[" + address + "]" : address);
 }
+
+namespace {
 
 LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const InstanceCommand& command) {
   const cluster_pb::VmSpec& spec = *command.spec;

@@ -24,4 +24,7 @@ InstanceRequest make_instance_request(const HostRuntimeOptions& options,
 std::vector<std::string> make_libvirt_arguments(const HostRuntimeOptions& options,
                                                 const std::string& subcommand);
 
+// How the libvirtd of a migration's source reaches this host's.
+std::string get_migration_uri(const HostRuntimeOptions& options);
+
 }  // namespace qfence

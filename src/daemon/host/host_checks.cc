@@ -77,6 +77,21 @@ std::vector<HostCheck> check_watchdog(const HostRuntimeOptions& options, Duratio
   return {{"watchdog", true, "the stand-in timer is in use, which suffices for stand-in VMs"}};
 }
 
+// Connects to this host as a migration's source would, which needs its client certificate too.
+HostCheck check_migration_uri(HostRuntimeOptions options) {
+  options.libvirt_uri = get_migration_uri(options);
+  const auto output = HelperProcess(make_libvirt_arguments(options, "list-defined"))
+                          .wait_for_output(kAnswerTimeout);
+  if (!output || !*output) {
+    return {"migration", false,
+            "live migrations would fail: " +
+                (output ? output->error().message : options.libvirt_uri + " does not answer"),
+            "install libvirt's TLS certificates and enable libvirtd-tls.socket, or correct "
+            "libvirt_migration_uri in qfenced.toml"};
+  }
+  return {"migration", true, options.libvirt_uri + " answers"};
+}
+
 std::vector<HostCheck> check_libvirt(const HostRuntimeOptions& options,
                                      const std::vector<std::string>& vm_names) {
   const auto output = HelperProcess(make_libvirt_arguments(options, "list-defined"))
@@ -86,7 +101,8 @@ std::vector<HostCheck> check_libvirt(const HostRuntimeOptions& options,
              output ? output->error().message : options.libvirt_uri + " does not answer",
              "start libvirtd, or correct the libvirt URI in qfenced.toml"}};
   }
-  std::vector<HostCheck> checks{{"libvirt", true, options.libvirt_uri + " answers"}};
+  std::vector<HostCheck> checks{{"libvirt", true, options.libvirt_uri + " answers"},
+                                check_migration_uri(options)};
   std::istringstream lines(**output);
   for (std::string name; std::getline(lines, name);) {
     if (std::ranges::find(vm_names, name) != vm_names.end()) {
