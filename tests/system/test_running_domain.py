@@ -195,7 +195,8 @@ def test_migration_shows_progress_and_can_be_cancelled(start_lab):
     # The loader fills the guest's memory with pages that a migration cannot skip.
     xml = make_domain_xml("db", "").replace("</domain>", f"""
         <q:commandline xmlns:q='http://libvirt.org/schemas/domain/qemu/1.0'><q:arg value='-device'/>
-        <q:arg value='loader,file={image_path},addr=0x200000,force-raw=on'/></q:commandline></domain>""")
+        <q:arg value='loader,file={image_path},addr=0x200000,force-raw=on'/>
+        </q:commandline></domain>""")
     add_vm(lab, "db", xml, initial_hosts=["r1"])
     wait_for_state(lab, "db", "running")
     pids = find_pids(lab, "db")
@@ -237,7 +238,8 @@ def test_image_lock_uses_up_no_restart(lab):
 def test_definition_that_cannot_start_is_refused_or_corrected_when_stored(lab):
     def post_vm(name, xml, query=""):
         return lab.send_request("POST", "/v1/vms" + query, {
-            "name": name, "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml, "enabled": False}).parse_body()
+            "name": name, "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml,
+            "enabled": False}).parse_body()
 
     twin_xml = make_domain_xml("twin").replace("<os>", f"<uuid>{'1' * 32}</uuid><os>")
     post_vm("twin", twin_xml)
