@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/state/rules/eligibility.h"
+
 namespace qfence {
 namespace {
 
@@ -37,9 +39,13 @@ ClusterRestart::ClusterRestart(const PlanContext& context) : context_(context) {
     std::ranges::nth_element(joined_revisions, median);
     quorum_revision_ = *median;
   }
+  // A host that has just joined has yet to report its datastores.
   const bool is_restoring = context.now_ms < context.state.get_data().restore_wait_end_ms;
   is_any_host_missing_ = std::ranges::any_of(context.state.get_hosts(), [&](const Host& host) {
-    return is_missing(context, host) && (is_restoring || has_stopped_host(host));
+    return is_missing(context, host)
+               ? is_restoring || has_stopped_host(host)
+               : has_stopped_host(host) &&
+                     context.now_ms < host.state_since_ms + get_rejoin_wait_ms(context.state);
   });
 }
 
@@ -60,8 +66,13 @@ bool ClusterRestart::is_host_awaited(const Host& host) const {
 }
 
 bool ClusterRestart::is_last_host_missing(const Vm& vm) const {
-  return has_stopped_vm(vm) && is_missing(context_, *context_.state.find_host(vm.previous_host)) &&
-         context_.now_ms < vm.queued_since_ms + get_rejoin_wait_ms(context_.state);
+  const ClusterState& state = context_.state;
+  if (!has_stopped_vm(vm) || context_.now_ms >= vm.queued_since_ms + get_rejoin_wait_ms(state)) {
+    return false;
+  }
+  const Host& host = *state.find_host(vm.previous_host);
+  return is_missing(context_, host) ||
+         (host.accepts_vms() && find_ineligibility(state, get_host_requirements(state, vm), host));
 }
 
 std::uint32_t ClusterRestart::find_highest_missing_priority() const {
@@ -81,18 +92,16 @@ std::uint32_t ClusterRestart::find_highest_missing_priority() const {
 
 std::optional<std::int64_t> ClusterRestart::get_wait_end_ms(const Vm& vm) const {
   const ClusterState& state = context_.state;
-  if (!is_any_host_missing_) {
-    return std::nullopt;
-  }
   // No VM may start before that time anyway.
-  if (context_.now_ms < state.get_data().restore_wait_end_ms) {
+  if (context_.now_ms < state.get_data().restore_wait_end_ms &&
+      (is_any_host_missing_ || !get_host_requirements(state, vm).datastores.empty())) {
     return state.get_data().restore_wait_end_ms;
   }
   const std::int64_t end_ms =
       (vm.cause == VmCause::kHostFenced ? vm.queued_since_ms
                                         : state.get_data().failure_window_start_ms) +
       get_rejoin_wait_ms(state);
-  if (context_.now_ms >= end_ms) {
+  if (!is_any_host_missing_ || context_.now_ms >= end_ms) {
     return std::nullopt;
   }
   if (!highest_missing_priority_) {

@@ -6,6 +6,7 @@
 #include "core/placement/cluster_restart.h"
 #include "core/placement/dependencies.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/rules/destinations.h"
 
 namespace qfence {
@@ -41,7 +42,7 @@ bool gather_group(const PlanContext& context, const Vm& misplaced, std::vector<D
   std::ranges::stable_partition(ids, [&](VmId id) { return !state.find_vm(id)->is_misplaced; });
   const auto is_movable = [&](VmId id) {
     const Vm& vm = *state.find_vm(id);
-    return vm.state == VmState::kRunning && vm.cause != VmCause::kMigrationAborted &&
+    return vm.state == VmState::kRunning && !has_failed_to_migrate(vm) &&
            context.is_usable(*state.find_host(vm.host)) &&
            find_unmet_dependency(state, vm) == nullptr;
   };

@@ -1,6 +1,7 @@
 #include "core/placement/moves.h"
 
 #include "core/state/datastores/storage_access.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/rules/constraints.h"
 
 namespace qfence {
@@ -23,7 +24,7 @@ std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm
   const ClusterState& state = context.state;
   const auto is_movable = [&](const Vm& member) {
     return member.state == VmState::kRunning && member.host == vm.host && !member.is_misplaced &&
-           !context.handled_vms.contains(member.id) && member.cause != VmCause::kMigrationAborted &&
+           !context.handled_vms.contains(member.id) && !has_failed_to_migrate(member) &&
            !has_lost_storage(state, member, *state.find_host(vm.host)) &&
            (member.spec->live_migration() || (allows_restart && !member.pending_spec &&
                                               find_unmet_dependency(state, member) == nullptr)) &&
