@@ -6,7 +6,7 @@ Figures are from `qfence-lease-bench --hosts 80` in virtual time, at an 8 s leas
 
 | Mechanism | Last commit with it | With | Without | Decision |
 |---|---|---|---|---|
-| Omitting surplus voters | parent of 4fa9d46 | Idle: 361 | Idle: 632 | Deleted. renewal-traffic.md found no clear gain in CPU. |
+| Omitting surplus voters | parent of 4fa9d46 | Idle: 361 | Idle: 632 | Deleted. It saved 0.2% of a core; see below. |
 | Deferring the broadcast | 4fa9d46 | Blackout: 186 | Blackout: 292 | Deleted. That is less than the idle traffic. |
 | Both: tolerated blackout and delay | | 6.5 s; 3.2 s; 2.9 s at 30% loss | 6.5 s; 3.2 s; 3.1 s | |
 | Reserve collectors and the final broadcast | 3ae3209 | All candidates crash: 54 | 52 | Deleted. If every collector fails *during* a blackout, the tested length falls from 6 s to 5 s, and from 38 s to 35 s at the default lease. No target names that case, and in pause mode it costs a pause. |
@@ -14,6 +14,13 @@ Figures are from `qfence-lease-bench --hosts 80` in virtual time, at an 8 s leas
 | Backdating of delayed renewals | | | | Kept, not measured again. Two fault tests require that a dead host stays silent when its held datagrams arrive; otherwise it receives VMs that then wait a second lease. |
 | The shared schedule at 80 hosts | | | | Kept, not measured again. It also dates the datagrams that a stall held, which must be discarded, so aligning the renewals costs only three further lines. |
 | Raft's datagram fallback on the lease thread | | | | Kept. A second socket needs a second port in every firewall, and 0.4.0 peers send to the first. |
+
+We expected no difference in CPU, as renewal-traffic.md had found none. There is one, but it stays within the limit of 2% of a core. `./run bench idle --hosts 80` on a quiet 32-core machine, 9587d20 and 3ae3209 alternately, three runs each, in percent of a core:
+
+| Lease | Median host, with | Without | Busiest host, with | Without |
+|---|---|---|---|---|
+| 45 s | 0.31 | 0.38 | 0.73 to 0.78 | 0.76 to 0.82 |
+| 8 s | 0.46 to 0.47 | 0.65 to 0.66 | 0.92 to 0.93 | 1.08 to 1.14 |
 
 ## Recovery under delay
 
