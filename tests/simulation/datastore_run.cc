@@ -202,9 +202,7 @@ class DatastoreRun {
 }  // namespace
 
 std::uint64_t run_datastore_faults(const SimulationOptions& options) {
-  SimulationOptions kill_options = options;
-  kill_options.pauses_on_lease_loss = false;
-  return DatastoreRun(kill_options).run_faults();
+  return DatastoreRun(options).run_faults();
 }
 
 }  // namespace qfence

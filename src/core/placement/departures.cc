@@ -97,7 +97,8 @@ void schedule_host_changes(PlanContext& context) {
 
 // A migration needs storage at the source. A shutdown cannot wait for a second attempt.
 bool should_migrate_live(PlanContext& context, const Vm& vm, const Host& source) {
-  return vm.spec->live_migration() && vm.state == VmState::kRunning && source.has_storage &&
+  return vm.spec->live_migration() && vm.state == VmState::kRunning &&
+         !has_lost_storage(context.state, vm, source) &&
          !(source.is_leaving && vm.cause == VmCause::kMigrationAborted) &&
          !is_handover_overdue(context, source);
 }
