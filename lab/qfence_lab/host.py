@@ -106,7 +106,7 @@ class Host:
         self.watchdog_meter.sample_process(self.watchdog)
 
     async def save_state(self) -> None:
-        """Takes a crash-consistent copy of the state directory, for replace_state("stale")."""
+        """Takes a crash-consistent copy of the state directory, for "stale" and "rollback"."""
         for daemon in self.get_processes("daemon"):
             daemon.pause()
             await wait_for_state(daemon.pid, "TZX")
@@ -114,7 +114,7 @@ class Host:
             daemon.resume()
 
     async def replace_state(self, disk: str) -> None:
-        """`disk` is keep, empty, stale or corrupt. Precondition: the daemon is down."""
+        """`disk` is keep, empty, stale, rollback or corrupt. Precondition: the daemon is down."""
         if disk != "keep":
             await asyncio.to_thread(self._replace_state_files, disk)
 
@@ -124,6 +124,13 @@ class Host:
                 content = bytearray(path.read_bytes())
                 content[200::97] = bytes(byte ^ 0x5A for byte in content[200::97])
                 path.write_bytes(content)
+            return
+        if disk == "rollback":  # Overwrites the files, so the daemon cannot detect the copy.
+            for path in self.state_directory.iterdir():
+                if not (self.directory / "stale-state" / path.name).exists():
+                    path.unlink()
+            shutil.copytree(self.directory / "stale-state", self.state_directory,
+                            dirs_exist_ok=True)
             return
         shutil.rmtree(self.state_directory)
         if disk == "stale" and (self.directory / "stale-state").exists():

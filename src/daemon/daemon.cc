@@ -249,6 +249,7 @@ void Daemon::update_witness_status() {
 // NodeOutput and LeaseEngine state the constraints on this order.
 void Daemon::apply_node_output() {
   const MonotonicTime now = read_monotonic_time();
+  node_.set_state_disk_fault(disk_monitor_.check_disk(*disk_, *store_, now));
   NodeOutput output = backend_.take_node_output(now, to_milliseconds(read_clock(CLOCK_REALTIME)));
   if (output.write) {
     submit_write(std::move(*output.write));
@@ -291,7 +292,6 @@ void Daemon::apply_node_output() {
   }
   update_witness_status();
   status_log_.log_changes(backend_.get_published_view());
-  heap_trimmer_.trim_if_idle(node_.get_state().get_revision(), now);
 }
 
 void Daemon::start_admission_check(std::shared_ptr<const AdmissionCheck> check) {

@@ -6,12 +6,12 @@
 #include "daemon/api/api_server.h"
 #include "daemon/api/background_worker.h"
 #include "daemon/event_log.h"
-#include "daemon/heap_trimmer.h"
 #include "daemon/host/host_runtime.h"
 #include "daemon/key_manager.h"
 #include "daemon/lease_thread.h"
 #include "daemon/node_backend.h"
 #include "daemon/raft_store/state_store.h"
+#include "daemon/state_disk_monitor.h"
 #include "daemon/status_log.h"
 #include "daemon/storage/storage_helpers.h"
 #include "daemon/transport/peer_transport.h"
@@ -29,6 +29,7 @@ class Daemon {
   // Handles inputs until signal_descriptor is readable (true) or a host shutdown is complete.
   bool run_until_signal(int signal_descriptor);
   void begin_host_shutdown() { node_.begin_host_shutdown(); }
+  void reopen_event_log() { event_log_.reopen_file(); }
   // Waits for the outstanding write, so that the watchdog's mark matches the disk and the next
   // daemon needs no recovery. After a timeout (false), the destructor would block on the disk.
   bool finish_write(Duration timeout);
@@ -52,7 +53,7 @@ class Daemon {
   TaskQueue tasks_;
   EventLog event_log_;
   StatusLog status_log_;
-  HeapTrimmer heap_trimmer_;
+  StateDiskMonitor disk_monitor_;
   std::unique_ptr<StateStore> store_;     // For the disk thread only.
   std::unique_ptr<HostRuntime> runtime_;  // Null on a host without a hypervisor.
   std::optional<MarkFile> own_mark_;      // Set if runtime_ is null.

@@ -8,10 +8,12 @@
 namespace qfence {
 
 Status EventLog::open_file(const std::filesystem::path& path) {
-  file_.reset(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
-  if (!file_.is_open()) {
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
+  if (!file.is_open()) {
     return make_errno_error("open event_log " + path.string());
   }
+  file_ = std::move(file);
+  path_ = path;
   // Ends a row that a crash left incomplete.
   char last_byte = 0;
   if (::pread(file_.get(), &last_byte, 1, ::lseek(file_.get(), -1, SEEK_END)) == 1 &&
@@ -19,6 +21,14 @@ Status EventLog::open_file(const std::filesystem::path& path) {
     rows_ = "\n";
   }
   return {};
+}
+
+void EventLog::reopen_file() {
+  flush_rows();
+  if (const Status status = path_.empty() ? Status() : open_file(path_); !status) {
+    write_log(LogLevel::kWarning, "event_log was not reopened",
+              {{"error", status.error().message}});
+  }
 }
 
 void EventLog::record_output(const NodeOutput& output) {

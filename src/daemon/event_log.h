@@ -16,6 +16,8 @@ class EventLog {
   explicit EventLog(std::string host_name) : host_name_(std::move(host_name)) {}
 
   Status open_file(const std::filesystem::path& path);
+  // For log rotation. After a failure, the rows still go to the previous file.
+  void reopen_file();
 
   void record_output(const NodeOutput& output);
   void record_instance_report(const InstanceReport& report, const ClusterState& state);
@@ -30,6 +32,7 @@ class EventLog {
   void add_row(std::string_view type, const LogFields& fields);
 
   std::string host_name_;
+  std::filesystem::path path_;
   FileDescriptor file_;
   std::string rows_;
 };

@@ -22,20 +22,25 @@ Status run_daemon(const DaemonCommandLine& command_line) {
     });
   }
   configure_log(config->log_level);
-  limit_heap_retention();
   raise_descriptor_limit();
   reserve_descriptor_table(4096);
   std::signal(SIGPIPE, SIG_IGN);
-  const FileDescriptor signals = open_signal_descriptor({SIGINT, SIGTERM, SIGUSR1});
+  const FileDescriptor signals = open_signal_descriptor({SIGHUP, SIGINT, SIGTERM, SIGUSR1});
   const Result<std::unique_ptr<Daemon>> started = Daemon::start_daemon(*config);
   QFENCE_RETURN_IF_ERROR(started);
   Daemon& daemon = **started;
 
   signalfd_siginfo signal{};
   while (daemon.run_until_signal(signals.get()) &&
-         ::read(signals.get(), &signal, sizeof(signal)) > 0 && signal.ssi_signo == SIGUSR1) {
-    write_log(LogLevel::kInfo, "host shutdown: handing over VMs and leadership");
-    daemon.begin_host_shutdown();
+         ::read(signals.get(), &signal, sizeof(signal)) > 0) {
+    if (signal.ssi_signo == SIGHUP) {
+      daemon.reopen_event_log();
+    } else if (signal.ssi_signo == SIGUSR1) {
+      write_log(LogLevel::kInfo, "host shutdown: handing over VMs and leadership");
+      daemon.begin_host_shutdown();
+    } else {
+      break;
+    }
   }
   write_log(LogLevel::kInfo, "exiting");
   if (!daemon.finish_write(kFinalWriteTimeout)) {

@@ -33,7 +33,7 @@ def disable_vm(lab, name, via):
     return lab.inject("request", op="disable", vm=name, via=via)["result"]
 
 
-@pytest.mark.parametrize("disk", ["stale", "empty", "corrupt"])
+@pytest.mark.parametrize("disk", ["stale", "rollback", "empty", "corrupt"])
 def test_hosts_with_lost_state_recover_and_count_again(run_lab, disk):
     evidence = run_lab(make_loaded_fleet(), duration_s=20, events=[
         make_load(17),
@@ -46,7 +46,7 @@ def test_hosts_with_lost_state_recover_and_count_again(run_lab, disk):
     assert_enabled_vms_run(evidence)
 
 
-@pytest.mark.parametrize("disk", ["stale", "empty"])
+@pytest.mark.parametrize("disk", ["stale", "rollback", "empty"])
 def test_lost_state_and_lagging_host_form_no_quorum(start_lab, disk):
     lab = start_lab(make_small_fleet(rack_count=3))
     leader = lab.get_leader()
@@ -87,12 +87,12 @@ def test_cold_start_keeps_requests_although_most_disks_are_stale(run_lab):
         make_load(1),
         make_event(2, "crash", hosts=["all"]),
         make_event(3, "restart", hosts=["r1", "r2"]),
-        make_event(3, "restart", hosts=["all"], disk="stale")])
+        make_event(3, "restart", hosts=["all"], disk="rollback")])
     assert count_acknowledgements(evidence, 0, 2) > 0
     assert_enabled_vms_run(evidence)
 
 
-def test_cold_start_below_three_quarters_waits_for_operator(start_lab):
+def test_cold_start_below_its_quorum_waits_for_operator(start_lab):
     lab = start_lab(make_small_fleet())
     epochs = {name: vm["epoch"] for name, vm in lab.get_vms().items()}
     lab.inject("crash", hosts=["all"])

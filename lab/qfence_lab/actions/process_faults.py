@@ -33,8 +33,9 @@ async def crash_hosts(cluster: Cluster, fault: Fault) -> None:
 @register_action(
     "restart",
     {"hosts": HOSTS_FIELD,
-     "disk": Field(expect_choice("keep", "empty", "stale", "corrupt"), "keep")},
-    list_features=lambda arguments: ["stale_state"] if arguments["disk"] == "stale" else [])
+     "disk": Field(expect_choice("keep", "empty", "stale", "rollback", "corrupt"), "keep")},
+    list_features=lambda arguments: (
+        ["stale_state"] if arguments["disk"] in ("stale", "rollback") else []))
 async def restart_hosts(cluster: Cluster, fault: Fault) -> None:
     await cluster.wait_for_resets()
     hosts = [host for host in fault.hosts if not host.is_up and host.is_member]

@@ -59,6 +59,30 @@ HostCheck check_voter_count(const Json& hosts) {
               : fmt::format("add a host, or run `qfence host remove {}`", witnesses.front())};
 }
 
+// A 0.4.0 daemon reports neither object.
+void add_log_checks(const Json& status, std::vector<HostCheck>& checks) {
+  if (!status.contains("state_disks")) {
+    return;
+  }
+  checks.push_back(check_none(
+      "state disks", "hosts whose state disk is full or failing",
+      status.at("state_disks").at("failing_hosts"),
+      "free space or repair the disk; without a majority of working disks no VM is recovered"));
+  const Json& version = status.at("feature_version");
+  if (version.at("current") != version.at("supported")) {
+    checks.push_back({"version", false, "the upgrade is unfinished, so new features are off",
+                      "upgrade or remove the hosts that `qfence status` names"});
+  }
+  const Json& quorum = status.at("quorum");
+  if (quorum.at("reached") == quorum.at("needed") &&
+      quorum.at("reached") != quorum.at("voter_count")) {
+    checks.push_back(
+        {"voters", false,
+         "the majority is bare: after one more crash, the cluster would wait for an operator",
+         "run `qfence host remove` for a host under repair, and add it again afterwards"});
+  }
+}
+
 HostCheck check_links(const Json& hosts) {
   std::vector<std::string> down_links;
   for (const Json& host : hosts) {
@@ -104,6 +128,7 @@ std::vector<HostCheck> check_hosts(const Json& hosts, std::int64_t lease_ms) {
 
 std::vector<HostCheck> check_cluster(const Json& status, const Json& hosts) {
   std::vector<HostCheck> checks{check_quorum(status.at("quorum")), check_voter_count(hosts)};
+  add_log_checks(status, checks);
   std::ranges::move(check_hosts(hosts, status.at("lease_ms")), std::back_inserter(checks));
   checks.push_back(check_none("definitions", "VMs that cannot be recovered safely",
                               status.value("problem_vms", std::vector<std::string>()),

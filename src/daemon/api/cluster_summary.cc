@@ -7,6 +7,7 @@
 #include "core/state/guests/guest_status.h"
 #include "core/state/service_links.h"
 #include "daemon/api/datastore_documents.h"
+#include "daemon/api/log_health.h"
 #include "daemon/api/recovery_summary.h"
 
 namespace qfence {
@@ -149,6 +150,7 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
                                        const Headroom* headroom) {
   std::vector<std::string> warnings;
   add_fencing_warnings(view, summary, warnings);
+  std::ranges::move(list_log_warnings(view), std::back_inserter(warnings));
   if (const std::vector<const Vm*> vms = list_vms_with_problem(view.get_state()); !vms.empty()) {
     warnings.push_back(fmt::format("VMs that cannot be recovered safely: {}; VM {}: {}", vms.size(),
                                    vms.front()->get_name(),

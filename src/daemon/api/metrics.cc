@@ -59,6 +59,11 @@ void add_consensus_metrics(const ClusterView& view, MetricSet& metrics) {
                      view.get_state().get_revision().get_value());
   metrics.add_sample("durable_revision", "Latest log index on this host's disk.",
                      raft.durable_index.get_value());
+  metrics.add_sample("state_disk_failing",
+                     "1 if this host's state disk is full, failing or stalled.",
+                     !local.node.state_disk_fault.empty());
+  metrics.add_sample("feature_version", "The version that every voter supports.",
+                     view.get_state().get_data().metadata->feature_version);
   metrics.add_sample("pending_requests", "Changes and reads that wait for the cluster.",
                      local.node.pending_request_count);
 }

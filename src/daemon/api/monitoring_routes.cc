@@ -99,6 +99,9 @@ Result<HttpResponse> check_readiness(const ClusterView& view) {
   if (!local.node.is_synchronized || local.node.raft.is_recovering) {
     return make_error(ErrorCode::kNoQuorum, "this host has not caught up since its restart");
   }
+  if (!local.node.state_disk_fault.empty()) {
+    return make_error(ErrorCode::kNoQuorum, "this host's state disk is full, failing or stalled");
+  }
   return make_healthy_response();
 }
 

@@ -7,6 +7,7 @@
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/incident_documents.h"
 #include "daemon/api/json_values.h"
+#include "daemon/api/log_health.h"
 #include "daemon/api/vm_formatter.h"
 
 namespace qfence {
@@ -122,7 +123,9 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
              {"host", encode_text(view.find_host_name(view.get_local().self))},
              {"version", QFENCE_VERSION},
              {"lease_ms", state.get_settings().lease_ms()},
+             {"feature_version", encode_feature_version(view)},
              {"quorum", encode_quorum(view)},
+             {"state_disks", encode_state_disks(view)},
              {"arming",
               {{"disarmed", state.is_disarmed()},
                {"unconfirmed_hosts", summary.unconfirmed_arming_hosts}}},

@@ -1,0 +1,17 @@
+#pragma once
+
+// What the status reports about the voters' versions and state disks.
+
+#include <string>
+#include <vector>
+
+#include "daemon/api/cluster_view.h"
+#include "daemon/api/json_values.h"
+
+namespace qfence {
+
+Json encode_feature_version(const ClusterView& view);
+Json encode_state_disks(const ClusterView& view);
+std::vector<std::string> list_log_warnings(const ClusterView& view);
+
+}  // namespace qfence

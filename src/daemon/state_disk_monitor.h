@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+#include "daemon/disk_thread.h"
+#include "daemon/raft_store/state_store.h"
+
+namespace qfence {
+
+// Tests the state disk periodically, since an idle cluster would first write in its next recovery.
+// For the node thread only.
+class StateDiskMonitor {
+ public:
+  // Returns why the disk is unusable, or an empty string. Call it at least once a second.
+  std::string check_disk(DiskThread& disk, StateStore& store, MonotonicTime now);
+
+ private:
+  std::optional<MonotonicTime> check_start_time_;  // Set while a check is on the disk thread.
+  MonotonicTime next_check_time_;
+  std::string last_error_;
+};
+
+}  // namespace qfence
