@@ -1,5 +1,7 @@
 # Committing a fence at the end of its margin
 
+All of this was removed later; see `log-simplification.md`.
+
 **Problem.** After the fence margin the leader planned, sent the placements, waited for a majority of fsyncs and sent the
 commit index. That took 26 to 42 ms of a budget of about 80 ms at 80 hosts, and 150 to 250 ms at 1,000. Yet the end of
 the margin is known a second in advance.

@@ -1,0 +1,46 @@
+# Removing the log's speed work
+
+**Problem.** A review listed nine mechanisms in the log's path that each saved 2 to 40 ms in the lab. Delayed commits made
+the fence margin depend on the cluster clock, and three more existed only to repair them.
+
+**Method.** 80 hosts and 3,200 VMs on an otherwise idle 32-core machine with one disk, an 8 s lease, 500 requests/s
+(Zipf 1.1) for 8 s, and the leader's rack cut off after 5 s. The variants ran in turn, three times each, and all passed
+the checker. The first five rows are consecutive commits. The others are `77f432d` with one mechanism switched off.
+Times are in ms, one for each run.
+
+| Variant | Last commit with the path | Requests, p99 | Overhead from the last renewal, p99 | Slowest request across the loss |
+|---|---|---|---|---|
+| Before | | 16.3, 14.4, 14.3 | 553, 560, 560 | 1883, 1873, 1709 |
+| Without held requests | `0fbfbd2` | 14.5, 15.9, 16.2 | 558, 562, 1051 | 1977, 1867, 1994 |
+| And speculative apply | `9fa02e6` | 14.9, 16.4, 17.6 | 567, 564, 574 | 1716, 1838, 2006 |
+| And delayed commits | `3df6fb5` | 17.5, 15.4, 19.6 | 573, 579, 593 | 1879, 1691, 1708 |
+| And prefetching | `a7ebb28` | 14.8, 16.2, 18.0 | 579, 582, 578 | 1689, 1868, 1818 |
+| Only postponed writes off | `4845900` | 17.1, 17.8, 20.0 | 571, 576, 576 | 1693, 1705, 1716 |
+| Only rack relays off | still above 100 voters | 10.9, 11.9, 13.0 | 571, 574, 578 | 2046, 2173, 2033 |
+| Only `raft.log` off | kept | 17.1, 18.4, 18.5 | 575, 580, 580 | 1711, 1890, 1728 |
+| Those three and `malloc_trim` off, short timers | `4845900` | 21.0, 24.3, 21.1 | 579, 585, 578 | 1165, 910, 917 |
+| Target | | 25 | 750 | 900 |
+
+The 1051 is one renewal interval late, like the cut between a grant and its answer in `commit-latency.md`; it was not traced.
+With everything off, an idle host used 0.46 to 0.48% of a core and 22 MiB, and the busiest 1.33 to 1.46% and 28 MiB.
+
+**Decisions.** The first four together gained 20 ms of a 45 s recovery, and are deleted. So are postponed writes and
+`malloc_trim`. Relays *cost* 4 ms at 80 hosts, which I had not expected. `raft.log` stays, although no target failed
+without it: the worst run was then within 0.7 ms of its target, its reader is needed for 0.4.0's directories anyway, and
+it is the one file whose space can be allocated in advance. The hand-written containers were not measured, and stay.
+None of this was repeated on separate machines.
+
+## Delayed entries of a 0.4.0 leader
+
+Such a log can end in a `Fenced` whose margin has not ended. Relying on the election timeout to cover it fails for a
+handover and for a sole voter. A new leader instead commits nothing until that entry's delay has passed on its own clock.
+
+## Requests across the loss of the leader
+
+They waited for a timeout of 1.63 s that existed to save idle CPU. Up to 100 voters the heartbeat is now 250 ms, and a
+follower waits 600 ms. Only that wait is short: the leader's judgement of its followers still takes 1 s. The last row had
+a candidacy slot of 108 ms; it is now 58 ms, which only the virtual-time test has measured (10 of 10 within 900 ms).
+A wait of 500 ms failed the test in which a leader is suddenly delayed by 300 ms.
+
+The exact 250 ms exposed an older bug. After a delay of 5 s ended, each delayed request arrived just after a fresh one and
+restored the old round trip, so a lost report was repeated 10 s late. A follower now adopts only the newest request's value.
