@@ -1,34 +1,49 @@
-"""Clusters and files of the previous release, whose programs are in QFENCE_PREVIOUS_BIN_DIRECTORY.
-
-Without that variable, the upgrade is a rolling restart of this build.
-"""
+"""Clusters and files of the previous release, with its real programs."""
 
 import itertools
 import os
 import signal
-import time
+import subprocess
+from pathlib import Path
 
 import pytest
 
 from direct_cluster import open_direct_cluster
+from previous_release import provide_bin_directory
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
 MAX_ELECTION_COUNT = 60
 MAX_COMPACTION_ENTRY_COUNT = 10_000
 CURRENT = os.environ["QFENCE_BIN_DIRECTORY"]
-PREVIOUS = os.environ.get("QFENCE_PREVIOUS_BIN_DIRECTORY", CURRENT)
-requires_previous_release = pytest.mark.skipif(
-    PREVIOUS == CURRENT, reason="QFENCE_PREVIOUS_BIN_DIRECTORY is not set")
+
+
+@pytest.fixture
+def previous(monkeypatch):
+    """The directory of the previous release's programs, which new processes then use."""
+    directory = str(provide_bin_directory(Path(CURRENT)))
+    monkeypatch.setenv("QFENCE_BIN_DIRECTORY", directory)
+    return directory
+
+
+def list_vm_records(lab, via):
+    """The fields that both releases report, for the VMs without request load."""
+    return {name: [vm[key] for key in ("state", "host", "epoch", "enabled", "priority")]
+            for name, vm in lab.get_vms(via).items() if not name.startswith("busy")}
 
 
 class MixedCluster:
-    """32 hosts, enough for rack relays, with request load on the VMs busy-N only."""
+    """Request load changes the VMs busy-N only. The watchdogs stay at the previous release.
 
-    def __init__(self, start_lab, monkeypatch, renewal_mode, further_vm_groups=()):
+    From 32 hosts on, a leader of that release uses rack relays.
+    """
+
+    def __init__(self, start_lab, monkeypatch, renewal_mode, further_vm_groups=(),
+                 hosts_per_rack=8):
         self.monkeypatch = monkeypatch
-        monkeypatch.setenv("QFENCE_BIN_DIRECTORY", PREVIOUS)
-        document = make_small_fleet(4, 8, vm_count=64, renewal_mode=renewal_mode)
+        self.previous = os.environ["QFENCE_BIN_DIRECTORY"]
+        document = make_small_fleet(4, hosts_per_rack, vm_count=8 * hosts_per_rack,
+                                    renewal_mode=renewal_mode)
         document["vms"] += [{"name": "busy", "count": 32, "memory_mib": 1, "vcpus": 1},
                             *further_vm_groups]
         self.lab = start_lab(document)
@@ -48,7 +63,7 @@ class MixedCluster:
 
     def start_daemon(self, host, disk="keep"):
         self.monkeypatch.setenv("QFENCE_BIN_DIRECTORY",
-                                CURRENT if host in self.upgraded_hosts else PREVIOUS)
+                                CURRENT if host in self.upgraded_hosts else self.previous)
         self.lab.inject("restart", hosts=[host], disk=disk)
         wait_until(lambda: self.lab.send_request("GET", "/readyz", via=host).is_ok,
                    description=f"the readiness of {host}")
@@ -81,7 +96,7 @@ class MixedCluster:
 
 
 @pytest.mark.parametrize("renewal_mode", ["all_to_all", "aggregated"])
-def test_rolling_upgrade_fences_only_crashed_hosts(start_lab, monkeypatch, renewal_mode):
+def test_rolling_upgrade_fences_only_crashed_hosts(start_lab, monkeypatch, previous, renewal_mode):
     cluster = MixedCluster(start_lab, monkeypatch, renewal_mode)
     cluster.upgrade_hosts(cluster.list_live_hosts()[1::2])  # Includes each rack's first relay.
     for is_upgraded in (False, True, False):
@@ -96,8 +111,7 @@ def test_rolling_upgrade_fences_only_crashed_hosts(start_lab, monkeypatch, renew
         name for name in evidence.get_interrupted_vms() if name.startswith("vm")}
 
 
-@requires_previous_release
-def test_each_version_installs_the_snapshot_of_each_version(start_lab, monkeypatch):
+def test_each_version_installs_the_snapshot_of_each_version(start_lab, monkeypatch, previous):
     # With these VMs, the snapshot has two chunks and does not stay in the leader's memory.
     cluster = MixedCluster(start_lab, monkeypatch, "aggregated", [
         {"name": "disabled", "count": 6000, "memory_mib": 1, "vcpus": 1, "enabled": False}])
@@ -111,29 +125,48 @@ def test_each_version_installs_the_snapshot_of_each_version(start_lab, monkeypat
                         and (host in cluster.upgraded_hosts) == is_follower_upgraded)
         cluster.stop_daemon(follower)
         cluster.start_daemon(follower, disk="empty")
-        leader_vms, follower_vms = (
-            {name: vm for name, vm in lab.get_vms(via).items() if not name.startswith("busy")}
-            for via in ("leader", follower))
-        assert follower_vms == leader_vms
+        assert list_vm_records(lab, follower) == list_vm_records(lab, "leader")
     assert not lab.stop().get_fenced_hosts()
 
 
-@requires_previous_release
-def test_downgraded_follower_behind_an_upgraded_relay_reaches_the_leader(start_lab, monkeypatch):
-    cluster = MixedCluster(start_lab, monkeypatch, "all_to_all")
+def test_feature_version_rises_with_the_last_host_and_ends_downgrades(
+        start_lab, monkeypatch, previous):
+    cluster = MixedCluster(start_lab, monkeypatch, "all_to_all", hosts_per_rack=1)
     lab = cluster.lab
-    cluster.upgrade_hosts(cluster.list_live_hosts())
-    for host in set(cluster.list_live_hosts()[::2]) - {lab.get_leader()}:
-        cluster.stop_daemon(host)
-        cluster.upgraded_hosts.remove(host)
-        cluster.start_daemon(host)
-    time.sleep(25)  # A host whose reports do not reach the leader is revoked after 15 s.
+    last_host, downgraded_host, *other_hosts = cluster.list_live_hosts()
+    via = other_hosts[0]
+    cluster.upgrade_hosts([downgraded_host, *other_hosts])
+    cluster.stop_daemon(downgraded_host)
+    cluster.upgraded_hosts.remove(downgraded_host)
+    cluster.start_daemon(downgraded_host)
+
+    def set_newer_setting():
+        return lab.send_request("PATCH", "/v1/settings", {"trust_intact_disks": False}, via=via)
+
+    def assert_replicas_agree():
+        wait_until(lambda: all(list_vm_records(lab, host) == list_vm_records(lab, "leader")
+                               for host in lab.hosts))
+
+    for is_upgraded, vm in ((False, "vm-1"), (True, "vm-2")):
+        cluster.elect_leader(is_upgraded)
+        assert lab.send_request("POST", f"/v1/vms/{vm}/relocate", {}, via=via).is_ok
+        assert b"needs feature_version=1" in set_newer_setting().content
+        assert_replicas_agree()
+    wait_until(lambda: set(lab.get_json("/v1/status", via)["feature_version"]["outdated_hosts"])
+               == {last_host, downgraded_host})
+
+    cluster.upgrade_hosts([downgraded_host, last_host])
+    wait_until(lambda: set_newer_setting().is_ok)
+    assert_replicas_agree()
+    cluster.stop_daemon(last_host)
+    result = subprocess.run([f"{previous}/qfenced", "--config", lab.hosts[last_host].config_path],
+                            capture_output=True, text=True, timeout=30)
+    assert "it has format version 2" in result.stderr
+    cluster.start_daemon(last_host)
     assert not lab.stop().get_fenced_hosts()
 
 
-@requires_previous_release
-def test_files_of_a_cluster_that_lost_power_open_whole(start_lab, monkeypatch):
-    monkeypatch.setenv("QFENCE_BIN_DIRECTORY", PREVIOUS)
+def test_files_of_a_cluster_that_lost_power_open_whole(start_lab, monkeypatch, previous):
     lab = start_lab(make_small_fleet() | {"storage": {"mode": "enforce"}})
     assert lab.run_cli("vm", "relocate", "vm-1", "--wait").returncode == 0
     assert lab.run_cli("vm", "disable", "vm-2", "--wait").returncode == 0
@@ -150,9 +183,7 @@ def test_files_of_a_cluster_that_lost_power_open_whole(start_lab, monkeypatch):
                == {"vm-2"})
 
 
-@requires_previous_release
-def test_backup_is_restored(direct_cluster, monkeypatch, tmp_path):
-    monkeypatch.setenv("QFENCE_BIN_DIRECTORY", PREVIOUS)
+def test_backup_is_restored(previous, direct_cluster, monkeypatch, tmp_path):
     direct_cluster.start_new_cluster(1)
     direct_cluster.get_json("vm", "add", "db", "--memory-mib", 1024, "--vcpus", 1)
     direct_cluster.get_json("cluster", "backup", tmp_path / "backup")
