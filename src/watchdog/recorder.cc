@@ -127,6 +127,21 @@ void WatchdogRecorder::record_phase(const WatchdogStatus& status, bool is_shutti
   }
 }
 
+void WatchdogRecorder::record_filter_state(bool is_sealed) {
+  if (!std::exchange(is_filter_sealed_, is_sealed) && is_sealed) {
+    append_event("blocked", "the storage filter is sealed");
+  }
+}
+
+void WatchdogRecorder::record_undrained_instance(const InstanceAction& action) {
+  const bool is_killed = action.operation == InstanceOperation::kKill;
+  if (is_killed || action.operation == InstanceOperation::kBlock) {
+    append_event("undrained", fmt::format("VM id {} epoch {} did not drain, so {}",
+                                          action.request.vm, action.request.epoch,
+                                          is_killed ? "it is killed" : "its writes are blocked"));
+  }
+}
+
 void WatchdogRecorder::record_imminent_reset() {
   if (!std::exchange(has_recorded_reset_, true)) {
     append_event("reset", "a VM was not verified to have stopped within the stop budget");

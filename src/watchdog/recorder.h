@@ -24,6 +24,9 @@ class WatchdogRecorder {
   // effect.
   void record_extension(const LeaseExtension& extension);
   void record_status(const WatchdogStatus& status, bool is_shutting_down);
+  void record_filter_state(bool is_sealed);
+  // Precondition: the VMs are being frozen.
+  void record_undrained_instance(const InstanceAction& action);
   // Writes at most one row for each status.
   void record_imminent_reset();
   void append_event(std::string_view event, const std::string& reason);
@@ -38,6 +41,7 @@ class WatchdogRecorder {
   FileDescriptor lease_log_;
   FileDescriptor event_log_;
   WatchdogStatus status_;
+  bool is_filter_sealed_ = false;
   bool has_recorded_reset_ = false;
   // A reset loses the queued rows, so they wait behind neither an fsync nor busy processes.
   BackgroundWriter log_writer_;

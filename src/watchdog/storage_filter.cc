@@ -1,6 +1,7 @@
 #include "watchdog/storage_filter.h"
 
 #include <bpf/bpf.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <utility>
@@ -82,9 +83,10 @@ bool StorageFilter::check_seal() {
   if (script_ && script_->get_process().has_exited()) {
     script_->collect_exit_status();
     if (is_script_current_) {
+      const bool is_repeat = is_sealed_;
       (goal_ == Goal::kSeal ? is_sealed_ : is_disconnected_) |= script_->has_succeeded();
-      next_script_time_ = read_monotonic_time() +
-                          (script_->has_succeeded() ? kResealInterval : kScriptRetryInterval);
+      next_script_time_ =
+          read_monotonic_time() + (is_repeat ? kResealInterval : kScriptRetryInterval);
     }
     script_.reset();
   }
@@ -98,7 +100,10 @@ Result<ChildProcess> StorageFilter::launch_script(const std::string& command) co
 }
 
 void StorageFilter::start_script(EventPoller& poller) {
-  if (Result<ChildProcess> child = launch_script(goal_ == Goal::kSeal ? "seal" : "disconnect")) {
+  const char* const seal_command = is_sealed_ ? "reseal" : "seal";
+  if (Result<ChildProcess> child =
+          launch_script(goal_ == Goal::kSeal ? seal_command : "disconnect")) {
+    ::setpriority(PRIO_PROCESS, child->get_process().get_pid(), PRIO_MIN);
     script_ = std::move(*child);
     is_script_current_ = true;
     poller.add_descriptor(script_->get_process().get_descriptor(), EPOLLIN | EPOLLONESHOT);

@@ -159,7 +159,9 @@ class MainLoop {
   void apply_output() {
     has_new_input_ = false;
     core_.handle_device_error(timer_.get_error());
-    core_.handle_filter_state(filter_ && filter_->check_seal());
+    const bool is_sealed = filter_ && filter_->check_seal();
+    core_.handle_filter_state(is_sealed);
+    recorder_.record_filter_state(is_sealed);
     const MonotonicTime now = read_monotonic_time();
     const WatchdogOutput output = core_.take_output(now);
     if (!output.extensions.empty()) {
@@ -212,6 +214,9 @@ class MainLoop {
     } else if (const auto position = instances_.find({request.vm, request.epoch});
                position != instances_.end()) {
       position->second.perform_action(action);
+      if (core_.get_status().phase == WatchdogPhase::kFrozen) {
+        recorder_.record_undrained_instance(action);
+      }
       report_freeze_progress(*position);
       schedule_drain(position->second);
       has_new_input_ |= action.operation == InstanceOperation::kBlock;

@@ -28,16 +28,34 @@ struct {
   __type(value, __u8);
 } exempt_cgroups SEC(".maps");
 
+// A reset carries no data. Without it an NFS server keeps a destroyed connection, and later sends
+// the recall of a delegation there.
+static __always_inline int is_reset(struct __sk_buff* packet) {
+  enum { kIpv4ProtocolOffset = 9, kIpv6NextHeaderOffset = 6, kIpv6HeaderSize = 40 };
+  enum { kTcpFlagsOffset = 13, kTcpResetFlag = 4 };
+  __u8 header[kIpv4ProtocolOffset + 1];
+  __u8 flags;
+  if (bpf_skb_load_bytes_relative(packet, 0, header, sizeof(header), BPF_HDR_START_NET) != 0) {
+    return 0;
+  }
+  const int is_ipv4 = header[0] >> 4 == 4;
+  const __u8 protocol = is_ipv4 ? header[kIpv4ProtocolOffset] : header[kIpv6NextHeaderOffset];
+  const __u32 offset = (is_ipv4 ? (header[0] & 15) * 4 : kIpv6HeaderSize) + kTcpFlagsOffset;
+  return protocol == IPPROTO_TCP &&
+         bpf_skb_load_bytes_relative(packet, offset, &flags, 1, BPF_HDR_START_NET) == 0 &&
+         (flags & kTcpResetFlag) != 0;
+}
+
 static __always_inline int is_blocked(struct __sk_buff* packet) {
   const __u32 key = 0;
   const __u64* deadline = bpf_map_lookup_elem(&deadline_ns, &key);
   if (!deadline || *deadline == 0 || bpf_ktime_get_boot_ns() < *deadline) {
     return 0;
   }
-  // A packet without a socket is forwarded, or is a reset. A closed socket still owns its segments.
+  // A packet without a socket is forwarded. A closed socket still owns its segments.
   struct bpf_sock* socket = packet->sk;
   socket = socket ? bpf_sk_fullsock(socket) : 0;
-  if (!socket || socket->protocol != IPPROTO_TCP) {
+  if (!socket || socket->protocol != IPPROTO_TCP || is_reset(packet)) {
     return 0;
   }
   if (socket->src_port == kSshPort || socket->src_port == kBgpPort ||
