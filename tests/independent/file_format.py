@@ -177,10 +177,13 @@ def check_placement_rows(evidence, _):
 
 
 def check_close_rows(evidence, _):
-    """On one machine, each connection ends before the disk's next one begins."""
+    """On one machine, each connection ends or is frozen before the disk's next one begins."""
     for instances in () if evidence.tolerance_ns else evidence.instances_by_vm.values():
         for old, new in pairwise(instances):
-            if old.close_ns > new.open_ns:
+            freeze_events = [row["event"] for row in evidence.events_by_host[old.host]
+                             if row["event"] in ("frozen", "thawed")
+                             and old.open_ns < row["time_ns"] < new.open_ns]
+            if old.close_ns > new.open_ns and freeze_events[-1:] != ["frozen"]:
                 yield f"{old} has no close row by {evidence.format_time(new.open_ns)}, before {new}"
 
 

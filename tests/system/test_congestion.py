@@ -99,7 +99,7 @@ def test_fences_send_only_and_receive_only_hosts_after_one_lease(run_lab):
 
 
 def test_blackout_past_the_limit_fences_each_host_once(run_lab):
-    evidence = run_lab(make_fleet(), duration_s=32,
+    evidence = run_lab(make_fleet(on_lease_loss="kill"), duration_s=32,
                        events=[make_event(1, "blackout", hosts=["all"], for_s=9)])
     for event in ("lease_lost", "fenced"):
         counts = Counter(row["host"] for row in evidence.get_host_events(event))

@@ -100,7 +100,7 @@ def test_host_that_missed_the_arm_is_recovered_only_once_confirmed_off(start_lab
 
 
 def test_host_that_missed_the_disarm_fences_itself_and_rejoins_after_the_arm(start_lab):
-    lab = start_lab(make_small_fleet())
+    lab = start_lab(make_small_fleet(on_lease_loss="kill"))
     isolated = list_followers(lab)[0]
     isolated_vms = list_vms_on(lab, isolated)
     lab.inject("partition", hosts=[isolated])

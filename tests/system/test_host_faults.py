@@ -99,6 +99,6 @@ def test_disarmed_hosts_survive_blackout_and_fence_again_once_armed(run_lab):
         make_event(18, "arm"),
         make_event(20, "partition", hosts=["r2"])])
     assert evidence.get_fenced_hosts() == {"r2-h1"}
-    (lease_loss,) = evidence.get_host_events("lease_lost")
+    (lease_loss,) = evidence.get_host_events("frozen")
     assert evidence.get_offset_s(lease_loss["time_ns"]) > 20
     assert evidence.summary["final_states"] == {"running": 10}

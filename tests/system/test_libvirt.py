@@ -50,7 +50,7 @@ def test_guest_survives_restarts_and_is_fenced_without_libvirtd(lab):
     wait_until(lambda: list_vm_processes(lab) - processes)
     wait_for_writer(lab, "vm-1", min_epoch=first_epoch + 1)
     evidence = lab.stop()
-    assert evidence.get_host_events("vms_stopped") and not evidence.get_host_events("reset")
+    assert evidence.get_host_events("undrained") and not evidence.get_host_events("reset")
 
 
 def test_guest_restarts_after_crash_and_dies_with_its_watchdog(lab):

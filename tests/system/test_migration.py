@@ -156,6 +156,8 @@ def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
     """Each step has its own source and target, and the fault hits all of them at once."""
     document = make_document(hypervisor, 2 * len(steps) + 3, lease_ms=1000 * LEASE_S[hypervisor])
     document["vms"][0]["count"] = len(steps)
+    if action == "partition":  # It never heals, so frozen processes would remain.
+        document["cluster"]["on_lease_loss"] = "kill"
     lab = start_lab(document)
     followers = [host for host in lab.hosts if host not in (lab.get_leader(), "r1-h1")]
     migrations = [HeldMigration(lab, f"vm-{index + 1}", *followers[2 * index:2 * index + 2])
