@@ -5,6 +5,8 @@
 #include <sys/file.h>
 #include <sys/signalfd.h>
 
+#include <algorithm>
+
 #include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/signals.h"

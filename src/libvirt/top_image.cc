@@ -2,6 +2,7 @@
 
 #include <endian.h>
 
+#include <filesystem>
 #include <fstream>
 #include <unordered_set>
 

@@ -1,6 +1,7 @@
 """The cluster follows what an operator does to a guest through libvirt, or refuses it."""
 
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -181,10 +182,8 @@ def test_restarts_panicked_guest_that_libvirt_preserves(lab):
 def test_drain_leaves_guest_running_if_its_migration_fails(lab):
     start_guest(lab)  # libvirt refuses to migrate a disk on a local file system.
     pids = find_pids(lab, "db")
-    assert lab.send_request("POST", "/v1/hosts/r1-h1/drain").is_ok
-    reason = wait_until(lambda: "live migration failed" in (text := lab.get_vms()["db"]["reason"])
-                        and text, 120)
-    assert "Unsafe migration" in reason
+    drain = lab.run_cli("host", "drain", "r1-h1", "--wait")
+    assert drain.returncode == 1 and "Unsafe migration" in drain.stderr
     assert wait_for_state(lab, "db", "running")["host"] == "r1-h1" and find_pids(lab, "db") == pids
 
 
@@ -223,6 +222,25 @@ def test_qemu_that_hangs_during_creation_is_killed_before_stop_is_confirmed(lab,
         wait_until(lambda: (vm := lab.get_vms()["db"])["state"] == "stopped" or vm["epoch"] > 1)
         assert get_process_state(pid) in "XZ"
     assert not lab.stop().get_fenced_hosts()
+
+
+def test_transient_disk_starts_after_crash_left_its_overlay(lab):
+    xml, path = create_file_guest(lab, "db")
+    path.with_name("db.img.TRANSIENT-db").write_bytes(b"left by a crash")
+    add_vm(lab, "db", xml.replace("</disk>", "<transient/></disk>"), initial_hosts=["r3"],
+           max_restart=0, max_relocate=0)
+    wait_for_state(lab, "db", "running")
+    assert "TRANSIENT" not in get_stored_xml(lab)
+
+
+def test_doctor_reports_unreachable_migration_uri(lab):
+    host = lab.hosts["r1-h1"]
+    config_path = next(host.directory.rglob("qfenced.toml"))
+    assert "ok    migration" in lab.run_cli("doctor", "--daemon-config", config_path).stdout
+    config_path.write_text(re.sub(r"(libvirt_migration_uri.*)libvirt-sock", r"\1absent",
+                                  config_path.read_text()))
+    report = lab.run_cli("doctor", "--daemon-config", config_path).stdout
+    assert "migrations would fail" in report
 
 
 def test_image_lock_uses_up_no_restart(lab):
