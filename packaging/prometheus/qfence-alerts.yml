@@ -49,6 +49,12 @@ groups:
         annotations:
           summary: "{{ $value }} VMs are no longer restarted. Run qfence vm list --state error."
 
+      - alert: QfenceVmsWithProblem
+        expr: max by (job) (qfence_vms_with_problem and on (job, instance) qfence_is_leader == 1) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} VMs cannot be recovered safely. Run qfence doctor."
+
       - alert: QfenceVmNotRecovered
         expr: |
           max by (job, vm, cause) (qfence_vm_down_seconds and on (job, instance) qfence_is_leader == 1) > 120

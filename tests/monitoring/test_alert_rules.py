@@ -35,6 +35,8 @@ CLUSTER_CASES = {
     "QfenceVmsInError": (
         {'vms state="error"': 2}, {},
         "2 VMs are no longer restarted. Run qfence vm list --state error."),
+    "QfenceVmsWithProblem": (
+        {"vms_with_problem": 2}, {}, "2 VMs cannot be recovered safely. Run qfence doctor."),
     "QfenceVmNotRecovered": (
         {'vm_down_seconds vm="db",cause="its start is overdue"': 121},
         {"vm": "db", "cause": "its start is overdue"},

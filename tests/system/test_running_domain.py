@@ -182,8 +182,10 @@ def test_restarts_panicked_guest_that_libvirt_preserves(lab):
 def test_drain_leaves_guest_running_if_its_migration_fails(lab):
     start_guest(lab)  # libvirt refuses to migrate a disk on a local file system.
     pids = find_pids(lab, "db")
-    drain = lab.run_cli("host", "drain", "r1-h1", "--wait")
-    assert drain.returncode == 1 and "Unsafe migration" in drain.stderr
+    assert lab.send_request("POST", "/v1/hosts/r1-h1/drain").is_ok
+    reason = wait_until(lambda: "live migration failed" in (text := lab.get_vms()["db"]["reason"])
+                        and text, 120)
+    assert "Unsafe migration" in reason
     assert wait_for_state(lab, "db", "running")["host"] == "r1-h1" and find_pids(lab, "db") == pids
 
 
