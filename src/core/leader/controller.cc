@@ -4,7 +4,6 @@
 
 #include "base/instrumentation.h"
 #include "core/leader/revocation_policy.h"
-#include "core/lease/timers.h"
 #include "core/state/commands.h"
 #include "core/state/guests/guest_status.h"
 
@@ -16,8 +15,6 @@ constexpr Duration kMaxReportAge = 1s;
 // Bounds the leader's share of time in the planner under a stream of requests.
 constexpr Duration kPlanIntervalPerItem = 25us;
 constexpr std::size_t kOversizedVmsPerItem = 16;
-// Fences within this interval share one entry and one plan, which then sees all priorities at once.
-constexpr Duration kFenceBatchWindow = 20ms;
 
 // A host repeats a report until it commits. Appending the repetitions would lengthen the log
 // fastest when commits are slowest.
@@ -37,18 +34,6 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
          !ClusterState(state)
               .apply_speculatively(command, state.get_cluster_time_ms())
               .changed_hosts.empty();
-}
-
-// 0 for a host that this one still hears.
-std::uint32_t get_time_since_renewal_ms(const ClusterState& state, const LeaseReport& report,
-                                        HostId host) {
-  const std::size_t index = host.get_value();
-  if (index >= report.hosts.size() || !report.hosts[index].estimated_fence_time) {
-    return 0;
-  }
-  const MonotonicTime renewal_time = *report.hosts[index].estimated_fence_time - kFenceMargin -
-                                     from_milliseconds(state.get_settings().lease_ms());
-  return to_milliseconds(std::clamp<Duration>(report.time - renewal_time, 0s, 24h));
 }
 
 }  // namespace
@@ -74,7 +59,7 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
   }
   for (cluster_pb::Command& command : commands) {
     if (command.has_join()) {
-      joins_[origin] = {std::move(command), proposal.expiry_cluster_time_ms()};
+      joins_.add_join(origin, std::move(command), proposal.expiry_cluster_time_ms());
     } else if (raft_.can_propose() && is_new_report(log_.get_state(), origin, command)) {
       reports_.push_back(std::move(command));
     }
@@ -98,10 +83,11 @@ void Controller::append_entries(const ClusterState& applied,
       plan_time_ = std::min(plan_time_, earliest_plan_time_);
     }
     if (times.now - report->time <= kMaxReportAge) {
-      add_revocations(report->revocable, *report);
-      add_revocations(select_revocations(log_.get_state(), monitor_.get_unresponsive_hosts(),
+      add_revocations(log_.get_state(), report->revocable, *report, commands_);
+      add_revocations(log_.get_state(),
+                      select_revocations(log_.get_state(), monitor_.get_unresponsive_hosts(),
                                          times.cluster_time_ms),
-                      *report);
+                      *report, commands_);
     }
     fence_append_time_ = times.now;
     // Without this entry, a voter would assume a former, longer lease after every reboot.
@@ -117,13 +103,17 @@ void Controller::append_entries(const ClusterState& applied,
     log_.append_commands(std::exchange(reports_, {}), times);
   }
   requests_.append_requests(log_, health_.get_health(), times);
-  if (times.now >= fence_append_time_ && add_fences(*report, times)) {
-    plan_time_ = times.now;
+  if (times.now >= fence_append_time_) {
+    const std::size_t previous_count = commands_.size();
+    fence_append_time_ = add_fences(log_.get_state(), *report, times, commands_);
+    plan_time_ = commands_.size() > previous_count ? times.now : plan_time_;
   }
   if (!commands_.empty()) {
     log_.append_commands(std::exchange(commands_, {}), times);
   }
-  append_joins(*report, times);
+  if (CommandList joins = joins_.take_due_joins(log_.get_state(), *report, times); !joins.empty()) {
+    log_.append_commands(std::move(joins), times);
+  }
 
   if (raft_.get_last_index() != initial_index) {
     plan_time_ = std::min(plan_time_, earliest_plan_time_);
@@ -135,88 +125,6 @@ void Controller::append_entries(const ClusterState& applied,
 
 MonotonicTime Controller::get_next_wakeup() const {
   return raft_.can_propose() ? std::min(plan_time_, fence_append_time_) : MonotonicTime::max();
-}
-
-const Host* Controller::find_incarnation(HostId id, Incarnation incarnation) const {
-  const Host* host = log_.get_state().find_host(id);
-  return host != nullptr && host->incarnation == incarnation ? host : nullptr;
-}
-
-void Controller::add_revocations(const std::vector<RevocableIncarnation>& revocable,
-                                 const LeaseReport& report) {
-  for (const auto& [id, incarnation, reason] : revocable) {
-    const Host* host = find_incarnation(id, incarnation);
-    if (host != nullptr && host->state == HostState::kOnline && !log_.get_state().is_disarmed()) {
-      cluster_pb::Revoke& revoke = *commands_.emplace_back().mutable_revoke();
-      revoke.set_host(id.get_value());
-      revoke.set_incarnation(incarnation.get_value());
-      revoke.set_reason(reason);
-      if (log_.get_state().has_feature_version(1)) {
-        revoke.set_time_since_renewal_ms(get_time_since_renewal_ms(log_.get_state(), report, id));
-      }
-    }
-  }
-}
-
-// Invariant: Fenced is appended at or after fence_time, so it cannot commit within the margin.
-bool Controller::add_fences(const LeaseReport& report, const LeaderTimes& times) {
-  std::vector<FenceableIncarnation> fences = report.fenceable;
-  std::erase_if(fences, [&](const FenceableIncarnation& fence) {
-    const Host* host = find_incarnation(fence.host, fence.incarnation);
-    return host == nullptr || !host->may_be_fenced(times.cluster_time_ms);
-  });
-  std::ranges::stable_sort(fences, {}, &FenceableIncarnation::fence_time);
-
-  fence_append_time_ = MonotonicTime::max();
-  if (fences.empty()) {
-    return false;
-  }
-  const MonotonicTime window_end = fences.front().fence_time + kFenceBatchWindow;
-  std::erase_if(fences, [&](const FenceableIncarnation& fence) {
-    return fence.fence_time > std::max(window_end, times.now);
-  });
-  if (fences.back().fence_time > times.now) {
-    fence_append_time_ = fences.back().fence_time;
-    return false;
-  }
-  for (const FenceableIncarnation& fence : fences) {
-    cluster_pb::Fenced& fenced = *commands_.emplace_back().mutable_fenced();
-    fenced.set_host(fence.host.get_value());
-    fenced.set_incarnation(fence.incarnation.get_value());
-  }
-  fence_append_time_ = times.now;  // The report may hold later fences.
-  return true;
-}
-
-// A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a
-// power loss of every host, the plan therefore sees all hosts that are back.
-void Controller::append_joins(const LeaseReport& report, const LeaderTimes& times) {
-  std::vector<cluster_pb::Command> commands;
-  for (auto item = joins_.begin(); item != joins_.end();) {
-    auto& [id, pending] = *item;
-    const Host* host =
-        find_incarnation(id, Incarnation(pending.command.join().previous_incarnation()));
-    // A host that died or rebooted while it waited would join empty with a watchdog that no longer
-    // exists, and so attract recovered VMs that it cannot start.
-    const LeaseHostReport health =
-        id.get_value() < report.hosts.size() ? report.hosts[id.get_value()] : LeaseHostReport();
-    pending.was_announced |= health.pending_join_token != 0;
-    const bool is_outdated =
-        health.is_silent ||
-        (pending.was_announced && health.pending_join_token != pending.command.join().join_token());
-    if (host == nullptr || times.cluster_time_ms > pending.expiry_cluster_time_ms) {
-      item = joins_.erase(item);
-    } else if (host->state == HostState::kNew ||
-               (host->state == HostState::kFenced && !is_outdated)) {
-      commands.push_back(std::move(pending.command));
-      item = joins_.erase(item);
-    } else {
-      ++item;
-    }
-  }
-  if (!commands.empty()) {
-    log_.append_commands(std::move(commands), times);
-  }
 }
 
 void Controller::append_plan(const LeaderTimes& times) {

@@ -1,0 +1,103 @@
+#include "core/leader/incarnation_commands.h"
+
+#include <algorithm>
+
+#include "core/lease/timers.h"
+
+namespace qfence {
+namespace {
+
+// Fences within this interval share one entry and one plan, which then sees all priorities at once.
+constexpr Duration kFenceBatchWindow = 20ms;
+
+const Host* find_incarnation(const ClusterState& state, HostId id, Incarnation incarnation) {
+  const Host* host = state.find_host(id);
+  return host != nullptr && host->incarnation == incarnation ? host : nullptr;
+}
+
+// 0 for a host that this one still hears.
+std::uint32_t get_time_since_renewal_ms(const ClusterState& state, const LeaseReport& report,
+                                        HostId host) {
+  const std::size_t index = host.get_value();
+  if (index >= report.hosts.size() || !report.hosts[index].estimated_fence_time) {
+    return 0;
+  }
+  const MonotonicTime renewal_time = *report.hosts[index].estimated_fence_time - kFenceMargin -
+                                     from_milliseconds(state.get_settings().lease_ms());
+  return to_milliseconds(std::clamp<Duration>(report.time - renewal_time, 0s, 24h));
+}
+
+}  // namespace
+
+void add_revocations(const ClusterState& state, const std::vector<RevocableIncarnation>& revocable,
+                     const LeaseReport& report, CommandList& commands) {
+  for (const auto& [id, incarnation, reason] : revocable) {
+    const Host* host = find_incarnation(state, id, incarnation);
+    if (host != nullptr && host->state == HostState::kOnline && !state.is_disarmed()) {
+      cluster_pb::Revoke& revoke = *commands.emplace_back().mutable_revoke();
+      revoke.set_host(id.get_value());
+      revoke.set_incarnation(incarnation.get_value());
+      revoke.set_reason(reason);
+      if (state.has_feature_version(1)) {
+        revoke.set_time_since_renewal_ms(get_time_since_renewal_ms(state, report, id));
+      }
+    }
+  }
+}
+
+MonotonicTime add_fences(const ClusterState& state, const LeaseReport& report,
+                         const LeaderTimes& times, CommandList& commands) {
+  std::vector<FenceableIncarnation> fences = report.fenceable;
+  std::erase_if(fences, [&](const FenceableIncarnation& fence) {
+    const Host* host = find_incarnation(state, fence.host, fence.incarnation);
+    return host == nullptr || !host->may_be_fenced(times.cluster_time_ms);
+  });
+  std::ranges::stable_sort(fences, {}, &FenceableIncarnation::fence_time);
+
+  if (fences.empty()) {
+    return MonotonicTime::max();
+  }
+  const MonotonicTime window_end = fences.front().fence_time + kFenceBatchWindow;
+  std::erase_if(fences, [&](const FenceableIncarnation& fence) {
+    return fence.fence_time > std::max(window_end, times.now);
+  });
+  if (fences.back().fence_time > times.now) {
+    return fences.back().fence_time;
+  }
+  for (const FenceableIncarnation& fence : fences) {
+    cluster_pb::Fenced& fenced = *commands.emplace_back().mutable_fenced();
+    fenced.set_host(fence.host.get_value());
+    fenced.set_incarnation(fence.incarnation.get_value());
+  }
+  return times.now;  // The report may hold later fences.
+}
+
+CommandList JoinQueue::take_due_joins(const ClusterState& state, const LeaseReport& report,
+                                      const LeaderTimes& times) {
+  CommandList commands;
+  for (auto item = joins_.begin(); item != joins_.end();) {
+    auto& [id, pending] = *item;
+    const Host* host =
+        find_incarnation(state, id, Incarnation(pending.command.join().previous_incarnation()));
+    // A host that died or rebooted while it waited would join empty with a watchdog that no longer
+    // exists, and so attract recovered VMs that it cannot start.
+    const LeaseHostReport health =
+        id.get_value() < report.hosts.size() ? report.hosts[id.get_value()] : LeaseHostReport();
+    pending.was_announced |= health.pending_join_token != 0;
+    const bool is_outdated =
+        health.is_silent ||
+        (pending.was_announced && health.pending_join_token != pending.command.join().join_token());
+    if (host == nullptr || times.cluster_time_ms > pending.expiry_cluster_time_ms) {
+      item = joins_.erase(item);
+    } else if (host->state == HostState::kNew ||
+               (host->state == HostState::kFenced && !is_outdated)) {
+      commands.push_back(std::move(pending.command));
+      item = joins_.erase(item);
+    } else {
+      ++item;
+    }
+  }
+  return commands;
+}
+
+}  // namespace qfence
