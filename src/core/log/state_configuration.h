@@ -5,9 +5,9 @@
 
 namespace qfence {
 
-// The Raft configuration that `state` calls for.
+// The Raft configuration that `state` calls for. Its application_value is lease_ms.
 inline Configuration make_configuration(const ClusterState& state) {
-  Configuration configuration{.lease_ms = state.get_settings().lease_ms(),
+  Configuration configuration{.application_value = state.get_settings().lease_ms(),
                               .feature_version = state.get_data().metadata->feature_version,
                               .trusts_intact_disks = state.get_settings().trust_intact_disks()};
   for (const Host& host : state.get_hosts()) {

@@ -14,7 +14,7 @@ LeaseConfiguration make_lease_configuration(const ConfigurationRecord& record) {
   return {.generation = record.configuration.voters.empty() ? 0 : record.configuration.generation,
           .term = record.position.term,
           .voters = record.configuration.voters,
-          .lease = from_milliseconds(record.configuration.lease_ms)};
+          .lease = from_milliseconds(record.configuration.application_value)};
 }
 
 IncarnationState get_incarnation_state(const Host& host) {

@@ -13,7 +13,7 @@ DiskTrust assess_disk(const HardState& stored, const std::optional<DurableMark>&
     return stored.trust;
   }
   // write_sequence continues across boots. The disk is one batch ahead of the mark if the daemon
-  // died between the fsync and the watchdog's update; nothing in that batch was acknowledged.
+  // died between the fsync and the mark's update; nothing in that batch was acknowledged.
   if (mark && stored.write_sequence < mark->write_sequence &&
       !QFENCE_MUTANT("raft_trust_disk_behind_mark")) {
     QFENCE_PROBE("raft_disk_behind_mark");

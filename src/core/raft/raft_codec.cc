@@ -11,15 +11,16 @@ void encode_configuration(const Configuration& configuration, raft_pb::Configura
   for (const HostId voter : configuration.voters) {
     encoded.add_voters(voter.get_value());
   }
-  encoded.set_lease_ms(configuration.lease_ms);
+  encoded.set_application_value(configuration.application_value);
   encoded.set_generation(configuration.generation);
   encoded.set_feature_version(configuration.feature_version);
   encoded.set_trusts_intact_disks(configuration.trusts_intact_disks);
 }
 
 Configuration decode_configuration(const raft_pb::Configuration& encoded) {
-  return {std::vector<HostId>(encoded.voters().begin(), encoded.voters().end()), encoded.lease_ms(),
-          encoded.generation(), encoded.feature_version(), encoded.trusts_intact_disks()};
+  return {std::vector<HostId>(encoded.voters().begin(), encoded.voters().end()),
+          encoded.application_value(), encoded.generation(), encoded.feature_version(),
+          encoded.trusts_intact_disks()};
 }
 
 bool is_valid_configuration(const raft_pb::Configuration& configuration) {

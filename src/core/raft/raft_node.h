@@ -11,7 +11,7 @@ namespace qfence {
 // decreases. Messages may be lost, duplicated, delayed and reordered.
 class RaftNode {
  public:
-  // `mark` is what this host's running watchdog remembers, if anything.
+  // `mark` is the latest WriteBatch::mark, if a memory that ends with the host's boot still has it.
   RaftNode(const RaftOptions& options, const StoredState& stored,
            const std::optional<DurableMark>& mark, MonotonicTime now);
   RaftNode(RaftNode&&) noexcept;
@@ -74,9 +74,9 @@ class RaftNode {
   std::optional<MonotonicTime> get_last_follower_contact(HostId follower) const;
   Term get_term() const;
   bool is_term_durable() const;
-  // While true, the host must not grant leases.
+  // While true, this voter may have forgotten entries that it acknowledged.
   bool is_recovering() const;
-  // True if the disk matched the watchdog's mark, so that this run never was recovering.
+  // True if the disk matched `mark`, so that this run never was recovering.
   bool has_skipped_recovery() const;
   // The median round trip between voters.
   Duration get_round_trip() const;

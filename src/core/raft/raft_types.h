@@ -22,8 +22,8 @@ struct LogPosition {
 };
 
 struct Configuration {
-  std::vector<HostId> voters;  // Strictly increasing.
-  std::uint64_t lease_ms = 0;
+  std::vector<HostId> voters;           // Strictly increasing.
+  std::uint64_t application_value = 0;  // Opaque to Raft. It changes like the voters do.
   std::uint64_t generation = 1;  // Assigned by Raft: one more than the previous configuration's.
   // A program that supports only lower versions must never store this configuration.
   std::uint32_t feature_version = 0;

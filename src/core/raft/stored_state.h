@@ -31,7 +31,7 @@ struct WriteBatch {
   SnapshotPointer snapshot;  // If set, replaces the snapshot and all entries through its index.
   LogIndex first_index;      // Deletes all entries from this index on.
   std::vector<LogEntryPointer> entries;  // Consecutive, from first_index.
-  DurableMark mark;  // For the watchdog: after the fsync, before RaftNode::handle_persisted.
+  DurableMark mark;  // Save it after the fsync, and before RaftNode::handle_persisted.
 };
 
 // The highest feature version among the configurations that `batch` stores.

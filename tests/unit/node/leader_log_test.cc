@@ -23,7 +23,7 @@ class LeaderLogTest : public testing::Test {
 
   LeaderTimes times{.cluster_time_ms = 1000};
   RaftNode raft{{.self = HostId(1)},
-                make_founding_state({.voters = {HostId(1)}, .lease_ms = 8000}, ""),
+                make_founding_state({.voters = {HostId(1)}, .application_value = 8000}, ""),
                 std::nullopt,
                 times.now};
 };

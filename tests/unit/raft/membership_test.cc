@@ -15,7 +15,7 @@ TEST(MembershipTest, GrowsFromOneVoterWhenEachJoinerStartsAfterItsAddition) {
     ASSERT_EQ(cluster.wait_for_convergence(voters), cluster.leader);
   }
   EXPECT_EQ(cluster.get_node(voters.back()).get_committed_configuration().configuration,
-            (Configuration{.voters = voters, .lease_ms = 8000, .generation = 5}));
+            (Configuration{.voters = voters, .application_value = 8000, .generation = 5}));
 }
 
 TEST(MembershipTest, FourthVoterJoinsAlthoughOneOfThreeHasJustCrashed) {
