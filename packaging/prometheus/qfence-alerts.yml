@@ -118,6 +118,24 @@ groups:
         annotations:
           summary: A fence on datastore {{ $labels.datastore }} failed, so VMs were recovered with one barrier.
 
+      - alert: QfenceStateDiskFailing
+        expr: qfence_state_disk_failing == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The state disk of {{ $labels.instance }} is full or failing. Run qfence doctor."
+
+      # A fence takes one lease, which is at most 100 s. It may be overdue for lack of a leader.
+      - alert: QfenceFenceOverdue
+        expr: |
+          max by (job) (
+            qfence_vms_awaiting_fence and on (job, instance) qfence_voters_reached >= qfence_voters_needed
+          ) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} VMs still wait for the fence of their host. Run qfence status."
+
       - alert: QfenceWatchdogDisconnected
         expr: qfence_watchdog_connected == 0
         for: 1m

@@ -12,6 +12,7 @@ RULES = {rule["alert"]: rule
          for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]}
 
 HEALTHY_SERIES = {
+    "state_disk_failing": 0, "vms_awaiting_fence": 0,
     "voters": 9, "voters_reached": 9, "voters_needed": 5, "has_leader": 1, "is_leader": 0,
     "lease_seconds": 45, "lease_slack_min_seconds": 38, "watchdog_connected": 1,
     "disarmed": 0, "arming_unconfirmed_hosts": 0,
@@ -22,6 +23,9 @@ HEALTHY_SERIES = {
 
 # alert: (changed series of both hosts, expected labels, expected summary)
 CLUSTER_CASES = {
+    "QfenceFenceOverdue": (
+        {"vms_awaiting_fence": 40}, {},
+        "40 VMs still wait for the fence of their host. Run qfence status."),
     "QfenceNoQuorum": (
         {"voters_reached": 4}, {},
         "No host reaches a majority of voters. VMs stop when their leases end."),
@@ -62,6 +66,9 @@ CLUSTER_CASES = {
 }
 # alert: (changed series of the follower, expected summary)
 HOST_CASES = {
+    "QfenceStateDiskFailing": (
+        {"state_disk_failing": 1},
+        "The state disk of follower is full or failing. Run qfence doctor."),
     "QfenceLowLeaseSlack": (
         {"lease_slack_min_seconds": 17.5},
         "follower came within 17.5 s of stopping its VMs. Check its cluster links."),
