@@ -1,5 +1,7 @@
 # Packing in a shortage
 
+This describes the solver of 0.4.0, which [placement-solver.md](placement-solver.md) replaced.
+
 **Problem.** The target is 99.5% of what an exact solver places, in each priority class, at 90% to 99% full. Best fit
 decreasing followed by ejection chains came close to CBC's bound in the upper three classes, but placed 195 VMs of the
 lowest against a bound of 532 (three fleets at 99%). The lowest class gets what the others leave, so it absorbs all waste.

@@ -1,5 +1,7 @@
 # Spreading or best fit
 
+This describes 0.4.0. The load measure remains; [placement-solver.md](placement-solver.md) has what changed.
+
 **Problem.** P3 promises a restart "if capacity exists". Where VMs ran before a failure decides how much of
 the free capacity is usable after it, and how many starts queue up on one host.
 

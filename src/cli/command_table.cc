@@ -24,6 +24,7 @@ std::vector<Command> get_all_commands() {
            get_vm_commands,
            get_inventory_commands,
            get_host_commands,
+           get_maintenance_commands,
            get_rule_commands,
            get_datastore_commands,
            get_cluster_commands,

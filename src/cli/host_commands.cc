@@ -3,7 +3,6 @@
 #include "cli/command_table.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
-#include "cli/vm_progress.h"
 
 namespace qfence::cli {
 namespace {
@@ -78,44 +77,12 @@ Change make_host_change(const Invocation& invocation, const std::string& verb,
           .probe = std::move(probe)};
 }
 
-// A drain is complete when the host is empty and the VMs that were on it run elsewhere.
-Status drain_host(Invocation& invocation) {
-  std::unordered_set<std::string> vm_names;
-  if (invocation.has_argument("--wait")) {
-    const Result<Json> response =
-        read_resource(invocation, append_query("/v1/vms", "host", invocation.get_string("NAME")));
-    QFENCE_RETURN_IF_ERROR(response);
-    for (const Json& vm : response->at("vms")) {
-      vm_names.insert(vm.at("name"));
-    }
-  }
-  const ProgressProbe probe_vms = make_inventory_probe(std::move(vm_names));
-  const auto probe = [&](Invocation&) -> Result<Progress> {
-    const Result<Json> host = fetch_host(invocation);
-    QFENCE_RETURN_IF_ERROR(host);
-    if (host->at("vm_count") == 0) {
-      return probe_vms(invocation);
-    }
-    if (!host->at("draining")) {
-      return make_error(ErrorCode::kConflict, "the drain was cancelled by another request");
-    }
-    return Progress{false, fmt::format("{} left; see `qfence vm list --host {}`",
-                                       format_count(host->at("vm_count"), "VM"),
-                                       format_value(host->at("name")))};
-  };
-  return execute_change(invocation, make_host_change(invocation, "drain", probe));
-}
-
 Result<Progress> probe_fence(Invocation& invocation) {
   return fetch_host(invocation).map([](const Json& host) {
     const std::string state = format_value(host.at("state"));
     return Progress{state == "fenced" || state == "new",
                     fmt::format("host {} is {}", format_value(host.at("name")), state)};
   });
-}
-
-Status undrain_host(Invocation& invocation) {
-  return execute_change(invocation, make_host_change(invocation, "undrain"));
 }
 
 Status confirm_host_off(Invocation& invocation) {
@@ -155,10 +122,6 @@ std::vector<Command> get_host_commands() {
            list_hosts},
           {"host", "show", "Show a host, its links and the reason for its last fence",
            make_read_parameters({name}), show_host},
-          {"host", "drain", "Move all VMs off a host and keep it empty, also across a reboot",
-           change_parameters, drain_host},
-          {"host", "undrain", "Let a drained, quarantined or retired host run VMs again",
-           change_parameters, undrain_host},
           {"host", "remove", "Fence a host that has no VM, and remove it from the voters",
            change_parameters, remove_host},
           {"host", "confirm-off",

@@ -65,8 +65,8 @@ std::vector<Command> get_rule_commands() {
   const Parameter name{"NAME", Arity::kRequired, "The rule"};
   const std::vector<Parameter> definition = make_change_parameters(
       {{"KIND", Arity::kRequired,
-        "required-location, preferred-location, host-anti-affinity, rack-anti-affinity, affinity "
-        "or start-after"},
+        "required-location, preferred-location, host-anti-affinity, rack-anti-affinity, affinity, "
+        "host-spread, rack-spread or start-after"},
        name,
        {"--vms", Arity::kZeroOrMore, "The VMs that the rule applies to"},
        {"--hosts", Arity::kZeroOrMore, "The hosts of a location rule"},

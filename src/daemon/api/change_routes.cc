@@ -39,6 +39,38 @@ CommandParser make_parser(int command_field_number) {
   };
 }
 
+// The {name} of a drain or an undrain may also be a rack.
+CommandParser make_drain_parser(ApiContext& context, int command_field_number) {
+  return [&context, command_field_number](const RouteCall& call, Command& command) -> Status {
+    QFENCE_RETURN_IF_ERROR(make_parser(command_field_number)(call, command));
+    const auto select_hosts = [&](auto& drain) -> Status {
+      if (drain.host().empty() == drain.selectors().empty()) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "name either one host or rack in the path, or several in `selectors`");
+      }
+      if (std::ranges::any_of(context.make_view(true).get_state().get_hosts(),
+                              [&](const Host& host) {
+                                return !call.name.empty() && host.spec->rack() == call.name;
+                              })) {
+        drain.add_selectors(call.name);
+        drain.clear_host();
+      }
+      return {};
+    };
+    return command.has_drain_host() ? select_hosts(*command.mutable_drain_host())
+                                    : select_hosts(*command.mutable_undrain_host());
+  };
+}
+
+Status parse_rebalancing(const RouteCall& call, Command& command) {
+  cluster_pb::Rebalance& rebalance = *command.mutable_rebalance();
+  QFENCE_RETURN_IF_ERROR(parse_body(call.request.body, rebalance));
+  if (rebalance.mode() == cluster_pb::Rebalance::OFF) {
+    rebalance.set_mode(cluster_pb::Rebalance::LIVE);
+  }
+  return {};
+}
+
 Status parse_new_vm(const RouteCall& call, Command& command) {
   command.mutable_apply_vms()->set_create_only(true);
   cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms();
@@ -169,8 +201,14 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
             make_parser(Command::kCancelMigrationFieldNumber));
   add_route("POST", "/v1/vms/{name}/expect-disk", make_parser(Command::kExpectDiskFieldNumber));
   add_route("DELETE", "/v1/hosts/{name}", make_parser(Command::kRemoveHostFieldNumber));
-  add_route("POST", "/v1/hosts/{name}/drain", make_parser(Command::kDrainHostFieldNumber));
-  add_route("POST", "/v1/hosts/{name}/undrain", make_parser(Command::kUndrainHostFieldNumber));
+  const CommandParser parse_drain = make_drain_parser(context, Command::kDrainHostFieldNumber);
+  const CommandParser parse_undrain = make_drain_parser(context, Command::kUndrainHostFieldNumber);
+  add_route("POST", "/v1/hosts/{name}/drain", parse_drain);
+  add_route("POST", "/v1/hosts/{name}/undrain", parse_undrain);
+  add_route("POST", "/v1/cluster/drain", parse_drain);
+  add_route("POST", "/v1/cluster/undrain", parse_undrain);
+  add_route("POST", "/v1/cluster/rebalance", parse_rebalancing);
+  add_route("DELETE", "/v1/cluster/rebalance", make_parser(Command::kRebalanceFieldNumber));
   add_route("POST", "/v1/hosts/{name}/retire", make_parser(Command::kRetireHostFieldNumber));
   add_route("POST", "/v1/hosts/{name}/confirm-off",
             make_parser(Command::kConfirmPoweredOffFieldNumber));

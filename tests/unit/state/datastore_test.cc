@@ -55,6 +55,20 @@ class DatastoreTest : public ClusterFixture {
   const std::string nfs_disk_ = "<disk><source file='/srv/a.img'/></disk>";
 };
 
+TEST_F(DatastoreTest, VmWaitsForTheDatastoreOfItsLastHostAfterARestartOfTheCluster) {
+  start_vm("db", "r2-h2", 1024, make_definition(rbd_disk_));
+  fence_rack("r1");
+  fence_rack("r2");
+  for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
+    join_host(host);
+  }
+  for (const char* host : {"r1-h1", "r2-h2"}) {
+    report_health(host, 1, "AVAILABLE");
+    settle();
+  }
+  EXPECT_EQ(get_vm("db").get_assigned_host(), get_host("r2-h2").id);
+}
+
 TEST_F(DatastoreTest, OnlyTheVmsOfALostDatastoreMoveAndOnlyAfterTheTimeout) {
   start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
   start_vm("web", "r1-h1", 1024, make_definition(nfs_disk_));

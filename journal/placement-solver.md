@@ -1,0 +1,74 @@
+# One problem and one solver for every placement
+
+**Problem.** A review of 0.4.0 against CBC found wrong answers on the main job. In fleets filled until admission refused, 37 of 364
+"survivable" rack losses left VMs queued, because each wave of fences was packed anew. Large VMs stayed queued although they fitted, affinity
+inverted priorities, and tight packing gave one survivor 84 starts where 27 sufficed (medians). Recovery and headroom built their problems separately, and seven
+shortcuts assumed that a VM without rules may use any host. The knapsack and tight packing of
+[placement-packing.md](placement-packing.md) are last in commit 4a09da6.
+
+## Options
+
+| option | outcome |
+|---|---|
+| CBC in the daemon | Rejected without building it. As the judge, it needs over half a second for the decisions of one loss, and left 4 undecided at 300 nodes. The planner has 10 ms. |
+| Store the solution as reservations | Rejected: a VM that still runs cannot hold one, so it needs a new command, for what a hint also gives. |
+| Wait for the remaining fences if capacity is short, as 0.4.0 did | Deleted. It delays the first wave, and missed the case in which wave 1 spreads easily and strands wave 2. |
+| **Solve the whole loss in wave 1, and pass the solution on as a hint** | Chosen. Headroom solves the same problem, so its verdict is the first plan. A new leader has no hint and solves the remainder again. |
+
+The solver spreads the heaviest groups first. Only a group that does not fit starts a search: backtracking, which is exact below 16 groups, and a
+tabu search over moves and swaps. If something is left over, a second pass admits the VMs one by one in priority order, starting from the first result.
+An affinity group grows by one member at a time there, which ends both priority inversions. A last step trades one heavy VM for several light ones until the
+starts for each vCPU are even. We planned best fit for the large VMs, and dropped it before measuring: it fills the small holes, and leaves all light VMs to a few hosts.
+
+## What we expected to delete, and could not
+
+We guessed that the searches would make the model of stranded capacity unnecessary. On fleets with 4 to 8 GiB for each vCPU that held: the first
+version met CBC on all 72 losses tried. On the older fleets, whose hosts differ four times in memory for each vCPU, it did not. VMs left queued over 72 fleets at 95% to 99%:
+
+| stranding cost | queued |
+|---|---|
+| none | 2,389 |
+| for first placements | 883 |
+| also for tight recoveries | 730 |
+| a weight of 3 instead of 10 | 489 |
+
+Over 192 fleets, with that weight and squared bound weights:
+
+| change | queued |
+|---|---|
+| fixed weights | 1,147 |
+| **select VMs by the bounds, and reweigh as slack is used** | 1,024 |
+| that, with 10 times the search budget | 1,024 |
+| that, with 5 times the budget of one insertion as well | 1,004 |
+| that, counting remainders below the smallest VM as lost | 1,015 |
+
+The last three were not kept. Single fleets dominate these sums, because each change also alters the placement before the failure. The model is now
+121 lines. One of the 16 cells lost quality: with irregular sizes and 99% of both resources, the lowest priority gets 98.4% of CBC's bound, where the knapsack had at least 99.5%.
+
+## Result
+
+docs/placement.md has the table: 504 losses on seeds that were not used for tuning, with no false verdict, and no queue or start count that CBC improves beyond
+the targets. Two queues and two start counts at 75% are undecided. On the first 40 of those losses, CBC beat the previous planner's starts for each vCPU by over 1.5 times in 40 at 60% and 39 at 65%.
+
+The price is time. On an idle machine, alternating three times with 0.4.0 (medians in ms, 80 and 1,000 hosts):
+
+| step | 0.4.0 | now |
+|---|---|---|
+| recovery at 90% | 0.9 and 15 | 1.8 and 38 |
+| recovery at 99% of both resources | 2.1 and 34 | 7.6 and 133 |
+| lasting queue at 115% | 0.01 and 0.3 | 0.3 and 13 |
+| headroom | 3.6 and 60 | 13 and 244 |
+
+The worst plans of 80 hosts miss the 10 ms target: 11 ms at 99% of both resources, and 5, 7 and 17 ms in three runs of mixed fleets at 75%. On the loaded machine, one of the 504 took 30 ms.
+
+The directory did not shrink as planned. The solver went from 2,227 to 1,290 lines, but making room, rebalancing, restarts of the cluster and the
+rule check were added to it. The rule check replaced 459 lines by reusing the backtracking. It no longer proves that 26 pairwise rules exceed 25 racks; a single
+rule of that size is still refused.
+
+The first version took 2 s for the headroom of 1,000 hosts, mostly to balance the starts of each single host's loss, which changes no verdict. 0.4.0 skipped
+the solver for most hosts, by a shortcut that ignored eligibility.
+
+## The checker
+
+The lab printed "P3 held" for four inputs on which 0.4.0 queues a VM that fits. `checker/optimality.py` searches small runs exhaustively, and fails all four
+runs of 0.4.0. It uses no solver library, because 12 VMs need none.

@@ -1,0 +1,187 @@
+// The commands that move many VMs: drain, undrain and rebalance.
+
+#include <nlohmann/json.hpp>
+
+#include "base/os/clock.h"
+#include "base/text.h"
+#include "cli/command_table.h"
+#include "cli/requests.h"
+#include "cli/text_format.h"
+#include "cli/vm_progress.h"
+
+namespace qfence::cli {
+namespace {
+
+// A destination that lags or awaits a stop blocks a VM only briefly.
+constexpr Duration kBlockedTimeout = 2s;
+constexpr std::size_t kMaxBlockedVmCount = 20;
+
+bool is_selected_host(const Invocation& invocation, const Json& name, const Json& rack) {
+  return std::ranges::any_of(invocation.get_list("NAME"), [&](const std::string& selector) {
+    return name == selector || rack == selector;
+  });
+}
+
+Change make_drain_change(const Invocation& invocation, const std::string& verb, Json body) {
+  const std::vector<std::string> names = invocation.get_list("NAME");
+  if (names.size() > 1) {
+    body["selectors"] = names;
+  }
+  return {.target = names.size() > 1
+                        ? "/v1/cluster/" + verb
+                        : fmt::format("/v1/hosts/{}/{}", encode_url_component(names[0]), verb),
+          .body = body.empty() ? "" : dump_json(body),
+          .description = fmt::format("{} host {}", verb, fmt::join(names, ", "))};
+}
+
+// Complete when no VM has yet to leave, or to return to, the selected hosts. It fails once only
+// blocked VMs remain.
+ProgressProbe make_drain_probe(bool is_draining) {
+  return [=, progress_time =
+                 read_monotonic_time()](Invocation& invocation) mutable -> Result<Progress> {
+    const Result<Json> response = read_resource(invocation, "/v1/drains");
+    QFENCE_RETURN_IF_ERROR(response);
+    bool is_any_draining = false;
+    std::size_t remaining_count = 0;
+    std::vector<std::string> reasons;
+    for (const Json& drain : response->at("drains")) {
+      if (is_selected_host(invocation, drain.at("host"), drain.at("rack"))) {
+        is_any_draining |= drain.at("draining").get<bool>();
+        remaining_count += drain.at("remaining_vm_count").get<std::size_t>();
+        for (const Json& vm : drain.at("blocked")) {
+          reasons.push_back(
+              fmt::format("\n  {}: {}", format_value(vm.at("vm")), format_value(vm.at("reason"))));
+        }
+      }
+    }
+    if (is_any_draining != is_draining) {
+      return make_error(ErrorCode::kConflict, "the {} was cancelled by another request",
+                        is_draining ? "drain" : "return");
+    }
+    if (remaining_count == 0 || reasons.size() < remaining_count) {
+      progress_time = read_monotonic_time();
+    } else if (read_monotonic_time() - progress_time >= kBlockedTimeout) {
+      reasons.resize(std::min(reasons.size(), kMaxBlockedVmCount));
+      return make_error(ErrorCode::kConflict, "{} cannot move:{}",
+                        format_count(remaining_count, "VM"), fmt::join(reasons, ""));
+    }
+    return Progress{remaining_count == 0, format_count(remaining_count, "VM") + " left to move"};
+  };
+}
+
+Result<std::unordered_set<std::string>> fetch_resident_names(Invocation& invocation) {
+  const Result<Json> hosts = read_resource(invocation, "/v1/hosts");
+  QFENCE_RETURN_IF_ERROR(hosts);
+  std::unordered_set<std::string> names;
+  for (const Json& host : hosts->at("hosts")) {
+    if (is_selected_host(invocation, host.at("name"), host.at("rack"))) {
+      const Result<Json> vms =
+          read_resource(invocation, append_query("/v1/vms", "host", host.at("name")));
+      QFENCE_RETURN_IF_ERROR(vms);
+      for (const Json& vm : vms->at("vms")) {
+        names.insert(vm.at("name"));
+      }
+    }
+  }
+  return names;
+}
+
+// A drain is complete when the hosts are empty and the VMs that were on them run elsewhere.
+Status drain_hosts(Invocation& invocation) {
+  Change change = make_drain_change(invocation, "drain", Json::object());
+  if (invocation.has_argument("--wait")) {
+    const auto names = fetch_resident_names(invocation);
+    QFENCE_RETURN_IF_ERROR(names);
+    change.probe = [probe_hosts = make_drain_probe(true),
+                    probe_vms = make_inventory_probe(*names)](Invocation& caller) {
+      const Result<Progress> progress = probe_hosts(caller);
+      return progress && progress->is_complete ? probe_vms(caller) : progress;
+    };
+  }
+  return execute_change(invocation, change);
+}
+
+Status undrain_hosts(Invocation& invocation) {
+  const bool restores = invocation.has_argument("--restore");
+  Change change =
+      make_drain_change(invocation, "undrain", restores ? Json{{"restore", true}} : Json::object());
+  change.probe = restores ? make_drain_probe(false) : ProgressProbe();
+  return execute_change(invocation, change);
+}
+
+std::string format_rebalancing(const Json& preview) {
+  const auto format_range = [&](const char* key) {
+    return fmt::format("{}-{}%", format_value(preview.at(key).at("lowest_percent")),
+                       format_value(preview.at(key).at("highest_percent")));
+  };
+  const Json& moves = preview.at("moves");
+  if (moves.empty()) {
+    return fmt::format(
+        "No move improves the balance; the hosts are {} utilized. A VM without live_migration "
+        "moves only with --allow-restart.\n",
+        format_range("utilization_before"));
+  }
+  return format_table(
+             moves,
+             {{"VM", "vm"},
+              {"MEMORY", "memory_mib", format_memory},
+              {"FROM", "from"},
+              {"TO", "to"},
+              {"HOW", [](const Json& move) { return move.at("live") ? "migrate" : "restart"; }},
+              {"FOR", "reason"}}) +
+         fmt::format("{} (lower bound {}); the hosts go from {} to {} utilized\n",
+                     format_count(moves.size(), "move"), format_value(preview.at("lower_bound")),
+                     format_range("utilization_before"), format_range("utilization_after"));
+}
+
+Result<Progress> probe_rebalancing(Invocation& invocation) {
+  return read_resource(invocation, "/v1/cluster/rebalance").map([](const Json& response) {
+    return response.at("running")
+               ? Progress{false,
+                          format_count(response.at("moves").size(), "move") + " left to start"}
+               : Progress{true, "the rebalancing has ended"};
+  });
+}
+
+Status rebalance_cluster(Invocation& invocation) {
+  if (invocation.has_argument("--cancel")) {
+    return execute_change(invocation, {.method = "DELETE",
+                                       .target = "/v1/cluster/rebalance",
+                                       .description = "cancel the rebalancing"});
+  }
+  const bool allows_restart = invocation.has_argument("--allow-restart");
+  const Result<Json> preview = read_resource(
+      invocation, fmt::format("/v1/cluster/rebalance?allow_restart={}", allows_restart));
+  QFENCE_RETURN_IF_ERROR(preview);
+  if (invocation.has_argument("--dry-run")) {
+    invocation.print_result(*preview, format_rebalancing(*preview));
+    return {};
+  }
+  return execute_change(
+      invocation, {.target = "/v1/cluster/rebalance",
+                   .body = dump_json({{"mode", allows_restart ? "with_restarts" : "live"}}),
+                   .description = "rebalance the cluster",
+                   .probe = probe_rebalancing,
+                   .format_details = [&](const Json&) { return format_rebalancing(*preview); }});
+}
+
+}  // namespace
+
+std::vector<Command> get_maintenance_commands() {
+  const Parameter names{"NAME", Arity::kOneOrMore, "Hosts or racks"};
+  return {
+      {"host", "drain", "Move all VMs off hosts or racks and keep them empty, also across a reboot",
+       make_change_parameters({names}), drain_hosts},
+      {"host", "undrain", "Let drained, quarantined or retired hosts run VMs again",
+       make_change_parameters(
+           {names, {"--restore", Arity::kFlag, "Bring back the VMs that the drain moved"}}),
+       undrain_hosts},
+      {"cluster", "rebalance",
+       "Even out the load and restore preferred locations by live migration",
+       make_change_parameters(
+           {{"--allow-restart", Arity::kFlag, "Also stop and start VMs without live_migration"},
+            {"--cancel", Arity::kFlag, "Start no further move"}}),
+       rebalance_cluster}};
+}
+
+}  // namespace qfence::cli

@@ -1,0 +1,117 @@
+// The routes that report the progress of drains and of rebalancing.
+
+#include <cmath>
+#include <map>
+
+#include "core/placement/queue.h"
+#include "core/placement/rebalancer.h"
+#include "daemon/api/api_context.h"
+#include "daemon/api/json_values.h"
+#include "daemon/api/routes.h"
+
+namespace qfence {
+namespace {
+
+Json encode_utilization_range(const UtilizationRange& range) {
+  return {{"lowest_percent", std::lround(100 * range.lowest)},
+          {"highest_percent", std::lround(100 * range.highest)}};
+}
+
+// The VMs that are on their way back to each host.
+std::map<HostId, std::vector<const Vm*>> collect_returning_vms(const ClusterState& state) {
+  std::map<HostId, std::vector<const Vm*>> vms;
+  for (const Vm& vm : state.get_vms()) {
+    if (vm.drained_from.is_set()) {
+      vms[vm.drained_from].push_back(&vm);
+    } else if (vm.cause == VmCause::kReturned && vm.state != VmState::kRunning) {
+      vms[vm.get_final_host()].push_back(&vm);
+    }
+  }
+  return vms;
+}
+
+// The hosts that are drained, or to which VMs have yet to return.
+HttpResponse render_drains(const ClusterView& view, const RouteCall& /*call*/) {
+  const ClusterState& state = view.get_state();
+  auto returning_vms = collect_returning_vms(state);
+  Json drains = Json::array();
+  for (const Host& host : state.get_hosts()) {
+    std::vector<const Vm*> vms =
+        host.is_drained ? std::vector<const Vm*>() : returning_vms[host.id];
+    for (const VmId id : host.is_drained ? std::span(*host.vm_ids) : std::span<const VmId>()) {
+      vms.push_back(state.find_vm(id));
+    }
+    Json blocked = Json::array();
+    for (const Vm* vm : vms) {
+      if (const auto reason = host.is_drained
+                                  ? explain_blocked_move(state, view.get_health(), *vm)
+                                  : explain_blocked_return(state, view.get_health(), *vm)) {
+        blocked.push_back({{"vm", vm->get_name()}, {"reason", *reason}});
+      }
+    }
+    if (host.is_drained || !vms.empty()) {
+      drains.push_back({{"host", host.get_name()},
+                        {"rack", host.spec->rack()},
+                        {"draining", host.is_drained},
+                        {"remaining_vm_count", vms.size()},
+                        {"blocked", std::move(blocked)}});
+    }
+  }
+  return make_read_response(view, {{"drains", std::move(drains)}});
+}
+
+// The moves that a rebalancing has yet to make, or would make.
+HttpResponse render_rebalancing(const ClusterView& view, const RouteCall& call) {
+  const bool allows_restart = find_flag(call.query, "allow_restart").value_or(false);
+  const ClusterState& state = view.get_state();
+  const cluster_pb::Rebalance::Mode mode = state.get_data().metadata->rebalance_mode;
+  const RebalancePreview preview = preview_rebalancing(
+      state, view.get_health(), allows_restart || mode == cluster_pb::Rebalance::WITH_RESTARTS);
+  const auto encode_move = [&](const RebalanceMove& move) {
+    const Vm& vm = *state.find_vm(move.vm);
+    return Json{{"vm", vm.get_name()},
+                {"memory_mib", vm.spec->memory_mib()},
+                {"from", encode_text(view.find_host_name(move.source))},
+                {"to", encode_text(view.find_host_name(move.destination))},
+                {"live", vm.spec->live_migration()},
+                {"reason", move.is_for_rule ? "rule" : "load"}};
+  };
+  return make_read_response(view, {{"running", mode != cluster_pb::Rebalance::OFF},
+                                   {"moves", encode_array(preview.moves, encode_move)},
+                                   {"lower_bound", preview.lower_bound},
+                                   {"utilization_before", encode_utilization_range(preview.before)},
+                                   {"utilization_after", encode_utilization_range(preview.after)}});
+}
+
+using ViewRenderer = HttpResponse (*)(const ClusterView&, const RouteCall&);
+
+// `render` costs O(VMs), so it runs on the background thread, after a linearizable read.
+void analyze_current_view(ApiContext& context, ViewRenderer render, const RouteCallPointer& call) {
+  context.backend.submit_read(
+      context.bind_to_api_thread([&context, render, call](const Status& read_status) {
+        if (const Status status = read_status ? context.analyzer.check_capacity() : read_status;
+            !status) {
+          call->respond(tl::unexpected(status.error()));
+          return;
+        }
+        context.analyzer.run_analysis([call, render, view = context.make_view(false)] {
+          return [call, response = render(view, *call)]() mutable {
+            call->respond(std::move(response));
+          };
+        });
+      }));
+}
+
+}  // namespace
+
+std::vector<Route> make_maintenance_routes(ApiContext& context) {
+  return {{"GET", "/v1/drains", Access::kReadOnly,
+           std::bind_front(analyze_current_view, std::ref(context), render_drains)},
+          {"GET",
+           "/v1/cluster/rebalance",
+           Access::kReadOnly,
+           std::bind_front(analyze_current_view, std::ref(context), render_rebalancing),
+           {"allow_restart"}}};
+}
+
+}  // namespace qfence
