@@ -28,18 +28,27 @@ std::string ControlChannel::get_attribute(std::string_view key) const {
 
 void ControlChannel::call_watchdog(const std::string& request, const std::string& reply) {
   send_line(request);
-  while (!discard_line(reply)) {
-    receive_packet(1h, -1);
+  while (std::erase(lines_, reply) == 0) {
+    receive_packet(1h);
   }
 }
 
-bool ControlChannel::wait_for_line(Duration timeout, int other_descriptor) {
-  receive_packet(lines_.empty() ? timeout : 0s, other_descriptor);
-  return !lines_.empty();
+bool ControlChannel::wait_for_line(std::string_view line, Duration timeout) {
+  while (std::ranges::count(lines_, line) == 0) {
+    if (!receive_packet(std::exchange(timeout, 0s))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string ControlChannel::take_definition() {
+  receive_packet(1h);
+  return take_line().value_or("");
 }
 
 std::optional<std::string> ControlChannel::take_line() {
-  while (receive_packet(0s, -1)) {
+  while (receive_packet(0s)) {
   }
   if (lines_.empty()) {
     return std::nullopt;
@@ -49,9 +58,9 @@ std::optional<std::string> ControlChannel::take_line() {
   return line;
 }
 
-bool ControlChannel::receive_packet(Duration timeout, int other_descriptor) {
+bool ControlChannel::receive_packet(Duration timeout) {
   constexpr std::string_view kAttributePrefix = "set ";
-  wait_until_readable({STDIN_FILENO, other_descriptor}, read_monotonic_time() + timeout);
+  wait_until_readable({STDIN_FILENO}, read_monotonic_time() + timeout);
   errno = 0;
   std::optional<std::string> packet = qfence::receive_packet(STDIN_FILENO);
   if (!packet && errno == EAGAIN) {

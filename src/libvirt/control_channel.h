@@ -23,16 +23,16 @@ class ControlChannel {
   // Sends `request` and waits for `reply`; other lines stay queued. The watchdog refuses a request
   // by killing the process.
   void call_watchdog(const std::string& request, const std::string& reply);
-  // Returns whether a line is queued. Also returns when other_descriptor is readable.
-  bool wait_for_line(Duration timeout, int other_descriptor = -1);
+  // Returns whether `line` is queued, after at most `timeout`. Every line stays queued.
+  bool wait_for_line(std::string_view line, Duration timeout);
+  // Blocks until the first packet, the VM's libvirt_xml, has arrived.
+  std::string take_definition();
   // Returns the oldest line without its final newline. Does not block.
   std::optional<std::string> take_line();
-  // Removes each queued copy of `line`, and returns whether there was one.
-  bool discard_line(std::string_view line) { return std::erase(lines_, line) != 0; }
 
  private:
   // Returns whether a packet arrived.
-  bool receive_packet(Duration timeout, int other_descriptor);
+  bool receive_packet(Duration timeout);
 
   bool has_received_packet_ = false;
   std::deque<std::string> lines_;

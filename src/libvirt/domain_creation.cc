@@ -72,17 +72,18 @@ Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, Control
   const MonotonicTime start_time = read_monotonic_time();
   MonotonicTime sample_time = start_time + kCpuSampleInterval;
   Duration cpu_time{};
+  std::set<pid_t> unrelated_pids;
   std::optional<Status> result;
   while (!(result = creation.take_result(kCreationPollInterval))) {
-    control.wait_for_line(0s);
-    is_aborted |= control.discard_line("abort");
+    is_aborted = control.wait_for_line("abort", 0s);
     if (is_aborted) {
       abandon_qemu(options, control, uuid, "the creation of the domain was aborted");
     }
     if (const MonotonicTime now = read_monotonic_time(); now >= sample_time) {
       sample_time = now + kCpuSampleInterval;
       // The sum decreases when one of the processes exits.
-      const Duration previous = std::exchange(cpu_time, measure_domain_cpu_time(uuid));
+      const Duration previous =
+          std::exchange(cpu_time, measure_domain_cpu_time(uuid, unrelated_pids));
       if (std::chrono::abs(cpu_time - previous) >= kMinProgressCpuTime) {
         control.send_attribute(
             guest_attribute::kLaunchProgress,

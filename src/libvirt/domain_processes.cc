@@ -57,15 +57,23 @@ Result<Process> find_qemu_process(const LibvirtDriverOptions& options, const std
   return open_domain_process(options.pid_directory / (options.name + ".pid"), uuid);
 }
 
-Duration measure_domain_cpu_time(const std::string& uuid) {
+Duration measure_domain_cpu_time(const std::string& uuid, std::set<pid_t>& unrelated_pids) {
   Duration total{};
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", error)) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());
+    if (pid == 0 || unrelated_pids.contains(pid)) {
+      continue;
+    }
+    const std::string command_line = read_command_line(pid);
     clockid_t clock = 0;
     timespec time{};
-    if (pid != 0 && read_command_line(pid).find(uuid) != std::string::npos &&
-        ::clock_getcpuclockid(pid, &clock) == 0 && ::clock_gettime(clock, &time) == 0) {
+    if (command_line.find(uuid) == std::string::npos &&
+        command_line.find("/qmp.monitor") == std::string::npos) {
+      if (pid < ::getpid()) {
+        unrelated_pids.insert(pid);
+      }
+    } else if (::clock_getcpuclockid(pid, &clock) == 0 && ::clock_gettime(clock, &time) == 0) {
       total += std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
     }
   }

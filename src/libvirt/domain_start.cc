@@ -180,8 +180,7 @@ Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChann
   }
   ControlChannel::send_line("standby " + address);
   while (true) {
-    // A line can only be "resume", which stays queued for the supervisor.
-    const bool is_source_gone = control.wait_for_line(kPollInterval);
+    const bool is_source_gone = control.wait_for_line("resume", kPollInterval);
     Result<DomainProcesses> processes =
         (is_source_gone ? find_domain_with_retry(options) : find_domain(options.uri, options.name))
             .and_then([&](const LibvirtDomain& domain) -> Result<DomainProcesses> {

@@ -105,8 +105,7 @@ void supervise_domain(const LibvirtDriverOptions& options) {
   ControlChannel control;
   const FileDescriptor lock =
       get_value_or_exit(lock_domain(options.lock_directory, options.name, LOCK_EX));
-  control.wait_for_line(1h);
-  const std::string stored_xml = control.take_line().value_or("");
+  const std::string stored_xml = control.take_definition();
   SupervisedDomain domain(
       options, control, get_value_or_exit(start_domain(options, control, stored_xml)), stored_xml);
   const FileDescriptor watch = get_value_or_exit(watch_status_files(options.pid_directory));
