@@ -98,7 +98,7 @@ Status remove_datastore(Invocation& invocation) {
                          .description = "remove datastore " + invocation.get_string("NAME")});
 }
 
-// The test of a logical unit takes away a registration of this host, whose guests would fail.
+// The test of a logical unit takes away the registrations of this host, whose guests would fail.
 Status identify_drained_host(Invocation& invocation, const Json& datastore,
                              storage_pb::Request& request) {
   const std::string path = invocation.get_string("--daemon-config");
@@ -111,9 +111,8 @@ Status identify_drained_host(Invocation& invocation, const Json& datastore,
   QFENCE_RETURN_IF_ERROR(response);
   const Json& host = response->at("host");
   if (host.at("draining") == false || host.at("vm_count") != 0) {
-    return make_error(
-        ErrorCode::kConflict,
-        "the test fences one path of this host; run `qfence host drain {} --wait` first", name);
+    return make_error(ErrorCode::kConflict,
+                      "the test fences this host; run `qfence host drain {} --wait` first", name);
   }
   request.set_cluster_id(datastore.at("cluster_id").get<std::string>());
   request.set_host((*keyring)->get_self().get_value());
@@ -161,7 +160,6 @@ std::vector<Command> get_datastore_commands() {
   const Arity optional = Arity::kOptional;
   const std::vector<Parameter> settings = make_change_parameters(
       {name,
-       {"--volume-group", optional, "scsi, shared: the LVM volume group on the device"},
        {"--monitors", Arity::kZeroOrMore, "rbd: HOST or HOST:PORT; default: those of ceph.conf"},
        {"--user", optional, "rbd: the cephx user; default qfence"},
        {"--keyring", optional, "rbd: the path of that user's keyring on each host"},
@@ -173,6 +171,7 @@ std::vector<Command> get_datastore_commands() {
         "The id of a cluster, whose hosts are off, that has claimed it"}});
   std::vector<Parameter> definition{
       {"--type", Arity::kRequired, "rbd, scsi, nfs or shared"},
+      {"--volume-group", optional, "scsi, shared: the LVM volume group on the device"},
       {"--pool", optional, "rbd: the pool"},
       {"--path", optional, "scsi: the device; nfs, shared: the directory"}};
   definition.insert(definition.begin(), settings.begin(), settings.end());

@@ -28,6 +28,8 @@ SUITES = {
             "power-loss --profile fast", "cluster-stall --profile fast",
             "full-stall --profile fast")),
         *(f"ceph watchdog-hang --watchdog {device}" for device in ("i6300esb", "itco", "ipmi")),
+        "iscsi datastore-test registration-with-path-down fence-without-answer",
+        "nfs datastore-test",
         "iscsi path-failover", "nfs boot-without-storage", "nfs snapshot", "ceph restarts",
         "ceph total-power-loss", _NEGATIVE_CONTROL],
 }

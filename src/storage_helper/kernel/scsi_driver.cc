@@ -185,7 +185,7 @@ class ScsiDriver : public StorageDriver {
     return check_reservation(*paths);
   }
 
-  // Precondition: this host runs no guest on the datastore. Its daemon registers the path again.
+  // Precondition: this host runs no guest on the datastore. Its daemon registers the paths again.
   Status test(const Request& request, Reply& reply) override {
     const Result<std::vector<ScsiPath>> paths = list_running_paths(request);
     QFENCE_RETURN_IF_ERROR(paths);
@@ -194,24 +194,25 @@ class ScsiDriver : public StorageDriver {
     const std::uint64_t scratch_key = make_key(request.cluster_id(), request.host(), 0);
     QFENCE_RETURN_IF_ERROR(
         path.send_action(ReservationAction::kRegister, get_own_key(request), scratch_key));
-    QFENCE_RETURN_IF_ERROR(path.send_empty_write());
+    QFENCE_RETURN_IF_ERROR(path.send_neutral_write());
     reply.add_findings(
         fmt::format("path {} may write under the scratch key {:#x}", path.name, scratch_key));
+    // LIO admits a write if any path of its initiator is registered, so no key of this host stays.
     if (paths->size() > 1) {
-      QFENCE_RETURN_IF_ERROR(paths->back().send_action(ReservationAction::kPreemptAndAbort,
-                                                       get_own_key(request), scratch_key));
-      reply.add_findings(fmt::format("path {} preempted that key", paths->back().name));
-    } else {
-      QFENCE_RETURN_IF_ERROR(path.send_action(ReservationAction::kRegister, scratch_key, 0));
-      reply.add_findings(
-          "it removed that key; not tested: PREEMPT AND ABORT, which needs a second path");
+      QFENCE_RETURN_IF_ERROR(
+          path.send_action(ReservationAction::kPreemptAndAbort, scratch_key, get_own_key(request)));
     }
-    const Status write = path.send_empty_write();
+    QFENCE_RETURN_IF_ERROR(path.send_action(ReservationAction::kRegister, scratch_key, 0));
+    reply.add_findings(
+        paths->size() > 1
+            ? "it preempted this host's other paths, and removed its own key"
+            : "it removed that key; not tested: PREEMPT AND ABORT, which needs a second path");
+    const Status write = path.send_neutral_write();
     if (write || write.error().code != ErrorCode::kConflict) {
       return write ? make_error(ErrorCode::kConflict, "the unit accepted a write without a key")
                    : write;
     }
-    reply.add_findings("the logical unit rejected its next write");
+    reply.add_findings("the logical unit then rejected a command that counts as a write");
     return {};
   }
 

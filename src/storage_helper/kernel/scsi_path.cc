@@ -24,6 +24,7 @@ constexpr int kMaxUnitAttentionCount = 8;
 constexpr std::uint8_t kReservationConflictStatus = 0x18;
 constexpr std::uint8_t kReadKeysAction = 0;
 constexpr std::uint8_t kReadReservationAction = 1;
+constexpr std::size_t kUsualResponseWordCount = 512;
 constexpr std::size_t kMaxResponseWordCount = 8191;  // The allocation length has 16 bits.
 
 std::string read_attribute(const std::string& disk, const char* attribute) {
@@ -85,15 +86,21 @@ Status send_command(const std::string& disk, CommandBlock command, int direction
 }
 
 // Returns the big-endian words that follow the header of a PERSISTENT RESERVE IN response.
-Result<std::vector<std::uint64_t>> read_reservation_data(const std::string& disk,
-                                                         std::uint8_t action) {
-  std::vector<std::uint64_t> words(kMaxResponseWordCount);
-  constexpr std::size_t kLength = kMaxResponseWordCount * sizeof(std::uint64_t);
-  QFENCE_RETURN_IF_ERROR(send_command(
-      disk, {PERSISTENT_RESERVE_IN, action, 0, 0, 0, 0, 0, kLength >> 8U, kLength & 0xffU},
-      SG_DXFER_FROM_DEV, words));
+Result<std::vector<std::uint64_t>> read_reservation_data(
+    const std::string& disk, std::uint8_t action,
+    std::size_t buffer_word_count = kUsualResponseWordCount) {
+  std::vector<std::uint64_t> words(buffer_word_count);
+  const std::size_t length = buffer_word_count * sizeof(std::uint64_t);
+  QFENCE_RETURN_IF_ERROR(
+      send_command(disk,
+                   {PERSISTENT_RESERVE_IN, action, 0, 0, 0, 0, 0,
+                    static_cast<std::uint8_t>(length >> 8U), static_cast<std::uint8_t>(length), 0},
+                   SG_DXFER_FROM_DEV, words));
   std::ranges::transform(words, words.begin(), [](std::uint64_t word) { return be64toh(word); });
   const std::size_t word_count = static_cast<std::uint32_t>(words[0]) / sizeof(std::uint64_t);
+  if (word_count >= words.size() && buffer_word_count < kMaxResponseWordCount) {
+    return read_reservation_data(disk, action, kMaxResponseWordCount);
+  }
   if (word_count >= words.size()) {
     return make_error(ErrorCode::kTooLarge, "{} has {} keys; the limit is {}", disk, word_count,
                       words.size() - 1);
@@ -126,15 +133,21 @@ Status ScsiPath::send_action(ReservationAction action, std::uint64_t own_key,
   constexpr std::uint64_t kPersistThroughPowerLoss = 1ULL << 24U;
   std::array<std::uint64_t, 3> parameters{htobe64(own_key), htobe64(action_key),
                                           htobe64(is_registration ? kPersistThroughPowerLoss : 0)};
-  return send_command(
-      name,
-      {PERSISTENT_RESERVE_OUT, static_cast<std::uint8_t>(action),
-       is_registration ? std::uint8_t{0} : kAllRegistrantsType, 0, 0, 0, 0, 0, sizeof(parameters)},
-      SG_DXFER_TO_DEV, parameters);
+  return send_command(name,
+                      {PERSISTENT_RESERVE_OUT, static_cast<std::uint8_t>(action),
+                       is_registration ? std::uint8_t{0} : kAllRegistrantsType, 0, 0, 0, 0, 0,
+                       sizeof(parameters), 0},
+                      SG_DXFER_TO_DEV, parameters);
 }
 
-Status ScsiPath::send_empty_write() const {
-  return send_command(name, {WRITE_10}, SG_DXFER_NONE, {});
+Status ScsiPath::send_neutral_write() const {
+  constexpr std::uint8_t kPageFormat = 0x10;
+  std::array<std::uint64_t, 1> header{};
+  const Status status =
+      send_command(name, {MODE_SELECT_10, kPageFormat, 0, 0, 0, 0, 0, 0, sizeof(header), 0},
+                   SG_DXFER_TO_DEV, header);
+  // A unit may refuse the empty list, after it has checked the reservation.
+  return !status && status.error().code == ErrorCode::kInvalidArgument ? Status() : status;
 }
 
 Result<std::set<ScsiPath>> list_scsi_paths(const std::filesystem::path& device) {

@@ -39,8 +39,10 @@ struct ScsiPath {
   Result<std::uint8_t> read_reservation_type() const;
   Status send_action(ReservationAction action, std::uint64_t own_key,
                      std::uint64_t action_key) const;
-  // A WRITE of no blocks, which a reservation rejects like any other.
-  Status send_empty_write() const;
+  // A MODE SELECT without pages, which changes nothing, and which a reservation rejects like a
+  // write. COMPARE AND WRITE would too, but its rejection corrupts the memory of LIO
+  // (Linux 6.1).
+  Status send_neutral_write() const;
 
   auto operator<=>(const ScsiPath&) const = default;
 };

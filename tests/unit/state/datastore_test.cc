@@ -115,6 +115,27 @@ TEST_F(DatastoreTest, FailedFenceKeepsTheDrainTimeUntilItIsConfirmed) {
   EXPECT_EQ(get_remaining_drain_ms(), 0);
 }
 
+TEST_F(DatastoreTest, PermissionToTakeAClaimOverIsUsedOnce) {
+  const auto get_predecessor = [&] {
+    return get_datastores(get_state()).find_datastore("b")->spec.take_over_from();
+  };
+  execute(
+      "set_datastore { create_only: true datastore { name: 'b' type: RBD pool: 'b' take_over_from: "
+      "'old' } }");
+  report_health("r1-h1", 3, "UNUSABLE");
+  EXPECT_EQ(get_predecessor(), "old");
+  report_health("r1-h1", 3, "AVAILABLE");
+  EXPECT_EQ(get_predecessor(), "");
+}
+
+TEST_F(DatastoreTest, InspectionOfOtherDisksIsRefused) {
+  start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
+  EXPECT_FALSE(report("r1-h1", 1, "instance { vm: 1 epoch: 1 disks: 'rbd:vms/other' }"));
+  EXPECT_FALSE(has_storage_barrier(get_state(), get_vm("db")));
+  ASSERT_TRUE(inspect_guest());
+  EXPECT_TRUE(has_storage_barrier(get_state(), get_vm("db")));
+}
+
 TEST_F(DatastoreTest, InspectionAfterRevokeIsRefused) {
   start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
   revoke_host("r1-h1");

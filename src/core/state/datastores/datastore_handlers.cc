@@ -47,11 +47,12 @@ Status check_definition(const ClusterState& state, const DatastoreSpec& spec) {
     return validate_range("datastore count", get_datastores(state).datastores.size() + 1, 1,
                           kMaxDatastoreCount);
   }
-  if (const DatastoreSpec& current = existing->spec; current.type() != spec.type() ||
-                                                     current.pool() != spec.pool() ||
-                                                     current.path() != spec.path()) {
+  if (const DatastoreSpec& current = existing->spec;
+      current.type() != spec.type() || current.pool() != spec.pool() ||
+      current.path() != spec.path() || current.volume_group() != spec.volume_group()) {
     return make_error(ErrorCode::kConflict,
-                      "datastore {}: type, pool and path cannot change; remove it and add it again",
+                      "datastore {}: type, pool, path and volume_group cannot change; "
+                      "remove it and add it again",
                       spec.name());
   }
   return {};
@@ -65,6 +66,8 @@ Attachment check_claim_token(Datastore& datastore,
   if (attachment.health() != Attachment::AVAILABLE) {
     return attachment;
   }
+  // Otherwise this cluster would take the claim again after the operator had given it back.
+  datastore.spec.clear_take_over_from();
   if (datastore.claim_token.empty()) {
     datastore.claim_token = sanitize_text(report.claim_token());
   } else if (datastore.claim_token != report.claim_token()) {
@@ -114,12 +117,16 @@ Status apply_health(Transaction& transaction, DatastoreId id, HostId host,
 
 Status define_datastore(Transaction& transaction, const DatastoreSpec& spec, bool is_create_only) {
   const ClusterState& state = transaction.get_state();
-  const DatastoreSpec stored = fill_datastore_defaults(spec);
+  DatastoreSpec stored = fill_datastore_defaults(spec);
   QFENCE_RETURN_IF_ERROR(check_definition(state, stored));
   DatastoreTable& table = transaction.get_data().datastore_table;
   const Datastore* existing = table.find_datastore(spec.name());
   if (existing != nullptr && is_create_only) {
     return make_error(ErrorCode::kConflict, "datastore {} exists", spec.name());
+  }
+  if (existing != nullptr &&
+      std::ranges::count(existing->attachments, Attachment::AVAILABLE, &Attachment::health) != 0) {
+    stored.clear_take_over_from();
   }
   if (existing != nullptr && existing->spec.SerializeAsString() == stored.SerializeAsString()) {
     return {};
