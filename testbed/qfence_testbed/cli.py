@@ -64,6 +64,8 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
         command.add_argument("--output", type=Path, metavar="DIR", help="absent or empty")
         command.add_argument("--hosts", dest="host_count", type=int, choices=range(1, 6), default=3)
         command.add_argument("--vms", dest="vm_count", type=int, choices=range(10), default=3)
+        command.add_argument("--vcpus", dest="vcpu_count", type=int, choices=range(1, 9),
+                             default=Options.vcpu_count, help="of each host")
         command.add_argument("--links", dest="link_count", type=int, choices=(1, 2), default=1,
                              help="the second link is on the storage network")
         command.add_argument("--watchdog", choices=WATCHDOG_DEVICES, default="i6300esb")

@@ -67,7 +67,8 @@ def install_cli(package_path: Path) -> None:
 def _boot_host(testbed: Testbed, host: Machine, image_directory: Path) -> None:
     device_options, kernel_parameters = WATCHDOG_DEVICES[testbed.options.watchdog]
     host.boot(image_directory, testbed.work_directory,
-              ["-smp", "4", "-m", "6144", *device_options], kernel_parameters)
+              ["-smp", str(testbed.options.vcpu_count), "-m", "3072", *device_options],
+              kernel_parameters)
     for function in (_record_events, _record_resets):
         threading.Thread(target=function, args=[testbed, host], daemon=True).start()
     host.wait_for_boot()
@@ -134,6 +135,7 @@ def _found_cluster(testbed: Testbed) -> None:
         addresses = [f"{get_address(network, host.index)}:7400"
                      for network in testbed.link_networks]
         lines += ["[[hosts]]", f'name = "{host.name}"', f'rack = "r{host.index}"',
+                  "memory_mib = 2048", "vcpus = 9",
                   f"addresses = {json.dumps(addresses)}",
                   f'api_address = "{get_address("management", host.index)}:7401"']
     path = testbed.work_directory / "cluster.toml"

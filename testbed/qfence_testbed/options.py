@@ -8,6 +8,9 @@ class Options:
     storage: str = "nfs"
     host_count: int = 3
     vm_count: int = 3
+    # With several, QEMU 7.2 can hang a kernel that patches its own code, rarely and mostly under
+    # load. One takes twice as long to boot, and is used by CI (journal/testbed.md).
+    vcpu_count: int = 4
     link_count: int = 1
     watchdog: str = "i6300esb"
     has_apparmor: bool = True

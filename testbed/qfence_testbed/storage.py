@@ -57,7 +57,7 @@ def _boot_server(disk_directory: Path, image_directory: Path, work_directory: Pa
                 SOURCE_DIRECTORY / "qfence_testbed/recording_disk.py", f"image={image_path}",
                 f"log={work_directory / 'records.csv'}")
     SERVER.boot(image_directory, work_directory,
-                ["-smp", "2", "-m", "1024",
+                ["-m", "1024",
                  "-drive", f"file=nbd:unix:{socket_path},format=raw,if=virtio"],
                 "systemd.mask=libvirtd.service systemd.mask=libvirt-guests.service "
                 "systemd.mask=apparmor.service systemd.mask=multipathd.service")
