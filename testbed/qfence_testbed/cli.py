@@ -85,6 +85,7 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
     suite = commands.add_parser("suite", help="run the scenarios of CI, or all of them")
     suite.set_defaults(function=_run_suite)
     suite.add_argument("name", choices=SUITES)
+    suite.add_argument("--previous-package", metavar="DEB", help="adds the upgrade from it")
     suite.add_argument("--output", type=Path, metavar="DIR", help="absent or empty")
 
     def add_command(name: str, function: object, description: str) -> argparse.ArgumentParser:
@@ -125,7 +126,11 @@ def _run_suite(arguments: argparse.Namespace) -> int:
     image.get_image([package_path])
     log_progress(f"the evidence will be in {directory}")
     command = [*_SELF_COMMAND, "--package", str(package_path)]
-    return 0 if run_suite(SUITES[arguments.name], command, directory) else 1
+    cases = SUITES[arguments.name]
+    if arguments.previous_package:
+        command += ["--previous-package", arguments.previous_package]
+        cases = [*cases, "ceph upgrade"]
+    return 0 if run_suite(cases, command, directory) else 1
 
 
 def _load_testbed(directory: Path) -> Testbed:

@@ -6,32 +6,32 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .machine import WATCHDOG_DEVICES
 from .storage import STORAGE_TYPES
 from .system import log_progress
 
 _CORES_PER_RUN = 4
-_RUN_TIMEOUT_S = 1500
-_NEGATIVE_CONTROL = "iscsi negative-control"
+_RUN_TIMEOUT_S = 1400
 
 # Each case is a storage type, scenarios, and further options. The longest come first.
 SUITES = {
-    "quick": [
-        "nfs power-loss", "iscsi power-loss", "ceph power-loss", _NEGATIVE_CONTROL],
+    "quick": [f"{case} --vcpus 1" for case in (
+        "iscsi cluster-stall power-loss --stall-s 50", "ceph restarts power-loss",
+        "nfs power-loss --nfs-lease-s 45", "ceph negative-control")],
     "full": [
+        "nfs uefi-guest", "iscsi linux-guest",
         *(f"{storage} random --seed {seed}" for seed, storage in enumerate(STORAGE_TYPES, 1)),
-        "iscsi linux-guest", "nfs uefi-guest",
-        *(f"{storage} {scenario}" for storage in STORAGE_TYPES for scenario in (
-            "power-cycle", "partition", "isolation", "held-writes", "cluster-stall", "full-stall",
-            "uneven-stall", "held-stall", "storage-stall", "storage-loss", "reboot")),
-        *(f"{storage} {scenario}" for storage in ("iscsi", "ceph") for scenario in (
-            "storage-fence-alone", "partition --no-datastores", "service-link-loss",
-            "power-loss --profile fast", "cluster-stall --profile fast",
-            "full-stall --profile fast")),
-        *(f"ceph watchdog-hang --watchdog {device}" for device in ("i6300esb", "itco", "ipmi")),
+        *(f"{storage} {scenarios}" for storage in STORAGE_TYPES for scenarios in (
+            "cluster-stall full-stall uneven-stall held-stall storage-stall",
+            "partition storage-loss isolation", "power-cycle reboot held-writes")),
+        *(f"{storage} {scenarios}" for storage in ("iscsi", "ceph") for scenarios in (
+            "service-link-loss power-loss --profile fast", "storage-fence-alone",
+            "partition --no-datastores")),
+        *(f"ceph watchdog-hang --watchdog {device}" for device in WATCHDOG_DEVICES),
         "iscsi datastore-test registration-with-path-down fence-without-answer",
         "nfs datastore-test",
         "iscsi path-failover", "nfs boot-without-storage", "nfs snapshot", "ceph restarts",
-        "ceph total-power-loss", _NEGATIVE_CONTROL],
+        "ceph total-power-loss", "iscsi negative-control"],
 }
 
 
@@ -47,7 +47,7 @@ def run_suite(cases: list[str], command: list[str], output_directory: Path) -> b
                  "--storage", storage, "--scenario", *words, "--output", directory],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         is_expected = status == 0
-        if case == _NEGATIVE_CONTROL:
+        if "negative-control" in words:
             is_expected = status == 1 and bool(
                 json.loads((directory / "summary.json").read_text())["violations"]["P1"])
         log_progress(f"{case}: passed" if is_expected else
