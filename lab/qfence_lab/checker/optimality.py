@@ -35,7 +35,7 @@ def check_optimal_recovery(history: History) -> Iterator[str]:
         search = _Search(history, [host for host in evidence.hosts if host not in failed_hosts],
                          {vm: host for vm, host in hosts.items() if vm not in lost_vms})
         if len(names) <= MAX_VM_COUNT and search.place_vms(
-                sorted(names, key=lambda vm: -evidence.vms[vm]["memory_mib"])):
+                sorted(names, key=lambda vm: -int(evidence.vms[vm]["memory_mib"]))):
             placement = ", ".join(f"{vm} on {search.hosts[vm]}" for vm in names)
             yield (f"{name} is queued, although it fits beside the recovered VMs of priority "
                    f"{priority} or higher: {placement}")

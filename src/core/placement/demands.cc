@@ -72,16 +72,31 @@ void gather_blocked_group(const PlanContext& context, std::vector<Demand>& deman
   }
 }
 
-// The VMs that a drain moved, once `undrain --restore` has made their host usable.
+// The VMs that a drain moved, once `undrain --restore` has made their host usable. An affinity
+// group returns whole, and only while all of it runs.
 void add_returning_demands(const PlanContext& context, std::vector<Demand>& demands) {
   const ClusterState& state = context.state;
+  std::set<VmId> groups;
   for (const VmId id : state.get_data().drained_vm_ids.list_ids()) {
     const Vm& vm = *state.find_vm(id);
-    if (const Host* home = state.find_host(vm.drained_from);
-        home != nullptr && context.is_usable(*home) && vm.state == VmState::kRunning &&
-        !vm.is_misplaced && context.is_usable(*state.find_host(vm.host)) &&
-        !has_lost_storage(state, vm, *state.find_host(vm.host))) {
+    const Host* home = state.find_host(vm.drained_from);
+    if (home == nullptr || !context.is_usable(*home) ||
+        !groups.insert(state.get_rule_set().get_group_representative(id)).second) {
+      continue;
+    }
+    const std::vector<VmId> ids = list_vms_moving_with(state, vm);
+    if (std::ranges::all_of(ids, [&](VmId member_id) {
+          const Vm& member = *state.find_vm(member_id);
+          return member.state == VmState::kRunning && member.host == vm.host &&
+                 !member.is_misplaced && !has_failed_to_migrate(member) &&
+                 context.is_usable(*state.find_host(vm.host)) &&
+                 !has_lost_storage(state, member, *state.find_host(vm.host)) &&
+                 (member.spec->live_migration() || find_unmet_dependency(state, member) == nullptr);
+        })) {
       demands.push_back({.vm = &vm, .kind = DemandKind::kVoluntary, .required_host = home->id});
+      for (const VmId member_id : std::span(ids).subspan(1)) {
+        demands.back().companions.push_back(state.find_vm(member_id));
+      }
     }
   }
 }

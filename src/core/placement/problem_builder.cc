@@ -112,16 +112,18 @@ std::shared_ptr<const HostPenalties> merge_penalties(HostPenalties left,
   return std::make_shared<const HostPenalties>(std::move(left));
 }
 
-// For a soft rule, it counts the members that stay on the problem's hosts.
+// For a soft rule, it counts the groups that stay on the problem's hosts.
 Separation make_separation(const ClusterState& state, const Problem& problem,
                            const ResolvedRule& rule, const VmIdSet& demanded_vms) {
   const Rule::Kind kind = rule.definition.kind();
   Separation separation{.is_by_rack = kind == Rule::RACK_ANTI_AFFINITY || kind == Rule::RACK_SPREAD,
                         .is_hard = !is_spread_rule(rule.definition),
                         .vm_counts = std::vector<int>(state.get_next_host_id().get_value())};
+  std::unordered_set<VmId> groups;
   for (const VmId id : separation.is_hard ? std::span<const VmId>() : rule.vms) {
     if (const HostIndex host = problem.find_host(state.find_vm(id)->get_final_host());
-        host != kNoHost && !demanded_vms.contains(id)) {
+        host != kNoHost && !demanded_vms.contains(id) &&
+        groups.insert(state.get_rule_set().get_group_representative(id)).second) {
       ++separation.vm_counts[separation.get_domain(problem.hosts[host])];
     }
   }
@@ -152,7 +154,9 @@ void add_separations(const ClusterState& state, Problem& problem) {
         if (is_new) {
           problem.separations.push_back(make_separation(state, problem, rule, demanded_vms));
         }
-        indexes.push_back(entry->second);
+        if (std::ranges::count(indexes, entry->second) == 0) {
+          indexes.push_back(entry->second);
+        }
       }
     }
   }

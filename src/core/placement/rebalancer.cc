@@ -253,6 +253,9 @@ void continue_rebalancing(PlanContext& context, Mover& mover) {
       !(state.get_settings().auto_rebalance() && context.has_reached(next_rebalance_ms))) {
     return;
   }
+  if (mode != Rebalance::OFF && state.get_settings().max_migrations_per_cluster() == 0) {
+    context.result.commands.emplace_back().mutable_finish_rebalance();
+  }
   if (!context.result.commands.empty() || mover.is_cluster_at_limit() ||
       context.is_any_fence_expected() ||
       is_any_vm_in_transition(state,

@@ -140,6 +140,24 @@ TEST_F(MaintenanceTest, RebalancingKeepsTheLimitAndTheRulesAndThenEnds) {
   EXPECT_EQ(get_state().get_data().metadata->rebalance_mode, cluster_pb::Rebalance::OFF);
 }
 
+TEST_F(MaintenanceTest, RebalancingLeavesAnAffinityGroupThatASpreadRuleCannotSeparate) {
+  start_live_vms("a", 2, "r1-h1");
+  set_rule("name: 'together' kind: AFFINITY vms: ['a1', 'a2']");
+  set_rule("name: 'wide' kind: HOST_SPREAD vms: ['a1', 'a2']");
+  execute_and_settle("rebalance { mode: LIVE }");
+  EXPECT_EQ(get_vm("a1").epoch, Epoch(1));
+}
+
+TEST_F(MaintenanceTest, PendingReturnDoesNotKeepAnAffinityPartnerQueued) {
+  start_vm("a", "r1-h1");
+  execute_and_settle("drain_host { selectors: 'r1' }");
+  add_vm("b", {1024, 1});
+  set_rule("name: 'together' kind: AFFINITY vms: ['a', 'b']");
+  execute_and_settle("undrain_host { selectors: 'r1' restore: true }");
+  EXPECT_EQ(locate_vm("a"), "r1-h1");
+  EXPECT_EQ(locate_vm("b"), "r1-h1");
+}
+
 TEST_F(MaintenanceTest, RebalancingRestartsAVmOnlyIfAskedTo) {
   start_vm("a", "r1-h1", 2048);
   start_vm("b", "r1-h1", 2048);
