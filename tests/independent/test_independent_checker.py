@@ -198,6 +198,7 @@ def test_rejects_falsified_evidence(tmp_path):
     recorded = tmp_path / "recorded"
     scenario = make_scenario(make_load(6), *make_reads(15, ["vm-1"]),
                              make_event(1, "partition", hosts=["r1"]))
+    scenario["cluster"]["on_lease_loss"] = "kill"  # Two falsifications edit its lease_lost rows.
     assert run_lab(scenario, recorded)[0] == 0
     assert not find_violations(recorded)
     evidence = Evidence(recorded)

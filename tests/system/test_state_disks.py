@@ -1,5 +1,6 @@
 """Old, empty, corrupt, slow and failing state directories; cold starts; daemon restarts."""
 
+import os
 import time
 
 import pytest
@@ -69,17 +70,19 @@ def test_lost_state_and_lagging_host_form_no_quorum(start_lab, disk):
 @pytest.mark.parametrize("restarted_hosts", [["all"], ["r2", "r3", "r4", "witness"]],
                          ids=["all_racks", "one_rack_missing"])
 def test_cluster_recovers_automatically_after_power_loss(run_lab, restarted_hosts):
-    evidence = run_lab(make_fleet(), duration_s=25, events=[
+    # With pause, a missing rack's VMs follow the others by the grace period.
+    action = "pause" if restarted_hosts == ["all"] else "kill"
+    evidence = run_lab(make_fleet(on_lease_loss=action), duration_s=25, events=[
         make_event(0.5, "crash", hosts=["all"]), make_event(2, "restart", hosts=restarted_hosts)])
     assert_enabled_vms_run(evidence)
     priorities_by_host = {}
     for old, new in sorted(evidence.instances.values(), key=lambda pair: pair[-1].open_ns):
         assert new.epoch > old.epoch
         priorities_by_host.setdefault(new.host, []).append(evidence.vms[new.disk]["priority"])
-    # A host launches eight VMs at a time, so a VM can overtake at most seven.
+    # A host launches one VM for each core at a time, and at least eight.
     for priorities in priorities_by_host.values():
         for index, priority in enumerate(priorities):
-            assert sum(later > priority for later in priorities[index:]) <= 7
+            assert sum(later > priority for later in priorities[index:]) < max(8, os.cpu_count())
 
 
 def test_cold_start_keeps_requests_although_most_disks_are_stale(run_lab):

@@ -29,6 +29,18 @@ MonotonicTime LeaseGrantor::get_acquisition_deadline(MonotonicTime now) const {
 
 void LeaseGrantor::handle_view(const LeaseView& previous, MonotonicTime now) {
   const LeaseView& view = *context_.view;
+  has_seen_founding_ |=
+      !view.hosts.empty() && std::ranges::none_of(view.hosts, [](const LeaseHostView& host) {
+        return host.incarnation.is_set();
+      });
+  // A join may follow the host's first renewal, and at the founding precede may_grant.
+  for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
+    const Incarnation incarnation = view.get_host(host).incarnation;
+    if (incarnation > previous.get_host(host).incarnation &&
+        (previous.may_grant || (has_seen_founding_ && incarnation == Incarnation(1)))) {
+      grace_.record_join(records_[host], now);
+    }
+  }
   if (!view.may_grant) {
     return;
   }
@@ -48,7 +60,6 @@ void LeaseGrantor::handle_view(const LeaseView& previous, MonotonicTime now) {
     }
     if (previous.may_grant) {
       start_incarnation(record, incarnation, get_acquisition_deadline(now));
-      grace_.record_join(record, now);
     } else {
       // It was not heard in this run, but may hold a lease that the record lacks.
       start_incarnation(record, incarnation,

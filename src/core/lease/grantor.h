@@ -21,7 +21,7 @@ struct ObservationSet {
 // A voter's record of the leases that it granted and of those that may still be usable.
 class LeaseGrantor {
  public:
-  LeaseGrantor(LeaseContext& context, const StallGrace& grace)
+  LeaseGrantor(LeaseContext& context, StallGrace& grace)
       : context_(context), grace_(grace), records_(context.record.hosts) {}
 
   void handle_view(const LeaseView& previous, MonotonicTime now);
@@ -44,7 +44,8 @@ class LeaseGrantor {
   MonotonicTime get_grant_expiry(HostId host) const;
 
   LeaseContext& context_;
-  const StallGrace& grace_;
+  StallGrace& grace_;
+  bool has_seen_founding_ = false;  // This run began before any host had joined.
   HostTable<HostGrants>& records_;
   // Bounds the expiry of every grant that records_ lacks. Set when this voter has caught up.
   std::optional<MonotonicTime> assumed_expiry_;

@@ -40,7 +40,11 @@ void StallGrace::record_leased_renewal(HostGrants& grants, MonotonicTime now) co
   grants.last_contact_reading = history_.contact_duration;
 }
 
-void StallGrace::record_join(HostGrants& grants, MonotonicTime now) const {
+void StallGrace::record_join(HostGrants& grants, MonotonicTime now) {
+  // The commit proves contact. The first answered renewal would otherwise end a stall after it.
+  if (history_.contact_time == kDistantPast) {
+    record_contact(now, now);
+  }
   grants.return_time = now;
   grants.has_returned = true;
   grants.last_contact_reading = history_.contact_duration;

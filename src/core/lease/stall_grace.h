@@ -20,7 +20,7 @@ class StallGrace {
   void record_contact(MonotonicTime contact_time, MonotonicTime now);
   void record_leased_renewal(HostGrants& grants, MonotonicTime now) const;
   // Ends the current grace period for a host that has joined since the stall.
-  void record_join(HostGrants& grants, MonotonicTime now) const;
+  void record_join(HostGrants& grants, MonotonicTime now);
   bool defers_suspicion(const HostGrants& grants, MonotonicTime now) const;
 
  private:
