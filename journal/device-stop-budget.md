@@ -32,6 +32,9 @@ It needs one new rule. If the countdown is longer than those 5 s, a late extensi
 into the reset. Such an extension is ignored (`late_extension_accepted` in `spec/device.pml`). The variant first held, wrongly:
 with a countdown of three ticks the model had no such extension.
 
+At a lease of 8 s that time was 1 s, half of it for the seal, and every emulated host was reset in a stall. With a device it is now at least 2.5 s.
+An earlier freeze only pauses, while a late verification resets.
+
 ## A BMC that fails or is slow
 
 `ipmi_watchdog` stores a timeout before it asks the BMC, and shows an error only in a keepalive's result, which 0.4.0 ignored. Now the first keepalive must succeed, and no

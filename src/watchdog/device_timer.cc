@@ -23,6 +23,8 @@ namespace {
 constexpr int kDefaultTimeoutS = 3;
 // A BMC can take seconds to answer, and the device must outlast that.
 constexpr int kDefaultIpmiTimeoutS = 6;
+// Draining real guests and sealing the storage filter take as long at any lease.
+constexpr Duration kMinStopBudget = 2500ms;
 constexpr int kMaxTimeoutS = 600;
 
 Status check_device(const std::string& path, const std::string& identity, std::uint32_t options) {
@@ -178,7 +180,9 @@ TimerProperties derive_device_properties(std::string_view identity, Duration tim
   // The exit of this process just before the reset is one more keepalive, which doubles the time.
   // The margin covers the oscillator: the i6300ESB's second is 1.7% long.
   const Duration latency = 2 * longest + std::max<Duration>(500ms, longest / 16);
-  return {.reset_latency = latency, .extra_stop_budget = latency - shortest};
+  return {.reset_latency = latency,
+          .extra_stop_budget = latency - shortest,
+          .min_stop_budget = kMinStopBudget};
 }
 
 Result<std::unique_ptr<ResetTimer>> open_device_timer(const std::filesystem::path& path,

@@ -12,6 +12,7 @@ struct TimerProperties {
   // See WatchdogCoreConfig.
   Duration reset_latency{};
   Duration extra_stop_budget{};
+  Duration min_stop_budget{};
   bool has_reset_host = false;  // The device reports that it caused the last boot.
 };
 

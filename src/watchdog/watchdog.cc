@@ -40,6 +40,7 @@ class MainLoop {
         core_({.seed = seed,
                .reset_latency = properties_.reset_latency,
                .extra_stop_budget = properties_.extra_stop_budget,
+               .min_stop_budget = properties_.min_stop_budget,
                .last_fence_reason = recorder.get_last_fence_reason(properties_.has_reset_host)}),
         clients_(std::move(listener), poller_),
         signals_(std::move(signals)) {
@@ -149,7 +150,8 @@ class MainLoop {
           WatchdogInfo{.accepts_guests = platform_.accepts_guests(),
                        .device = properties_.device,
                        .extra_stop_budget = properties_.extra_stop_budget,
-                       .storage_filter_error = filter_ ? "" : filter_.error().message}};
+                       .storage_filter_error = filter_ ? "" : filter_.error().message,
+                       .min_stop_budget = properties_.min_stop_budget}};
       std::ranges::copy(core_.get_reports(), std::back_inserter(snapshot));
       snapshot.emplace_back(core_.get_status());
       clients_.add_subscriber(descriptor, snapshot);

@@ -59,7 +59,8 @@ void WatchdogCore::bind_incarnation(const WatchdogPolicy& policy) {
 }
 
 void WatchdogCore::handle_extension(const LeaseExtension& extension, MonotonicTime now) {
-  const Duration stop_budget = extension.stop_budget + config_.extra_stop_budget;
+  const Duration stop_budget =
+      std::max(extension.stop_budget, config_.min_stop_budget) + config_.extra_stop_budget;
   if (!is_bound() || extension.incarnation != status_.incarnation) {
     return;
   }

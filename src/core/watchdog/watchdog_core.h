@@ -17,6 +17,7 @@ struct WatchdogCoreConfig {
   // Added to each LeaseExtension::stop_budget: reset_latency less the shortest time to a reset,
   // since a stop that is verified while the device counts down still prevents the reset.
   Duration extra_stop_budget{};
+  Duration min_stop_budget{};  // Replaces a smaller LeaseExtension::stop_budget.
   std::string last_fence_reason;
 };
 

@@ -22,7 +22,8 @@ HostCheck check_device(const WatchdogInfo& info, const WatchdogStatus& status, D
     return {"watchdog", false, status.device_error,
             "repair or restart the BMC or the device; this host runs no VM until then"};
   }
-  const std::int64_t budget_ms = to_milliseconds(stop_budget + info.extra_stop_budget);
+  const Duration budget = std::max(stop_budget, info.min_stop_budget) + info.extra_stop_budget;
+  const std::int64_t budget_ms = to_milliseconds(budget);
   if (2 * budget_ms > to_milliseconds(lease)) {
     return {"watchdog", false,
             fmt::format("{} needs a stop budget of {} ms, more than half of lease_ms={}",
@@ -31,8 +32,7 @@ HostCheck check_device(const WatchdogInfo& info, const WatchdogStatus& status, D
             "--device-timeout-s if the device accepts one"};
   }
   const LeaseTimers timers = derive_lease_timers(lease);
-  const Duration blackout = lease - stop_budget - info.extra_stop_budget - timers.renewal_interval -
-                            timers.retry_interval;
+  const Duration blackout = lease - budget - timers.renewal_interval - timers.retry_interval;
   return {"watchdog", true,
           fmt::format("{} is in use, with a stop budget of {} ms; this host's VMs run through a "
                       "blackout of {} ms",

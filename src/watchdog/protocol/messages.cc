@@ -29,7 +29,7 @@ auto tie_fields(Is<InstanceRequest> auto& value) {
 }
 auto tie_fields(Is<WatchdogInfo> auto& value) {
   return std::tie(value.accepts_guests, value.device, value.extra_stop_budget,
-                  value.storage_filter_error);
+                  value.storage_filter_error, value.min_stop_budget);
 }
 auto tie_fields(Is<AbandonedLease> auto& value) {
   return std::tie(value.incarnation, value.final_deadline);

@@ -31,6 +31,7 @@ struct WatchdogInfo {
   Duration extra_stop_budget{};
   std::string storage_filter_error =
       "qfence-watchdog 0.4.0 is still running";  // Empty if it works.
+  Duration min_stop_budget{};
 };
 
 using WatchdogMessage =

@@ -206,6 +206,14 @@ TEST_F(WatchdogCoreTest, DeviceEnlargesStopBudget) {
   EXPECT_THAT(advance_time(2500ms), ElementsAre(kKill));
 }
 
+TEST_F(WatchdogCoreTest, ShortLeaseLeavesRealHostMinimumTimeToVerify) {
+  core = WatchdogCore(
+      {.seed = 1, .reset_latency = 2500ms, .extra_stop_budget = 1500ms, .min_stop_budget = 2500ms});
+  bind_incarnation();
+  start_vm();
+  EXPECT_EQ(core.get_next_wakeup(), now + 4s);
+}
+
 TEST_F(WatchdogCoreTest, DeviceThatCannotMeetDeadlineAdmitsNoLaunch) {
   core = WatchdogCore({.seed = 1, .reset_latency = 120s, .extra_stop_budget = 120s});
   bind_incarnation();
