@@ -253,7 +253,7 @@ Solution solve_problem(const Problem& problem, const Solution& hint) {
   if (hint.empty()) {
     return solve_without_hint(problem);
   }
-  const Solution hinted = complete_solution(problem, hint);
+  Solution hinted = complete_solution(problem, hint);
   if (hinted == hint && is_complete(problem, hinted)) {
     return hinted;
   }
