@@ -30,6 +30,19 @@ without it: the worst run was then within 0.7 ms of its target, its reader is ne
 it is the one file whose space can be allocated in advance. The hand-written containers were not measured, and stay.
 None of this was repeated on separate machines.
 
+## 1,000 hosts
+
+The same scenario with 12,000 VMs, all on that machine and its one disk, alternately:
+
+| Variant | Requests, p99 | Overhead from the last renewal, p99 | Slowest request across the loss |
+|---|---|---|---|
+| Before | 194, 172, 173 | 1239, 1049, 1183 | 4123, 3722, 3613 |
+| Without the first four, postponed writes and `malloc_trim` | 330, 407, 375 | 1175, 1182, 1485 | 3004, 3069, 2886 |
+
+The recovery stays within its 2 s. Requests take twice as long, presumably because 1,000 voters now write each round to one
+disk. Their target of 250 ms is for a disk in each machine, which was not measured. If it fails there, restore postponed
+writes above 100 voters.
+
 ## Delayed entries of a 0.4.0 leader
 
 Such a log can end in a `Fenced` whose margin has not ended. Relying on the election timeout to cover it fails for a
