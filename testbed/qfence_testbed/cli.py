@@ -76,7 +76,7 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
         command.add_argument("--nfs-lease-s", type=int, default=Options.nfs_lease_s,
                              help="the NFS server's lease; default 90, as in Linux")
         command.add_argument("--profile", choices=("default", "fast"), default="default",
-                             help="fast: two links and an 8 s lease")
+                             help="fast: two links, an 8 s lease and a device timeout of 1 s")
         command.add_argument("--set", dest="settings", action="append", default=[],
                              metavar="KEY=VALUE", help="a cluster setting, in TOML")
         command.add_argument("--package", default="", metavar="DEB",
@@ -143,7 +143,7 @@ def _start_testbed(arguments: argparse.Namespace) -> int:
     options = Options(**{field.name: getattr(arguments, field.name)
                          for field in dataclasses.fields(Options) if field.name in arguments})
     if arguments.profile == "fast":
-        options.link_count = 2
+        options.link_count, options.device_timeout_s = 2, 1
         options.settings.append("lease_ms = 8000")
     for name in arguments.scenarios:
         options = SCENARIOS[name].adjust_options(options)

@@ -144,6 +144,9 @@ def _found_cluster(testbed: Testbed) -> None:
                 "--output", CLUSTER_DIRECTORY)
 
     def start_host(host: Machine) -> None:
+        if timeout_s := testbed.options.device_timeout_s:
+            host.write_file("/etc/default/qfence", 'QFENCE_WATCHDOG_OPTIONS='
+                            f'"--device /dev/watchdog --device-timeout-s {timeout_s}"\n')
         host.copy_files(CLUSTER_DIRECTORY / "hosts" / host.name, "/etc/qfence")
         host.run_script("mv /etc/qfence/state /var/lib/qfence; sync; "
                         "systemctl enable --now qfenced; sync")

@@ -13,6 +13,7 @@ class Options:
     vcpu_count: int = 4
     link_count: int = 1
     watchdog: str = "i6300esb"
+    device_timeout_s: int = 0  # 0 selects the watchdog's default.
     has_apparmor: bool = True
     settings: list[str] = field(default_factory=list)  # TOML lines for [settings].
     has_datastores: bool = True
