@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/statvfs.h>
 
+#include "base/os/files.h"
 #include "daemon/raft_store/state_files.h"
 
 namespace qfence {
