@@ -1,5 +1,7 @@
 # Pause or kill on the loss of a lease
 
+This is the design of 0.4.0. [verified-freeze.md](verified-freeze.md) replaced it, and made `pause` the default.
+
 An outage of the whole cluster network that outlasts the lease stops every VM, although no other host
 could have started one. `on_lease_loss = "pause"` freezes the VMs instead.
 

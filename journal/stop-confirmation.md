@@ -61,3 +61,8 @@ during an upgrade. Such a host waits twice.
 The lab's proxy discards a VM's pending write when its connection closes, which the paused watchdog's copy of the socket
 prevented. `kill_vm` now names the connections to the proxy. Resetting them through `pidfd_getfd` would need no new
 command, but containers often forbid that call.
+
+## Writes that are held for longer than the timeout
+
+The timeout of 3 s confirmed a relocation's stop while the network still held a write, which landed 5 s after the successor's first. A live host now waits for the service's FIN without a limit.
+Our first exception, a host that has lost its storage, failed the same scenario: the storage probe is held too. The short wait now applies only if the VM moves because of lost storage, or 30 s after the stop began.

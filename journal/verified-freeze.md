@@ -1,0 +1,65 @@
+# A freeze that is verified
+
+In 0.4.0 a stall of 27 s killed every VM, and reset every host if the storage network stalled too. Its pause mode sent SIGSTOP, which leaves writes in
+sockets and queues, so it was allowed only with epochs. It also polled `/proc` every 5 ms at real-time priority, which starved the VMs that it waited for.
+
+## What counts as frozen
+
+| option | result |
+|---|---|
+| SIGSTOP, with an event instead of the poll | Rejected: a stopped process still has writes in the kernel (`sigstop_alone` in `spec/freeze.pml`). |
+| libvirt's state "paused", or QEMU's `STOP` event | Rejected: both precede the drain, and libvirt sends no `stop` to a domain that it believes paused. |
+| QMP `stop`, then queries for jobs, exports and failed writes | Chosen. libvirt marks the domain as tainted by a custom monitor command, which has no other effect. |
+| Block the traffic, if that does not answer in half of the time | Chosen for hung storage. |
+
+Neither relies on SIGSTOP, so the watchdog no longer waits for it: a VM that gets no CPU is blocked, and causes no reset. A stand-in VM answers from its main loop;
+its block is a reset of the watchdog's copy of its connection, which needs no root.
+
+80 hosts and 3,200 stand-in VMs on 8 cores of a machine with a load average of 50 to 120, an 8 s lease, a 20 s blackout: 0.4.0 reset 76 hosts (one run), and this design none (two runs).
+
+Pause does not slow the main job. The leader's rack was cut off, alternately with each action, at a load average of 40 to 77. The p99 downtime was 8.39, 8.49 and 8.28 s with `pause`, and 8.52, 8.50 and 8.30 s with `kill`.
+
+## How to block
+
+An earlier comparison on emulated hosts, without qfence, asked whether old writes arrive after the block:
+
+| pending in | blackhole route | nftables output | cgroup BPF | nftables egress | tc BPF | cgroup, tc and a purge |
+|---|---|---|---|---|---|---|
+| a socket | no | no | no | no | no | no |
+| the neighbour queue | yes | yes | yes | no | no | no |
+| a qdisc | yes | yes | yes | yes | yes | no |
+
+`flush ruleset` removed the nftables rules, and under them TCP backed off to 120 s. So we took the last column, with these changes:
+
+- **Only TCP is dropped.** A list of exempt protocols that missed DHCP, a tunnel or BFD would keep a blocked host from ever hearing the cluster again.
+- **tc is attached at the seal**, not at the start, so guests' traffic pays nothing before a host's first block.
+- **The purge changes `txqueuelen`** and changes it back, which resets the qdiscs and keeps their configuration.
+- **A script does what can block.** Only the watchdog writes the deadline, so no subprocess can open the filter late.
+
+Two mistakes showed on the testbed. The first script started about a dozen programs, and emulated Ceph hosts were reset; we believe that it missed its 2.5 s. With two programs a seal took 0.7 s, and the scenario passed.
+And the filter dropped the resets of `ss -K`. After a stall, a successor on NFS then waited for the server's whole 90 s lease, apparently because the recall of a delegation went to the dead connection. Resets pass now, and the same sequence passed.
+
+After a 90 s stall of every network, the next write came within 1.8 s on NFS (two runs) and 2.7 s on Ceph (one run).
+
+## Revoked while blocked
+
+After SIGKILL the kernel keeps NFS and iSCSI writes, and sends them when the filter opens. The earlier comparison discarded them without a reset: repeated `umount -f`, `multipathd disablequeueing`, a logout, and then
+restoring each. We did not build that. It would put mount and multipath handling into the watchdog, to save the reboot of a host whose VMs all run elsewhere by then. Such a host is reset, as in 0.4.0. With only RBD or NBD it stays up.
+For the same reason no stop is reported before the exit, so the only pin is the closed filter itself, which a new watchdog answers with a reset.
+
+## A frozen guest's image lock
+
+| option | result |
+|---|---|
+| A record file on a declared datastore, written after the revocation | Rejected on paper: undeclared storage has none, NFS caches a missing file for up to a minute, and a late write can replace it. It would have overlapped the old QEMU's exit with the lease. |
+| The successor locks the byte 2^40 + epoch of the image | Chosen. It needs no file, is visible exactly where QEMU's locks are, and ends with its process. |
+
+The price is that the old QEMU exits after the fence, which takes long for a large guest without huge pages. A blocked host cannot poll, so the filter passes NFS if every guest on NFS has drained, and a guest there that cannot drain exits instead of causing a block.
+With several NFS servers, one hung server still blocks all.
+
+A lock that the server has expired makes QEMU's descriptor fail for good. After a thaw or an I/O error the supervisor reads through a copy of that descriptor and through a new one; if only the first fails, the guest is restarted. We forced the expiry on the testbed, and both guests were restarted.
+
+## The grace period at the founding
+
+With the new default, a rack that crashed within a second of the founding was recovered 25 s late in about a third of the runs. We guessed the cause twice, each time in part: a voter's first contact counted as the end of a stall, and joins could precede its permission to grant.
+The rest was a first renewal that overtook its join. With all three handled, eight of eight runs were on time.
