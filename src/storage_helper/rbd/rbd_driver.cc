@@ -2,8 +2,10 @@
 
 #include <rbd/librbd.h>
 
+#include <algorithm>
 #include <array>
 #include <mutex>
+#include <span>
 
 #include "base/os/threads.h"
 #include "base/time.h"

@@ -177,6 +177,7 @@ Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId repor
   if (match == datastore.fences.end()) {
     return make_error(ErrorCode::kConflict, "host id {} has no storage fence", result.host());
   }
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the original is erased below.
   const StorageFence fence = *match;
   const Host* host = state.find_host(HostId(fence.host()));
   const bool is_obsolete = host == nullptr || host->incarnation != Incarnation(fence.incarnation());
