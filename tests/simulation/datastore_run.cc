@@ -182,10 +182,12 @@ class DatastoreRun {
     } else if (kind == 6) {
       storages_.at(random_.draw_index(2)).cut_host(id, duration);
     } else {
-      // The host is cut off at any step of the path's registration.
+      // The host fails at any step of the path's registration, whose command arrives late.
       storages_.back().add_path(id);
-      cluster_.advance_time(random_.draw_duration(0s, 4s));
-      cluster_.partition_hosts({id}, duration);
+      cluster_.advance_time(random_.draw_duration(0s, 3s));
+      storages_.back().cut_host(id, duration);
+      cluster_.advance_time(1s);
+      host.cut_power();
     }
     environment_.scheduler.schedule_task(duration, [&host] { host.start_processes(); });
   }

@@ -28,6 +28,10 @@ void SimulatedStorage::handle_request(const storage_pb::Request& request,
   storage_pb::Reply timeout;
   timeout.set_id(request.id());
   timeout.set_error("timed out");
+  if (request.has_fence() && random.draw_percent(2 * fault_percent_)) {
+    environment_.scheduler.schedule_task(delay, [=] { respond(timeout); });  // It has no effect.
+    return;
+  }
   // A fence can take effect after its helper has given up.
   const bool has_timeout = request.has_fence() && delay > 10s;
   if (has_timeout) {
