@@ -71,3 +71,23 @@ assumptions open, so its successor would have one barrier. The host's revocation
   only after the drain time. It would also have made fences unconfirmable for an hour, because librbd lists a crashed lock owner with a short expiry.
 - I expected a missing or wrong key to fail at once. With librados' default `auth_client_required = cephx, none` it timed out
   after 5.0 s, like an outage, and the host's healthy VMs would have moved. With `cephx` alone a missing keyring fails in 7 ms.
+- `datastore test` first fenced one path of a host, and LIO accepted its next write, also a real one. LIO admits an initiator while any
+  of its paths is registered. A real fence removes all of a host's keys, so the test now does too.
+- For a write that changes nothing I tried COMPARE AND WRITE. It caused a use-after-free in the LIO target of Linux 6.1. The test now
+  sends a MODE SELECT without pages, which a reservation rejects like a write.
+
+## Checks
+
+Emulated hosts with LIO and two paths, at a 30 s lease and a load of 40 to 80: with the watchdog and the daemon stopped, the old guest's
+last accepted write came 24.6 s after the cut, at the preemption, and the start was issued at 30.0 s. A host that rejoined with one path down
+ran a VM, and registered that path when it returned. On NFSv4 with a 60 s server lease, the first start was issued at 44.9 s and was
+repeated until the lock was free; the guest wrote at 78.6 s, with emulated launches of 5 s or more.
+
+The simulator with one rule removed:
+
+| Edit | Result |
+|---|---|
+| A failed fence counts as confirmed | Seed 34: two writers. It took 2,770 seeds until failed requests could also be without effect. |
+| `has_storage_barrier` ignores `is_registering` | Seed 366: a fenced host registers again. Not found until the fault delayed that command. |
+| VMs move 4 s after the reported loss | Seed 26: an interruption stops a healthy VM. |
+| A host keeps its permission to register | Not found in 100 s: it needs broken self-fencing, which only `scsi.pml` has. |
