@@ -127,7 +127,7 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(xml));
   QFENCE_RETURN_IF_ERROR(check_top_images(stored_xml, *foreign_disks));
   remove_transient_overlays(xml, options.name);
-  evict_predecessor(xml, options.owner.epoch);
+  QFENCE_RETURN_IF_ERROR(evict_predecessor(xml, options.owner.epoch));
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   QFENCE_RETURN_IF_ERROR(domain);
   Result<DomainProcesses> processes =

@@ -7,7 +7,9 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <pugixml.hpp>
+#include <ranges>
 #include <thread>
 
 #include "base/os/clock.h"
@@ -17,6 +19,7 @@ namespace {
 
 // QEMU locks bytes from 100 for the permissions that it holds, and from 200 for those it refuses.
 constexpr off_t kQemuLockOffset = 100;
+constexpr off_t kQemuWriteLockOffset = 101;
 constexpr off_t kQemuLockLength = 200;
 constexpr off_t kAnnouncementOffset = off_t{1} << 40;
 // The locks of a dead host last until the server's lease ends; the start is then retried.
@@ -67,11 +70,11 @@ FileDescriptor open_image(const std::string& path, int flags) {
   return file;
 }
 
-void evict_predecessor(const std::string& xml, Epoch epoch) {
+Status evict_predecessor(const std::string& xml, Epoch epoch) {
   const auto is_free = [](const FileDescriptor& image) {
     return !is_range_locked(image, kQemuLockOffset, kQemuLockLength);
   };
-  std::vector<FileDescriptor> images;
+  std::map<std::string, FileDescriptor> images;
   for (const std::string& path : list_image_files(xml)) {
     // Opening it for writing recalls a delegation, under which its holder would not ask the server.
     if (FileDescriptor image = open_image(path, O_RDWR); !is_free(image)) {
@@ -80,13 +83,20 @@ void evict_predecessor(const std::string& xml, Epoch epoch) {
                         .l_start = get_announcement_offset(epoch),
                         .l_len = 1};
       ::fcntl(image.get(), F_OFD_SETLK, &lock);
-      images.push_back(std::move(image));
+      images.emplace(path, std::move(image));
     }
   }
   const MonotonicTime deadline = read_monotonic_time() + kEvictionTimeout;
-  while (!std::ranges::all_of(images, is_free) && read_monotonic_time() < deadline) {
+  while (!std::ranges::all_of(std::views::values(images), is_free) &&
+         read_monotonic_time() < deadline) {
     std::this_thread::sleep_for(kEvictionPollInterval);
   }
+  for (const auto& [path, image] : images) {
+    if (is_range_locked(image, kQemuWriteLockOffset, 1)) {
+      return make_error(ErrorCode::kSystem, R"(cannot get the "write" lock on {})", path);
+    }
+  }
+  return {};
 }
 
 bool has_successor(const FileDescriptor& image, Epoch epoch) {

@@ -19,8 +19,9 @@ namespace qfence {
 std::vector<std::string> list_image_files(const std::string& xml);
 
 // Announces `epoch` on each file that another QEMU has locked, and waits briefly for those locks to
-// end. Call it before the domain is created.
-void evict_predecessor(const std::string& xml, Epoch epoch);
+// end. Call it before the domain is created. Fails if a writer remains: QEMU would refuse that
+// image too, but only after a whole launch, which delays the next attempt.
+Status evict_predecessor(const std::string& xml, Epoch epoch);
 
 // Returns nothing if `path` cannot be opened, also as its owner.
 FileDescriptor open_image(const std::string& path, int flags);

@@ -6,6 +6,8 @@
 #include <future>
 
 #include "base/os/files.h"
+#include "formats/domain_xml/guest_attributes.h"
+#include "libvirt/domain_creation.h"
 
 namespace qfence {
 namespace {
@@ -32,6 +34,9 @@ TEST(ImageLocksTest, OnlyEarlierEpochSeesSuccessor) {
     ASSERT_FALSE(has_successor(image, Epoch(5)));
   }
   EXPECT_TRUE(was_seen);
+  const Status status = eviction.get();
+  ASSERT_FALSE(status);
+  EXPECT_EQ(classify_start_failure(status.error()), failure_prefix::kDiskLocked);
   EXPECT_FALSE(has_successor(image, Epoch(4)));
   std::filesystem::remove(path);
 }
