@@ -29,7 +29,7 @@ SUITES = {
             "partition --no-datastores")),
         *(f"ceph watchdog-hang --watchdog {device}" for device in WATCHDOG_DEVICES),
         "iscsi datastore-test registration-with-path-down fence-without-answer",
-        "nfs datastore-test",
+        "nfs datastore-test nfs-lock-alone",
         "iscsi path-failover", "nfs boot-without-storage", "nfs snapshot", "ceph restarts",
         "ceph total-power-loss", "iscsi negative-control"],
 }

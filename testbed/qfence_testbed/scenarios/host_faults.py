@@ -2,7 +2,9 @@
 
 import time
 
+from ..machine import Machine
 from ..network import DATA_NETWORKS
+from ..system import wait_until
 from ..testbed import Testbed
 from .runner import define_scenario
 
@@ -80,17 +82,33 @@ def _hang_watchdog(testbed: Testbed) -> None:
     testbed.wait_for_hosts()
 
 
+def _disable_self_fencing(testbed: Testbed, host: Machine) -> None:
+    host.send_command("watchdog-set-action", {"action": "none"})
+    with testbed.record_fault("pause", [host], target="watchdog"):
+        host.run_script("""
+            systemctl kill --kill-whom=main --signal=STOP qfence-watchdog qfenced
+            for id in $(bpftool cgroup show /sys/fs/cgroup | awk '/egress/ { print $1 }'); do
+              bpftool cgroup detach /sys/fs/cgroup egress id $id
+            done""")
+
+
+@define_scenario("nfs-lock-alone", storage="nfs")
+def _rely_on_nfs_lock(testbed: Testbed) -> None:
+    """an isolated host's guest keeps running, and the NFS server rejects it when it returns"""
+    with testbed.expect_failover(host := testbed.choose_host()):
+        _disable_self_fencing(testbed, host)
+        testbed.partition_hosts([host], DATA_NETWORKS)
+    testbed.heal_hosts([host])
+    # TCP's back-off delays the old guest's pending write.
+    wait_until(lambda: "ioerror" in host.run_script("cat /run/libvirt/qemu/*.xml"),
+               "the old guest has an I/O error", 300)
+
+
 @define_scenario("storage-fence-alone")
 def _sabotage_self_fencing(testbed: Testbed) -> None:
     """a cut-off host's guest keeps running, and only the storage fence stops its writes"""
     with testbed.expect_failover(host := testbed.choose_host()):
-        host.send_command("watchdog-set-action", {"action": "none"})
-        with testbed.record_fault("pause", [host], target="watchdog"):
-            host.run_script("""
-                systemctl kill --kill-whom=main --signal=STOP qfence-watchdog qfenced
-                for id in $(bpftool cgroup show /sys/fs/cgroup | awk '/egress/ { print $1 }'); do
-                  bpftool cgroup detach /sys/fs/cgroup egress id $id
-                done""")
+        _disable_self_fencing(testbed, host)
         testbed.partition_hosts([host], ["cluster"])
 
 
