@@ -33,7 +33,8 @@ into the reset. Such an extension is ignored (`late_extension_accepted` in `spec
 with a countdown of three ticks the model had no such extension.
 
 At a lease of 8 s that time was 1 s, half of it for the seal, and every emulated host was reset in a stall. With a device it is now at least 2.5 s.
-An earlier freeze only pauses, while a late verification resets.
+An earlier freeze only pauses, while a late verification resets. That was still too little for emulated hosts on a machine with a load average of 40 to 60:
+in one run, two of three neither drained nor sealed in 1.25 s. We have no figure from real hosts.
 
 ## A BMC that fails or is slow
 

@@ -47,6 +47,8 @@ After SIGKILL the kernel keeps NFS and iSCSI writes, and sends them when the fil
 restoring each. We did not build that. It would put mount and multipath handling into the watchdog, to save the reboot of a host whose VMs all run elsewhere by then. Such a host is reset, as in 0.4.0. With only RBD or NBD it stays up.
 For the same reason no stop is reported before the exit, so the only pin is the closed filter itself, which a new watchdog answers with a reset.
 
+With that reset removed, the simulator fails at seed 854 with three hosts: the filter opens to a revoked incarnation's write.
+
 ## A frozen guest's image lock
 
 | option | result |

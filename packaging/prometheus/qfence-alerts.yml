@@ -136,6 +136,13 @@ groups:
         annotations:
           summary: "{{ $value }} VMs still wait for the fence of their host. Run qfence status."
 
+      - alert: QfenceWatchdogDeviceFailed
+        expr: qfence_watchdog_device_failed == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The watchdog device of {{ $labels.instance }} fails, so the host takes no lease."
+
       - alert: QfenceWatchdogDisconnected
         expr: qfence_watchdog_connected == 0
         for: 1m

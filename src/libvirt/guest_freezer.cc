@@ -11,6 +11,7 @@
 #include "base/os/files.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/domain_processes.h"
+#include "libvirt/firmware_state.h"
 #include "libvirt/image_locks.h"
 #include "libvirt/storage_transport.h"
 

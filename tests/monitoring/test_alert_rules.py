@@ -15,6 +15,7 @@ HEALTHY_SERIES = {
     "state_disk_failing": 0, "vms_awaiting_fence": 0,
     "voters": 9, "voters_reached": 9, "voters_needed": 5, "has_leader": 1, "is_leader": 0,
     "lease_seconds": 45, "lease_slack_min_seconds": 38, "watchdog_connected": 1,
+    "watchdog_device_failed": 0,
     "disarmed": 0, "arming_unconfirmed_hosts": 0,
     'vms state="queued"': 0, 'vms state="error"': 0, 'hosts state="fenced"': 0,
     'loss_survivable domain="host"': 1, 'loss_survivable domain="rack"': 1,
@@ -72,6 +73,9 @@ HOST_CASES = {
     "QfenceLowLeaseSlack": (
         {"lease_slack_min_seconds": 17.5},
         "follower came within 17.5 s of stopping its VMs. Check its cluster links."),
+    "QfenceWatchdogDeviceFailed": (
+        {"watchdog_device_failed": 1},
+        "The watchdog device of follower fails, so the host takes no lease."),
     "QfenceWatchdogDisconnected": (
         {"watchdog_connected": 0}, "follower has no watchdog, so it can run no VM."),
 }

@@ -69,6 +69,9 @@ void add_fencing_warnings(const ClusterView& view, const ClusterSummary& summary
   }
   if (!view.get_local().watchdog && !view.is_witness()) {
     warnings.emplace_back("this host's daemon is not connected to qfence-watchdog");
+  } else if (view.get_local().watchdog && !view.get_local().watchdog->device_error.empty()) {
+    warnings.push_back("this host takes no lease, because " +
+                       view.get_local().watchdog->device_error);
   } else if (const Host* self = view.get_state().find_host(view.get_local().self);
              self != nullptr && !self->vm_ids->empty() &&
              view.get_local().watchdog->phase != WatchdogPhase::kLeased) {

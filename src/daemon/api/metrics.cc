@@ -79,6 +79,8 @@ void add_own_host_metrics(const ClusterView& view, const Host& host, MetricSet& 
   }
   metrics.add_sample("watchdog_connected", "1 if the daemon is connected to its watchdog.",
                      view.get_local().watchdog.has_value());
+  metrics.add_sample("watchdog_device_failed", "1 while keepalives to the watchdog device fail.",
+                     view.get_local().watchdog && !view.get_local().watchdog->device_error.empty());
   metrics.add_sample("host_incarnation", "Increases each time this host joins.",
                      host.incarnation.get_value());
   metrics.add_sample("host_vms", "VMs assigned to this host.", host.vm_ids->size());
