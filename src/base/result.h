@@ -22,6 +22,7 @@ enum class ErrorCode {
   kUnknownOutcome = 10,  // The only code after which a change may still take effect.
   kCorruptData = 11,
   kSystem = 12,
+  kPreconditionFailed = 13,  // Never stored: the leader refuses such a request.
 };
 
 struct Error {

@@ -70,16 +70,6 @@ Status write_inventory(const Invocation& invocation, Inventory inventory) {
   return {};
 }
 
-std::string format_differences(bool lists_all_names, const Json& response) {
-  std::string text;
-  for (const char* key : {"added", "updated"}) {
-    const std::vector<std::string> names = response.at(key);
-    text += fmt::format("  {} {}{}{}\n", names.size(), key, names.empty() ? "" : ": ",
-                        lists_all_names ? format_names(names, names.size()) : format_names(names));
-  }
-  return text + fmt::format("  {} unchanged\n", format_value(response.at("unchanged_count")));
-}
-
 // Adds a FILE:LINE line for each element that the API's error response lists.
 Error locate_errors(Invocation& invocation, const Inventory& inventory, const Error& error) {
   const Result<Json> body = invocation.get_client().and_then(

@@ -82,6 +82,37 @@ Result<Json> fetch_freshest_status(Invocation& invocation) {
       [](ApiClient* client) { return client->fetch_freshest_status(); });
 }
 
+std::string format_differences(bool is_complete, const Json& response) {
+  constexpr std::size_t kMaxListedFieldCount = 20;
+  if (response.contains("replayed")) {
+    return "  nothing changed: an earlier request had this idempotency key\n";
+  }
+  std::string text;
+  const auto add_names = [&](const char* key, std::string_view label) {
+    const std::vector<std::string> names = response.at(key);
+    text += fmt::format("  {} {}{}{}\n", names.size(), label, names.empty() ? "" : ": ",
+                        is_complete ? format_names(names, names.size()) : format_names(names));
+  };
+  add_names("added", "added");
+  add_names("updated", "updated");
+  text += fmt::format("  {} unchanged\n", format_value(response.at("unchanged_count")));
+  for (const auto& [key, label] :
+       {std::pair("added_rules", "rules added"), std::pair("updated_rules", "rules updated")}) {
+    if (!response.value(key, Json()).empty()) {
+      add_names(key, label);
+    }
+  }
+  const Json fields = response.value("changed_fields", Json::array());
+  if (is_complete || fields.size() <= kMaxListedFieldCount) {
+    for (const Json& change : fields) {
+      text += fmt::format("  {} {}: {} {} -> {}\n", format_value(change.at("kind")),
+                          format_value(change.at("name")), format_value(change.at("field")),
+                          format_value(change.at("old")), format_value(change.at("new")));
+    }
+  }
+  return text;
+}
+
 std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters) {
   parameters.insert(
       parameters.end(),
@@ -101,13 +132,14 @@ Result<Json> send_change(Invocation& invocation, const Change& change) {
     return invocation.fetch_json({.method = change.method,
                                   .target = append_query(change.target, "dry_run", "true"),
                                   .body = change.body,
+                                  .if_match = change.if_match,
                                   .is_read_only = true});
   }
   const Result<std::string> key = get_idempotency_key(invocation);
   QFENCE_RETURN_IF_ERROR(key);
-  Result<Json> response =
-      invocation.fetch_json({change.method, change.target, change.body,
-                             change.is_repeatable ? *key + change.key_suffix : ""});
+  Result<Json> response = invocation.fetch_json(
+      {change.method, change.target, change.body,
+       change.is_repeatable ? *key + change.key_suffix : "", change.if_match});
   if (response) {
     invocation.record_stored_change(response->at("revision"));
   } else if (response.error().code == ErrorCode::kUnknownOutcome && change.is_repeatable) {
@@ -159,6 +191,12 @@ Status execute_change(Invocation& invocation, const Change& change) {
   }
   for (const Json& warning : response->at("warnings")) {
     print_notice("warning: " + format_value(warning));
+  }
+  if (response->contains("moved")) {
+    const std::vector<std::string> names = response->at("moved");
+    print_notice(
+        fmt::format("warning: the rules move {}, by a restart unless live_migration is set: {}",
+                    format_count(names.size(), "VM"), format_names(names)));
   }
   if (response->contains("headroom_check_skipped")) {
     print_notice("warning: the host was too busy to check the headroom; see `qfence status`");

@@ -44,7 +44,11 @@ struct Change {
   bool is_repeatable = true;
   // Distinguishes the changes of one command that share its --idempotency-key.
   std::string key_suffix;
+  std::string if_match;
 };
+
+// The VMs, rules and fields that an apply changes. `is_complete` omits no name and no field.
+std::string format_differences(bool is_complete, const Json& response);
 
 // Appends --wait, --wait-timeout-s, --dry-run and --idempotency-key.
 std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters = {});

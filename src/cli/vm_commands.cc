@@ -141,7 +141,7 @@ Status add_vm(Invocation& invocation, const std::string& name) {
                                      .probe = make_vm_probe(name)});
 }
 
-Status set_vm(Invocation& invocation, const std::string& name) {
+Status try_set_vm(Invocation& invocation, const std::string& name) {
   const Result<Json> current = read_resource(invocation, get_vm_target(name));
   QFENCE_RETURN_IF_ERROR(current);
   cluster_pb::ApplyVms request;
@@ -149,10 +149,27 @@ Status set_vm(Invocation& invocation, const std::string& name) {
   QFENCE_RETURN_IF_ERROR(convert_from_json(current->at("spec"), spec));
   spec.clear_enabled();  // Preserves a concurrent enable or disable.
   QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, spec));
-  return execute_change(invocation, {.target = "/v1/vms/apply",
-                                     .body = format_body(request),
-                                     .description = "change VM " + name,
-                                     .probe = make_vm_probe(name)});
+  return execute_change(invocation,
+                        {.target = "/v1/vms/apply",
+                         .body = format_body(request),
+                         .description = "change VM " + name,
+                         .probe = make_vm_probe(name),
+                         .format_details = invocation.has_argument("--dry-run")
+                                               ? std::bind_front(format_differences, true)
+                                               : Formatter(),
+                         .if_match = current->value("etag", "")});
+}
+
+// Reads the definition again after each concurrent change, so that no field of that one is lost.
+Status set_vm(Invocation& invocation, const std::string& name) {
+  constexpr int kMaxAttemptCount = 100;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = try_set_vm(invocation, name);
+    if (status || status.error().code != ErrorCode::kPreconditionFailed ||
+        attempt_count == kMaxAttemptCount) {
+      return status;
+    }
+  }
 }
 
 Status remove_vm(Invocation& invocation, const std::string& name) {

@@ -11,7 +11,10 @@ void CredentialCall::respond_with_message(const google::protobuf::Message& messa
 
 void CredentialCall::commit_command(cluster_pb::Command command) const {
   backend.submit_change(
-      {std::move(command), route_call->actor, route_call->request.idempotency_key},
+      {std::move(command),
+       route_call->actor,
+       route_call->request.idempotency_key,
+       kFeatureVersion, {route_call->token_hash}},
       [call = route_call](const Result<LogIndex>& result) {
         call->respond(result.map([](LogIndex revision) {
           return HttpResponse{.body = format_json_object({{"revision", revision.get_value()}})};

@@ -42,7 +42,9 @@ void ModelBackend::submit_change(ChangeRequest request, RevisionCallback done) {
     cluster_pb::Command& command = *entry.add_commands() = std::move(request.command);
     Status status = prepare_request(model.get_state(), model.get_health(), command);
     if (status && !find_earlier_outcome(model.get_state().get_data(), entry)) {
-      status = check_admission(model.get_state(), model.get_health(), command);
+      status = check_preconditions(model.get_state(), command, request.preconditions).and_then([&] {
+        return check_admission(model.get_state(), model.get_health(), command);
+      });
     }
     return status.and_then([&] {
       ApplyResult result = model.apply_entry(std::move(entry));

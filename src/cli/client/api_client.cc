@@ -31,10 +31,11 @@ std::deque<std::string> interleave_endpoints(const std::vector<std::string>& end
 // Any failure other than an explicit refusal is kUnknownOutcome.
 Error decode_error(const HttpsOutcome& outcome) {
   static const std::map<long, ErrorCode> kCodesByStatus = {
-      {400, ErrorCode::kInvalidArgument},  {401, ErrorCode::kUnauthenticated},
-      {403, ErrorCode::kPermissionDenied}, {404, ErrorCode::kNotFound},
-      {409, ErrorCode::kConflict},         {413, ErrorCode::kTooLarge},
-      {429, ErrorCode::kOverloaded},       {503, ErrorCode::kNoQuorum}};
+      {400, ErrorCode::kInvalidArgument},   {401, ErrorCode::kUnauthenticated},
+      {403, ErrorCode::kPermissionDenied},  {404, ErrorCode::kNotFound},
+      {409, ErrorCode::kConflict},          {413, ErrorCode::kTooLarge},
+      {429, ErrorCode::kOverloaded},        {503, ErrorCode::kNoQuorum},
+      {412, ErrorCode::kPreconditionFailed}};
   Json body = parse_json(outcome.body).value_or(Json());
   if (!body.is_object() || !body["error"].is_object() || !body["error"]["message"].is_string()) {
     return {ErrorCode::kUnknownOutcome,

@@ -93,6 +93,9 @@ class Attempt {
     if (!request_.idempotency_key.empty()) {
       add_header("Idempotency-Key: " + request_.idempotency_key);
     }
+    if (!request_.if_match.empty()) {
+      add_header("If-Match: " + request_.if_match);
+    }
     // libcurl sends a request again if a reused connection fails before the response.
     set_option(CURLOPT_FRESH_CONNECT, static_cast<long>(!request_.is_repeatable()));
   }

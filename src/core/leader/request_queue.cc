@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "core/state/commands.h"
+#include "core/state/preconditions.h"
 #include "core/state/request_log.h"
 
 namespace qfence {
@@ -16,6 +17,14 @@ constexpr std::int64_t kSilenceWaitMs = 1500;
 // A request that waits for its admission check is refused before its client's timeout.
 constexpr std::int64_t kMaxAdmissionWaitMs = 4000;
 constexpr std::size_t kMaxWaitingRequestCount = 256;
+
+// A retry must get its first outcome, although that outcome changed the entity tags.
+Status check_proposal(const ClusterState& state, const node_pb::Proposal& proposal) {
+  const bool is_retry = find_earlier_outcome(state.get_data(), proposal.entry()).has_value();
+  return is_retry ? Status()
+                  : check_preconditions(state, proposal.entry().commands(0),
+                                        {proposal.token_hash(), proposal.if_match()});
+}
 
 }  // namespace
 
@@ -66,6 +75,8 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
                         "cannot add a host that supports only feature_version={}; install qfence "
                         "{} on it, and join again",
                         request.proposal.added_host_feature_version(), QFENCE_VERSION);
+  } else if (const Status check = check_proposal(log.get_state(), request.proposal); !check) {
+    status = check;
   } else if (is_configuration_command(entry.commands(0))) {
     const Configuration configuration = log.predict_configuration(entry, times);
     needs_other_leader_ |= !configuration.has_voter(self_);

@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "core/agent/instance_command.h"
 #include "core/state/cluster.pb.h"
+#include "core/state/preconditions.h"
 #include "core/state/state_data.h"
 
 namespace qfence {
@@ -21,8 +22,9 @@ struct PeerMessage {
 struct ChangeRequest {
   cluster_pb::Command command;  // An operator command.
   std::string actor;
-  std::string idempotency_key;                                 // Optional.
+  std::string idempotency_key;  // Optional.
   std::uint32_t added_host_feature_version = kFeatureVersion;  // For AddHost.
+  Preconditions preconditions;
 };
 
 struct RequestOutcome {

@@ -35,6 +35,8 @@ void RequestTracker::submit_change(RequestId id, ChangeRequest request, Monotoni
   cluster_pb::Entry& entry = *proposal.mutable_entry();
   entry.set_origin_boot(boot_id_);
   entry.set_request_id(id.get_value());
+  proposal.set_token_hash(request.preconditions.token_hash);
+  proposal.set_if_match(request.preconditions.if_match);
   entry.set_actor(request.actor);
   entry.set_idempotency_key(request.idempotency_key);
   *entry.add_commands() = std::move(request.command);

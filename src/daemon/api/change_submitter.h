@@ -20,16 +20,16 @@ class ChangeSubmitter {
   struct Change;
   using ChangePointer = std::shared_ptr<Change>;
 
-  void start_check_if_needed(const ChangePointer& change, const ClusterState& state);
-  // Adds the warnings to `change`, then calls `done`.
-  void run_check(const ChangePointer& change, ClusterView view, Task done);
-  void add_check_step(const ChangePointer& change, ClusterView view);
-  void start_optional_check(const ChangePointer& change);
-  void send_response(const ChangePointer& change);
-  void commit_change(const ChangePointer& change, ChangeRequest request);
-  // Checks the change against a linearizable read, and stores nothing.
+  // Calls `next_step` once this host's state includes every acknowledged change.
+  void read_state(const ChangePointer& change,
+                  void (ChangeSubmitter::*next_step)(const ChangePointer&));
+  // Checks the change, and stores nothing.
   void simulate_change(const ChangePointer& change);
+  void commit_change(const ChangePointer& change);
+  // Collects the warnings in the background, as one more step of `change`.
+  void start_check(const ChangePointer& change);
   void complete_step(const ChangePointer& change, const Status& status);
+  void send_response(const ChangePointer& change);
 
   ApiContext& context_;
 };

@@ -6,7 +6,6 @@ namespace qfence {
 
 void EventBuffer::append_events(EventList events) {
   events_.append_events(std::move(events));
-  inventory_revision_ = std::max(inventory_revision_, events_.get_inventory_revision());
   if (events_.size() > kCapacity) {
     const ClusterEvent last_removed = events_.remove_prefix(events_.size() - kCapacity);
     gap_.revision = last_removed.revision;
@@ -16,7 +15,7 @@ void EventBuffer::append_events(EventList events) {
 
 void EventBuffer::record_snapshot(LogIndex revision, std::int64_t wall_time_ms) {
   events_ = {};
-  gap_.revision = inventory_revision_ = revision;
+  gap_.revision = revision;
   gap_.wall_time_ms = wall_time_ms;
 }
 

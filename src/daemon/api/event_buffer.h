@@ -25,13 +25,10 @@ class EventBuffer {
   // The state jumped to `revision` without the events in between.
   void record_snapshot(LogIndex revision, std::int64_t wall_time_ms);
   EventBatch read_events(LogIndex after) const;
-  // The latest revision that added a VM or changed a host, a rule or a setting.
-  LogIndex get_inventory_revision() const { return inventory_revision_; }
 
  private:
   EventList events_;
   ClusterEvent gap_{.detail = "this host lacks events up to this revision"};
-  LogIndex inventory_revision_;
 };
 
 }  // namespace qfence

@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "core/state/founding.h"
+#include "core/state/preconditions.h"
 #include "daemon/api/api_context.h"
+#include "daemon/api/authentication.h"
 #include "daemon/api/request_bodies.h"
 #include "daemon/api/resource_documents.h"
 #include "daemon/api/routes.h"
@@ -22,14 +24,20 @@ void read_view(ApiContext& context, const RouteCallPointer& call,
     use_view(context.make_view(true));
     return;
   }
-  context.backend.submit_read(
-      context.bind_to_api_thread([&context, call, use_view](const Status& status) {
-        if (status) {
-          use_view(context.make_view(false));
-        } else {
-          call->respond(tl::unexpected(status.error()));
-        }
-      }));
+  context.backend.submit_read(context.bind_to_api_thread([&context, call,
+                                                          use_view](const Status& status) {
+    if (!status) {
+      call->respond(tl::unexpected(status.error()));
+      return;
+    }
+    // The token may have been removed in the part of the log that the read has just applied.
+    const ClusterView view = context.make_view(false);
+    if (const auto token = authenticate_request(view.get_state(), call->request.authorization)) {
+      use_view(view);
+    } else {
+      call->respond(tl::unexpected(token.error()));
+    }
+  }));
 }
 
 // A misspelled state must not look like an empty list.
@@ -144,13 +152,26 @@ HttpResponse render_backup(const ClusterView& view) {
   return {.content_type = "application/octet-stream", .body = encode_backup(view.get_state())};
 }
 
+HttpResponse add_entity_tag(HttpResponse response, std::string tag) {
+  response.headers.emplace_back("ETag", std::move(tag));
+  return response;
+}
+
+HttpResponse render_tagged_settings(const ClusterView& view) {
+  return add_entity_tag(render_settings(view), compute_settings_tag(view.get_state()));
+}
+
+HttpResponse render_tagged_rules(const ClusterView& view) {
+  return add_entity_tag(render_rules(view), compute_rules_tag(view.get_state()));
+}
+
 Reader make_vm_reader(HttpResponse (*render)(const ClusterView&, const Vm&)) {
   return [render](const ClusterView& view, const RouteCall& call) -> Result<HttpResponse> {
     const Vm* vm = view.get_state().find_vm(call.name);
     if (vm == nullptr) {
       return make_error(ErrorCode::kNotFound, "VM {} does not exist", call.name);
     }
-    return render(view, *vm);
+    return add_entity_tag(render(view, *vm), compute_vm_tag(*vm));
   };
 }
 
@@ -204,8 +225,8 @@ std::vector<Route> make_read_routes(ApiContext& context) {
             {"state", "silent", "rack", "search", "limit", "cursor"});
   add_route("/v1/hosts/{name}", get_host);
   add_route("/v1/recovery", make_reader(render_recovery));
-  add_route("/v1/settings", make_reader(render_settings));
-  add_route("/v1/rules", limit_time(make_reader(render_rules)));
+  add_route("/v1/settings", make_reader(render_tagged_settings));
+  add_route("/v1/rules", limit_time(make_reader(render_tagged_rules)));
   add_route("/v1/audit", limit_time(list_audit_records), {"limit", "cursor"});
   add_route("/v1/tokens", make_reader(render_tokens), {}, Access::kAdmin);
   add_route("/v1/backup", limit_time(make_reader(render_backup)), {}, Access::kAdmin);

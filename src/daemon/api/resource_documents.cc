@@ -1,6 +1,7 @@
 #include "daemon/api/resource_documents.h"
 
 #include "core/placement/queue.h"
+#include "core/state/preconditions.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/recovery_history.h"
 #include "daemon/api/vm_formatter.h"
@@ -113,7 +114,8 @@ HttpResponse render_page(const ClusterView& view, const char* name, const Page<I
 
 HttpResponse render_vm(const ClusterView& view, const Vm& vm) {
   return make_read_response(view, Fields{{"vm", Json::parse(VmFormatter(view).format_vm(vm))},
-                                         {"spec", encode_vm_spec(vm)}});
+                                         {"spec", encode_vm_spec(vm)},
+                                         {"etag", compute_vm_tag(vm)}});
 }
 
 HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm) {

@@ -24,6 +24,8 @@ ErrorClass classify_error(ErrorCode code) {
       return {409, "conflict"};
     case ErrorCode::kNoCapacity:
       return {409, "no_capacity"};
+    case ErrorCode::kPreconditionFailed:
+      return {412, "precondition_failed"};
     case ErrorCode::kTooLarge:
       return {413, "too_large"};
     case ErrorCode::kOverloaded:
@@ -77,10 +79,14 @@ HttpResponse make_change_response(const ChangeReceipt& receipt) {
   if (receipt.is_dry_run) {
     document["dry_run"] = true;
   }
+  if (receipt.is_replayed) {
+    document["replayed"] = true;
+  }
   if (receipt.difference) {
-    document["unchanged_count"] = receipt.difference->unchanged_count;
-    document["updated"] = receipt.difference->updated;
-    document["added"] = receipt.difference->added;
+    document.update(encode_difference(*receipt.difference));
+  }
+  if (!receipt.moved_vms.empty()) {
+    document["moved"] = receipt.moved_vms;
   }
   if (!receipt.token.empty() && !receipt.is_dry_run) {
     document["token"] = receipt.token;

@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "daemon/api/http/http_message.h"
+#include "daemon/api/inventory_difference.h"
 #include "formats/json/json.h"
 
 namespace qfence {
@@ -19,19 +20,15 @@ struct ErrorDetail {
   std::string_view field = "vms";  // The request's array that `index` refers to.
 };
 
-struct InventoryDifference {
-  std::vector<std::string> added;
-  std::vector<std::string> updated;
-  std::size_t unchanged_count = 0;
-};
-
 struct ChangeReceipt {
   LogIndex revision;
   std::vector<std::string> warnings;
   bool is_dry_run = false;
   bool is_check_skipped = false;  // `warnings` may lack one about the headroom.
+  bool is_replayed = false;  // An earlier request with the same idempotency key made the change.
   std::optional<InventoryDifference> difference;
-  std::string token;  // The secret of a new API token.
+  std::vector<std::string> moved_vms;  // Those that violate a rule because of the change.
+  std::string token;                   // The secret of a new API token.
 };
 
 int get_http_status(ErrorCode code);

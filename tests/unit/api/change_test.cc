@@ -134,23 +134,52 @@ TEST(ApiChangeTest, SettingsAndRulesRoundTrip) {
   EXPECT_EQ(request_json(api, "GET /v1/rules")["rules"], Json::array());
 }
 
-TEST(ApiAdmissionTest, NoCheckStartsIfTheCommitRevealsLoad) {
-  for (const bool reveals_load : {false, true}) {
-    ApiHarness api(16);
-    const std::size_t preceding_count = reveals_load ? 15 : 14;
-    for (int number = 1;
-         api.backend.model.get_state().get_data().audit_records.size() < preceding_count;
-         ++number) {
-      request_json(api, fmt::format("POST /v1/vms/vm-{}/disable", number));
-    }
-    api.backend.model.settle();
-    api.is_background_paused = true;
-    const auto response = api.start_request("POST /v1/vms/vm-1/enable");
-    EXPECT_EQ(response->has_value(), reveals_load);
-    EXPECT_EQ(api.background_task_count, reveals_load ? 0U : 2U) << "a check, and a refresh";
-    api.is_background_paused = false;
-    api.advance_time({});
-    EXPECT_EQ(response->value().status, 200);
+TEST(ApiChangeTest, ApplyListsChangedRulesFieldsAndMovedVms) {
+  ApiHarness api(3);
+  const Json rule = {{"name", "pin"}, {"kind", "required_location"}, {"vms", {"vm-1"}}};
+  const std::string rack = request_json(api, "GET /v1/vms/vm-1")["vm"]["rack"];
+  Json inventory = {{"vms", Json::array()}, {"rules", Json::array({rule})}};
+  inventory["rules"][0]["racks"] = {rack};
+  const Json first = request_json(api, "POST /v1/vms/apply", inventory.dump());
+  EXPECT_EQ(first["added_rules"], Json::array({"pin"}));
+  EXPECT_FALSE(first.contains("moved"));
+
+  inventory["rules"][0]["racks"] = {rack == "r1" ? "r2" : "r1"};
+  for (const char* request_line : {"POST /v1/vms/apply?dry_run=true", "POST /v1/vms/apply"}) {
+    const Json change = request_json(api, request_line, inventory.dump());
+    EXPECT_EQ(change["updated_rules"], Json::array({"pin"}));
+    EXPECT_EQ(change["moved"], Json::array({"vm-1"}));
+    ASSERT_EQ(change["changed_fields"].size(), 1U);
+    EXPECT_EQ(change["changed_fields"][0]["old"], Json::array({rack}));
+  }
+}
+
+TEST(ApiChangeTest, ReplayedApplyReportsNoChange) {
+  ApiHarness api;
+  api.idempotency_key = "first";
+  const std::string inventory = Json({{"vms", Json::array({Json::parse(kExtraVm)})}}).dump();
+  const Json first = request_json(api, "POST /v1/vms/apply", inventory);
+  api.backend.model.execute("remove_vm { vm: 'extra' }");
+  api.backend.model.settle();
+  const Json second = request_json(api, "POST /v1/vms/apply", inventory);
+  EXPECT_EQ(second["revision"], first["revision"]);
+  EXPECT_EQ(second["added"], Json::array());
+  EXPECT_EQ(second["replayed"], true);
+}
+
+TEST(ApiChangeTest, IfMatchRefusesAChangeOfAChangedResource) {
+  for (const auto& [read, change, body] :
+       {std::tuple("GET /v1/vms/vm-1", "POST /v1/vms/vm-1/disable", ""),
+        std::tuple("GET /v1/settings", "PATCH /v1/settings", R"({"preemption": true})"),
+        std::tuple("GET /v1/rules", "PUT /v1/rules/a",
+                   R"({"kind": "affinity", "vms": ["vm-1", "vm-2"]})")}) {
+    ApiHarness api;
+    api.if_match = api.send_request(read).headers.at(0).second;
+    api.idempotency_key = "first";
+    const Json first = request_json(api, change, body);
+    EXPECT_EQ(request_json(api, change, body)["revision"], first["revision"]);
+    api.idempotency_key = "second";
+    EXPECT_THAT(api.send_request(change, body), is_refusal(412, "another request has changed"));
   }
 }
 
@@ -219,21 +248,16 @@ TEST(ApiAdmissionTest, EveryAddedVmThatFitsNoHostGetsAWarning) {
   }
 }
 
-TEST(ApiAdmissionTest, LargeInventoryIsCheckedBeforeItsCommit) {
+TEST(ApiAdmissionTest, LargeInventoryGetsItsWarnings) {
   ApiHarness api;
   Json inventory;
   for (int index = 0; index < 1000; ++index) {
     inventory["vms"].push_back(
         {{"name", fmt::format("new-{}", index)}, {"memory_mib", 1024}, {"vcpus", 1}});
   }
-  api.is_background_paused = true;
-  const auto response = api.start_request("POST /v1/vms/apply", inventory.dump());
-  EXPECT_EQ(api.backend.model.get_state().find_vm("new-0"), nullptr);
-
-  api.is_background_paused = false;
-  api.advance_time({});
+  EXPECT_THAT(api.send_request("POST /v1/vms/apply", inventory.dump()).body,
+              HasSubstr("stays queued"));
   EXPECT_NE(api.backend.model.get_state().find_vm("new-0"), nullptr);
-  EXPECT_THAT(response->value().body, HasSubstr("stays queued"));
 }
 
 TEST(ApiAdmissionTest, RefusalOfALargeInventoryNamesTheElement) {

@@ -1,0 +1,104 @@
+#include "daemon/api/inventory_difference.h"
+
+#include <nlohmann/json.hpp>
+
+#include "core/state/validation.h"
+#include "formats/json/proto_json.h"
+
+namespace qfence {
+namespace {
+
+// A longer value, such as a domain's XML, is reported by its size.
+constexpr std::size_t kMaxReportedValueBytes = 256;
+
+std::string format_field_value(const Json& value) {
+  std::string text = dump_json(value);
+  return text.size() <= kMaxReportedValueBytes ? text : fmt::format("\"({} bytes)\"", text.size());
+}
+
+// `stored` is null for a new definition.
+template <typename Definition>
+void compare_definition(std::string_view kind, const Definition* stored, const Definition& applied,
+                        DefinitionChanges& changes, std::vector<FieldChange>& fields) {
+  if (stored == nullptr) {
+    changes.added.push_back(applied.name());
+    return;
+  }
+  if (stored->SerializeAsString() == applied.SerializeAsString()) {
+    ++changes.unchanged_count;
+    return;
+  }
+  changes.updated.push_back(applied.name());
+  const Json old_values = convert_to_json(*stored);
+  const Json new_values = convert_to_json(applied);
+  for (int index = 0; index < Definition::descriptor()->field_count(); ++index) {
+    const std::string& field = Definition::descriptor()->field(index)->name();
+    const Json old_value = old_values.value(field, Json());
+    if (const Json new_value = new_values.value(field, Json()); old_value != new_value) {
+      fields.push_back({kind, applied.name(), field, format_field_value(old_value),
+                        format_field_value(new_value)});
+    }
+  }
+}
+
+}  // namespace
+
+InventoryDifference compare_inventory(const ClusterState& state,
+                                      const cluster_pb::ApplyVms& command) {
+  InventoryDifference difference;
+  for (const cluster_pb::VmSpec& spec : command.vms()) {
+    const Vm* vm = state.find_vm(spec.name());
+    cluster_pb::VmSpec applied = fill_vm_defaults(spec);
+    cluster_pb::VmSpec stored;
+    if (vm != nullptr) {
+      stored = vm->get_latest_spec();
+      stored.set_enabled(vm->is_enabled);
+      applied.set_enabled(spec.has_enabled() ? spec.enabled() : vm->is_enabled);
+    }
+    compare_definition("vm", vm != nullptr ? &stored : nullptr, applied, difference.vms,
+                       difference.fields);
+  }
+  for (const cluster_pb::Rule& rule : command.rules()) {
+    const ResolvedRule* stored = state.get_rule_set().find_rule(rule.name());
+    compare_definition("rule", stored != nullptr ? &stored->definition : nullptr, rule,
+                       difference.rules, difference.fields);
+  }
+  return difference;
+}
+
+Json encode_difference(const InventoryDifference& difference) {
+  Json fields = Json::array();
+  for (const FieldChange& change : difference.fields) {
+    fields.push_back({{"kind", change.kind},
+                      {"name", change.name},
+                      {"field", change.field},
+                      {"old", Json::parse(change.old_json)},
+                      {"new", Json::parse(change.new_json)}});
+  }
+  return {{"unchanged_count", difference.vms.unchanged_count},
+          {"updated", difference.vms.updated},
+          {"added", difference.vms.added},
+          {"unchanged_rule_count", difference.rules.unchanged_count},
+          {"updated_rules", difference.rules.updated},
+          {"added_rules", difference.rules.added},
+          {"changed_fields", std::move(fields)}};
+}
+
+std::vector<std::string> list_displaced_vms(const ClusterState& state,
+                                            const cluster_pb::Command& command) {
+  std::vector<std::string> names;
+  if (!command.has_set_rule() && command.apply_vms().rules().empty()) {
+    return names;
+  }
+  ClusterState changed = state;
+  for (const VmId id : changed.apply_speculatively(command, 0).changed_vms) {
+    const Vm* before = state.find_vm(id);
+    if (before != nullptr && !before->is_misplaced && changed.find_vm(id) != nullptr &&
+        changed.find_vm(id)->is_misplaced) {
+      names.push_back(before->get_name());
+    }
+  }
+  return names;
+}
+
+}  // namespace qfence

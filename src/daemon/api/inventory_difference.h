@@ -1,0 +1,41 @@
+#pragma once
+
+// What an operator's command changes, for its response and its dry run.
+
+#include <string>
+#include <vector>
+
+#include "core/state/cluster_state.h"
+#include "formats/json/json.h"
+
+namespace qfence {
+
+struct FieldChange {
+  std::string_view kind;  // "vm" or "rule".
+  std::string name;
+  std::string field;
+  std::string old_json;
+  std::string new_json;
+};
+
+struct DefinitionChanges {
+  std::vector<std::string> added;
+  std::vector<std::string> updated;
+  std::size_t unchanged_count = 0;
+};
+
+struct InventoryDifference {
+  DefinitionChanges vms;
+  DefinitionChanges rules;
+  std::vector<FieldChange> fields;  // Of the updated VMs and rules.
+};
+
+InventoryDifference compare_inventory(const ClusterState& state,
+                                      const cluster_pb::ApplyVms& command);
+Json encode_difference(const InventoryDifference& difference);
+
+// The running VMs that must leave their host because of the rules in `command`.
+std::vector<std::string> list_displaced_vms(const ClusterState& state,
+                                            const cluster_pb::Command& command);
+
+}  // namespace qfence
