@@ -53,6 +53,9 @@ Status write_inventory(const Invocation& invocation, Inventory inventory) {
     inventory.warnings.push_back("CSV omits " + format_count(inventory.rules.size(), "rule") +
                                  "; TOML includes them");
   }
+  if (*format == InventoryFormat::kCsv && !inventory.datastores.empty()) {
+    inventory.warnings.emplace_back("CSV omits the datastores; TOML includes them");
+  }
   const Result<std::string> text = *format == InventoryFormat::kCsv
                                        ? format_csv_inventory(inventory.vms)
                                        : format_toml_inventory(inventory);
@@ -115,7 +118,17 @@ Status apply_inventory(Invocation& invocation) {
 Status validate_inventory(Invocation& invocation) {
   Result<Inventory> inventory = load_inventory(invocation);
   QFENCE_RETURN_IF_ERROR(inventory);
+  for (const std::string& correction : inventory->corrections) {
+    print_notice("when applied: " + correction);
+  }
+  const bool has_guests = std::ranges::any_of(
+      inventory->vms, [](const cluster_pb::VmSpec& vm) { return !vm.libvirt_xml().empty(); });
   for (cluster_pb::VmSpec& vm : inventory->vms) {
+    if (has_guests && vm.libvirt_xml().empty()) {
+      print_notice(
+          fmt::format("warning: VM {} has no libvirt_xml, so a cluster of libvirt hosts refuses it",
+                      vm.name()));
+    }
     vm.set_priority(fill_vm_defaults(vm).priority());
   }
   const auto format_other_fields = [](Json vm) {
@@ -153,6 +166,12 @@ Status export_inventory(Invocation& invocation) {
   Inventory inventory;
   QFENCE_RETURN_IF_ERROR(read_messages(invocation, "/v1/vms?view=spec", "vms", inventory.vms));
   QFENCE_RETURN_IF_ERROR(read_messages(invocation, "/v1/rules", "rules", inventory.rules));
+  const Result<Json> status = read_resource(invocation, "/v1/status");
+  QFENCE_RETURN_IF_ERROR(status);
+  for (const Json& datastore : status->value("datastores", Json::array())) {
+    QFENCE_RETURN_IF_ERROR(
+        convert_from_json(datastore.at("spec"), inventory.datastores.emplace_back()));
+  }
   return write_inventory(invocation, std::move(inventory));
 }
 

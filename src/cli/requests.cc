@@ -97,7 +97,9 @@ std::string format_differences(bool is_complete, const Json& response) {
   add_names("updated", "updated");
   text += fmt::format("  {} unchanged\n", format_value(response.at("unchanged_count")));
   for (const auto& [key, label] :
-       {std::pair("added_rules", "rules added"), std::pair("updated_rules", "rules updated")}) {
+       {std::pair("added_rules", "rules added"), std::pair("updated_rules", "rules updated"),
+        std::pair("added_datastores", "datastores added"),
+        std::pair("updated_datastores", "datastores updated")}) {
     if (!response.value(key, Json()).empty()) {
       add_names(key, label);
     }

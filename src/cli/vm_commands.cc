@@ -30,6 +30,9 @@ Command make_vm_command(std::string verb, std::string summary, std::vector<Param
 }
 
 std::string format_vm_state(const Json& vm) {
+  if (vm.contains("guest_state") && !vm.at("host_failed")) {
+    return fmt::format("{} ({})", format_value(vm.at("state")), format_value(vm.at("guest_state")));
+  }
   return format_value(vm.at("state")) + (vm.at("host_failed") ? " (host failed)" : "");
 }
 
@@ -41,6 +44,9 @@ std::string format_vm_detail(const Json& vm) {
   }
   if (!vm.at("reason").is_null()) {
     parts.push_back(format_value(vm.at("reason")));
+  }
+  if (vm.contains("problem")) {
+    parts.push_back("problem: " + format_value(vm.at("problem")));
   }
   if (vm.contains("restart_pending")) {
     parts.emplace_back("a changed definition applies at the next start");
@@ -180,9 +186,11 @@ Status remove_vm(Invocation& invocation, const std::string& name) {
 }
 
 Status switch_vm(const std::string& verb, Invocation& invocation, const std::string& name) {
-  return execute_change(invocation, {.target = get_vm_target(name) + "/" + verb,
-                                     .description = verb + " VM " + name,
-                                     .probe = make_vm_probe(name)});
+  return execute_change(invocation,
+                        {.target = get_vm_target(name) + "/" + verb,
+                         .body = invocation.has_argument("--force") ? R"({"force": true})" : "",
+                         .description = verb + " VM " + name,
+                         .probe = make_vm_probe(name)});
 }
 
 Status move_vm(const std::string& verb, Invocation& invocation, const std::string& name) {
@@ -205,6 +213,21 @@ Status move_vm(const std::string& verb, Invocation& invocation, const std::strin
                                      .body = format_body(request),
                                      .description = verb + " VM " + name,
                                      .probe = make_move_probe(name, source, request.to())});
+}
+
+Status expect_disk(Invocation& invocation, const std::string& name) {
+  if (invocation.has_argument("PATH") == invocation.has_argument("--cancel")) {
+    return make_error(ErrorCode::kInvalidArgument, "specify either PATH or --cancel");
+  }
+  cluster_pb::ExpectDisk request;
+  request.set_target(invocation.get_string("TARGET"));
+  request.set_path(invocation.get_string("PATH"));
+  return execute_change(invocation,
+                        {.target = get_vm_target(name) + "/expect-disk",
+                         .body = format_body(request),
+                         .description = fmt::format("{} the next image of disk {} of VM {}",
+                                                    request.path().empty() ? "forget" : "record",
+                                                    request.target(), name)});
 }
 
 }  // namespace
@@ -234,10 +257,21 @@ std::vector<Command> get_vm_commands() {
                       make_change_parameters(), remove_vm),
       make_vm_command("enable", "Keep a VM running; also ends its error state",
                       make_change_parameters(), std::bind_front(switch_vm, "enable"), {"start"}),
-      make_vm_command("disable", "Stop a VM and keep it stopped", make_change_parameters(),
+      make_vm_command("disable", "Stop a VM and keep it stopped",
+                      make_change_parameters(
+                          {{"--force", Arity::kFlag, "Kill it at once, also during a shutdown"}}),
                       std::bind_front(switch_vm, "disable"), {"stop"}),
       make_vm_command("relocate", "Stop a VM and start it on another host",
                       make_change_parameters({host, to}), std::bind_front(move_vm, "relocate")),
+      make_vm_command("cancel-migration", "Stop a live migration; the guest stays on its host",
+                      make_change_parameters(), std::bind_front(switch_vm, "cancel-migration")),
+      make_vm_command(
+          "expect-disk",
+          "Record the image to which a snapshot or block job is about to switch a disk",
+          make_change_parameters({{"TARGET", Arity::kRequired, "The disk, such as vda"},
+                                  {"PATH", Arity::kOptional, "The new image's absolute path"},
+                                  {"--cancel", Arity::kFlag, "Remove the disk's record instead"}}),
+          expect_disk),
       make_vm_command("migrate", "Move a running VM to another host, live",
                       make_change_parameters({host, to, bandwidth}),
                       std::bind_front(move_vm, "migrate"))};

@@ -14,7 +14,8 @@ void CredentialCall::commit_command(cluster_pb::Command command) const {
       {std::move(command),
        route_call->actor,
        route_call->request.idempotency_key,
-       kFeatureVersion, {route_call->token_hash}},
+       kFeatureVersion,
+       {route_call->token_hash}},
       [call = route_call](const Result<LogIndex>& result) {
         call->respond(result.map([](LogIndex revision) {
           return HttpResponse{.body = format_json_object({{"revision", revision.get_value()}})};

@@ -22,7 +22,7 @@ struct PeerMessage {
 struct ChangeRequest {
   cluster_pb::Command command;  // An operator command.
   std::string actor;
-  std::string idempotency_key;  // Optional.
+  std::string idempotency_key;                                 // Optional.
   std::uint32_t added_host_feature_version = kFeatureVersion;  // For AddHost.
   Preconditions preconditions;
 };

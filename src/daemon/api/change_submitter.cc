@@ -77,7 +77,8 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
                                                       {std::move(command),
                                                        call->actor,
                                                        request.idempotency_key,
-                                                       kFeatureVersion, {call->token_hash, request.if_match}},
+                                                       kFeatureVersion,
+                                                       {call->token_hash, request.if_match}},
                                                       std::move(receipt)});
   if (const Status status = validate_idempotency_key(request.idempotency_key); !status) {
     complete_step(change, status);

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/storage_access.h"
 #include "core/state/validation.h"
 #include "formats/json/proto_json.h"
 
@@ -63,6 +65,11 @@ InventoryDifference compare_inventory(const ClusterState& state,
     compare_definition("rule", stored != nullptr ? &stored->definition : nullptr, rule,
                        difference.rules, difference.fields);
   }
+  for (const cluster_pb::DatastoreSpec& spec : command.datastores()) {
+    const Datastore* stored = get_datastores(state).find_datastore(spec.name());
+    compare_definition("datastore", stored != nullptr ? &stored->spec : nullptr,
+                       fill_datastore_defaults(spec), difference.datastores, difference.fields);
+  }
   return difference;
 }
 
@@ -81,6 +88,8 @@ Json encode_difference(const InventoryDifference& difference) {
           {"unchanged_rule_count", difference.rules.unchanged_count},
           {"updated_rules", difference.rules.updated},
           {"added_rules", difference.rules.added},
+          {"updated_datastores", difference.datastores.updated},
+          {"added_datastores", difference.datastores.added},
           {"changed_fields", std::move(fields)}};
 }
 

@@ -11,7 +11,7 @@
 namespace qfence {
 
 struct FieldChange {
-  std::string_view kind;  // "vm" or "rule".
+  std::string_view kind;  // "vm", "rule" or "datastore".
   std::string name;
   std::string field;
   std::string old_json;
@@ -27,7 +27,8 @@ struct DefinitionChanges {
 struct InventoryDifference {
   DefinitionChanges vms;
   DefinitionChanges rules;
-  std::vector<FieldChange> fields;  // Of the updated VMs and rules.
+  DefinitionChanges datastores;
+  std::vector<FieldChange> fields;  // Of the updated definitions.
 };
 
 InventoryDifference compare_inventory(const ClusterState& state,

@@ -3,8 +3,8 @@
 #include "core/placement/queue.h"
 #include "core/state/preconditions.h"
 #include "daemon/api/json_values.h"
-#include "daemon/api/recovery_history.h"
 #include "daemon/api/vm_formatter.h"
+#include "daemon/api/vm_timeline.h"
 #include "formats/json/proto_json.h"
 
 namespace qfence {
@@ -40,6 +40,7 @@ Json encode_host(const ClusterView& view, const Host& host) {
                 {"retired", host.is_retired},
                 {"quarantined", host.is_quarantined(view.get_cluster_time_ms())},
                 {"storage_ok", host.has_storage},
+                {"hypervisor_ok", !host.is_hypervisor_unresponsive},
                 {"disarmed", view.get_state().is_disarmed()
                                  ? host.may_be_disarmed && view.has_confirmed_arming(host)
                                  : host.may_be_disarmed},
@@ -124,7 +125,7 @@ HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm) {
     return rule_set.rules[index].definition.name();
   };
   Json json = Json::parse(VmFormatter(view).format_vm(vm));
-  json["reason"] = explain_vm_state(view.get_state(), view.get_health(), vm);
+  json["reason"] = explain_vm(view, vm);
   return make_read_response(
       view, Fields{{"vm", json},
                    {"rules", encode_array(rule_set.get_rule_indexes(vm.id), get_rule_name)},

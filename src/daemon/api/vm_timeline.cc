@@ -1,4 +1,4 @@
-#include "daemon/api/recovery_history.h"
+#include "daemon/api/vm_timeline.h"
 
 #include <algorithm>
 
