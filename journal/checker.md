@@ -26,3 +26,18 @@ The first seven nemesis runs (100 s each) gave two alarms, both in seed 6, and b
   the deadline. No successor had opened the disks, because there was no quorum, so `enforce` mode
   accepted them. The host had sent them 11 s before its deadline. The first rule excused any rejected
   write of such a host at any time; the new one excuses writes only within 1 s of the hold's end.
+
+## Verdicts that could not fail
+
+The lab called a 130 s outage "P3 held": each pass through `queued`, and each loss of the quorum
+however short, started the 120 s again. Now the queue and a loss of under half a lease only pause
+the count. A longer loss still restarts it, because it can cost the survivors their leases.
+
+A run in which every host was reset exited 0, since no promise names that. The second checker has an
+exact rule, but it knows only some actions and depends on timing. The lab's new `no-cascade` verdict
+uses a rule that needs neither: voters that no fault has touched reach each other, so while they are
+a majority none may lose its lease. It misses a needless fence of a host that had any earlier fault.
+
+`crash` kept unsynchronized data, so it did not test `fsync`. Copying each file at every `fsync` would
+cost its whole size. The preload library instead logs the bytes that each `pwrite` replaces, and
+deletes that log at `fsync`. Creations and renames are not undone.
