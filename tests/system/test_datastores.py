@@ -3,6 +3,7 @@
 import json
 import shutil
 import tempfile
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -67,11 +68,12 @@ def test_commands_and_inventory(start_lab, root):
         result = lab.run_cli("datastore", *arguments)
         assert result.returncode != 0 and message in result.stderr, arguments
 
-    (root / "inventory.toml").write_text(
-        f'[[datastores]]\nname = "fast"\ntype = "shared"\npath = "{root}/fast"\n')
+    (root / "inventory.toml").write_text(inventory := run_checked(lab, "vm", "export"))
+    assert tomllib.loads(inventory)["datastores"][0]["failure_timeout_ms"] == 9000
     run_checked(lab, "datastore", "remove", "fast")
     assert json.loads(run_checked(lab, "datastore", "list", "--json"))["datastores"] == []
     run_checked(lab, "vm", "apply", root / "inventory.toml")
+    assert run_checked(lab, "vm", "export") == inventory
     wait_for_health(lab, "fast", "available")
 
 

@@ -38,8 +38,8 @@ ApiService::ApiService(ApiBackend& backend, Scheduler& scheduler, const ApiLimit
     : context_{backend, scheduler, limits} {
   for (const std::vector<Route>& group :
        {make_change_routes(context_, changes_), make_read_routes(context_),
-        make_maintenance_routes(context_), make_datastore_routes(context_),
-        make_event_routes(context_), make_monitoring_routes(context_), make_asset_routes()}) {
+        make_maintenance_routes(context_), make_event_routes(context_),
+        make_monitoring_routes(context_), make_asset_routes()}) {
     for (const Route& route : group) {
       add_route(route);
     }

@@ -7,6 +7,7 @@
 #include "core/state/preconditions.h"
 #include "daemon/api/api_context.h"
 #include "daemon/api/authentication.h"
+#include "daemon/api/datastore_documents.h"
 #include "daemon/api/request_bodies.h"
 #include "daemon/api/resource_documents.h"
 #include "daemon/api/routes.h"
@@ -225,6 +226,10 @@ std::vector<Route> make_read_routes(ApiContext& context) {
             {"state", "silent", "rack", "search", "limit", "cursor"});
   add_route("/v1/hosts/{name}", get_host);
   add_route("/v1/recovery", make_reader(render_recovery));
+  add_route("/v1/datastores", make_reader(render_datastores));
+  add_route("/v1/datastores/{name}", [](const ClusterView& view, const RouteCall& call) {
+    return render_datastore(view, call.name);
+  });
   add_route("/v1/settings", make_reader(render_tagged_settings));
   add_route("/v1/rules", limit_time(make_reader(render_tagged_rules)));
   add_route("/v1/audit", limit_time(list_audit_records), {"limit", "cursor"});

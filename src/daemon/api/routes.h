@@ -13,7 +13,6 @@ class ChangeSubmitter;
 
 std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& changes);
 std::vector<Route> make_read_routes(ApiContext& context);
-std::vector<Route> make_datastore_routes(ApiContext& context);
 std::vector<Route> make_maintenance_routes(ApiContext& context);
 std::vector<Route> make_event_routes(ApiContext& context);
 // Status, metrics and health, which answer without a quorum.
