@@ -1,6 +1,7 @@
 #include "launch_host.h"
 
 #include <stdexcept>
+#include <thread>
 
 #include "base/os/clock.h"
 #include "base/os/task_queue.h"

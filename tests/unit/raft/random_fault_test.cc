@@ -42,6 +42,8 @@ class RandomFaultRun {
     cluster_.advance_time(30s);
     const bool has_quorum = check_progress();
     EXPECT_EQ(cluster_.get_violation(), "");
+    EXPECT_TRUE(has_quorum || has_replaced_disk_ || options_.spare_count != 0)
+        << "only a replaced disk or a change of the voters may cost the quorum";
     return has_quorum;
   }
 
@@ -66,8 +68,10 @@ class RandomFaultRun {
       cluster_.reboot_hosts(hosts_);
     } else if (choice < 15 && options_.seed % 11 < 3) {
       cluster_.reboot_hosts({host}, StoredState());
+      has_replaced_disk_ = true;
     } else if (choice < 20 && options_.seed % 11 > 6 && backups_.contains(host)) {
       cluster_.reboot_hosts({host}, backups_[host]);
+      has_replaced_disk_ = true;
     } else if (choice < 40 && may_be_stale(host)) {
       backups_[host] = cluster_.get_host(host).disk;
     } else if (choice < 60) {
@@ -155,6 +159,7 @@ class RandomFaultRun {
 
   RaftCluster::Options options_;
   bool has_clean_shutdowns_;
+  bool has_replaced_disk_ = false;
   RaftCluster cluster_;
   HostList hosts_;
   std::map<HostId, StoredState> backups_;
@@ -164,7 +169,10 @@ void run_seeds(bool has_clean_shutdowns) {
   const char* variable = std::getenv("QFENCE_RAFT_SEED_COUNT");
   const std::uint64_t seed_count = variable != nullptr ? std::stoull(variable) : 300;
   std::uint64_t quorum_count = 0;
-  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
+  // Hosts that shut down have less time to refill a replaced disk, so fewer runs end with a quorum.
+  // Further seeds give the same number of progress checks.
+  const std::uint64_t last_seed = has_clean_shutdowns ? seed_count * 4 / 3 : seed_count;
+  for (std::uint64_t seed = 1; seed <= last_seed; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     quorum_count += RandomFaultRun(seed, has_clean_shutdowns).run_and_check() ? 1 : 0;
   }
