@@ -4,6 +4,7 @@
 
 #include "base/os/clock.h"
 #include "base/os/files.h"
+#include "base/os/threads.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/alias_checker.h"
 #include "libvirt/domain_creation.h"
@@ -113,6 +114,23 @@ Status remove_definition(const LibvirtDomain& domain) {
   return {};
 }
 
+// Opening an image blocks while a dead host has an NFS delegation on it. That is a lock like
+// QEMU's, which ends with the server's lease, and no fault of this host. The caller exits after an
+// error.
+Status evict_predecessor_with_timeout(const std::string& xml, Epoch epoch) {
+  constexpr Duration kTimeout = 4s;
+  const auto result = std::make_shared<std::promise<Status>>();
+  std::future<Status> future = result->get_future();
+  start_thread("eviction", [=] { result->set_value(evict_predecessor(xml, epoch)); }).detach();
+  if (future.wait_for(kTimeout) != std::future_status::ready) {
+    return make_error(
+        ErrorCode::kSystem,
+        R"(cannot get the "write" lock: the file server did not open the images in {} ms)",
+        to_milliseconds(kTimeout));
+  }
+  return future.get();
+}
+
 }  // namespace
 
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
@@ -127,7 +145,7 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(xml));
   QFENCE_RETURN_IF_ERROR(check_top_images(stored_xml, *foreign_disks));
   remove_transient_overlays(xml, options.name);
-  QFENCE_RETURN_IF_ERROR(evict_predecessor(xml, options.owner.epoch));
+  QFENCE_RETURN_IF_ERROR(evict_predecessor_with_timeout(xml, options.owner.epoch));
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   QFENCE_RETURN_IF_ERROR(domain);
   Result<DomainProcesses> processes =
