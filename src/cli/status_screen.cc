@@ -217,6 +217,13 @@ std::string format_status(const Json& status) {
                    format_value(status.at("cluster_name")), format_value(status.at("revision")),
                    format_duration(status.at("lease_ms")), format_value(status.at("host")))});
   add_section("Quorum", describe_quorum(status.at("quorum")));
+  if (const Json blackout_ms = status.value("tolerated_blackout_ms", Json());
+      !blackout_ms.is_null()) {
+    add_section(
+        "Blackout",
+        {fmt::format("VMs run through {}; a longer one {} them", format_duration(blackout_ms),
+                     status.at("on_lease_loss") == "pause" ? "pauses" : "kills")});
+  }
   add_section("Hosts", {format_counts(status.at("host_counts"))});
   add_section("VMs", {format_counts(status.at("vm_counts"))});
   if (const Json datastores = status.value("datastores", Json::array()); !datastores.empty()) {

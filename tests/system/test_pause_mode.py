@@ -32,6 +32,12 @@ def test_network_outage_pauses_and_resumes_every_vm(run_lab, hypervisor, lease_m
     assert not evidence.get_interrupted_vms()
 
 
+def test_status_shows_tolerated_blackout(start_lab):
+    lab = start_lab(make_document(lease_ms=None))
+    assert lab.get_json("/v1/status")["on_lease_loss"] == "pause"
+    assert 20_000 < wait_until(lambda: lab.get_json("/v1/status")["tolerated_blackout_ms"]) < 40_000
+
+
 def test_vms_with_hung_writes_are_blocked_and_resume(run_lab):
     # The storage returns first, and would apply a write that the freeze had left behind.
     evidence = run_lab(make_document(), duration_s=22, events=[

@@ -133,6 +133,16 @@ std::vector<HostCheck> check_cluster(const Json& status, const Json& hosts) {
   checks.push_back(check_none("definitions", "VMs that cannot be recovered safely",
                               status.value("problem_vms", std::vector<std::string>()),
                               "`qfence vm show NAME` names the problem and its remedy"));
+  if (const Json blackout_ms = status.value("tolerated_blackout_ms", Json());
+      !blackout_ms.is_null()) {
+    checks.push_back(
+        {"blackout", true,
+         fmt::format(
+             "VMs run through a blackout of {} ms; a longer one {}", blackout_ms.dump(),
+             status.at("on_lease_loss") == "pause"
+                 ? "pauses them"
+                 : "kills them all, so `qfence cluster set on_lease_loss=pause` is recommended")});
+  }
   if (status.at("arming").at("disarmed") == true) {
     checks.push_back({"fencing", false, "the cluster is disarmed, so no VM is recovered",
                       "run `qfence cluster arm`"});

@@ -18,6 +18,7 @@ struct ClusterFacts {
   security_pb::KeyInventory keys;  // Empty without a quorum.
   std::vector<HostCheck> checks;
   bool has_datastores = false;
+  bool pauses_on_lease_loss = true;
 };
 
 Result<ClusterFacts> inspect_cluster(ApiClient* client) {
@@ -29,6 +30,7 @@ Result<ClusterFacts> inspect_cluster(ApiClient* client) {
   QFENCE_RETURN_IF_ERROR(vms);
   ClusterFacts facts{.lease = from_milliseconds(status->at("lease_ms").get<std::int64_t>()),
                      .checks = check_cluster(*status, hosts->at("hosts"))};
+  facts.pauses_on_lease_loss = status->value("on_lease_loss", "kill") == "pause";
   for (const Json& vm : vms->at("vms")) {
     facts.vm_names.push_back(vm.at("name"));
   }
@@ -100,6 +102,10 @@ std::vector<HostCheck> check_local_host(const std::filesystem::path& config_path
     std::ranges::move(run_host_checks(*options, facts.lease,
                                       derive_lease_timers(facts.lease).stop_budget, facts.vm_names),
                       std::back_inserter(checks));
+    if (!facts.pauses_on_lease_loss) {
+      std::erase_if(checks,
+                    [](const HostCheck& check) { return check.subject == "storage-filter"; });
+    }
     if (facts.has_datastores && options->storage_addresses.empty() &&
         options->storage_probe_paths.empty()) {
       std::erase_if(checks, [](const HostCheck& check) { return check.subject == "storage"; });

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/lease/timers.h"
 #include "core/state/guests/guest_status.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
@@ -57,6 +58,20 @@ Json encode_rack(const RackSummary& rack) {
           {"vcpus", rack.capacity.vcpus},
           {"used_vcpus", rack.reserved.vcpus},
           {"min_lease_slack_ms", encode_milliseconds(rack.smallest_slack)}};
+}
+
+// A host's slack excludes its device's share of the stop budget, and includes its real delays.
+std::optional<Duration> get_tolerated_blackout(const ClusterView& view,
+                                               const ClusterSummary& summary) {
+  const Duration lease = from_milliseconds(view.get_state().get_settings().lease_ms());
+  std::optional<Duration> blackout;
+  for (const RackSummary& rack : summary.racks) {
+    if (rack.smallest_slack) {
+      blackout = std::clamp(*rack.smallest_slack - derive_lease_timers(lease).retry_interval,
+                            Duration(), blackout.value_or(lease));
+    }
+  }
+  return blackout;
 }
 
 std::string describe_failure(const Host& host) {
@@ -119,28 +134,33 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
   const ClusterSummary summary = summarize_cluster(view);
   const RecoverySummary recovery = summarize_recovery(view);
   return make_read_response(
-      view, {{"cluster_name", state.get_cluster_name()},
-             {"host", encode_text(view.find_host_name(view.get_local().self))},
-             {"version", QFENCE_VERSION},
-             {"lease_ms", state.get_settings().lease_ms()},
-             {"feature_version", encode_feature_version(view)},
-             {"quorum", encode_quorum(view)},
-             {"state_disks", encode_state_disks(view)},
-             {"arming",
-              {{"disarmed", state.is_disarmed()},
-               {"unconfirmed_hosts", summary.unconfirmed_arming_hosts}}},
-             {"host_counts", encode_host_counts(state, summary)},
-             {"vm_counts", encode_vm_counts(state)},
-             {"racks", encode_array(summary.racks, encode_rack)},
-             {"fences", encode_array(summary.failing_hosts,
-                                     [&](const Host* host) { return encode_fence(view, *host); })},
-             {"datastores", encode_datastores(state)},
-             {"recovery", encode_recovery_counts(summary, recovery)},
-             {"down_vms", encode_down_vms(view, recovery)},
-             {"queue", encode_queue_preview(view)},
-             {"headroom", headroom ? encode_headroom(*headroom) : Json()},
-             {"problem_vms", encode_problem_vms(view.get_state())},
-             {"warnings", list_warnings(view, summary, headroom ? &headroom->headroom : nullptr)}});
+      view,
+      {{"cluster_name", state.get_cluster_name()},
+       {"host", encode_text(view.find_host_name(view.get_local().self))},
+       {"version", QFENCE_VERSION},
+       {"lease_ms", state.get_settings().lease_ms()},
+       {"on_lease_loss",
+        view.get_state().get_settings().on_lease_loss() == cluster_pb::Settings::PAUSE ? "pause"
+                                                                                       : "kill"},
+       {"tolerated_blackout_ms", encode_milliseconds(get_tolerated_blackout(view, summary))},
+       {"feature_version", encode_feature_version(view)},
+       {"quorum", encode_quorum(view)},
+       {"state_disks", encode_state_disks(view)},
+       {"arming",
+        {{"disarmed", state.is_disarmed()},
+         {"unconfirmed_hosts", summary.unconfirmed_arming_hosts}}},
+       {"host_counts", encode_host_counts(state, summary)},
+       {"vm_counts", encode_vm_counts(state)},
+       {"racks", encode_array(summary.racks, encode_rack)},
+       {"fences", encode_array(summary.failing_hosts,
+                               [&](const Host* host) { return encode_fence(view, *host); })},
+       {"datastores", encode_datastores(state)},
+       {"recovery", encode_recovery_counts(summary, recovery)},
+       {"down_vms", encode_down_vms(view, recovery)},
+       {"queue", encode_queue_preview(view)},
+       {"headroom", headroom ? encode_headroom(*headroom) : Json()},
+       {"problem_vms", encode_problem_vms(view.get_state())},
+       {"warnings", list_warnings(view, summary, headroom ? &headroom->headroom : nullptr)}});
 }
 
 HttpResponse render_prediction(const ClusterView& view, const FailurePrediction& prediction) {
