@@ -1,6 +1,6 @@
 /*
  * Raft with reboots, empty disks and undetected rollbacks: shutdown notices, trust_intact_disks,
- * the cold-start quorum, and the removal of an absent voter. docs/replication.md has the rules.
+ * the cold-start quorum, and the removal of an absent voter. See docs/internals/replication.md.
  *
  * Any voter reboots, loses its disk or is rolled back any number of times. At most STALE_DISK_COUNT
  * voters at a time are stale: from a rollback until the voter is verified and no candidate or leader

@@ -1,5 +1,5 @@
 /*
- * Recovery of restarted voters, and the cold start (docs/replication.md).
+ * Recovery of restarted voters, and the cold start (docs/internals/replication.md).
  *
  * Five voters, the fewest at which a forgotten vote matters. Voter 0 leads term 1, and voters 1 and
  * 2 may become candidates of term 2. Once, voter 2 restarts with a stale or an empty disk; any

@@ -11,7 +11,7 @@ function(add_packing_test name)
            COMMAND qfence-planning-bench packing --seed 1001 --fleets 4 ${ARGN})
 endfunction()
 
-# Every cell of the table in docs/placement.md.
+# Every case of the packing benchmark; see journal/placement-solver.md.
 add_packing_test(one_scarce --scarce 1)
 add_packing_test(both_scarce_up_to_95 --scarce 2 --full 90 95)
 add_packing_test(both_scarce_97 --scarce 2 --full 97)

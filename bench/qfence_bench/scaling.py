@@ -35,8 +35,8 @@ def measure_rows(directory: Path) -> Iterator[list[object]]:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(prog="./run plot scaling", description=__doc__)
-    parser.add_argument("--output", type=Path, metavar="DIR", help="default: docs/images",
-                        default=Path(__file__).parents[2] / "docs" / "images")
+    parser.add_argument("--output", type=Path, metavar="DIR", help="default: journal/images",
+                        default=Path(__file__).parents[2] / "journal" / "images")
     output_directory = parser.parse_args().output
     output_directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory() as work_directory:

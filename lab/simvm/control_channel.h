@@ -1,6 +1,6 @@
 #pragma once
 
-// The line protocol on standard input and output that docs/block-service.md describes.
+// The line protocol on standard input and output that lab/docs/simvm.md describes.
 
 #include <string>
 #include <vector>

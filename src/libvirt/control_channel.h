@@ -10,7 +10,7 @@
 
 namespace qfence {
 
-// The driver's side of the lines that docs/watchdog.md describes. Ends the process if the watchdog
+// The driver's side of the lines in docs/internals/fencing.md. Ends the process if the watchdog
 // is gone.
 class ControlChannel {
  public:

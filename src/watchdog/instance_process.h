@@ -15,7 +15,7 @@
 namespace qfence {
 
 // The processes of one instance: a child, and for a guest the QEMU process and the helper that the
-// child attaches. docs/watchdog.md describes the lines that the child exchanges with the watchdog.
+// child attaches. docs/internals/fencing.md lists the lines that it exchanges with the watchdog.
 class InstanceProcess {
  public:
   // Adds its descriptors to `poller`. `directory` and `poller` must outlive this object.

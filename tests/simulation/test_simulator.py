@@ -15,7 +15,7 @@ MUTANTS = sorted({
     for name in re.findall(r'QFENCE_MUTANT\(\s*"(\w+)"', path.read_text())
 })
 # Random seeds reach these too rarely for a quick run, or a second safeguard hides them.
-# docs/simulation.md says what catches each.
+# lab/docs/simulation.md says what catches each.
 RARELY_CAUGHT_MUTANTS = {
     "lease_configuration_ignored",
     "lease_deadline_from_acknowledgement",

@@ -1,6 +1,6 @@
 #pragma once
 
-// raft.log: the batches since the last checkpoint. docs/replication.md specifies the format.
+// raft.log: the batches since the last checkpoint. See docs/internals/replication.md.
 
 #include <filesystem>
 

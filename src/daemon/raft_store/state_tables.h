@@ -1,6 +1,6 @@
 #pragma once
 
-// The tables of raft.db. docs/replication.md specifies the format.
+// The tables of raft.db. docs/internals/replication.md describes the files.
 
 #include "core/raft/stored_state.h"
 #include "daemon/raft_store/batch_log.h"
