@@ -1,6 +1,6 @@
 # Aggregated rounds
 
-All-to-all renewal at 1,000 hosts and an 8 s lease made each host send and receive 7,992 datagrams a second, or 4,040 once surplus voters were omitted. [docs/leases.md](../docs/leases.md#comparison) has the full comparison.
+All-to-all renewal at 1,000 hosts and an 8 s lease made each host send and receive 7,992 datagrams a second, or 4,040 once surplus voters were omitted. [docs/leases.md](../docs/internals/leases.md#renewal-modes) has the full comparison.
 
 ## Format
 

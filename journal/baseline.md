@@ -14,7 +14,7 @@ rack. P1 to P5 held, exactly 20 hosts were fenced, and every enabled VM of the r
 | partition, 45 s lease | 766 | 63 ms | 358 ms | 366 ms |
 
 The 32-core machine had a load average near 88, and the last three runs overlapped, so these figures
-show only that the job works. The comparison on a quiet machine is in `docs/performance.md`.
+show only that the job works. The comparison on a quiet machine is in [measurements-0.4.0.md](measurements-0.4.0.md).
 
 The overhead is lower at the longer lease for a dull reason. A lease runs from the last renewal
 before the fault, which is up to one renewal interval earlier: 0.5 s at 8 s and 1 s at 45 s. The

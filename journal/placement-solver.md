@@ -47,7 +47,7 @@ The last three were not kept. Single fleets dominate these sums, because each ch
 
 ## Result
 
-docs/placement.md has the table: 504 losses on seeds that were not used for tuning, with no false verdict, and no queue or start count that CBC improves beyond
+The last section has the table: 504 losses on seeds that were not used for tuning, with no false verdict, and no queue or start count that CBC improves beyond
 the targets. Two queues and two start counts at 75% are undecided. On the first 40 of those losses, CBC beat the previous planner's starts for each vCPU by over 1.5 times in 40 at 60% and 39 at 65%.
 
 The price is time. On an idle machine, alternating three times with 0.4.0 (medians in ms, 80 and 1,000 hosts):
@@ -72,3 +72,39 @@ the solver for most hosts, by a shortcut that ignored eligibility.
 
 The lab printed "P3 held" for four inputs on which 0.4.0 queues a VM that fits. `checker/optimality.py` searches small runs exhaustively, and fails all four
 runs of 0.4.0. It uses no solver library, because 12 VMs need none.
+
+## All measurements
+
+`./run build benchmarks` builds `qfence-planning-bench`. Its fleets have four racks and heavy-tailed VM sizes.
+
+### Recovery
+
+`qfence-planning-bench recovery --seed 5001 --fleets 21` fences each rack of 80 hosts in five waves. The VMs have 1 to 512 GiB,
+four priorities and every hard rule. The integer-programming solver CBC judges each of the 504 losses. No verdict "survivable" was false.
+CBC placed no queued VM, and found no recovery with less than two thirds of the planner's starts for each vCPU.
+
+| full before the loss | 60% | 65% | 70% | 72% | 74% | 75% |
+|---|---|---|---|---|---|---|
+| losses with a queue, of 84 | 0 | 0 | 13 | 14 | 34 | 48 |
+| undecided by CBC: queue, starts | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 2, 2 |
+| most starts on a host, median and maximum | 21, 23 | 23, 26 | 26, 28 | 26, 29 | 27, 31 | 28, 37 |
+
+`qfence-planning-bench packing` counts the VMs placed when the survivors would be 90% to 99% full. The tests require 99.5% of CBC's bound in each
+priority, but only 98% in the lowest when irregular sizes need 99% of both resources.
+
+`qfence-planning-bench rebalancing --seed 5001 --fleets 3 --full 60 70` refills a returned rack. With 3,100 to 4,000 VMs, it plans 137 to 204
+moves, at most 7% above a lower bound.
+
+### Time
+
+`qfence-planning-bench --seed 101`, and with `--hosts 1000 --vms 40000 --fleets 1`, on an idle 32-core AMD EPYC machine. Milliseconds, as
+median (maximum) of three runs. "Full" is after the loss of a rack.
+
+| step | 80 hosts, 3,200 VMs | 1,000 hosts, 40,000 VMs |
+|---|---|---|
+| plan the recovery, 90% full | 1.8 (3.3) | 38 (50) |
+| the same, 99% full | 2.8 (6.2) | 68 (125) |
+| the same, 99% of both resources, irregular sizes | 7.6 (11) | 133 (195) |
+| plan with a lasting queue, 115% full | 0.3 (0.4) | 13 (24) |
+| `plan --fail` for a rack | 3.3 (3.6) | 82 (139) |
+| headroom of every host and rack | 13 (18) | 244 (292) |

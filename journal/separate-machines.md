@@ -8,7 +8,7 @@ cores. Their processors differ in speed by up to a factor of two.
 | 80 hosts, first | The cluster came through every fault, but the run proved nothing: the power loss also dropped the lease logs, and the load client lacked a program. | The logs live on another file system. |
 | 1,000 hosts, first | Registering 40,000 VMs never finished. | `node.md`, "A collapse at 40,000 VMs". |
 | 1,000 hosts, second | 240 hosts cut off, later 40 powered off: overhead p99 2.5 s, max 47 s (not investigated). The checker reported four late writes. Two that we traced were opens logged 3 ms before their grant, on another machine's clock. The 40 hosts did not restart, because the power loss had dropped our edit of their configuration. | 50 ms of skew is allowed at the start of a lease, none at its end. |
-| 80 hosts, second; 1,000 hosts, third | `docs/performance.md`. P1 to P5 held. At 1,000 hosts the overhead p99 was 6.5 s and 21 s, and one healthy host was fenced. | Below. |
+| 80 hosts, second; 1,000 hosts, third | [measurements-0.4.0.md](measurements-0.4.0.md). P1 to P5 held. At 1,000 hosts the overhead p99 was 6.5 s and 21 s, and one healthy host was fenced. | Below. |
 | 1,000 hosts, fourth | The same faults after the fix: no false fence; overhead p99 9.9 s and 2.3 s. | |
 
 ## The false fence
@@ -36,16 +36,16 @@ through racks is the next thing to build for this size.
 | Run | What happened | Consequence |
 |---|---|---|
 | 1,000 hosts at 3098d04 | Overhead p99 1.25 and 1.59 s. A delayed leader fenced nobody, which confirms the fixes above, but most requests timed out. 15% of calm requests took 300 to 600 ms. | `rack-relays.md`; responses no longer wait for a warning check under load. |
-| 1,000 hosts at e083aba | `docs/performance.md`. The client opened its 1,000 connections during the load, so the first requests waited up to 3 s; from the send, the p99 was 171 ms. | The client connects first, as in the lab. |
-| 1,000 hosts at 092f5ca | `docs/performance.md`. We applied the leader's delay after the load had ended, so it shows nothing. | |
-| 80 hosts at 092f5ca | `docs/performance.md`. The third fault's delay was between two racks only, unlike in the earlier run with a p99 of 21 s, so the two are not comparable. | |
+| 1,000 hosts at e083aba | [measurements-0.4.0.md](measurements-0.4.0.md). The client opened its 1,000 connections during the load, so the first requests waited up to 3 s; from the send, the p99 was 171 ms. | The client connects first, as in the lab. |
+| 1,000 hosts at 092f5ca | [measurements-0.4.0.md](measurements-0.4.0.md). We applied the leader's delay after the load had ended, so it shows nothing. | |
+| 80 hosts at 092f5ca | [measurements-0.4.0.md](measurements-0.4.0.md). The third fault's delay was between two racks only, unlike in the earlier run with a p99 of 21 s, so the two are not comparable. | |
 
 240 empty disks need about 12 s for the snapshot of 40,000 VMs. The limit of 8 MiB for each round counts every
 follower's copy, although a rack now shares one. We did not raise it, because it also bounds a relay's memory.
 
 ## With a catch-up limit for each relay
 
-Three runs of 1,000 hosts and one of 80 passed both checkers; `docs/performance.md` has the figures. Preparing the
+Three runs of 1,000 hosts and one of 80 passed both checkers; [measurements-0.4.0.md](measurements-0.4.0.md) has the figures. Preparing the
 recovery before its commit gained nothing visible here: 1.27 to 1.89 s, against 1.23 to 1.68 s.
 
 After 10 s without a majority, all 1,000 hosts fenced themselves, and rejoined within 3 s of the heal. On one machine
