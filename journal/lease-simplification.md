@@ -9,8 +9,8 @@ Figures are from `qfence-lease-bench --hosts 80` in virtual time, at an 8 s leas
 | Omitting surplus voters | parent of 4fa9d46 | Idle: 361 | Idle: 632 | Deleted. It saved 0.2% of a core; see below. |
 | Deferring the broadcast | 4fa9d46 | Blackout: 186 | Blackout: 292 | Deleted. That is less than the idle traffic. |
 | Both: tolerated blackout and delay | | 6.5 s; 3.2 s; 2.9 s at 30% loss | 6.5 s; 3.2 s; 3.1 s | |
-| Reserve collectors and the final broadcast | 3ae3209 | All candidates crash: 54 | 52 | Deleted. If every collector fails *during* a blackout, the tested length falls from 6 s to 5 s, and from 38 s to 35 s at the default lease. No target names that case, and in pause mode it costs a pause. |
-| Renewing with all voters when probes succeed | | | | Kept as the one fallback. Without it, a host that reaches a majority but no collector loses its lease. |
+| Reserve collectors and the final broadcast | 3ae3209 | All candidates crash: 54 | 52 | Deleted in 0ace414, then restored. Without them, a blackout during which every collector fails was tolerated for 5 s instead of 6 s, and 35 s instead of 38 s. We thought that no target names that case, but 0.4.0 promised it, and its fault tests had to be weakened. |
+| Renewing with all voters when probes succeed | | | | Kept. Without it, a host that reaches a majority but no collector loses its lease. |
 | Backdating of delayed renewals | | | | Kept, not measured again. Two fault tests require that a dead host stays silent when its held datagrams arrive; otherwise it receives VMs that then wait a second lease. |
 | The shared schedule at 80 hosts | | | | Kept, not measured again. It also dates the datagrams that a stall held, which must be discarded, so aligning the renewals costs only three further lines. |
 | Raft's datagram fallback on the lease thread | | | | Kept. A second socket needs a second port in every firewall, and 0.4.0 peers send to the first. |

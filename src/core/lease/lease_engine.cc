@@ -198,7 +198,10 @@ class LeaseEngine::Implementation {
         from, Incarnation(is_send_only(from, renewal) ? 0 : renewal.incarnation()),
         renewal.health().holds_lease()};
     if (renewal.is_for_collector()) {
-      return aggregation_.get_collector().handle_renewal(request, renewal, now);
+      return aggregation_.collect_renewal(request, renewal, now);
+    }
+    if (renewal.is_last_resort() && aggregation_.adopt_last_resort_collector(from, now)) {
+      sender_.request_renewal(now);
     }
     lease_pb::Datagram answer;
     lease_pb::Grant& grant = *answer.mutable_grant();
@@ -240,7 +243,7 @@ class LeaseEngine::Implementation {
   LeaseHolder holder_{context_};
   StallGrace grace_{context_};
   LeaseGrantor grantor_{context_, grace_};
-  Aggregation aggregation_{context_, peers_, grantor_};
+  Aggregation aggregation_{context_, peers_, grantor_, holder_, contact_};
   RenewalSender sender_{context_, holder_, contact_, peers_, aggregation_};
   VoterReporter reporter_{context_, grantor_};
   LeaseReportPublisher publisher_{context_, contact_, peers_, holder_, grantor_};

@@ -56,8 +56,9 @@ MonotonicTime RenewalSender::get_next_wakeup() const {
   // A few early retries keep one lost datagram from looking like the loss of the quorum.
   const Duration timeout = context_.timers.contact_timeout;
   const MonotonicTime retry_time = std::max(get_overdue_time(), send_time_ + timeout / 8);
-  return retry_time < contact_.get_progress_time() + timeout ? std::min(due_time_, retry_time)
-                                                             : due_time_;
+  const MonotonicTime due_time = std::min(due_time_, aggregation_.get_last_resort_time());
+  return retry_time < contact_.get_progress_time() + timeout ? std::min(due_time, retry_time)
+                                                             : due_time;
 }
 
 bool RenewalSender::lacks_quorum(MonotonicTime now) const {
@@ -98,7 +99,8 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   const bool has_recovered = (!has_announced_lease_ && holder_.holds_lease(now)) ||
                              (!has_announced_quorum_ && !lacks_quorum(now)) ||
                              (has_announced_send_only_ && !may_be_send_only(now));
-  if (now < get_next_wakeup() && !has_recovered) {
+  const bool is_last_resort = aggregation_.take_last_resort_flag(now);
+  if (now < get_next_wakeup() && !has_recovered && !is_last_resort) {
     return {};
   }
   send_time_ = now;
@@ -113,20 +115,22 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
   datagram.mutable_renewal()->set_may_be_send_only(has_announced_send_only_);
   fill_health(*datagram.mutable_renewal()->mutable_health(), now);
   if (context_.uses_aggregated_rounds()) {
-    return aggregation_.send_renewal(std::move(datagram), get_urgency(now), now);
+    return aggregation_.send_renewal(std::move(datagram), get_urgency(is_last_resort, now), now);
   }
   context_.send_datagram(context_.all_voters, std::move(datagram));
   return context_.all_voters;
 }
 
-RenewalUrgency RenewalSender::get_urgency(MonotonicTime now) const {
+RenewalUrgency RenewalSender::get_urgency(bool is_last_resort, MonotonicTime now) const {
   const std::optional<Duration> slack = holder_.get_slack(now);
   const bool is_acquiring = holder_.is_acquiring(now);
   return {.is_overdue = now >= get_overdue_time(),
           .is_acquiring = is_acquiring,
           .is_lease_expiring = slack && choose_interval(now) < get_regular_interval(),
           .is_isolated_without_lease = !contact_.get_contact_start(now) && !slack && !is_acquiring,
-          .round_trip = contact_.get_round_trip()};
+          .is_last_resort = is_last_resort,
+          .round_trip = contact_.get_round_trip(),
+          .slack = slack.value_or(Duration::max())};
 }
 
 }  // namespace qfence

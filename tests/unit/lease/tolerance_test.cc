@@ -346,12 +346,12 @@ TEST_F(AggregatedRoundsTest, JitterDoesNotMultiplyRoundsAndTallies) {
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
 }
 
-TEST_F(AggregatedRoundsTest, DoesNotBroadcastIfTheAnswersWouldBeLate) {
+TEST_F(AggregatedRoundsTest, SendsNoLastResortRenewalIfItsAnswersWouldBeLate) {
   cluster.degrade_network(2500ms, 0);
   expect_lease_loss_without_broadcast();
 }
 
-TEST_F(AggregatedRoundsTest, DoesNotBroadcastInAMinority) {
+TEST_F(AggregatedRoundsTest, SendsNoLastResortRenewalIfItsCollectorFindsNoMajority) {
   cluster.partition_hosts(make_host_range(2, 51));
   expect_lease_loss_without_broadcast();
 }
@@ -463,27 +463,39 @@ TEST_F(AggregatedRoundsTest, HostWithBareMajorityAndNoCollectorKeepsItsLease) {
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
 }
 
-// The largest possible minority does not return from a blackout, and it includes every candidate.
-TEST(CollectorBypassTest, BareMajorityKeepsItsLeasesWithoutAnyCandidate) {
-  for (const auto& [lease, blackout] : {std::pair(8s, 5s), {45s, 35s}}) {
+TEST(ReserveCollectorTest, ToleratesFullBlackoutFromWhichNoCandidateReturns) {
+  for (const auto& [lease, blackout] : {std::pair(8s, 6s), {45s, 36s}, {45s, 38s}}) {
     for (std::uint64_t phase = 0; phase < 5; ++phase) {
-      LeaseCluster cluster({.host_count = 41 + 2 * phase,
+      LeaseCluster cluster({.host_count = 101 + 7 * phase,
                             .lease = lease,
-                            .renewal_mode = RenewalMode::kAggregated,
+                            .renewal_mode = RenewalMode::kAutomatic,
                             .seed = phase});
       const std::vector<HostId> candidates = cluster.find_candidates();
-      HostSet failed_hosts(candidates.begin(), candidates.end());
-      for (HostId host{1}; failed_hosts.size() < 20 + phase; host = host.get_next()) {
-        failed_hosts.insert(host);
-      }
       cluster.advance_time(static_cast<int>(phase) * 690ms);
       cluster.black_out_hosts(cluster.get_all_hosts());
       cluster.advance_time(blackout);
-      cluster.black_out_hosts(failed_hosts);
+      cluster.black_out_hosts({candidates.begin(), candidates.end()});
       cluster.advance_time(lease / 2);
-      EXPECT_EQ(cluster.find_disturbed_hosts(), failed_hosts)
+      EXPECT_THAT(cluster.find_disturbed_hosts(), testing::UnorderedElementsAreArray(candidates))
           << "blackout_s=" << blackout.count() << " phase=" << phase;
     }
+  }
+}
+
+TEST(ReserveCollectorTest, ToleratesFullBlackoutFromWhichNoSuccessorReturnsEither) {
+  for (int round = 0; round < 40; ++round) {
+    LeaseCluster cluster(
+        {.host_count = 33, .lease = 45s, .renewal_mode = RenewalMode::kAggregated});
+    HostSet lost_hosts;
+    for (const HostId candidate : cluster.find_candidates()) {
+      lost_hosts.insert({candidate, HostId(candidate.get_value() + 1)});
+    }
+    cluster.advance_time(round * 640ms);
+    cluster.black_out_hosts(cluster.get_all_hosts());
+    cluster.advance_time(38s);
+    cluster.black_out_hosts(lost_hosts);
+    cluster.advance_time(20s);
+    EXPECT_EQ(cluster.find_disturbed_hosts(), lost_hosts) << "round=" << round;
   }
 }
 

@@ -13,13 +13,43 @@ void Aggregation::run_timers(MonotonicTime now) {
 std::vector<HostId> Aggregation::send_renewal(lease_pb::Datagram datagram,
                                               const RenewalUrgency& urgency, MonotonicTime now) {
   selector_.update_candidates(now);
-  context_.send_datagram(select_direct_recipients(urgency.is_overdue, now), datagram);
+  if (urgency.is_last_resort) {
+    QFENCE_PROBE("lease_last_resort_renewal");
+    datagram.mutable_renewal()->set_is_last_resort(true);
+    context_.send_datagram(context_.all_voters, datagram);
+  } else {
+    context_.send_datagram(select_direct_recipients(urgency, now), datagram);
+  }
   std::vector<HostId> collectors = select_collectors(urgency, now);
   has_heard_peer_ = false;
   datagram.mutable_renewal()->set_is_for_collector(true);
   datagram.mutable_renewal()->set_is_urgent(urgency.is_acquiring || urgency.is_lease_expiring);
-  context_.send_datagram(collectors, std::move(datagram));
+  datagram.mutable_renewal()->set_is_last_resort(last_resort_.is_active(now));
+  context_.send_datagram(collectors, datagram);
+  // After a long blackout there is no time to detect that no candidate has returned.
+  const Duration reserve_interval =
+      urgency.is_lease_expiring ? context_.timers.retry_interval : context_.timers.round_interval;
+  if (const std::optional<HostId> reserve = selector_.find_reserve(reserve_interval, now);
+      reserve && urgency.is_overdue && !urgency.is_isolated_without_lease) {
+    datagram.mutable_renewal()->set_is_for_reserve(true);
+    context_.send_datagram({*reserve}, std::move(datagram));
+  }
   return collectors;
+}
+
+bool Aggregation::adopt_last_resort_collector(HostId sender, MonotonicTime now) {
+  const bool had_collector = last_resort_.find_live_collector(now).has_value();
+  last_resort_.record_live_collector(sender, now);
+  return !had_collector && last_resort_.find_live_collector(now);
+}
+
+void Aggregation::collect_renewal(const RenewalRequest& request, const lease_pb::Renewal& renewal,
+                                  MonotonicTime now) {
+  if (renewal.is_for_reserve() && selector_.has_responsive_candidate(now)) {
+    QFENCE_PROBE("lease_reserve_declined");
+  } else {
+    collector_.handle_renewal(request, renewal, now);
+  }
 }
 
 std::vector<HostId> Aggregation::select_collectors(const RenewalUrgency& urgency,
@@ -33,14 +63,21 @@ std::vector<HostId> Aggregation::select_collectors(const RenewalUrgency& urgency
   // All hosts retry fastest just before a long blackout ends. Those retries go to fewer collectors,
   // so that the first rounds after it are not delayed by redundant ones.
   const bool is_late_in_blackout = urgency.is_lease_expiring && !has_heard_peer_;
-  return selector_.list_candidates(urgency.is_isolated_without_lease
-                                       ? kIsolatedCollectorCount
-                                       : kMaxCollectorsPerRenewal / (is_late_in_blackout ? 2 : 1),
-                                   now);
+  std::vector<HostId> collectors = selector_.list_candidates(
+      urgency.is_isolated_without_lease ? kIsolatedCollectorCount
+                                        : kMaxCollectorsPerRenewal / (is_late_in_blackout ? 2 : 1),
+      now);
+  if (const std::optional<HostId> collector = last_resort_.find_live_collector(now);
+      collector && std::ranges::count(collectors, *collector) == 0) {
+    collectors.push_back(*collector);
+  }
+  return collectors;
 }
 
-// The one fallback: if no collector works although the voters answer, renew with all of them.
-std::vector<HostId> Aggregation::select_direct_recipients(bool is_overdue, MonotonicTime now) {
+// If no collector works although the voters answer, renew with all of them.
+std::vector<HostId> Aggregation::select_direct_recipients(const RenewalUrgency& urgency,
+                                                          MonotonicTime now) {
+  const bool is_overdue = urgency.is_overdue;
   bypasses_collectors_ = is_overdue
                              ? probe_.suggests_direct_renewal(now)
                              : bypasses_collectors_ && !selector_.has_responsive_candidate(now);
@@ -51,7 +88,10 @@ std::vector<HostId> Aggregation::select_direct_recipients(bool is_overdue, Monot
     QFENCE_PROBE("lease_collectors_bypassed");
     return context_.all_voters;
   }
-  std::vector<HostId> recipients = is_overdue ? probe_.select_voters(now) : std::vector<HostId>();
+  std::vector<HostId> recipients;
+  if (is_overdue && (probe_.may_conclude_within(urgency.slack) || last_resort_.is_active(now))) {
+    recipients = probe_.select_voters(now);
+  }
   // This host needs its own health for its status. The leader normally gets it from a collector.
   recipients.push_back(context_.options.self);
   if (context_.view->leader.is_set() &&
@@ -65,6 +105,7 @@ std::vector<HostId> Aggregation::select_direct_recipients(bool is_overdue, Monot
 std::vector<HostId> Aggregation::handle_tally(HostId collector, const lease_pb::Tally& tally,
                                               MonotonicTime now) {
   std::vector<HostId> voters = decode_voters(tally);
+  last_resort_.record_tally(collector, now);
   if (voters.size() >= context_.view->committed.get_majority()) {
     selector_.record_majority_tally(collector, now);
   }
@@ -78,6 +119,7 @@ void Aggregation::handle_round(HostId collector, const lease_pb::Round& round, M
   if (requests.empty()) {
     return;
   }
+  last_resort_.record_live_collector(collector, now);
   lease_pb::Datagram answer;
   lease_pb::RoundGrant& grant = *answer.mutable_round_grant();
   grant.set_run_id(round.run_id());

@@ -2,6 +2,7 @@
 
 #include "core/lease/aggregation/collector.h"
 #include "core/lease/aggregation/collector_selector.h"
+#include "core/lease/aggregation/last_resort.h"
 #include "core/lease/aggregation/reachability_probe.h"
 
 namespace qfence {
@@ -13,7 +14,9 @@ struct RenewalUrgency {
   bool is_lease_expiring = false;  // The renewals are more frequent than round_interval.
   // It has neither contact with a majority nor a lease that a slow retry could lose.
   bool is_isolated_without_lease = false;
+  bool is_last_resort = false;  // The result of take_last_resort_flag.
   Duration round_trip{};
+  Duration slack = Duration::max();  // Until the watchdog stops the VMs.
 };
 
 // Aggregated rounds, which only clusters of over 100 voters need: the lease engine's whole
@@ -21,8 +24,12 @@ struct RenewalUrgency {
 // peer in the other mode asks it to collect.
 class Aggregation {
  public:
-  Aggregation(LeaseContext& context, PeerHealth& peers, LeaseGrantor& grantor)
-      : context_(context), peers_(peers), grantor_(grantor) {}
+  Aggregation(LeaseContext& context, PeerHealth& peers, LeaseGrantor& grantor,
+              const LeaseHolder& holder, const VoterContact& contact)
+      : context_(context),
+        peers_(peers),
+        grantor_(grantor),
+        last_resort_(context, holder, contact) {}
 
   void handle_view() { selector_.handle_view(); }
   void run_timers(MonotonicTime now);
@@ -36,9 +43,16 @@ class Aggregation {
   void record_peer_datagram() { has_heard_peer_ = true; }
   void record_direct_answer(HostId voter, MonotonicTime send_time, MonotonicTime now) {
     probe_.record_answer(voter, send_time, now);
+    last_resort_.record_direct_answer(voter, send_time, now);
   }
+  MonotonicTime get_last_resort_time() const { return last_resort_.get_due_time(); }
+  bool take_last_resort_flag(MonotonicTime now) { return last_resort_.take_due_flag(now); }
+  // True if this host has no working collector either, and must renew through `sender` at once.
+  bool adopt_last_resort_collector(HostId sender, MonotonicTime now);
 
   // The collector's side.
+  void collect_renewal(const RenewalRequest& request, const lease_pb::Renewal& renewal,
+                       MonotonicTime now);
   RenewalCollector& get_collector() { return collector_; }
 
   // The voter's side. `delay` is the round's estimated time in transit.
@@ -47,11 +61,12 @@ class Aggregation {
 
  private:
   std::vector<HostId> select_collectors(const RenewalUrgency& urgency, MonotonicTime now);
-  std::vector<HostId> select_direct_recipients(bool is_overdue, MonotonicTime now);
+  std::vector<HostId> select_direct_recipients(const RenewalUrgency& urgency, MonotonicTime now);
 
   LeaseContext& context_;
   PeerHealth& peers_;
   LeaseGrantor& grantor_;
+  LastResortTimer last_resort_;
   RenewalCollector collector_{context_, peers_};
   CollectorSelector selector_{context_, peers_};
   ReachabilityProbe probe_{context_};

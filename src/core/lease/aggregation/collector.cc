@@ -25,6 +25,9 @@ void RenewalCollector::handle_renewal(const RenewalRequest& request,
     pending = {request, renewal.run_id(), renewal.sequence(), !request.incarnation.is_set()};
   }
   newest_arrival_time_ = now;
+  if (renewal.is_last_resort()) {
+    last_resort_arrival_time_ = now;
+  }
 
   // The renewals of one slot arrive together. Late ones and retries wait for the rate limit.
   const LeaseTimers& timers = context_.timers;
@@ -104,7 +107,8 @@ void RenewalCollector::run_timers(MonotonicTime now) {
 MonotonicTime RenewalCollector::get_round_start_time() const {
   const auto previous = rounds_.find(sequence_);
   const bool is_small = 2 * pending_.size() < context_.view->committed.get_majority();
-  if (is_small && previous != rounds_.end() && !previous->second.has_majority) {
+  const bool may_wait = is_small && last_resort_arrival_time_ < previous_round_time_;
+  if (may_wait && previous != rounds_.end() && !previous->second.has_majority) {
     return std::max(round_time_, previous_round_time_ + 4 * context_.timers.round_interval);
   }
   return round_time_;

@@ -61,6 +61,7 @@ class RenewalCollector {
   std::uint64_t sequence_ = 0;
   std::size_t expected_renewal_count_ = 0;
   MonotonicTime newest_arrival_time_;
+  MonotonicTime last_resort_arrival_time_ = kDistantPast;
   MonotonicTime previous_round_time_ = kDistantPast;
   MonotonicTime round_time_ = kDistantFuture;
   MonotonicTime tally_time_ = kDistantFuture;  // At most the minimum over rounds_.

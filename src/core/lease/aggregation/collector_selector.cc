@@ -77,6 +77,21 @@ std::vector<HostId> CollectorSelector::list_candidates(std::size_t count, Monoto
   return candidates;
 }
 
+std::optional<HostId> CollectorSelector::find_reserve(Duration interval, MonotonicTime now) const {
+  // Hosts that disagree on the availability of other voters still choose the same reserve.
+  const std::vector<HostId>& voters = context_.view->committed.voters;
+  // A stride of 1 would repeat the candidates' pattern, and select all their successors in a row.
+  const auto step = static_cast<std::uint32_t>(2 * context_.schedule.get_slot(interval, now));
+  const std::size_t first_index = get_sample_index(step, voters.size());
+  for (std::size_t offset = 0; offset < voters.size(); ++offset) {
+    const HostId voter = voters[(first_index + offset) % voters.size()];
+    if (is_available(voter, now) && !is_candidate(voter)) {
+      return voter;
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<HostId> CollectorSelector::select_collectors(std::size_t max_count, MonotonicTime now) {
   std::vector<HostId> collectors;
   for (const HostId candidate : list_candidates(max_count, now)) {

@@ -25,6 +25,8 @@ class CollectorSelector {
   std::vector<HostId> select_collectors(std::size_t max_count, MonotonicTime now);
   // This slot's candidate and its successors, `count` in all or fewer.
   std::vector<HostId> list_candidates(std::size_t count, MonotonicTime now) const;
+  // The voter that collects in this slot if no candidate works.
+  std::optional<HostId> find_reserve(Duration interval, MonotonicTime now) const;
   bool has_responsive_candidate(MonotonicTime now) const;
 
  private:

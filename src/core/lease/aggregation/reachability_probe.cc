@@ -33,6 +33,11 @@ void ReachabilityProbe::record_answer(HostId voter, MonotonicTime send_time, Mon
   }
 }
 
+bool ReachabilityProbe::may_conclude_within(Duration duration) const {
+  return duration > kTallyTimeoutInRounds * context_.timers.round_interval ||
+         std::ranges::any_of(samples_, &Sample::is_answered);
+}
+
 bool ReachabilityProbe::suggests_direct_renewal(MonotonicTime now) const {
   // Probes before the first answered one fell into an outage; those after the last are in transit.
   const auto is_answered = std::mem_fn(&Sample::is_answered);

@@ -20,6 +20,8 @@ class ReachabilityProbe {
   void record_answer(HostId voter, MonotonicTime send_time, MonotonicTime now);
   // True if about half of the probes are answered, and tallies have had time to arrive as well.
   bool suggests_direct_renewal(MonotonicTime now) const;
+  // False if no further probe could make suggests_direct_renewal true within `duration`.
+  bool may_conclude_within(Duration duration) const;
   void clear_samples() { samples_.clear(); }
 
  private:
