@@ -20,7 +20,7 @@ from .directed_scenarios import make_directed_scenarios
 from .random_scenarios import make_random_scenarios
 from .scale_scenarios import make_scale_scenarios
 
-LARGE_SCENARIO_PREFIXES = ("full-", "large-", "random-")
+LARGE_SCENARIO_PREFIXES = ("full-", "large-", "random-", "relay-")
 CORES_PER_SMALL_LAB = 5
 PROBE_INTERVAL_S = 0.1
 

@@ -23,8 +23,10 @@ CHECKS = {
     "P4": (operator_requests.check_revision_order, operator_requests.check_single_history,
            operator_requests.check_enabled_flags, operator_requests.check_relocations),
     "P5": (operator_requests.check_minority_requests, operator_requests.check_minority_progress),
-    "no-cascade": (fencing.check_fence_causes, fencing.check_stop_causes, fencing.check_exits),
+    "no-cascade": (fencing.check_fence_causes, fencing.check_freeze_causes,
+                   fencing.check_stop_causes, fencing.check_exits),
     "liveness": (recovery.check_fence_delay, recovery.check_undisturbed_fences,
+                 recovery.check_thawed_vms, recovery.check_freeze_ends,
                  recovery.check_destinations, recovery.check_final_states,
                  recovery.check_final_hosts, operator_requests.check_majority_requests),
     "reads": (reads.check_read_order, reads.check_read_contents, reads.check_reads_after_margin),
@@ -59,6 +61,8 @@ def count_records(evidence):
         replaced_disks=sum(len(row.get("started", row["hosts"])) for row in evidence.faults
                            if row.get("disk", "keep") != "keep"),
         fences=sum(row["event"] == "fenced" for row in evidence.host_events),
+        freezes=sum(row["event"] == "frozen" for row in evidence.host_events),
+        thaws=sum(row["event"] == "thawed" for row in evidence.host_events),
         instances=len(evidence.instances),
         writes=sum(len(instance.write_times_ns) for instance in evidence.instances),
         **Counter(request["result"] for request in evidence.requests))

@@ -92,7 +92,7 @@ def make_disk_scenarios():
             make_request(12, "disable", "vm-2", "r4-h1"), fleet=make_small_fleet(), settle_s=25)
     yield "cold-start-without-rack", make_scenario(
         make_load(20), make_event(3, "crash", hosts=["all"]),
-        make_event(5, "restart", hosts=["r1", "r2", "r3", "witness"]), settle_s=25)
+        make_event(5, "restart", hosts=["r1", "r2", "r3", "witness"]), settle_s=40)
     # The blackout makes r1 the leader. Later only the witness grants r2 the longer lease, and its
     # daemon is killed before it has stored that setting.
     yield "forgotten-longer-lease", make_scenario(
@@ -118,9 +118,11 @@ def make_network_scenarios():
             ("partial-partition", "partition", {"hosts": ["leader"], "peers": ["r1", "r2"]}),
             ("cut-with-storage", "partition", {"hosts": ["r1"], "storage": True, "for_s": 12}),
             ("storage-cut", "partition", {"hosts": ["r1"], "peers": [], "storage": True,
-                                          "for_s": 25}),
+                                          "for_s": 45}),
+            ("path-failover", "partition", {"hosts": ["r1"], "peers": [], "storage": True,
+                                            "for_s": 20}),
             ("storage-cut-all", "partition", {"hosts": ["all"], "peers": [], "storage": True,
-                                              "for_s": 25}),
+                                              "for_s": 45}),
             ("long-blackout", "blackout", {"hosts": ["all"], "for_s": 12}),
             ("delay", "degrade", {"hosts": ["all"], "delay_ms": 1500, "for_s": 20}),
             ("jitter-and-loss", "degrade", {"hosts": ["all"], "delay_ms": 300, "jitter_ms": 400,
@@ -128,6 +130,17 @@ def make_network_scenarios():
             ("saturation", "saturate", {"hosts": ["leader-rack"], "link_mbit_s": 1000,
                                         "buffer_ms": 2000, "for_s": 20})):
         yield name, make_scenario(make_load(15), make_event(2, action, **arguments))
+    stall = make_event(2, "blackout", hosts=["all"], for_s=15)
+    yield "stall-with-late-rack", make_scenario(
+        make_load(45), stall, make_event(2, "blackout", hosts=["r1"], for_s=35))
+    yield "stall-with-storage", make_scenario(
+        make_load(45), stall,
+        make_event(1.5, "partition", hosts=["all"], peers=[], storage=True, for_s=20))
+    yield "stall-with-dead-rack", make_scenario(
+        make_load(45), stall, make_event(10, "crash", hosts=["r1"]), settle_s=37)
+    yield "stall-with-restarted-daemons", make_scenario(
+        make_load(30), stall, make_event(10, "crash", hosts=["all"], target="daemon"),
+        make_event(16, "restart", hosts=["all"]))
     yield "repeated-blackouts", make_scenario(make_load(35), *(
         make_event(1 + 9.13 * index, "blackout", hosts=[selector], for_s=6)
         for index, selector in enumerate(("all", "leader", "leader-rack", "all"))))

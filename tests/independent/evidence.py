@@ -80,6 +80,7 @@ class Evidence:
         self.end_ns = inventory["end_ns"]
         self.hosts = {host["name"]: host for host in inventory["hosts"]}
         self.voters = [*self.hosts, *["witness"] * inventory["witness"]]
+        self.pauses_on_lease_loss = inventory.get("settings", {}).get("on_lease_loss") != "kill"
         self.vms = {vm["name"]: vm for vm in inventory["vms"]}
         self.faults = read_json_lines(directory / "faults.jsonl")
         self.lease_ns = MILLISECOND_NS * max(row.get("lease_ms", 0)

@@ -7,6 +7,8 @@ from .evidence import SECOND_NS
 LEASE_END_EVENTS = ("lease_lost", "reset", "revoked", "fenced")
 # A host reports lost storage, and its return, within this time.
 STORAGE_REPORT_NS = 10 * SECOND_NS
+# The storage timeout is 30 s. A probe that was already late when the cut began shortens it.
+MIN_STORAGE_LOSS_NS = 25 * SECOND_NS
 FENCE_MARGIN_NS = SECOND_NS // 2
 
 
@@ -107,14 +109,33 @@ def check_fence_causes(evidence, timeline):
                 join_ns = None
 
 
+def check_freeze_causes(evidence, timeline):
+    """A fault that a lease must tolerate pauses no VM."""
+    for row in evidence.host_events:
+        if row["event"] == "frozen" and row["time_ns"] < evidence.end_ns and not (
+                timeline.may_lose_lease(row["host"], row["time_ns"] - evidence.lease_ns,
+                                        row["time_ns"] + evidence.tolerance_ns)):
+            yield (f"no fault explains the freeze of {row['host']} at "
+                   f"{evidence.format_time(row['time_ns'])}")
+
+
 def is_stop_order_explained(evidence, timeline, instance, order):
-    return timeline.was_storage_cut(
-        instance.host, order.time_ns - STORAGE_REPORT_NS, order.time_ns) or any(
+    return all(timeline.was_storage_cut(instance.host, end_ns - STORAGE_REPORT_NS, end_ns)
+               for end_ns in (order.time_ns, order.time_ns - MIN_STORAGE_LOSS_NS)) or any(
         request["op"] != "enable" and (
             request["revision"] == order.revision or (
                 request["result"] == "unknown"
                 and request["invoke_ns"] < order.time_ns + evidence.tolerance_ns))
         for request in evidence.requests_by_vm[instance.vm])
+
+
+def is_blocked_until_lease_end(evidence, instance):
+    """An undrained VM loses its connection in the freeze, and must reopen it after a thaw."""
+    events = [row["event"] for row in evidence.events_by_host[instance.host]
+              if row["time_ns"] > instance.close_ns - SECOND_NS
+              and row["event"] in ("undrained", "thawed", *LEASE_END_EVENTS)]
+    later_events = [event for event in events if event != "undrained"]
+    return events[:1] == ["undrained"] and later_events[:1] != ["thawed"]
 
 
 def check_stop_causes(evidence, timeline):
@@ -130,6 +151,7 @@ def check_stop_causes(evidence, timeline):
         end_ns = instance.close_ns + SECOND_NS
         if not (any(row["event"] in LEASE_END_EVENTS and begin_ns < row["time_ns"] < end_ns
                     for row in evidence.events_by_host[instance.host])
+                or is_blocked_until_lease_end(evidence, instance)
                 or any(condition.action == "crash" and condition.target != "daemon" for condition
                        in timeline.select_conditions(instance.host, begin_ns, end_ns))
                 or evidence.was_killed(instance)):

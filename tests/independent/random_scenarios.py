@@ -63,7 +63,7 @@ class FaultGenerator:
     def _draw_restart(self, at_s, hosts):
         if hosts[0].startswith("leader"):  # The selector names other hosts by now.
             return make_event(at_s, "restart", hosts=["all"])
-        # A cold start needs usable disks on three quarters of the voters.
+        # A cold start needs usable disks on two thirds of the voters.
         has_cold_starts = "rack" in self._scope_weights
         may_lose_disk = not has_cold_starts or all(name.startswith("r1") for name in hosts)
         disk = self._random.choice(["keep", "empty", "stale"]) if may_lose_disk else "keep"
@@ -118,12 +118,15 @@ def make_random_scenarios(seed):
     for profile in SCOPE_WEIGHTS:
         scenarios[f"small-random-{profile}"] = make_random_scenario(
             profile, seed, 25, 70, hosts_per_rack=3, vms_per_host=10)
-        # The smallest cluster that has rack relays.
+        # Enough voters for several collector candidates.
         scenarios[f"medium-random-{profile}"] = make_random_scenario(
             profile, seed, 50, 70, hosts_per_rack=8, vms_per_host=10, renewal_mode="aggregated")
     defaults = make_random_scenario("leaders", seed, 40, 60, lease_ms=None, witness=None)
     del defaults["cluster"], defaults["storage"]
     return scenarios | {
+        "small-random-kill-mode": make_random_scenario(
+            "majorities", seed + 1, 25, 70, hosts_per_rack=3, vms_per_host=10,
+            on_lease_loss="kill"),
         "random-margins": make_random_scenario("relays", seed, 28,
                                                draw_events=FaultGenerator.draw_margin_events),
         "random-aggregated": make_random_scenario("racks", seed + 1, renewal_mode="aggregated"),

@@ -1,5 +1,6 @@
 """P3's time limit, and the state at the end of a run."""
 
+import math
 from itertools import pairwise
 
 from .evidence import MILLISECOND_NS, SECOND_NS
@@ -8,6 +9,7 @@ from .timeline import SETTLE_NS
 RECOVERY_LIMIT_NS = 120 * SECOND_NS
 PLANNING_NS = SECOND_NS  # A shorter time in the queue is no sign of a shortage.
 FENCE_DELAY_NS = 3 * SECOND_NS  # The margin, and the longest stall that a collector cannot detect.
+RESUME_DELAY_NS = 2 * SECOND_NS  # From a thaw to the time at which a VM's next write is due.
 WRITE_DELAY_NS = 3 * SECOND_NS  # Permitted in addition to a VM's write_interval_ms.
 
 
@@ -39,7 +41,8 @@ def check_fence_delay(evidence, timeline):
     """With a quorum, an expired lease is fenced within the lease that a restarted voter assumes."""
     for host, leases in evidence.leases_by_host.items():
         for deadline_ns in {lease.incarnation: lease.deadline_ns for lease in leases}.values():
-            limit_ns = deadline_ns + evidence.lease_ns + SETTLE_NS
+            limit_ns = SETTLE_NS + max(deadline_ns + evidence.lease_ns,
+                                       timeline.get_grace_end_ns(deadline_ns))
             if limit_ns < evidence.end_ns and timeline.must_reach_majority(
                     evidence.hosts, deadline_ns, limit_ns) and not any(
                     row["event"] == "fenced" and deadline_ns < row["time_ns"] < limit_ns
@@ -55,7 +58,8 @@ def check_undisturbed_fences(evidence, timeline):
             continue
         host, begin_ns = crash.hosts[0], crash.row["applied_ns"]
         lease = evidence.find_lease(host, begin_ns)
-        limit_ns = begin_ns + evidence.lease_ns + FENCE_DELAY_NS
+        limit_ns = FENCE_DELAY_NS + max(begin_ns + evidence.lease_ns,
+                                        timeline.get_grace_end_ns(begin_ns))
         limit_ns += 8 * timeline.get_max_delay_ns(begin_ns, limit_ns)
         leader = evidence.find_leader(begin_ns)
         stable_voters = [voter for voter in evidence.voters
@@ -66,6 +70,43 @@ def check_undisturbed_fences(evidence, timeline):
                     and row["time_ns"] < limit_ns for row in evidence.events_by_host[host])):
             yield (f"{host} crashed at {evidence.format_time(begin_ns)}, but the leader {leader} "
                    f"had not fenced it by {evidence.format_time(limit_ns)}")
+
+
+def check_thawed_vms(evidence, timeline):
+    """After a thaw, each VM of an undisturbed host writes again as the same instance."""
+    for thaw in (row for row in evidence.host_events if row["event"] == "thawed"):
+        host, thaw_ns = thaw["host"], thaw["time_ns"]
+        for instance in evidence.instances_by_host[host]:
+            spec = evidence.vms[instance.vm]
+            limit_ns = thaw_ns + RESUME_DELAY_NS + MILLISECOND_NS * (
+                spec["boot_ms"] + spec["write_interval_ms"])
+            if (instance.open_ns < thaw_ns and limit_ns < min(instance.close_ns, evidence.end_ns)
+                    and not timeline.select_conditions(host, thaw_ns, limit_ns)
+                    and timeline.must_reach_majority([host], thaw_ns, limit_ns)
+                    and not evidence.find_stop_order(instance)
+                    and not instance.count_writes(thaw_ns - evidence.tolerance_ns, limit_ns)):
+                yield f"{instance} did not write after the thaw at {evidence.format_time(thaw_ns)}"
+
+
+def check_freeze_ends(evidence, timeline):
+    """A frozen host that reaches a majority again is promptly thawed, or learns of its end."""
+    for host, rows in evidence.events_by_host.items():
+        rows = [row for row in rows if row["event"] in ("frozen", "thawed", "lease_lost", "reset")]
+        for row, next_row in pairwise([*rows, {"time_ns": evidence.end_ns}]):
+            if row["event"] != "frozen":
+                continue
+            crash_ns = min((condition.row["begin_ns"] for condition in timeline.select_conditions(
+                host, row["time_ns"], next_row["time_ns"])
+                if condition.action == "crash" and condition.target != "daemon"), default=math.inf)
+            for time_ns in range(row["time_ns"], min(next_row["time_ns"], crash_ns) - SETTLE_NS,
+                                 SECOND_NS):
+                interval = time_ns, time_ns + SETTLE_NS
+                if (timeline.must_reach_majority([host], *interval)
+                        and not timeline.select_conditions(host, *interval)
+                        and not timeline.is_delayed(host, *interval)):
+                    yield (f"{host} reached a majority from {evidence.format_time(time_ns)}, but "
+                           f"was still frozen at {evidence.format_time(interval[1])}")
+                    break
 
 
 def check_destinations(evidence, timeline):

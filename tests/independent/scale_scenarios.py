@@ -8,7 +8,8 @@ from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
 from .directed_scenarios import TARGETS, make_load, make_reads, make_request, make_scenario
 
 RACKS = ["r1", "r2", "r3", "r4"]
-HOSTS_PER_RACK = 8  # With the witness, 33 voters: rack relays need 32.
+HOSTS_PER_RACK = 8
+RELAY_HOSTS_PER_RACK = 25  # With the witness, the 101 voters that rack relays need.
 HOST_COUNT = len(RACKS) * HOSTS_PER_RACK
 GOLDEN_RATIO = (1 + 5 ** 0.5) / 2
 STARTUP_TIMES_S = (2.5, 3, 2, 3.5, 4)
@@ -18,13 +19,13 @@ SHORT_FAULTS = {"crash": ("crash", {"target": "daemon"}), "pause": ("pause", {"t
                 "cut": ("blackout", {}), "mute": ("partition", {"one_way": True})}
 
 
-def make_relay_fleet(**cluster):
-    return make_small_fleet(len(RACKS), HOSTS_PER_RACK, 128, witness=True, **cluster)
+def make_rack_fleet(hosts_per_rack=HOSTS_PER_RACK, **cluster):
+    return make_small_fleet(len(RACKS), hosts_per_rack, 128, witness=True, **cluster)
 
 
 def list_relays(rank=0):
     """Returns each rack's relay after `rank` replacements."""
-    return [f"{rack}-h{HOSTS_PER_RACK - rank}" for rack in RACKS]
+    return [f"{rack}-h{RELAY_HOSTS_PER_RACK - rank}" for rack in RACKS]
 
 
 def make_short_fault(at_s, kind, hosts, for_s):
@@ -36,21 +37,23 @@ def make_short_fault(at_s, kind, hosts, for_s):
 
 
 def make_relay_scenarios():
+    fleet = make_rack_fleet(RELAY_HOSTS_PER_RACK)
     for kind in SHORT_FAULTS:
         yield f"relay-{kind}", make_scenario(make_load(30, rate_per_s=100), *(
             event for rank in range(4)
             for event in make_short_fault(2 + 3 * rank, kind, list_relays(rank), 5)),
-            fleet=make_relay_fleet())
+            fleet=fleet)
     for name, peers in (("rack", RACKS[:1]), ("leader", ["leader"])):
         yield f"relay-cut-from-{name}", make_scenario(
             make_load(25, rate_per_s=100),
             make_event(1, "partition", hosts=list_relays(), peers=peers, for_s=20),
-            make_event(2, "crash", hosts=["r2-h1", "r3-h1"]), fleet=make_relay_fleet())
+            make_event(2, "crash", hosts=["r2-h1", "r3-h1"]), fleet=fleet)
     # The remaining voters are a bare majority, so each commit needs every host behind the relay.
     yield "relay-lost-in-bare-majority", make_scenario(
         make_load(25, rate_per_s=100),
-        make_event(1, "crash", hosts=["r1", *(f"r2-h{index + 1}" for index in range(7))]),
-        make_event(13, "crash", hosts=list_relays()[-1:]), fleet=make_relay_fleet())
+        make_event(1, "crash", hosts=["r1", *(f"r2-h{index + 1}"
+                                              for index in range(RELAY_HOSTS_PER_RACK - 1))]),
+        make_event(13, "crash", hosts=list_relays()[-1:]), fleet=fleet)
 
 
 def make_margin_faults(kind, hosts):
@@ -69,7 +72,9 @@ def make_margin_scenarios():
             yield f"margin-{kind}-{victim}", make_scenario(
                 make_load(50, rate_per_s=50), *make_reads(50, ["vm-1", "vm-2"]),
                 make_event(0, "degrade", hosts=["all"], delay_ms=50, for_s=50),
-                *make_margin_faults(kind, hosts), fleet=make_relay_fleet())
+                *make_margin_faults(kind, hosts),
+                fleet=make_rack_fleet(RELAY_HOSTS_PER_RACK if victim == "relays"
+                                      else HOSTS_PER_RACK))
 
 
 def make_batched_scenarios():
@@ -79,7 +84,7 @@ def make_batched_scenarios():
             make_load(50, rate_per_s=HEAVY_RATE_PER_S, zipf=0.5, via=RACKS[:2],
                       mix={"enable": 30, "disable": 1, "relocate": 1}),
             *make_reads(50, ["vm-1", "vm-2"], client_count=10, via=[RACKS[-1], "witness"]),
-            *make_margin_faults(kind, ["leader"]), fleet=make_relay_fleet())
+            *make_margin_faults(kind, ["leader"]), fleet=make_rack_fleet())
 
 
 def make_power_loss(at_s, target):
@@ -94,17 +99,17 @@ def make_power_loss_scenarios():
     yield "power-loss-all-under-load", make_scenario(load, *(
         event for at_s in (3, 11, 19) for event in (
             *make_power_loss(at_s, "host"), make_event(at_s + 1, "restart", hosts=["all"]))),
-        fleet=make_relay_fleet(), settle_s=25)
+        fleet=make_rack_fleet(), settle_s=25)
     # Only a bare majority returns at first. It must hold every acknowledged request.
     yield "power-loss-daemons-under-load", make_scenario(load, *(
         event for index, racks in enumerate((RACKS[:2], RACKS[2:], RACKS[1:3])) for event in (
             *make_power_loss(3 + 9 * index, "daemon"),
             make_event(3.2 + 9 * index, "restart", hosts=[*racks, "witness"]),
-            make_event(6.2 + 9 * index, "restart", hosts=["all"]))), fleet=make_relay_fleet())
+            make_event(6.2 + 9 * index, "restart", hosts=["all"]))), fleet=make_rack_fleet())
     yield "power-loss-rack-under-load", make_scenario(
         load, make_event(3, "crash", hosts=["leader-rack"]),
         make_event(11.2, "crash", hosts=["leader"]), make_event(15, "restart", hosts=["all"]),
-        fleet=make_relay_fleet(), settle_s=25)
+        fleet=make_rack_fleet(), settle_s=25)
 
 
 def make_aggregated_scenarios():
@@ -116,15 +121,15 @@ def make_aggregated_scenarios():
             ("partial-partition", "partition", {"hosts": ["r2"], "peers": ["r3"], "for_s": 20})):
         yield f"aggregated-{name}", make_scenario(
             make_load(20), make_event(2, "partition", hosts=["r1"], for_s=25),
-            make_event(2, action, **arguments), fleet=make_relay_fleet(renewal_mode="aggregated"))
+            make_event(2, action, **arguments), fleet=make_rack_fleet(renewal_mode="aggregated"))
     yield "aggregated-stale-renewals", make_scenario(
         make_load(20), make_event(1, "pause", hosts=["r3"], target="daemon", for_s=6),
-        make_event(3, "crash", hosts=["r4-h1"]), fleet=make_relay_fleet(renewal_mode="aggregated"))
+        make_event(3, "crash", hosts=["r4-h1"]), fleet=make_rack_fleet(renewal_mode="aggregated"))
     yield "aggregated-mode-changes", make_scenario(
         make_load(30), make_event(2, "partition", hosts=["r1"], for_s=12),
         make_event(20.2, "blackout", hosts=["all"], for_s=6),
         *(make_event(2 * index, "set", renewal_mode=("aggregated", "all_to_all")[index % 2],
-                     via="r2") for index in range(11)), fleet=make_relay_fleet())
+                     via="r2") for index in range(11)), fleet=make_rack_fleet())
 
 
 def get_host_name(index, hosts_per_rack=HOSTS_PER_RACK):
@@ -135,12 +140,12 @@ def make_reserve_scenarios():
     """Every collector candidate fails, and its successor, during a tolerated blackout."""
     hosts = [get_host_name(index)
              for first_index in CANDIDATE_INDEXES for index in (first_index, first_index + 1)]
-    for name, lease_s, blackout_s in (("", 8, 5), ("-default-lease", 45, 35)):
+    for name, lease_s, blackout_s in (("", 8, 6), ("-default-lease", 45, 38)):
         for action in ("crash", "blackout"):
             yield f"reserve-{action}{name}", make_scenario(
                 make_load(2 * lease_s), make_event(2, "blackout", hosts=["all"], for_s=blackout_s),
                 make_event(3, action, hosts=hosts), settle_s=lease_s + 10,
-                fleet=make_relay_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
+                fleet=make_rack_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
 
 
 def list_reserve_indexes(first_slot):
@@ -173,18 +178,18 @@ def make_minority_losses(generator, action, lease_s, blackout_s, count):
 
 def make_last_resort_scenarios(seed):
     generator = random.Random(seed)
-    for name, lease_s, blackout_s, count in (("", 8, 5, 5), ("-default-lease", 45, 35, 1)):
+    for name, lease_s, blackout_s, count in (("", 8, 6, 5), ("-default-lease", 45, 38, 1)):
         for action in ("blackout", "partition"):
             yield f"last-resort-{action}{name}", make_scenario(
                 make_load(100),
                 *make_minority_losses(generator, action, lease_s, blackout_s, count),
                 settle_s=lease_s + 10,
-                fleet=make_relay_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
+                fleet=make_rack_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
 
 
 def make_snapshot_scenarios():
     """A rack needs a snapshot that the leader has freed. Then the leader fails."""
-    fleet = make_relay_fleet()
+    fleet = make_rack_fleet()
     # These VMs fit no host, so they enlarge the snapshot beyond 500 kB without a process.
     fleet["vms"].append({"name": "oversized-vm-that-only-enlarges-the-snapshot", "count": 8000,
                          "memory_mib": 32768, "vcpus": 1, "priority": 0})

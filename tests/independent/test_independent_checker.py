@@ -194,6 +194,18 @@ FALSIFICATIONS = (
 )
 
 
+def assert_falsifications_are_rejected(recorded, falsifications):
+    evidence = Evidence(recorded)
+    for index, (falsify, category, expected_text) in enumerate(falsifications):
+        directory = shutil.copytree(recorded, recorded.parent / str(index),
+                                    ignore=shutil.ignore_patterns("work"))
+        falsify(directory, evidence)
+        messages = check_directory(directory).violations.get(category, [])
+        assert any(expected_text in message for message in messages), (expected_text, messages)
+        if falsify in (write_after_deadline, start_within_margin, fence_within_margin):
+            assert not find_violations(directory, clock_tolerance_ms=20)
+
+
 def test_rejects_falsified_evidence(tmp_path):
     recorded = tmp_path / "recorded"
     scenario = make_scenario(make_load(6), *make_reads(15, ["vm-1"]),
@@ -201,15 +213,42 @@ def test_rejects_falsified_evidence(tmp_path):
     scenario["cluster"]["on_lease_loss"] = "kill"  # Two falsifications edit its lease_lost rows.
     assert run_lab(scenario, recorded)[0] == 0
     assert not find_violations(recorded)
-    evidence = Evidence(recorded)
-    for index, (falsify, category, expected_text) in enumerate(FALSIFICATIONS):
-        directory = shutil.copytree(recorded, tmp_path / str(index),
-                                    ignore=shutil.ignore_patterns("work"))
-        falsify(directory, evidence)
-        messages = check_directory(directory).violations.get(category, [])
-        assert any(expected_text in message for message in messages), (expected_text, messages)
-        if falsify in (write_after_deadline, start_within_margin, fence_within_margin):
-            assert not find_violations(directory, clock_tolerance_ms=20)
+    assert_falsifications_are_rejected(recorded, FALSIFICATIONS)
+
+
+def add_freeze(directory, evidence):
+    with edit_file(directory / "hosts.jsonl") as rows:
+        rows.append({"time_ns": evidence.start_ns + SECOND_NS, "host": HEALTHY_HOST,
+                     "event": "frozen", "reason": ""})
+
+
+def hide_thaws(directory, evidence):
+    with edit_file(directory / "hosts.jsonl") as rows:
+        rows[:] = [row for row in rows if row["event"] != "thawed"]
+
+
+def hide_resumed_writes(directory, evidence):
+    with edit_file(directory / "writes.csv") as rows:
+        rows[:] = [row for row in rows if row["op"] != "write"
+                   or int(row["time_ns"]) < evidence.start_ns + 10 * SECOND_NS]
+
+
+def write_while_frozen(directory, evidence):
+    with edit_file(directory / "writes.csv") as rows:
+        next(row for row in reversed(rows) if row["op"] == "write")["time_ns"] = (
+            evidence.start_ns + 12 * SECOND_NS)
+
+
+def test_rejects_falsified_pause(tmp_path):
+    recorded = tmp_path / "recorded"
+    scenario = make_scenario(make_event(2, "blackout", hosts=["all"], for_s=11), settle_s=12)
+    assert run_lab(scenario, recorded)[0] == 0
+    assert not find_violations(recorded)
+    assert_falsifications_are_rejected(recorded, (
+        (add_freeze, "no-cascade", "no fault explains the freeze"),
+        (hide_thaws, "liveness", "was still frozen"),
+        (hide_resumed_writes, "liveness", "did not write after the thaw"),
+        (write_while_frozen, "P2", "between a deadline and the next renewal")))
 
 
 def test_delivers_only_what_was_sent_before_a_pause_and_only_after_the_cut():

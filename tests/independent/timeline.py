@@ -17,6 +17,7 @@ from .evidence import MILLISECOND_NS, SECOND_NS
 CATCH_UP_NS = 3 * SECOND_NS
 MAX_SEGMENT_NS = SECOND_NS // 4
 SETTLE_NS = 8 * SECOND_NS  # After the last fault and one lease, recovery has finished.
+STALL_GRACE_NS = 25 * SECOND_NS  # After it regains a majority, a voter suspects nobody.
 # lease: (blackout, one-way delay) that must fence nobody.
 TOLERANCES_NS = {8 * SECOND_NS: (6 * SECOND_NS, 1.5 * SECOND_NS),
                  45 * SECOND_NS: (38 * SECOND_NS, 5 * SECOND_NS)}
@@ -28,6 +29,11 @@ WorstCase = namedtuple("WorstCase", "begin_ns end_ns connected running delays_ns
 
 def list_indexes(mask):
     return [index for index in range(mask.bit_length()) if mask >> index & 1]
+
+
+def get_cold_quorum_size(voter_count):
+    majority = voter_count // 2 + 1
+    return min(voter_count, max(math.ceil(voter_count * 2 / 3), voter_count - majority + 2))
 
 
 def find_reachable(origin_index, neighbors):
@@ -131,14 +137,35 @@ class Timeline:
         return delay_ns > delay_limit_ns or (
             cut_ns > 0 and cut_ns + 4 * delay_ns > blackout_limit_ns + INJECTION_SLACK_NS)
 
+    def get_grace_end_ns(self, time_ns):
+        """Returns when a majority of the voters must have ended the grace periods that began by
+        `time_ns`, or 0. A period also ends for each host that is heard again."""
+        if not self._evidence.pauses_on_lease_loss:
+            return 0
+        end_times_ns = [0] * len(self._indexes)
+        for segment in select_segments(self._worst_case, time_ns - STALL_GRACE_NS, time_ns):
+            for index in self._indexes.values():
+                if not segment.connected >> index & 1:
+                    end_times_ns[index] = min(segment.end_ns, time_ns) + STALL_GRACE_NS
+        return sorted(end_times_ns)[self._majority - 1]
+
     def is_settled(self):
         """Whether the run ends with a quorum, and long enough after the last fault."""
         evidence = self._evidence
         begin_ns = evidence.end_ns - evidence.lease_ns - SETTLE_NS
-        return self.must_reach_majority(
-            evidence.hosts, begin_ns + CATCH_UP_NS, evidence.end_ns) and not any(
+        quorum_interval = begin_ns + CATCH_UP_NS, evidence.end_ns
+        if self.get_grace_end_ns(quorum_interval[0]) > evidence.end_ns - SETTLE_NS and not all(
+                self.must_reach_majority([host], *quorum_interval)
+                or self._is_fenced(host, evidence.end_ns - SETTLE_NS) for host in evidence.hosts):
+            return False
+        return self.must_reach_majority(evidence.hosts, *quorum_interval) and not any(
             row["applied_ns"] > begin_ns for condition in self.conditions
             for row in (condition.row, condition.end_row) if "event_index" in row)
+
+    def _is_fenced(self, host, time_ns):
+        events = [row["event"] for row in self._evidence.events_by_host[host]
+                  if row["event"] in ("joined", "fenced") and row["time_ns"] < time_ns]
+        return events[-1:] == ["fenced"]
 
     def _get_mask(self, names):
         return sum(1 << self._indexes[name] for name in set(names))
@@ -191,7 +218,7 @@ class Timeline:
 
     def _compute_worst_case(self):
         ticks_ns = range(self._evidence.start_ns, self._evidence.end_ns, MAX_SEGMENT_NS)
-        cold_quorum = math.ceil(len(self._indexes) * 3 / 4)
+        cold_quorum = get_cold_quorum_size(len(self._indexes))
         catch_up_ns = {}  # For each restarted voter, the connected time that it still needs.
         unverified = wiped = 0
         for begin_ns, end_ns, conditions in self._split_time(
