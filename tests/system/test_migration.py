@@ -152,11 +152,12 @@ def assert_stops_within_shortest_budget(evidence, hosts, lease_s):
                 assert instance.last_activity_ns < deadline_ns - extra_budget_ns
 
 
-def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
+def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action, freezes=False):
     """Each step has its own source and target, and the fault hits all of them at once."""
     document = make_document(hypervisor, 2 * len(steps) + 3, lease_ms=1000 * LEASE_S[hypervisor])
     document["vms"][0]["count"] = len(steps)
-    if action == "partition":  # It never heals, so frozen processes would remain.
+    kills_isolated_vms = action == "partition" and not freezes
+    if kills_isolated_vms:
         document["cluster"]["on_lease_loss"] = "kill"
     lab = start_lab(document)
     followers = [host for host in lab.hosts if host not in (lab.get_leader(), "r1-h1")]
@@ -180,11 +181,15 @@ def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
 
     for migration in migrations:
         wait_for_writer(lab, migration.vm)
+    if freezes:  # A frozen host kills its VMs only once it learns of its revocation.
+        wait_until(lambda: all(lab.get_hosts(via="r1-h1")[host]["state"] == "fenced"
+                               for host in victims))
+        lab.inject("heal")
     wait_until(lambda: len(list_vm_processes(lab)) == len(migrations),
                description="the end of every abandoned source and target")
     evidence = lab.stop()
     assert evidence.get_fenced_hosts() == set(victims)
-    if action == "partition":
+    if kills_isolated_vms:
         assert_stops_within_shortest_budget(evidence, victims, LEASE_S[hypervisor])
     for migration, step in zip(migrations, steps):
         expected_successors = list_expected_successors(step, victim, action)
@@ -195,6 +200,11 @@ def run_migrations_with_fault(start_lab, hypervisor, steps, victim, action):
 @pytest.mark.parametrize("victim", ["source", "target", "leader"])
 def test_fault_at_each_step_of_stand_in_migration(start_lab, victim, action):
     run_migrations_with_fault(start_lab, "simvm", STEPS, victim, action)
+
+
+@pytest.mark.parametrize("victim", ["source", "target"])
+def test_freeze_at_each_step_of_stand_in_migration(start_lab, victim):
+    run_migrations_with_fault(start_lab, "simvm", STEPS, victim, "partition", freezes=True)
 
 
 @pytest.mark.parametrize("action", ["crash", "pause", "partition"])
