@@ -65,3 +65,60 @@ resets by the watchdog.
 - A timer of `systemd-run` may fire a minute late, which looked like a slow handover.
 - A Linux guest's boot was first allowed as much time as its first boot had taken. Under a changing
   load it took between two and over four minutes, so P3 now ends at the state `running` for those guests.
+
+## Measurements
+
+Three hosts with one boot-sector guest each, on 32 cores that other work kept at a load of 20 to 110.
+Each figure is one run, in seconds from the fault, with default settings unless the row names others.
+0.5.0 is the code of its last hours, built with -O1. The versions did not run alternately. The launch
+alone took 9 to 80 s with the load, so compare the starts that were issued, not the first writes.
+
+| power loss | 0.4.0: start issued / first write | 0.5.0 |
+|---|---|---|
+| iSCSI | 55.5 / 73; 55.1 / 135 | 45.0 / 75; 45.7 / 73; 46.5 / 118 |
+| Ceph | 55.4 / 77; 55.7 / 171 | 45.2 / 80 |
+| NFS, server lease 90 s | 54.8 / 127; 55.8 / 153 | 45.7 / 114; 45.0 / 176; 45.6 / 201 |
+| NFS, server lease 45 s | | 45.8 / 75; 45.1 / 77; 45.3 / 76 |
+| iSCSI, fast profile, no AppArmor | | 8.9 / 31 |
+
+Every first write above 120 s failed P3, at a load of 50 to 110. In the two slow NFS runs of 0.5.0, the last
+launch began within 4 s of the lock's release, and took about 80 s.
+
+| other faults, 0.5.0; only * with AppArmor | start issued / first write |
+|---|---|
+| Cluster link cut; the frozen guest holds its NFS lock | 47 / 68, from the event times |
+| Cluster link cut after an upgrade from 0.4.0, Ceph | 45.5 / 58 |
+| Self-fencing sabotaged, iSCSI*; the last old write was at 39.7 | 45.8 / 100 |
+| Every network cut: Ceph; iSCSI, where the host resets | 45.0 / 65; 46.6 / 106 |
+| One host's storage cut: Ceph; NFS; iSCSI | 52.5 / 65; 81.9 / 101; 82.4 / 100 |
+| Watchdog stopped, iTCO, Ceph; the reset came after 7 s | 48.1 / 72 |
+| Service link cut, fast profile, iSCSI; the guest ignores ACPI for 30 s | 90.2 / 126, which failed P3 at a load of 80 |
+
+| from a stall's end to the last guest's next write | NFS | iSCSI | Ceph |
+|---|---|---|---|
+| Cluster network, 90 s; 0.4.0 restarted every VM, and needed 40 s | 0.8 | 0.8 | no restart |
+| Every network, 90 s | 1.8 | 5.9 | no restart after 60 s |
+| Every network, 60 s, one host 20 s later | 1.4 | | |
+| Every network holds its frames for 60 s | 0.1 | | |
+| Storage alone, 60 s | 1.0 | | |
+| Every network, 17 s; 27 s: too short for a pause | | | 10; 26 |
+| Fast profile, 45 s: both links; every network | | 5.5; 4.4 | every host was reset, at a load of 77 |
+
+A multipath failover interrupted a guest's writes for 16 s, and restarted nothing.
+
+Two results are misses. After a stall that is too short for a pause, nothing closes QEMU's connections to
+Ceph; the delays fit TCP's back-off. With the 8 s lease, sealing the filter gets 1.25 s, which an emulated
+host on a loaded machine can exceed.
+
+## What it found
+
+| finding | outcome |
+|---|---|
+| In a stall of every network, each host on Ceph was reset | Sealing the filter was too slow. It now runs two programs. |
+| After such a stall, a cut-off host on NFS kept its lock for 90 s | The filter dropped the resets of `ss -K`, so the server kept a dead callback channel. |
+| With the 8 s lease, each pause ended in a reset | The verification had 1 s, and now has 2.5 s. |
+| A host that had lost a datastore tried a live migration for 60 s | It now stops the guest. |
+| After a restart of all hosts, the first to report its datastore got every VM | The planner waits for the others. |
+| Each retry on a dead host's NFS lock was a whole launch | The supervisor tests the lock first. |
+| An open that a dead host's delegation blocked counted as a hung launch | It counts as a held lock after 4 s. No later run met such a delegation. |
+| Once, the first launches of all three NFS hosts made no progress for 30 s | They succeeded on the second attempt. The cause is unknown; we suspect recalls of delegations. |
