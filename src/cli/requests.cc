@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/os/clock.h"
+#include "base/text.h"
 #include "cli/inventory/field_text.h"
 #include "cli/text_format.h"
 #include "formats/json/proto_json.h"

@@ -89,40 +89,66 @@ def exercise_cluster_routes(send):
         wait_until(lambda: not send("GET", "/v1/status")["arming"]["unconfirmed_hosts"])
 
 
+def exercise_datastore_routes(send, directory):
+    send("POST", "/v1/datastores", body={"name": "san", "type": "shared", "path": str(directory)})
+    send("PATCH", "/v1/datastores/{name}", "san", {"failure_timeout_ms": 40000})
+    send("GET", "/v1/datastores")
+    send("GET", "/v1/datastores/{name}", "san")
+    send("GET", "/v1/status")
+    send("DELETE", "/v1/datastores/{name}", "san")
+
+
 def exercise_host_routes(send, lab):
+    send("POST", "/v1/cluster/drain", body={"selectors": ["r2"]})
+    send("GET", "/v1/drains")
+    send("POST", "/v1/cluster/undrain", body={"selectors": ["r2"], "restore": True})
+    for method in ["GET", "POST", "DELETE"]:
+        send(method, "/v1/cluster/rebalance")
     send("POST", "/v1/hosts/{name}/drain", "r2-h1")
     send("POST", "/v1/hosts/{name}/undrain", "r2-h1")
     lab.inject("crash", hosts=["r3-h1"])
     assert wait_until(lambda: send("GET", "/v1/status")["fences"])[0]["host"] == "r3-h1"
     wait_until(lambda: send("GET", "/v1/recovery?stale=true")["progress"])
     assert send("GET", "/v1/hosts/{name}", "r3-h1")["host"]["last_fence_reason"]
+    send("GET", "/v1/incidents")
+    send("GET", "/v1/incidents/{name}", "latest")
     send("POST", "/v1/hosts/{name}/confirm-off", "r3-h1")
     send("POST", "/v1/hosts/{name}/retire", "r3-h1")
     send("DELETE", "/v1/hosts/{name}", "r3-h1")
 
 
-def test_responses_match_the_openapi_document(start_lab):
+def test_responses_match_the_openapi_document(start_lab, tmp_path):
     lab = start_lab(make_small_fleet(witness=True))
     client = ValidatingClient(lab, via="witness")
     status = client.send_request("GET", "/v1/status")
     assert (status["host_counts"]["online"], status["warnings"]) == (6, [])
     exercise_vm_routes(client.send_request)
     exercise_cluster_routes(client.send_request)
+    exercise_datastore_routes(client.send_request, tmp_path)
     exercise_host_routes(client.send_request, lab)
     for target in ["/v1/vms", "/v1/vms?view=spec&limit=1", "/v1/vms/{name}/explain", "/v1/hosts",
                    "/v1/events", "/v1/audit", "/v1/backup", "/v1/keys", "/metrics", "/healthz",
                    "/readyz", "/openapi.json"]:
         client.send_request("GET", target, "vm-1")
 
-    # These succeed only in a cold start, a join or a key rotation, which have tests of their own.
+    # These succeed only in a cold start, a join, a key rotation or with a libvirt guest, which have
+    # tests of their own.
     for (method, path), operation in client.unused_operations.items():
-        assert "tags" in operation or path == "/v1/cluster/accept-bare-majority"
+        assert "tags" in operation or path.rpartition("/")[2] in (
+            "accept-bare-majority", "expect-disk", "cancel-migration")
         assert lab.send_request(method, path + "/absent").status == 404
         assert lab.send_request(method, path + "?absent=1").status == 400
 
 
-def test_metrics_pass_promtool_and_match_the_alert_rules_and_the_manual(start_lab):
+def test_metrics_pass_promtool_and_match_the_alert_rules_and_the_manual(start_lab, tmp_path):
     lab = start_lab(make_small_fleet(rack_count=3))
+    # Some metrics exist only for a datastore, and for a VM that did not recover.
+    assert lab.send_request("POST", "/v1/datastores",
+                            {"name": "san", "type": "shared", "path": str(tmp_path)}).is_ok
+    host = next(vm["host"] for vm in lab.get_vms().values() if vm["host"] != lab.get_leader())
+    assert lab.run_cli("vm", "add", "manual", "--memory-mib", 1, "--vcpus", 1, "--ha", "false",
+                       "--initial-hosts", host, "--wait").returncode == 0
+    lab.inject("crash", hosts=[host])
     rule_names, documented_names = (
         set(METRIC_NAME.findall((ROOT / path).read_text()))
         for path in ["packaging/prometheus/qfence-alerts.yml", "docs/monitoring.md"])
@@ -130,6 +156,7 @@ def test_metrics_pass_promtool_and_match_the_alert_rules_and_the_manual(start_la
     def read_metrics():
         return lab.send_request("GET", "/metrics").content.decode()
 
+    wait_until(lambda: "qfence_vm_down_seconds" in read_metrics())
     wait_until(lambda: rule_names <= set(METRIC_NAME.findall(read_metrics())))
     assert set(METRIC_NAME.findall(read_metrics())) == documented_names
     run_promtool("check", "metrics", input_text=read_metrics())
