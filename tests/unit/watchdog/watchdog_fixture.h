@@ -44,7 +44,8 @@ class WatchdogFixture : public testing::Test {
 
   void write_driver(const std::string& commands) const {
     const std::string script =
-        fmt::format("#!/bin/bash\ncd {}\necho $$ > vm.pid\n{}\n", directory.string(), commands);
+        fmt::format("#!/bin/bash\ncd {}\n[[ $1 =~ ^(run|-) ]] && echo $$ > vm.pid\n{}\n",
+                    directory.string(), commands);
     ASSERT_TRUE(write_file_atomically(directory / "qfence-simvm", script, 0700));
     ASSERT_TRUE(write_file_atomically(directory / "qfence-libvirt", script, 0700));
   }

@@ -222,7 +222,9 @@ class WatchdogGuestTest : public WatchdogFixture {
  protected:
   void write_guest_driver(const std::string& commands) {
     options.hypervisor = HypervisorKind::kLibvirt;
-    write_driver("[ $1 = inspect ] && exec echo 0 0\n" + commands + "; exec sleep 600");
+    // The daemon runs the same program for its other subcommands.
+    write_driver("[ $1 = inspect ] && exec echo 0 0\n[ $1 = run ] || exit\n" + commands +
+                 "; exec sleep 600");
   }
 
   static constexpr const char* kAttachCommands =
@@ -272,7 +274,7 @@ TEST_F(WatchdogGuestTest, KillResetsStorageConnectionOfGuest) {
   ASSERT_TRUE(wait_for_phase(WatchdogPhase::kUnbound));
   const FileDescriptor connection(::accept(listener.get(), nullptr, nullptr));
   char byte = 0;
-  EXPECT_EQ(::recv(connection.get(), &byte, 1, 0), -1);
+  EXPECT_EQ(::recv(connection.get(), &byte, 1, MSG_DONTWAIT), -1);
   EXPECT_EQ(errno, ECONNRESET);
 }
 
