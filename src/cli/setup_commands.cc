@@ -23,12 +23,17 @@ Status write_cluster(const Invocation& invocation,
   Result<ClusterDescription> description = load_cluster_description(invocation.get_string("FILE"));
   QFENCE_RETURN_IF_ERROR(description);
   const std::string directory = invocation.get_string("--output");
-  const Result<ClusterState> state = create_cluster(std::move(*description), backup, directory);
+  std::vector<std::string> warnings;
+  const Result<ClusterState> state =
+      create_cluster(std::move(*description), backup, directory, [&](std::string_view warning) {
+        print_notice("warning: " + warnings.emplace_back(warning));
+      });
   QFENCE_RETURN_IF_ERROR(state);
   invocation.print_result(
       {{"cluster_id", state->get_cluster_id()},
        {"host_count", state->get_hosts().size()},
-       {"vm_count", state->get_vms().size()}},
+       {"vm_count", state->get_vms().size()},
+       {"warnings", warnings}},
       fmt::format("Created cluster {1} with {2} voters and {3} VMs.\n"
                   "From {0}/hosts/NAME, move qfenced.toml and keys into that host's /etc/qfence,\n"
                   "rename state to its /var/lib/qfence, and start qfenced.\n"

@@ -36,8 +36,8 @@ void decode_input(const std::string& bytes) {
     cluster_pb::Founding founding;
     founding.set_cluster_id("restored");
     *founding.add_hosts() = make_host_spec("x", "r", {8, 8});
-    if (const auto state =
-            make_restored_state(founding, decode_backup(bytes).value_or(backup), 1000)) {
+    if (const auto state = make_restored_state(founding, decode_backup(bytes).value_or(backup),
+                                               1000, [](std::string_view) {})) {
       check_state(*state);
     }
   }

@@ -117,7 +117,8 @@ Status check_service_links(const cluster_pb::Founding& founding) {
 
 Result<ClusterState> create_cluster(ClusterDescription description,
                                     const std::optional<cluster_pb::Backup>& backup,
-                                    const std::filesystem::path& output_directory) {
+                                    const std::filesystem::path& output_directory,
+                                    const WarningSink& report_warning) {
   std::error_code error;
   if (std::filesystem::exists(output_directory, error) &&
       !std::filesystem::is_empty(output_directory, error)) {
@@ -131,7 +132,7 @@ Result<ClusterState> create_cluster(ClusterDescription description,
   QFENCE_RETURN_IF_ERROR(secrets);
   const std::int64_t wall_time_ms = to_milliseconds(read_clock(CLOCK_REALTIME));
   Result<ClusterState> state =
-      backup ? make_restored_state(description.founding, *backup, wall_time_ms)
+      backup ? make_restored_state(description.founding, *backup, wall_time_ms, report_warning)
              : make_founding_state(description.founding, wall_time_ms);
   QFENCE_RETURN_IF_ERROR(state);
   QFENCE_RETURN_IF_ERROR(create_private_directory(output_directory));

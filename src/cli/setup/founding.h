@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "config/cluster_description.h"
-#include "core/state/cluster_state.h"
+#include "core/state/founding.h"
 
 namespace qfence {
 
@@ -13,6 +13,7 @@ namespace qfence {
 // the cluster starts with its VMs, rules and settings. Returns the founding state.
 Result<ClusterState> create_cluster(ClusterDescription description,
                                     const std::optional<cluster_pb::Backup>& backup,
-                                    const std::filesystem::path& output_directory);
+                                    const std::filesystem::path& output_directory,
+                                    const WarningSink& report_warning);
 
 }  // namespace qfence

@@ -3,6 +3,8 @@
 // The two origins of a cluster: `cluster init` and a restore from a backup.
 
 #include <cstdint>
+#include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -14,17 +16,22 @@ namespace qfence {
 Result<ClusterState> make_founding_state(const cluster_pb::Founding& founding,
                                          std::int64_t wall_time_ms);
 
-std::string encode_backup(const ClusterState& state);
+using WarningSink = std::function<void(std::string_view)>;
+
+std::string encode_backup(const ClusterState& state,
+                          const std::optional<cluster_pb::Backup::Source>& source = std::nullopt);
 Result<cluster_pb::Backup> decode_backup(std::string_view bytes);
 
 // Like make_founding_state, plus the backup's VMs, rules and settings (founding.settings overrides
 // them). founding.cluster_id must be new. Every epoch exceeds both the backup's highest epoch and
 // a bound derived from wall_time_ms, so it also exceeds those assigned after the backup was taken.
 // No VM starts until the longest lease has passed. The caller must have the operator's
-// confirmation that the old hosts are stopped.
+// confirmation that the old hosts are stopped. Whatever does not fit founding.hosts is dropped, and
+// passed to report_warning.
 Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
                                          const cluster_pb::Backup& backup,
-                                         std::int64_t wall_time_ms);
+                                         std::int64_t wall_time_ms,
+                                         const WarningSink& report_warning);
 
 // The VMs that the old cluster could start again after a restore, because none of their disks is on
 // storage that the restored cluster can claim.

@@ -23,10 +23,18 @@ constexpr std::uint64_t get_generation(std::uint64_t epoch) {
 // earlier cluster can commit epochs of one VM, and leaves 2^25 epochs in its generation.
 constexpr std::uint64_t get_restored_epoch_floor(std::uint64_t wall_time_ms,
                                                  std::uint64_t highest_known_epoch) {
-  const std::uint64_t floor =
-      kFirstRestoredEpoch + wall_time_ms / kGenerationMs * kEpochsPerGeneration +
-      wall_time_ms % kGenerationMs * (kEpochsPerGeneration / kGenerationMs / 2);
-  return std::max(floor, (get_generation(highest_known_epoch) + 1) * kEpochsPerGeneration);
+  constexpr std::uint64_t kSlowdownFactor = 1024;
+  std::uint64_t time_ms = wall_time_ms;
+  if (const std::uint64_t generation = get_generation(highest_known_epoch); generation != 0) {
+    const std::uint64_t begin_ms =
+        (generation - get_generation(kFirstRestoredEpoch)) * kGenerationMs;
+    // With a clock behind the previous restore, two restores of one backup must still differ.
+    const std::uint64_t offset_ms = wall_time_ms < begin_ms ? wall_time_ms / kSlowdownFactor : 0;
+    time_ms = std::max(wall_time_ms, begin_ms + kGenerationMs + offset_ms);
+  }
+  return std::max(highest_known_epoch,
+                  kFirstRestoredEpoch + time_ms / kGenerationMs * kEpochsPerGeneration +
+                      time_ms % kGenerationMs * (kEpochsPerGeneration / kGenerationMs / 2));
 }
 
 }  // namespace qfence::nbd

@@ -73,7 +73,9 @@ TEST_F(ReleasedStateTest, BackupRestoresEveryVmAndRule) {
   founding.set_cluster_id("restored");
   *founding.mutable_hosts() = backup.hosts();
   const ClusterState state =
-      make_restored_state(founding, backup, backup.wall_time_ms() + 1).value();
+      make_restored_state(founding, backup, backup.wall_time_ms() + 1,
+                          [](std::string_view warning) { ADD_FAILURE() << warning; })
+          .value();
   EXPECT_EQ(state.get_vms().size(), 10U);
   EXPECT_FALSE(state.find_vm("vm-2")->is_enabled);
   EXPECT_EQ(state.get_rule_set().rules.size(), 1U);

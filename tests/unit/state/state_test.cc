@@ -107,13 +107,21 @@ TEST_F(StateTest, RefusesInconsistentSnapshots) {
 
 class RestoreTest : public ClusterFixture {
  protected:
-  static Result<ClusterState> restore_backup(const std::string& bytes, std::int64_t elapsed_ms) {
+  Result<ClusterState> restore_backup(const std::string& bytes, std::int64_t elapsed_ms,
+                                      const std::string& lost_rack = "") {
     const cluster_pb::Backup backup = decode_backup(bytes).value();
     cluster_pb::Founding founding;
-    founding.set_cluster_id("restored");
-    *founding.mutable_hosts() = backup.hosts();
-    return make_restored_state(founding, backup, backup.wall_time_ms() + elapsed_ms);
+    founding.set_cluster_id(backup.cluster_id() + "-restored");
+    for (const cluster_pb::HostSpec& host : backup.hosts()) {
+      if (host.rack() != lost_rack) {
+        *founding.add_hosts() = host;
+      }
+    }
+    return make_restored_state(founding, backup, backup.wall_time_ms() + elapsed_ms,
+                               [&](std::string_view warning) { warnings_.emplace_back(warning); });
   }
+
+  std::vector<std::string> warnings_;
 };
 
 TEST_F(RestoreTest, WaitsOutTheLeaseAndExceedsEpochsAssignedAfterTheBackup) {
@@ -134,9 +142,53 @@ TEST_F(RestoreTest, WaitsOutTheLeaseAndExceedsEpochsAssignedAfterTheBackup) {
             restored.get_vm("db").epoch);
 }
 
-TEST_F(RestoreTest, RefusesAClockBehindTheBackup) {
-  EXPECT_THAT(restore_backup(encode_backup(get_state()), -1).error().message,
-              HasSubstr("correct the clock"));
+TEST_F(RestoreTest, ClockBehindTheBackupWarnsAndReusesNoEpoch) {
+  constexpr std::int64_t kYearMs = 31'536'000'000;
+  start_vm("db", "r1-h1");
+  const ClusterState ahead = restore_backup(encode_backup(get_state()), 60 * kYearMs).value();
+  EXPECT_THAT(warnings_, testing::IsEmpty());
+  const std::string backup = encode_backup(ahead);
+  const auto get_epoch = [](const ClusterState& state) {
+    return state.find_vm("db")->highest_epoch.get_value();
+  };
+  const std::uint64_t first_epoch = get_epoch(restore_backup(backup, -3 * kYearMs).value());
+  EXPECT_THAT(warnings_, testing::ElementsAre(HasSubstr("behind the backup")));
+  EXPECT_GT(first_epoch, get_epoch(ahead) + 1'000'000);
+  EXPECT_GT(get_epoch(restore_backup(backup, -3 * kYearMs + 60'000).value()), first_epoch + 10'000);
+}
+
+TEST_F(RestoreTest, DropsOnlyWhatTheRemainingHostsCannotSatisfy) {
+  start_vm("a", "r1-h1");
+  start_vm("b", "r2-h1");
+  start_vm("c", "r2-h2");
+  for (const char* rule :
+       {"name: 'apart' kind: HOST_ANTI_AFFINITY vms: ['a', 'b', 'c']",
+        "name: 'lost' kind: PREFERRED_LOCATION vms: 'a' racks: 'r1'",
+        "name: 'narrowed' kind: REQUIRED_LOCATION vms: 'b' hosts: ['r1-h1', 'r2-h1']",
+        "name: 'order' kind: START_AFTER vms: 'b' after: 'c'"}) {
+    execute(fmt::format("set_rule {{ rule {{ {} }} }}", rule));
+  }
+  const ClusterState state = restore_backup(encode_backup(get_state()), 0, "r1").value();
+  EXPECT_THAT(warnings_, testing::ElementsAre(HasSubstr("lost: dropped rack r1"),
+                                              HasSubstr("narrowed: dropped host r1-h1"),
+                                              HasSubstr("dropped rule apart"),
+                                              HasSubstr("dropped rule lost")));
+  ASSERT_EQ(state.get_rule_set().rules.size(), 2U);
+  EXPECT_THAT(state.get_rule_set().rules[0].definition.hosts(), testing::ElementsAre("r2-h1"));
+  EXPECT_EQ(state.get_vms().size(), 3U);
+}
+
+TEST_F(RestoreTest, KeepsPlacementAndDrains) {
+  start_vm("a", "r2-h2");
+  start_vm("b", "r2-h2");
+  execute("drain_host { host: 'r1-h1' }");
+  ClusterModel restored(restore_backup(encode_backup(get_state()), 0).value());
+  EXPECT_TRUE(restored.get_state().find_host("r1-h1")->is_drained);
+  restored.settle();
+  restored.advance_time(11'000);
+  restored.settle();
+  EXPECT_EQ(restored.locate_vm("a"), "r2-h2");
+  EXPECT_EQ(restored.locate_vm("b"), "r2-h2");
 }
 
 TEST_F(RestoreTest, DetectsEveryTruncationAndBitFlip) {
