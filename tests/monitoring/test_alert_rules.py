@@ -9,7 +9,8 @@ from debian_packages import run_promtool
 
 RULES_PATH = Path(__file__).parents[2] / "packaging" / "prometheus" / "qfence-alerts.yml"
 RULES = {rule["alert"]: rule
-         for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]}
+         for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]
+         if "alert" in rule}
 
 HEALTHY_SERIES = {
     "state_disk_failing": 0, "vms_awaiting_fence": 0,
@@ -24,6 +25,10 @@ HEALTHY_SERIES = {
 
 # alert: (changed series of both hosts, expected labels, expected summary)
 CLUSTER_CASES = {
+    "QfenceLowLeaseSlack": (
+        {"lease_slack_min_seconds": 17.5}, {},
+        "A host came within 17.5 s of stopping its VMs. Run qfence host list, and check the "
+        "cluster links."),
     "QfenceFenceOverdue": (
         {"vms_awaiting_fence": 40}, {},
         "40 VMs still wait for the fence of their host. Run qfence status."),
@@ -70,9 +75,6 @@ HOST_CASES = {
     "QfenceStateDiskFailing": (
         {"state_disk_failing": 1},
         "The state disk of follower is full or failing. Run qfence doctor."),
-    "QfenceLowLeaseSlack": (
-        {"lease_slack_min_seconds": 17.5},
-        "follower came within 17.5 s of stopping its VMs. Check its cluster links."),
     "QfenceWatchdogDeviceFailed": (
         {"watchdog_device_failed": 1},
         "The watchdog device of follower fails, so the host takes no lease."),
@@ -81,11 +83,24 @@ HOST_CASES = {
 }
 
 
+NOT_SCRAPED = {"QfenceNotScraped": (
+    {}, "No host answers Prometheus, so the other alerts show the last known state.")}
+
+
 def make_input_series(instance, changes):
-    for key, value in (HEALTHY_SERIES | changes).items():
+    """A value is a constant or a series in promtool's notation.
+
+    The key "up" has the values of that series, and "end" replaces all others after 10 minutes.
+    """
+    series = HEALTHY_SERIES | changes
+    target = f'job="qfence",instance="{instance}"'
+    yield {"series": f"up{{{target}}}", "values": series.pop("up", "1+0x120")}
+    end = series.pop("end", None)
+    for key, value in series.items():
         name, _, labels = key.partition(" ")
-        yield {"series": f'qfence_{name}{{job="qfence",instance="{instance}",{labels}}}',
-               "values": f"{value}+0x40"}
+        values = f"{value}+0x40 {end}" if end else f"{value}+0x120"
+        yield {"series": f"qfence_{name}{{{target},{labels}}}",
+               "values": value if isinstance(value, str) else values}
 
 
 def assert_alerts(directory, leader_changes, follower_changes, expected_alerts, time="10m"):
@@ -111,7 +126,7 @@ def assert_alerts(directory, leader_changes, follower_changes, expected_alerts, 
 
 
 def test_every_rule_has_a_case():
-    assert RULES.keys() == CLUSTER_CASES.keys() | HOST_CASES.keys()
+    assert RULES.keys() == CLUSTER_CASES.keys() | HOST_CASES.keys() | NOT_SCRAPED.keys()
 
 
 def test_healthy_cluster_raises_no_alert(tmp_path):
@@ -121,6 +136,8 @@ def test_healthy_cluster_raises_no_alert(tmp_path):
 def test_stale_view_of_a_cut_off_host_raises_no_cluster_alert(tmp_path):
     stale_series = {key: value for changes, _, _ in CLUSTER_CASES.values()
                     for key, value in changes.items()}
+    del stale_series["lease_slack_min_seconds"]  # Each host knows its own lease.
+    stale_series["voters_reached"] = 1
     assert_alerts(tmp_path, {"voters_reached": 8}, stale_series, {})
 
 
@@ -138,3 +155,33 @@ def test_cluster_alert_fires_once_and_alone(tmp_path, alert):
 def test_host_alert_names_the_host(tmp_path, alert):
     changes, summary = HOST_CASES[alert]
     assert_alerts(tmp_path, {}, changes, {alert: ({"instance": "follower"}, summary)})
+
+
+FAILED_SCRAPES = {"up": "1+0x40 0+0x80", "end": "stale"}
+
+
+@pytest.mark.parametrize("alert", CLUSTER_CASES)
+def test_cluster_alert_keeps_firing_while_no_host_is_scraped(tmp_path, alert):
+    changes, labels, summary = CLUSTER_CASES[alert]
+    changes = changes | FAILED_SCRAPES
+    assert_alerts(tmp_path, changes, changes, {alert: (labels, summary)} | NOT_SCRAPED, time="25m")
+
+
+@pytest.mark.parametrize("alert", HOST_CASES)
+def test_host_alert_keeps_firing_until_its_target_is_removed(tmp_path, alert):
+    changes, summary = HOST_CASES[alert]
+    assert_alerts(tmp_path, {}, changes | FAILED_SCRAPES,
+                  {alert: ({"instance": "follower"}, summary)}, time="25m")
+    assert_alerts(tmp_path, {}, changes | {"up": "1+0x40 stale", "end": "stale"}, {}, time="11m")
+
+
+def test_alerts_outlast_a_lost_quorum_and_resolve_with_the_next_leader(tmp_path):
+    names = ("QfenceHostsFenced", "QfenceVmsQueued", "QfenceNoHeadroom", "QfenceFenceOverdue")
+    outage = {"voters_reached": "9+0x40 4+0x40 9+0x40", 'hosts state="fenced"': "2+0x81 0+0x40",
+              'vms state="queued"': "3+0x81 0+0x40", "vms_awaiting_fence": "40+0x81 0+0x40",
+              'loss_survivable domain="rack"': "0+0x40 stale _x40 1+0x40"}
+    leader = outage | {"is_leader": "1+0x40 0+0x80"}
+    follower = outage | {"is_leader": "0+0x81 1+0x40"}
+    expected = {name: CLUSTER_CASES[name][1:] for name in (*names, "QfenceNoQuorum")}
+    assert_alerts(tmp_path, leader, follower, expected, time="20m")
+    assert_alerts(tmp_path, leader, follower, {}, time="22m")
