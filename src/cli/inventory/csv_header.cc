@@ -36,13 +36,48 @@ const std::map<std::string, std::string>& get_keys_by_title() {
   return kKeysByTitle;
 }
 
-std::vector<std::string> find_keys(const CsvRow& row) {
-  std::vector<std::string> keys;
-  for (const std::string& cell : row.cells) {
-    const auto entry = get_keys_by_title().find(normalize_title(cell));
-    keys.push_back(entry != get_keys_by_title().end() ? entry->second : "");
+// Assigns `key` to the first of `titles` that the header has, unless a column has that key or
+// native_key. Returns that title.
+std::string assign_alias(CsvHeader& header, const std::vector<std::string>& header_titles,
+                         std::string_view key, const std::vector<std::string>& titles,
+                         std::string_view native_key = {}) {
+  if (std::ranges::count(header.keys, native_key.empty() ? key : native_key) > 0) {
+    return "";
   }
-  return keys;
+  for (const std::string& title : titles) {
+    for (std::size_t index = 0; index < header_titles.size(); ++index) {
+      if (header_titles[index] == title) {
+        header.keys[index] = key;
+      }
+    }
+    if (std::ranges::count(header.keys, key) > 0) {
+      return title;
+    }
+  }
+  return "";
+}
+
+// Also accepts the titles of RVTools, PowerCLI and NetBox.
+CsvHeader parse_header(char delimiter, const CsvRow& row) {
+  CsvHeader header{delimiter, row, {}, "mib"};
+  std::vector<std::string> titles;
+  for (const std::string& cell : row.cells) {
+    const auto entry = get_keys_by_title().find(titles.emplace_back(normalize_title(cell)));
+    header.keys.push_back(entry != get_keys_by_title().end() ? entry->second : "");
+  }
+  assign_alias(header, titles, "name", {"vm", "vmname"});
+  assign_alias(header, titles, "vcpus", {"numcpu", "cpus", "vcpu"});
+  const std::string state_title =
+      assign_alias(header, titles, kPowerStateKey, {"powerstate", "status"}, "enabled");
+  assign_alias(header, titles, kRestartPriorityKey, {"harestartpriority"}, "priority");
+  assign_alias(header, titles, kTemplateKey, {"template"});
+  for (const std::string unit : {"mib", "mb", "gib", "gb", "kib", "kb", "tib", "tb", "bytes", ""}) {
+    if (!assign_alias(header, titles, "memory_mib", {"memory" + unit, "ram" + unit}).empty()) {
+      const bool is_rvtools = state_title == "powerstate" && std::ranges::count(titles, "cpus") > 0;
+      header.memory_unit = unit.empty() && is_rvtools ? "mib" : unit;
+    }
+  }
+  return header;
 }
 
 std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
@@ -63,7 +98,9 @@ std::size_t compute_edit_distance(std::string_view left, std::string_view right)
 Status check_spelling(const CsvHeader& header, std::string_view title) {
   const std::string normalized_title = normalize_title(title.substr(0, 64));
   for (const auto& [known_title, key] : get_keys_by_title()) {
-    if (compute_edit_distance(normalized_title, known_title) <=
+    // Renaming a column with a size in another unit would change its meaning.
+    if (key != "memory_mib" &&
+        compute_edit_distance(normalized_title, known_title) <=
             std::min<std::size_t>(known_title.size() / 4, 2) &&
         std::ranges::count(header.keys, key) == 0) {
       return make_error(ErrorCode::kInvalidArgument, "unknown column '{}' resembles {}; rename it",
@@ -84,11 +121,11 @@ std::optional<CsvHeader> find_csv_header(std::string_view text) {
   std::size_t best_key_count = 0;
   for (const char delimiter : {',', ';', '\t', '|'}) {
     read_csv_rows(text, delimiter, [&](const CsvRow& row) {
-      std::vector<std::string> keys = find_keys(row);
-      if (const std::size_t key_count = keys.size() - std::ranges::count(keys, "");
+      CsvHeader header = parse_header(delimiter, row);
+      if (const std::size_t key_count = header.keys.size() - std::ranges::count(header.keys, "");
           key_count > best_key_count) {
         best_key_count = key_count;
-        best_header = {delimiter, row, std::move(keys)};
+        best_header = std::move(header);
       }
       return row.line < kMaxHeaderLine;
     });

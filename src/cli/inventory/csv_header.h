@@ -10,11 +10,17 @@
 
 namespace qfence {
 
+// Columns of other managers' exports whose values need translation.
+inline constexpr std::string_view kPowerStateKey = "power_state";
+inline constexpr std::string_view kRestartPriorityKey = "restart_priority";
+inline constexpr std::string_view kTemplateKey = "template";
+
 struct CsvHeader {
   char delimiter = ',';
   CsvRow row;
-  // For each column, a field of VmSpec or kXmlFileKey; empty if the column is not an inventory's.
+  // For each column, a field of VmSpec, kXmlFileKey or one of the above; empty if it is ignored.
   std::vector<std::string> keys;
+  std::string memory_unit;  // Empty if the title of the memory column names none.
 };
 
 bool is_required_column(std::string_view key);

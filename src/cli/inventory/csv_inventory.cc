@@ -1,7 +1,9 @@
 #include "cli/inventory/csv_inventory.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "cli/inventory/csv_header.h"
@@ -16,16 +18,20 @@ using cluster_pb::VmSpec;
 
 bool is_blank(const std::string& cell) { return trim_text(cell).empty(); }
 
+// Empty if the header or the row lacks the column.
+std::string_view get_cell(const CsvHeader& header, const CsvRow& row, std::string_view key) {
+  const std::size_t index = std::ranges::find(header.keys, key) - header.keys.begin();
+  return index < std::min(header.keys.size(), row.cells.size()) ? trim_text(row.cells[index]) : "";
+}
+
 // Rows above the header are titles, unless they hold a VM, as after sorting with the header
 // selected.
 bool is_data_row(const CsvHeader& header, const CsvRow& row) {
   if (std::ranges::all_of(row.cells, is_blank) || row.cells == header.row.cells) {
     return false;
   }
-  const std::size_t memory_index =
-      std::ranges::find(header.keys, "memory_mib") - header.keys.begin();
-  const bool has_memory = memory_index < row.cells.size() &&
-                          parse_whole_number(trim_text(row.cells[memory_index]), true);
+  const bool has_memory =
+      parse_memory_mib(get_cell(header, row, "memory_mib"), header.memory_unit, true).has_value();
   if (trim_text(row.cells[0]).starts_with('#')) {
     // In a column that is not the inventory's, "#4711" is a value, not a comment.
     return header.keys[0].empty() && has_memory;
@@ -49,8 +55,43 @@ Status check_row_shape(const CsvHeader& header, const CsvRow& row) {
   return {};
 }
 
+// Returns false if `text` is not a power state of vSphere or a status of NetBox.
+bool set_power_state(VmSpec& vm, std::string_view text) {
+  static const std::map<std::string, bool> kEnabledByState = {
+      {"poweredon", true},  {"active", true},   {"running", true},  {"poweredoff", false},
+      {"suspended", false}, {"offline", false}, {"planned", false}, {"staged", false},
+      {"failed", false},    {"paused", false},  {"stopped", false}, {"decommissioning", false}};
+  std::string state = boost::to_lower_copy(std::string(text));
+  std::erase(state, ' ');
+  const auto entry = kEnabledByState.find(state);
+  if (entry != kEnabledByState.end()) {
+    vm.set_enabled(entry->second);
+  }
+  return entry != kEnabledByState.end();
+}
+
+// Returns false if `text` is not a restart priority of vSphere HA.
+bool set_restart_priority(VmSpec& vm, std::string_view text) {
+  static const std::map<std::string, std::uint32_t> kPrioritiesByName = {
+      {"lowest", 0}, {"low", 250},     {"medium", 500}, {"clusterrestartpriority", 500},
+      {"high", 750}, {"highest", 1000}};
+  const std::string name = boost::to_lower_copy(std::string(text));
+  const auto entry = kPrioritiesByName.find(name);
+  if (entry != kPrioritiesByName.end()) {
+    vm.set_priority(entry->second);
+  } else if (name == "disabled" && !vm.has_ha()) {
+    vm.set_ha(false);
+  }
+  return entry != kPrioritiesByName.end() || name == "disabled";
+}
+
 void add_row(const CsvHeader& header, const CsvRow& row, InventoryBuilder& builder) {
   if (!builder.check_status(row.line, check_row_shape(header, row))) {
+    return;
+  }
+  if (parse_boolean(get_cell(header, row, kTemplateKey)).value_or(false)) {
+    builder.add_warning(row.line,
+                        fmt::format("the template {} is skipped", get_cell(header, row, "name")));
     return;
   }
   // Spreadsheets delimit with commas only in locales whose decimal separator is the period.
@@ -67,7 +108,19 @@ void add_row(const CsvHeader& header, const CsvRow& row, InventoryBuilder& build
     } else if (value.empty() && is_required_column(key)) {
       is_valid = builder.check_status(row.line,
                                       make_error(ErrorCode::kInvalidArgument, "{} is empty", key));
-    } else if (!key.empty() && !value.empty()) {
+    } else if (key == "memory_mib") {
+      is_valid &= builder.check_status(
+          row.line,
+          parse_memory_mib(value, header.memory_unit, has_comma_groups).map([&](std::uint64_t mib) {
+            vm.set_memory_mib(mib);
+          }));
+    } else if (key == kPowerStateKey || key == kRestartPriorityKey) {
+      const auto set_value = key == kPowerStateKey ? set_power_state : set_restart_priority;
+      if (!value.empty() && !set_value(vm, value)) {
+        builder.add_warning(row.line, fmt::format("the unknown {} '{:.64}' is ignored",
+                                                  header.row.cells[index], value));
+      }
+    } else if (!key.empty() && key != kTemplateKey && !value.empty()) {
       is_valid &= builder.check_status(
           row.line,
           set_field_from_text(vm, key, key == "libvirt_xml" ? cell : value, has_comma_groups));

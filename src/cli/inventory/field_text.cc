@@ -4,6 +4,8 @@
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <charconv>
+#include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "formats/json/proto_json.h"
@@ -54,6 +56,22 @@ Json convert_text(const FieldDescriptor& field, std::string_view text, bool has_
     default:
       return field.is_repeated() ? Json(split_list(text)) : Json(text);
   }
+}
+
+// Refuses 1,500, and without has_comma_groups 1.500, which could also be groups of digits.
+std::optional<double> parse_decimal(std::string_view text, bool has_comma_groups) {
+  if (const auto whole = parse_whole_number(text)) {
+    return static_cast<double>(*whole);
+  }
+  const std::string_view integer = take_prefix(text, text.find_first_not_of(kDigits));
+  const std::string_view separator = take_prefix(text, 1);
+  const bool is_ambiguous =
+      text.size() == 3 && integer != "0" && (separator == "," || !has_comma_groups);
+  if (integer.empty() || (separator != "." && separator != ",") || text.empty() ||
+      text.find_first_not_of(kDigits) != std::string_view::npos || is_ambiguous) {
+    return std::nullopt;
+  }
+  return std::strtod(fmt::format("{}.{}", integer, text).c_str(), nullptr);
 }
 
 }  // namespace
@@ -116,6 +134,35 @@ std::optional<std::uint64_t> parse_whole_number(std::string_view text, bool has_
   std::uint64_t value = 0;
   const std::errc error = std::from_chars(digits.data(), digits.data() + digits.size(), value).ec;
   return error == std::errc() ? std::optional(value) : std::nullopt;
+}
+
+Result<std::uint64_t> parse_memory_mib(std::string_view text, std::string_view default_unit,
+                                       bool has_comma_groups) {
+  static const std::map<std::string, int> kExponentsByUnit = {
+      {"bytes", -20}, {"kb", -10}, {"kib", -10}, {"m", 0},   {"mb", 0},  {"mib", 0},
+      {"g", 10},      {"gb", 10},  {"gib", 10},  {"tb", 20}, {"tib", 20}};
+  const std::string_view number = text.substr(0, text.find_last_of(kDigits) + 1);
+  const std::string suffix =
+      boost::to_lower_copy(std::string(trim_text(text.substr(number.size()))));
+  if (suffix.empty() && default_unit.empty()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "memory '{:.64}' has no unit; name it in the column's title, as in Memory (GiB)", text);
+  }
+  const auto unit = kExponentsByUnit.find(suffix.empty() ? std::string(default_unit) : suffix);
+  std::optional<double> value;
+  if (unit != kExponentsByUnit.end() && unit->second > 0) {
+    value = parse_decimal(number, has_comma_groups);
+  } else if (unit != kExponentsByUnit.end()) {
+    value = parse_whole_number(number, has_comma_groups);
+  }
+  if (!value || std::ldexp(*value, unit->second) > UINT32_MAX) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "memory_mib '{:.64}': expected a size such as 8192 MiB or 1.5 GiB, without a "
+                      "sign, exponent or ambiguous separator",
+                      text);
+  }
+  return static_cast<std::uint64_t>(std::ceil(std::ldexp(*value, unit->second)));
 }
 
 Status set_field_from_text(google::protobuf::Message& message, const std::string& name,

@@ -32,6 +32,11 @@ std::optional<bool> parse_boolean(std::string_view text);
 std::optional<std::uint64_t> parse_whole_number(std::string_view text,
                                                 bool has_comma_groups = false);
 
+// Converts a size such as "8", "1.5" or "512 MB" to MiB. default_unit is lowercase, and if it is
+// empty, `text` needs a unit. Every unit is a power of 1,024, as is usual for memory.
+Result<std::uint64_t> parse_memory_mib(std::string_view text, std::string_view default_unit,
+                                       bool has_comma_groups);
+
 // Replaces the value of the field `name`. The error names the field and the value.
 Status set_field_from_text(google::protobuf::Message& message, const std::string& name,
                            std::string_view text, bool has_comma_groups = false);

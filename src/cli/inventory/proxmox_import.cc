@@ -1,8 +1,10 @@
 #include "cli/inventory/proxmox_import.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
+#include "base/text.h"
 #include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_file.h"
 #include "cli/inventory/proxmox_rules.h"
@@ -23,9 +25,10 @@ std::filesystem::directory_iterator list_directory(const Path& directory) {
 
 // Maps each file name to its path.
 std::map<std::string, Path> index_files(const Path& root) {
-  std::vector<Path> directories = {root / "ha", root / "qemu-server"};
+  std::vector<Path> directories = {root / "ha", root / "qemu-server", root / "lxc"};
   for (const auto& node : list_directory(root / "nodes")) {
     directories.push_back(node.path() / "qemu-server");
+    directories.push_back(node.path() / "lxc");
   }
   directories.push_back(root);
   std::map<std::string, Path> paths;
@@ -49,25 +52,33 @@ void set_size(Section& configuration, cluster_pb::VmSpec& vm) {
   vm.set_vcpus(configuration.take_number("vcpus", std::min<std::uint64_t>(core_count, UINT32_MAX)));
 }
 
+bool is_guest_file(const std::filesystem::path& path) {
+  return path.extension() == ".conf" && parse_whole_number(path.stem().string());
+}
+
 class Importer {
  public:
   Importer(const Path& directory, VmNaming naming)
       : directory_(directory), paths_(index_files(directory)), naming_(naming) {}
 
   Result<Inventory> import_all() {
-    if (!paths_.contains("resources.cfg")) {
+    if (!paths_.contains("resources.cfg") &&
+        std::ranges::none_of(std::views::values(paths_), is_guest_file)) {
       return make_error(
           ErrorCode::kInvalidArgument,
-          "{} has neither ha/resources.cfg nor resources.cfg; specify a copy of /etc/pve",
+          "{} has neither ha/resources.cfg nor qemu-server/ID.conf; specify a copy of /etc/pve",
           directory_.string());
     }
+    read_local_storages();
     std::vector<Section> groups = read_sections("groups.cfg");
     for (const Section& group : groups) {
       members_by_group_.try_emplace(group.id);
     }
     for (Section& resource : read_sections("resources.cfg")) {
+      resource_ids_.insert(resource.id);
       import_resource(resource);
     }
+    import_unmanaged_guests();
     for (Section& group : groups) {
       add_rules(group, convert_group(group, members_by_group_.at(group.id)));
     }
@@ -79,7 +90,14 @@ class Importer {
                         fmt::join(report_.errors, "\n"));
     }
     if (inventory_.vms.empty()) {
-      report_.warnings.push_back(paths_.at("resources.cfg").string() + " defines no VM");
+      report_.warnings.push_back(directory_.string() + " defines no VM");
+    }
+    if (!omitted_keys_.empty()) {
+      report_.warnings.push_back(
+          sanitize_text(fmt::format("these keys of the VMs' configurations are not imported; "
+                                    "describe devices in libvirt_xml: {}",
+                                    fmt::join(omitted_keys_, ", ")),
+                        SIZE_MAX));
     }
     inventory_.warnings = std::move(report_.warnings);
     return std::move(inventory_);
@@ -98,6 +116,42 @@ class Importer {
     const auto entry = paths_.find(file_name);
     return entry == paths_.end() ? std::vector<Section>()
                                  : parse_sections(read_text(entry->second), entry->second, report_);
+  }
+
+  // Without storage.cfg, the installer's storages are assumed.
+  void read_local_storages() {
+    static const std::set<std::string> kLocalTypes = {"dir", "lvm", "lvmthin", "zfspool", "btrfs"};
+    for (Section& storage : read_sections("storage.cfg")) {
+      if (kLocalTypes.contains(storage.type) && !storage.take_flag("shared", false)) {
+        local_storages_.insert(storage.id);
+      } else {
+        local_storages_.erase(storage.id);
+      }
+    }
+  }
+
+  void import_unmanaged_guests() {
+    for (const auto& [name, path] : paths_) {
+      if (!is_guest_file(path) || resource_ids_.contains(path.stem())) {
+        continue;
+      }
+      if (path.parent_path().filename() == "lxc") {
+        report_.warnings.push_back(path.string() + ": not imported: only VMs have an equivalent");
+        continue;
+      }
+      Section configuration = parse_vm_configuration(read_text(path), path, path.stem(), report_);
+      if (configuration.take_flag("template", false)) {
+        configuration.add_warning("not imported: it is a template");
+        continue;
+      }
+      cluster_pb::VmSpec vm;
+      vm.set_ha(false);
+      vm.set_enabled(configuration.take_flag("onboot", false));
+      configuration.add_warning(fmt::format(
+          "not an HA resource, so it has ha = false, and enabled = {} from onboot", vm.enabled()));
+      convert_configuration(configuration, vm);
+      add_vm(configuration, std::move(vm));
+    }
   }
 
   void import_resource(Section& resource) {
@@ -135,14 +189,33 @@ class Importer {
     }
     Section configuration =
         parse_vm_configuration(read_text(entry->second), entry->second, resource.id, report_);
-    const std::string default_name = "vm-" + resource.id;
+    convert_configuration(configuration, vm);
+    return true;
+  }
+
+  // Takes every key of `configuration`.
+  void convert_configuration(Section& configuration, cluster_pb::VmSpec& vm) {
+    const std::string default_name = "vm-" + configuration.id;
     vm.set_name(naming_ == VmNaming::kByName ? configuration.take_text("name", default_name)
                                              : default_name);
     set_size(configuration, vm);
-    if (configuration.values.contains("startup")) {
-      configuration.add_warning("startup has no equivalent; use priority or a start_after rule");
+    static const std::set<std::string> kDiskKinds = {"scsi", "virtio",  "sata",
+                                                     "ide",  "efidisk", "tpmstate"};
+    for (const auto& [key, value] : std::exchange(configuration.values, {})) {
+      const std::string kind = key.substr(0, key.find_first_of("0123456789"));
+      const bool is_local_disk =
+          kDiskKinds.contains(kind) &&
+          (value.starts_with('/') || local_storages_.contains(value.substr(0, value.find(':'))));
+      if (key == "startup") {
+        configuration.add_warning("startup has no equivalent; use priority or a start_after rule");
+      } else if (is_local_disk || kind == "hostpci" ||
+                 (kind == "usb" && !value.starts_with("spice"))) {
+        configuration.add_warning(
+            fmt::format("'{}: {}' belongs to one host, so the VM cannot fail over", key, value));
+      } else {
+        omitted_keys_.insert(kind);
+      }
     }
-    return true;
   }
 
   void add_vm(Section& resource, cluster_pb::VmSpec vm) {
@@ -182,6 +255,9 @@ class Importer {
   Inventory inventory_;
   NamesByVmId names_by_id_;
   std::map<std::string, std::vector<std::string>> members_by_group_;
+  std::set<std::string> local_storages_ = {"local", "local-lvm", "local-zfs", "local-btrfs"};
+  std::set<std::string> resource_ids_;
+  std::set<std::string> omitted_keys_;
   std::set<std::string> vm_names_;
   std::set<std::string> rule_names_;
 };

@@ -48,11 +48,49 @@ TEST(CsvInventoryTest, NamesEveryBadRowByItsLine) {
 }
 
 TEST(CsvInventoryTest, RefusesHeadersThatWouldLoseData) {
-  EXPECT_THAT(parse_csv("name,memory_gib,vcpus\n"), HasSubstr("memory_mib is missing"));
+  EXPECT_THAT(parse_csv("name,memory_pib,vcpus\n"), testing::EndsWith("memory_mib is missing"));
   EXPECT_THAT(parse_csv("name,memory_mib,vcpus,vCPUs\n"), HasSubstr("vcpus is repeated"));
   EXPECT_THAT(parse_csv("name,memory_mib,vcpus,priorty\n"), HasSubstr("resembles priority"));
   EXPECT_THAT(parse_csv("a,1,1\nname,memory_mib,vcpus\n"),
               HasSubstr("f:1: this row is above the header"));
+}
+
+TEST(CsvInventoryTest, ConvertsEveryUnitOfMemory) {
+  for (const char* text :
+       {"name,vcpus,memory_gib\na,1,1.5", "name;vcpus;RAM (GB)\na;1;1,5",
+        "name,vcpus,Memory\na,1,1536 MB", "name,vcpus,memory_mib\na,1,1.5G",
+        "name,vcpus,Memory KiB\na,1,1572864", "name,NumCpu,MemoryGB,MemoryMB\na,1,2,1536"}) {
+    EXPECT_THAT(parse_csv(text), HasSubstr(R"("memory_mib":1536,)")) << text;
+  }
+  EXPECT_THAT(parse_csv("name,vcpus,Memory\na,1,8"), HasSubstr("has no unit"));
+  for (const char* text : {"name;vcpus;MemoryGB\na;1;1.024", "name,vcpus,MemoryGB\na,1,\"1,024\"",
+                           "name,vcpus,memory_mib\na,1,2.048", "name,vcpus,MemoryGB\na,1,-1"}) {
+    EXPECT_THAT(parse_csv(text), HasSubstr("expected a size")) << text;
+  }
+}
+
+TEST(CsvInventoryTest, ReadsTheExportsOfOtherManagers) {
+  const std::string expected =
+      R"({"vms":[{"name":"app","memory_mib":8192,"vcpus":2,"enabled":true},)"
+      R"({"name":"old","memory_mib":512,"vcpus":1,"enabled":false}],"rules":[]})";
+  for (const char* text :
+       {"#TYPE "
+        "Selected.VirtualMachine\nName,PowerState,NumCpu,MemoryGB\napp,PoweredOn,2,8\nold,"
+        "PoweredOff,1,0.5",
+        "Name,Status,VCPUs,Memory (MB),Disk (GB)\napp,Active,2.00,8192,40\nold,Offline,1.00,512,40",
+        "VM,Powerstate,Template,CPUs,Memory\napp,poweredOn,False,2,8192\nold,suspended,False,1,"
+        "512\ngold,poweredOff,True,1,512"}) {
+    EXPECT_EQ(parse_csv(text), expected) << text;
+  }
+  const Inventory inventory =
+      parse_csv_inventory(
+          "VM,Powerstate,Template,CPUs,Memory,HA Restart Priority\na,poweredOn,False,1,1,high\n"
+          "b,poweredOn,False,1,1,disabled\ngold,poweredOff,True,1,1,low",
+          "f", load_file)
+          .value();
+  EXPECT_EQ(inventory.vms.at(0).priority(), 750U);
+  EXPECT_TRUE(inventory.vms.at(1).has_ha() && !inventory.vms.at(1).ha());
+  EXPECT_THAT(inventory.warnings, testing::ElementsAre("f:4: the template gold is skipped"));
 }
 
 TEST(CsvInventoryTest, ExportsNoFormula) {
