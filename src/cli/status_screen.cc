@@ -23,8 +23,8 @@ void truncate_lines(Lines& lines, std::size_t total_count, std::string_view comm
   }
 }
 
-// Returns "3 running, 1 queued" for the counts other than zero and the total.
-std::string format_counts(const Json& counts) {
+// Returns "3 running" for each count other than zero and the total.
+Lines list_counts(const Json& counts) {
   Lines parts;
   for (const auto& item : counts.items()) {
     if (item.key() != "total" && item.value() != 0) {
@@ -32,8 +32,26 @@ std::string format_counts(const Json& counts) {
                            ' ');
     }
   }
+  return parts;
+}
+
+std::string format_counts(const Json& counts) {
+  const Lines parts = list_counts(counts);
   return fmt::format("{}{}{}", format_value(counts.at("total")), parts.empty() ? "" : ": ",
                      fmt::join(parts, ", "));
+}
+
+// The states sum to the total. A host in any state may also have conditions, such as silent.
+std::string format_host_counts(Json counts) {
+  Json state_counts;
+  for (const char* key : {"total", "online", "new", "revoked", "fenced"}) {
+    state_counts[key] = counts.value(key, 0);
+    counts.erase(key);
+  }
+  const Lines conditions = list_counts(counts);
+  return format_counts(state_counts) +
+         (conditions.empty() ? ""
+                             : fmt::format(" (of all these, {})", fmt::join(conditions, ", ")));
 }
 
 std::string format_banners(const Json& status) {
@@ -224,7 +242,7 @@ std::string format_status(const Json& status) {
         {fmt::format("VMs run through {}; a longer one {} them", format_duration(blackout_ms),
                      status.at("on_lease_loss") == "pause" ? "pauses" : "kills")});
   }
-  add_section("Hosts", {format_counts(status.at("host_counts"))});
+  add_section("Hosts", {format_host_counts(status.at("host_counts"))});
   add_section("VMs", {format_counts(status.at("vm_counts"))});
   if (const Json datastores = status.value("datastores", Json::array()); !datastores.empty()) {
     Lines lines;

@@ -118,6 +118,14 @@ std::filesystem::path TomlReader::get_path(std::string_view key, const std::stri
   return value.empty() ? "" : std::filesystem::absolute(file_).parent_path() / value;
 }
 
+std::vector<std::string> TomlReader::get_paths(std::string_view key) {
+  std::vector<std::string> paths = get_strings(key);
+  for (std::string& path : paths) {
+    path = std::filesystem::absolute(file_).parent_path() / path;
+  }
+  return paths;
+}
+
 std::string TomlReader::get_address(std::string_view key) {
   require_key(key);
   return canonicalize_address(key, get_string(key));

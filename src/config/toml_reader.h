@@ -35,6 +35,7 @@ class TomlReader {
   std::string get_choice(std::string_view key, const std::vector<std::string>& choices);
   std::vector<std::uint32_t> get_integers(std::string_view key);
   std::vector<std::string> get_strings(std::string_view key);
+  std::vector<std::string> get_paths(std::string_view key);
   std::filesystem::path get_path(std::string_view key, const std::string& fallback = "");
   // Both return addresses in canonical form.
   std::string get_address(std::string_view key);

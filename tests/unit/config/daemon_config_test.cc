@@ -20,5 +20,18 @@ TEST(DaemonConfig, InstalledDaemonKeepsItsStateOutsideEtc) {
   EXPECT_EQ(get_state_directory("/srv/h1/qfenced.toml", ""), "/srv/h1/state");
 }
 
+TEST(DaemonConfig, ProbePathsAreRelativeToTheFile) {
+  const toml::table table = parse_toml(
+                                "listen = ['127.0.0.1:1']\napi_listen = '127.0.0.1:2'\n"
+                                "storage_probe_paths = ['a', '/b']",
+                                "/srv/q.toml")
+                                .value();
+  EXPECT_EQ(read_daemon_config(TomlReader(table, "/srv/q.toml"))
+                .value()
+                .runtime.value()
+                .storage_probe_paths,
+            (std::vector<std::string>{"/srv/a", "/b"}));
+}
+
 }  // namespace
 }  // namespace qfence
