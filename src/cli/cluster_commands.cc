@@ -83,19 +83,6 @@ Status accept_bare_majority(Invocation& invocation) {
   return {};
 }
 
-Status back_up_cluster(Invocation& invocation) {
-  const Result<ApiClient*> client = invocation.get_client();
-  QFENCE_RETURN_IF_ERROR(client);
-  const Result<std::string> backup = (*client)->fetch_bytes(
-      {.target = invocation.has_argument("--stale") ? "/v1/backup?stale=true" : "/v1/backup"});
-  QFENCE_RETURN_IF_ERROR(backup);
-  const std::string path = invocation.get_string("FILE");
-  QFENCE_RETURN_IF_ERROR(write_output_file(path, *backup));
-  invocation.print_result({{"file", path}, {"byte_count", backup->size()}},
-                          fmt::format("wrote {} bytes to {}\n", backup->size(), path));
-  return {};
-}
-
 }  // namespace
 
 std::vector<Command> get_cluster_commands() {
@@ -119,9 +106,7 @@ std::vector<Command> get_cluster_commands() {
        "accept-bare-majority",
        "Let a cold start elect a leader with a bare majority; a stale disk can then lose changes",
        {},
-       accept_bare_majority},
-      {"cluster", "backup", "Save the cluster's hosts, VMs, rules and settings",
-       make_read_parameters({{"FILE", Arity::kRequired, "The file to write"}}), back_up_cluster}};
+       accept_bare_majority}};
 }
 
 }  // namespace qfence::cli

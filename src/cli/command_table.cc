@@ -13,6 +13,7 @@ std::vector<CommandGroup> get_command_groups() {
           {"datastore", "Declare, inspect and test shared storage"},
           {"incident", "Inspect past outages", {"incidents"}},
           {"cluster", "Found, configure, disarm and back up the cluster"},
+          {"backup", "Inspect a backup file"},
           {"token", "Manage API tokens"},
           {"import", "Convert another manager's configuration to an inventory"}};
 }
@@ -28,6 +29,7 @@ std::vector<Command> get_all_commands() {
            get_rule_commands,
            get_datastore_commands,
            get_cluster_commands,
+           get_backup_commands,
            get_token_commands,
            get_incident_commands,
            get_event_commands,

@@ -3,10 +3,10 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "base/os/files.h"
 #include "base/text.h"
 #include "cli/command_table.h"
 #include "cli/invocation.h"
+#include "cli/setup/backup_sources.h"
 #include "cli/setup/doctor.h"
 #include "cli/setup/founding.h"
 #include "cli/setup/host_directory.h"
@@ -48,14 +48,12 @@ Status initialize_cluster(Invocation& invocation) {
 }
 
 Status restore_cluster(Invocation& invocation) {
-  constexpr std::size_t kMaxBackupBytes = std::size_t{1} << 30;
   if (!invocation.has_argument("--old-hosts-are-stopped")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the restored cluster cannot fence the old one, so a VM could run twice; "
                       "power off every old host, then pass --old-hosts-are-stopped");
   }
-  const Result<cluster_pb::Backup> backup =
-      read_file(invocation.get_string("--backup"), kMaxBackupBytes).and_then(decode_backup);
+  const Result<cluster_pb::Backup> backup = read_backup_file(invocation.get_string("--backup"));
   if (!backup) {
     return make_error(ErrorCode::kInvalidArgument, "--backup {}: {}",
                       invocation.get_string("--backup"), backup.error().message);

@@ -30,6 +30,13 @@ void NodeBackend::accept_bare_majority(StatusCallback done) {
       [this, done = std::move(done)] { done(node_.accept_bare_majority(read_monotonic_time())); });
 }
 
+void NodeBackend::read_uncommitted_state(std::function<void(UncommittedState)> done) {
+  node_tasks_.post_task([this, done = std::move(done)] {
+    const std::lock_guard lock(view_mutex_);
+    done(node_.compute_uncommitted_state());
+  });
+}
+
 std::shared_ptr<const ClusterState> NodeBackend::get_local_state() {
   const std::lock_guard lock(view_mutex_);
   return std::make_shared<const ClusterState>(*view_.state);

@@ -58,6 +58,10 @@ void ModelBackend::submit_read(StatusCallback done) { done(check_quorum()); }
 
 void ModelBackend::accept_bare_majority(StatusCallback done) { done(check_quorum()); }
 
+void ModelBackend::read_uncommitted_state(std::function<void(UncommittedState)> done) {
+  done({.state = get_local_state(), .last_term = Term(1), .is_log_verified = true});
+}
+
 std::shared_ptr<const ClusterState> ModelBackend::get_local_state() {
   return std::make_shared<const ClusterState>(model.get_state());
 }

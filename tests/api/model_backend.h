@@ -21,6 +21,7 @@ class ModelBackend : public ApiBackend {
   void submit_change(ChangeRequest request, RevisionCallback done) override;
   void submit_read(StatusCallback done) override;
   void accept_bare_majority(StatusCallback done) override;
+  void read_uncommitted_state(std::function<void(UncommittedState)> done) override;
   std::shared_ptr<const ClusterState> get_local_state() override;
   LocalView get_local_view() override;
 

@@ -284,6 +284,22 @@ MonotonicTime Node::get_next_wakeup() const {
                    controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
 }
 
+UncommittedState Node::compute_uncommitted_state() const {
+  EntryApplier applier = applier_;
+  // The applier precedes the log from the arrival of a snapshot until the next take_output.
+  const bool is_log_contiguous = applier.get_position().index >= raft_.get_snapshot_index();
+  std::vector<LogEntryPointer> entries;
+  for (LogIndex index = applier.get_position().index.get_next();
+       is_log_contiguous && index <= raft_.get_last_index(); index = index.get_next()) {
+    entries.push_back(std::make_shared<const LogEntry>(raft_.get_entry(index)));
+  }
+  applier.apply_entries(entries,
+                        [](const LogEntry&, const cluster_pb::Entry&, const ApplyResult&) {});
+  return {.state = std::make_shared<const ClusterState>(applier.get_state()),
+          .last_term = applier.get_position().term,
+          .is_log_verified = is_log_contiguous && !raft_.is_recovering()};
+}
+
 NodeStatus Node::get_status() const {
   return {.raft = raft_.get_status(),
           .is_synchronized = is_synchronized(),

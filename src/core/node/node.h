@@ -66,6 +66,13 @@ struct NodeStatus {
   std::string state_disk_fault;
 };
 
+// The state after every entry of one host's log, including those that may not be committed.
+struct UncommittedState {
+  std::shared_ptr<const ClusterState> state;
+  Term last_term;
+  bool is_log_verified = false;  // The state includes every entry that this host acknowledged.
+};
+
 // One host's control logic: log replica, request handling, VM agent and, while it leads, the
 // cluster's controller. Performs no I/O and reads no clock. Not thread-safe. After any number of
 // inputs call take_output, and again at get_next_wakeup(). `now` never decreases.
@@ -128,6 +135,7 @@ class Node {
 
   // The applied state. The stored state is loaded by the first take_output.
   const ClusterState& get_state() const { return applier_.get_state(); }
+  UncommittedState compute_uncommitted_state() const;
   // A lower bound of the leader's cluster time.
   std::int64_t get_cluster_time_ms(MonotonicTime now) const { return clock_.get_time_ms(now); }
   NodeStatus get_status() const;  // O(voters) without a leader.

@@ -35,6 +35,7 @@ class ApiBackend {
   // After a success, get_local_state() and get_local_view() are linearizable for this read.
   virtual void submit_read(StatusCallback done) = 0;
   virtual void accept_bare_majority(StatusCallback done) = 0;
+  virtual void read_uncommitted_state(std::function<void(UncommittedState)> done) = 0;
 
   // Called for every request, so it must cost O(1).
   virtual std::shared_ptr<const ClusterState> get_local_state() = 0;

@@ -149,8 +149,29 @@ Result<HttpResponse> get_host(const ClusterView& view, const RouteCall& call) {
   return render_host(view, *host);
 }
 
-HttpResponse render_backup(const ClusterView& view) {
-  return {.content_type = "application/octet-stream", .body = encode_backup(view.get_state())};
+void serve_backup(ApiContext& context, const RouteCallPointer& call) {
+  const auto respond = [&context, call](const ClusterState& state,
+                                        const std::optional<cluster_pb::Backup::Source>& source) {
+    call->respond(context.build_list([&] {
+      return HttpResponse{.content_type = "application/octet-stream",
+                          .body = encode_backup(state, source)};
+    }));
+  };
+  if (!find_flag(call->query, "stale").value_or(false)) {
+    read_view(context, call,
+              [respond](const ClusterView& view) { respond(view.get_state(), std::nullopt); });
+    return;
+  }
+  // An entry may have been acknowledged without this host learning of its commit.
+  context.backend.read_uncommitted_state(
+      context.bind_to_api_thread([&context, respond](const UncommittedState& local) {
+        const ClusterView view = context.make_view(true);
+        cluster_pb::Backup::Source source;
+        source.set_host(view.find_host_name(view.get_local().self).value_or(""));
+        source.set_last_term(local.last_term.get_value());
+        source.set_is_log_verified(local.is_log_verified);
+        respond(*local.state, source);
+      }));
 }
 
 HttpResponse add_entity_tag(HttpResponse response, std::string tag) {
@@ -234,7 +255,11 @@ std::vector<Route> make_read_routes(ApiContext& context) {
   add_route("/v1/rules", limit_time(make_reader(render_tagged_rules)));
   add_route("/v1/audit", limit_time(list_audit_records), {"limit", "cursor"});
   add_route("/v1/tokens", make_reader(render_tokens), {}, Access::kAdmin);
-  add_route("/v1/backup", limit_time(make_reader(render_backup)), {}, Access::kAdmin);
+  routes.push_back({"GET",
+                    "/v1/backup",
+                    Access::kAdmin,
+                    std::bind_front(serve_backup, std::ref(context)),
+                    {"stale"}});
   return routes;
 }
 
