@@ -2,18 +2,18 @@
 
 const TOKEN_KEY = 'qfence-token';
 const READ_TIMEOUT_MS = 5000;
-const CHANGE_TIMEOUT_MS = 70000;
+const CHANGE_TIMEOUT_MS = 20000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 
 // Rejects with an Error that has the `code` and `outcome` of the API's error document.
-export async function sendRequest(method, path, body) {
+export async function sendRequest(method, path, body, headers = {}) {
   let content;
   try {
     const response = await fetch(`v1/${path}`, {
       method,
-      headers: { Authorization: `Bearer ${encodeURI(getToken())}`, Prefer: 'check-headroom' },
+      headers: { Authorization: `Bearer ${encodeURI(getToken())}`, Prefer: 'check-headroom', ...headers },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS),
     });
@@ -27,7 +27,7 @@ export async function sendRequest(method, path, body) {
   return content;
 }
 
-// Reads the serving host's own copy, which costs the cluster nothing and works in a minority.
+// Reads the serving host's own copy, which is at least as new as the latest status.
 export function readLocal(path, parameters = {}) {
   const entries = Object.entries({ ...parameters, stale: true }).filter(([, value]) => value);
   return sendRequest('GET', `${path}?${new URLSearchParams(entries)}`);

@@ -1,38 +1,48 @@
-// Dialogs, notifications and the submission of changes.
+// The modal dialog and the notifications.
 
-import { sendRequest } from './api.js';
-import { createBanner, createButton, createElement, getElement } from './dom.js';
+import { createBanner, createButton, createElement, getElement, updateChildren } from './dom.js';
+import { refreshPanel } from './view.js';
 
-const SUCCESS_DISPLAY_MS = 6000;
-const PROBLEM_DISPLAY_MS = 20000;
+const SUCCESS_DISPLAY_MS = 10000;
 
-export function showNotification(severity, text) {
-  const banner = getElement('notifications').appendChild(createBanner(severity, text));
-  banner.onclick = () => banner.remove();
-  setTimeout(banner.onclick, severity === 'good' ? SUCCESS_DISPLAY_MS : PROBLEM_DISPLAY_MS);
-}
+let refreshContent = null;
 
-// Each entry of actionsByLabel becomes a button that closes the dialog and calls the action.
-export function showDialog(title, content, actionsByLabel = {}) {
+export const closeDialog = () => getElement('dialog').close();
+export const refreshDialog = () => getElement('dialog').open && refreshContent?.();
+
+export function showDialog(title, content, ...buttons) {
   const dialog = getElement('dialog');
-  const buttons = Object.entries(actionsByLabel).map(([label, action]) => createButton(label, () => {
-    dialog.close();
-    action();
-  }, { className: 'primary' }));
+  refreshContent = null;
+  dialog.close();
   dialog.replaceChildren(
-    createElement('h2', { id: 'dialog-title' }, title), ...content,
-    createElement('div', { className: 'controls' }, createButton('Close', () => dialog.close()), ...buttons));
+    createElement('h2', { id: 'dialog-title' }, title), ...content.filter(Boolean),
+    createElement('div', { className: 'controls' }, createButton('Close', closeDialog, { autofocus: true }), ...buttons));
   dialog.showModal();
 }
 
-// Sends POST /v1/COLLECTION/NAME/OPERATION, and reports its outcome.
-export async function submitChange(collection, name, operation, body) {
-  try {
-    const { revision, warnings } = await sendRequest('POST', `${collection}/${name}/${operation}`, body);
-    showNotification('good', `${operation} ${name}: stored at revision ${revision}`);
-    warnings.forEach((warning) => showNotification('warning', warning));
-  } catch (error) {
-    const outcome = error.outcome === 'refused' ? 'refused' : 'outcome unknown, it may still take effect';
-    showNotification('bad', `${operation} ${name}: ${outcome}: ${error.message}`);
-  }
+// Calls loadChildren() at each refresh of the page.
+export function showLiveDialog(title, loadChildren) {
+  const panel = createElement('div', { className: 'live' });
+  showDialog(title, [panel]);
+  refreshContent = () => refreshPanel(panel, loadChildren);
+  refreshContent();
 }
+
+// Only a success disappears by itself.
+export function createNotification() {
+  const element = getElement('notifications').appendChild(createElement('div'));
+  return {
+    isShown: () => element.isConnected,
+    remove: () => element.remove(),
+    show(severity, text, buttons = [createButton('Dismiss', () => element.remove())]) {
+      const banner = createBanner(severity, text);
+      banner.append(...buttons);
+      updateChildren(element, [banner]);
+      if (severity === 'good') {
+        setTimeout(() => element.remove(), SUCCESS_DISPLAY_MS);
+      }
+    },
+  };
+}
+
+export const reportError = (error) => createNotification().show('bad', error.message);

@@ -1,6 +1,11 @@
+// The Swedish locale has the ISO 8601 order: 2027-01-08 21:14:25 UTC.
+const DATE_FORMAT = new Intl.DateTimeFormat('sv-SE', {
+  year: 'numeric', month: '2-digit', day: '2-digit', hour: '2-digit', minute: '2-digit', second: '2-digit', timeZoneName: 'short',
+});
+
 export const formatCount = (count) => count.toLocaleString('en-US');
 export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? '' : 's'}`;
-export const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString('en-GB');
+export const formatTime = (timeMs) => DATE_FORMAT.format(timeMs);
 export const getPercent = (part, total) => (total > 0 ? Math.round((100 * part) / total) : 0);
 
 export function formatDuration(durationMs) {
@@ -17,4 +22,10 @@ export function formatMemory(memoryMib) {
 
 export function formatResources({ memory_mib: memoryMib, vcpus }) {
   return `${formatMemory(memoryMib)}, ${formatQuantity(vcpus, 'vCPU')}`;
+}
+
+// Replaces the resource fields in a message of the API by quantities with units.
+export function formatMessage(message) {
+  return message.replace(/\bmemory_mib=(\d+)/g, (_, value) => formatMemory(Number(value)))
+    .replace(/\bvcpus=(\d+)/g, (_, value) => formatQuantity(Number(value), 'vCPU'));
 }

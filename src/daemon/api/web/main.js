@@ -1,62 +1,119 @@
 // Sign-in and the refresh loop.
 
 import { getToken, readLocal, sendRequest, setToken } from './api.js';
-import { createBanner, createElement, getElement, updateChildren } from './dom.js';
-import { renderEvents, renderStatus } from './overview.js';
-import { renderRacks } from './racks.js';
-import { renderRecovery } from './timeline.js';
-import { refreshVms, setVmHosts } from './vms.js';
+import { describeStaleStatus, showConnectionProblem } from './connection.js';
+import { refreshDialog } from './dialogs.js';
+import { getElement, updateChildren } from './dom.js';
+import { loadLatestEvents } from './events.js';
+import { formatDuration } from './format.js';
+import { loadIncidents } from './incidents.js';
+import { loadDrains } from './maintenance.js';
+import { renderStatus, renderUnknownStatus } from './overview.js';
+import { renderRacks, renderUnknownRacks } from './racks.js';
+import { createRecovery } from './timeline.js';
+import { createUnknownText, refreshPanel, view } from './view.js';
+import { refreshVms, renderVms, setVmHosts } from './vms.js';
 
 const REFRESH_INTERVAL_MS = 1000;
+const MAX_VIEW_AGE_MS = 4000;
+const SIGN_IN_ERROR_KEY = 'qfence-sign-in-error';
 
-let knownHosts = [];
+let lastCurrentTimeMs = 0;
+let isRefreshing = false;
 
+// The dashboard appears once the host has accepted the token.
 function selectScreen(signInError = '') {
-  getElement('sign-in').hidden = Boolean(getToken());
-  getElement('dashboard').hidden = !getToken();
-  getElement('sign-out').hidden = !getToken();
+  getElement('sign-in').hidden = Boolean(view.status || (getToken() && !signInError));
+  getElement('dashboard').hidden = !view.status;
+  getElement('sign-out').hidden = !view.status;
   getElement('sign-in-error').textContent = signInError;
 }
 
-// Offers one host of each rack, because the serving host may have failed with its rack.
-function showRefreshError(error) {
-  const banner = createBanner('bad', `This view is out of date: ${error.message}.`);
-  const candidates = knownHosts.filter((host) => host.state === 'online' && host.api_address !== location.host);
-  for (const host of new Map(candidates.map((candidate) => [candidate.rack, candidate])).values()) {
-    banner.append(' ', createElement('a', { href: `https://${host.api_address}/` }, host.name));
+// The reload discards everything that the token has read.
+function signOut(signInError) {
+  setToken('');
+  if (view.status) {
+    sessionStorage.setItem(SIGN_IN_ERROR_KEY, signInError);
+    location.reload();
+  } else {
+    selectScreen(signInError);
   }
-  updateChildren(getElement('banners'), [banner]);
 }
 
-async function refreshPage() {
-  const [status, { hosts }, recovery, events] = await Promise.all([
-    sendRequest('GET', 'status'), readLocal('hosts'), readLocal('recovery'), sendRequest('GET', 'events?limit=30'), refreshVms(),
-  ]);
-  knownHosts = hosts;
+function renderHeader() {
+  const { status, isCurrent, isReadOnly } = view;
+  document.title = `${status.cluster_name} - qfence`;
+  getElement('cluster-name').textContent = status.cluster_name;
+  getElement('source').textContent = [
+    `served by ${status.host}`, isCurrent && `lease ${formatDuration(status.lease_ms)} · revision ${status.revision}`, isReadOnly && 'read-only',
+  ].filter(Boolean).join(' · ');
+  getElement('dashboard').classList.toggle('unknown', !isCurrent);
+  getElement('rebalance').disabled = !isCurrent;
+}
+
+function renderUnknownView(cause) {
+  view.isCurrent = false;
+  renderHeader();
+  showConnectionProblem(cause, lastCurrentTimeMs);
+  renderUnknownStatus();
+  renderUnknownRacks();
+  renderVms(null);
+  document.querySelectorAll('.live').forEach((panel) => updateChildren(panel, [createUnknownText()]));
+}
+
+// Each panel loads by itself, so that the failure of one leaves the others current.
+function renderCurrentView() {
+  const { status, hosts } = view;
+  view.isCurrent = true;
+  lastCurrentTimeMs = Date.now();
+  getElement('connection').replaceChildren();
+  renderHeader();
   renderStatus(status);
   renderRacks(status, hosts);
-  renderRecovery(recovery, status);
-  renderEvents(events);
   setVmHosts(hosts);
+  refreshVms();
+  refreshDialog();
+  refreshPanel(getElement('recovery'), async () => createRecovery(await readLocal('recovery'), status));
+  refreshPanel(getElement('incidents'), loadIncidents);
+  refreshPanel(getElement('drains'), loadDrains);
+  refreshPanel(getElement('events'), loadLatestEvents);
+}
+
+// Only an admin token may list the tokens.
+const checkReadOnly = () => readLocal('tokens').then(() => false, (error) => error.code === 'permission_denied' || Promise.reject(error));
+
+async function refreshPage() {
+  const status = await sendRequest('GET', 'status');
+  const { hosts } = await readLocal('hosts');
+  view.isReadOnly ??= await checkReadOnly();
+  Object.assign(view, { status, hosts });
+  selectScreen();
+  if (status.stale || !status.quorum.has_quorum) {
+    renderUnknownView(describeStaleStatus(status));
+  } else {
+    renderCurrentView();
+  }
+}
+
+function handleRefreshError(error) {
+  if (error.code === 'unauthenticated') {
+    signOut(error.message);
+  } else if (view.status) {
+    renderUnknownView(error.message);
+  } else {
+    selectScreen(error.message);
+  }
 }
 
 async function attemptRefresh() {
-  if (!getToken() || document.hidden) {
-    return;
+  if (view.isCurrent && Date.now() - lastCurrentTimeMs > MAX_VIEW_AGE_MS) {
+    renderUnknownView(`Waiting for ${location.host}`);
   }
-  const error = await refreshPage().catch((reason) => reason);
-  getElement('dashboard').classList.toggle('disconnected', Boolean(error));
-  if (error?.code === 'unauthenticated') {
-    setToken('');
-    selectScreen(error.message);
-  } else if (error) {
-    showRefreshError(error);
+  if (getToken() && !document.hidden && !isRefreshing) {
+    isRefreshing = true;
+    await refreshPage().catch(handleRefreshError);
+    isRefreshing = false;
   }
-}
-
-async function runRefreshLoop() {
-  await attemptRefresh();
-  setTimeout(runRefreshLoop, REFRESH_INTERVAL_MS);
 }
 
 // A browser does not send the fragment to the server. It is removed from the address bar at once.
@@ -64,23 +121,22 @@ function consumeFragmentToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get('token');
   if (token) {
     setToken(token);
+    view.isReadOnly = null;
     history.replaceState(null, '', location.pathname);
   }
-  selectScreen();
 }
 
 getElement('sign-in').onsubmit = (event) => {
   event.preventDefault();
   setToken(getElement('token').value.trim());
   event.target.reset();
-  selectScreen();
   attemptRefresh();
 };
-getElement('sign-out').onclick = () => {
-  setToken('');
-  location.reload();
-};
+getElement('sign-out').onclick = () => signOut('');
 window.onhashchange = consumeFragmentToken;
 document.onvisibilitychange = attemptRefresh;
 consumeFragmentToken();
-runRefreshLoop();
+selectScreen(sessionStorage.getItem(SIGN_IN_ERROR_KEY) ?? '');
+sessionStorage.removeItem(SIGN_IN_ERROR_KEY);
+setInterval(attemptRefresh, REFRESH_INTERVAL_MS);
+attemptRefresh();

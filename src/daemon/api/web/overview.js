@@ -1,7 +1,10 @@
-// The parts of the page that show GET /v1/status and GET /v1/events.
+// The parts of the page that show GET /v1/status.
 
-import { createBadge, createBanner, createElement, createTable, createText, getElement, updateChildren } from './dom.js';
-import { formatCount, formatDuration, formatQuantity, formatResources, formatTime } from './format.js';
+import { createBadge, createBanner, createButton, createDetail, createElement, createScrollingTable, createTable, createText, getElement, updateChildren } from './dom.js';
+import { formatCount, formatDuration, formatQuantity, formatResources } from './format.js';
+import { filterVms } from './vms.js';
+
+const STATISTIC_LABELS = ['Voters reached', 'Hosts online', 'VMs running', 'Loss of any one host', 'Loss of any one rack'];
 
 function createStatistic(label, value, severity, detail) {
   return createElement('div', { className: `card statistic ${severity}` },
@@ -34,32 +37,18 @@ function createStatistics(status) {
   const silentCount = fences.filter((fence) => fence.state === 'silent' && fence.rack).length;
   const [onlineCount, hostCount] = ['online_count', 'host_count'].map((name) => racks.reduce((sum, rack) => sum + rack[name], 0));
   const runningCount = Math.max(0, vms.running + vms.migrating - recovery.waiting);
-  const vmSeverity = recovery.waiting + vms.queued + vms.error > 0 ? 'warning' : 'good';
+  const vmSeverity = recovery.waiting + status.down_vms.length + vms.queued + vms.error > 0 ? 'warning' : 'good';
   const vmDetail = describeCounts({ ...vms, 'on failed hosts': recovery.waiting },
     ['on failed hosts', 'starting', 'waiting', 'queued', 'error', 'stopping', 'stopped'], 'none is down');
   return [
     createStatistic('Voters reached', formatRatio(quorum.reached, quorum.voter_count),
-      quorum.has_quorum ? 'good' : 'bad', `needs ${quorum.needed}, ${quorum.leader ? `leader ${quorum.leader}` : 'no leader'}`),
+      quorum.reached === quorum.voter_count ? 'good' : 'warning', `needs ${quorum.needed}, leader ${quorum.leader ?? 'unknown'}`),
     createStatistic('Hosts online', formatRatio(onlineCount, hostCount), onlineCount === hostCount ? 'good' : 'warning',
       describeCounts({ ...hosts, silent: silentCount }, ['silent', 'revoked', 'fenced', 'new', 'draining'], 'all renew their leases')),
-    quorum.has_quorum
-      ? createStatistic('VMs running', formatRatio(runningCount, vms.total), vmSeverity, vmDetail)
-      : createStatistic('VMs running', 'Unknown', 'inactive', 'ask a host of the majority'),
+    createStatistic('VMs running', formatRatio(runningCount, vms.total), vmSeverity, vmDetail),
     createHeadroomStatistic('host', status),
     createHeadroomStatistic('rack', status),
   ];
-}
-
-function createBanners({ quorum, stale, arming, warnings }) {
-  const staleText = quorum.has_quorum
-    ? 'No leader confirmed this view: it is possibly stale.'
-    : `No quorum: this host reaches ${quorum.reached} of ${quorum.voter_count} voters and needs ${quorum.needed}. `
-      + 'It refuses changes, and this view is possibly stale.';
-  return [
-    stale && createBanner('bad', staleText),
-    quorum.cold_start && createBanner('bad', quorum.cold_start),
-    ...warnings.map((text, index) => createBanner(arming.disarmed && index === 0 ? 'bad' : 'warning', text)),
-  ].filter(Boolean);
 }
 
 function createQueue({ queue, vm_counts: { queued } }) {
@@ -67,28 +56,46 @@ function createQueue({ queue, vm_counts: { queued } }) {
     return [createText('muted', 'No VM is queued.')];
   }
   return [
-    createText('muted', `${formatQuantity(queued, 'VM')} queued`),
+    createElement('div', { className: 'heading' },
+      createText('muted', `${formatQuantity(queued, 'VM')} queued${queued > queue.length ? `; the first ${queue.length}:` : ''}`),
+      createButton('Show all', () => filterVms({ state: 'queued' }))),
     createTable(['#', 'VM', 'Priority', 'Waiting'], queue.map((vm) =>
-      [vm.queue_position, [vm.name, createText('detail', vm.reason)], vm.priority, formatDuration(vm.waiting_ms)])),
+      [vm.queue_position, [vm.name, createDetail(vm.reason)], vm.priority, formatDuration(vm.waiting_ms)])),
   ];
 }
 
+function createDownVms({ down_vms: vms }) {
+  return vms.length === 0 ? [] : [createScrollingTable(['Down longest', 'State', 'Downtime'], vms.map((vm) => [
+    [vm.vm, createDetail(vm.reason)],
+    [createBadge(vm.state), vm.needs_operator && createDetail('needs an operator')],
+    formatDuration(vm.downtime_ms),
+  ]))];
+}
+
+function createDatastores({ datastores }) {
+  if (datastores.length === 0) {
+    return [createText('muted', 'No datastore is declared.')];
+  }
+  return [createTable(['Name', 'Type', 'Hosts', 'VMs', 'Storage fences'], datastores.map((datastore) => [
+    [datastore.name, ...datastore.problems.map(createDetail)],
+    datastore.spec.type,
+    describeCounts(datastore.host_counts, ['available', 'lost', 'unusable', 'unknown'], 'none'),
+    [datastore.vm_count, datastore.unprotected_vm_count > 0 && createDetail(`${datastore.unprotected_vm_count} without a storage barrier`)],
+    datastore.fences.length === 0 ? 'none pending'
+      : datastore.fences.map(({ host, error }) => createDetail(`${host ?? 'removed host'}: ${error ?? 'pending'}`)),
+  ]))];
+}
+
 export function renderStatus(status) {
-  document.title = `${status.cluster_name} - qfence`;
-  getElement('cluster-name').textContent = status.cluster_name;
-  getElement('source').textContent =
-    `served by ${status.host} · lease ${formatDuration(status.lease_ms)} · revision ${status.revision}`;
-  updateChildren(getElement('banners'), createBanners(status));
+  updateChildren(getElement('banners'), status.warnings.map((text, index) =>
+    createBanner(status.arming.disarmed && index === 0 ? 'bad' : 'warning', text)));
   updateChildren(getElement('overview'), createStatistics(status));
   updateChildren(getElement('queue'), createQueue(status));
+  updateChildren(getElement('down-vms'), createDownVms(status));
+  updateChildren(getElement('datastores'), createDatastores(status));
 }
 
-export function createEventTable(events) {
-  const describeSubject = ({ vm, host, epoch }) => (vm && host ? `${vm} on ${host}, epoch ${epoch}` : vm ?? host);
-  return createTable(['Time', 'Event', 'Subject'], events.map((event) =>
-    [formatTime(event.time_ms), createBadge(event.event), [describeSubject(event), createText('detail', event.reason)]]));
-}
-
-export function renderEvents({ events }) {
-  updateChildren(getElement('events'), [createEventTable(events.reverse())]);
+export function renderUnknownStatus() {
+  ['banners', 'down-vms'].forEach((id) => getElement(id).replaceChildren());
+  updateChildren(getElement('overview'), STATISTIC_LABELS.map((label) => createStatistic(label, 'Unknown', 'inactive', '')));
 }

@@ -1,23 +1,22 @@
 // The what-if plan.
 
 import { sendRequest } from './api.js';
-import { createBadge, createBanner, createElement, createTable, createText, getElement } from './dom.js';
-import { formatCount, formatQuantity } from './format.js';
+import { createBadge, createBanner, createDetail, createScrollingTable, createText, getElement } from './dom.js';
+import { formatCount, formatQuantity, formatTime } from './format.js';
 
-const MAX_ROW_COUNT = 1000;
-
-function createPrediction({ failed_hosts: failedHosts, quorum_survives: hasQuorum, placements, queued, stopped }) {
-  const listUnplaced = (vms, state) => vms.map((row) => [row.vm, row.from, [createBadge(state), createText('detail', row.reason)]]);
+function createPrediction({ revision, failed_hosts: failedHosts, quorum_survives: hasQuorum, placements, queued, stopped }) {
+  const listUnplaced = (vms, state) => vms.map((row) => [row.vm, row.from, [createBadge(state), createDetail(row.reason)]]);
   const rows = [
     ...listUnplaced(queued, 'queued'), ...listUnplaced(stopped, 'stopped'),
     ...placements.map((row) => [row.vm, row.from, row.to]),
   ];
   return [
-    !hasQuorum && createBanner('bad', 'No majority would remain: nothing is recovered until one returns.'),
-    createBanner(queued.length > 0 || !hasQuorum ? 'warning' : 'good',
-      `Loss of ${formatQuantity(failedHosts.length, 'host')}: ${formatQuantity(placements.length, 'VM')} placed, ${formatCount(queued.length)} queued`),
-    createElement('div', { className: 'scroll short' }, createTable(['VM', 'From', 'To'], rows.slice(0, MAX_ROW_COUNT))),
-    rows.length > MAX_ROW_COUNT && createText('muted', `First ${formatCount(MAX_ROW_COUNT)} rows; qfence plan prints all.`),
+    !hasQuorum && createBanner('bad', 'No majority would remain, so every VM stops. Given a majority:'),
+    createBanner(queued.length + stopped.length > 0 || !hasQuorum ? 'warning' : 'good',
+      `Loss of ${formatQuantity(failedHosts.length, 'host')}: ${formatQuantity(placements.length, 'VM')} placed, `
+      + `${formatCount(queued.length)} queued, ${formatCount(stopped.length)} would stay stopped`),
+    createText('muted', `Planned at ${formatTime(Date.now())}, revision ${revision}`),
+    createScrollingTable(['VM', 'From', 'To'], rows),
   ].filter(Boolean);
 }
 
@@ -28,7 +27,7 @@ export async function runPlan(selectors) {
   output.replaceChildren(createBanner('inactive', 'Planning'));
   try {
     const fail = selectors.split(/[\s,]+/).filter(Boolean);
-    output.replaceChildren(...createPrediction(await sendRequest('POST', 'plan?stale=true', { fail })));
+    output.replaceChildren(...createPrediction(await sendRequest('POST', 'plan', { fail })));
   } catch (error) {
     output.replaceChildren(createBanner('bad', error.message));
   }

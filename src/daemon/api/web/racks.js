@@ -1,11 +1,16 @@
 // The grid of hosts, and a host's dialog. The tiles are updated in place, so that a refresh of
 // 1,000 hosts creates no element.
 
-import { showDialog, submitChange } from './dialogs.js';
-import { createElement, createPropertyList, createText, getElement } from './dom.js';
+import { readLocal } from './api.js';
+import { createChangeButton } from './changes.js';
+import { closeDialog, showLiveDialog } from './dialogs.js';
+import { createButton, createElement, createPropertyList, createText, getElement } from './dom.js';
 import { formatDuration, formatMemory, formatQuantity, getPercent } from './format.js';
+import { confirmDrain, confirmUndrain } from './maintenance.js';
 import { runPlan } from './plan.js';
-import { filterVmsByHost } from './vms.js';
+import { needsConfirmation } from './timeline.js';
+import { view } from './view.js';
+import { filterVms } from './vms.js';
 
 const DENSE_HOST_COUNT = 200;
 const LOW_SLACK_FRACTION = 0.4; // As in the alert QfenceLowLeaseSlack.
@@ -13,29 +18,41 @@ const LOW_SLACK_FRACTION = 0.4; // As in the alert QfenceLowLeaseSlack.
 const tilesByHost = new Map();
 const summariesByRack = new Map();
 let layoutKey = '';
-let lowSlackMs = 0;
+
+const findFence = (host) => view.status.fences.find((fence) => fence.host === host.name);
 
 // Returns [severity, text].
 function classifyHost(host) {
   const countdown = host.fence_in_ms !== null && `fence in ${formatDuration(host.fence_in_ms)}`;
   const conditions = [
+    [needsConfirmation(findFence(host)), 'bad', 'needs confirm-off'],
     [host.state === 'revoked', 'bad', countdown || 'revoked'],
     [host.state !== 'online', 'inactive', host.state],
     [host.silent, 'warning', countdown || 'silent'],
     [!host.storage_ok, 'warning', 'no storage'],
+    [!host.hypervisor_ok, 'warning', 'no libvirtd'],
     [host.quarantined, 'warning', 'quarantined'],
     [host.disarmed, 'warning', 'disarmed'],
     [host.links.length > 1 && host.links.some((link) => !link.up), 'warning', 'link down'],
-    [(host.lease_slack_ms ?? Infinity) < lowSlackMs, 'warning', `slack ${formatDuration(host.lease_slack_ms)}`],
+    [host.lease_slack_ms === 0, 'warning', 'lease regained'],
+    [(host.lease_slack_ms ?? Infinity) < LOW_SLACK_FRACTION * view.status.lease_ms, 'warning', `slack ${formatDuration(host.lease_slack_ms)}`],
     [host.draining || host.leaving, 'notice', host.vm_count > 0 ? 'draining' : 'drained'],
   ];
   return conditions.find(([applies]) => applies)?.slice(1) ?? ['good', 'online'];
 }
 
-function showHostDialog(host) {
-  const operation = host.draining ? 'undrain' : 'drain';
-  showDialog(host.name, [createPropertyList({
+async function loadHostDetails(name) {
+  const [{ host, revision }, { settings }] = await Promise.all([readLocal(`hosts/${name}`), readLocal('settings')]);
+  const fence = findFence(host);
+  const createNavigationButton = (label, navigate) => createButton(label, () => {
+    closeDialog();
+    navigate();
+  });
+  return [createPropertyList({
     State: `${classifyHost(host)[1]}, incarnation ${host.incarnation}${host.leader ? ', leader' : ''}`,
+    'Pending fence': fence?.reason,
+    'Without a lease': fence && !needsConfirmation(fence) && (settings.on_lease_loss === 'pause'
+      ? 'its VMs are paused, and resume only if it regains the lease before its fence' : 'its VMs are killed'),
     Rack: host.rack,
     VMs: String(host.vm_count),
     Memory: `${formatMemory(host.used_memory_mib)} of ${formatMemory(host.memory_mib)}`,
@@ -43,17 +60,18 @@ function showHostDialog(host) {
     'Smallest recent lease slack': host.lease_slack_ms !== null && formatDuration(host.lease_slack_ms),
     Links: host.links.map((link) => `${link.address} ${link.up ? 'up' : 'down'}`).join(', '),
     'Last fence': host.last_fence_reason,
-  })], host.witness ? {} : {
-    'Show VMs': () => filterVmsByHost(host.name),
-    'Plan its loss': () => runPlan(host.name),
-    [host.draining ? 'Undrain' : 'Drain']: () => submitChange('hosts', host.name, operation),
-  });
+  }), !host.witness && createElement('div', { className: 'controls' },
+    createNavigationButton('Show VMs', () => filterVms({ host: name })),
+    createNavigationButton('Plan its loss', () => runPlan(name)),
+    createChangeButton(host.draining ? 'Undrain' : 'Drain', `hosts/${name}`, revision,
+      () => (host.draining ? confirmUndrain(name) : confirmDrain(name))))];
 }
 
 function buildLayout(hosts) {
   const gridsByRack = new Map();
   const container = getElement('racks');
   container.replaceChildren();
+  tilesByHost.clear();
   container.classList.toggle('dense', hosts.length > DENSE_HOST_COUNT);
   const getSortKey = (host) => `${Number(host.witness)} ${host.rack} ${host.name}`;
   const { compare } = new Intl.Collator('en', { numeric: true });
@@ -66,7 +84,8 @@ function buildLayout(hosts) {
         gridsByRack.get(rack)));
     }
     tilesByHost.set(name, gridsByRack.get(rack).appendChild(
-      createElement('button', { name }, createElement('b', {}, name), createElement('span'))));
+      createElement('button', { name, onclick: () => showLiveDialog(name, () => loadHostDetails(name)) },
+        createElement('b', {}, name), createElement('span'))));
   }
 }
 
@@ -76,7 +95,6 @@ function updateTile(tile, host) {
   const slack = host.lease_slack_ms === null ? 'unknown' : formatDuration(host.lease_slack_ms);
   const className = `host ${severity}${host.leader ? ' leader' : ''}`;
   const title = `${host.name}: ${state}, ${formatQuantity(host.vm_count, 'VM')}, load ${loadPercent}%, lease slack ${slack}`;
-  tile.onclick = () => showHostDialog(host);
   if (tile.title !== title || tile.className !== className) {
     Object.assign(tile, { className, title });
     tile.style.setProperty('--load', `${loadPercent}%`);
@@ -89,12 +107,11 @@ function describeRack(rack) {
     `${rack.online_count}/${rack.host_count} online`,
     formatQuantity(rack.vm_count, 'VM'),
     rack.online_count > 0 && `memory ${getPercent(rack.used_memory_mib, rack.memory_mib)}%`,
-    rack.min_lease_slack_ms !== null && `slack ${formatDuration(rack.min_lease_slack_ms)}`,
+    rack.min_lease_slack_ms > 0 && `slack ${formatDuration(rack.min_lease_slack_ms)}`,
   ].filter(Boolean).join(' · ');
 }
 
-export function renderRacks({ racks, lease_ms: leaseMs }, hosts) {
-  lowSlackMs = LOW_SLACK_FRACTION * leaseMs;
+export function renderRacks({ racks }, hosts) {
   const key = hosts.map((host) => `${host.rack}/${host.name}`).join();
   if (key !== layoutKey) {
     layoutKey = key;
@@ -102,4 +119,13 @@ export function renderRacks({ racks, lease_ms: leaseMs }, hosts) {
   }
   hosts.forEach((host) => updateTile(tilesByHost.get(host.name), host));
   racks.forEach((rack) => summariesByRack.get(rack.name)?.replaceChildren(describeRack(rack)));
+}
+
+export function renderUnknownRacks() {
+  for (const [name, tile] of tilesByHost) {
+    Object.assign(tile, { className: 'host unknown', title: `${name}: unknown` });
+    tile.style.setProperty('--load', '0%');
+    tile.lastChild.textContent = 'unknown';
+  }
+  summariesByRack.forEach((summary) => summary.replaceChildren());
 }

@@ -1,6 +1,6 @@
 // The latest recovery: its progress, its milestones, and the VMs recovered over time.
 
-import { createBadge, createElement, createTable, createText, getElement, updateChildren } from './dom.js';
+import { createBadge, createElement, createTable, createText } from './dom.js';
 import { formatCount, formatDuration, formatQuantity, formatTime } from './format.js';
 
 const STAGES = [
@@ -24,15 +24,16 @@ function createProgressBar(counts) {
   ];
 }
 
-function listMilestones({ racks, progress, counts }) {
+function listMilestones({ racks, progress }) {
   const milestones = [
     ...racks.flatMap((rack) => [
+      [rack.first_fault_time_ms, 'fault', `first host of ${rack.name}`, 'bad'],
       [rack.first_revoked_time_ms, 'revoked', `first host of ${rack.name}`, 'bad'],
       [rack.first_fenced_time_ms, 'fenced', `first host of ${rack.name}`, 'inactive'],
       [rack.fenced_count > 1 && rack.last_fenced_time_ms, 'fenced', `${rack.fenced_count} hosts of ${rack.name}`, 'inactive'],
     ]),
     [progress[0]?.time_ms, 'running', 'first VM'],
-    [progress.length > 1 && progress.at(-1).time_ms, 'running', formatQuantity(counts.recovered, 'VM')],
+    [progress.length > 1 && progress.at(-1).time_ms, 'running', formatQuantity(progress.at(-1)?.recovered ?? 0, 'VM')],
   ];
   return milestones.map(([timeMs, state, subject, severity]) => ({ timeMs, state, subject, severity }))
     .filter(({ timeMs }) => timeMs).sort((left, right) => left.timeMs - right.timeMs);
@@ -57,7 +58,7 @@ function createChart({ progress, counts, time_ms: nowMs }, milestones, vmCount) 
     [left, bottom],
     ...progress.flatMap((point, index) =>
       [progress[index - 1]?.recovered ?? 0, point.recovered].map((count) => [getX(point.time_ms), getY(count)])),
-    [right, getY(counts.recovered)],
+    [right, getY(progress.at(-1)?.recovered ?? 0)],
   ].join(' ');
   return createShape('svg', { class: 'chart', viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'VMs running again over time' },
     ...[top, bottom].map((y) => createShape('line', { x1: left, x2: right, y1: y, y2: y })),
@@ -72,17 +73,25 @@ function createChart({ progress, counts, time_ms: nowMs }, milestones, vmCount) 
     createLabel(right, height - 2, 'end', `+${formatDuration(spanMs)}`));
 }
 
+export const needsConfirmation = (fence) => Boolean(fence?.reason.includes('confirm-off'));
+
 function describePendingFences(fences) {
   const countdowns = fences.map((fence) => fence.fence_in_ms).filter((value) => value !== null);
   const subject = `${formatQuantity(fences.length, 'host')} silent or revoked`;
+  const blockedFence = fences.find(needsConfirmation);
+  if (blockedFence) {
+    return `${subject}; ${blockedFence.host}: ${blockedFence.reason}`;
+  }
   return countdowns.length > 0 ? `${subject}: fenced in ${formatDuration(Math.max(...countdowns))}` : subject;
 }
 
-export function renderRecovery(recovery, { fences, quorum }) {
-  if (!quorum.has_quorum) {
-    updateChildren(getElement('recovery'), [createText('muted', 'Only a host of the majority knows the progress.')]);
-    return;
-  }
+function createSummary({ recovered, stopped }, vmCount) {
+  return createElement('p', { className: recovered < vmCount ? 'bad' : '' },
+    `${formatCount(recovered)} of ${formatQuantity(vmCount, 'VM')} back`,
+    stopped > 0 && `; ${formatCount(stopped)} ${stopped === 1 ? 'needs' : 'need'} an operator`);
+}
+
+export function createRecovery(recovery, { fences }) {
   const milestones = listMilestones(recovery);
   const vmCount = STAGES.reduce((sum, [name]) => sum + recovery.counts[name], 0);
   const content = [];
@@ -90,13 +99,12 @@ export function renderRecovery(recovery, { fences, quorum }) {
     content.push(createElement('p', { className: 'bad' }, describePendingFences(fences)));
   }
   if (vmCount > 0) {
-    content.push(...createProgressBar(recovery.counts));
+    content.push(createSummary(recovery.counts, vmCount), ...createProgressBar(recovery.counts));
   }
   if (milestones.length > 0) {
     const rows = milestones.map(({ timeMs, state, subject }) =>
       [`+${((timeMs - milestones[0].timeMs) / 1000).toFixed(2)} s`, createBadge(state), subject]);
-    content.push(createChart(recovery, milestones, vmCount), createTable(['Time', 'Event', 'Subject'], rows));
+    content.push(createChart(recovery, milestones, vmCount), createTable(['Since the fault', 'Event', 'Subject'], rows));
   }
-  updateChildren(getElement('recovery'),
-    content.length > 0 ? content : [createText('muted', 'No host has failed in the last 10 minutes.')]);
+  return content.length > 0 ? content : [createText('muted', 'No host has failed in the last 10 minutes.')];
 }

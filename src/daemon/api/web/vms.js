@@ -1,98 +1,111 @@
 // The VM table. The server filters and pages, so its size does not depend on the cluster's.
 
 import { readLocal } from './api.js';
-import { showDialog, showNotification, submitChange } from './dialogs.js';
-import { createBadge, createButton, createElement, createPropertyList, createRow, getElement, updateChildren } from './dom.js';
+import { createChangeButton, isPending } from './changes.js';
+import { showLiveDialog } from './dialogs.js';
+import { createBadge, createButton, createDetail, createElement, createPropertyList, createRow, getElement, updateChildren } from './dom.js';
+import { createEventTable } from './events.js';
 import { formatCount, formatResources } from './format.js';
-import { createEventTable } from './overview.js';
+import { createUnknownText, view } from './view.js';
+import { confirmDisable, confirmEnable, confirmMove, isActive } from './vm-changes.js';
 
 const PAGE_SIZE = 20;
 const VM_STATES = ['running', 'starting', 'queued', 'waiting', 'stopping', 'stopped', 'migrating', 'error'];
 
-let hosts = [];
 let cursors = []; // One for each page before the current one.
+let shownPage = null;
 let requestCount = 0;
+let minRequestNumber = 0; // An earlier request has other filters or older data.
 
-const reportError = (error) => showNotification('bad', error.message);
+const createStateBadge = (vm) => createBadge(vm.host_failed ? 'host failed' : vm.guest_state ?? vm.state);
 
-async function showExplanation(name) {
+async function loadExplanation(name) {
   const { vm, rules, history } = await readLocal(`vms/${name}/explain`);
-  showDialog(name, [
-    createPropertyList({ State: createBadge(vm.state), Host: vm.host, Reason: vm.reason, Rules: rules.join(', ') }),
+  return [
+    createPropertyList({ State: createStateBadge(vm), Host: vm.host, Reason: vm.reason, Problem: vm.problem, Rules: rules.join(', ') }),
     createElement('div', { className: 'scroll' }, createEventTable(history)),
-  ]);
+  ];
 }
 
-function confirmDisable({ name }) {
-  showDialog(`Disable ${name}`, ['The VM stops, and stays stopped until it is enabled.'],
-    { Disable: () => submitChange('vms', name, 'disable') });
-}
-
-function confirmRelocation(vm) {
-  const candidates = hosts.filter((host) => host.name !== vm.host && host.state === 'online' && !host.silent && !host.draining
-    && host.memory_mib - host.used_memory_mib >= vm.memory_mib && host.vcpus - host.used_vcpus >= vm.vcpus);
-  const select = createElement('select', {}, new Option('any other host', ''), ...candidates.map(({ name }) => new Option(name)));
-  const submitMove = (operation) => () => submitChange('vms', vm.name, operation, { to: select.value });
-  showDialog(`Relocate ${vm.name}`, [
-    createElement('p', {}, 'Relocation stops the VM, then starts it on the destination. Migration keeps it running.'),
-    createElement('label', {}, 'Destination ', select),
-  ], { Migrate: submitMove('migrate'), Relocate: submitMove('relocate') });
-}
-
-function createVmRow(vm) {
-  const isActive = vm.enabled && !['stopped', 'error'].includes(vm.state);
+function createVmRow(vm, revision) {
+  const { name } = vm;
+  const createAction = (label, showConfirmation, isApplicable) =>
+    createChangeButton(label, `vms/${name}`, revision, showConfirmation, isApplicable);
   return createRow([
-    createButton(vm.name, () => showExplanation(vm.name).catch(reportError), { className: 'link' }),
-    Object.assign(createBadge(vm.host_failed ? 'host failed' : vm.state), { title: vm.reason ?? '' }),
+    createButton(name, () => showLiveDialog(name, () => loadExplanation(name)), { className: 'link' }),
+    isPending(`vms/${name}`, revision) ? createBadge('pending') : [
+      createStateBadge(vm), vm.queue_position && ` #${vm.queue_position}`,
+      createDetail(vm.reason), vm.problem && createDetail(`Cannot be recovered safely: ${vm.problem}`),
+    ],
     [vm.host, vm.target_host && ` → ${vm.target_host}`],
     vm.priority,
     formatResources(vm),
     vm.epoch,
     [
-      createButton('Enable', () => submitChange('vms', vm.name, 'enable'), { disabled: isActive }),
-      createButton('Disable', () => confirmDisable(vm), { disabled: !vm.enabled }),
-      createButton('Relocate', () => confirmRelocation(vm), { disabled: !isActive }),
+      createAction('Enable', () => confirmEnable(name), !isActive(vm)),
+      createAction('Disable', () => confirmDisable(name), vm.enabled),
+      createAction('Relocate', () => confirmMove('Relocate', name), isActive(vm) && !['stopping', 'migrating'].includes(vm.state)),
+      createAction('Migrate', () => confirmMove('Migrate', name), vm.state === 'running' && !vm.host_failed),
     ],
   ]);
 }
 
-function showPage(pageCursors) {
-  cursors = pageCursors;
-  refreshVms().catch(reportError);
+// Without a `page`, the table reads "Unknown".
+export function renderVms(page, error) {
+  shownPage = page;
+  updateChildren(getElement('vms'), page ? page.vms.map((vm) => createVmRow(vm, page.revision)) : [createRow([createUnknownText(error)])]);
+  getElement('vm-count').textContent = page ? `${formatCount(page.total_count)} matching, page ${cursors.length + 1}` : '';
+  getElement('vm-previous').disabled = !page || cursors.length === 0;
+  getElement('vm-next').disabled = !page?.next_cursor;
+}
+
+// The API lists VMs in the order of their creation, so the queue is sorted and paged here.
+async function readPage() {
+  const filters = { search: getElement('vm-search').value.trim(), state: getElement('vm-state').value, host: getElement('vm-host').value };
+  if (filters.state !== 'queued') {
+    return readLocal('vms', { ...filters, limit: PAGE_SIZE, cursor: cursors.at(-1) });
+  }
+  const endIndex = (cursors.length + 1) * PAGE_SIZE;
+  const list = await readLocal('vms', filters);
+  list.vms.sort((left, right) => left.queue_position - right.queue_position);
+  return { ...list, vms: list.vms.slice(endIndex - PAGE_SIZE, endIndex), next_cursor: endIndex < list.total_count };
 }
 
 export async function refreshVms() {
   const requestNumber = ++requestCount;
-  const page = await readLocal('vms', {
-    search: getElement('vm-search').value.trim(),
-    state: getElement('vm-state').value,
-    host: getElement('vm-host').value,
-    limit: PAGE_SIZE,
-    cursor: cursors.at(-1),
-  });
-  if (requestNumber !== requestCount) {
-    return; // A later request has other filters or newer data.
+  const { page, error } = await readPage().then((result) => ({ page: result }), (reason) => ({ error: reason }));
+  if (requestNumber < minRequestNumber || !view.isCurrent) {
+    return;
   }
-  updateChildren(getElement('vms'), page.vms.map(createVmRow));
-  getElement('vm-count').textContent = `${formatCount(page.total_count)} matching, page ${cursors.length + 1}`;
-  Object.assign(getElement('vm-previous'), { disabled: cursors.length === 0, onclick: () => showPage(cursors.slice(0, -1)) });
-  const nextCursors = [...cursors, page.next_cursor];
-  Object.assign(getElement('vm-next'), { disabled: !page.next_cursor, onclick: () => showPage(nextCursors) });
-}
-
-export function setVmHosts(allHosts) {
-  const previousNames = hosts.map(({ name }) => name).join();
-  hosts = allHosts.filter((host) => !host.witness);
-  const names = hosts.map(({ name }) => name);
-  if (names.join() !== previousNames) {
-    updateChildren(getElement('vm-host'), [new Option('any host', ''), ...names.map((name) => new Option(name))]);
+  minRequestNumber = requestNumber;
+  if (page?.vms.length === 0 && cursors.length > 0) {
+    showPage(cursors.slice(0, -1));
+  } else {
+    renderVms(page, error);
   }
 }
 
-export function filterVmsByHost(name) {
+function showPage(pageCursors) {
+  cursors = pageCursors;
+  minRequestNumber = requestCount + 1;
+  getElement('vm-next').disabled = true;
+  refreshVms();
+}
+
+// Clears the host filter if its host was removed.
+export function setVmHosts(hosts) {
+  const select = getElement('vm-host');
+  const names = ['', ...hosts.filter((host) => !host.witness).map(({ name }) => name)];
+  if (names.join() !== [...select.options].map(({ value }) => value).join()) {
+    const selectedName = select.value;
+    select.replaceChildren(...names.map((name) => new Option(name || 'any host', name, false, name === selectedName)));
+  }
+}
+
+export function filterVms({ state = '', host = '' }) {
   getElement('vm-search').value = '';
-  getElement('vm-state').value = '';
-  getElement('vm-host').value = name;
+  getElement('vm-state').value = state;
+  getElement('vm-host').value = host;
   getElement('vm-host').scrollIntoView({ block: 'center' });
   showPage([]);
 }
@@ -102,3 +115,6 @@ const showFirstPage = () => showPage([]);
 getElement('vm-search').oninput = showFirstPage;
 getElement('vm-state').onchange = showFirstPage;
 getElement('vm-host').onchange = showFirstPage;
+getElement('vm-previous').onclick = () => showPage(cursors.slice(0, -1));
+getElement('vm-next').onclick = () => showPage([...cursors, shownPage.next_cursor]);
+window.addEventListener('pendingchange', () => renderVms(shownPage));

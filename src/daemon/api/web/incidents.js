@@ -1,0 +1,45 @@
+// The recorded incidents. Each downtime counts from the fault.
+
+import { readLocal } from './api.js';
+import { showLiveDialog } from './dialogs.js';
+import { createBadge, createButton, createDetail, createElement, createScrollingTable, createTable, createText } from './dom.js';
+import { formatCount, formatDuration, formatQuantity, formatTime } from './format.js';
+
+function describeOutcome({ vm_count: vmCount, recovered_count: recovered, down_count: down, withdrawn_count: withdrawn }) {
+  return [
+    `${formatCount(recovered)} of ${formatQuantity(vmCount, 'VM')} back`,
+    down > 0 && `${formatCount(down)} still down`,
+    withdrawn > 0 && `${formatCount(withdrawn)} disabled or removed`,
+  ].filter(Boolean).join(', ');
+}
+
+async function loadIncident(id) {
+  const { incident, hosts, vms } = await readLocal(`incidents/${id}`);
+  vms.sort((left, right) => (right.outcome === 'down') - (left.outcome === 'down') || right.downtime_ms - left.downtime_ms);
+  return [
+    createElement('p', { className: incident.down_count > 0 ? 'bad' : '' }, describeOutcome(incident)),
+    createScrollingTable(['Host', 'Fault', 'Fenced after', 'Reason'], hosts.map((host) => [
+      host.host,
+      formatTime(host.fault_time_ms),
+      host.fenced_time_ms === null ? 'not fenced' : formatDuration(host.fenced_time_ms - host.fault_time_ms),
+      [createDetail(host.reason), createDetail(host.watchdog_reason)],
+    ])),
+    createScrollingTable(['VM', 'From', 'Outcome', 'Downtime', 'To'], vms.map((vm) =>
+      [vm.vm, vm.host, [createBadge(vm.outcome), createDetail(vm.reason)], formatDuration(vm.downtime_ms), vm.recovery_host])),
+  ];
+}
+
+export async function loadIncidents() {
+  const { incidents } = await readLocal('incidents');
+  if (incidents.length === 0) {
+    return [createText('muted', 'No incident is recorded.')];
+  }
+  return [createTable(['Fault', 'Longest downtime'], incidents.map((incident) => [
+    [
+      createButton(formatTime(incident.fault_time_ms), () => showLiveDialog(`Incident ${incident.id}`, () => loadIncident(incident.id)),
+        { className: 'link', name: `incident-${incident.id}` }),
+      createDetail(incident.host_count === 1 ? incident.first_host : `${incident.host_count} hosts of ${incident.racks.join(', ')}`),
+    ],
+    [incident.max_downtime_ms === null ? 'none' : formatDuration(incident.max_downtime_ms), createDetail(describeOutcome(incident))],
+  ]))];
+}
