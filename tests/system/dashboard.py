@@ -5,7 +5,9 @@ import shutil
 from contextlib import contextmanager
 
 from selenium import webdriver
-from selenium.common.exceptions import NoSuchElementException, StaleElementReferenceException
+from selenium.common.exceptions import (
+    ElementClickInterceptedException, ElementNotInteractableException, NoSuchElementException,
+    StaleElementReferenceException)
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
@@ -24,8 +26,9 @@ class Dashboard:
         self.driver = driver
 
     def wait_until(self, condition, description=""):
-        wait = WebDriverWait(self.driver, 60, 0.05,
-                             [NoSuchElementException, StaleElementReferenceException])
+        wait = WebDriverWait(self.driver, 60, 0.05, [
+            ElementClickInterceptedException, ElementNotInteractableException,
+            NoSuchElementException, StaleElementReferenceException])
         return wait.until(lambda _: condition(), description)
 
     def find_element(self, selector):
@@ -45,11 +48,12 @@ class Dashboard:
                         .find_element(By.XPATH, path).click() is None, f"button {label}")
 
     def enter_text(self, selector, text):
-        self.find_element(selector).clear()
+        self.wait_until(lambda: self.find_element(selector).clear() is None, selector)
         self.find_element(selector).send_keys(text)
 
     def select_option(self, selector, text):
-        Select(self.find_element(selector)).select_by_visible_text(text)
+        self.wait_until(lambda: self.find_element(selector).is_displayed() and Select(
+            self.find_element(selector)).select_by_visible_text(text) is None, f"option {text}")
 
 
 @contextmanager
