@@ -242,7 +242,8 @@ def test_page_follows_a_new_datastore_and_the_removal_of_a_host_and_its_token(st
         fail_rack(api, "r1")
         send_change(api, "DELETE", "/v1/hosts/r1-h1")
         page.wait_for_text("#vm-count", "40 matching")
-        send_change(api, "POST", "/v1/datastores", {"name": "images", "type": "nfs", "path": "/srv"})
+        send_change(api, "POST", "/v1/datastores",
+                    {"name": "images", "type": "nfs", "path": "/srv"})
         page.wait_for_text("#datastores", "images nfs")
 
         page.click_button("#racks", "r2-h1")

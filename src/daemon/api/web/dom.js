@@ -51,18 +51,24 @@ function replaceElement(current, replacement) {
   const focused = current.contains(document.activeElement) && document.activeElement;
   current.replaceWith(replacement);
   if (focused) {
-    const buttons = [...replacement.querySelectorAll('button:enabled')];
+    const buttons = [...(replacement.closest('tr') ?? replacement).querySelectorAll('button:enabled')];
     (buttons.find((button) => button.isEqualNode(focused)) ?? buttons[0])?.focus({ preventScroll: true });
   }
 }
 
-// Replaces only the children that differ, so that a refresh keeps the focus and the selection.
+// A row's first cell identifies it: equal buttons in rows of different subjects have different handlers.
+const isSameContainer = (current, next) => current.cloneNode().isEqualNode(next.cloneNode())
+  && (current.matches('tr') ? current.firstChild.isEqualNode(next.firstChild) : current.matches('.scroll, table, tbody'));
+
+// Replaces only the elements that differ, so that a refresh keeps the focus, the selection and the scroll position.
 export function updateChildren(parent, optionalChildren) {
   const children = optionalChildren.filter(Boolean);
   children.forEach((child, index) => {
     const current = parent.children[index];
     if (!current) {
       parent.append(child);
+    } else if (isSameContainer(current, child)) {
+      updateChildren(current, [...child.children]);
     } else if (!current.isEqualNode(child)) {
       replaceElement(current, child);
     }

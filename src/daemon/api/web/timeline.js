@@ -6,7 +6,7 @@ import { formatCount, formatDuration, formatQuantity, formatTime } from './forma
 const STAGES = [
   ['recovered', 'good', 'running again'], ['starting', 'active', 'starting'],
   ['queued', 'warning', 'queued'], ['waiting', 'bad', 'awaiting a fence'],
-  ['stopped', 'bad', 'need an operator'],
+  ['stopped', 'bad', 'stopped'],
 ];
 const PLOT = { left: 46, right: 396, top: 10, bottom: 112, width: 400, height: 130 };
 
