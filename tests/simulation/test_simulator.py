@@ -17,6 +17,7 @@ MUTANTS = sorted({
 # Random seeds reach these too rarely for a quick run, or a second safeguard hides them.
 # lab/docs/simulation.md says what catches each.
 RARELY_CAUGHT_MUTANTS = {
+    "lease_assumed_lease_never_raised",
     "lease_configuration_ignored",
     "lease_deadline_from_acknowledgement",
     "lease_grant_before_catch_up",

@@ -34,7 +34,8 @@ void set_state_membership(StateData& data, VmState state, VmId id, bool is_membe
 void count_size(StateData& data, const Resources& size, bool is_enabled, int change) {
   if (is_enabled) {
     auto& vm_counts = data.vm_counts_by_size.get_mutable();
-    if ((vm_counts[size] += change) == 0) {
+    vm_counts[size] += change;
+    if (vm_counts[size] == 0) {
       vm_counts.erase(size);
     }
   }

@@ -65,7 +65,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings&
     }
   }
   // A founding applies its settings before it adds the hosts.
-  if (state.get_hosts().size() > 0) {
+  if (!state.get_hosts().empty()) {
     QFENCE_RETURN_IF_ERROR(validate_service_links(changes, count_links(state)));
   }
   return merge_settings(transaction, changes);
