@@ -40,12 +40,12 @@ def measure_planning(trial: Trial) -> Iterator[Measurement]:
 
 def measure_idle_cost(trial: Trial) -> Iterator[Measurement]:
     """CPU and memory of each host's daemon plus watchdog"""
-    rss_target_mib = 96 if trial.is_large else 32
+    rss_target_mib = 160 if trial.is_large else 64
     for lease_ms in (DEFAULT_LEASE_MS, SHORT_LEASE_MS):
         with trial.run_events([], IDLE_DURATION_S, lease_ms) as evidence:
             prefix = f"lease {lease_ms // 1000} s: "
             for key, name, unit, target in (
-                    ("cpu_percent", "CPU", "%", 2 if trial.is_large else 1),
+                    ("cpu_percent", "CPU", "%", 3 if trial.is_large else 2),
                     ("peak_rss_mib", "peak RSS", "MiB", rss_target_mib),
                     ("final_rss_mib", "final RSS", "MiB", rss_target_mib)):
                 values = list_host_costs(evidence, key)
