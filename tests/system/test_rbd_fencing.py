@@ -113,6 +113,15 @@ def test_guest_that_ran_before_the_declaration_is_fenced_too(start_lab, ceph, na
     wait_for_successor(ceph, name)
 
 
+def test_fence_breaks_the_lock_before_a_successor_starts(start_lab, ceph, name):
+    lab = start_guest(start_lab, ceph, name)
+    (old_client,) = ceph.list_clients(name)
+    lab.inject("crash", hosts=["r1"])
+    assert lab.run_cli("vm", "disable", name).returncode == 0
+    wait_until(lambda: old_client not in ceph.run_command("rbd", "lock", "list", f"vms/{name}"))
+    assert old_client in ceph.get_blocklist()
+
+
 def test_entry_that_expires_early_confirms_nothing(start_lab, ceph, name):
     lab = start_guest(start_lab, ceph, name)
     (old_client,) = ceph.list_clients(name)

@@ -101,7 +101,11 @@ Status break_lock(const CephClient& client, const cluster_pb::RbdImage& image) {
   const ssize_t owner_count = ::rados_list_lockers(
       pool->get(), header.c_str(), kLockName, &is_exclusive, tag.data(), sizes.data(), owner.data(),
       &sizes[1], cookie.data(), &sizes[2], address.data(), &sizes[3]);
-  if (owner_count != 1 || std::ranges::count(image.clients(), std::string(address.data())) == 0) {
+  // `address` has the prefix "v1:", which the addresses of watchers in image.clients() lack.
+  const auto is_owner = [&](const std::string& watcher) {
+    return "v1:" + watcher == address.data();
+  };
+  if (owner_count != 1 || std::ranges::none_of(image.clients(), is_owner)) {
     return {};
   }
   return check_ceph_result(
