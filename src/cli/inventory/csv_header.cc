@@ -67,8 +67,13 @@ CsvHeader parse_header(char delimiter, const CsvRow& row) {
   }
   assign_alias(header, titles, "name", {"vm", "vmname"});
   assign_alias(header, titles, "vcpus", {"numcpu", "cpus", "vcpu"});
+  // In a table that is not from NetBox, a column Status may hold any text.
+  const bool is_netbox = std::ranges::count(titles, "memorymb") > 0;
   const std::string state_title =
-      assign_alias(header, titles, kPowerStateKey, {"powerstate", "status"}, "enabled");
+      assign_alias(header, titles, kPowerStateKey,
+                   is_netbox ? std::vector<std::string>{"powerstate", "status"}
+                             : std::vector<std::string>{"powerstate"},
+                   "enabled");
   assign_alias(header, titles, kRestartPriorityKey, {"harestartpriority"}, "priority");
   assign_alias(header, titles, kTemplateKey, {"template"});
   for (const std::string unit : {"mib", "mb", "gib", "gb", "kib", "kb", "tib", "tb", "bytes", ""}) {

@@ -55,8 +55,7 @@ Status check_row_shape(const CsvHeader& header, const CsvRow& row) {
   return {};
 }
 
-// Returns false if `text` is not a power state of vSphere or a status of NetBox.
-bool set_power_state(VmSpec& vm, std::string_view text) {
+Status set_power_state(VmSpec& vm, std::string_view text) {
   static const std::map<std::string, bool> kEnabledByState = {
       {"poweredon", true},  {"active", true},   {"running", true},  {"poweredoff", false},
       {"suspended", false}, {"offline", false}, {"planned", false}, {"staged", false},
@@ -64,10 +63,14 @@ bool set_power_state(VmSpec& vm, std::string_view text) {
   std::string state = boost::to_lower_copy(std::string(text));
   std::erase(state, ' ');
   const auto entry = kEnabledByState.find(state);
-  if (entry != kEnabledByState.end()) {
-    vm.set_enabled(entry->second);
+  if (entry == kEnabledByState.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unknown power state '{:.64}'; expected one such as poweredOn, poweredOff, "
+                      "active or offline, or add the column enabled",
+                      text);
   }
-  return entry != kEnabledByState.end();
+  vm.set_enabled(entry->second);
+  return {};
 }
 
 // Returns false if `text` is not a restart priority of vSphere HA.
@@ -114,11 +117,12 @@ void add_row(const CsvHeader& header, const CsvRow& row, InventoryBuilder& build
           parse_memory_mib(value, header.memory_unit, has_comma_groups).map([&](std::uint64_t mib) {
             vm.set_memory_mib(mib);
           }));
-    } else if (key == kPowerStateKey || key == kRestartPriorityKey) {
-      const auto set_value = key == kPowerStateKey ? set_power_state : set_restart_priority;
-      if (!value.empty() && !set_value(vm, value)) {
-        builder.add_warning(row.line, fmt::format("the unknown {} '{:.64}' is ignored",
-                                                  header.row.cells[index], value));
+    } else if (key == kPowerStateKey && !value.empty()) {
+      is_valid &= builder.check_status(row.line, set_power_state(vm, value));
+    } else if (key == kRestartPriorityKey && !value.empty()) {
+      if (!set_restart_priority(vm, value)) {
+        builder.add_warning(row.line,
+                            fmt::format("the unknown restart priority '{:.64}' is ignored", value));
       }
     } else if (!key.empty() && key != kTemplateKey && !value.empty()) {
       is_valid &= builder.check_status(

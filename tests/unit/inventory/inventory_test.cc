@@ -93,6 +93,13 @@ TEST(CsvInventoryTest, ReadsTheExportsOfOtherManagers) {
   EXPECT_THAT(inventory.warnings, testing::ElementsAre("f:4: the template gold is skipped"));
 }
 
+TEST(CsvInventoryTest, RefusesAnUnknownPowerStateAndIgnoresAnUnrelatedStatus) {
+  EXPECT_THAT(parse_csv("Name,PowerState,NumCpu,MemoryGB\na,PoweredOff.,1,1"),
+              HasSubstr("unknown power state"));
+  EXPECT_EQ(parse_csv("name,memory_mib,vcpus,status\na,1,1,planned"),
+            parse_csv("name,memory_mib,vcpus\na,1,1"));
+}
+
 TEST(CsvInventoryTest, ExportsNoFormula) {
   cluster_pb::VmSpec vm;
   vm.set_name("a");
