@@ -15,6 +15,7 @@ SCOPE_WEIGHTS = {
     "leaders": {"host": 6, "hosts": 1, "leader": 3},
     "racks": {"host": 20, "hosts": 2, "leader": 2, "rack": 1, "leader-rack": 1},
     "majorities": {"host": 30, "hosts": 4, "leader": 4, "rack": 2, "half": 1, "all": 1},
+    "stalls": {"host": 4, "leader": 1, "rack": 2, "half": 2, "all": 3},
     "relays": {"host": 3, "relay": 8, "relays": 2, "leader": 1},
 }
 
@@ -124,6 +125,8 @@ def make_random_scenarios(seed):
     defaults = make_random_scenario("leaders", seed, 40, 60, lease_ms=None, witness=None)
     del defaults["cluster"], defaults["storage"]
     return scenarios | {
+        "small-random-default-lease": make_random_scenario(
+            "stalls", seed + 1, 10, 150, 30, hosts_per_rack=3, vms_per_host=10, lease_ms=None),
         "small-random-kill-mode": make_random_scenario(
             "majorities", seed + 1, 25, 70, hosts_per_rack=3, vms_per_host=10,
             on_lease_loss="kill"),
