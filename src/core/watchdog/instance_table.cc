@@ -86,9 +86,15 @@ void InstanceTable::handle_report(const InstanceReport& report) {
 
 void InstanceTable::handle_freeze_progress(VmId vm, Epoch epoch, FreezeProgress progress) {
   const auto position = instances_.find({vm, epoch});
-  if (position != instances_.end() && position->second.state != State::kActive) {
-    position->second.freeze = progress;
+  if (position == instances_.end() || position->second.state == State::kActive) {
+    return;
   }
+  Instance& instance = position->second;
+  // block_undrained may have chosen what the filter blocks without a killed guest's late `path`.
+  if (instance.state == State::kKilled) {
+    progress.path = instance.freeze.path;
+  }
+  instance.freeze = progress;
 }
 
 void InstanceTable::start_pending_operations() {

@@ -67,11 +67,11 @@ class WatchdogCoreTest : public testing::Test {
     report_phase(InstancePhase::kRunning, 5);
   }
 
-  void begin_freeze() {
+  void begin_freeze(std::size_t vm_count = 1) {
     policy.pauses_on_lease_loss = true;
     send_policy();
     start_vm();
-    ASSERT_THAT(advance_time(7s), ElementsAre(kFreeze));
+    ASSERT_EQ(advance_time(7s), std::vector(vm_count, kFreeze));
     ASSERT_TRUE(output.reset_time);
   }
 
@@ -280,6 +280,24 @@ TEST_F(WatchdogCoreTest, GuestThatNeitherDrainsNorPassesFilterIsKilledInTime) {
   EXPECT_THAT(advance_time(500ms), ElementsAre(kKill));
   EXPECT_EQ(output.reset_time, reset_time);
   EXPECT_GT(output.block_time, now);
+  report_phase(InstancePhase::kStopped, 5);
+  EXPECT_FALSE(output.reset_time);
+}
+
+TEST_F(WatchdogCoreTest, PathThatKilledGuestReportsLateDoesNotStopTheTimer) {
+  constexpr VmId kBlockedVm{2};
+  launch.is_guest = true;
+  extend_lease();
+  core.handle_request({kIncarnation, kBlockedVm, Epoch(1), InstanceGoal::kRun, launch});
+  advance_time(0s);
+  begin_freeze(2);
+  core.handle_freeze_progress(kBlockedVm, Epoch(1), {.path = StoragePath::kProcessTcp});
+  ASSERT_THAT(advance_time(500ms), testing::UnorderedElementsAre(kKill, kBlock));
+  core.handle_freeze_progress(kVm, Epoch(5), {.path = StoragePath::kNfs});
+  core.handle_filter_state(true);
+  advance_time(0s);
+  ASSERT_TRUE(output.passes_nfs);
+  EXPECT_TRUE(output.reset_time) << "the killed guest's writes still pass the filter";
   report_phase(InstancePhase::kStopped, 5);
   EXPECT_FALSE(output.reset_time);
 }
