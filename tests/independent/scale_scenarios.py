@@ -6,11 +6,14 @@ import random
 from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
 
 from .directed_scenarios import TARGETS, make_load, make_reads, make_request, make_scenario
+from .evidence import SECOND_NS
+from .timeline import STALL_GRACE_NS
 
 RACKS = ["r1", "r2", "r3", "r4"]
 HOSTS_PER_RACK = 8
 RELAY_HOSTS_PER_RACK = 25  # With the witness, the 101 voters that rack relays need.
 HOST_COUNT = len(RACKS) * HOSTS_PER_RACK
+STALL_GRACE_S = STALL_GRACE_NS // SECOND_NS
 GOLDEN_RATIO = (1 + 5 ** 0.5) / 2
 STARTUP_TIMES_S = (2.5, 3, 2, 3.5, 4)
 HEAVY_RATE_PER_S = 1500  # Rounds follow each other closely, so some voters combine their writes.
@@ -144,7 +147,7 @@ def make_reserve_scenarios():
         for action in ("crash", "blackout"):
             yield f"reserve-{action}{name}", make_scenario(
                 make_load(2 * lease_s), make_event(2, "blackout", hosts=["all"], for_s=blackout_s),
-                make_event(3, action, hosts=hosts), settle_s=lease_s + 10,
+                make_event(3, action, hosts=hosts), settle_s=max(lease_s, STALL_GRACE_S) + 12,
                 fleet=make_rack_fleet(renewal_mode="aggregated", lease_ms=1000 * lease_s))
 
 
