@@ -42,11 +42,6 @@ def select_vm(page, name):
     page.wait_for_text("#vms", name)
 
 
-def confirm_action(page, container_selector, label):
-    page.click_button(container_selector, label)
-    page.click_button("#dialog", label)
-
-
 def test_sign_in_reports_a_bad_token_and_the_page_loads_nothing_external(start_model_api):
     api = start_model_api()
     with open_dashboard(api.address) as page:
@@ -78,10 +73,10 @@ def test_operator_steers_a_vm_and_drains_a_host(start_model_api):
         page.wait_for_text("#vms", "vm-21")
         select_vm(page, "vm-17")
 
-        confirm_action(page, "#vms", "Disable")
+        page.confirm_action("#vms", "Disable")
         settle_and_expect("Disable vm-17", "stopped")
         page.wait_for_text("#vms", "stopped")
-        confirm_action(page, "#vms", "Enable")
+        page.confirm_action("#vms", "Enable")
         settle_and_expect("Enable vm-17", "running on")
         page.wait_for_text("#vms", "running")
 
@@ -113,7 +108,7 @@ def test_change_with_lost_replies_stays_pending_and_takes_effect_once(start_mode
     with open_dashboard(api.address, api.admin_token) as page:
         page.driver.execute_script(FAULTY_FETCH_SCRIPT + "window.losesReplies = true;")
         select_vm(page, "vm-17")
-        confirm_action(page, "#vms", "Relocate")
+        page.confirm_action("#vms", "Relocate")
         page.wait_for_text("#notifications", "Relocate vm-17: outcome unknown, retrying")
         page.wait_for_text("#vms", "pending")
         page.wait_for_count("#vms td:last-child button:enabled", 0)

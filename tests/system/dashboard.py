@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import subprocess
+import tempfile
 from contextlib import contextmanager
 
 from selenium import webdriver
@@ -47,6 +49,10 @@ class Dashboard:
         self.wait_until(lambda: self.find_element(container_selector)
                         .find_element(By.XPATH, path).click() is None, f"button {label}")
 
+    def confirm_action(self, container_selector, label):
+        self.click_button(container_selector, label)
+        self.click_button("#dialog", label)
+
     def enter_text(self, selector, text):
         self.wait_until(lambda: self.find_element(selector).clear() is None, selector)
         self.find_element(selector).send_keys(text)
@@ -57,15 +63,35 @@ class Dashboard:
 
 
 @contextmanager
-def open_dashboard(address, token=""):
-    """Yields a Dashboard. Fails afterwards if a script threw or the page violated its policy."""
+def open_dashboard(address, token="", home_directory=None):
+    """Yields a Dashboard. Fails afterwards if a script threw or the page violated its policy.
+
+    The browser verifies certificates only if `home_directory` is set, by the NSS database there.
+    """
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
-    options.accept_insecure_certs = True
+    options.accept_insecure_certs = home_directory is None
+    environment = {**os.environ, "HOME": home_directory} if home_directory else None
     for argument in CHROMIUM_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
         options.add_argument(argument)
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    service = Service(shutil.which("chromedriver"), env=environment)
+    with webdriver.Chrome(service=service, options=options) as driver:
         driver.get(f"https://{address}/#token={token}")
         yield Dashboard(driver)
         assert [entry for entry in driver.get_log("browser")
                 if entry["level"] == "SEVERE" and entry["source"] != "network"] == []
+
+
+@contextmanager
+def open_lab_dashboard(lab, host):
+    """Opens the page of `host` with the admin token, in a browser that has imported ca.pem."""
+    cluster_directory = lab.cluster.cluster_directory
+    token = (cluster_directory / "admin.token").read_text().strip()
+    with tempfile.TemporaryDirectory() as home_directory:
+        database = f"{home_directory}/.pki/nssdb"
+        os.makedirs(database)
+        for arguments in (["-N", "--empty-password"],
+                          ["-A", "-n", "qfence", "-t", "C,,", "-i", cluster_directory / "ca.pem"]):
+            subprocess.run(["certutil", "-d", f"sql:{database}", *arguments], check=True)
+        with open_dashboard(lab.hosts[host].api_address, token, home_directory) as page:
+            yield page

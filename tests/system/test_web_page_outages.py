@@ -1,14 +1,13 @@
 """The web page of a host that fails, on a running cluster."""
 
-from dashboard import open_dashboard
+from dashboard import open_lab_dashboard
 from qfence_lab.fleet import make_small_fleet
 
 
 def test_page_of_an_isolated_host_leads_to_the_majority_in_one_click(start_lab):
     lab = start_lab(make_small_fleet(rack_count=3, hosts_per_rack=1, vm_count=6))
-    token = (lab.cluster.cluster_directory / "admin.token").read_text().strip()
     lost_vms = [name for name, vm in lab.get_vms().items() if vm["host"] == "r1-h1"]
-    with open_dashboard(lab.hosts["r1-h1"].api_address, token) as page:
+    with open_lab_dashboard(lab, "r1-h1") as page:
         page.wait_for_count(".host.good", 3)
         lab.inject("partition", hosts=["r1"])
         page.wait_for_text("#connection", "No quorum")
@@ -22,6 +21,5 @@ def test_page_of_an_isolated_host_leads_to_the_majority_in_one_click(start_lab):
 
         page.enter_text("#vm-search", lost_vms[0])
         page.wait_for_text("#vm-count", "1 matching")
-        page.click_button("#vms", "Migrate")
-        page.click_button("#dialog", "Migrate")
+        page.confirm_action("#vms", "Migrate")
         page.wait_for_text("#notifications", f"Migrate {lost_vms[0]}: running on")

@@ -19,16 +19,19 @@ function describePendingVm(vm) {
 
 // A move names its `source`, and its `destination` if the operator chose one.
 async function checkStart(name, source, destination) {
-  const { vm, history } = await readExplanation(name);
+  const { vm } = await readExplanation(name);
   if (!isActive(vm)) {
     return { severity: 'bad', text: `failed, ${vm.state}: ${vm.reason}`, isFinal: true };
   }
   if (vm.state !== 'running' || vm.host_failed || vm.target_host) {
     return describePendingVm(vm);
   }
-  return vm.host === source || (destination && vm.host !== destination)
-    ? { severity: 'bad', text: `failed, it runs on ${vm.host}: ${history.at(-1)?.reason ?? vm.reason}`, isFinal: true }
-    : { severity: 'good', text: `running on ${vm.host}`, isFinal: true };
+  if (vm.host !== source && (!destination || vm.host === destination)) {
+    return { severity: 'good', text: `running on ${vm.host}`, isFinal: true };
+  }
+  // Unlike the VM's history, its event has the hypervisor's message.
+  const { events } = await sendRequest('GET', `events?vm=${name}&limit=1`);
+  return { severity: 'bad', text: `failed, it runs on ${vm.host}: ${events[0]?.reason ?? vm.reason}`, isFinal: true };
 }
 
 async function checkStop(name) {
