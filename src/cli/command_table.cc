@@ -23,6 +23,7 @@ std::vector<Command> get_all_commands() {
   for (const auto get_commands : {
            get_status_commands,
            get_vm_commands,
+           get_readiness_commands,
            get_inventory_commands,
            get_host_commands,
            get_maintenance_commands,

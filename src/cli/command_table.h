@@ -13,6 +13,7 @@ std::vector<Parameter> get_global_parameters();
 // Each is defined in the source file of its topic.
 std::vector<Command> get_status_commands();
 std::vector<Command> get_vm_commands();
+std::vector<Command> get_readiness_commands();
 std::vector<Command> get_inventory_commands();
 std::vector<Command> get_host_commands();
 std::vector<Command> get_maintenance_commands();

@@ -201,9 +201,9 @@ void Daemon::receive_runtime_output() {
   if (output.is_storage_reachable) {
     node_.handle_storage_health(*output.is_storage_reachable);
   }
-  if (output.is_hypervisor_responsive) {
-    node_.handle_hypervisor_status(
-        {std::thread::hardware_concurrency(), *output.is_hypervisor_responsive});
+  if (output.hypervisor) {
+    node_.handle_hypervisor_status({std::thread::hardware_concurrency(),
+                                    output.hypervisor->is_responsive, output.hypervisor->offers});
   }
   if (output.status) {
     handle_watchdog_status(*output.status);

@@ -16,14 +16,6 @@ namespace {
 template <typename Element>
 using MallocPointer = std::unique_ptr<Element, decltype(&std::free)>;
 
-Result<LibvirtConnection> open_connection(const std::string& uri) {
-  LibvirtConnection connection(virConnectOpen(uri.c_str()));
-  if (!connection) {
-    return make_libvirt_error("connect to " + uri);
-  }
-  return connection;
-}
-
 Result<LibvirtDomain> own_domain(virDomain* domain, const std::string& operation) {
   if (domain == nullptr) {
     return make_libvirt_error(operation);
@@ -45,6 +37,14 @@ tl::unexpected<Error> make_libvirt_error(std::string_view operation) {
 
 Status check_call(int return_value, std::string_view operation) {
   return return_value < 0 ? make_libvirt_error(operation) : Status();
+}
+
+Result<LibvirtConnection> open_connection(const std::string& uri) {
+  LibvirtConnection connection(virConnectOpen(uri.c_str()));
+  if (!connection) {
+    return make_libvirt_error("connect to " + uri);
+  }
+  return connection;
 }
 
 Result<LibvirtDomain> find_domain(const std::string& uri, const std::string& name) {

@@ -28,6 +28,8 @@ tl::unexpected<Error> make_libvirt_error(std::string_view operation);
 // Converts the return value of a libvirt function, which is negative after a failure.
 Status check_call(int return_value, std::string_view operation);
 
+Result<LibvirtConnection> open_connection(const std::string& uri);
+
 // These open a new connection for each call, so a restart of libvirtd needs no handling.
 Result<LibvirtDomain> find_domain(const std::string& uri, const std::string& name);
 Result<LibvirtDomain> create_paused_domain(const std::string& uri, const std::string& xml);

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "libvirt/inspection.h"
+#include "libvirt/offer_listing.h"
 #include "libvirt/supervisor.h"
 
 namespace qfence {
@@ -38,6 +39,7 @@ int run_program(int argument_count, char** arguments) {
   define_run_options(*app.add_subcommand("run", "Start and supervise one domain"), options);
   app.add_subcommand("inspect", "Print the size of unmanaged domains, and remove orphaned ones");
   app.add_subcommand("list-defined", "Print the names of persistent domains");
+  app.add_subcommand("list-offers", "Print the networks, secrets and other objects of this host");
   CLI11_PARSE(app, argument_count, arguments);
 
   std::signal(SIGPIPE, SIG_IGN);
@@ -45,8 +47,9 @@ int run_program(int argument_count, char** arguments) {
   if (app.got_subcommand("run")) {
     supervise_domain(options);
   }
+  const auto list_objects = app.got_subcommand("list-offers") ? print_offers : list_defined_domains;
   const Status status =
-      app.got_subcommand("inspect") ? inspect_domains(options) : list_defined_domains(options);
+      app.got_subcommand("inspect") ? inspect_domains(options) : list_objects(options);
   if (!status) {
     fmt::print(stderr, "{}\n", status.error().message);
   }

@@ -93,6 +93,7 @@ def exercise_datastore_routes(send, directory):
     send("POST", "/v1/datastores", body={"name": "san", "type": "shared", "path": str(directory)})
     send("PATCH", "/v1/datastores/{name}", "san", {"failure_timeout_ms": 40000})
     send("GET", "/v1/datastores")
+    assert all(vm["other_host_count"] for vm in send("GET", "/v1/readiness")["vms"])
     send("GET", "/v1/datastores/{name}", "san")
     send("GET", "/v1/status")
     send("DELETE", "/v1/datastores/{name}", "san")

@@ -21,6 +21,25 @@ struct ClusterFacts {
   bool pauses_on_lease_loss = true;
 };
 
+// These pass: check_cluster() fails for a VM that no other host can start.
+void add_readiness_checks(const Json& vms, std::vector<HostCheck>& checks) {
+  constexpr std::size_t kMaxListedVmCount = 10;
+  std::size_t restricted_count = 0;
+  for (const Json& vm : vms) {
+    if (!vm.at("obstacles").empty() && ++restricted_count <= kMaxListedVmCount) {
+      checks.push_back(
+          {"readiness", true,
+           fmt::format("VM {} can start on {} hosts; {}", vm.at("name").get<std::string>(),
+                       vm.at("host_count").dump(), vm.at("obstacles").front().get<std::string>())});
+    }
+  }
+  if (restricted_count > kMaxListedVmCount) {
+    checks.push_back({"readiness", true,
+                      fmt::format("{} VMs cannot start on every host; run `qfence vm check`",
+                                  restricted_count)});
+  }
+}
+
 Result<ClusterFacts> inspect_cluster(ApiClient* client) {
   const Result<Json> status = client->fetch_freshest_status();
   QFENCE_RETURN_IF_ERROR(status);
@@ -38,6 +57,9 @@ Result<ClusterFacts> inspect_cluster(ApiClient* client) {
     const Result<Json> datastores = client->fetch_json({.target = "/v1/datastores?stale=true"});
     QFENCE_RETURN_IF_ERROR(datastores);
     std::ranges::move(check_datastores(*datastores, facts.lease), std::back_inserter(facts.checks));
+    const Result<Json> readiness = client->fetch_json({.target = "/v1/readiness?stale=true"});
+    QFENCE_RETURN_IF_ERROR(readiness);
+    add_readiness_checks(readiness->at("vms"), facts.checks);
     facts.has_datastores = !datastores->at("datastores").empty();
   }
   if (status->at("quorum").at("has_quorum") == true) {

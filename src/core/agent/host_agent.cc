@@ -164,9 +164,11 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
         .set_is_reachable(has_storage_);
   }
   if (is_online && state.has_feature_version(1) &&
-      host.is_hypervisor_unresponsive == hypervisor_.is_responsive) {
-    identify_host(commands.emplace_back().mutable_report_hypervisor(), host)
-        .set_is_responsive(hypervisor_.is_responsive);
+      (host.is_hypervisor_unresponsive == hypervisor_.is_responsive ||
+       *host.offers != hypervisor_.offers)) {
+    auto& report = identify_host(commands.emplace_back().mutable_report_hypervisor(), host);
+    report.set_is_responsive(hypervisor_.is_responsive);
+    report.mutable_offers()->Assign(hypervisor_.offers.begin(), hypervisor_.offers.end());
   }
   if (is_online && host.is_leaving != is_shutting_down_) {
     identify_host(commands.emplace_back().mutable_leave(), host).set_cancel(!is_shutting_down_);

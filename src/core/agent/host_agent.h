@@ -14,6 +14,7 @@ namespace qfence {
 struct HypervisorStatus {
   std::size_t core_count = 0;
   bool is_responsive = true;
+  std::vector<std::string> offers;  // A result of normalize_offers().
 };
 
 struct HostAgentOutput {

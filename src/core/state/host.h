@@ -48,7 +48,8 @@ struct Host {
   std::int64_t leaving_since_ms = 0;  // Of the latest Leave; 0 below feature version 1.
   bool has_storage = true;
   std::int64_t storage_changed_ms = 0;
-  bool is_hypervisor_unresponsive = false;  // It keeps its VMs, and gets no new ones.
+  bool is_hypervisor_unresponsive = false;       // It keeps its VMs, and gets no new ones.
+  CopyOnWrite<std::vector<std::string>> offers;  // Ascending. See domain_xml/host_offers.h.
 
   std::uint64_t acknowledged_arm_generation = 0;
   bool may_be_disarmed = false;  // Its watchdog may not enforce the deadline, so Fenced is refused.

@@ -183,6 +183,7 @@ void encode_record(const Host& host, cluster_pb::StoredHost& stored) {
   stored.set_leaving_since_ms(host.leaving_since_ms);
   stored.set_has_storage(host.has_storage);
   stored.set_is_hypervisor_unresponsive(host.is_hypervisor_unresponsive);
+  stored.mutable_offers()->Assign(host.offers->begin(), host.offers->end());
   stored.set_storage_changed_ms(host.storage_changed_ms);
   stored.set_acknowledged_arm_generation(host.acknowledged_arm_generation);
   stored.set_may_be_disarmed(host.may_be_disarmed);
@@ -217,6 +218,9 @@ Result<Host> decode_record(const cluster_pb::StoredHost& stored) {
   host.leaving_since_ms = stored.leaving_since_ms();
   host.has_storage = stored.has_storage();
   host.is_hypervisor_unresponsive = stored.is_hypervisor_unresponsive();
+  if (!stored.offers().empty()) {
+    host.offers.get_mutable().assign(stored.offers().begin(), stored.offers().end());
+  }
   host.storage_changed_ms = stored.storage_changed_ms();
   host.acknowledged_arm_generation = stored.acknowledged_arm_generation();
   host.may_be_disarmed = stored.may_be_disarmed();

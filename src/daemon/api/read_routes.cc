@@ -8,6 +8,7 @@
 #include "daemon/api/api_context.h"
 #include "daemon/api/authentication.h"
 #include "daemon/api/datastore_documents.h"
+#include "daemon/api/readiness_document.h"
 #include "daemon/api/request_bodies.h"
 #include "daemon/api/resource_documents.h"
 #include "daemon/api/routes.h"
@@ -247,6 +248,10 @@ std::vector<Route> make_read_routes(ApiContext& context) {
             {"state", "silent", "rack", "search", "limit", "cursor"});
   add_route("/v1/hosts/{name}", get_host);
   add_route("/v1/recovery", make_reader(render_recovery));
+  add_route("/v1/readiness", limit_time([](const ClusterView& view, const RouteCall& call) {
+              return render_readiness(view, find_text(call.query, "vm"));
+            }),
+            {"vm"});
   add_route("/v1/datastores", make_reader(render_datastores));
   add_route("/v1/datastores/{name}", [](const ClusterView& view, const RouteCall& call) {
     return render_datastore(view, call.name);

@@ -65,8 +65,12 @@ class WatchdogHostRuntime : public HostRuntime {
     output.capacity = take_change(published_capacity_, capacity_.get_capacity());
     output.is_storage_reachable =
         take_change<bool>(published_storage_health_, storage_.get_health().has_value());
-    output.is_hypervisor_responsive =
-        take_change<bool>(published_hypervisor_health_, hypervisor_.is_responsive());
+    if (!published_hypervisor_ ||
+        published_hypervisor_->is_responsive != hypervisor_.is_responsive() ||
+        published_hypervisor_->offers != hypervisor_.get_offers()) {
+      output.hypervisor = published_hypervisor_ =
+          HypervisorReport{hypervisor_.is_responsive(), hypervisor_.get_offers()};
+    }
     output.status = take_change<WatchdogStatus>(published_status_, get_status());
     output.warnings = std::exchange(warnings_, {});
     return output;
@@ -138,7 +142,7 @@ class WatchdogHostRuntime : public HostRuntime {
   MarkFile mark_file_{options_.watchdog_directory};
   CapacityDetector capacity_{options_};
   HypervisorProbe hypervisor_{options_};
-  std::optional<bool> published_hypervisor_health_;
+  std::optional<HypervisorReport> published_hypervisor_;
   std::optional<DurableMark> remembered_mark_;
   MonotonicTime next_probe_time_;
   std::optional<DetectedCapacity> published_capacity_;

@@ -19,11 +19,16 @@ struct DetectedCapacity {
   bool operator==(const DetectedCapacity&) const = default;
 };
 
+struct HypervisorReport {
+  bool is_responsive = true;
+  std::vector<std::string> offers;  // A result of normalize_offers().
+};
+
 // What changed since the previous output. Deliver the fields in the order of their declaration.
 struct [[nodiscard]] HostRuntimeOutput {
-  std::optional<DetectedCapacity> capacity;      // Precedes or accompanies the first kUnbound.
-  std::optional<bool> is_storage_reachable;      // Initially true.
-  std::optional<bool> is_hypervisor_responsive;  // Set in the first output.
+  std::optional<DetectedCapacity> capacity;    // Precedes or accompanies the first kUnbound.
+  std::optional<bool> is_storage_reachable;    // Initially true.
+  std::optional<HypervisorReport> hypervisor;  // Set in the first output.
   // kStopping also stands for "no watchdog is connected" and "this host cannot run VMs".
   std::optional<WatchdogStatus> status;
   std::vector<InstanceReport>

@@ -1,14 +1,16 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "daemon/host/helper_process.h"
 #include "daemon/host/host_runtime_options.h"
 
 namespace qfence {
 
-// Decides whether libvirtd answers. One failed probe is tolerated, because a restart of libvirtd
-// causes one. No method blocks.
+// Decides whether libvirtd answers, and lists its offers. One failed probe is tolerated, because a
+// restart of libvirtd causes one. No method blocks.
 class HypervisorProbe {
  public:
   // `options` must outlive this object.
@@ -17,10 +19,16 @@ class HypervisorProbe {
   // Ends the previous probe and starts the next, if that is due.
   void run_round(MonotonicTime now);
   bool is_responsive() const { return failure_count_ < 2; }
+  // Empty, which restricts nothing, before the first listing and after one that failed.
+  const std::vector<std::string>& get_offers() const { return offers_; }
 
  private:
   const HostRuntimeOptions& options_;
   std::optional<HelperProcess> probe_;
+  // Separate from probe_, because libvirtd may first start each emulator to learn its machine
+  // types.
+  std::optional<HelperProcess> offer_probe_;
+  std::vector<std::string> offers_;
   MonotonicTime next_probe_time_;
   int failure_count_ = 0;  // Consecutive.
 };

@@ -1,6 +1,7 @@
 #include "core/state/guests/definition_index.h"
 
 #include "base/text.h"
+#include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
 
@@ -13,11 +14,12 @@ void DefinitionIndex::index_vm(const Vm& vm) {
   const Result<CheckedDefinition> checked =
       check_definition(spec.libvirt_xml(), get_definition_context(spec));
   const Definition definition{get_domain_uuid(spec.libvirt_xml()),
-                              checked ? "" : sanitize_text(checked.error().message)};
+                              checked ? "" : sanitize_text(checked.error().message),
+                              list_required_offers(spec.libvirt_xml())};
   if (!definition.uuid.empty()) {
     vms_by_uuid_.get_mutable(definition.uuid).insert(vm.id);
   }
-  if (!definition.uuid.empty() || !checked) {
+  if (!definition.uuid.empty() || !checked || !definition.required_offers.empty()) {
     definitions_.get_mutable(std::to_string(vm.id.get_value())) = definition;
   }
 }
@@ -46,6 +48,11 @@ VmId DefinitionIndex::find_other_vm(const std::string& uuid, VmId vm) const {
     }
   }
   return {};
+}
+
+std::vector<std::string> DefinitionIndex::get_required_offers(VmId id) const {
+  const Definition* definition = definitions_.find(std::to_string(id.get_value()));
+  return definition != nullptr ? definition->required_offers : std::vector<std::string>();
 }
 
 std::string DefinitionIndex::describe_refusal(VmId id) const {

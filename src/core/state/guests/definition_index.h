@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "core/state/containers/chunked_map.h"
 #include "core/state/vm.h"
@@ -14,8 +15,7 @@ inline DefinitionContext get_definition_context(const cluster_pb::VmSpec& spec) 
   return {spec.name(), spec.memory_mib(), spec.vcpus(), spec.storage_enforces_epochs()};
 }
 
-// What follows from the latest libvirt_xml of each VM. No snapshot holds it, and no command's
-// result depends on it.
+// What follows from the latest libvirt_xml of each VM. No snapshot holds it.
 class DefinitionIndex {
  public:
   // Replaces what is known about `vm`.
@@ -26,14 +26,17 @@ class DefinitionIndex {
   VmId find_other_vm(const std::string& uuid, VmId vm) const;
   // Why a start from the VM's definition would be refused; empty if it would not.
   std::string describe_refusal(VmId id) const;
+  // The result of list_required_offers() for the VM's definition.
+  std::vector<std::string> get_required_offers(VmId id) const;
 
  private:
   struct Definition {
     std::string uuid;
     std::string refusal;
+    std::vector<std::string> required_offers;
   };
 
-  ChunkedMap<Definition> definitions_;  // By VM id. Omits a VM that has neither value.
+  ChunkedMap<Definition> definitions_;  // By VM id. Omits a VM that has no value.
   ChunkedMap<std::set<VmId>> vms_by_uuid_;
 };
 

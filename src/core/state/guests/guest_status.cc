@@ -1,6 +1,7 @@
 #include "core/state/guests/guest_status.h"
 
 #include "base/text.h"
+#include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/live_devices.h"
@@ -96,9 +97,11 @@ std::string describe_guest(const Vm& vm) {
 
 std::string describe_problem(const ClusterState& state, const Vm& vm) {
   const std::string& problem = get_guest_status(vm).condition().problem();
-  return problem.empty() && !vm.get_latest_spec().libvirt_xml().empty()
-             ? state.get_data().definition_index.describe_refusal(vm.id)
-             : problem;
+  if (!problem.empty() || vm.get_latest_spec().libvirt_xml().empty()) {
+    return problem;
+  }
+  const std::string refusal = state.get_data().definition_index.describe_refusal(vm.id);
+  return refusal.empty() ? describe_missing_offer(state, vm) : refusal;
 }
 
 std::vector<const Vm*> list_vms_with_problem(const ClusterState& state) {

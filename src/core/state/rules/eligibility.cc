@@ -1,8 +1,14 @@
 #include "core/state/rules/eligibility.h"
 
 #include "core/state/datastores/storage_access.h"
+#include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
+namespace {
+
+constexpr std::string_view kLacksPredicate = "lacks";
+
+}  // namespace
 
 std::string_view describe_unavailability(const Host& host) {
   if (host.spec->is_witness()) {
@@ -30,6 +36,9 @@ bool Host::accepts_vms() const { return describe_unavailability(*this).empty(); 
 
 HostRequirements get_host_requirements(const ClusterState& state, const Vm& vm) {
   HostRequirements requirements{.datastores = get_required_datastores(state, vm)};
+  if (!vm.get_latest_spec().libvirt_xml().empty()) {
+    requirements.offers = state.get_data().definition_index.get_required_offers(vm.id);
+  }
   const RuleSet& rule_set = state.get_rule_set();
   if (rule_set.has_rules(vm.id)) {
     for (const VmId member : rule_set.list_colocated_vms(vm.id)) {
@@ -49,7 +58,7 @@ std::optional<Ineligibility> find_ineligibility(const ClusterState& state,
                                                 const HostRequirements& requirements,
                                                 const Host& host) {
   if (const std::string_view reason = describe_unavailability(host); !reason.empty()) {
-    return Ineligibility{"is", reason};
+    return Ineligibility{"is", std::string(reason)};
   }
   for (const std::uint32_t index : requirements.location_rule_indexes) {
     if (const cluster_pb::Rule& rule = state.get_rule_set().rules[index].definition;
@@ -61,7 +70,37 @@ std::optional<Ineligibility> find_ineligibility(const ClusterState& state,
           find_unavailable_datastore(state, requirements.datastores, host.id)) {
     return Ineligibility{"cannot use datastore", datastore->get_name()};
   }
+  for (const std::string& offer : requirements.offers) {
+    if (lacks_offer(*host.offers, offer)) {
+      return Ineligibility{kLacksPredicate, offer};
+    }
+  }
   return std::nullopt;
+}
+
+std::string describe_missing_offer(const ClusterState& state, const Vm& vm) {
+  if (!vm.is_enabled || !vm.spec->ha()) {
+    return {};
+  }
+  const HostRequirements requirements = get_host_requirements(state, vm);
+  if (requirements.offers.empty()) {
+    return {};
+  }
+  std::string description;
+  for (const Host& host : state.get_hosts()) {
+    if (host.id == vm.host) {
+      continue;
+    }
+    const std::optional<Ineligibility> reason = find_ineligibility(state, requirements, host);
+    if (!reason) {
+      return {};
+    }
+    if (description.empty() && reason->predicate == kLacksPredicate) {
+      description = fmt::format("no {}host can start it: {} {}", vm.host.is_set() ? "other " : "",
+                                host.get_name(), reason->format_text());
+    }
+  }
+  return description;
 }
 
 }  // namespace qfence

@@ -20,16 +20,17 @@ std::string_view describe_unavailability(const Host& host);
 struct HostRequirements {
   std::vector<std::uint32_t> location_rule_indexes;  // REQUIRED_LOCATION rules of RuleSet::rules.
   std::vector<DatastoreId> datastores;
+  std::vector<std::string> offers;  // See domain_xml/host_offers.h.
 
   auto operator<=>(const HostRequirements&) const = default;
 };
 
 HostRequirements get_host_requirements(const ClusterState& state, const Vm& vm);
 
-// Completes "the host ...", as in {"is excluded by rule", "db-in-r1"}. It refers to the state.
+// Completes "the host ...", as in {"is excluded by rule", "db-in-r1"}.
 struct Ineligibility {
   std::string_view predicate;
-  std::string_view subject;
+  std::string subject;
 
   std::string format_text() const;
   auto operator<=>(const Ineligibility&) const = default;
@@ -39,5 +40,9 @@ struct Ineligibility {
 std::optional<Ineligibility> find_ineligibility(const ClusterState& state,
                                                 const HostRequirements& requirements,
                                                 const Host& host);
+
+// Why no host but its own can start the enabled HA VM `vm`, if a missing offer is among the
+// reasons. Otherwise empty.
+std::string describe_missing_offer(const ClusterState& state, const Vm& vm);
 
 }  // namespace qfence

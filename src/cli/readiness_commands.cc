@@ -1,0 +1,32 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/command_table.h"
+#include "cli/requests.h"
+#include "cli/text_format.h"
+
+namespace qfence::cli {
+namespace {
+
+Status check_vm_readiness(Invocation& invocation) {
+  const std::string target = "/v1/readiness";
+  return print_resource(
+      invocation,
+      invocation.has_argument("NAME") ? append_query(target, "vm", invocation.get_string("NAME"))
+                                      : target,
+      [](const Json& response) {
+        return format_table(response.at("vms"), {{"NAME", "name"},
+                                                 {"HOSTS", "host_count"},
+                                                 {"OTHER HOSTS", "other_host_count"},
+                                                 {"OBSTACLES", "obstacles"}});
+      });
+}
+
+}  // namespace
+
+std::vector<Command> get_readiness_commands() {
+  return {{"vm", "check", "Count the hosts that can start each VM, and show what the others lack",
+           make_read_parameters({{"NAME", Arity::kOptional, "The VM; default all"}}),
+           check_vm_readiness}};
+}
+
+}  // namespace qfence::cli

@@ -1,0 +1,62 @@
+#include "daemon/api/readiness_document.h"
+
+#include <map>
+#include <set>
+
+#include "base/text.h"
+#include "core/state/rules/eligibility.h"
+#include "daemon/api/json_values.h"
+
+namespace qfence {
+namespace {
+
+struct HostEvaluation {
+  std::set<HostId> eligible_hosts;
+  std::vector<std::string> obstacles;
+};
+
+HostEvaluation evaluate_hosts(const ClusterState& state, const HostRequirements& requirements) {
+  HostEvaluation evaluation;
+  std::map<Ineligibility, std::vector<std::string>> host_names_by_reason;
+  for (const Host& host : state.get_hosts()) {
+    if (const auto reason = find_ineligibility(state, requirements, host); !reason) {
+      evaluation.eligible_hosts.insert(host.id);
+    } else if (host.accepts_vms()) {
+      host_names_by_reason[*reason].push_back(host.get_name());
+    }
+  }
+  for (const auto& [reason, names] : host_names_by_reason) {
+    evaluation.obstacles.push_back(
+        fmt::format("{}: {}", format_names(names), reason.format_text()));
+  }
+  return evaluation;
+}
+
+}  // namespace
+
+Result<HttpResponse> render_readiness(const ClusterView& view,
+                                      std::optional<std::string_view> vm_name) {
+  const ClusterState& state = view.get_state();
+  if (vm_name && state.find_vm(*vm_name) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "VM {:.64} does not exist", *vm_name);
+  }
+  std::map<HostRequirements, HostEvaluation> evaluations;
+  Json vms = Json::array();
+  for (const Vm& vm : state.get_vms()) {
+    if (vm_name && vm.get_name() != *vm_name) {
+      continue;
+    }
+    const auto [entry, is_new] = evaluations.try_emplace(get_host_requirements(state, vm));
+    if (is_new) {
+      entry->second = evaluate_hosts(state, entry->first);
+    }
+    const std::set<HostId>& hosts = entry->second.eligible_hosts;
+    vms.push_back({{"name", vm.get_name()},
+                   {"host_count", hosts.size()},
+                   {"other_host_count", hosts.size() - hosts.count(vm.host)},
+                   {"obstacles", entry->second.obstacles}});
+  }
+  return make_read_response(view, {{"vms", std::move(vms)}});
+}
+
+}  // namespace qfence

@@ -1,0 +1,111 @@
+#include "libvirt/offer_listing.h"
+
+#include <array>
+#include <cstdlib>
+#include <filesystem>
+#include <optional>
+#include <pugixml.hpp>
+#include <set>
+#include <span>
+
+#include "formats/domain_xml/host_offers.h"
+#include "libvirt/connection.h"
+
+namespace qfence {
+namespace {
+
+using OfferNames = std::optional<std::set<std::string>>;  // Empty if the listing failed.
+
+// `list_all` is a virConnectListAll function.
+template <typename Object, typename GetNames>
+OfferNames list_object_names(virConnect* connection,
+                             int (*list_all)(virConnect*, Object***, unsigned int),
+                             unsigned int flags, int (*free_object)(Object*), GetNames get_names) {
+  Object** objects = nullptr;
+  const int count = list_all(connection, &objects, flags);
+  if (count < 0) {
+    return std::nullopt;
+  }
+  const std::unique_ptr<void, decltype(&std::free)> array(static_cast<void*>(objects), std::free);
+  std::set<std::string> names;
+  for (Object* object : std::span(objects, static_cast<std::size_t>(count))) {
+    names.merge(get_names(object));
+    free_object(object);
+  }
+  return names;
+}
+
+std::set<std::string> get_secret_names(virSecret* secret) {
+  std::array<char, VIR_UUID_STRING_BUFLEN> uuid{};
+  virSecretGetUUIDString(secret, uuid.data());
+  const char* usage = virSecretGetUsageID(secret);
+  return {uuid.data(), usage != nullptr && *usage != '\0' ? usage : uuid.data()};
+}
+
+OfferNames list_machine_types(virConnect* connection) {
+  const std::unique_ptr<char, decltype(&std::free)> xml(virConnectGetCapabilities(connection),
+                                                        std::free);
+  pugi::xml_document document;
+  if (!xml || !document.load_string(xml.get())) {
+    return std::nullopt;
+  }
+  std::set<std::string> names;
+  for (const pugi::xpath_node& machine : document.select_nodes("/capabilities/guest//machine")) {
+    names.emplace(machine.node().child_value());
+  }
+  return names.empty() ? OfferNames() : names;
+}
+
+OfferNames list_bridges() {
+  std::error_code error;
+  std::set<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator("/sys/class/net", error)) {
+    if (std::error_code ignored; std::filesystem::exists(entry.path() / "bridge", ignored)) {
+      names.insert(entry.path().filename());
+    }
+  }
+  return error ? OfferNames() : names;
+}
+
+bool has_qemu_hook() {
+  std::error_code error;
+  return std::filesystem::exists("/etc/libvirt/hooks/qemu", error) ||
+         std::filesystem::exists("/etc/libvirt/hooks/qemu.d", error);
+}
+
+void print_offer_kind(std::string_view kind, const OfferNames& names) {
+  constexpr std::size_t kMaxNameCount = 512;  // Bounds the replicated state.
+  if (names && names->size() <= kMaxNameCount) {
+    fmt::print("{}\n", kind);
+    for (const std::string& name : *names) {
+      fmt::print("{} {}\n", kind, name);
+    }
+  }
+}
+
+}  // namespace
+
+Status print_offers(const LibvirtDriverOptions& options) {
+  const Result<LibvirtConnection> owner = open_connection(options.uri);
+  QFENCE_RETURN_IF_ERROR(owner);
+  virConnect* connection = owner->get();
+  print_offer_kind(offer_kind::kMachine, list_machine_types(connection));
+  print_offer_kind(offer_kind::kSecret, list_object_names(connection, virConnectListAllSecrets, 0,
+                                                          virSecretFree, get_secret_names));
+  print_offer_kind(
+      offer_kind::kNetwork,
+      list_object_names(
+          connection, virConnectListAllNetworks, VIR_CONNECT_LIST_NETWORKS_ACTIVE, virNetworkFree,
+          [](virNetwork* network) { return std::set<std::string>{virNetworkGetName(network)}; }));
+  print_offer_kind(offer_kind::kPool,
+                   list_object_names(connection, virConnectListAllStoragePools,
+                                     VIR_CONNECT_LIST_STORAGE_POOLS_ACTIVE, virStoragePoolFree,
+                                     [](virStoragePool* pool) {
+                                       return std::set<std::string>{virStoragePoolGetName(pool)};
+                                     }));
+  // A hook may create a domain's bridge when the domain starts.
+  print_offer_kind(offer_kind::kBridge, has_qemu_hook() ? OfferNames() : list_bridges());
+  return {};
+}
+
+}  // namespace qfence
