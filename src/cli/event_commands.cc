@@ -1,6 +1,9 @@
+#include <chrono>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/integer_parser.h"
 #include "cli/command_table.h"
 #include "cli/event_cursor.h"
 #include "cli/requests.h"
@@ -58,15 +61,34 @@ void warn_about_unknown_names(Invocation& invocation) {
   }
 }
 
+// The wall time that lies `age`, such as 15m, before now.
+Result<std::uint64_t> parse_since_ms(const std::string& age) {
+  static const std::map<char, std::uint64_t> kMillisecondsByUnit = {
+      {'s', 1000}, {'m', 60'000}, {'h', 3'600'000}, {'d', 86'400'000}};
+  const auto unit = kMillisecondsByUnit.find(age.empty() ? ' ' : age.back());
+  const std::optional<std::uint64_t> count = parse_unsigned(age.substr(0, age.size() - 1));
+  if (unit == kMillisecondsByUnit.end() || !count || *count > UINT32_MAX) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--since '{}': expected an age such as 90s, 15m, 2h or 7d", age);
+  }
+  const std::uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  return now_ms - std::min(now_ms, *count * unit->second);
+}
+
 Status show_events(Invocation& invocation) {
+  std::string target = "/v1/events" + make_query(invocation, {"vm", "host", "after", "limit"});
+  if (invocation.has_argument("--since")) {
+    const Result<std::uint64_t> since_ms = parse_since_ms(invocation.get_string("--since"));
+    QFENCE_RETURN_IF_ERROR(since_ms);
+    target = append_query(target, "since_ms", std::to_string(*since_ms));
+  }
   // Events come from one host's memory, so prefer a host in the majority.
   const Result<Json> status = fetch_freshest_status(invocation);
   QFENCE_RETURN_IF_ERROR(status);
   if (status->at("stale")) {
     print_notice("POSSIBLY STALE: the answering host has no quorum");
   }
-  const Result<Json> recent = read_resource(
-      invocation, "/v1/events" + make_query(invocation, {"vm", "host", "after", "limit"}));
+  const Result<Json> recent = read_resource(invocation, target);
   QFENCE_RETURN_IF_ERROR(recent);
   if (recent->at("has_gap")) {
     print_notice("warning: the oldest of the requested events are no longer in this host's memory");
@@ -104,6 +126,7 @@ std::vector<Command> get_event_commands() {
         {"--vm", Arity::kOptional, "Only events of this VM"},
         {"--host", Arity::kOptional, "Only events of this host and its VMs"},
         {"--after", Arity::kOptional, "Only events after this revision"},
+        {"--since", Arity::kOptional, "All events of this last period, such as 15m, 2h or 7d"},
         {"--limit", Arity::kOptional, "The number of past events; default 100"}},
        show_events},
       {"", "audit", "Show who changed what, newest first",

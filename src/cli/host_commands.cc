@@ -3,6 +3,7 @@
 #include "cli/command_table.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
+#include "core/state/cluster.pb.h"
 
 namespace qfence::cli {
 namespace {
@@ -77,6 +78,19 @@ Change make_host_change(const Invocation& invocation, const std::string& verb,
           .probe = std::move(probe)};
 }
 
+Status set_host(Invocation& invocation) {
+  cluster_pb::SetHost request;
+  QFENCE_RETURN_IF_ERROR(set_fields_from_options(invocation, request));
+  if (request.ByteSizeLong() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "specify --rack, --memory-mib or --vcpus");
+  }
+  return execute_change(invocation,
+                        {.method = "PATCH",
+                         .target = get_host_target(invocation),
+                         .body = format_body(request),
+                         .description = "change host " + invocation.get_string("NAME")});
+}
+
 Result<Progress> probe_fence(Invocation& invocation) {
   return fetch_host(invocation).map([](const Json& host) {
     const std::string state = format_value(host.at("state"));
@@ -122,6 +136,13 @@ std::vector<Command> get_host_commands() {
            list_hosts},
           {"host", "show", "Show a host, its links and the reason for its last fence",
            make_read_parameters({name}), show_host},
+          {"host", "set", "Change a host's rack or capacity",
+           make_change_parameters(
+               {name,
+                {"--rack", Arity::kOptional, "The rack that it is in"},
+                {"--memory-mib", Arity::kOptional, "Memory for VMs; 0 detects it at the next join"},
+                {"--vcpus", Arity::kOptional, "vCPUs for VMs; 0 detects them at the next join"}}),
+           set_host},
           {"host", "remove", "Fence a host that has no VM, and remove it from the voters",
            change_parameters, remove_host},
           {"host", "confirm-off",

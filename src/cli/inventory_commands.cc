@@ -103,15 +103,27 @@ Status apply_inventory(Invocation& invocation) {
   for (const cluster_pb::VmSpec& vm : inventory->vms) {
     names.insert(vm.name());
   }
+  Json body = convert_inventory_to_json(*inventory);
+  if (invocation.has_argument("--prune")) {
+    body["prune"] = true;
+  }
+  const auto make_probe = [&](const Json& response) {
+    std::vector<ProgressProbe> probes;
+    for (const Json& name : response.value("removed", Json::array())) {
+      probes.push_back(make_removal_probe(name));
+    }
+    probes.push_back(make_inventory_probe(names));
+    return probes.size() == 1 ? probes.front() : chain_probes(std::move(probes));
+  };
   return execute_change(invocation,
                         {.target = "/v1/vms/apply",
-                         .body = dump_json(convert_inventory_to_json(*inventory)),
+                         .body = dump_json(body),
                          .description = fmt::format("apply {} and {}",
                                                     format_count(inventory->vms.size(), "VM"),
                                                     format_count(inventory->rules.size(), "rule")),
-                         .probe = make_inventory_probe(std::move(names)),
                          .format_details = std::bind_front(format_differences,
-                                                           invocation.has_argument("--dry-run"))})
+                                                           invocation.has_argument("--dry-run")),
+                         .make_probe = make_probe})
       .map_error([&](const Error& error) { return locate_errors(invocation, *inventory, error); });
 }
 
@@ -198,7 +210,11 @@ std::vector<Command> get_inventory_commands() {
                          "The file to write; default: TOML on standard output"};
   return {
       {"vm", "apply", "Add or replace the VMs and rules of an inventory, all or none",
-       make_change_parameters({file, format}), apply_inventory},
+       make_change_parameters(
+           {file,
+            format,
+            {"--prune", Arity::kFlag, "Also stop and remove each VM that the file does not list"}}),
+       apply_inventory},
       {"vm",
        "validate",
        "Check an inventory without a cluster and print its VMs",

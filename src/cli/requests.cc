@@ -98,7 +98,8 @@ std::string format_differences(bool is_complete, const Json& response) {
   add_names("updated", "updated");
   text += fmt::format("  {} unchanged\n", format_value(response.at("unchanged_count")));
   for (const auto& [key, label] :
-       {std::pair("added_rules", "rules added"), std::pair("updated_rules", "rules updated"),
+       {std::pair("removed", "removed"), std::pair("added_rules", "rules added"),
+        std::pair("updated_rules", "rules updated"),
         std::pair("added_datastores", "datastores added"),
         std::pair("updated_datastores", "datastores updated")}) {
     if (!response.value(key, Json()).empty()) {
@@ -204,8 +205,9 @@ Status execute_change(Invocation& invocation, const Change& change) {
   if (response->contains("headroom_check_skipped")) {
     print_notice("warning: the host was too busy to check the headroom; see `qfence status`");
   }
-  if (change.probe && invocation.has_argument("--wait") && !is_dry_run) {
-    QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, change.probe));
+  if (const ProgressProbe probe = change.make_probe ? change.make_probe(*response) : change.probe;
+      probe && invocation.has_argument("--wait") && !is_dry_run) {
+    QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, probe));
   }
   // Standard output gets one JSON document: this one, or the error of the wait.
   invocation.print_result(*response, "");

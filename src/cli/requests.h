@@ -45,6 +45,8 @@ struct Change {
   // Distinguishes the changes of one command that share its --idempotency-key.
   std::string key_suffix;
   std::string if_match;
+  // Replaces `probe` if the response tells what to wait for.
+  std::function<ProgressProbe(const Json& response)> make_probe;
 };
 
 // The VMs, rules and fields that an apply changes. `is_complete` omits no name and no field.

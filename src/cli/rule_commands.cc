@@ -69,6 +69,7 @@ std::vector<Command> get_rule_commands() {
         "host-spread, rack-spread or start-after"},
        name,
        {"--vms", Arity::kZeroOrMore, "The VMs that the rule applies to"},
+       {"--tags", Arity::kZeroOrMore, "Also each VM that has or later gets one of these tags"},
        {"--hosts", Arity::kZeroOrMore, "The hosts of a location rule"},
        {"--racks", Arity::kZeroOrMore, "The racks of a location rule"},
        {"--after", Arity::kZeroOrMore, "The VMs that a start-after rule waits for"}});

@@ -131,6 +131,7 @@ std::string format_rules(const Json& rules) {
                               {"HOSTS", "hosts"},
                               {"RACKS", "racks"},
                               {"AFTER", "after"},
+                              {"TAGS", "tags"},
                               {"VMS", "vms"}});
 }
 

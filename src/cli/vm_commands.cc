@@ -1,11 +1,16 @@
+#include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "cli/command_table.h"
+#include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_file.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
 #include "core/state/cluster.pb.h"
 #include "core/state/validation.h"
+#include "core/state/vm_selection.h"
 #include "formats/json/proto_json.h"
 
 namespace qfence::cli {
@@ -14,15 +19,20 @@ namespace {
 using cluster_pb::VmSpec;
 using VmHandler = std::function<Status(Invocation&, const std::string& name)>;
 
-// Defines a command whose first parameter is a VM's name. Proxmox's vm:100 means vm-100.
+// Proxmox's vm:100 means vm-100.
+std::string convert_proxmox_name(std::string name) {
+  if (name.starts_with("vm:")) {
+    name[2] = '-';
+  }
+  return name;
+}
+
+// Defines a command whose first parameter is a VM's name.
 Command make_vm_command(std::string verb, std::string summary, std::vector<Parameter> parameters,
                         VmHandler handle, std::vector<std::string> aliases = {}) {
   parameters.insert(parameters.begin(), {"NAME", Arity::kRequired, "The VM"});
   const auto execute = [handle = std::move(handle)](Invocation& invocation) {
-    std::string name = invocation.get_string("NAME");
-    if (name.starts_with("vm:")) {
-      name[2] = '-';
-    }
+    const std::string name = convert_proxmox_name(invocation.get_string("NAME"));
     return validate_name("VM name", name).and_then([&] { return handle(invocation, name); });
   };
   return {"vm",    std::move(verb),   std::move(summary), std::move(parameters),
@@ -56,7 +66,7 @@ std::string format_vm_detail(const Json& vm) {
 
 Status list_vms(Invocation& invocation) {
   const std::string query =
-      make_query(invocation, {"state", "host", "rack", "enabled", "search", "limit"});
+      make_query(invocation, {"state", "host", "rack", "enabled", "tag", "search", "limit"});
   return print_resource(invocation, "/v1/vms" + query, [](const Json& response) {
     return format_table(response.at("vms"), {{"NAME", "name"},
                                              {"STATE", format_vm_state},
@@ -110,6 +120,7 @@ std::vector<Parameter> make_spec_parameters(Arity size_arity) {
        {"--max-restart", optional, "Restarts on one host after a crash"},
        {"--max-relocate", optional, "Further hosts to try before the error state"},
        {"--initial-hosts", Arity::kZeroOrMore, "Hosts or racks for the first placement"},
+       {"--tags", Arity::kZeroOrMore, "All of its tags, by which commands and rules select it"},
        {"--libvirt-xml-file", optional, "Domain XML; required on libvirt hosts"},
        {"--adopt-host", optional, "The host on which the domain already runs"},
        {"--storage-enforces-epochs", optional, "true if its storage rejects stale epochs"},
@@ -134,13 +145,14 @@ Status apply_spec_options(const Invocation& invocation, VmSpec& spec) {
     QFENCE_RETURN_IF_ERROR(xml);
     spec.set_libvirt_xml(*xml);
   }
-  return validate_vm_spec(spec);
+  return {};
 }
 
 Status add_vm(Invocation& invocation, const std::string& name) {
   VmSpec spec;
   spec.set_name(name);
   QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, spec));
+  QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
   return execute_change(invocation, {.target = "/v1/vms",
                                      .body = format_body(spec),
                                      .description = "add VM " + name,
@@ -155,6 +167,7 @@ Status try_set_vm(Invocation& invocation, const std::string& name) {
   QFENCE_RETURN_IF_ERROR(convert_from_json(current->at("spec"), spec));
   spec.clear_enabled();  // Preserves a concurrent enable or disable.
   QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, spec));
+  QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
   return execute_change(invocation,
                         {.target = "/v1/vms/apply",
                          .body = format_body(request),
@@ -193,16 +206,22 @@ Status switch_vm(const std::string& verb, Invocation& invocation, const std::str
                          .probe = make_vm_probe(name)});
 }
 
-Status move_vm(const std::string& verb, Invocation& invocation, const std::string& name) {
+// `request` is a MigrateVm or a ChangeVms.
+Status apply_move_options(const Invocation& invocation, auto& request) {
   if (invocation.has_argument("HOST") && invocation.has_argument("--to")) {
     return make_error(ErrorCode::kInvalidArgument, "specify either HOST or --to");
   }
-  cluster_pb::MigrateVm request;  // Its fields include those of a relocation.
   request.set_to(invocation.get_string("HOST"));
   QFENCE_RETURN_IF_ERROR(set_fields_from_options(invocation, request));
   if (invocation.has_argument("HOST") || invocation.has_argument("--to")) {
     QFENCE_RETURN_IF_ERROR(validate_name("host name", request.to()));
   }
+  return {};
+}
+
+Status move_vm(const std::string& verb, Invocation& invocation, const std::string& name) {
+  cluster_pb::MigrateVm request;  // Its fields include those of a relocation.
+  QFENCE_RETURN_IF_ERROR(apply_move_options(invocation, request));
   std::string source;
   if (invocation.has_argument("--wait")) {
     const Result<Json> current = read_resource(invocation, get_vm_target(name));
@@ -230,6 +249,90 @@ Status expect_disk(Invocation& invocation, const std::string& name) {
                                                     request.target(), name)});
 }
 
+std::string format_selection(bool is_dry_run, bool has_fields, const Json& response) {
+  if (has_fields || response.contains("replayed")) {
+    return format_differences(is_dry_run, response);
+  }
+  const std::vector<std::string> names = response.value("selected", Json::array());
+  return fmt::format("  {} selected: {}\n", names.size(),
+                     is_dry_run ? format_names(names, names.size()) : format_names(names));
+}
+
+Status change_vms(const std::string& verb, Invocation& invocation,
+                  const std::vector<std::string>& names) {
+  cluster_pb::ChangeVms request;
+  QFENCE_RETURN_IF_ERROR(set_field_from_text(request, "action", verb));
+  request.mutable_vms()->Add(names.begin(), names.end());
+  QFENCE_RETURN_IF_ERROR(apply_move_options(invocation, request));
+  if (verb == "set") {
+    // A request cannot tell false from an absent value of this field.
+    if (invocation.has_argument("--storage-enforces-epochs")) {
+      return make_error(ErrorCode::kInvalidArgument, "--storage-enforces-epochs takes one VM");
+    }
+    QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, *request.mutable_fields()));
+  }
+  const bool is_move = verb == "relocate" || verb == "migrate";
+  std::map<std::string, std::string> sources;
+  if (is_move && invocation.has_argument("--wait")) {
+    const Result<Json> current = read_resource(invocation, "/v1/vms");
+    QFENCE_RETURN_IF_ERROR(current);
+    for (const Json& vm : current->at("vms")) {
+      sources[vm.at("name")] = format_value(vm.at("host"));
+    }
+  }
+  const auto make_probe = [&](const Json& response) {
+    std::vector<ProgressProbe> probes;
+    for (const Json& name : response.value("selected", Json::array())) {
+      if (is_move) {
+        probes.push_back(make_move_probe(name, sources[name], request.to()));
+      } else {
+        probes.push_back(verb == "remove" ? make_removal_probe(name) : make_vm_probe(name));
+      }
+    }
+    return chain_probes(std::move(probes));
+  };
+  return execute_change(invocation,
+                        {.target = "/v1/vms/change",
+                         .body = format_body(request),
+                         .description = verb + " VMs",
+                         .format_details = std::bind_front(
+                             format_selection, invocation.has_argument("--dry-run"), verb == "set"),
+                         .make_probe = make_probe});
+}
+
+// Like make_vm_command, but it also takes several names, patterns and --tag. `handle` gets the
+// requests for one name, which also work below feature version 1.
+Command make_selection_command(const std::string& verb, std::string summary,
+                               std::vector<Parameter> parameters, VmHandler handle,
+                               std::vector<std::string> aliases = {}) {
+  const bool has_host = parameters.front().is_positional();
+  parameters.insert(
+      parameters.begin(),
+      {{"NAME", has_host ? Arity::kOptional : Arity::kZeroOrMore,
+        "VMs or patterns such as 'web-*', separated by commas; all change or none"},
+       {"--tag", Arity::kOptional, "Only VMs with this tag; all of them without NAME"}});
+  const auto execute = [verb, handle = std::move(handle)](Invocation& invocation) -> Status {
+    std::vector<std::string> names;
+    for (const std::string& argument : invocation.get_list("NAME")) {
+      for (const std::string& name : split_list(argument)) {
+        names.push_back(convert_proxmox_name(name));
+        QFENCE_RETURN_IF_ERROR(is_name_pattern(name) ? Status()
+                                                     : validate_name("VM name", names.back()));
+      }
+    }
+    // An empty shell variable must not widen the selection to every VM of the tag.
+    if (names.empty() && (invocation.has_argument("NAME") || !invocation.has_argument("--tag"))) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "NAME is required: specify VMs, a pattern or --tag");
+    }
+    const bool is_single_vm =
+        names.size() == 1 && !is_name_pattern(names.front()) && !invocation.has_argument("--tag") &&
+        !invocation.has_argument("--add-tags") && !invocation.has_argument("--remove-tags");
+    return is_single_vm ? handle(invocation, names.front()) : change_vms(verb, invocation, names);
+  };
+  return {"vm", verb, std::move(summary), std::move(parameters), execute, std::move(aliases)};
+}
+
 }  // namespace
 
 std::vector<Command> get_vm_commands() {
@@ -237,6 +340,10 @@ std::vector<Command> get_vm_commands() {
   const Parameter to{"--to", Arity::kOptional, "The same as HOST"};
   const Parameter bandwidth{"--bandwidth-mib-s", Arity::kOptional,
                             "Bandwidth cap; default: the cluster's setting; 0 is unlimited"};
+  std::vector<Parameter> set_parameters = make_spec_parameters(Arity::kOptional);
+  set_parameters.insert(set_parameters.begin(),
+                        {{"--add-tags", Arity::kZeroOrMore, "Tags to add"},
+                         {"--remove-tags", Arity::kZeroOrMore, "Tags to remove"}});
   return {
       {"vm", "list", "List VMs",
        make_read_parameters(
@@ -244,6 +351,7 @@ std::vector<Command> get_vm_commands() {
             {"--host", Arity::kOptional, "Only VMs on this host"},
             {"--rack", Arity::kOptional, "Only VMs in this rack"},
             {"--enabled", Arity::kOptional, "true or false"},
+            {"--tag", Arity::kOptional, "Only VMs that have this tag"},
             {"--search", Arity::kOptional, "Only names that contain this text"},
             {"--limit", Arity::kOptional, "At most this many VMs"}}),
        list_vms},
@@ -251,18 +359,22 @@ std::vector<Command> get_vm_commands() {
       make_vm_command("explain", "Tell why a VM is where it is", make_read_parameters(),
                       explain_vm),
       make_vm_command("add", "Define a VM", make_spec_parameters(Arity::kRequired), add_vm),
-      make_vm_command("set", "Change a VM's definition or requested state",
-                      make_spec_parameters(Arity::kOptional), set_vm),
-      make_vm_command("remove", "Stop a VM and delete its definition, but not its disk",
-                      make_change_parameters(), remove_vm),
-      make_vm_command("enable", "Keep a VM running; also ends its error state",
-                      make_change_parameters(), std::bind_front(switch_vm, "enable"), {"start"}),
-      make_vm_command("disable", "Stop a VM and keep it stopped",
-                      make_change_parameters(
-                          {{"--force", Arity::kFlag, "Kill it at once, also during a shutdown"}}),
-                      std::bind_front(switch_vm, "disable"), {"stop"}),
-      make_vm_command("relocate", "Stop a VM and start it on another host",
-                      make_change_parameters({host, to}), std::bind_front(move_vm, "relocate")),
+      make_selection_command("set", "Change a VM's definition or requested state", set_parameters,
+                             set_vm),
+      make_selection_command("remove", "Stop a VM and delete its definition, but not its disk",
+                             make_change_parameters(), remove_vm),
+      make_selection_command("enable", "Keep a VM running; also ends its error state",
+                             make_change_parameters(), std::bind_front(switch_vm, "enable"),
+                             {"start"}),
+      make_selection_command("disable", "Stop a VM and keep it stopped",
+                             make_change_parameters({{"--force", Arity::kFlag,
+                                                      "Kill it at once, also during a shutdown"}}),
+                             std::bind_front(switch_vm, "disable"), {"stop"}),
+      make_selection_command("relocate", "Stop a VM and start it on another host",
+                             make_change_parameters({host, to}),
+                             std::bind_front(move_vm, "relocate")),
+      make_selection_command("restart", "Shut a running VM down and start it again",
+                             make_change_parameters(), std::bind_front(switch_vm, "restart")),
       make_vm_command("cancel-migration", "Stop a live migration; the guest stays on its host",
                       make_change_parameters(), std::bind_front(switch_vm, "cancel-migration")),
       make_vm_command(
@@ -272,9 +384,9 @@ std::vector<Command> get_vm_commands() {
                                   {"PATH", Arity::kOptional, "The new image's absolute path"},
                                   {"--cancel", Arity::kFlag, "Remove the disk's record instead"}}),
           expect_disk),
-      make_vm_command("migrate", "Move a running VM to another host, live",
-                      make_change_parameters({host, to, bandwidth}),
-                      std::bind_front(move_vm, "migrate"))};
+      make_selection_command("migrate", "Move a running VM to another host, live",
+                             make_change_parameters({host, to, bandwidth}),
+                             std::bind_front(move_vm, "migrate"))};
 }
 
 }  // namespace qfence::cli

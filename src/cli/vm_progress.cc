@@ -120,4 +120,17 @@ ProgressProbe make_removal_probe(std::string name) {
   };
 }
 
+ProgressProbe chain_probes(std::vector<ProgressProbe> probes) {
+  return [probes = std::move(probes),
+          index = std::size_t{0}](Invocation& invocation) mutable -> Result<Progress> {
+    for (; index < probes.size(); ++index) {
+      if (Result<Progress> progress = probes[index](invocation);
+          !progress || !progress->is_complete) {
+        return progress;
+      }
+    }
+    return Progress{true, "the change has taken effect for every VM"};
+  };
+}
+
 }  // namespace qfence::cli

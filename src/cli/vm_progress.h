@@ -2,6 +2,7 @@
 
 #include <string>
 #include <unordered_set>
+#include <vector>
 
 #include "cli/requests.h"
 
@@ -16,5 +17,7 @@ ProgressProbe make_inventory_probe(std::unordered_set<std::string> names);
 // Complete when the VM runs on `destination`, or if that is empty, anywhere but on `source`.
 ProgressProbe make_move_probe(std::string name, std::string source, std::string destination);
 ProgressProbe make_removal_probe(std::string name);
+// Complete once each of `probes` has been, in turn.
+ProgressProbe chain_probes(std::vector<ProgressProbe> probes);
 
 }  // namespace qfence::cli

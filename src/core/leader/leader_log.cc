@@ -7,6 +7,7 @@
 #include "core/log/feature_gate.h"
 #include "core/state/commands.h"
 #include "core/state/request_log.h"
+#include "core/state/vm_selection.h"
 
 namespace qfence {
 namespace {
@@ -22,11 +23,15 @@ void remove_unchanged_vms(ClusterState state, cluster_pb::Entry& entry) {
   if (command.apply_vms().vms_size() < 2 || !state.has_feature_version(1)) {
     return;
   }
+  if (!list_pruned_vms(state, command.apply_vms()).empty()) {
+    return;  // A shortened list would prune the unchanged VMs too.
+  }
   const ApplyResult result = state.apply(state.get_revision().get_next(), entry);
   if (!result.status) {
     return;
   }
   command.set_request_hash(hash_command(command));
+  command.mutable_apply_vms()->clear_prune();
   auto& specs = *command.mutable_apply_vms()->mutable_vms();
   const auto is_unchanged = [&](const cluster_pb::VmSpec& spec) {
     const Vm* vm = state.find_vm(spec.name());

@@ -140,8 +140,11 @@ bool can_reduce_headroom(const ClusterState& state, const Command& command) {
   if (const Vm* vm = find_subject_vm(state, command)) {
     return command.has_enable_vm() != vm->is_active();
   }
-  return command.has_apply_vms() || command.has_set_rule() || command.has_drain_host() ||
-         command.has_retire_host();
+  if (const auto action = command.change_vms().action(); command.has_change_vms()) {
+    return action != cluster_pb::ChangeVms::DISABLE && action != cluster_pb::ChangeVms::REMOVE;
+  }
+  return command.has_apply_vms() || command.has_set_host() || command.has_set_rule() ||
+         command.has_drain_host() || command.has_retire_host();
 }
 
 bool is_within_margin(const ClusterState& state, const Headroom& headroom, const Command& command) {

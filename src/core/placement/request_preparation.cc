@@ -4,6 +4,7 @@
 #include "core/placement/problem_builder.h"
 #include "core/placement/solver.h"
 #include "core/state/commands.h"
+#include "core/state/vm_selection.h"
 
 namespace qfence {
 namespace {
@@ -62,6 +63,23 @@ void add_hints(const PlanContext& context, const Move& move, cluster_pb::MoveHin
   }
 }
 
+// Each move is planned on the state that the earlier ones leave.
+void add_selection_hints(ClusterState state, const HostHealth& health,
+                         const cluster_pb::ChangeVms& command, cluster_pb::MoveHints& hints) {
+  const std::vector<VmId> ids = select_vms(state, command).value_or(std::vector<VmId>());
+  for (cluster_pb::Command& move : expand_vm_changes(state, command, ids)) {
+    const PlanContext context{state, health, state.get_cluster_time_ms()};
+    if (move.has_relocate_vm()) {
+      add_hints(context, move.relocate_vm(), *move.mutable_move_hints());
+    } else {
+      add_hints(context, move.migrate_vm(), *move.mutable_move_hints());
+    }
+    hints.add_suggested_hosts(move.move_hints().suggested_host());
+    *hints.mutable_silent_hosts() = move.move_hints().silent_hosts();
+    state.apply_speculatively(move, state.get_cluster_time_ms());
+  }
+}
+
 // With a mistyped name, the confirmation would stop a healthy host's VMs, or run them twice.
 Status check_host_silence(const PlanContext& context, const std::string& name) {
   const Host* host = context.state.find_host(name);
@@ -91,6 +109,9 @@ Status prepare_request(const ClusterState& state, const HostHealth& health,
     add_hints(context, command.relocate_vm(), *command.mutable_move_hints());
   } else if (command.has_migrate_vm()) {
     add_hints(context, command.migrate_vm(), *command.mutable_move_hints());
+  } else if (command.change_vms().action() == cluster_pb::ChangeVms::RELOCATE ||
+             command.change_vms().action() == cluster_pb::ChangeVms::MIGRATE) {
+    add_selection_hints(state, health, command.change_vms(), *command.mutable_move_hints());
   } else if (command.has_confirm_powered_off()) {
     return check_host_silence(context, command.confirm_powered_off().host());
   } else if (!is_operator_command(command)) {

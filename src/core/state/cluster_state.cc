@@ -10,6 +10,7 @@
 #include "core/state/guests/guest_status.h"
 #include "core/state/request_log.h"
 #include "core/state/validation.h"
+#include "core/state/vm_selection.h"
 
 namespace qfence {
 namespace {
@@ -30,6 +31,10 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.relocate_vm(), command.move_hints());
     case Command::kMigrateVm:
       return apply_command(transaction, command.migrate_vm(), command.move_hints());
+    case Command::kRestartVm:
+      return apply_command(transaction, command.restart_vm());
+    case Command::kSetHost:
+      return apply_command(transaction, command.set_host());
     case Command::kSetRule:
       return apply_command(transaction, command.set_rule());
     case Command::kRemoveRule:
@@ -102,11 +107,33 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.plan_action());
     case Command::kRaiseFeatureVersion:
       return apply_command(transaction, command.raise_feature_version());
+    case Command::kChangeVms:  // apply_request() expands it.
     case Command::KIND_NOT_SET:
       break;
   }
   return make_error(ErrorCode::kInvalidArgument, "the command is empty or unknown to qfence {}",
                     QFENCE_VERSION);
+}
+
+Status apply_vm_changes(Transaction& transaction, const Command& request) {
+  const Result<std::vector<VmId>> ids = select_vms(transaction.get_state(), request.change_vms());
+  QFENCE_RETURN_IF_ERROR(ids);
+  return transaction.apply_atomically([&]() -> Status {
+    if (request.change_vms().action() == cluster_pb::ChangeVms::REMOVE) {
+      return remove_vms(transaction, *ids);
+    }
+    const cluster_pb::MoveHints& hints = request.move_hints();
+    int index = 0;
+    for (Command& command :
+         expand_vm_changes(transaction.get_state(), request.change_vms(), *ids)) {
+      *command.mutable_move_hints()->mutable_silent_hosts() = hints.silent_hosts();
+      if (index < hints.suggested_hosts_size()) {
+        command.mutable_move_hints()->set_suggested_host(hints.suggested_hosts(index++));
+      }
+      QFENCE_RETURN_IF_ERROR(dispatch_command(transaction, command));
+    }
+    return {};
+  });
 }
 
 Status apply_request(Transaction& transaction, const cluster_pb::Entry& entry) {
@@ -118,7 +145,9 @@ Status apply_request(Transaction& transaction, const cluster_pb::Entry& entry) {
     transaction.get_result().revision = outcome->revision;
     return outcome->status;
   }
-  Status status = dispatch_command(transaction, entry.commands(0));
+  const Command& command = entry.commands(0);
+  Status status = command.has_change_vms() ? apply_vm_changes(transaction, command)
+                                           : dispatch_command(transaction, command);
   record_request(transaction.get_data(), entry, status);
   return status;
 }

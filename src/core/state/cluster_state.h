@@ -22,7 +22,7 @@ struct ApplyResult {
   EventList events;
   std::vector<VmId> changed_vms;          // Ascending, without duplicates; includes deleted VMs.
   std::vector<HostId> changed_hosts;      // Likewise. Excludes changes of reserved and vm_ids.
-  bool has_membership_changed = false;    // A host was added or removed.
+  bool has_membership_changed = false;    // A host was added or removed, or changed its rack.
   bool have_settings_changed = false;     // Includes lease_ms, disarm and arm.
   bool have_credentials_changed = false;  // Includes tokens, and added or removed hosts.
 };

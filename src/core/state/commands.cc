@@ -14,10 +14,11 @@ std::string describe_move(const std::string& vm, const std::string& destination)
 }
 
 std::string describe_inventory(const cluster_pb::ApplyVms& command) {
-  if (command.vms_size() == 1 && command.rules().empty()) {
+  if (command.vms_size() == 1 && command.rules().empty() && !command.prune()) {
     return command.vms(0).name();
   }
-  return fmt::format("{} VMs, {} rules", command.vms_size(), command.rules_size());
+  return fmt::format("{} VMs, {} rules{}", command.vms_size(), command.rules_size(),
+                     command.prune() ? ", prune" : "");
 }
 
 std::string get_raw_subject(const Command& command) {
@@ -34,6 +35,12 @@ std::string get_raw_subject(const Command& command) {
       return describe_move(command.relocate_vm().vm(), command.relocate_vm().to());
     case Command::kMigrateVm:
       return describe_move(command.migrate_vm().vm(), command.migrate_vm().to());
+    case Command::kRestartVm:
+      return command.restart_vm().vm();
+    case Command::kChangeVms:
+      return command.change_vms().ShortDebugString();
+    case Command::kSetHost:
+      return command.set_host().ShortDebugString();
     case Command::kExpectDisk:
       return fmt::format("{} {} {}", command.expect_disk().vm(), command.expect_disk().target(),
                          command.expect_disk().path());

@@ -31,6 +31,8 @@ std::string_view describe_cause(VmCause cause) {
       return "removed by an operator";
     case VmCause::kRelocated:
       return "relocated by an operator";
+    case VmCause::kRestarted:
+      return "restarted by an operator";
     case VmCause::kMigrated:
       return "migrated by an operator";
     case VmCause::kMigrationAborted:

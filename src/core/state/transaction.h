@@ -3,13 +3,14 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "core/state/cluster_state.h"
 
 namespace qfence {
 
 // Write access to the state while one entry is applied. It keeps the indexes, reservations, history
-// and events consistent with each change. There is no rollback: a command validates first.
+// and events consistent with each change. A command validates first, or uses apply_atomically().
 // Each modification invalidates references to the modified table, so callers keep ids.
 class Transaction {
  public:
@@ -32,6 +33,18 @@ class Transaction {
   template <typename Modifier>
   void redefine_vm(VmId id, Modifier&& modify) {
     modify_vm(data_.vms.get_mutable(id.get_value()), true, modify);
+  }
+
+  // Returns the Status of change(), and rolls its modifications back if that is an error.
+  Status apply_atomically(const auto& change) {
+    StateData previous_data = data_;
+    ApplyResult previous_result = result_;
+    Status status = change();
+    if (!status) {
+      data_ = std::move(previous_data);
+      result_ = std::move(previous_result);
+    }
+    return status;
   }
 
   // Inserts a stopped VM. The caller's first update_vm() emits its first event.

@@ -19,6 +19,7 @@ using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
 constexpr std::uint32_t kHourMs = 3'600'000;
 constexpr std::uint32_t kMaxRetryCount = 1000;
+constexpr std::size_t kMaxTagCount = 32;
 constexpr std::size_t kMaxAddressCount = 8;
 constexpr std::size_t kMaxAddressLength = 300;
 
@@ -103,6 +104,8 @@ Status validate_range(std::string_view field, std::uint64_t value, std::uint64_t
   return {};
 }
 
+Status validate_tags(const NameList& tags) { return validate_names("tags", tags, 0, kMaxTagCount); }
+
 Status validate_vm_spec(const cluster_pb::VmSpec& spec) {
   QFENCE_RETURN_IF_ERROR(validate_name("VM name", spec.name()));
   const bool is_adopted = !spec.adopt_host().empty();
@@ -119,6 +122,7 @@ Status validate_vm_spec(const cluster_pb::VmSpec& spec) {
        validate_range("shutdown_timeout_ms", spec.shutdown_timeout_ms(), 0, kHourMs),
        validate_range("libvirt_xml length", spec.libvirt_xml().size(), 0, kMaxLibvirtXmlBytes),
        validate_names("initial_hosts", spec.initial_hosts(), 0, kMaxHostCount),
+       validate_tags(spec.tags()),
        is_adopted ? validate_name("adopt_host", spec.adopt_host()) : Status(),
        require(!is_adopted || !spec.libvirt_xml().empty(), "adopt_host needs libvirt_xml")});
 }
@@ -146,14 +150,14 @@ Status validate_rule(const Rule& rule) {
       {require(rule.kind() != Rule::KIND_UNSPECIFIED && Rule::Kind_IsValid(rule.kind()),
                "kind is missing or unknown"),
        is_location || is_order
-           ? validate_names("vms", rule.vms(), 1, kMaxVmCount)
-           : validate_names("vms", rule.vms(), 2,
+           ? validate_names("vms", rule.vms(), rule.tags().empty() ? 1 : 0, kMaxVmCount)
+           : validate_names("vms", rule.vms(), rule.tags().empty() ? 2 : 0,
                             is_spread_rule(rule) ? kMaxVmCount : kMaxRulePeerCount),
        require(is_location == (rule.hosts_size() + rule.racks_size() > 0),
                "a location rule needs hosts or racks, and no other kind takes them"),
        require(is_order == (rule.after_size() > 0),
                "a start_after rule needs `after`, and no other kind takes it"),
-       validate_names("hosts", rule.hosts(), 0, kMaxHostCount),
+       validate_tags(rule.tags()), validate_names("hosts", rule.hosts(), 0, kMaxHostCount),
        validate_names("racks", rule.racks(), 0, kMaxHostCount),
        validate_names("after", rule.after(), 0, kMaxRulePeerCount)});
 }

@@ -34,6 +34,7 @@ inline constexpr std::int64_t kMaxTimeMs = std::int64_t{1} << 53;
 Status validate_name(std::string_view field, std::string_view name);
 Status validate_range(std::string_view field, std::uint64_t value, std::uint64_t minimum,
                       std::uint64_t maximum);
+Status validate_tags(const google::protobuf::RepeatedPtrField<std::string>& tags);
 Status validate_vm_spec(const cluster_pb::VmSpec& spec);
 Status validate_host_spec(const cluster_pb::HostSpec& spec);
 Status validate_rule(const cluster_pb::Rule& rule);

@@ -56,8 +56,9 @@ enum class VmCause : std::uint8_t {
   kRebalanced = 23,
   kReturned = 24,
   kServiceLinkLost = 25,
+  kRestarted = 26,
 };
-inline constexpr std::size_t kVmCauseCount = 26;
+inline constexpr std::size_t kVmCauseCount = 27;
 
 enum class MigrationPhase : std::uint8_t {
   kNone = 0,

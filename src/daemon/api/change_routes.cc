@@ -192,6 +192,8 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
     routes.push_back({method, path, Access::kAdmin, handle, {"dry_run"}});
   };
   add_route("POST", "/v1/vms", parse_new_vm);
+  add_route("POST", "/v1/vms/change", make_parser(Command::kChangeVmsFieldNumber));
+  add_route("POST", "/v1/vms/{name}/restart", make_parser(Command::kRestartVmFieldNumber));
   add_route("DELETE", "/v1/vms/{name}", make_parser(Command::kRemoveVmFieldNumber));
   add_route("POST", "/v1/vms/{name}/enable", make_parser(Command::kEnableVmFieldNumber));
   add_route("POST", "/v1/vms/{name}/disable", make_parser(Command::kDisableVmFieldNumber));
@@ -200,6 +202,7 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
   add_route("POST", "/v1/vms/{name}/cancel-migration",
             make_parser(Command::kCancelMigrationFieldNumber));
   add_route("POST", "/v1/vms/{name}/expect-disk", make_parser(Command::kExpectDiskFieldNumber));
+  add_route("PATCH", "/v1/hosts/{name}", make_parser(Command::kSetHostFieldNumber));
   add_route("DELETE", "/v1/hosts/{name}", make_parser(Command::kRemoveHostFieldNumber));
   const CommandParser parse_drain = make_drain_parser(context, Command::kDrainHostFieldNumber);
   const CommandParser parse_undrain = make_drain_parser(context, Command::kUndrainHostFieldNumber);

@@ -84,7 +84,7 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
     complete_step(change, status);
   } else if (change->receipt.is_dry_run) {
     read_state(change, &ChangeSubmitter::simulate_change);
-  } else if (change->request.command.has_apply_vms()) {
+  } else if (change->request.command.has_apply_vms() || change->request.command.has_change_vms()) {
     read_state(change, &ChangeSubmitter::commit_change);
   } else {
     commit_change(change);
@@ -103,6 +103,8 @@ void ChangeSubmitter::read_state(const ChangePointer& change,
         change->receipt.revision = state->get_revision();
         if (const Command& command = change->request.command; command.has_apply_vms()) {
           change->receipt.difference = compare_inventory(*state, command.apply_vms());
+        } else if (command.has_change_vms()) {
+          change->receipt.difference = compare_selection(*state, command.change_vms());
         }
         (this->*next_step)(change);
       }));

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <utility>
 
 #include "daemon/api/api_context.h"
 #include "daemon/api/authentication.h"
@@ -27,9 +28,16 @@ EventBatch select_events(const EventBuffer& buffer, const Query& query) {
   const std::optional<std::uint64_t> after = find_integer(query, "after");
   EventBatch batch = read_matching_events(buffer, LogIndex(after.value_or(0)), query);
   std::vector<ClusterEvent>& events = batch.events;
+  const std::optional<std::uint64_t> since_ms = find_integer(query, "since_ms");
+  const auto is_too_old = [&](const ClusterEvent& event) {
+    return since_ms && std::cmp_less(event.wall_time_ms, *since_ms);
+  };
+  if (std::erase_if(events, is_too_old) > 0) {
+    batch.gap.reset();  // The buffer reaches back further than since_ms.
+  }
   const auto count = static_cast<std::ptrdiff_t>(std::min(
-      events.size(),
-      find_integer(query, "limit").value_or(after ? events.size() : kDefaultRecentEventCount)));
+      events.size(), find_integer(query, "limit")
+                         .value_or(after || since_ms ? events.size() : kDefaultRecentEventCount)));
   if (!after) {
     // Revision 1 is the founding snapshot, which has no event.
     if (count < std::ssize(events) || (batch.gap && batch.gap->revision == LogIndex(1)) ||
@@ -94,8 +102,11 @@ std::vector<Route> make_event_routes(ApiContext& context) {
   const auto handle = [&context, stream_counter](const RouteCallPointer& call) {
     call->respond(context.build_list([&] { return get_events(context, stream_counter, call); }));
   };
-  return {
-      {"GET", "/v1/events", Access::kReadOnly, handle, {"after", "limit", "vm", "host", "follow"}}};
+  return {{"GET",
+           "/v1/events",
+           Access::kReadOnly,
+           handle,
+           {"after", "since_ms", "limit", "vm", "host", "follow"}}};
 }
 
 }  // namespace qfence

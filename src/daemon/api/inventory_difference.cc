@@ -1,10 +1,12 @@
 #include "daemon/api/inventory_difference.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/validation.h"
+#include "core/state/vm_selection.h"
 #include "formats/json/proto_json.h"
 
 namespace qfence {
@@ -70,6 +72,23 @@ InventoryDifference compare_inventory(const ClusterState& state,
     compare_definition("datastore", stored != nullptr ? &stored->spec : nullptr,
                        fill_datastore_defaults(spec), difference.datastores, difference.fields);
   }
+  for (const VmId id : list_pruned_vms(state, command)) {
+    difference.pruned_vms.push_back(state.find_vm(id)->get_name());
+  }
+  return difference;
+}
+
+InventoryDifference compare_selection(const ClusterState& state,
+                                      const cluster_pb::ChangeVms& command) {
+  const std::vector<VmId> ids = select_vms(state, command).value_or(std::vector<VmId>());
+  InventoryDifference difference;
+  if (command.action() == cluster_pb::ChangeVms::SET) {
+    difference =
+        compare_inventory(state, expand_vm_changes(state, command, ids).front().apply_vms());
+  }
+  for (const VmId id : ids) {
+    difference.selected_vms.push_back(state.find_vm(id)->get_name());
+  }
   return difference;
 }
 
@@ -82,21 +101,30 @@ Json encode_difference(const InventoryDifference& difference) {
                       {"old", Json::parse(change.old_json)},
                       {"new", Json::parse(change.new_json)}});
   }
-  return {{"unchanged_count", difference.vms.unchanged_count},
-          {"updated", difference.vms.updated},
-          {"added", difference.vms.added},
-          {"unchanged_rule_count", difference.rules.unchanged_count},
-          {"updated_rules", difference.rules.updated},
-          {"added_rules", difference.rules.added},
-          {"updated_datastores", difference.datastores.updated},
-          {"added_datastores", difference.datastores.added},
-          {"changed_fields", std::move(fields)}};
+  Json document = {{"unchanged_count", difference.vms.unchanged_count},
+                   {"updated", difference.vms.updated},
+                   {"added", difference.vms.added},
+                   {"unchanged_rule_count", difference.rules.unchanged_count},
+                   {"updated_rules", difference.rules.updated},
+                   {"added_rules", difference.rules.added},
+                   {"updated_datastores", difference.datastores.updated},
+                   {"added_datastores", difference.datastores.added},
+                   {"changed_fields", std::move(fields)}};
+  if (!difference.pruned_vms.empty()) {
+    document["removed"] = difference.pruned_vms;
+  }
+  if (!difference.selected_vms.empty()) {
+    document["selected"] = difference.selected_vms;
+  }
+  return document;
 }
 
 std::vector<std::string> list_displaced_vms(const ClusterState& state,
                                             const cluster_pb::Command& command) {
   std::vector<std::string> names;
-  if (!command.has_set_rule() && command.apply_vms().rules().empty()) {
+  const auto has_tags = [](const ResolvedRule& rule) { return !rule.definition.tags().empty(); };
+  if (!command.has_set_rule() && !command.has_set_host() && command.apply_vms().rules().empty() &&
+      std::ranges::none_of(state.get_rule_set().rules, has_tags)) {
     return names;
   }
   ClusterState changed = state;

@@ -29,10 +29,14 @@ struct InventoryDifference {
   DefinitionChanges rules;
   DefinitionChanges datastores;
   std::vector<FieldChange> fields;  // Of the updated definitions.
+  std::vector<std::string> pruned_vms;
+  std::vector<std::string> selected_vms;
 };
 
 InventoryDifference compare_inventory(const ClusterState& state,
                                       const cluster_pb::ApplyVms& command);
+InventoryDifference compare_selection(const ClusterState& state,
+                                      const cluster_pb::ChangeVms& command);
 Json encode_difference(const InventoryDifference& difference);
 
 // The running VMs that must leave their host because of the rules in `command`.

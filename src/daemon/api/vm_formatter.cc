@@ -1,5 +1,7 @@
 #include "daemon/api/vm_formatter.h"
 
+#include <fmt/ranges.h>
+
 #include "core/placement/queue.h"
 #include "core/state/guests/guest_status.h"
 #include "formats/json/json.h"
@@ -62,6 +64,9 @@ std::string VmFormatter::format_vm(const Vm& vm) {
   }
   if (const std::string problem = describe_problem(state, vm); !problem.empty()) {
     text += R"(,"problem":)" + quote_json_string(problem);
+  }
+  if (!vm.spec->tags().empty()) {
+    text += fmt::format(R"(,"tags":["{}"])", fmt::join(vm.spec->tags(), R"(",")"));
   }
   if (vm.pending_spec) {
     text += R"(,"restart_pending":true)";

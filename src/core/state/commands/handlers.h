@@ -9,6 +9,7 @@ namespace qfence {
 // inventory_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command);
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveVm& command);
+Status remove_vms(Transaction& transaction, const std::vector<VmId>& ids);
 
 // rule_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::SetRule& command);
@@ -18,11 +19,15 @@ Status merge_rules(Transaction& transaction, const std::vector<cluster_pb::Rule>
                    bool is_create_only);
 // Brings Vm::is_misplaced up to date with the placements that the transaction has changed.
 void reconcile_after_moves(Transaction& transaction);
-Status remove_vm_from_rules(Transaction& transaction, const std::string& vm_name);
+// Precondition: the VMs have no tags.
+Status remove_vms_from_rules(Transaction& transaction, const std::vector<VmId>& ids);
+// After a host has changed its rack: refuses a contradiction, and marks the VMs that must move.
+Status recheck_rack_rules(Transaction& transaction);
 
 // vm_request_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::EnableVm& command);
 Status apply_command(Transaction& transaction, const cluster_pb::DisableVm& command);
+Status apply_command(Transaction& transaction, const cluster_pb::RestartVm& command);
 Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& command,
                      const cluster_pb::MoveHints& hints);
 Status apply_command(Transaction& transaction, const cluster_pb::MigrateVm& command,
@@ -36,6 +41,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::PlanAction& com
 
 // membership_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::AddHost& command);
+Status apply_command(Transaction& transaction, const cluster_pb::SetHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::RetireHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command);

@@ -7,6 +7,7 @@
 #include "core/state/datastores/datastore_handlers.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
+#include "core/state/vm_selection.h"
 
 namespace qfence {
 namespace {
@@ -56,6 +57,10 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
 }
 
 Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& command) {
+  if (command.prune() && command.vms().empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "prune with an inventory of no VMs would remove every VM");
+  }
   const bool has_selectors = std::ranges::any_of(command.vms(), &VmSpec::initial_hosts_size);
   const NameSet selectors = has_selectors ? collect_selectors(state) : NameSet();
   const std::uint64_t last_vm_id = state.get_data().last_vm_id.get_value() + command.vms_size();
@@ -144,6 +149,8 @@ Status create_vm(Transaction& transaction, const VmSpec& spec) {
 }
 
 Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  QFENCE_RETURN_IF_ERROR(
+      remove_vms(transaction, list_pruned_vms(transaction.get_state(), command)));
   for (const cluster_pb::DatastoreSpec& spec : command.datastores()) {
     QFENCE_RETURN_IF_ERROR(define_datastore(transaction, spec, command.create_only()));
   }
@@ -163,26 +170,32 @@ Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& c
 Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command) {
   QFENCE_RETURN_IF_ERROR(check_definitions(transaction.get_state(), command));
   // Disks, adoptions and rules are checked against the changed state, so a refusal rolls back.
-  StateData previous_data = transaction.get_data();
-  ApplyResult previous_result = transaction.get_result();
-  Status status = apply_definitions(transaction, command);
-  if (!status) {
-    transaction.get_data() = std::move(previous_data);
-    transaction.get_result() = std::move(previous_result);
+  return transaction.apply_atomically([&] { return apply_definitions(transaction, command); });
+}
+
+Status remove_vms(Transaction& transaction, const std::vector<VmId>& ids) {
+  // Without its tags, a VM leaves the rules that name them.
+  for (const VmId id : ids) {
+    if (const Vm& current = *transaction.get_state().find_vm(id); !current.spec->tags().empty()) {
+      const auto spec = std::make_shared<VmSpec>(current.get_latest_spec());
+      spec->clear_tags();
+      transaction.redefine_vm(id, [&](Vm& vm) { replace_spec(vm, spec); });
+    }
   }
-  return status;
+  QFENCE_RETURN_IF_ERROR(remove_vms_from_rules(transaction, ids));
+  for (const VmId id : ids) {
+    transaction.update_vm(id, [](Vm& vm) {
+      disable_vm(vm, VmCause::kRemoved);
+      vm.is_removed = true;
+    });
+  }
+  return {};
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveVm& command) {
   const Result<const Vm*> current = resolve_vm(transaction.get_state(), command.vm());
   QFENCE_RETURN_IF_ERROR(current);
-  const VmId id = (*current)->id;
-  QFENCE_RETURN_IF_ERROR(remove_vm_from_rules(transaction, command.vm()));
-  transaction.update_vm(id, [](Vm& vm) {
-    disable_vm(vm, VmCause::kRemoved);
-    vm.is_removed = true;
-  });
-  return {};
+  return remove_vms(transaction, {(*current)->id});
 }
 
 }  // namespace qfence

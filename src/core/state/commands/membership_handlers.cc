@@ -1,6 +1,7 @@
-// The operator's commands for hosts: add, retire and remove.
+// The operator's commands for hosts: add, set, retire and remove.
 
 #include <algorithm>
+#include <memory>
 
 #include "core/state/commands/handlers.h"
 #include "core/state/validation.h"
@@ -72,6 +73,52 @@ Status apply_command(Transaction& transaction, const cluster_pb::AddHost& comman
   transaction.get_result().has_membership_changed = true;
   transaction.get_result().have_credentials_changed = true;
   return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::SetHost& command) {
+  const ClusterState& state = transaction.get_state();
+  const Result<const Host*> current = resolve_host(state, command.host());
+  QFENCE_RETURN_IF_ERROR(current);
+  Host host = **current;
+  if (host.spec->is_witness()) {
+    return make_error(ErrorCode::kConflict, "host {} is a witness, and runs no VM", command.host());
+  }
+  const auto spec = std::make_shared<cluster_pb::HostSpec>(*host.spec);
+  spec->set_rack(command.has_rack() ? command.rack() : spec->rack());
+  spec->set_memory_mib(command.has_memory_mib() ? command.memory_mib() : spec->memory_mib());
+  spec->set_vcpus(command.has_vcpus() ? command.vcpus() : spec->vcpus());
+  QFENCE_RETURN_IF_ERROR(validate_host_spec(*spec));
+  if (state.find_host(spec->rack()) != nullptr) {
+    return make_error(ErrorCode::kConflict, "rack {}: a host and a rack must not share a name",
+                      spec->rack());
+  }
+  if (host.state != HostState::kNew && command.memory_mib() != 0) {
+    host.capacity.memory_mib = static_cast<std::int64_t>(command.memory_mib());
+  }
+  if (host.state != HostState::kNew && command.vcpus() != 0) {
+    host.capacity.vcpus = command.vcpus();
+  }
+  if (!host.reserved.fits_in(host.capacity)) {
+    return make_error(ErrorCode::kNoCapacity,
+                      "the VMs of host {} reserve memory_mib={} and vcpus={}; move some first",
+                      command.host(), host.reserved.memory_mib, host.reserved.vcpus);
+  }
+  const bool has_rack_changed = spec->rack() != host.spec->rack();
+  // The rack decides which datastores the host may use, and is fenced from.
+  if (has_rack_changed && !host.vm_ids->empty()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "cannot change the rack of host {0}: it holds {1} VMs; run `qfence host drain {0}` first",
+        command.host(), host.vm_ids->size());
+  }
+  host.spec = spec;
+  return transaction.apply_atomically([&] {
+    transaction.get_mutable_host(host.id) = host;
+    transaction.emit_host_event(ClusterEventKind::kSettingsChanged, host.id,
+                                command.ShortDebugString());
+    transaction.get_result().has_membership_changed = has_rack_changed;
+    return has_rack_changed ? recheck_rack_rules(transaction) : Status();
+  });
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::RetireHost& command) {

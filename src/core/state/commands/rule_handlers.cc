@@ -1,5 +1,7 @@
 #include <algorithm>
+#include <iterator>
 #include <map>
+#include <set>
 
 #include "base/instrumentation.h"
 #include "base/text.h"
@@ -77,7 +79,7 @@ bool is_group_split(const ClusterState& state, VmId id) {
 }
 
 Status install_rules(Transaction& transaction, const RulesByName& rules,
-                     const std::set<std::string>& changed_names) {
+                     std::set<std::string> changed_names) {
   std::vector<Rule> definitions;
   for (const auto& [name, rule] : rules) {
     definitions.push_back(rule);
@@ -85,19 +87,31 @@ Status install_rules(Transaction& transaction, const RulesByName& rules,
   StateData& data = transaction.get_data();
   Result<RuleSet> rule_set = build_rule_set(data, std::move(definitions));
   QFENCE_RETURN_IF_ERROR(rule_set);
+  // A rule that has gained a VM through a tag is checked like a changed one.
+  bool has_membership_changed = false;
+  for (const ResolvedRule& rule : rule_set->rules) {
+    const ResolvedRule* stored = data.rule_set->find_rule(rule.definition.name());
+    if (!rule.definition.tags().empty() && stored != nullptr && stored->vms != rule.vms &&
+        !changed_names.contains(rule.definition.name())) {
+      has_membership_changed = true;
+      if (!std::ranges::includes(stored->vms, rule.vms)) {
+        changed_names.insert(rule.definition.name());
+      }
+    }
+  }
   QFENCE_RETURN_IF_ERROR(check_rule_conflicts(transaction.get_state(), *rule_set, changed_names));
   data.rule_set = {};  // Avoids a copy of the previous rule set.
   data.rule_set.get_mutable() = std::move(*rule_set);
+  if (has_membership_changed) {
+    reconcile_all_placements(transaction);
+  }
   return {};
 }
 
-bool erase_name(google::protobuf::RepeatedPtrField<std::string>& names, const std::string& name) {
-  const auto entry = std::find(names.begin(), names.end(), name);
-  if (entry == names.end()) {
-    return false;
-  }
-  names.erase(entry);
-  return true;
+void erase_names(google::protobuf::RepeatedPtrField<std::string>& names,
+                 const std::set<std::string>& erased_names) {
+  const auto is_erased = [&](const std::string& name) { return erased_names.contains(name); };
+  names.erase(std::remove_if(names.begin(), names.end(), is_erased), names.end());
 }
 
 }  // namespace
@@ -149,21 +163,44 @@ Status merge_rules(Transaction& transaction, const std::vector<Rule>& rules, boo
   return {};
 }
 
-Status remove_vm_from_rules(Transaction& transaction, const std::string& vm_name) {
+Status remove_vms_from_rules(Transaction& transaction, const std::vector<VmId>& ids) {
+  const ClusterState& state = transaction.get_state();
+  const RuleSet& rule_set = state.get_rule_set();
+  std::set<std::string> names;
+  for (const VmId id : ids) {
+    if (rule_set.has_rules(id) || rule_set.inherited_priorities.contains(id)) {
+      names.insert(state.find_vm(id)->get_name());
+    }
+  }
+  if (names.empty()) {
+    return {};
+  }
   RulesByName remaining;
-  bool was_listed = false;
-  for (auto& [name, rule] : copy_rules(transaction.get_state())) {
-    was_listed |= erase_name(*rule.mutable_vms(), vm_name);
-    was_listed |= erase_name(*rule.mutable_after(), vm_name);
+  for (auto& [name, rule] : copy_rules(state)) {
+    erase_names(*rule.mutable_vms(), names);
+    erase_names(*rule.mutable_after(), names);
     if (validate_rule(rule)) {  // A rule with too few VMs left is dropped.
       remaining.emplace(name, std::move(rule));
     }
   }
-  if (was_listed) {
-    QFENCE_RETURN_IF_ERROR(install_rules(transaction, remaining, {}));
-    transaction.emit_event(ClusterEventKind::kRulesChanged, "removed VM " + vm_name);
-    reconcile_all_placements(transaction);
+  QFENCE_RETURN_IF_ERROR(install_rules(transaction, remaining, {}));
+  for (const std::string& name : names) {
+    transaction.emit_event(ClusterEventKind::kRulesChanged, "removed VM " + name);
   }
+  reconcile_all_placements(transaction);
+  return {};
+}
+
+Status recheck_rack_rules(Transaction& transaction) {
+  const ClusterState& state = transaction.get_state();
+  std::set<std::string> names;
+  for (const ResolvedRule& rule : state.get_rule_set().rules) {
+    if (!rule.definition.racks().empty() || rule.definition.kind() == Rule::RACK_ANTI_AFFINITY) {
+      names.insert(rule.definition.name());
+    }
+  }
+  QFENCE_RETURN_IF_ERROR(check_rule_conflicts(state, state.get_rule_set(), names));
+  reconcile_all_placements(transaction);
   return {};
 }
 

@@ -1,4 +1,4 @@
-// The operator's requests for one VM: enable, disable, relocate and migrate.
+// The operator's requests for one VM: enable, disable, restart, relocate and migrate.
 
 #include <algorithm>
 
@@ -164,6 +164,20 @@ Status apply_command(Transaction& transaction, const cluster_pb::DisableVm& comm
       vm.is_stop_forced |= is_forced;
     });
   }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::RestartVm& command) {
+  const Result<const Vm*> current = resolve_unremoved_vm(transaction.get_state(), command.vm());
+  QFENCE_RETURN_IF_ERROR(current);
+  if ((*current)->state != VmState::kRunning) {
+    return make_error(ErrorCode::kConflict, "cannot restart VM {} in state {}: it must be running",
+                      command.vm(), get_state_name((*current)->state));
+  }
+  transaction.update_vm((*current)->id, [](Vm& vm) {
+    set_cause(vm, VmCause::kRestarted);
+    reassign_vm(vm, HostId());
+  });
   return {};
 }
 

@@ -3,10 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <string_view>
 #include <utility>
 
 #include "core/state/state_data.h"
+#include "core/state/validation.h"
 
 namespace qfence {
 namespace {
@@ -26,6 +29,37 @@ Result<std::vector<VmId>> resolve_names(
     ids.push_back(vm->id);
   }
   return ids;
+}
+
+using VmsByTag = std::map<std::string_view, std::vector<VmId>>;
+
+VmsByTag index_tags(const StateData& data, const std::vector<Rule>& rules) {
+  VmsByTag vms_by_tag;
+  if (std::ranges::any_of(rules, &Rule::tags_size)) {
+    for (const Vm& vm : data.vms) {
+      for (const std::string& tag : vm.spec->tags()) {
+        vms_by_tag[tag].push_back(vm.id);
+      }
+    }
+  }
+  return vms_by_tag;
+}
+
+// Leaves `ids` ascending. A removed VM has no tags.
+Status add_tagged_vms(const VmsByTag& vms_by_tag, const Rule& rule, std::vector<VmId>& ids) {
+  for (const std::string& tag : rule.tags()) {
+    if (const auto entry = vms_by_tag.find(tag); entry != vms_by_tag.end()) {
+      ids.insert(ids.end(), entry->second.begin(), entry->second.end());
+    }
+  }
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  if (ids.size() > kMaxRulePeerCount &&
+      (is_anti_affinity_rule(rule) || rule.kind() == Rule::AFFINITY)) {
+    return make_error(ErrorCode::kTooLarge, "rule {}: its tags give it {} VMs; the limit is {}",
+                      rule.name(), ids.size(), kMaxRulePeerCount);
+  }
+  return {};
 }
 
 // Adds the connected component of `first`, by breadth-first search.
@@ -120,7 +154,8 @@ void inherit_priority(const StateData& data, const ResolvedRule& rule, RuleSet& 
   const auto get_priority = [&](VmId id) {
     return rule_set.get_effective_priority(*data.vms.find(id.get_value()));
   };
-  const std::uint32_t priority = get_priority(std::ranges::max(rule.vms, {}, get_priority));
+  const std::uint32_t priority =
+      rule.vms.empty() ? 0 : get_priority(std::ranges::max(rule.vms, {}, get_priority));
   for (const VmId dependency : rule.after) {
     const std::uint32_t inherited = std::max(priority, get_priority(dependency));
     rule_set.inherited_priorities[dependency] = inherited;
@@ -172,12 +207,14 @@ std::uint32_t RuleSet::get_effective_priority(const Vm& vm) const {
 
 Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
   std::ranges::sort(rules, {}, &Rule::name);
+  const VmsByTag vms_by_tag = index_tags(data, rules);
   RuleSet rule_set;
   for (Rule& rule : rules) {
     auto vms = resolve_names(data, rule, rule.vms());
     auto after = resolve_names(data, rule, rule.after());
     QFENCE_RETURN_IF_ERROR(vms);
     QFENCE_RETURN_IF_ERROR(after);
+    QFENCE_RETURN_IF_ERROR(rule.tags().empty() ? Status() : add_tagged_vms(vms_by_tag, rule, *vms));
     for (const VmId vm : *vms) {
       rule_set.rule_indexes[vm].push_back(rule_set.rules.size());
     }
@@ -189,7 +226,7 @@ Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
     const ResolvedRule& rule = rule_set.rules[index];
     if (rule.definition.kind() == Rule::START_AFTER) {
       inherit_priority(data, rule, rule_set);
-    } else if (rule.definition.kind() == Rule::AFFINITY &&
+    } else if (rule.definition.kind() == Rule::AFFINITY && !rule.vms.empty() &&
                !rule_set.affinity_group_indexes.contains(rule.vms.front())) {
       add_affinity_group(rule_set, rule.vms.front());
     }

@@ -12,7 +12,7 @@
 
 namespace qfence {
 
-// A rule with its VM names resolved.
+// A rule with its VM names and tags resolved. A rule with tags may have no VM.
 struct ResolvedRule {
   cluster_pb::Rule definition;
   std::vector<VmId> vms;

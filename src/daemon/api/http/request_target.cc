@@ -11,7 +11,8 @@ namespace {
 
 constexpr std::array<std::string_view, 5> kFlagParameters = {"dry_run", "enabled", "follow",
                                                              "silent", "stale"};
-constexpr std::array<std::string_view, 3> kIntegerParameters = {"after", "cursor", "limit"};
+constexpr std::array<std::string_view, 4> kIntegerParameters = {"after", "cursor", "limit",
+                                                                "since_ms"};
 
 Result<std::string> decode_percent_escapes(std::string_view text) {
   std::string decoded;

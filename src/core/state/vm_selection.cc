@@ -1,0 +1,195 @@
+#include "core/state/vm_selection.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <set>
+#include <string>
+#include <unordered_set>
+
+#include "core/state/rules/destinations.h"
+#include "core/state/transaction.h"
+#include "core/state/validation.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::ChangeVms;
+
+// These bound the time of one entry: a pattern visits every VM, and a move every host.
+constexpr std::size_t kMaxPatternCount = 16;
+constexpr std::size_t kMaxMoveCount = 256;
+
+bool is_move(const ChangeVms& command) {
+  return command.action() == ChangeVms::RELOCATE || command.action() == ChangeVms::MIGRATE;
+}
+
+// The fields that have explicit presence are the policies. The others describe one VM's hardware.
+Status validate_shared_fields(const cluster_pb::VmSpec& spec) {
+  std::vector<const google::protobuf::FieldDescriptor*> fields;
+  cluster_pb::VmSpec::GetReflection()->ListFields(spec, &fields);
+  for (const auto* field : fields) {
+    if (!field->has_presence() && field->number() != cluster_pb::VmSpec::kTagsFieldNumber) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} cannot be set on a selection; set it on one VM, or apply an inventory",
+                        field->name());
+    }
+  }
+  return {};
+}
+
+Status validate_vm_changes(const ChangeVms& command) {
+  const ChangeVms::Action action = command.action();
+  if (action == ChangeVms::ACTION_UNSPECIFIED || !ChangeVms::Action_IsValid(action)) {
+    return make_error(ErrorCode::kInvalidArgument, "action is missing or unknown");
+  }
+  if (command.vms().empty() && !command.has_tag()) {
+    return make_error(ErrorCode::kInvalidArgument, "specify VM names, a pattern or a tag");
+  }
+  const bool has_fields = command.fields().ByteSizeLong() > 0 || !command.add_tags().empty() ||
+                          !command.remove_tags().empty();
+  if (has_fields != (action == ChangeVms::SET) ||
+      (command.force() && action != ChangeVms::DISABLE) ||
+      (!command.to().empty() && !is_move(command)) ||
+      (command.has_bandwidth_mib_s() && action != ChangeVms::MIGRATE)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "set needs fields, add_tags or remove_tags, and no other action takes them; "
+                      "only disable takes force, a move `to`, and migrate bandwidth_mib_s");
+  }
+  QFENCE_RETURN_IF_ERROR(command.has_tag() ? validate_name("tag", command.tag()) : Status());
+  QFENCE_RETURN_IF_ERROR(validate_tags(command.add_tags()));
+  QFENCE_RETURN_IF_ERROR(validate_tags(command.remove_tags()));
+  QFENCE_RETURN_IF_ERROR(validate_tags(command.fields().tags()));
+  QFENCE_RETURN_IF_ERROR(validate_range("number of patterns",
+                                        std::ranges::count_if(command.vms(), is_name_pattern), 0,
+                                        kMaxPatternCount));
+  return validate_shared_fields(command.fields());
+}
+
+Status add_matching_vms(const ClusterState& state, const std::string& pattern,
+                        std::set<VmId>& ids) {
+  std::string name = pattern;
+  std::ranges::replace_if(name, [](char letter) { return letter == '*' || letter == '?'; }, 'x');
+  QFENCE_RETURN_IF_ERROR(validate_name("pattern, with x for each * and ?,", name));
+  bool has_match = false;
+  for (const Vm& vm : state.get_vms()) {
+    if (!vm.is_removed && fnmatch(pattern.c_str(), vm.get_name().c_str(), 0) == 0) {
+      ids.insert(vm.id);
+      has_match = true;
+    }
+  }
+  return has_match ? Status() : make_error(ErrorCode::kNotFound, "no VM matches {}", pattern);
+}
+
+cluster_pb::VmSpec make_changed_spec(const Vm& vm, const ChangeVms& command) {
+  cluster_pb::VmSpec spec = vm.get_latest_spec();
+  if (!command.fields().tags().empty()) {
+    spec.clear_tags();
+  }
+  spec.MergeFrom(command.fields());
+  auto& tags = *spec.mutable_tags();
+  const auto is_removed = [&](const std::string& tag) {
+    return std::ranges::count(command.remove_tags(), tag) > 0;
+  };
+  tags.erase(std::remove_if(tags.begin(), tags.end(), is_removed), tags.end());
+  for (const std::string& tag : command.add_tags()) {
+    if (std::ranges::count(spec.tags(), tag) == 0) {
+      spec.add_tags(tag);
+    }
+  }
+  return spec;
+}
+
+cluster_pb::Command make_single_vm_command(const ChangeVms& command, const std::string& name) {
+  cluster_pb::Command single;
+  if (command.action() == ChangeVms::ENABLE) {
+    single.mutable_enable_vm()->set_vm(name);
+  } else if (command.action() == ChangeVms::DISABLE) {
+    single.mutable_disable_vm()->set_vm(name);
+    single.mutable_disable_vm()->set_force(command.force());
+  } else if (command.action() == ChangeVms::RESTART) {
+    single.mutable_restart_vm()->set_vm(name);
+  } else if (command.action() == ChangeVms::RELOCATE) {
+    single.mutable_relocate_vm()->set_vm(name);
+    single.mutable_relocate_vm()->set_to(command.to());
+  } else {
+    single.mutable_migrate_vm()->set_vm(name);
+    single.mutable_migrate_vm()->set_to(command.to());
+    if (command.has_bandwidth_mib_s()) {
+      single.mutable_migrate_vm()->set_bandwidth_mib_s(command.bandwidth_mib_s());
+    }
+  }
+  return single;
+}
+
+}  // namespace
+
+bool has_tag(const Vm& vm, std::string_view tag) {
+  return std::ranges::count(vm.spec->tags(), tag) > 0;
+}
+
+bool is_name_pattern(std::string_view text) {
+  return text.find_first_of("*?") != std::string_view::npos;
+}
+
+Result<std::vector<VmId>> select_vms(const ClusterState& state, const ChangeVms& command) {
+  QFENCE_RETURN_IF_ERROR(validate_vm_changes(command));
+  std::set<VmId> ids;
+  QFENCE_RETURN_IF_ERROR(command.vms().empty() ? add_matching_vms(state, "*", ids) : Status());
+  for (const std::string& name : command.vms()) {
+    QFENCE_RETURN_IF_ERROR(is_name_pattern(name) ? add_matching_vms(state, name, ids)
+                                                 : resolve_vm(state, name).map([&](const Vm* vm) {
+                                                     ids.insert(vm->id);
+                                                   }));
+  }
+  if (command.has_tag()) {
+    std::erase_if(ids, [&](VmId id) { return !has_tag(*state.find_vm(id), command.tag()); });
+  }
+  if (ids.empty()) {
+    return make_error(ErrorCode::kNotFound, "no selected VM has the tag {}", command.tag());
+  }
+  if (is_move(command) && ids.size() > kMaxMoveCount) {
+    return make_error(ErrorCode::kTooLarge, "cannot move {} VMs at once; the limit is {}",
+                      ids.size(), kMaxMoveCount);
+  }
+  return std::vector(ids.begin(), ids.end());
+}
+
+std::vector<cluster_pb::Command> expand_vm_changes(const ClusterState& state,
+                                                   const ChangeVms& command,
+                                                   const std::vector<VmId>& ids) {
+  std::vector<cluster_pb::Command> commands(command.action() == ChangeVms::SET ? 1 : 0);
+  std::set<VmId> moved_vms;
+  for (const VmId id : ids) {
+    const Vm& vm = *state.find_vm(id);
+    if (command.action() == ChangeVms::SET) {
+      *commands.front().mutable_apply_vms()->add_vms() = make_changed_spec(vm, command);
+    } else if (command.action() != ChangeVms::REMOVE && !moved_vms.contains(id)) {
+      commands.push_back(make_single_vm_command(command, vm.get_name()));
+      if (is_move(command)) {
+        const std::vector<VmId> group = list_vms_moving_with(state, vm);
+        moved_vms.insert(group.begin(), group.end());
+      }
+    }
+  }
+  return commands;
+}
+
+std::vector<VmId> list_pruned_vms(const ClusterState& state, const cluster_pb::ApplyVms& command) {
+  std::vector<VmId> ids;
+  if (!command.prune()) {
+    return ids;
+  }
+  std::unordered_set<std::string_view> names;
+  for (const cluster_pb::VmSpec& spec : command.vms()) {
+    names.insert(spec.name());
+  }
+  for (const Vm& vm : state.get_vms()) {
+    if (!vm.is_removed && !names.contains(vm.get_name())) {
+      ids.push_back(vm.id);
+    }
+  }
+  return ids;
+}
+
+}  // namespace qfence

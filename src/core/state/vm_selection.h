@@ -1,0 +1,27 @@
+#pragma once
+
+// Which VMs a command for several VMs concerns, and what it does to each.
+
+#include <string_view>
+#include <vector>
+
+#include "core/state/cluster_state.h"
+
+namespace qfence {
+
+bool has_tag(const Vm& vm, std::string_view tag);
+// Whether `text` has a wildcard: * or ?.
+bool is_name_pattern(std::string_view text);
+
+// Ascending by id. Refuses a name, pattern or tag that selects no VM.
+Result<std::vector<VmId>> select_vms(const ClusterState& state,
+                                     const cluster_pb::ChangeVms& command);
+// The commands that carry out `command` on `ids`: one ApplyVms for SET, none for REMOVE, one for
+// each affinity group for a move, and otherwise one for each VM.
+std::vector<cluster_pb::Command> expand_vm_changes(const ClusterState& state,
+                                                   const cluster_pb::ChangeVms& command,
+                                                   const std::vector<VmId>& ids);
+// The VMs that command.prune removes.
+std::vector<VmId> list_pruned_vms(const ClusterState& state, const cluster_pb::ApplyVms& command);
+
+}  // namespace qfence
