@@ -68,11 +68,14 @@ def exercise_vm_routes(send):
              body={"vms": [spec, spec | {"name": "oversized", "memory_mib": 10**6}]})
     wait_for_state("running")
     for operation, state in [("disable", "stopped"), ("enable", "running"),
-                             ("relocate", "running"), ("migrate", "running")]:
+                             ("relocate", "running"), ("migrate", "running"),
+                             ("restart", "running")]:
         send("POST", "/v1/vms/{name}/" + operation, "db")
         wait_for_state(state)
     send("PUT", "/v1/rules/{name}", "near",
          {"kind": "preferred_location", "vms": ["db"], "racks": ["r2"]})
+    send("POST", "/v1/vms/change", body={"action": "set", "vms": ["d?"], "add_tags": ["sql"]})
+    assert [vm["tags"] for vm in send("GET", "/v1/vms?tag=sql")["vms"]] == [["sql"]]
     send("GET", "/v1/rules")
     send("DELETE", "/v1/rules/{name}", "near")
     send("DELETE", "/v1/vms/{name}", "db")
@@ -105,6 +108,7 @@ def exercise_host_routes(send, lab):
     send("POST", "/v1/cluster/undrain", body={"selectors": ["r2"], "restore": True})
     for method in ["GET", "POST", "DELETE"]:
         send(method, "/v1/cluster/rebalance")
+    send("PATCH", "/v1/hosts/{name}", "r2-h1", {"vcpus": 999})
     send("POST", "/v1/hosts/{name}/drain", "r2-h1")
     send("POST", "/v1/hosts/{name}/undrain", "r2-h1")
     lab.inject("crash", hosts=["r3-h1"])

@@ -5,6 +5,7 @@
 
 #include "core/state/founding.h"
 #include "core/state/preconditions.h"
+#include "core/state/vm_selection.h"
 #include "daemon/api/api_context.h"
 #include "daemon/api/authentication.h"
 #include "daemon/api/datastore_documents.h"
@@ -104,12 +105,13 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   }
   const bool lists_specs = query.contains("view");
   const std::optional<bool> enabled = find_flag(query, "enabled");
+  const std::optional<std::string_view> tag = find_text(query, "tag");
   const ListFilter filter(query);
   Page<Vm> page(query);
   for (const Vm& vm : state.get_vms()) {
     if (filter.matches_item(vm.get_name(), get_state_name(vm.state),
                             state.find_host(vm.get_assigned_host())) &&
-        enabled.value_or(vm.is_enabled) == vm.is_enabled && !(lists_specs && vm.is_removed)) {
+        (!tag || has_tag(vm, *tag)) && enabled.value_or(vm.is_enabled) == vm.is_enabled && !(lists_specs && vm.is_removed)) {
       page.add_match(vm.id.get_value(), vm);
     }
   }
@@ -241,7 +243,7 @@ std::vector<Route> make_read_routes(ApiContext& context) {
     };
   };
   add_route("/v1/vms", limit_time(list_vms),
-            {"state", "host", "rack", "enabled", "search", "view", "limit", "cursor"});
+            {"state", "host", "rack", "enabled", "tag", "search", "view", "limit", "cursor"});
   add_route("/v1/vms/{name}", make_vm_reader(render_vm));
   add_route("/v1/vms/{name}/explain", make_vm_reader(render_vm_explanation));
   add_route("/v1/hosts", limit_time(list_hosts),
