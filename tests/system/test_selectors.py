@@ -26,7 +26,10 @@ def test_selection_changes_all_of_its_vms_or_none(start_lab, tmp_path):
     lab = start_tagged_lab(start_lab, tmp_path)
     assert list_names(lab, "vm list --tag prod") == ["web-1", "db-1"]
     assert read_json(lab, "vm stop web-* --tag prod --dry-run")["selected"] == ["web-1"]
-    for selection in ["web-1 absent", "web-1 absent-*", "--tag absent"]:
+    for pattern, expected in [("*-1", ["web-1", "db-1"]), ("??-*", ["db-1"]),
+                              ("w*b*2*", ["web-2"])]:
+        assert read_json(lab, "vm stop --dry-run", pattern)["selected"] == expected
+    for selection in ["web?", "web-1 absent", "web-1 absent-*", "--tag absent"]:
         run_cli(lab, f"vm stop {selection}", expected_status=1)
     run_cli(lab, "vm stop --tag prod --", "", expected_status=2)
     assert all(get_field(lab, "enabled").values())
@@ -38,10 +41,12 @@ def test_selection_changes_all_of_its_vms_or_none(start_lab, tmp_path):
     run_cli(lab, "vm start --tag prod --wait")
     run_cli(lab, "vm restart web-1 web-2 --wait")
     assert get_field(lab, "epoch") == {name: epoch + 1 for name, epoch in epochs.items()}
+    assert set(get_field(lab, "host").values()) == {"r1-h1"}
     assert "restarted by an operator" in run_cli(lab, "events --since 1h").stdout
     run_cli(lab, "events --since yesterday", expected_status=2)
     wait_until(lambda: not read_json(lab, "events --since 1s")["events"])
 
+    run_cli(lab, "vm relocate web-1 r2-h1 --wait")
     run_cli(lab, "vm relocate web-1,web-2 r2-h1 --wait")
     assert list_names(lab, "vm list --host r2-h1")[:2] == ["web-1", "web-2"]
     run_cli(lab, "vm migrate --tag web --wait")

@@ -1,8 +1,8 @@
 #include "core/state/vm_selection.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
+#include <cstdint>
+#include <iterator>
 #include <set>
 #include <string>
 #include <unordered_set>
@@ -66,6 +66,23 @@ Status validate_vm_changes(const ChangeVms& command) {
   return validate_shared_fields(command.fields());
 }
 
+// Unlike fnmatch(), it does not depend on the locale, so every replica gets the same result.
+bool matches_pattern(std::string_view name, std::string_view pattern) {
+  std::uint64_t lengths = 1;  // Bit n: the pattern so far matches the first n characters of name.
+  static_assert(kMaxNameLength < 64);
+  for (const char symbol : pattern) {
+    std::uint64_t next_lengths = symbol == '*' ? lengths : 0;
+    for (std::size_t index = 0; index < name.size(); ++index) {
+      if (symbol == '*' || symbol == '?' || symbol == name[index]) {
+        const std::uint64_t prefixes = symbol == '*' ? next_lengths : lengths;
+        next_lengths |= (prefixes & (std::uint64_t{1} << index)) << 1;
+      }
+    }
+    lengths = next_lengths;
+  }
+  return ((lengths >> name.size()) & 1) != 0;
+}
+
 Status add_matching_vms(const ClusterState& state, const std::string& pattern,
                         std::set<VmId>& ids) {
   std::string name = pattern;
@@ -73,7 +90,7 @@ Status add_matching_vms(const ClusterState& state, const std::string& pattern,
   QFENCE_RETURN_IF_ERROR(validate_name("pattern, with x for each * and ?,", name));
   bool has_match = false;
   for (const Vm& vm : state.get_vms()) {
-    if (!vm.is_removed && fnmatch(pattern.c_str(), vm.get_name().c_str(), 0) == 0) {
+    if (!vm.is_removed && matches_pattern(vm.get_name(), pattern)) {
       ids.insert(vm.id);
       has_match = true;
     }
@@ -160,6 +177,11 @@ std::vector<cluster_pb::Command> expand_vm_changes(const ClusterState& state,
                                                    const std::vector<VmId>& ids) {
   std::vector<cluster_pb::Command> commands(command.action() == ChangeVms::SET ? 1 : 0);
   std::set<VmId> moved_vms;
+  if (const Host* destination = state.find_host(command.to())) {
+    std::ranges::copy_if(ids, std::inserter(moved_vms, moved_vms.end()), [&](VmId id) {
+      return state.find_vm(id)->get_final_host() == destination->id;
+    });
+  }
   for (const VmId id : ids) {
     const Vm& vm = *state.find_vm(id);
     if (command.action() == ChangeVms::SET) {

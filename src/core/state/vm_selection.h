@@ -17,7 +17,7 @@ bool is_name_pattern(std::string_view text);
 Result<std::vector<VmId>> select_vms(const ClusterState& state,
                                      const cluster_pb::ChangeVms& command);
 // The commands that carry out `command` on `ids`: one ApplyVms for SET, none for REMOVE, one for
-// each affinity group for a move, and otherwise one for each VM.
+// each affinity group that is not at the destination of a move, and otherwise one for each VM.
 std::vector<cluster_pb::Command> expand_vm_changes(const ClusterState& state,
                                                    const cluster_pb::ChangeVms& command,
                                                    const std::vector<VmId>& ids);

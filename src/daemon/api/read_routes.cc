@@ -111,7 +111,8 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   for (const Vm& vm : state.get_vms()) {
     if (filter.matches_item(vm.get_name(), get_state_name(vm.state),
                             state.find_host(vm.get_assigned_host())) &&
-        (!tag || has_tag(vm, *tag)) && enabled.value_or(vm.is_enabled) == vm.is_enabled && !(lists_specs && vm.is_removed)) {
+        (!tag || has_tag(vm, *tag)) && enabled.value_or(vm.is_enabled) == vm.is_enabled &&
+        !(lists_specs && vm.is_removed)) {
       page.add_match(vm.id.get_value(), vm);
     }
   }

@@ -199,7 +199,10 @@ Status recheck_rack_rules(Transaction& transaction) {
       names.insert(rule.definition.name());
     }
   }
-  QFENCE_RETURN_IF_ERROR(check_rule_conflicts(state, state.get_rule_set(), names));
+  if (const Status status = check_rule_conflicts(state, state.get_rule_set(), names); !status) {
+    return make_error(ErrorCode::kConflict, "the new rack would break a rule: {}",
+                      status.error().message);
+  }
   reconcile_all_placements(transaction);
   return {};
 }
