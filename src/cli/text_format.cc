@@ -126,13 +126,19 @@ std::string format_event(const Json& event) {
 }
 
 std::string format_rules(const Json& rules) {
+  const auto format_members = [](const Json& rule) {
+    Json members = rule.value("vms", Json::array());
+    for (const Json& tag : rule.value("tags", Json::array())) {
+      members.push_back("tag:" + format_value(tag));
+    }
+    return format_value(members);
+  };
   return format_table(rules, {{"RULE", "name"},
                               {"KIND", "kind"},
                               {"HOSTS", "hosts"},
                               {"RACKS", "racks"},
                               {"AFTER", "after"},
-                              {"TAGS", "tags"},
-                              {"VMS", "vms"}});
+                              {"VMS", format_members}});
 }
 
 }  // namespace qfence::cli
