@@ -75,9 +75,9 @@ alone took 9 to 80 s with the load, so compare the starts that were issued, not 
 
 | power loss | 0.4.0: start issued / first write | 0.5.0 |
 |---|---|---|
-| iSCSI | 55.5 / 73; 55.1 / 135 | 45.0 / 75; 45.7 / 73; 46.5 / 118 |
-| Ceph | 55.4 / 77; 55.7 / 171 | 45.2 / 80 |
-| NFS, server lease 90 s | 54.8 / 127; 55.8 / 153 | 45.7 / 114; 45.0 / 176; 45.6 / 201 |
+| iSCSI | 55.5 / 73; 55.1 / 135 | 45.0 / 75; 45.7 / 73; 45.7 / 76; 46.5 / 118 |
+| Ceph | 55.4 / 77; 55.7 / 171 | 45.0 / 66; 45.2 / 80 |
+| NFS, server lease 90 s | 54.8 / 127; 55.8 / 153 | 45.8 / 103; 45.7 / 114; 45.0 / 176; 45.6 / 201 |
 | NFS, server lease 45 s | | 45.8 / 75; 45.1 / 77; 45.3 / 76 |
 | iSCSI, fast profile, no AppArmor | | 8.9 / 31 |
 
