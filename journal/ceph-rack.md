@@ -16,7 +16,7 @@ Each run founded a new cluster, with no locks and an empty blocklist, and starte
 pool as a datastore, with no unprotected VM. A client ran 20 CLI commands a second, half `vm show` and half `vm set --priority`, with Zipf 1.1.
 The fault hit the leader's rack, which had 799 to 801 VMs.
 
-- 0.5.0 is cc95f67, built with -O1. "Fixed" adds only the change of 87b4847. 0.4.0 is f6dcdb1.
+- 0.5.0 is cc95f67, built with -O1. "Fixed" adds only the change of 87b4847. Run 9 checks a later commit, also with -O1. 0.4.0 is f6dcdb1.
 - The watchdog was the stand-in timer, not a device. libvirtd was unprivileged and had no security driver.
 - Processors differ between the machines by up to a factor of two, and clocks by tens of milliseconds. The network was tunnelled through the same cores.
 - Times count from the beginning of the fault, which took 0.5 to 1.4 s to apply. The old hosts' deadlines were at 44.4 to 45.3 s.
@@ -36,10 +36,11 @@ Seconds after the fault. A stage's time is that of the last host or VM. Each sur
 | 6 | **fixed** | cut off, but reaches Ceph | 40.6 | 41.8 | 45.8 | 45.8 | 52.0 | **58.0** | 59.1 |
 | 7 | 0.4.0 | cut off from everything | 40.5 | | 45.8 | 55.8 | 62.4 | 69.5 | 70.5 |
 | 8 | **fixed** | cut off from everything | 40.5 | 41.9 | 45.8 | 45.8 | 51.5 | **58.0** | 58.4 |
+| 9 | 18b565d | cut off, but reaches Ceph | 40.4 | 42.1 | 45.6 | 45.6 | 51.4 | **58.0** | 63.5 |
 
-In every run all of the rack's VMs wrote again, and no other VM restarted. No old instance had a write acknowledged later than 4.3 s
-before its deadline, or 8.2 s before its successor's first write. A new leader was elected after 1 s (0.4.0: 2 s).
-Commands took 67 to 95 ms at p50, and at most 6.9 s. In run 2, 80 of them failed because they reached the minority; none failed on 0.5.0.
+In every run all of the rack's VMs wrote again, and no other VM restarted. No old instance had a write acknowledged later than 4.1 s
+before its deadline, or 8.1 s before its successor's first write. A new leader was elected after 1 s (0.4.0: 2 s).
+Commands took 67 to 95 ms at p50, and at most 7.3 s. In run 2, 80 of them failed because they reached the minority; none failed on 0.5.0.
 After run 1 the partition was healed: within 12 s all 20 hosts were online again, and none of their old guests was left.
 
 **The launch floor** is the same 800 launches by a script: 60 of the same machines, each with its 40 guests and an idle cluster, eight
@@ -61,8 +62,9 @@ We feared that librbd's second entry would replace the ten-year expiry by its on
 - p99 - lease is 13.0 to 13.6 s (0.4.0: 24.5 to 30.7 s). **The target, 10.9 to 11.7 s, is missed by about 2 s.** Up to 0.8 s of the difference from the floor lies before
   the starts are issued. From there, p99 takes 12.2 to 13.4 s. The rest was not profiled. Unlike the script, a launch also starts a supervisor, and lists and
   commits QEMU's Ceph clients before it resumes; the floor also had no operator load.
+- In run 9 the last VM wrote 5.5 s after the p99. The cause was not examined.
 - Two cores and software emulation dominate what remains. Eight-core hosts were not measured.
-- In runs 1 and 6, 11 and 7 guests of the cut-off rack did not drain after the freeze, and were killed. Their clients were being blocklisted at that time,
+- In runs 1, 6 and 9, 11, 7 and 3 guests of the cut-off rack did not drain after the freeze, and were killed. Their clients were being blocklisted at that time,
   which is the likely cause. Their hosts were already revoked.
 
 ## An idle host with 40 guests
