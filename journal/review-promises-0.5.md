@@ -48,3 +48,8 @@ hot-plug does discard the instance's inspection, and the commit of a voter's rem
 | A VM may overtake 31 others after a power loss on 32 cores, not 7 | Follows the launch limit, but checks little there. A unit test keeps the order exact. |
 | Packing quality of 98% in one cell; cliques of 5 and 9 VMs, not 26 and 51 | Weaker, because the planner is. Neither is a fault test. |
 | A frozen VM's connection stays open; storage timeout; cold quorum; `kill` in three other tests; the mutant that the grant record hides | Intended behaviour, and as strict. |
+
+## After the last change to the code
+
+At 1e5ac58, `qfence-simulate --seed 7000001 --count 40000` passed every seed, and `./run test` and
+`./run testbed suite quick` passed in a fresh clone. The campaign above was not repeated.
