@@ -49,6 +49,7 @@ struct WatchdogStatus {
   // False for a watchdog of version 0.4.0, which discards InstanceAttributes in both directions.
   bool forwards_attributes = false;
   std::string device_error;  // Why keepalives fail. The watchdog accepts no lease meanwhile.
+  Duration min_lease{};  // Set by the daemon: the shortest lease that the device permits, or zero.
 
   bool operator==(const WatchdogStatus&) const = default;
 };

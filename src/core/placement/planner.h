@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <unordered_map>
@@ -18,6 +19,8 @@ struct HostHealth {
   std::set<HostId> hosts_without_service_link;
   std::set<HostId> service_handover_hosts;  // Their VMs must leave.
   std::set<HostId> live_hosts;              // Some voter hears them, whatever their state.
+  // The shortest lease that each live or online host's watchdog device permits; empty if unknown.
+  std::map<HostId, std::optional<Duration>> min_leases;
 
   bool operator==(const HostHealth&) const = default;
 };

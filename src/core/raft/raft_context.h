@@ -54,7 +54,7 @@ struct RaftContext {
   }
   Duration get_election_timeout() const {
     return 500ms + 2 * get_heartbeat_interval() + 2 * round_trips.get_estimate() +
-           backoff.get_level() * std::ssize(get_voters()) * 2ms;
+           backoff.get_level() * std::ssize(get_voters()) * 2ms + expected_stall;
   }
   // How long a follower waits for its leader. Requests wait that long after the loss of a leader.
   // A constant delay does not lengthen the gaps between heartbeats, so with the short timers this
@@ -85,6 +85,7 @@ struct RaftContext {
   MonotonicTime snapshot_release_time = MonotonicTime::min();  // Postponed by each transfer.
   PeerRoundTripEstimator round_trips;
   ElectionBackoff backoff;
+  Duration expected_stall{};  // See RaftNode::set_expected_stall().
   // Numbers requests. It starts at a random value, since a boot id can outlast a daemon.
   std::uint64_t last_round;
   std::vector<HostId> outdated_voters;  // As of the latest round of the leader.

@@ -195,6 +195,10 @@ bool RaftNode::is_shutdown_complete() const {
 
 void RaftNode::set_disk_fault(bool has_fault) { components_->context.has_disk_fault = has_fault; }
 
+void RaftNode::set_expected_stall(Duration duration) {
+  components_->context.expected_stall = duration;
+}
+
 bool RaftNode::is_leader() const { return get_leader() == components_->context.options.self; }
 
 bool RaftNode::can_propose() const {

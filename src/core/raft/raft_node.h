@@ -56,6 +56,8 @@ class RaftNode {
   bool is_shutdown_complete() const;
   // Only reported to the other voters; see RaftStatus::disk_faults.
   void set_disk_fault(bool has_fault);
+  // Lengthens the election timeout by `duration`, for which any voter may be busy.
+  void set_expected_stall(Duration duration);
 
   // False while no quorum responds to a leader. It can become true again in the same term.
   bool is_leader() const;
