@@ -161,7 +161,7 @@ def test_feature_version_rises_with_the_last_host_and_ends_downgrades(
     cluster.stop_daemon(last_host)
     result = subprocess.run([f"{previous}/qfenced", "--config", lab.hosts[last_host].config_path],
                             capture_output=True, text=True, timeout=30)
-    assert "it has format version 2" in result.stderr
+    assert "it has format version 3" in result.stderr
     cluster.start_daemon(last_host)
     assert not lab.stop().get_fenced_hosts()
 

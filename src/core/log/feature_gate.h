@@ -1,7 +1,7 @@
 #pragma once
 
-// While the feature version is 0, a replica may run 0.4.0, which skips what it does not know. Every
-// command passes one of these functions, both on the host that proposes it and on the leader,
+// Below kFeatureVersion, a replica may run an earlier release, which skips what it does not know.
+// Every command passes one of these functions, both on the host that proposes it and on the leader,
 // since either may be the only one that is upgraded.
 
 #include "base/result.h"
@@ -12,7 +12,7 @@ namespace qfence {
 // Fails with kConflict if the operator's `command` needs a feature version that `state` lacks.
 Status check_feature_version(const ClusterState& state, const cluster_pb::Command& command);
 
-// Unless `state` has feature version 1, reduces the internal commands of `entry` to what 0.4.0
+// Reduces the internal commands of `entry` to what the release with the feature version of `state`
 // knows: clears each newer field, and removes each command of a newer kind or with a newer value.
 void restrict_to_feature_version(const ClusterState& state, cluster_pb::Entry& entry);
 

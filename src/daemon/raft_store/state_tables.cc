@@ -12,6 +12,8 @@ constexpr std::string_view kSelfContainedVersion = "1";
 constexpr std::string_view kContinuedVersion = "1.1";
 // The log has held feature version 1. Release 0.4.0 refuses this format, which is never lowered.
 constexpr std::string_view kFeatureVersion1 = "2";
+// Likewise for feature version 2, and release 0.5.0.
+constexpr std::string_view kFeatureVersion2 = "3";
 
 // The keys of the table `records`.
 enum class RecordKey : std::uint64_t {
@@ -71,10 +73,10 @@ Status check_format(Database& database, std::string_view owner) {
   const Result<std::string> version = read_record(database, RecordKey::kVersion);
   QFENCE_RETURN_IF_ERROR(version);
   if (*version != kSelfContainedVersion && *version != kContinuedVersion &&
-      *version != kFeatureVersion1) {
+      *version != kFeatureVersion1 && *version != kFeatureVersion2) {
     return make_error(ErrorCode::kConflict,
                       "it has format version {}, but this program reads version {}; upgrade qfence",
-                      *version, kFeatureVersion1);
+                      *version, kFeatureVersion2);
   }
   const Result<std::string> stored_owner = read_record(database, RecordKey::kOwner);
   QFENCE_RETURN_IF_ERROR(stored_owner);
@@ -84,6 +86,17 @@ Status check_format(Database& database, std::string_view owner) {
                       *stored_owner, owner);
   }
   return {};
+}
+
+std::string_view select_format(std::string_view stored_format, std::uint32_t feature_version,
+                               BatchLogId log_id) {
+  if (stored_format == kFeatureVersion2 || feature_version >= 2) {
+    return kFeatureVersion2;
+  }
+  if (stored_format == kFeatureVersion1 || feature_version == 1) {
+    return kFeatureVersion1;
+  }
+  return log_id.is_set() ? kContinuedVersion : kSelfContainedVersion;
 }
 
 Result<SnapshotPointer> read_snapshot(Database& database) {
@@ -206,13 +219,8 @@ Status write_state_tables(Database& database, const WriteBatch& batch, BatchLogI
   }
   const Result<std::string> version = read_record(database, RecordKey::kVersion);
   QFENCE_RETURN_IF_ERROR(version);
-  if (*version != kFeatureVersion1) {
-    const std::string_view compatible_version =
-        log_id.is_set() ? kContinuedVersion : kSelfContainedVersion;
-    QFENCE_RETURN_IF_ERROR(
-        write_record(database, RecordKey::kVersion,
-                     get_feature_version(batch) > 0 ? kFeatureVersion1 : compatible_version));
-  }
+  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion,
+                                      select_format(*version, get_feature_version(batch), log_id)));
   QFENCE_RETURN_IF_ERROR(
       write_record(database, RecordKey::kBatchLogId, fmt::to_string(log_id.get_value())));
   raft_pb::HardState hard_state;

@@ -98,9 +98,9 @@ TEST_F(StateStoreTest, RefusesOtherIdentityAndNewerFormat) {
                 testing::HasSubstr("belongs to host 1 of cluster alpha"));
   }
   reopen_and_compare();
-  modify_database("UPDATE records SET data = '3', checksum = 0x6dd28e9b WHERE key = 0");
+  modify_database("UPDATE records SET data = '4', checksum = 0xf3b61b38 WHERE key = 0");
   EXPECT_THAT(StateStore::open_directory(directory, identity).error().message,
-              testing::HasSubstr("format version 3"));
+              testing::HasSubstr("format version 4"));
 }
 
 TEST_F(StateStoreTest, WriteOfAFeatureVersionRaisesTheFormatForGood) {
@@ -126,6 +126,14 @@ TEST_F(StateStoreTest, WriteOfAFeatureVersionRaisesTheFormatForGood) {
   EXPECT_EQ(read_format(), 2);
   write_batch(make_batch(6, 1));
   EXPECT_EQ(read_format(), 2);
+  for (const std::uint32_t feature_version : {2, 1}) {
+    batch = make_batch(6, 0);
+    batch.entries.push_back(std::make_shared<const LogEntry>(
+        LogEntry{LogIndex(6), batch.hard_state.term, "",
+                 Configuration{.voters = {HostId(1)}, .feature_version = feature_version}}));
+    write_batch(batch);
+    EXPECT_EQ(read_format(), 3);
+  }
 }
 
 TEST_F(StateStoreTest, ReportsACopyUntilAVerifiedWrite) {
