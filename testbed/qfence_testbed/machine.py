@@ -4,6 +4,8 @@ import json
 import re
 import socket
 import subprocess
+import time
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -146,10 +148,25 @@ class Machine:
         """Yields the lines of qfenced's event_log."""
         return self._read_lines("events")
 
+    def _find_stuck_instructions(self) -> set[str]:
+        """Returns the kernel addresses at which a vCPU spends most of 5 s. The debugger must touch
+        no other machine: QEMU 7.2 has crashed while it was attached during a healthy boot."""
+        sample_counts: Counter[str] = Counter()
+        for _ in range(20):
+            registers = self.read_registers()
+            addresses = set(re.findall(r"RIP=(ffffffff\w+) .*HLT=0", registers))
+            # A translation becomes stale only if another vCPU patches its code.
+            if not addresses or registers.count("CPU#") < 2:
+                return set()
+            sample_counts.update(addresses)
+            time.sleep(0.25)
+        return {address for address, count in sample_counts.items() if count > 10}
+
     def _retranslate_current_instructions(self) -> None:
         """QEMU 7.2 can loop on a stale translation of code that a booting kernel has patched
         (journal/testbed.md). Rewriting a byte through the debugger discards its translations."""
-        addresses = set(re.findall(r"RIP=(ffffffff\w+) .*HLT=0", self.read_registers()))
+        if not (addresses := self._find_stuck_instructions()):
+            return
         with socket.socket(socket.AF_UNIX) as connection:
             connection.settimeout(30)
             connection.connect(f"{self._prefix}.gdb")  # This pauses the machine.

@@ -215,6 +215,7 @@ auth_allow_insecure_global_id_reclaim = false
             ceph-osd -i 0 &>osd.log
             ceph osd pool create vms 8
             rbd pool init vms
+            shopt -s nullglob
             for path in {disk_directory}/*; do rbd import --no-progress --dest-pool vms $path; done
             """.encode())
         threading.Thread(target=self._poll_disks, args=[work_directory], daemon=True).start()
