@@ -60,8 +60,12 @@ void DiskHandle::write_range(std::uint64_t offset, std::string_view data, IoComp
 }
 
 void DiskHandle::flush_data(IoCompletion completion) {
+  if (image_->is_replaced()) {
+    completion(nbd::kErrorIo);
+    return;
+  }
   store_.flush_disk(*disk_, bind_to_lifetime([this, completion = std::move(completion)] {
-    completion(disk_->has_flush_failed ? nbd::kErrorIo : nbd::kSuccess);
+    completion(disk_->has_flush_failed || image_->is_replaced() ? nbd::kErrorIo : nbd::kSuccess);
   }));
 }
 

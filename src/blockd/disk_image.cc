@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include "base/os/files.h"
+#include "blockd/file_identity.h"
 #include "formats/nbd/protocol.h"
 
 namespace qfence::blockd {
@@ -16,9 +17,17 @@ Result<std::shared_ptr<DiskImage>> DiskImage::open_image(const std::filesystem::
     return make_errno_error("open " + path.filename().string());
   }
   auto image = std::make_shared<DiskImage>();
+  image->path_ = path;
   image->file_ = std::move(file);
   image->size_ = size == 0 ? default_size : size;
   return image;
+}
+
+bool DiskImage::detect_replacement() {
+  if (!is_file_at_path(file_.get(), path_)) {
+    is_replaced_ = true;
+  }
+  return is_replaced_;
 }
 
 bool DiskImage::read_cached_range(std::uint64_t offset, std::span<char> buffer) const {
@@ -38,6 +47,9 @@ Status DiskImage::read_range(std::uint64_t offset, std::span<char> buffer) const
 }
 
 std::uint32_t DiskImage::write_range(std::uint64_t offset, std::string_view data) const {
+  if (is_replaced_) {
+    return nbd::kErrorIo;
+  }
   const ssize_t byte_count =
       ::pwrite(file_.get(), data.data(), data.size(), static_cast<off_t>(offset));
   if (std::cmp_equal(byte_count, data.size())) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -19,6 +20,11 @@ class DiskImage {
                                                        std::uint64_t default_size);
 
   std::uint64_t get_size() const { return size_; }
+  // Whether detect_replacement has found the file deleted or replaced, so that no write to it
+  // lasts.
+  bool is_replaced() const { return is_replaced_; }
+  // Reads the directory, and returns is_replaced().
+  bool detect_replacement();
 
   // Precondition of the reads and writes: the range lies within the image.
   // Returns false, without waiting for the device, unless the whole range is in the page cache.
@@ -29,7 +35,9 @@ class DiskImage {
   Status flush_data() const;
 
  private:
+  std::filesystem::path path_;
   FileDescriptor file_;
+  std::atomic<bool> is_replaced_ = false;
   std::uint64_t size_ = 0;
 };
 

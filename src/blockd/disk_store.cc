@@ -47,11 +47,14 @@ std::uint64_t DiskStore::get_image_size(const std::string& name) const {
 }
 
 Result<std::shared_ptr<DiskImage>> DiskStore::open_image(Disk& disk) {
-  if (std::shared_ptr<DiskImage> image = disk.image.lock()) {
+  QFENCE_RETURN_IF_ERROR(check_directory());
+  if (std::shared_ptr<DiskImage> image = disk.image.lock(); image && !image->detect_replacement()) {
     return image;
   }
   auto image = DiskImage::open_image(get_image_path(disk.owner.disk), default_disk_size_);
+  QFENCE_RETURN_IF_ERROR(check_directory());  // A mount can come between the two.
   disk.image = image.value_or(nullptr);
+  disk.has_durable_name = false;
   return image;
 }
 
@@ -129,11 +132,14 @@ void DiskStore::start_flush(Disk& disk, const std::shared_ptr<DiskImage>& image)
     return;
   }
   disk.is_flushing = true;
-  const auto flush_image = [this, image, has_durable_name = disk.has_durable_name]() -> Status {
+  const bool has_durable_name = std::exchange(disk.has_durable_name, true);
+  const auto flush_image = [this, image, has_durable_name]() -> Status {
     if (!has_durable_name && ::fsync(image_directory_.get()) != 0) {
       return make_errno_error("synchronize the image directory");
     }
-    return image->flush_data();
+    const Status status = image->flush_data();
+    image->detect_replacement();
+    return status;
   };
   std::vector<Callback> callbacks = std::exchange(disk.next_flush_callbacks, {});
   flush_workers_.submit_job(flush_image, [this, &disk, image, callbacks](const Status& status) {
@@ -141,9 +147,9 @@ void DiskStore::start_flush(Disk& disk, const std::shared_ptr<DiskImage>& image)
       fmt::print(stderr, "disk {}: {}\n", disk.owner.disk, status.error().message);
       disk.has_flush_failed = true;
     }
-    disk.has_durable_name = true;
     disk.is_flushing = false;
-    start_flush(disk, image);
+    const std::shared_ptr<DiskImage> current_image = disk.image.lock();
+    start_flush(disk, current_image ? current_image : image);
     for (const Callback& callback : callbacks) {
       callback();
     }

@@ -36,6 +36,8 @@ class DiskStore {
 
   // Creates and locks the directory, and loads the owners.
   Status open_directory();
+  // Fails if the loaded owners are no longer those of the directory; the service must then exit.
+  Status check_directory() const { return epoch_file_.check_path(); }
 
   // The result stays valid for the store's lifetime.
   Result<Disk*> get_disk(const std::string& name);
@@ -49,8 +51,8 @@ class DiskStore {
   void set_owner(Disk& disk, const nbd::ExportName& owner);
   // Runs `callback`, possibly at once, when the disk's current owner is durable.
   void await_durable_owner(const Disk& disk, Callback callback);
-  // Runs `callback` when all earlier writes are durable or disk.has_flush_failed is set.
-  // Precondition: the image is open.
+  // Runs `callback` when all earlier writes are durable, disk.has_flush_failed is set, or the image
+  // is replaced. Precondition: the image is open.
   void flush_disk(Disk& disk, Callback callback);
   // Runs `read` on another thread.
   void submit_read(std::function<Status()> read, std::function<void(const Status&)> completion) {

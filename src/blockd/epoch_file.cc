@@ -4,6 +4,7 @@
 #include <zlib.h>
 
 #include "base/os/files.h"
+#include "blockd/file_identity.h"
 
 namespace qfence::blockd {
 namespace {
@@ -49,6 +50,7 @@ Result<OwnerSlots> EpochFile::open_file(const std::filesystem::path& path) {
   if (::access(path.c_str(), F_OK) != 0 && errno == ENOENT) {
     QFENCE_RETURN_IF_ERROR(write_file_atomically(path, pad_slot(kFormatName)));
   }
+  path_ = path;
   file_.reset(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
   // A killed predecessor may have left owners in the page cache, which now count as durable.
   if (!file_.is_open() || ::fdatasync(file_.get()) != 0) {
@@ -76,6 +78,14 @@ Status EpochFile::store_owners(const OwnerSlots& owners) {
   }
   if (::fdatasync(file_.get()) != 0) {
     return make_errno_error("synchronize");
+  }
+  return check_path();
+}
+
+Status EpochFile::check_path() const {
+  if (!is_file_at_path(file_.get(), path_)) {
+    return make_error(ErrorCode::kSystem, "{} was deleted, replaced or hidden by a mount",
+                      path_.string());
   }
   return {};
 }

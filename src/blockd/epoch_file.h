@@ -34,10 +34,13 @@ class EpochFile {
   Result<OwnerSlots> open_file(const std::filesystem::path& path);
   // Blocks until `owners` are durable.
   Status store_owners(const OwnerSlots& owners);
+  // Fails if the path of open_file names another file by now, or none.
+  Status check_path() const;
 
  private:
   Status write_at_slot(std::size_t slot_index, std::string_view bytes);
 
+  std::filesystem::path path_;
   FileDescriptor file_;
   std::size_t slot_count_ = 0;
 };

@@ -1,6 +1,7 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <cstdlib>
 
 #include "base/os/signals.h"
 #include "base/os/sockets.h"
@@ -60,6 +61,10 @@ Result<ServerOptions> make_server_options(const Arguments& arguments) {
                         .mode = arguments.mode == "audit" ? Mode::kAudit : Mode::kEnforce,
                         .default_disk_size = arguments.disk_size_mib << 20,
                         .tls_directory = arguments.tls_directory};
+  if (const char* state_directory = std::getenv("STATE_DIRECTORY")) {
+    const std::string_view paths = state_directory;
+    options.state_directory = paths.substr(0, paths.find(':'));
+  }
   if (options.log_path.empty()) {
     options.log_path = options.directory / "writes.csv";
   }

@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "base/os/clock.h"
 #include "base/os/files.h"
@@ -39,13 +40,32 @@ Result<SocketAddress> Server::start_listening() {
   // Inherited by accepted sockets. It ends the connections of hosts that lost power.
   set_socket_option(listener_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(listener_.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  QFENCE_RETURN_IF_ERROR(store_.open_directory());
+  QFENCE_RETURN_IF_ERROR(open_store());
   QFENCE_RETURN_IF_ERROR(log_.open_file(options_.log_path, options_.log_max_bytes));
   poller_.add_descriptor(listener_.get(), EPOLLIN);
   for (const int descriptor : store_.get_descriptors()) {
     poller_.add_descriptor(descriptor, EPOLLIN);
   }
   return get_local_address(listener_.get());
+}
+
+// A mount point without its file system looks like a new directory, so a record outside it tells
+// them apart. Otherwise guests would get blank disks, whose writes the mount then hides.
+Status Server::open_store() {
+  if (options_.state_directory.empty()) {
+    return store_.open_directory();
+  }
+  const std::filesystem::path record_path = options_.state_directory / "last-epoch-file";
+  const std::string epoch_path = absolute(options_.directory / "epochs").lexically_normal();
+  const bool is_recorded = read_file(record_path, PATH_MAX) == epoch_path;
+  if (is_recorded && ::access(epoch_path.c_str(), F_OK) != 0) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} existed at the last start, and is missing; mount its file system, or "
+                      "stop every VM that uses this service and delete {}",
+                      epoch_path, record_path.string());
+  }
+  QFENCE_RETURN_IF_ERROR(store_.open_directory());
+  return is_recorded ? Status() : write_file_atomically(record_path, epoch_path);
 }
 
 Status Server::serve_clients(int stop_descriptor) {
@@ -60,7 +80,7 @@ Status Server::serve_clients(int stop_descriptor) {
       }
       QFENCE_RETURN_IF_ERROR(handle_event(event, now));
     }
-    run_maintenance(now);
+    QFENCE_RETURN_IF_ERROR(run_maintenance(now));
     QFENCE_RETURN_IF_ERROR(serve_ready_connections());
   }
 }
@@ -134,15 +154,16 @@ Status Server::serve_ready_connections() {
   return log_.flush_rows();
 }
 
-void Server::run_maintenance(MonotonicTime now) {
+Status Server::run_maintenance(MonotonicTime now) {
   if (now < next_maintenance_time_) {
-    return;
+    return {};
   }
   next_maintenance_time_ = now + kMaintenanceInterval;
   std::erase_if(connections_, [&](const auto& entry) {
     return entry.second.is_idle_in_negotiation(now - kNegotiationTimeout);
   });
   poller_.set_events(listener_.get(), EPOLLIN);
+  return store_.check_directory();
 }
 
 }  // namespace qfence::blockd

@@ -19,6 +19,7 @@ struct ServerOptions {
   std::uint64_t default_disk_size = 0;
   std::vector<IpNetwork> allowed_networks;  // Empty admits every client address.
   std::filesystem::path tls_directory;      // Empty disables TLS.
+  std::filesystem::path state_directory;    // systemd's StateDirectory; empty without systemd.
 };
 
 // The block service's event loop. One thread decides, applies and logs every operation, which gives
@@ -33,11 +34,12 @@ class Server {
   Status serve_clients(int stop_descriptor);
 
  private:
+  Status open_store();
   Status handle_event(const epoll_event& event, MonotonicTime now);
   void accept_clients();
   bool is_client_allowed(const SocketAddress& address) const;
   Status serve_ready_connections();
-  void run_maintenance(MonotonicTime now);
+  Status run_maintenance(MonotonicTime now);
 
   ServerOptions options_;
   TlsContext tls_context_;
