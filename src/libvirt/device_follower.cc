@@ -36,11 +36,7 @@ class DeviceFollower : public SupervisorModule {
       has_uncommitted_disks_ = false;
       has_unrecorded_switch_ = false;
     }
-    const MonotonicTime wakeup_time =
-        std::min({stop_until_recorded(now), pause_until_committed(now), secure_disks(now)});
-    control.send_attribute(guest_attribute::kProblem,
-                           device_problem_.empty() ? mode_problem_ : device_problem_);
-    return wakeup_time;
+    return std::min({stop_until_recorded(now), pause_until_committed(now), secure_disks(now)});
   }
 
  private:
@@ -53,7 +49,7 @@ class DeviceFollower : public SupervisorModule {
     }
     const pugi::xml_document document = parse_xml(live_xml);
     const Status status = check_devices(document, domain_.get_options().get_context());
-    device_problem_ = status ? "" : status.error().message;
+    domain_.set_problem("devices", status ? "" : status.error().message);
     if (std::string devices = extract_devices(live_xml, has_snapshot_job); devices != devices_) {
       devices_ = std::move(devices);
       change_time_ = now;
@@ -135,7 +131,7 @@ class DeviceFollower : public SupervisorModule {
 
   MonotonicTime secure_disks(MonotonicTime now) {
     if (const std::optional<Status> result = securing_.take_result()) {
-      mode_problem_ = *result ? "" : result->error().message;
+      domain_.set_problem("modes", *result ? "" : result->error().message);
       secure_time_ =
           std::min(secure_time_, *result ? MonotonicTime::max() : now + kSecureRetryInterval);
     }
@@ -150,7 +146,7 @@ class DeviceFollower : public SupervisorModule {
           return secure_running_disks(domain, live_xml);
         });
       } else {
-        mode_problem_.clear();
+        domain_.set_problem("modes", "");
       }
     }
     return secure_time_;
@@ -171,8 +167,6 @@ class DeviceFollower : public SupervisorModule {
   std::set<std::string> marked_devices_;  // The arguments of add_switch_markers().
   std::optional<MonotonicTime> pause_time_;
   MonotonicTime secure_time_ = MonotonicTime::max();
-  std::string device_problem_;
-  std::string mode_problem_;
   LibvirtCall suspension_;
   LibvirtCall securing_;
   LibvirtCall marking_;

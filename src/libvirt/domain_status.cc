@@ -1,5 +1,8 @@
 #include "libvirt/domain_status.h"
 
+#include <fcntl.h>
+
+#include "base/os/file_descriptor.h"
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
@@ -16,6 +19,15 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
                       .reason = get_attribute(root, "reason"),
                       .async_job = async_job == "none" ? "" : async_job,
                       .live_xml = format_node(root.child("domain"))};
+}
+
+std::optional<pid_t> find_libvirtd(const std::filesystem::path& pid_directory) {
+  const FileDescriptor file(::open((pid_directory / "driver.pid").c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  if (::fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
+    return std::nullopt;
+  }
+  return lock.l_pid;
 }
 
 }  // namespace qfence

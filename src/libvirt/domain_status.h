@@ -4,6 +4,8 @@
 // domain, and restores the domain from it after its own restart. Unlike libvirt's events, it shows
 // a disk-only snapshot, and reading it cannot block on libvirtd (journal/following-the-domain.md).
 
+#include <sys/types.h>
+
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -22,5 +24,8 @@ struct DomainStatus {
 // Returns nullopt if the domain does not run.
 std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_directory,
                                                const std::string& name);
+
+// Returns the process id of the libvirtd that owns pid_directory, or nullopt if none runs.
+std::optional<pid_t> find_libvirtd(const std::filesystem::path& pid_directory);
 
 }  // namespace qfence

@@ -2,50 +2,101 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <csignal>
+
+#include "base/os/files.h"
 
 namespace qfence {
 namespace {
 
-// A libvirtd that dies or hangs during its write must not stop the guest for longer.
-constexpr Duration kStatusWriteTimeout = 5s;
+constexpr Duration kWriterPollInterval = 200ms;
+// Applies if nobody held the lock on driver.pid as the write began: libvirtd had just died.
+constexpr Duration kUnknownWriterTimeout = 5s;
+constexpr const char* kTemporarySuffix = ".qfence";
+
+bool is_file_at(const FileDescriptor& file, const std::filesystem::path& path) {
+  struct stat open_status{};
+  struct stat path_status{};
+  return ::fstat(file.get(), &open_status) == 0 && ::stat(path.c_str(), &path_status) == 0 &&
+         open_status.st_ino == path_status.st_ino;
+}
+
+// libvirtd may run as another user, and drops a status that it cannot write. So the file appears
+// at `path` only with its final owner. Leaves an existing file in place.
+Status create_owned_file(const std::string& path, const struct stat& owner) {
+  const std::string temporary_path = path + kTemporarySuffix;
+  const FileDescriptor file(
+      ::open(temporary_path.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  const bool exists = file.is_open() && ::fchown(file.get(), owner.st_uid, owner.st_gid) == 0 &&
+                      (::link(temporary_path.c_str(), path.c_str()) == 0 || errno == EEXIST);
+  Status status = exists ? Status() : make_errno_error("create " + path);
+  ::unlink(temporary_path.c_str());
+  return status;
+}
 
 }  // namespace
 
 StatusGate::StatusGate(SupervisedDomain& domain)
     : domain_(domain),
-      path_(domain.get_options().pid_directory / (domain.get_options().name + ".xml.new")) {}
+      path_(domain.get_options().pid_directory / (domain.get_options().name + ".xml.new")) {
+  // A killed supervisor can leave this link, whose inode then becomes the status file.
+  ::unlink((path_.string() + kTemporarySuffix).c_str());
+}
 
 // The kernel raises kWakeupSignal when libvirtd's open() begins to wait.
 void StatusGate::admit_write(MonotonicTime now) {
-  if (lease_.is_open() && ::fcntl(lease_.get(), F_GETLEASE) != F_RDLCK) {
-    stop_qemu();
-    write_deadline_ = now + kStatusWriteTimeout;
-    lease_ = {};
+  if (lease_.is_open() &&
+      (::fcntl(lease_.get(), F_GETLEASE) != F_RDLCK || !is_file_at(lease_, path_))) {
+    begin_write(now);
   }
-  if (!lease_.is_open() && domain_.has_run() && acquire_lease()) {
-    write_deadline_ = {};
+  if (lease_.is_open() || !(domain_.has_run() || domain_.is_resume_due() || write_)) {
+    return;
+  }
+  if (acquire_lease_unless_written(now)) {
+    write_.reset();
     domain_.reload_status();
+  } else if (!write_) {
+    begin_write(now);  // This write began before the first lease.
   }
 }
 
-// Fails from libvirtd's open() until its rename().
-bool StatusGate::acquire_lease() {
-  FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  struct stat status{};
+void StatusGate::begin_write(MonotonicTime now) {
+  stop_qemu();
+  write_ = {.start_time = now, .writer = find_libvirtd(path_.parent_path())};
+  lease_ = {};
+}
+
+bool StatusGate::is_writer_alive(MonotonicTime now) const {
+  return write_ && (write_->writer ? write_->writer == find_libvirtd(path_.parent_path())
+                                   : now < write_->start_time + kUnknownWriterTimeout);
+}
+
+// Returns false from libvirtd's open() until its rename() or its exit. Any other failure leaves the
+// gate open and sets a problem, because no event would end it.
+bool StatusGate::acquire_lease_unless_written(MonotonicTime now) {
   struct stat owner{};
-  if (::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 || ::fstat(file.get(), &status) != 0 ||
-      status.st_size != 0) {
+  if (::stat((path_.parent_path() / path_.stem()).c_str(), &owner) != 0) {
+    return true;  // The domain has ended, so no write follows.
+  }
+  const Status creation = create_owned_file(path_, owner);
+  FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  if (!file.is_open() || ::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) {
+    if (errno == EAGAIN || (errno == ENOENT && creation)) {
+      return false;
+    }
+    const Status failure = creation ? make_errno_error("lease " + path_.string()) : creation;
+    domain_.set_problem("gate",
+                        "its disks can change before they are stored: " + failure.error().message);
+    return true;
+  }
+  if (struct stat status{}; ::fstat(file.get(), &status) != 0 ||
+                            (status.st_size != 0 && (!write_ || is_writer_alive(now)))) {
     return false;
   }
-  // libvirtd may run as another user.
-  if (::stat((path_.parent_path() / path_.stem()).c_str(), &owner) == 0) {
-    std::ignore = ::fchown(file.get(), owner.st_uid, owner.st_gid);
-  } else {
-    ::unlink(path_.c_str());  // The domain has ended.
-  }
   lease_ = std::move(file);
+  domain_.set_problem("gate", "");
   return true;
 }
 
@@ -57,13 +108,13 @@ void StatusGate::stop_qemu() {
 }
 
 MonotonicTime StatusGate::continue_qemu(bool must_stop, MonotonicTime now) {
-  const bool is_writing = now < write_deadline_;
+  const bool is_writing = is_writer_alive(now);
   if (must_stop || is_writing) {
     stop_qemu();
   } else if (std::exchange(has_stopped_qemu_, false)) {
     domain_.get_qemu().send_signal(SIGCONT);
   }
-  return is_writing ? write_deadline_ : MonotonicTime::max();
+  return is_writing ? now + kWriterPollInterval : MonotonicTime::max();
 }
 
 }  // namespace qfence

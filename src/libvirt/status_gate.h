@@ -19,13 +19,21 @@ class StatusGate {
   MonotonicTime continue_qemu(bool must_stop, MonotonicTime now);
 
  private:
-  bool acquire_lease();
+  struct Write {
+    MonotonicTime start_time;
+    std::optional<pid_t> writer;
+  };
+
+  void begin_write(MonotonicTime now);
+  bool is_writer_alive(MonotonicTime now) const;
+  bool acquire_lease_unless_written(MonotonicTime now);
   void stop_qemu();
 
   SupervisedDomain& domain_;
   std::filesystem::path path_;
   FileDescriptor lease_;
-  MonotonicTime write_deadline_;
+  // No lease blocks the write that follows this one, so QEMU stays stopped for as long as it hangs.
+  std::optional<Write> write_;
   bool has_stopped_qemu_ = false;  // False also if the watchdog's SIGSTOP came first.
 };
 

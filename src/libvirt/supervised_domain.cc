@@ -1,5 +1,7 @@
 #include "libvirt/supervised_domain.h"
 
+#include "formats/domain_xml/guest_attributes.h"
+
 namespace qfence {
 namespace {
 
@@ -28,6 +30,16 @@ SupervisedDomain::SupervisedDomain(const LibvirtDriverOptions& options, ControlC
       control_(control),
       qemu_(std::move(qemu)),
       stored_xml_(std::move(stored_xml)) {}
+
+void SupervisedDomain::set_problem(const std::string& name, const std::string& text) {
+  if (text.empty()) {
+    problems_.erase(name);
+  } else {
+    problems_[name] = text;
+  }
+  control_.send_attribute(guest_attribute::kProblem,
+                          problems_.empty() ? "" : problems_.begin()->second);
+}
 
 void SupervisedDomain::set_hold(const std::string& name, bool is_held) {
   if (is_held) {

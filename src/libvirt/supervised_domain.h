@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -29,6 +30,9 @@ class SupervisedDomain {
   // False for a launch or a migration target until its first resume has succeeded.
   bool has_run() const { return has_run_; }
 
+  // Reports one of the texts that are not empty as the VM's problem. `name` identifies the caller.
+  void set_problem(const std::string& name, const std::string& text);
+
   // No resume begins while a hold is set. A hold does not pause a running guest.
   void set_hold(const std::string& name, bool is_held);
   bool is_held() const { return !holds_.empty(); }
@@ -51,6 +55,7 @@ class SupervisedDomain {
   std::string stored_xml_;
   DomainStatus status_;
   std::set<std::string> holds_;
+  std::map<std::string, std::string> problems_;
   bool has_run_ = options_.is_adoption;
   bool should_resume_ = false;
   bool should_report_ = false;
