@@ -35,6 +35,9 @@ ModelBackend::ModelBackend(int rack_count, int hosts_per_rack, int vm_count)
 }
 
 void ModelBackend::submit_change(ChangeRequest request, RevisionCallback done) {
+  if (ignores_preconditions) {
+    request.preconditions = {};
+  }
   done(check_quorum().and_then([&] {
     cluster_pb::Entry entry;
     entry.set_actor(request.actor);

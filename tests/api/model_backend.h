@@ -31,6 +31,7 @@ class ModelBackend : public ApiBackend {
   std::set<HostId> presumed_alive_hosts;
   std::function<void(EventList)> publish_events;
   std::optional<cluster_pb::Command> unapplied_command;  // The next linearizable read applies it.
+  bool ignores_preconditions = false;                    // As a leader that runs 0.4.0 does.
 
  private:
   std::shared_ptr<const LeaseReport> make_lease_report();

@@ -29,6 +29,21 @@ Status simulate_request(const ClusterView& view, ChangeRequest request) {
   return check_admission(view.get_state(), view.get_health(), command);
 }
 
+// A leader that runs 0.4.0 ignores the preconditions. Precondition: `state` is from a linearizable
+// read. A retry must get its first outcome, although that outcome changed the entity tags.
+Status check_for_earlier_leader(const ClusterState& state, const ChangeRequest& request) {
+  if (state.has_feature_version(1)) {
+    return {};
+  }
+  cluster_pb::Entry entry;
+  entry.set_actor(request.actor);
+  entry.set_idempotency_key(request.idempotency_key);
+  *entry.add_commands() = request.command;
+  return find_earlier_outcome(state.get_data(), entry)
+             ? Status()
+             : check_preconditions(state, request.command, request.preconditions);
+}
+
 // Whether the whole cluster is taking more than 160 requests a second. A check would then add its
 // 10 ms or more to the latency of many of them.
 bool is_under_load(const ApiContext& context, const ClusterState& state) {
@@ -84,7 +99,8 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
     complete_step(change, status);
   } else if (change->receipt.is_dry_run) {
     read_state(change, &ChangeSubmitter::simulate_change);
-  } else if (change->request.command.has_apply_vms() || change->request.command.has_change_vms()) {
+  } else if (change->request.command.has_apply_vms() || change->request.command.has_change_vms() ||
+             !context_.backend.get_local_state()->has_feature_version(1)) {
     read_state(change, &ChangeSubmitter::commit_change);
   } else {
     commit_change(change);
@@ -100,6 +116,10 @@ void ChangeSubmitter::read_state(const ChangePointer& change,
           return;
         }
         const StatePointer state = context_.backend.get_local_state();
+        if (const Status check = check_for_earlier_leader(*state, change->request); !check) {
+          complete_step(change, check);
+          return;
+        }
         change->receipt.revision = state->get_revision();
         if (const Command& command = change->request.command; command.has_apply_vms()) {
           change->receipt.difference = compare_inventory(*state, command.apply_vms());
