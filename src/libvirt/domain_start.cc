@@ -8,6 +8,7 @@
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/alias_checker.h"
+#include "libvirt/disk_record.h"
 #include "libvirt/domain_creation.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/firmware_state.h"
@@ -138,6 +139,7 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   auto open_images = evict_predecessor_with_timeout(xml, options.owner.epoch);
   QFENCE_RETURN_IF_ERROR(open_images);
   QFENCE_RETURN_IF_ERROR(check_top_images(stored_xml, *foreign_disks));
+  QFENCE_RETURN_IF_ERROR(check_disk_records(stored_xml, options.name, options.owner.epoch));
   remove_transient_overlays(xml, options.name);
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   open_images->clear();

@@ -11,6 +11,7 @@
 #include "base/os/signals.h"
 #include "base/os/task_queue.h"
 #include "libvirt/device_follower.h"
+#include "libvirt/disk_record.h"
 #include "libvirt/domain_creation.h"
 #include "libvirt/domain_releaser.h"
 #include "libvirt/domain_start.h"
@@ -35,6 +36,7 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
   modules.push_back(make_inspection_gate(domain));
   modules.push_back(make_guest_monitor(domain));
   modules.push_back(make_domain_releaser(domain));
+  modules.push_back(make_disk_recorder(domain));
   return modules;
 }
 

@@ -13,6 +13,8 @@ namespace qfence::nbd {
 inline constexpr std::uint64_t kFirstRestoredEpoch = std::uint64_t{1} << 52U;
 inline constexpr std::uint64_t kGenerationMs = 1U << 16U;
 inline constexpr std::uint64_t kEpochsPerGeneration = 1U << 26U;
+// The file beside a backup that holds the epoch floor of the latest restore.
+inline constexpr const char* kEpochFloorFileName = ".qfence-epoch-floor";
 
 // Returns 0 for a cluster that was never restored.
 constexpr std::uint64_t get_generation(std::uint64_t epoch) {
@@ -24,12 +26,16 @@ constexpr std::uint64_t get_generation(std::uint64_t epoch) {
 constexpr std::uint64_t get_restored_epoch_floor(std::uint64_t wall_time_ms,
                                                  std::uint64_t highest_known_epoch) {
   constexpr std::uint64_t kSlowdownFactor = 1024;
+  constexpr std::uint64_t kMaxLeadMs = 256 * kGenerationMs;
   std::uint64_t time_ms = wall_time_ms;
   if (const std::uint64_t generation = get_generation(highest_known_epoch); generation != 0) {
     const std::uint64_t begin_ms =
         (generation - get_generation(kFirstRestoredEpoch)) * kGenerationMs;
-    // With a clock behind the previous restore, two restores of one backup must still differ.
-    const std::uint64_t offset_ms = wall_time_ms < begin_ms ? wall_time_ms / kSlowdownFactor : 0;
+    // Until the clock reaches the next generation, two restores of one backup must still differ.
+    // A series of quick restores runs ahead of a correct clock, by a generation each.
+    const std::uint64_t earliest_ms = begin_ms - std::min(begin_ms, kMaxLeadMs);
+    const std::uint64_t offset_ms =
+        (wall_time_ms - (wall_time_ms < earliest_ms ? 0 : earliest_ms)) / kSlowdownFactor;
     time_ms = std::max(wall_time_ms, begin_ms + kGenerationMs + offset_ms);
   }
   return std::max(highest_known_epoch,

@@ -1,0 +1,82 @@
+#include "libvirt/disk_record.h"
+
+#include <gmock/gmock.h>
+
+#include "base/os/files.h"
+#include "formats/nbd/epoch_generation.h"
+
+namespace qfence {
+namespace {
+
+class DiskRecordTest : public testing::Test {
+ protected:
+  static constexpr Epoch kOriginalEpoch{7};
+  static constexpr Epoch kRestoredEpoch{nbd::kFirstRestoredEpoch + 1};
+
+  void SetUp() override { ASSERT_NE(::mkdtemp(directory_.data()), nullptr); }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  std::string create_source(const std::string& name) const {
+    const std::filesystem::path path = directory_ + "/" + name;
+    std::filesystem::create_directories(path.parent_path());
+    EXPECT_TRUE(std::filesystem::exists(path) || write_file_atomically(path, ""));
+    return fmt::format("<source file='{}'/>", path.string());
+  }
+
+  std::string make_xml(const std::vector<std::string>& names, const std::string& extra = "") const {
+    std::string disks;
+    for (const std::string& name : names) {
+      disks += fmt::format("<disk>{}{}</disk>", create_source(name), extra);
+    }
+    return "<domain><devices>" + disks + "</devices></domain>";
+  }
+
+  static std::string get_refusal(const std::string& xml, Epoch epoch = kRestoredEpoch) {
+    const Status status = check_disk_records(xml, "db", epoch);
+    return status ? "" : status.error().message;
+  }
+
+  std::string directory_ = std::filesystem::temp_directory_path() / "qfence-records-XXXXXX";
+};
+
+TEST_F(DiskRecordTest, RestoredVmRefusesAnImageThatWasCopiedToAnotherDirectory) {
+  const std::string previous = make_xml({"a/db.img"});
+  const std::string current = make_xml({"b/db.img"});
+  ASSERT_TRUE(write_disk_records(current, previous, "db", kOriginalEpoch));
+  EXPECT_THAT(get_refusal(previous), testing::HasSubstr("last wrote " + directory_ + "/b/db.img"));
+  EXPECT_EQ(get_refusal(current), "");
+}
+
+TEST_F(DiskRecordTest, RestoredVmNeedsEachHotPluggedDiskAndMayHaveMore) {
+  ASSERT_TRUE(write_disk_records(make_xml({"a", "b"}), make_xml({"a"}), "db", kOriginalEpoch));
+  EXPECT_NE(get_refusal(make_xml({"a"})), "");
+  EXPECT_EQ(get_refusal(make_xml({"b", "a", "c"})), "");
+}
+
+TEST_F(DiskRecordTest, ClusterThatWroteTheRecordMayChooseAnyImage) {
+  for (const Epoch epoch : {kOriginalEpoch, kRestoredEpoch}) {
+    ASSERT_TRUE(write_disk_records(make_xml({"copy"}), make_xml({"base"}), "db", epoch));
+    EXPECT_EQ(get_refusal(make_xml({"base"}), epoch.get_next()), "");
+  }
+}
+
+TEST_F(DiskRecordTest, RestoreWithAnEarlierClockStartsNothing) {
+  const std::string xml = make_xml({"base"});
+  ASSERT_TRUE(write_disk_records(xml, xml, "db",
+                                 Epoch(nbd::kFirstRestoredEpoch + nbd::kEpochsPerGeneration)));
+  EXPECT_THAT(get_refusal(xml), testing::HasSubstr("restore again"));
+}
+
+TEST_F(DiskRecordTest, CommittedOverlayWithoutARecordIsRefusedByItsTime) {
+  const std::string xml =
+      make_xml({"overlay"}, "<backingStore>" + create_source("base") + "</backingStore>");
+  const auto overlay_time = std::filesystem::last_write_time(directory_ + "/overlay");
+  std::filesystem::last_write_time(directory_ + "/base", overlay_time - 10s);
+  EXPECT_EQ(get_refusal(xml), "");
+  std::filesystem::last_write_time(directory_ + "/base", overlay_time + 10s);
+  EXPECT_THAT(get_refusal(xml), testing::HasSubstr("is newer than"));
+  EXPECT_EQ(get_refusal(xml, kOriginalEpoch), "");
+}
+
+}  // namespace
+}  // namespace qfence
