@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <span>
 
 namespace qfence {
@@ -12,6 +14,31 @@ std::string sanitize_text(std::string_view text, std::size_t max_length) {
   std::ranges::replace_if(
       sanitized, [](char character) { return character < ' ' || character > '~'; }, '?');
   return sanitized;
+}
+
+bool is_valid_utf8(std::string_view text) {
+  constexpr std::array<char32_t, 5> kMinCodePointByLength{0, 0, 0x80, 0x800, 0x10000};
+  while (!text.empty()) {
+    const auto first_byte = static_cast<unsigned char>(text.front());
+    const std::size_t length = std::countl_one(first_byte);
+    if (length == 1 || length > 4 || length > text.size()) {
+      return false;
+    }
+    char32_t code_point = first_byte & (0x7fU >> length);
+    for (std::size_t index = 1; index < length; ++index) {
+      const auto byte = static_cast<unsigned char>(text[index]);
+      if (std::countl_one(byte) != 1) {
+        return false;
+      }
+      code_point = code_point << 6U | (byte & 0x3fU);
+    }
+    if (code_point < kMinCodePointByLength[length] || code_point > 0x10ffff ||
+        (code_point >= 0xd800 && code_point <= 0xdfff)) {
+      return false;
+    }
+    text.remove_prefix(std::max<std::size_t>(length, 1));
+  }
+  return true;
 }
 
 std::string format_names(const std::vector<std::string>& names, std::size_t max_count) {

@@ -45,7 +45,8 @@ std::string_view describe_completeness(const NewestBackup& newest) {
     return "No acknowledged change is missing.";
   }
   return newest.has_majority(newest.answering_hosts)
-             ? "Acknowledged changes may be missing if a host runs 0.4.0, or has restarted with an "
+             ? "Acknowledged changes may be missing if a host runs 0.5.0 or earlier, or has "
+               "restarted with an "
                "older copy of its state directory."
              : "That is no majority, so acknowledged changes after this revision may be missing.";
 }

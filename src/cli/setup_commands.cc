@@ -8,6 +8,7 @@
 #include "cli/invocation.h"
 #include "cli/setup/backup_sources.h"
 #include "cli/setup/doctor.h"
+#include "cli/setup/epoch_floor_file.h"
 #include "cli/setup/founding.h"
 #include "cli/setup/host_directory.h"
 #include "cli/setup/join.h"
@@ -24,11 +25,18 @@ Status write_cluster(const Invocation& invocation,
   QFENCE_RETURN_IF_ERROR(description);
   const std::string directory = invocation.get_string("--output");
   std::vector<std::string> warnings;
+  const WarningSink report_warning = [&](std::string_view warning) {
+    print_notice("warning: " + warnings.emplace_back(warning));
+  };
   const Result<ClusterState> state =
-      create_cluster(std::move(*description), backup, directory, [&](std::string_view warning) {
-        print_notice("warning: " + warnings.emplace_back(warning));
-      });
+      create_cluster(std::move(*description), backup, directory, report_warning);
   QFENCE_RETURN_IF_ERROR(state);
+  if (const Status status = backup ? write_epoch_floor(invocation.get_string("--backup"),
+                                                       state->get_data().epoch_floor.get_value())
+                                   : Status();
+      !status) {
+    report_warning("the epochs of a later restore depend on its clock: " + status.error().message);
+  }
   invocation.print_result(
       {{"cluster_id", state->get_cluster_id()},
        {"host_count", state->get_hosts().size()},
@@ -73,6 +81,9 @@ Status restore_cluster(Invocation& invocation) {
     }
     spec->set_enabled(false);
   }
+  const Result<std::uint64_t> epoch_floor = read_epoch_floor(invocation.get_string("--backup"));
+  QFENCE_RETURN_IF_ERROR(epoch_floor);
+  backup->set_highest_epoch(std::max(backup->highest_epoch(), *epoch_floor));
   return write_cluster(invocation, *backup);
 }
 

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "core/state/stored_message.h"
 
 namespace qfence {
 namespace {
@@ -39,10 +40,11 @@ std::string encode_entry(const cluster_pb::Entry& entry) {
 cluster_pb::Entry decode_entry(const LogEntry& log_entry) {
   const std::string& payload = log_entry.payload;
   cluster_pb::Entry entry;
-  const bool is_valid = payload.starts_with('\0')
-                            ? entry.ParseFromString(decompress_frame(
-                                  std::string_view(payload).substr(1), log_entry.index))
-                            : entry.ParseFromString(payload);
+  const bool is_valid =
+      payload.starts_with('\0')
+          ? parse_without_utf8_check(
+                decompress_frame(std::string_view(payload).substr(1), log_entry.index), entry)
+          : parse_without_utf8_check(payload, entry);
   QFENCE_CHECK(is_valid, "log entry index={} cannot be decoded", log_entry.index);
   return entry;
 }

@@ -10,6 +10,7 @@
 #include "core/placement/service_order.h"
 #include "core/placement/solver.h"
 #include "core/placement/start_gate.h"
+#include "core/state/datastores/storage_access.h"
 
 namespace qfence {
 namespace {
@@ -148,7 +149,7 @@ void add_waiting_candidates(PlanContext& context, const VmIdSet& placed_vms,
     }
     if (resolver.is_blocked(id)) {
       context.add_action(PlanAction::REQUEUE, vm);
-    } else if (context.is_usable(host)) {
+    } else if (context.is_usable(host) && has_datastores(state, vm, host.id)) {
       candidates.push_back({get_service_order(state, vm), &vm, &host});
     }
   }

@@ -4,10 +4,55 @@
 
 #include "core/state/checksum.h"
 #include "core/state/commands/webhook_handlers.h"
+#include "core/state/guests/guest_status.h"
+#include "core/state/stored_message.h"
 
 namespace qfence {
+namespace {
 
-constexpr std::uint32_t kBackupFormatVersion = 1;
+constexpr std::uint32_t kBackupFormatVersion = 2;
+
+// Releases up to 0.5.0 read only version 1, and ignore the fields that they do not know. They must
+// refuse a backup if they could then start a VM without its datastore, or where or when it must
+// not.
+std::uint32_t select_format_version(const cluster_pb::Backup& backup) {
+  const bool has_newer_constraints =
+      !backup.datastores().empty() || !backup.inactive_vms().empty() ||
+      !backup.drained_hosts().empty() ||
+      std::ranges::any_of(backup.rules(), [](const cluster_pb::Rule& rule) {
+        return !rule.tags().empty() || !rule.labels().empty() || is_spread_rule(rule);
+      });
+  return has_newer_constraints ? kBackupFormatVersion : 1;
+}
+
+// A restore ends every instance, so an adoption or release in progress has an unknown outcome.
+void record_inactive_vm(const ClusterState& state, const Vm& vm, cluster_pb::Backup& backup) {
+  const bool is_unadopted = vm.origin == InstanceOrigin::kAdoption;
+  const auto add_record = [&](bool is_error, VmCause cause, const std::string& failure_detail) {
+    cluster_pb::Backup::InactiveVm& record = *backup.add_inactive_vms();
+    record.set_name(vm.get_name());
+    record.set_is_error(is_error);
+    record.set_cause(static_cast<std::uint32_t>(cause));
+    record.set_failure_detail(failure_detail);
+    record.set_is_unadopted(is_unadopted);
+  };
+  if (!vm.is_active()) {
+    if (vm.is_enabled || is_unadopted || !vm.failure_detail->empty()) {
+      add_record(vm.state == VmState::kError, vm.cause, *vm.failure_detail);
+    }
+  } else if (is_unadopted) {
+    add_record(true, VmCause::kAdoptionFailed, "it was in progress when the backup was taken");
+  } else if (get_guest_status(vm).is_release_requested()) {
+    add_record(true, VmCause::kStartFailed,
+               "its release was in progress when the backup was taken; remove the VM if plain "
+               "libvirt has its domain, or else run `qfence vm enable`");
+  } else if (!vm.spec->ha() && vm.host.is_set() &&
+             state.find_host(vm.host)->state == HostState::kRevoked) {
+    add_record(false, VmCause::kHostFenced, "");
+  }
+}
+
+}  // namespace
 
 std::string encode_backup(const ClusterState& state,
                           const std::optional<cluster_pb::Backup::Source>& source) {
@@ -15,7 +60,6 @@ std::string encode_backup(const ClusterState& state,
   if (source) {
     *backup.mutable_source() = *source;
   }
-  backup.set_format_version(kBackupFormatVersion);
   backup.set_cluster_id(state.get_cluster_id());
   backup.set_cluster_name(state.get_cluster_name());
   backup.set_revision(state.get_revision().get_value());
@@ -25,6 +69,7 @@ std::string encode_backup(const ClusterState& state,
   for (const Host& host : state.get_hosts()) {
     cluster_pb::HostSpec& spec = *backup.add_hosts() = *host.spec;
     spec.clear_credentials();
+    backup.add_host_ids(host.id.get_value());
     if (host.is_drained) {
       backup.add_drained_hosts(host.get_name());
     }
@@ -36,6 +81,7 @@ std::string encode_backup(const ClusterState& state,
     if (!vm.is_removed) {
       cluster_pb::VmSpec& spec = *backup.add_vms() = vm.get_latest_spec();
       spec.set_enabled(vm.is_enabled);
+      record_inactive_vm(state, vm, backup);
       const Host* host =
           state.find_host(vm.get_final_host().is_set() ? vm.get_final_host() : vm.previous_host);
       backup.add_last_hosts(host != nullptr ? host->get_name() : "");
@@ -48,18 +94,20 @@ std::string encode_backup(const ClusterState& state,
   for (const Datastore& datastore : state.get_data().datastore_table.datastores) {
     *backup.add_datastores() = datastore.spec;
   }
+  backup.set_format_version(select_format_version(backup));
   backup.set_checksum(compute_checksum(backup));
   return backup.SerializeAsString();
 }
 
 Result<cluster_pb::Backup> decode_backup(std::string_view bytes) {
   cluster_pb::Backup backup;
-  if (!backup.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
-      !backup.has_checksum()) {
+  if (!parse_without_utf8_check(bytes, backup) || !backup.has_checksum()) {
     return make_error(ErrorCode::kCorruptData, "the data is not a complete qfence backup");
   }
-  if (backup.format_version() != kBackupFormatVersion) {
-    return make_error(ErrorCode::kCorruptData, "the backup has format_version={}; expected {}",
+  if (backup.format_version() == 0 || backup.format_version() > kBackupFormatVersion) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the backup has format_version={}; expected 1 to {}; use the release of "
+                      "qfence that the cluster ran",
                       backup.format_version(), kBackupFormatVersion);
   }
   const std::uint32_t expected_checksum = backup.checksum();

@@ -222,6 +222,12 @@ ApplyResult ClusterState::apply_speculatively(Command command, std::int64_t clus
   return apply(data_.revision.get_next(), entry);
 }
 
+Status ClusterState::apply_founding_change(const std::function<Status(Transaction&)>& change) {
+  ApplyResult result;
+  Transaction transaction(*this, data_, result);
+  return change(transaction);
+}
+
 std::vector<AuditRecord> ClusterState::list_audit_records() const {
   std::vector<AuditRecord> records(data_.audit_records.size());
   std::ranges::copy(data_.audit_records.view_records(), records.begin());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,6 +14,8 @@
 #include "core/state/state_data.h"
 
 namespace qfence {
+
+class Transaction;
 
 struct ApplyResult {
   // The error of the first command that was refused or stale. Such a command changes no VM, host,
@@ -57,6 +60,8 @@ class ClusterState {
   ApplyResult apply(LogIndex index, const cluster_pb::Entry& entry);
   // Applies an entry that holds only `command`, at the next revision. For use on a copy.
   ApplyResult apply_speculatively(cluster_pb::Command command, std::int64_t cluster_time_ms);
+  // Makes a change that no entry describes. Only for a state that is not replicated yet.
+  Status apply_founding_change(const std::function<Status(Transaction&)>& change);
 
   // Equal states give equal bytes.
   std::string encode_snapshot() const;

@@ -18,7 +18,8 @@ Status validate_state_and_cause(const Stored& stored) {
 }
 
 Status validate_stored_vm(const cluster_pb::StoredVm& stored) {
-  QFENCE_RETURN_IF_ERROR(validate_vm_spec(stored.spec()));
+  // With a pending definition, `spec` combines the fields of two definitions.
+  QFENCE_RETURN_IF_ERROR(validate_vm_fields(stored.spec()));
   QFENCE_RETURN_IF_ERROR(validate_state_and_cause(stored));
   QFENCE_RETURN_IF_ERROR(validate_enum("origin", stored.origin(), InstanceOrigin::kAdoption));
   QFENCE_RETURN_IF_ERROR(

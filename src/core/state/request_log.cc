@@ -71,6 +71,22 @@ void record_request(StateData& data, const cluster_pb::Entry& entry, const Statu
   }
 }
 
+void erase_idempotency_records(StateData& data, const std::string& actor) {
+  const auto is_erased = [prefix = actor + '\n'](const IdempotencyRecord& record) {
+    return record.scoped_key.starts_with(prefix);
+  };
+  if (std::ranges::none_of(data.idempotency_records.view_records(), is_erased)) {
+    return;
+  }
+  const auto records = std::exchange(data.idempotency_records, {});
+  data.idempotency_slots = {};
+  for (const IdempotencyRecord& record : records.view_records()) {
+    if (!is_erased(record)) {
+      append_idempotency_record(data, record);
+    }
+  }
+}
+
 void append_idempotency_record(StateData& data, const IdempotencyRecord& record) {
   auto& records = data.idempotency_records;
   if (records.size() == kIdempotencyCapacity) {

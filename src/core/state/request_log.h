@@ -23,6 +23,8 @@ void record_request(StateData& data, const cluster_pb::Entry& entry, const Statu
                     std::string_view changes);
 
 // Evicts the oldest record at capacity.
+// Keys are scoped by the token's name, which a later token may reuse.
+void erase_idempotency_records(StateData& data, const std::string& actor);
 void append_idempotency_record(StateData& data, const IdempotencyRecord& record);
 // Identifies the request to which an idempotency key belongs.
 std::uint64_t hash_command(const cluster_pb::Command& command);

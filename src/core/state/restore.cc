@@ -1,12 +1,14 @@
 #include "core/state/restore.h"
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "base/text.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/founding.h"
+#include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/nbd/epoch_generation.h"
 
@@ -18,20 +20,58 @@ using cluster_pb::Command;
 // Covers the fence margin and the clock drift over the longest lease.
 constexpr std::int64_t kRestoreMarginMs = 2000;
 
-// Drops the selectors that refer to the old cluster's first placement.
+void restore_inactive_vm(const cluster_pb::Backup::InactiveVm& record, bool is_enabled, Vm& vm) {
+  vm.is_enabled = is_enabled;
+  vm.state = record.is_error() ? VmState::kError : VmState::kStopped;
+  vm.origin = record.is_unadopted() ? InstanceOrigin::kAdoption : InstanceOrigin::kLaunch;
+  set_cause(
+      vm,
+      record.cause() < kVmCauseCount ? static_cast<VmCause>(record.cause()) : VmCause::kDisabled,
+      record.failure_detail());
+}
+
+// Omits the checks of a new definition: a VM that an earlier release accepted must not prevent the
+// restore. Drops the selectors that refer to the old cluster's first placement.
+Status restore_vms(const cluster_pb::Backup& backup, Transaction& transaction) {
+  std::map<std::string_view, const cluster_pb::Backup::InactiveVm*> inactive_vms;
+  for (const cluster_pb::Backup::InactiveVm& record : backup.inactive_vms()) {
+    inactive_vms[record.name()] = &record;
+  }
+  for (const cluster_pb::VmSpec& original : backup.vms()) {
+    QFENCE_RETURN_IF_ERROR(validate_vm_fields(original));
+    if (transaction.get_state().find_vm(original.name()) != nullptr) {
+      return make_error(ErrorCode::kCorruptData, "the backup has VM {} twice", original.name());
+    }
+    const cluster_pb::Backup::InactiveVm* inactive = inactive_vms[original.name()];
+    const bool is_enabled = !original.has_enabled() || original.enabled();
+    const auto spec = std::make_shared<cluster_pb::VmSpec>(fill_vm_defaults(original));
+    spec->clear_enabled();
+    spec->clear_initial_hosts();
+    if (inactive == nullptr || !inactive->is_unadopted()) {
+      spec->clear_adopt_host();
+    }
+    transaction.update_vm(transaction.insert_vm(spec), [&](Vm& vm) {
+      if (inactive != nullptr) {
+        restore_inactive_vm(*inactive, is_enabled, vm);
+      } else if (is_enabled) {
+        enable_vm(vm, VmCause::kAdded, transaction.get_time_ms());
+      }
+    });
+  }
+  return {};
+}
+
 Command make_inventory_command(const cluster_pb::Backup& backup,
                                const cluster_pb::Founding& founding,
                                const WarningSink& report_warning) {
   Command command;
   cluster_pb::ApplyVms& inventory = *command.mutable_apply_vms();
-  *inventory.mutable_vms() = backup.vms();
-  for (cluster_pb::VmSpec& spec : *inventory.mutable_vms()) {
-    spec.clear_initial_hosts();
-    spec.clear_adopt_host();
-  }
   for (const cluster_pb::DatastoreSpec& original : backup.datastores()) {
     cluster_pb::DatastoreSpec& spec = *inventory.add_datastores() = original;
-    spec.set_take_over_from(backup.cluster_id());
+    // Otherwise the backup's cluster was itself restored, and had not claimed the datastore.
+    if (spec.take_over_from().empty()) {
+      spec.set_take_over_from(backup.cluster_id());
+    }
     spec.clear_hosts();
     for (const std::string& selector : original.hosts()) {
       if (std::ranges::any_of(founding.hosts(), std::bind_front(matches_host, selector))) {
@@ -89,6 +129,19 @@ void restore_rules(ClusterState& state, std::span<const cluster_pb::Rule> rules,
   }
 }
 
+void warn_of_inactive_vms(const ClusterState& state, const WarningSink& report_warning) {
+  std::vector<std::string> names;
+  for (const Vm& vm : state.get_vms()) {
+    if (vm.is_enabled && !vm.is_active()) {
+      names.push_back(vm.get_name());
+    }
+  }
+  if (!names.empty()) {
+    report_warning(
+        fmt::format("these VMs stay stopped until `qfence vm enable`: {}", format_names(names)));
+  }
+}
+
 // Hosts are matched by name.
 ClusterState restore_placement(const ClusterState& state, const cluster_pb::Backup& backup,
                                const WarningSink& report_warning) {
@@ -111,21 +164,23 @@ ClusterState restore_placement(const ClusterState& state, const cluster_pb::Back
 }  // namespace
 
 std::vector<std::string> list_unclaimable_vms(const cluster_pb::Backup& backup) {
+  const auto is_on_block_service = [](const WritableDisk& disk) {
+    return disk.identity.starts_with("nbd:") && disk.identity.find('@') == std::string::npos;
+  };
+  // The loss of a datastore's claim stops the whole VM. The block service protects only its disks.
   const auto is_claimable = [&](const WritableDisk& disk) {
-    const bool is_block_service =
-        disk.identity.starts_with("nbd:") && disk.identity.find('@') == std::string::npos;
-    return is_block_service ||
-           std::ranges::any_of(backup.datastores(), [&](const cluster_pb::DatastoreSpec& spec) {
-             const bool is_plain_device =
-                 spec.type() == cluster_pb::DatastoreSpec::SHARED &&
-                 (spec.path().starts_with("/dev/") || spec.path() == disk.identity);
-             return !is_plain_device && contains_disk(spec, disk.identity);
-           });
+    return std::ranges::any_of(backup.datastores(), [&](const cluster_pb::DatastoreSpec& spec) {
+      const bool is_plain_device =
+          spec.type() == cluster_pb::DatastoreSpec::SHARED &&
+          (spec.path().starts_with("/dev/") || spec.path() == disk.identity);
+      return !is_plain_device && contains_disk(spec, disk.identity);
+    });
   };
   std::vector<std::string> names;
   for (const cluster_pb::VmSpec& spec : backup.vms()) {
     if (const WritableDiskSet disks = collect_writable_disks(spec);
-        !disks.empty() && std::ranges::none_of(disks, is_claimable)) {
+        !std::ranges::all_of(disks, is_on_block_service) &&
+        std::ranges::none_of(disks, is_claimable)) {
       names.push_back(spec.name());
     }
   }
@@ -174,6 +229,9 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
   ClusterState state(std::move(data));
   QFENCE_RETURN_IF_ERROR(
       apply_founding_command(state, make_inventory_command(backup, founding, report_warning)));
+  QFENCE_RETURN_IF_ERROR(
+      state.apply_founding_change(std::bind_front(restore_vms, std::cref(backup))));
+  warn_of_inactive_vms(state, report_warning);
   std::vector<cluster_pb::Rule> rules;
   for (const cluster_pb::Rule& rule : backup.rules()) {
     rules.push_back(drop_unknown_locations(state, rule, report_warning));

@@ -22,8 +22,8 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
                                          std::int64_t wall_time_ms,
                                          const WarningSink& report_warning);
 
-// The VMs that the old cluster could start again after a restore, because none of their disks is on
-// storage that the restored cluster can claim.
+// The VMs that the old cluster could start again after a restore, because no claim of the restored
+// cluster would prevent it.
 std::vector<std::string> list_unclaimable_vms(const cluster_pb::Backup& backup);
 
 }  // namespace qfence

@@ -5,6 +5,7 @@
 #include "core/state/record_codec.h"
 #include "core/state/record_fields.h"
 #include "core/state/request_log.h"
+#include "core/state/stored_message.h"
 #include "core/state/transaction.h"
 #include "core/state/validation.h"
 
@@ -88,7 +89,7 @@ Status insert_decoded_vm(Vm vm, StateData& data) {
 Status decode_vms(const Snapshot& snapshot, StateData& data) {
   cluster_pb::StoredVm stored;
   for (const std::string& bytes : snapshot.vms()) {
-    if (!stored.ParseFromString(bytes)) {
+    if (!parse_without_utf8_check(bytes, stored)) {
       return make_error(ErrorCode::kCorruptData, "a VM record of {} bytes is malformed",
                         bytes.size());
     }
@@ -119,7 +120,7 @@ Status decode_rules(const Snapshot& snapshot, StateData& data) {
 
 Result<ClusterState> decode_state(std::string_view bytes) {
   Snapshot snapshot;
-  if (!snapshot.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+  if (!parse_without_utf8_check(bytes, snapshot)) {
     return make_error(ErrorCode::kCorruptData, "its {} bytes are malformed", bytes.size());
   }
   if (snapshot.format_version() != kSnapshotFormatVersion) {

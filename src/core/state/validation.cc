@@ -108,7 +108,7 @@ Status validate_range(std::string_view field, std::uint64_t value, std::uint64_t
 
 Status validate_tags(const NameList& tags) { return validate_names("tags", tags, 0, kMaxTagCount); }
 
-Status validate_vm_spec(const cluster_pb::VmSpec& spec) {
+Status validate_vm_fields(const cluster_pb::VmSpec& spec) {
   QFENCE_RETURN_IF_ERROR(validate_name("VM name", spec.name()));
   const bool is_adopted = !spec.adopt_host().empty();
   return combine_checks(
@@ -129,8 +129,14 @@ Status validate_vm_spec(const cluster_pb::VmSpec& spec) {
        validate_range("libvirt_xml length", spec.libvirt_xml().size(), 0, kMaxLibvirtXmlBytes),
        validate_names("initial_hosts", spec.initial_hosts(), 0, kMaxHostCount),
        validate_tags(spec.tags()),
-       is_adopted ? validate_name("adopt_host", spec.adopt_host()) : Status(),
-       require(!is_adopted || !spec.libvirt_xml().empty(), "adopt_host needs libvirt_xml")});
+       is_adopted ? validate_name("adopt_host", spec.adopt_host()) : Status()});
+}
+
+Status validate_vm_spec(const cluster_pb::VmSpec& spec) {
+  QFENCE_RETURN_IF_ERROR(validate_vm_fields(spec));
+  return combine_checks("VM", spec.name(),
+                        {require(spec.adopt_host().empty() || !spec.libvirt_xml().empty(),
+                                 "adopt_host needs libvirt_xml")});
 }
 
 Status validate_host_spec(const cluster_pb::HostSpec& spec) {

@@ -35,6 +35,8 @@ Status validate_name(std::string_view field, std::string_view name);
 Status validate_range(std::string_view field, std::uint64_t value, std::uint64_t minimum,
                       std::uint64_t maximum);
 Status validate_tags(const google::protobuf::RepeatedPtrField<std::string>& tags);
+// Checks each field by itself. validate_vm_spec() also checks their combination.
+Status validate_vm_fields(const cluster_pb::VmSpec& spec);
 Status validate_vm_spec(const cluster_pb::VmSpec& spec);
 Status validate_host_spec(const cluster_pb::HostSpec& spec);
 Status validate_rule(const cluster_pb::Rule& rule);

@@ -163,6 +163,7 @@ void serve_backup(ApiContext& context, const RouteCallPointer& call) {
         const ClusterView view = context.make_view(true);
         cluster_pb::Backup::Source source;
         source.set_host(view.find_host_name(view.get_local().self).value_or(""));
+        source.set_host_id(view.get_local().self.get_value());
         source.set_last_term(local.last_term.get_value());
         source.set_is_log_verified(local.is_log_verified);
         respond(*local.state, source);

@@ -6,6 +6,7 @@
 #include <cctype>
 #include <cmath>
 
+#include "base/text.h"
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
@@ -36,6 +37,17 @@ std::string normalize_uuid(pugi::xml_node element) {
     uuid.insert(index, "-");
   }
   return uuid;
+}
+
+// pugixml expands any character reference, so ASCII input can become invalid when it is rewritten.
+Status check_encoding(const std::string& xml, const pugi::xml_document& document) {
+  if (!is_valid_utf8(xml) || (xml.find("&#") != std::string::npos &&
+                              !is_valid_utf8(format_node(document.child("domain"))))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "libvirt_xml is not valid UTF-8, or has a reference to no Unicode character; "
+                      "write a surrogate pair as one character, such as &#x1F600;");
+  }
+  return {};
 }
 
 DomainSize read_size(const pugi::xml_document& document) {
@@ -200,6 +212,7 @@ Result<CheckedDefinition> check_definition(const std::string& xml,
                                            const DefinitionContext& context) {
   pugi::xml_document document;
   QFENCE_RETURN_IF_ERROR(parse_domain(xml, document));
+  QFENCE_RETURN_IF_ERROR(check_encoding(xml, document));
   if (const pugi::xml_node uuid = find_uuid_element(document);
       uuid && normalize_uuid(uuid).empty()) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/request_log.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -48,6 +49,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::CreateApiToken&
       return make_error(ErrorCode::kConflict, "token {} already has this name or secret",
                         existing.name());
     }
+  }
+  if (state.has_feature_version(2)) {
+    erase_idempotency_records(transaction.get_data(), token.name());
   }
   edit_credentials(transaction)
       .api_tokens.emplace_back(token)

@@ -21,8 +21,8 @@ Status merge_rules(Transaction& transaction, const std::vector<cluster_pb::Rule>
 void reconcile_after_moves(Transaction& transaction);
 // Precondition: the VMs have no tags.
 Status remove_vms_from_rules(Transaction& transaction, const std::vector<VmId>& ids);
-// After a change of a rack or label: refuses a contradiction, and marks the VMs that must move.
-Status recheck_location_rules(Transaction& transaction);
+// After a change of a rack or label: refuses a new contradiction, and marks the VMs that must move.
+Status recheck_location_rules(Transaction& transaction, const ClusterState& previous_state);
 
 // vm_request_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::EnableVm& command);

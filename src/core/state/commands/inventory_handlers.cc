@@ -48,6 +48,14 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
                       "the output of `qfence vm export`, or use `qfence vm set`",
                       spec.name());
   }
+  if (existing != nullptr && state.has_feature_version(2) && existing->host.is_set() &&
+      existing->spec->libvirt_xml().empty() && !spec.adopt_host().empty() &&
+      spec.adopt_host() != existing->spec->adopt_host()) {
+    return make_error(ErrorCode::kConflict,
+                      "VM {} already runs, so it cannot adopt a domain; omit adopt_host, or remove "
+                      "the VM and add it again",
+                      spec.name());
+  }
   // The API checks this too, but a snapshot can commit between its check and this entry.
   if (existing != nullptr && state.has_feature_version(1) &&
       spec.libvirt_xml() != existing->get_latest_spec().libvirt_xml()) {
@@ -182,6 +190,7 @@ Status replace_labels(Transaction& transaction, const cluster_pb::HostLabels& la
 }
 
 Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+  const ClusterState previous_state = transaction.get_state();
   QFENCE_RETURN_IF_ERROR(
       remove_vms(transaction, list_pruned_vms(transaction.get_state(), command)));
   for (const cluster_pb::HostLabels& labels : command.hosts()) {
@@ -205,7 +214,7 @@ Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& c
   QFENCE_RETURN_IF_ERROR(merge_rules(transaction, {command.rules().begin(), command.rules().end()},
                                      command.create_only()));
   // Only now, so that one inventory can rename a label in the hosts and in their rules.
-  return command.hosts().empty() ? Status() : recheck_location_rules(transaction);
+  return command.hosts().empty() ? Status() : recheck_location_rules(transaction, previous_state);
 }
 
 }  // namespace

@@ -28,6 +28,15 @@ Status check_distinct(const cluster_pb::HostSpec& added, const cluster_pb::HostS
   return {};
 }
 
+bool is_last_required_host(const ClusterState& state, const cluster_pb::Rule& rule,
+                           const Host& host) {
+  const auto is_permitted = [&](const Host& candidate) {
+    return !candidate.spec->is_witness() && matches_location(rule, *candidate.spec);
+  };
+  return rule.kind() == cluster_pb::Rule::REQUIRED_LOCATION && !rule.racks().empty() &&
+         is_permitted(host) && std::ranges::count_if(state.get_hosts(), is_permitted) == 1;
+}
+
 Status check_removable(const ClusterState& state, const Host& host) {
   if (state.get_hosts().size() == 1) {
     return make_error(ErrorCode::kConflict, "cannot remove host {}: it is the only voter",
@@ -45,6 +54,12 @@ Status check_removable(const ClusterState& state, const Host& host) {
       return make_error(ErrorCode::kConflict,
                         "cannot remove host {}: rule {} names it; change or remove the rule first",
                         host.get_name(), rule.definition.name());
+    }
+    if (state.has_feature_version(2) && is_last_required_host(state, rule.definition, host)) {
+      return make_error(
+          ErrorCode::kConflict,
+          "cannot remove host {}: rule {} permits no other host; change or remove the rule first",
+          host.get_name(), rule.definition.name());
     }
   }
   return {};
@@ -118,12 +133,14 @@ Status apply_command(Transaction& transaction, const cluster_pb::SetHost& comman
   }
   const bool have_labels_changed = !std::ranges::equal(spec->labels(), host.spec->labels());
   host.spec = spec;
-  return transaction.apply_atomically([&] {
+  return transaction.apply_atomically([&, previous_state = state] {
     transaction.get_mutable_host(host.id) = host;
     transaction.emit_host_event(ClusterEventKind::kSettingsChanged, host.id,
                                 command.ShortDebugString());
     transaction.get_result().has_membership_changed = has_rack_changed;
-    return has_rack_changed || have_labels_changed ? recheck_location_rules(transaction) : Status();
+    return has_rack_changed || have_labels_changed
+               ? recheck_location_rules(transaction, previous_state)
+               : Status();
   });
 }
 

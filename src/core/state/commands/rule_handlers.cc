@@ -191,7 +191,7 @@ Status remove_vms_from_rules(Transaction& transaction, const std::vector<VmId>& 
   return {};
 }
 
-Status recheck_location_rules(Transaction& transaction) {
+Status recheck_location_rules(Transaction& transaction, const ClusterState& previous_state) {
   const ClusterState& state = transaction.get_state();
   std::set<std::string> names;
   for (const ResolvedRule& rule : state.get_rule_set().rules) {
@@ -200,7 +200,15 @@ Status recheck_location_rules(Transaction& transaction) {
       names.insert(rule.definition.name());
     }
   }
-  if (const Status status = check_rule_conflicts(state, state.get_rule_set(), names); !status) {
+  Status status = check_rule_conflicts(state, state.get_rule_set(), names);
+  if (!status && state.has_feature_version(2)) {
+    // The removal of a host may have broken a rule already.
+    std::erase_if(names, [&](const std::string& name) {
+      return !check_rule_conflicts(previous_state, previous_state.get_rule_set(), {name});
+    });
+    status = check_rule_conflicts(state, state.get_rule_set(), names);
+  }
+  if (!status) {
     return make_error(ErrorCode::kConflict, "the new rack or labels would break a rule: {}",
                       status.error().message);
   }

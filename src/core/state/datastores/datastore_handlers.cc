@@ -28,8 +28,12 @@ void reindex_vm_datastores(Transaction& transaction) {
 
 Status check_definition(const ClusterState& state, const DatastoreSpec& spec) {
   QFENCE_RETURN_IF_ERROR(validate_datastore_spec(spec));
+  const Datastore* existing = get_datastores(state).find_datastore(spec.name());
   for (const std::string& selector : spec.hosts()) {
-    if (std::ranges::none_of(state.get_hosts(), [&](const Host& host) {
+    // A stored selector outlives its host, which may be added again.
+    const bool is_stored = state.has_feature_version(2) && existing != nullptr &&
+                           std::ranges::count(existing->spec.hosts(), selector) != 0;
+    if (!is_stored && std::ranges::none_of(state.get_hosts(), [&](const Host& host) {
           return matches_host(selector, *host.spec);
         })) {
       return make_error(ErrorCode::kNotFound, "datastore {}: no host or rack is named {}",
@@ -42,7 +46,6 @@ Status check_definition(const ClusterState& state, const DatastoreSpec& spec) {
                         other.get_name());
     }
   }
-  const Datastore* existing = get_datastores(state).find_datastore(spec.name());
   if (existing == nullptr) {
     return validate_range("datastore count", get_datastores(state).datastores.size() + 1, 1,
                           kMaxDatastoreCount);

@@ -116,6 +116,9 @@ std::string describe_problem(const ClusterState& state, const Vm& vm) {
   if (!problem.empty() || vm.get_latest_spec().libvirt_xml().empty()) {
     return problem;
   }
+  if (vm.spec->libvirt_xml().empty() && !vm.spec->adopt_host().empty()) {
+    return "adopt_host has no effect on a VM that already runs; its next start launches the domain";
+  }
   const std::string refusal = state.get_data().definition_index.describe_refusal(vm.id);
   return refusal.empty() ? describe_missing_offer(state, vm) : refusal;
 }

@@ -85,8 +85,13 @@ Status check_locations_exist(const ClusterState& state, const Rule& rule) {
                         host == nullptr ? "does not exist" : "is a witness");
     }
   }
+  // A changed rule may keep a rack whose last host was removed.
+  const ResolvedRule* stored = state.get_rule_set().find_rule(rule.name());
+  const bool is_replacement =
+      state.has_feature_version(2) && stored != nullptr && &stored->definition != &rule;
   for (const std::string& rack : rule.racks()) {
-    if (std::ranges::none_of(state.get_hosts(),
+    if (!(is_replacement && std::ranges::count(stored->definition.racks(), rack) != 0) &&
+        std::ranges::none_of(state.get_hosts(),
                              [&](const Host& host) { return host.spec->rack() == rack; })) {
       return make_error(ErrorCode::kInvalidArgument, "rule {}: rack {} does not exist", rule.name(),
                         rack);

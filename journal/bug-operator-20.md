@@ -1,0 +1,9 @@
+# operator-20: the CLI of 0.4.0 dropped a backup's datastores
+
+- **Found by:** a model tester.
+- **How it showed:** It restored a backup of 0.5.0 without a warning, and the new cluster claimed no storage.
+- **Cause:** `format_version` stayed 1, and protobuf ignores unknown fields.
+- **Fix:** A backup has version 2 if it holds a datastore, an inactive VM, a drained host or a rule that 0.4.0 lacks. Earlier
+  releases refuse it.
+- **Cost and limits:** The CLI of 0.5.0 refuses such a backup too, also when it takes one, so it must be upgraded with the hosts.
+- **Test:** `BackupTest.EarlierReleasesRefuseABackupWithADatastore`.

@@ -1,0 +1,70 @@
+"""A restore neither trusts an obsolete source nor starts a VM on an obsolete image."""
+
+import shutil
+
+from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.live import wait_until
+
+
+def test_restore_starts_only_the_vm_whose_disks_the_backup_knows(start_lab, tmp_path):
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
+    for name in ("web", "db"):
+        xml, image = create_file_guest(lab, name)
+        add_vm(lab, name, xml, initial_hosts=["r1"], max_restart=0, max_relocate=0)
+        wait_for_state(lab, name, "running")
+    assert lab.run_cli("cluster", "backup", tmp_path / "backup").returncode == 0
+    copy, record = image.with_suffix(".copy"), image.parent / ".qfence-disks/db"
+    run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", copy, "--wait", "--pivot")
+    wait_until(lambda: record.exists() and record.read_text().splitlines()[1:] == [str(copy)])
+
+    lab.inject("crash", hosts=["all"])
+    assert lab.run_cli("cluster", "restore", lab.cluster.work_directory / "cluster.toml",
+                       "--backup", tmp_path / "backup", "--output", tmp_path / "restored",
+                       "--old-hosts-are-stopped", "--old-state-is-erased").returncode == 0
+    for host in lab.hosts.values():
+        shutil.rmtree(host.state_directory)
+        # Both clusters count incarnations from 1, and the checker must tell their leases apart.
+        host.lease_log_path.write_text(host.lease_log_path.read_text().replace(",1,", ",0,"))
+    shutil.copytree(tmp_path / "restored", lab.cluster.cluster_directory, dirs_exist_ok=True)
+    del lab.cluster.client  # The next one reads the new CA certificate and token.
+    lab.inject("restart", hosts=["all"])
+    wait_for_state(lab, "web", "running")
+    wait_for_state(lab, "db", "error")
+    assert f"last wrote {copy}" in lab.get_vms()["db"]["reason"]
+
+
+def test_restore_exceeds_the_epochs_of_one_with_a_later_clock(direct_cluster, tmp_path):
+    cluster, floor_path = direct_cluster, tmp_path / ".qfence-epoch-floor"
+    cluster.start_new_cluster(1)
+    cluster.get_json("cluster", "backup", tmp_path / "backup")
+    (tmp_path / "derived.toml").write_text(
+        cluster.run_cli("backup", "show", tmp_path / "backup", "--cluster-toml").stdout)
+
+    def restore_backup(name):
+        cluster.get_json("cluster", "restore", tmp_path / "derived.toml", "--backup",
+                         tmp_path / "backup", "--output", tmp_path / name,
+                         "--old-hosts-are-stopped")
+        return int(floor_path.read_text())
+
+    floor_an_hour_later = restore_backup("first") + 3_600_000 * 1024
+    floor_path.write_text(f"{floor_an_hour_later}\n")
+    assert restore_backup("second") > floor_an_hour_later
+
+
+def test_stale_backup_does_not_count_a_removed_host_of_the_same_name(direct_cluster, tmp_path):
+    cluster = direct_cluster
+    cluster.start_new_cluster(3)
+    cluster.stop_hosts(3)
+    directory = cluster.get_host_directory(3)
+    directory.rename(tmp_path / "removed")
+    cluster.get_json("host", "remove", "h3")
+    cluster.add_host(3)
+    cluster.stop_hosts(1, 3)
+    shutil.rmtree(directory)
+    (tmp_path / "removed").rename(directory)
+    cluster.start_hosts(3)
+    wait_until(lambda: "quorum" in cluster.run_cli("status", "--json", via=3).stdout)
+
+    result = cluster.get_json("cluster", "backup", tmp_path / "backup", "--stale")
+    assert (result["answering_hosts"], result["may_lack_changes"]) == (["h2"], True)
