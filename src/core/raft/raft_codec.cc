@@ -72,6 +72,7 @@ void encode_hard_state(const HardState& hard_state, raft_pb::HardState& encoded)
   encoded.set_boot_id(hard_state.boot_id);
   encoded.set_write_sequence(hard_state.write_sequence);
   encoded.set_trust(static_cast<raft_pb::DiskTrust>(hard_state.trust));
+  encoded.set_is_copy(hard_state.is_copy);
 }
 
 LogPosition decode_position(const raft_pb::Position& encoded) {
@@ -120,7 +121,8 @@ HardState decode_hard_state(const raft_pb::HardState& encoded) {
           .commit_index = LogIndex(encoded.commit_index()),
           .boot_id = encoded.boot_id(),
           .write_sequence = encoded.write_sequence(),
-          .trust = static_cast<DiskTrust>(encoded.trust())};
+          .trust = static_cast<DiskTrust>(encoded.trust()),
+          .is_copy = encoded.is_copy()};
 }
 
 void insert_payload(const PayloadPointer& payload, raft_pb::Message& message) {

@@ -16,6 +16,8 @@ raft_pb::Message& queue_message(RaftContext& context, HostId to) {
   message.set_is_disk_copy(disk.is_copy);
   message.set_trusts_intact_disks(disk.trusts_intact_disks);
   message.set_has_disk_fault(context.has_disk_fault);
+  message.set_is_founding_complete(context.log.get_position(context.log.get_commit_index()).term >
+                                   kFoundingTerm);
   message.set_supported_feature_version(context.options.supported_feature_version);
   if (const auto found = context.acknowledged_indexes.find(to);
       found != context.acknowledged_indexes.end()) {
@@ -33,12 +35,12 @@ RaftContext::RaftContext(const RaftOptions& node_options, const StoredState& sto
       now(start_time),
       log(stored),
       hard_state(stored.hard_state),
-      is_disk_copy(stored.is_copy),
       last_round(scramble_bits(~options.random_seed) >> 1) {
   hard_state.trust = assess_disk(stored.hard_state, mark);
   durable_hard_state = hard_state;
   if (hard_state.trust != DiskTrust::kVerified) {
     hard_state.boot_id = scramble_bits(options.random_seed) | 1;
+    hard_state.is_copy |= stored.is_copy;
   }
 }
 

@@ -28,7 +28,7 @@ struct RaftContext {
   // A recovery takes effect once it is durable, so that a restart of the daemon cannot undo it.
   DiskTrust get_trust() const { return std::min(hard_state.trust, durable_hard_state.trust); }
   DiskStatus get_disk_status() const {
-    return {get_trust(), is_disk_copy && get_trust() == DiskTrust::kUnverified,
+    return {get_trust(), hard_state.is_copy && get_trust() == DiskTrust::kUnverified,
             get_configuration().trusts_intact_disks};
   }
   bool is_vote_durable() const {
@@ -80,7 +80,6 @@ struct RaftContext {
   RaftLog log;
   HardState hard_state;  // commit_index and write_sequence are those of the newest batch.
   HardState durable_hard_state;
-  bool is_disk_copy;
   bool has_disk_fault = false;
   MonotonicTime snapshot_release_time = MonotonicTime::min();  // Postponed by each transfer.
   PeerRoundTripEstimator round_trips;

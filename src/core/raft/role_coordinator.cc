@@ -24,6 +24,13 @@ void RoleCoordinator::handle_message(HostId from, const raft_pb::Message& messag
     return;
   }
   detect_stale_disk(LogIndex(message.acknowledged_index()));
+  // A founding state is meant to be copied to its host, so the store cannot tell a late founder
+  // from a host that was installed again, and has lost what it acknowledged.
+  if (message.is_founding_complete() && context_.hard_state.trust == DiskTrust::kUnverified &&
+      context_.log.get_last_position().term == kFoundingTerm &&
+      !std::exchange(context_.hard_state.is_copy, true)) {
+    candidate_.discard_ballots();
+  }
   switch (message.body_case()) {
     case raft_pb::Message::kVoteRequest:
       handle_vote_request(from, message);
@@ -224,6 +231,7 @@ void RoleCoordinator::run_timers() {
   }
   if ((leader_ && leader_->has_recovered()) || (follower_ && follower_->has_recovered())) {
     context_.hard_state.trust = DiskTrust::kVerified;
+    context_.hard_state.is_copy = false;
   }
 }
 

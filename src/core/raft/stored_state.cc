@@ -27,7 +27,7 @@ void apply_write_batch(StoredState& state, const WriteBatch& batch) {
 
 StoredState make_founding_state(Configuration configuration, std::string payload, LogIndex index) {
   std::ranges::sort(configuration.voters);
-  const LogPosition position{Term(1), index};
+  const LogPosition position{kFoundingTerm, index};
   return {
       .hard_state = {.term = position.term, .commit_index = index, .trust = DiskTrust::kUnverified},
       .snapshot = std::make_shared<const Snapshot>(

@@ -12,6 +12,7 @@ struct HardState {
   std::uint64_t boot_id = 0;
   std::uint64_t write_sequence = 0;  // WriteBatch::sequence of the batch that stored this value.
   DiskTrust trust = DiskTrust::kIncomplete;
+  bool is_copy = false;  // From the detection of a copy until the voter is verified.
 
   bool operator==(const HardState&) const = default;
 };
@@ -40,7 +41,10 @@ std::uint32_t get_feature_version(const WriteBatch& batch);
 // The in-memory equivalent of StateStore::write_batch.
 void apply_write_batch(StoredState& state, const WriteBatch& batch);
 
-// The state of each founder of a new cluster: `payload` as a snapshot at `index` in term 1.
+// No leader has this term.
+inline constexpr Term kFoundingTerm(1);
+
+// The state of each founder of a new cluster: `payload` as a snapshot at `index` in kFoundingTerm.
 StoredState make_founding_state(Configuration configuration, std::string payload,
                                 LogIndex index = LogIndex(1));
 

@@ -69,6 +69,26 @@ std::optional<std::string_view> find_record_body(std::string_view content, Batch
   return body;
 }
 
+Status check_log_end(const std::filesystem::path& path, LogEnd readable_end) {
+  Result<LogEndFile> end_file = LogEndFile::open_file(path);
+  QFENCE_RETURN_IF_ERROR(end_file);
+  const std::optional<LogEnd> end = end_file->get_end();
+  if (!end) {
+    return make_error(ErrorCode::kCorruptData, "raft.end is missing or damaged");
+  }
+  const std::size_t durable_offset = end->log_id == readable_end.log_id ? end->offset : 0;
+  if (readable_end.offset < durable_offset) {
+    return make_error(ErrorCode::kCorruptData,
+                      "{} is damaged: its records end at offset {} instead of {}", path.string(),
+                      readable_end.offset, durable_offset);
+  }
+  // This daemon acknowledges the last record without writing it again. A full disk must still open.
+  if (readable_end.offset > durable_offset) {
+    std::ignore = end_file->write_end(readable_end);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<BatchLogWriter> BatchLogWriter::open_file(const std::filesystem::path& path) {
@@ -78,17 +98,20 @@ Result<BatchLogWriter> BatchLogWriter::open_file(const std::filesystem::path& pa
   if (file_size < 0) {
     return make_errno_error("seek in " + path.string());
   }
-  if (file_size == 0) {
-    if (::fdatasync(file->get()) != 0) {
-      return make_errno_error("synchronize " + path.string());
-    }
-    QFENCE_RETURN_IF_ERROR(synchronize_path(path.parent_path()));
+  if (file_size == 0 && ::fdatasync(file->get()) != 0) {
+    return make_errno_error("synchronize " + path.string());
   }
+  Result<LogEndFile> end_file = LogEndFile::open_file(path);
+  QFENCE_RETURN_IF_ERROR(end_file);
+  // The previous log stays current until the checkpoint. A failed fsync may have lost its end.
+  QFENCE_RETURN_IF_ERROR(end_file->write_end(end_file->get_end().value_or(LogEnd())));
+  QFENCE_RETURN_IF_ERROR(synchronize_path(path.parent_path()));
   // Holds a recovery even if the file system is full. Without this space, only that is lost.
   ::fallocate(file->get(), FALLOC_FL_KEEP_SIZE, 0, kReservedLogBytes);
   BatchLogWriter writer;
   writer.path_ = path;
   writer.file_ = std::move(*file);
+  writer.end_file_ = std::move(*end_file);
   writer.id_ = BatchLogId(generate_random_id());
   writer.file_size_ = file_size;
   return writer;
@@ -110,16 +133,12 @@ Status BatchLogWriter::append_batch(const WriteBatch& batch) {
     file_size_ = ((offset_ + phase) / kExtentBytes + 1) * kExtentBytes - phase;
     record.resize(file_size_ - record_offset);
   }
-  errno = ENOSPC;  // A short write sets no error.
-  if (::pwrite(file_.get(), record.data(), record.size(), static_cast<off_t>(record_offset)) !=
-          std::ssize(record) ||
-      ::fdatasync(file_.get()) != 0) {
-    return make_errno_error("write " + path_.string());
-  }
-  return {};
+  QFENCE_RETURN_IF_ERROR(write_durably(file_, path_, record_offset, record));
+  return end_file_.write_end({id_.get_value(), offset_});
 }
 
-Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path, BatchLogId id) {
+Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path, BatchLogId id,
+                                               bool has_end_file) {
   const Result<std::string> content = read_file(path, SIZE_MAX);
   if (!content && content.error().code == ErrorCode::kNotFound) {
     return make_error(ErrorCode::kCorruptData, "{} is missing", path.string());
@@ -138,6 +157,9 @@ Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path
       std::string::npos) {
     return make_error(ErrorCode::kCorruptData, "the record at offset {} of {} is damaged", offset,
                       path.string());
+  }
+  if (has_end_file) {
+    QFENCE_RETURN_IF_ERROR(check_log_end(path, {id.get_value(), offset}));
   }
   return batches;
 }

@@ -7,6 +7,7 @@
 #include "base/os/file_descriptor.h"
 #include "base/result.h"
 #include "core/raft/stored_state.h"
+#include "daemon/raft_store/log_end_file.h"
 
 namespace qfence {
 
@@ -22,19 +23,21 @@ class BatchLogWriter {
   // False if `batch` has a snapshot or a feature version, or would exceed the size limit of the
   // file.
   bool can_append(const WriteBatch& batch) const;
-  // One write and one fdatasync. After a failure, the writer must not be used again.
+  // Synchronizes the record, and then raft.end. After a failure, the writer must not be used again.
   Status append_batch(const WriteBatch& batch);
 
  private:
   std::filesystem::path path_;
   FileDescriptor file_;
+  LogEndFile end_file_;
   BatchLogId id_;
   std::size_t offset_ = 0;
   std::size_t file_size_ = 0;
 };
 
-// Ignores a torn last record. Fails with kCorruptData if the file is missing or an earlier record
-// is damaged.
-Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path, BatchLogId id);
+// Ignores a torn last record. Fails with kCorruptData if the file is missing or a record that was
+// durable is damaged. Releases before 0.6.0 wrote no raft.end, so their logs lack has_end_file.
+Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path, BatchLogId id,
+                                               bool has_end_file);
 
 }  // namespace qfence

@@ -23,10 +23,7 @@ Status renew_space_reserve(const std::filesystem::path& path, std::size_t reserv
   QFENCE_RETURN_IF_ERROR(file);
   // Without fallocate, as on a copy-on-write file system, the write still tests the disk.
   ::fallocate(file->get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(reserve_bytes));
-  if (::pwrite(file->get(), "\n", 1, 0) != 1 || ::fdatasync(file->get()) != 0) {
-    return make_errno_error("write " + path.string());
-  }
-  return {};
+  return write_durably(*file, path, 0, "\n");
 }
 
 }  // namespace qfence

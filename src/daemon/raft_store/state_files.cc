@@ -28,6 +28,17 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directo
   return lock;
 }
 
+Status write_durably(const FileDescriptor& file, const std::filesystem::path& path,
+                     std::size_t offset, std::string_view bytes) {
+  errno = ENOSPC;  // A short write sets no error.
+  if (::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) !=
+          std::ssize(bytes) ||
+      ::fdatasync(file.get()) != 0) {
+    return make_errno_error("write " + path.string());
+  }
+  return {};
+}
+
 // A killed process leaves dirty pages. A failed fsync leaves clean pages that the disk lacks.
 Status flush_and_evict_file(const std::filesystem::path& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));

@@ -13,6 +13,10 @@ Result<FileDescriptor> open_private_file(const std::filesystem::path& path);
 // Creates `directory` if necessary. Fails with kConflict if another process holds the lock.
 Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directory);
 
+// One write and one fdatasync. `path` names `file` in the error.
+Status write_durably(const FileDescriptor& file, const std::filesystem::path& path,
+                     std::size_t offset, std::string_view bytes);
+
 // Makes reads of the file, if it exists, return only durable data. Needs no free space.
 Status flush_and_evict_file(const std::filesystem::path& path);
 

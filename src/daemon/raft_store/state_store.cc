@@ -1,5 +1,7 @@
 #include "daemon/raft_store/state_store.h"
 
+#include "base/os/files.h"
+#include "daemon/raft_store/checkpoint_marker.h"
 #include "daemon/raft_store/space_reserve.h"
 #include "daemon/raft_store/state_files.h"
 #include "daemon/raft_store/state_tables.h"
@@ -126,15 +128,17 @@ Result<StoredState> StateStore::read_state() {
   const Result<BatchLogId> log_id = read_batch_log_id(**database);
   QFENCE_RETURN_IF_ERROR(log_id);
   if (log_id->is_set()) {
-    QFENCE_RETURN_IF_ERROR(replay_log(*log_id, *state));
+    QFENCE_RETURN_IF_ERROR(replay_log(*log_id, has_log_end_file(**database, *log_id), *state));
   }
   const std::string stored_identity = read_stored_file_identity(**database);
-  state->is_copy = is_copy_ = !stored_identity.empty() && stored_identity != file_identity_;
+  state->is_copy = is_copy_ =
+      (!stored_identity.empty() && stored_identity != file_identity_) ||
+      read_checkpoint_marker(database_path_.parent_path()) > state->hard_state.write_sequence;
   return state;
 }
 
-Status StateStore::replay_log(BatchLogId log_id, StoredState& state) {
-  const Result<std::vector<WriteBatch>> batches = read_batch_log(log_path_, log_id);
+Status StateStore::replay_log(BatchLogId log_id, bool has_end_file, StoredState& state) {
+  const Result<std::vector<WriteBatch>> batches = read_batch_log(log_path_, log_id, has_end_file);
   QFENCE_RETURN_IF_ERROR(batches);
   const LogIndex snapshot_index = state.snapshot ? state.snapshot->position.index : LogIndex();
   for (const WriteBatch& batch : *batches) {
@@ -180,6 +184,9 @@ Status StateStore::write_checkpoint(BatchLogId next_log_id) {
   const bool stores_identity = !is_copy_ && batch.hard_state.write_sequence != 0;
   QFENCE_RETURN_IF_ERROR(
       write_state_tables(*database_, batch, next_log_id, stores_identity ? file_identity_ : ""));
+  if (stores_identity) {
+    update_checkpoint_marker(database_path_.parent_path(), batch.hard_state.write_sequence);
+  }
   changes_ = {.hard_state = batch.hard_state};
   return {};
 }
@@ -198,6 +205,8 @@ Status StateStore::connect_database() {
     QFENCE_RETURN_IF_ERROR((*database)->execute_statement(sql));
   }
   QFENCE_RETURN_IF_ERROR(prepare_state_tables(**database, owner_));
+  // SQLite ignores a failure to synchronize the entry of its write-ahead log.
+  QFENCE_RETURN_IF_ERROR(synchronize_path(database_path_.parent_path()));
   database_ = std::move(*database);
   return {};
 }

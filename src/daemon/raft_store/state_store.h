@@ -47,7 +47,7 @@ class StateStore {
   StateStore(const std::filesystem::path& directory, const StoreIdentity& identity,
              FileDescriptor lock);
   Result<StoredState> read_state();
-  Status replay_log(BatchLogId log_id, StoredState& state);
+  Status replay_log(BatchLogId log_id, bool has_end_file, StoredState& state);
   void record_batch(const WriteBatch& batch);
   Status restart_log();
   Status write_checkpoint(BatchLogId next_log_id);

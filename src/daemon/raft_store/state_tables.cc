@@ -25,6 +25,7 @@ enum class RecordKey : std::uint64_t {
   kSnapshotPayload = 5,
   kBatchLogId = 6,    // 0 if the tables are complete. Optional in kSelfContainedVersion.
   kFileIdentity = 7,  // Absent until a daemon of 0.5.0 has written.
+  kEndFileLogId = 8,  // Equals kBatchLogId unless a release without raft.end wrote that record.
 };
 
 // `row` has the columns data and checksum.
@@ -72,6 +73,10 @@ Status create_tables(Database& database, std::string_view owner) {
 Status check_format(Database& database, std::string_view owner) {
   const Result<std::string> version = read_record(database, RecordKey::kVersion);
   QFENCE_RETURN_IF_ERROR(version);
+  // A zeroed row has this record's key, and a valid checksum.
+  if (version->empty()) {
+    return make_error(ErrorCode::kCorruptData, "the record of the format version is empty");
+  }
   if (*version != kSelfContainedVersion && *version != kContinuedVersion &&
       *version != kFeatureVersion1 && *version != kFeatureVersion2) {
     return make_error(ErrorCode::kConflict,
@@ -207,6 +212,10 @@ Result<BatchLogId> read_batch_log_id(Database& database) {
   return BatchLogId(*id);
 }
 
+bool has_log_end_file(Database& database, BatchLogId log_id) {
+  return read_record(database, RecordKey::kEndFileLogId) == fmt::to_string(log_id.get_value());
+}
+
 std::string read_stored_file_identity(Database& database) {
   return read_record(database, RecordKey::kFileIdentity).value_or("");
 }
@@ -221,8 +230,9 @@ Status write_state_tables(Database& database, const WriteBatch& batch, BatchLogI
   QFENCE_RETURN_IF_ERROR(version);
   QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion,
                                       select_format(*version, get_feature_version(batch), log_id)));
-  QFENCE_RETURN_IF_ERROR(
-      write_record(database, RecordKey::kBatchLogId, fmt::to_string(log_id.get_value())));
+  for (const RecordKey key : {RecordKey::kBatchLogId, RecordKey::kEndFileLogId}) {
+    QFENCE_RETURN_IF_ERROR(write_record(database, key, fmt::to_string(log_id.get_value())));
+  }
   raft_pb::HardState hard_state;
   encode_hard_state(batch.hard_state, hard_state);
   QFENCE_RETURN_IF_ERROR(

@@ -16,6 +16,8 @@ Status prepare_state_tables(Database& database, std::string_view owner);
 Result<StoredState> read_state_tables(Database& database);
 // The id of the records of raft.log that continue the tables. Unset if the tables are complete.
 Result<BatchLogId> read_batch_log_id(Database& database);
+// Whether the writer of log_id also wrote raft.end.
+bool has_log_end_file(Database& database, BatchLogId log_id);
 // Empty if none was stored.
 std::string read_stored_file_identity(Database& database);
 // Stores file_identity too, unless it is empty. One transaction, which a failure may leave open.

@@ -108,6 +108,35 @@ TEST(RebootTest, CopiesAndALaggingVoterWaitForTheNewestLog) {
   EXPECT_EQ(cluster.wait_for_convergence(cluster.voters), cluster.leader);
 }
 
+TEST(RebootTest, CopiesOfTheFoundingStateWaitForTheNewestLog) {
+  RaftCluster cluster({.voter_count = 4});
+  const HostList voters = cluster.list_voters();
+  const StoredState founding_state = cluster.get_host(voters[0]).disk;
+  const HostId leader = cluster.wait_for_convergence(voters);
+  const HostList followers = cluster.list_voters_except({leader});
+  cluster.crash_hosts({followers[2]});
+  ASSERT_TRUE(cluster.commit_entry(leader));
+  cluster.crash_hosts(voters);
+  cluster.advance_time(1s);
+  cluster.reboot_hosts({followers[0], followers[1]}, founding_state);
+  cluster.start_hosts(followers);
+  EXPECT_FALSE(cluster.wait_for_convergence(followers, 60s).is_set());
+  cluster.start_hosts({leader});
+  EXPECT_EQ(cluster.wait_for_convergence(voters), leader);
+  EXPECT_EQ(cluster.get_violation(), "");
+}
+
+TEST(RebootTest, LateFounderCompletesAColdQuorum) {
+  RaftCluster cluster({.voter_count = 4});
+  const HostList early_founders = cluster.list_voters_except({HostId(4)});
+  cluster.crash_hosts({HostId(4)});
+  ASSERT_TRUE(cluster.commit_entry(cluster.wait_for_convergence(early_founders)));
+  cluster.crash_hosts(early_founders);
+  const HostList returning_hosts = cluster.list_voters_except({HostId(1)});
+  cluster.start_hosts(returning_hosts);
+  EXPECT_TRUE(cluster.wait_for_convergence(returning_hosts).is_set());
+}
+
 TEST(RebootTest, OperatorAcceptsTheCopyOfASoleVoter) {
   ElectedCluster cluster({.voter_count = 1});
   cluster.reboot_hosts(cluster.voters, make_copy(cluster.get_host(cluster.leader).disk));

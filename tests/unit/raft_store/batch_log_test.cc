@@ -25,7 +25,7 @@ class BatchLogTest : public StateStoreTest {
   }
 };
 
-TEST_F(BatchLogTest, BatchNeedsOneSynchronizationAndNoGrowth) {
+TEST_F(BatchLogTest, BatchSynchronizesTheLogBeforeItsEndWithoutGrowth) {
   write_batch(make_batch(6, 1));
   const auto size_before = fs::file_size(directory / "raft.log");
   std::vector<fs::path> synchronized_names;
@@ -34,7 +34,7 @@ TEST_F(BatchLogTest, BatchNeedsOneSynchronizationAndNoGrowth) {
     return 0;
   };
   write_batch(make_batch(7, 20));
-  EXPECT_THAT(synchronized_names, testing::ElementsAre("raft.log"));
+  EXPECT_THAT(synchronized_names, testing::ElementsAre("raft.log", "raft.end"));
   EXPECT_EQ(fs::file_size(directory / "raft.log"), size_before);
 }
 
@@ -50,7 +50,8 @@ TEST_F(BatchLogTest, CleanShutdownLeavesFormatVersion1) {
   write_batch(make_batch(6, 1));
   store.reset();
   EXPECT_THAT(read_files(),
-              testing::ElementsAre(testing::Key("raft.db"), testing::Key("raft.lock")));
+              testing::ElementsAre(testing::Key("raft.checkpoint-9"), testing::Key("raft.db"),
+                                   testing::Key("raft.end"), testing::Key("raft.lock")));
   EXPECT_EQ(Database::open_file(directory / "raft.db")
                 .value()
                 ->query_integer("SELECT CAST(data AS TEXT) = '1' FROM records WHERE key = 0")
@@ -104,6 +105,48 @@ TEST_F(BatchLogTest, DamageBeforeLastRecordIsCorruption) {
     EXPECT_THAT(opened.corruption, testing::HasSubstr("record at offset 0")) << offset;
     EXPECT_TRUE(are_equal(opened.state, {}));
     EXPECT_EQ(read_files()["raft.log.corrupt"], files["raft.log"]);
+  }
+}
+
+TEST_F(BatchLogTest, TruncatedOrZeroedEndIsCorruption) {
+  write_batch(make_batch(6, 2));
+  write_batch(make_batch(8, 1));
+  const FileContents original = read_files();
+  const std::string& log = original.at("raft.log");
+  for (std::size_t offset = 0; offset <= log.find_last_not_of('\0'); ++offset) {
+    for (const std::size_t size : {offset, log.size()}) {
+      FileContents files = original;
+      files["raft.log"] = log.substr(0, offset) + std::string(size - offset, '\0');
+      replace_files(files);
+      ASSERT_THAT(StateStore::open_directory(directory, identity).value().corruption,
+                  testing::HasSubstr("is damaged"))
+          << "offset=" << offset << ", size=" << size;
+    }
+  }
+}
+
+TEST_F(BatchLogTest, TruncationOfBothLogAndEndFileIsCorruption) {
+  write_batch(make_batch(6, 2));
+  FileContents files = read_files();
+  files["raft.log"] = files["raft.end"] = "";
+  replace_files(files);
+  EXPECT_THAT(StateStore::open_directory(directory, identity).value().corruption,
+              testing::HasSubstr("raft.end"));
+}
+
+TEST_F(BatchLogTest, TornEndFileLosesNothingAndIsRepaired) {
+  write_batch(make_batch(6, 2));
+  const FileContents original = read_files();
+  ASSERT_TRUE(original.contains("raft.end"));
+  for (const std::size_t slot_offset : {0, 4096}) {
+    FileContents files = original;
+    files["raft.end"].at(slot_offset) ^= 0x10;
+    replace_files(files);
+    reopen_and_compare();
+    files = read_files();
+    files["raft.log"] = "";
+    replace_files(files);
+    EXPECT_NE(StateStore::open_directory(directory, identity).value().corruption, "");
   }
 }
 

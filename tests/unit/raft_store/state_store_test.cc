@@ -162,6 +162,43 @@ TEST_F(StateStoreTest, ReportsACopyUntilAVerifiedWrite) {
   EXPECT_FALSE(is_copy());
 }
 
+TEST_F(StateStoreTest, ReportsAnOlderCopyOverTheExistingFiles) {
+  write_batch(make_batch(2, 1));
+  const FileContents old_files = read_files();
+  WriteBatch batch = make_batch(3, 1);
+  ++batch.hard_state.write_sequence;
+  write_batch(batch);
+  store.reset();
+  EXPECT_FALSE(StateStore::open_directory(directory, identity).value().state.is_copy);
+  for (const auto& [name, content] : old_files) {
+    std::ofstream(directory / name) << content;
+  }
+  OpenedStateStore opened = StateStore::open_directory(directory, identity).value();
+  EXPECT_TRUE(opened.state.is_copy);
+  ASSERT_TRUE(opened.store->write_batch(make_batch(3, 1)));
+  opened.store.reset();
+  EXPECT_FALSE(StateStore::open_directory(directory, identity).value().state.is_copy);
+}
+
+TEST_F(StateStoreTest, ZeroedVersionRecordIsCorruption) {
+  modify_database("UPDATE records SET data = NULL, checksum = NULL WHERE key = 0");
+  const Result<OpenedStateStore> opened = StateStore::open_directory(directory, identity);
+  ASSERT_TRUE(opened) << opened.error().message;
+  EXPECT_THAT(opened->corruption, testing::HasSubstr("format version"));
+}
+
+TEST_F(StateStoreTest, FailedSynchronizationOfTheDirectoryFailsTheWrite) {
+  write_batch(make_batch(2, 1));
+  write_batch(make_batch(3, 1));
+  crash_and_compare();
+  handle_synchronization = [](const fs::path& path) {
+    const bool is_directory = fs::is_directory(path);
+    errno = EIO;
+    return is_directory ? -1 : 0;
+  };
+  EXPECT_FALSE(store->write_batch(make_batch(4, 1)));
+}
+
 TEST_F(StateStoreTest, FilesAreReadableByOwnerOnly) {
   write_batch(make_batch(2, 1));
   for (const fs::directory_entry& file : fs::directory_iterator(directory)) {
