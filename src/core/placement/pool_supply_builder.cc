@@ -10,7 +10,7 @@ void PoolSupplyBuilder::add_pools(Problem& problem, const PlacementAssumptions& 
   for (Demand& demand : problem.demands) {
     demand.visit_vms([&](const Vm& vm) {
       // As for the size, a move that restarts the VM needs both of its definitions.
-      if (vm.pending_spec && !demand.is_for_stopped_vm() && !vm.spec->live_migration()) {
+      if (vm.pending_spec && !demand.is_for_stopped_vm() && demand.activates_pending_spec) {
         PoolAmounts amounts = index.get_pool_needs(vm.id, false);
         for (const auto& [pool, amount] : index.get_pool_needs(vm.id, true)) {
           amounts[pool] = std::max(amounts[pool], amount);

@@ -62,6 +62,7 @@ struct Demand {
   bool may_stay = false;  // Its current host is a permitted one.
   // ProblemBuilder adds the members that leave the host of `vm`, and sets the further fields.
   std::vector<const Vm*> other_members;
+  bool activates_pending_spec = false;  // The move restarts a VM that has one.
   Resources size;
   std::vector<PoolNeed> pool_needs;
   std::uint32_t priority = 0;

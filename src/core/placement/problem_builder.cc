@@ -5,6 +5,7 @@
 #include <numeric>
 #include <unordered_map>
 
+#include "core/placement/departures.h"
 #include "core/placement/home_hosts.h"
 #include "core/placement/kept_capacity.h"
 #include "core/state/vm_lifecycle.h"
@@ -19,13 +20,28 @@ constexpr double kScarcityExponent = 4;
 constexpr double kTightPressure = 0.9;
 constexpr double kMaxForecastStrandingCost = 0.15;
 
-// A changed size takes effect at the next launch. Until then, a move reserves the current size.
+bool is_restarted_by_move(const PlanContext& context, const Vm& vm) {
+  PlanContext scratch{context.state, context.health, context.now_ms};
+  return context.health.service_handover_hosts.contains(vm.host) ||
+         !should_migrate_live(scratch, vm, *context.state.find_host(vm.host));
+}
+
+// A changed size takes effect at the next launch. Below feature version 2, a move reserves the
+// current size until then.
 Resources get_needed_size(const Demand& demand, const Vm& vm) {
   if (demand.is_for_stopped_vm()) {
     return vm.get_latest_size();
   }
-  return vm.spec->live_migration() ? vm.get_size()
-                                   : get_componentwise_maximum(vm.get_size(), vm.get_latest_size());
+  return demand.activates_pending_spec
+             ? get_componentwise_maximum(vm.get_size(), vm.get_latest_size())
+             : vm.get_size();
+}
+
+int get_failure_penalty(const Vm& vm, HostId host) {
+  if (host == vm.previous_host) {
+    return kAvoidedHostPenalty;
+  }
+  return std::ranges::count(*vm.failed_hosts, host) != 0 ? kAvoidedHostPenalty / 2 : 0;
 }
 
 ResourceWeights compute_weights(const Problem& problem) {
@@ -203,6 +219,9 @@ Problem ProblemBuilder::build_problem(std::vector<ProblemHost> hosts, std::vecto
                                       const PlacementAssumptions& assumptions) {
   Problem problem{.hosts = std::move(hosts), .demands = std::move(demands)};
   for (Demand& demand : problem.demands) {
+    demand.visit_vms([&](const Vm& vm) {
+      demand.activates_pending_spec |= vm.pending_spec && is_restarted_by_move(context_, vm);
+    });
     demand.visit_vms([&](const Vm& vm) { demand.size += get_needed_size(demand, vm); });
     demand.priority = context_.state.get_rule_set().get_effective_priority(*demand.vm);
     problem.is_recovery |= demand.kind == DemandKind::kExpected ||
@@ -263,7 +282,7 @@ ProblemBuilder::SharedPenalties ProblemBuilder::compute_penalties(
       penalty = kForbidden;
     } else {
       penalty += kUnmetPreferencePenalty * filter.count_unmet_preferences(*host.record) +
-                 (avoids_previous_host && id == vm.previous_host ? kAvoidedHostPenalty : 0);
+                 (avoids_previous_host ? get_failure_penalty(vm, id) : 0);
     }
   }
   return std::make_shared<const HostPenalties>(std::move(penalties));

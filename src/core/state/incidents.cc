@@ -50,7 +50,8 @@ void IncidentLog::evict_old_incidents() {
 
 const HostFailure* IncidentLog::find_failure(const Host& host, Incarnation incarnation) const {
   for (const HostFailurePointer& failure : std::views::reverse(*failures_)) {
-    if (failure->host() == host.get_name() && Incarnation(failure->incarnation()) == incarnation) {
+    if (failure->host() == host.get_name() && Incarnation(failure->incarnation()) == incarnation &&
+        !failure->is_host_removed()) {
       return &*failure;
     }
   }
@@ -64,6 +65,14 @@ HostFailure* IncidentLog::find_mutable_failure(const Host& host) {
   }
   const std::size_t index = failure->id() - failures_->front()->id();
   return &failures_.get_mutable()[index].get_mutable();
+}
+
+void IncidentLog::mark_host_removed(const Host& host) {
+  for (HostFailurePointer& failure : failures_.get_mutable()) {
+    if (failure->host() == host.get_name()) {
+      failure.get_mutable().set_is_host_removed(true);
+    }
+  }
 }
 
 std::optional<std::pair<std::size_t, int>> IncidentLog::find_down_row(std::uint64_t id,

@@ -29,6 +29,7 @@ class IncidentLog {
   std::uint64_t add_failure(cluster_pb::HostFailure failure, std::int64_t grouping_window_ms);
   // The record of host.incarnation, or nullptr.
   cluster_pb::HostFailure* find_mutable_failure(const Host& host);
+  void mark_host_removed(const Host& host);
   // Ends the VM's downtime in vm.failure_id and in each earlier failure that it was still down
   // from.
   void record_outcome(const Vm& vm, const Host* recovery_host, std::int64_t cluster_time_ms);

@@ -46,7 +46,7 @@ std::string_view find_violation(const ClusterState& state, const Host& host) {
     if (vm == nullptr || (vm->host != host.id && vm->target_host != host.id)) {
       return "it has a leaked reservation";
     }
-    total += vm->get_size();
+    total += vm->get_reserved_size(host.id);
   }
   if (total != host.reserved) {
     return "its reservations do not add up";

@@ -27,6 +27,8 @@ Status validate_stored_vm(const cluster_pb::StoredVm& stored) {
   QFENCE_RETURN_IF_ERROR(validate_range("state_since_ms", stored.state_since_ms(), 0, kMaxTimeMs));
   QFENCE_RETURN_IF_ERROR(
       validate_range("queued_since_ms", stored.queued_since_ms(), 0, kMaxTimeMs));
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("running_since_ms", stored.running_since_ms(), 0, kMaxTimeMs));
   for (const cluster_pb::StoredTransition& transition : stored.history()) {
     QFENCE_RETURN_IF_ERROR(validate_state_and_cause(transition));
   }
@@ -43,7 +45,8 @@ QFENCE_DEFINE_FIELDS(Vm, cluster_pb::StoredVm, id, version, state, cause, origin
                      epoch, target_host, highest_epoch, previous_host, state_since_ms,
                      queued_since_ms, backoff_end_ms, io_drain_end_ms, restart_count,
                      relocate_count, migration_bandwidth_mib_s, migration_address, failure_detail,
-                     is_stop_forced, overdue_detail, failure_id);
+                     is_stop_forced, overdue_detail, failure_id, stays_stopped,
+                     reserves_latest_size, running_since_ms);
 QFENCE_DEFINE_FIELDS(FenceRecord, cluster_pb::StoredFence, incarnation, revocation_reason,
                      revoked_wall_time_ms, fenced_revision, fenced_wall_time_ms, watchdog_reason);
 QFENCE_DEFINE_FIELDS(Host, cluster_pb::StoredHost, id, state, incarnation, join_token,
@@ -73,6 +76,9 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   if (vm.guest_status->epoch() != 0) {
     *stored.mutable_guest_status() = *vm.guest_status;
   }
+  for (const HostId host : *vm.failed_hosts) {
+    stored.add_failed_hosts(host.get_value());
+  }
   *stored.mutable_spec() = *vm.spec;
   if (vm.pending_spec) {
     *stored.mutable_pending_spec() = *vm.pending_spec;
@@ -87,6 +93,9 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   Vm vm;
   decode_fields(stored, vm);
   vm.spec = std::make_shared<const cluster_pb::VmSpec>(stored.spec());
+  for (const std::uint64_t host : stored.failed_hosts()) {
+    vm.failed_hosts.get_mutable().emplace_back(host);
+  }
   if (stored.has_guest_status()) {
     vm.guest_status.get_mutable() = stored.guest_status();
   }

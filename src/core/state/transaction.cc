@@ -21,7 +21,7 @@ void remove_reservation(StateData& data, HostId host_id, VmId vm_id, const Resou
 
 void add_reservation(StateData& data, HostId host_id, const Vm& vm) {
   Host& host = data.hosts.get_mutable(host_id.get_value());
-  host.reserved += vm.get_size();
+  host.reserved += vm.get_reserved_size(host_id);
   std::vector<VmId>& vm_ids = host.vm_ids.get_mutable();
   vm_ids.insert(std::ranges::lower_bound(vm_ids, vm.id), vm.id);
 }
@@ -136,6 +136,9 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
       release_target(vm);
     }
   }
+  if (state_.has_feature_version(2)) {
+    fit_target_to_latest_spec(previous, vm);
+  }
   check_vm_transition(previous.host, previous.epoch, vm);
   result_.changed_vms.push_back(vm.id);
   update_reservations(previous, vm);
@@ -166,14 +169,32 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   }
 }
 
+// The destination of a relocation launches the latest definition, so it must hold that one.
+void Transaction::fit_target_to_latest_spec(const Assignment& previous, Vm& vm) {
+  const bool is_relocating = vm.target_host.is_set() && vm.migration_phase == MigrationPhase::kNone;
+  if (is_relocating && (vm.pending_spec || vm.reserves_latest_size)) {
+    const Host& target = *state_.find_host(vm.target_host);
+    const Resources available =
+        target.get_free_resources() +
+        (previous.target_host == target.id ? previous.target_size : Resources());
+    if (!vm.get_latest_size().fits_in(available) ||
+        !find_exhausted_pool(state_, {&vm.id, 1}, target, true).empty()) {
+      release_target(vm);
+    }
+  }
+  vm.reserves_latest_size = is_relocating && vm.target_host.is_set() && vm.pending_spec;
+}
+
 void Transaction::update_reservations(const Assignment& previous, const Vm& vm) {
   if (vm.host == previous.host && vm.target_host == previous.target_host &&
-      vm.get_size() == previous.size) {
+      vm.get_size() == previous.size &&
+      vm.get_reserved_size(vm.target_host) == previous.target_size) {
     return;
   }
   for (const HostId host : {previous.host, previous.target_host}) {
     if (host.is_set()) {
-      remove_reservation(data_, host, vm.id, previous.size);
+      remove_reservation(data_, host, vm.id,
+                         host == previous.host ? previous.size : previous.target_size);
     }
   }
   add_reservations(data_, vm);

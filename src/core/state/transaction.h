@@ -25,9 +25,16 @@ class Transaction {
   // Calls modify(Vm&). Deletes the VM if it is then removed and has no instance.
   void update_vm(VmId id, auto&& modify) {
     Vm& vm = data_.vms.get_mutable(id.get_value());
-    const Assignment previous{vm.state,        vm.host,       vm.target_host,
-                              vm.epoch,        vm.get_size(), vm.spec,
-                              vm.pending_spec, vm.is_enabled, vm.get_reported_state()};
+    const Assignment previous{vm.state,
+                              vm.host,
+                              vm.target_host,
+                              vm.epoch,
+                              vm.get_size(),
+                              vm.spec,
+                              vm.pending_spec,
+                              vm.is_enabled,
+                              vm.get_reported_state(),
+                              vm.get_reserved_size(vm.target_host)};
     modify(vm);
     finish_vm_update(previous, vm);
   }
@@ -61,9 +68,11 @@ class Transaction {
     std::shared_ptr<const cluster_pb::VmSpec> pending_spec;
     bool is_enabled;
     VmState reported_state;
+    Resources target_size;
   };
 
   void finish_vm_update(const Assignment& previous, Vm& vm);
+  void fit_target_to_latest_spec(const Assignment& previous, Vm& vm);
   void update_reservations(const Assignment& previous, const Vm& vm);
   void update_disk_claims(const Assignment& previous, Vm& vm);
   void raise_disk_floors(const Vm& vm);

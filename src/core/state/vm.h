@@ -106,6 +106,9 @@ struct Vm {
   bool is_misplaced = false;  // Its host violates a rule that was set after it started.
   bool avoids_previous_host = false;
   bool is_stop_forced = false;  // The current instance is killed without a guest shutdown.
+  // It has ha=false and has failed. It is stopped once its migration's target is.
+  bool stays_stopped = false;
+  bool reserves_latest_size = false;  // target_host is reserved for pending_spec.
 
   HostId host;  // Set exactly in kStarting, kRunning, kStopping and kMigrating.
   Epoch epoch;  // Of the current or latest instance; unset before the first start.
@@ -120,10 +123,13 @@ struct Vm {
   std::int64_t queued_since_ms = 0;  // Orders the queue within one priority.
   std::int64_t backoff_end_ms = 0;
   std::int64_t io_drain_end_ms = 0;
+  // Since when the guest has run, across live migrations. 0 if it has not, or that is unknown.
+  std::int64_t running_since_ms = 0;
   std::uint32_t restart_count = 0;  // Consecutive failures on the current host.
   std::uint32_t relocate_count = 0;
   std::uint32_t migration_bandwidth_mib_s = 0;
 
+  CopyOnWrite<std::vector<HostId>> failed_hosts;  // Those that relocate_count counts.
   CopyOnWrite<std::string> migration_address;
   CopyOnWrite<std::string> failure_detail;  // The hypervisor's latest error text.
   // Why the start or stop on get_blocking_host() is late; empty if it is not.
@@ -146,9 +152,14 @@ struct Vm {
   Resources get_size() const { return get_spec_size(*spec); }
   // The size of the next instance that is launched.
   Resources get_latest_size() const { return get_spec_size(get_latest_spec()); }
+  // Precondition: `id` is `host` or target_host.
+  bool has_latest_reservation(HostId id) const { return reserves_latest_size && id == target_host; }
+  Resources get_reserved_size(HostId id) const {
+    return has_latest_reservation(id) ? get_latest_size() : get_size();
+  }
   // Whether the cluster tries to keep the VM running.
   bool is_active() const {
-    return is_enabled && state != VmState::kStopped && state != VmState::kError;
+    return is_enabled && !stays_stopped && state != VmState::kStopped && state != VmState::kError;
   }
   bool awaits_start() const { return state == VmState::kQueued || state == VmState::kWaiting; }
   // Whether the planner may stop the instance.

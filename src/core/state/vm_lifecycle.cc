@@ -60,11 +60,17 @@ void deactivate_vm(Vm& vm, VmState state) {
 }
 
 void activate_pending_spec(Vm& vm) {
-  const Resources reserved_size = vm.get_size();
+  const Resources reserved_size = vm.get_reserved_size(vm.target_host);
   vm.spec = std::exchange(vm.pending_spec, nullptr);
   if (!vm.get_size().fits_in(reserved_size)) {
     clear_target(vm);
   }
+}
+
+void reset_failure_counts(Vm& vm) {
+  vm.restart_count = 0;
+  vm.relocate_count = 0;
+  vm.failed_hosts = {};
 }
 
 std::int64_t compute_backoff_ms(const Vm& vm) {
@@ -144,8 +150,8 @@ void start_instance(Vm& vm, HostId host) {
 
 void enable_vm(Vm& vm, VmCause cause, std::int64_t now_ms) {
   vm.is_enabled = true;
-  vm.restart_count = 0;
-  vm.relocate_count = 0;
+  vm.stays_stopped = false;
+  reset_failure_counts(vm);
   vm.backoff_end_ms = 0;
   set_cause(vm, cause);
   if (vm.state != VmState::kStopping) {
@@ -185,6 +191,10 @@ void release_target(Vm& vm) {
 void finish_stop(Vm& vm, std::int64_t now_ms) {
   QFENCE_CHECK(vm.host.is_set(), "VM {} in state {} has no instance to stop", vm.get_name(),
                get_state_name(vm.state));
+  if (const std::int64_t since_ms = std::exchange(vm.running_since_ms, 0);
+      since_ms != 0 && now_ms - since_ms >= kStableRunMs) {
+    reset_failure_counts(vm);
+  }
   if (vm.migration_phase == MigrationPhase::kQueued) {
     vm.migration_phase = MigrationPhase::kNone;  // The next instance uses the reservation.
   }
@@ -195,6 +205,7 @@ void finish_stop(Vm& vm, std::int64_t now_ms) {
   }
   // No watchdog controls a domain whose adoption was not confirmed, so it may still run.
   const bool was_adopting = vm.origin == InstanceOrigin::kAdoption;
+  const bool stays_stopped = std::exchange(vm.stays_stopped, false);
   detach_instance(vm);
   vm.backoff_end_ms = 0;
   if (vm.pending_spec) {
@@ -204,7 +215,7 @@ void finish_stop(Vm& vm, std::int64_t now_ms) {
     vm.origin = InstanceOrigin::kAdoption;
     vm.cause = VmCause::kAdoptionFailed;
     deactivate_vm(vm, VmState::kError);
-  } else if (!vm.is_enabled) {
+  } else if (!vm.is_enabled || stays_stopped) {
     deactivate_vm(vm, VmState::kStopped);
   } else {
     vm.queued_since_ms = now_ms;
@@ -212,13 +223,20 @@ void finish_stop(Vm& vm, std::int64_t now_ms) {
   }
 }
 
+void keep_stopped_without_ha(Vm& vm) {
+  const bool is_start_requested =
+      vm.state == VmState::kStopping &&
+      (vm.cause == VmCause::kRelocated || vm.cause == VmCause::kRestarted ||
+       vm.cause == VmCause::kEnabled);
+  vm.stays_stopped |= !vm.spec->ha() && !is_start_requested;
+}
+
 void handle_instance_failure(Vm& vm, const Host& host, bool has_storage, std::int64_t now_ms) {
   const bool is_external_start_failure =
       is_external_failure(vm.cause) && vm.state == VmState::kStarting;
   const std::int64_t queued_since_ms = vm.queued_since_ms;
   if (vm.state == VmState::kRunning && now_ms - vm.state_since_ms >= kStableRunMs) {
-    vm.restart_count = 0;
-    vm.relocate_count = 0;
+    reset_failure_counts(vm);
   }
   // After a lost lease the VM stays on its host: it may start elsewhere only after Fenced.
   const bool has_lost_lease = vm.cause == VmCause::kLeaseLost;

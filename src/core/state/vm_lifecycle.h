@@ -22,6 +22,9 @@ void reassign_vm(Vm& vm, HostId target_host);
 // Gives up target_host. A migration target keeps its reservation until its stop is confirmed.
 void release_target(Vm& vm);
 
+// Call before a failure of the instance is handled. Only an operator's request then starts a VM
+// with ha=false again, also if it was moving. Needs feature version 2.
+void keep_stopped_without_ha(Vm& vm);
 // Each of these three needs the instance's confirmed stop, or Fenced for its host.
 void finish_stop(Vm& vm, std::int64_t now_ms);
 void handle_instance_failure(Vm& vm, const Host& host, bool has_storage, std::int64_t now_ms);

@@ -43,6 +43,19 @@ TEST_F(ReusedNameTest, DefinitionsThatNameARemovedHostStayEditable) {
               HasSubstr("no host or rack is named r4"));
 }
 
+TEST_F(ReusedNameTest, ReplacementHostLeavesItsPredecessorsIncident) {
+  fence_host("r3-h1");
+  execute("remove_host { host: 'r3-h1' }");
+  const HostFailurePointer failure = get_state().get_data().incidents.get_failures().front();
+  advance_time(10'000);
+  execute("add_host { host { name: 'r3-h1' rack: 'r3' } }");
+  join_host("r3-h1");
+  submit_for_host("leave", "r3-h1");
+  fence_host("r3-h1");
+  EXPECT_EQ(get_state().get_data().incidents.get_failures().front()->DebugString(),
+            failure->DebugString());
+}
+
 TEST_F(ReusedNameTest, LastHostOfARequiredLocationCannotLeaveIt) {
   start_vm("db", "r3-h1");
   set_rule("name: 'pin' kind: REQUIRED_LOCATION vms: 'db' racks: 'r3'");

@@ -212,6 +212,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command
   for (const VmId id : std::vector(*host.vm_ids)) {
     transaction.update_vm(id, [&](Vm& vm) {
       if (vm.host == host_id) {
+        if (state.has_feature_version(2)) {
+          keep_stopped_without_ha(vm);
+        }
         handle_host_fenced(vm, get_fence_io_drain_ms(state, vm), transaction.get_time_ms());
         vm.queued_since_ms = failure_start_ms;
       } else {

@@ -222,7 +222,18 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
       vm.io_drain_end_ms = transaction.get_time_ms() + state.get_settings().io_drain_ms();
     }
     const bool keeps_host = can_restart_on_host(state, vm, host);
+    if (state.has_feature_version(2) && effect == ReportEffect::kInstanceFailed &&
+        vm.state == VmState::kMigrating && report.stop_cause != StopCause::kLeaseLost) {
+      keep_stopped_without_ha(vm);
+    }
     apply_effect(effect, vm, host, report, has_storage, transaction.get_time_ms());
+    if (state.has_feature_version(2) && effect == ReportEffect::kInstanceFailed &&
+        vm.relocate_count > vm.failed_hosts->size()) {
+      vm.failed_hosts.get_mutable().push_back(host_id);
+    }
+    if (state.has_feature_version(2) && vm.state == VmState::kRunning && vm.running_since_ms == 0) {
+      vm.running_since_ms = transaction.get_time_ms();
+    }
     if (keeps_host && vm.state == VmState::kQueued) {
       reassign_vm(vm, host_id);
     }

@@ -170,6 +170,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& com
   transaction.emit_host_event(ClusterEventKind::kHostRemoved, host_id);
   transaction.get_data().metadata.get_mutable().removed_credentials.push_back(
       (*host)->spec->credentials());
+  if (transaction.get_state().has_feature_version(2)) {
+    transaction.get_data().incidents.mark_host_removed(**host);
+  }
   transaction.get_data().host_ids.erase(command.host());
   transaction.get_data().hosts.erase(host_id.get_value());
   ApplyResult& result = transaction.get_result();

@@ -53,7 +53,11 @@ Status check_action(const ClusterState& state, const PlanAction& action) {
       has_datastores(state, *vm, host_id)) {
     return {};
   }
-  return check_destination(state, {&vm->id, 1}, *state.find_host(host_id), RuleFilter(state, *vm));
+  // A VM with live_migration is restarted only if it cannot stay, so it stops in any case.
+  const bool is_latest = state.has_feature_version(2) && action.kind() == PlanAction::RELOCATE &&
+                         !vm->spec->live_migration();
+  return check_destination(state, {&vm->id, 1}, *state.find_host(host_id), RuleFilter(state, *vm),
+                           is_latest);
 }
 
 VmCause get_move_cause(const ClusterState& state, const PlanAction& action, const Vm& vm) {

@@ -40,7 +40,7 @@ Status check_movable(const ClusterState& state, const Vm& vm, const MoveRequest&
   if (!vm.is_enabled) {
     return refuse("it is disabled; enable it first");
   }
-  if (vm.state == VmState::kStopped || vm.state == VmState::kError) {
+  if (!vm.is_active()) {
     return refuse("enable it first");
   }
   if (vm.migration_phase != MigrationPhase::kNone || vm.origin == InstanceOrigin::kAdoption) {
@@ -60,11 +60,13 @@ Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
     assumptions.departing_vms.insert(vms.begin(), vms.end());
   }
   const RuleFilter filter(state, vm, assumptions);
+  const bool is_latest = !request.is_live && state.has_feature_version(2);
+  const Resources size = is_latest ? vm.get_latest_size() : vm.get_size();
   const auto check_host = [&](const Host& host) -> Status {
     if (std::ranges::count(request.hints.unreachable_hosts(), host.id.get_value()) != 0) {
       return make_error(ErrorCode::kConflict, "the host is not online: it has stopped responding");
     }
-    return check_destination(state, vms, host, filter);
+    return check_destination(state, vms, host, filter, is_latest);
   };
   if (!request.to.empty()) {
     const Result<const Host*> host = resolve_host(state, request.to);
@@ -76,7 +78,7 @@ Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
     return (*host)->id;
   }
   const auto is_suitable = [&](const Host& host) {
-    return (vm.get_size().fits_in(host.get_free_resources()) || host.id == vm.target_host) &&
+    return (size.fits_in(host.get_free_resources()) || host.id == vm.target_host) &&
            check_host(host);
   };
   if (const Host* host = state.find_host(HostId(request.hints.suggested_host()));
@@ -99,7 +101,7 @@ Result<HostId> choose_destination(const ClusterState& state, const Vm& vm,
   return make_error(ErrorCode::kNoCapacity,
                     "cannot {} VM {}: no other online host that its rules permit has "
                     "memory_mib={} and vcpus={} free{}",
-                    request.get_verb(), request.vm, vm.spec->memory_mib(), vm.spec->vcpus(),
+                    request.get_verb(), request.vm, size.memory_mib, size.vcpus,
                     vms.size() > 1 ? ", plus capacity for its affinity group" : "");
 }
 

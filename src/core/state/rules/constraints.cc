@@ -124,7 +124,7 @@ int RuleFilter::count_unmet_preferences(const Host& host) const {
 }
 
 Status check_destination(const ClusterState& state, std::span<const VmId> vms, const Host& host,
-                         const RuleFilter& filter) {
+                         const RuleFilter& filter, bool is_latest) {
   if (!host.accepts_vms()) {
     return make_error(ErrorCode::kConflict, "the host is {}", describe_unavailability(host));
   }
@@ -141,11 +141,11 @@ Status check_destination(const ClusterState& state, std::span<const VmId> vms, c
       return make_error(ErrorCode::kConflict, "the host {}", reason->format_text());
     }
     if (vm.target_host != host.id) {
-      size += vm.get_size();
+      size += is_latest ? vm.get_latest_size() : vm.get_size();
     }
   }
   // A domain that is being adopted already has its pages and devices.
-  if (const std::string pool = find_exhausted_pool(state, vms, host);
+  if (const std::string pool = find_exhausted_pool(state, vms, host, is_latest);
       !pool.empty() && state.find_vm(vms.front())->origin != InstanceOrigin::kAdoption) {
     return make_error(ErrorCode::kNoCapacity, "other VMs use the host's {}", pool);
   }

@@ -48,8 +48,9 @@ class RuleFilter {
 
 // Checks that `host` accepts VMs, has capacity for all of `vms` and violates none of their rules.
 // `vms` is one VM, or members of one affinity group.
+// With is_latest, it checks the pending definitions, which a restart activates.
 Status check_destination(const ClusterState& state, std::span<const VmId> vms, const Host& host,
-                         const RuleFilter& filter);
+                         const RuleFilter& filter, bool is_latest = false);
 
 // `vm`, followed by the other active members of its affinity group.
 std::vector<VmId> list_vms_moving_with(const ClusterState& state, const Vm& vm);

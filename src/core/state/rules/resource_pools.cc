@@ -31,7 +31,9 @@ PoolAmounts sum_pool_needs(const ClusterState& state, const Host& host,
                            std::span<const VmId> excluded_vms) {
   PoolAmounts total;
   for (const VmId id : *host.vm_ids) {
-    for (const auto& [pool, amount] : state.get_data().definition_index.get_pool_needs(id, false)) {
+    const bool is_latest = state.find_vm(id)->has_latest_reservation(host.id);
+    for (const auto& [pool, amount] :
+         state.get_data().definition_index.get_pool_needs(id, is_latest)) {
       total[resolve_pool(host, pool)] += std::ranges::count(excluded_vms, id) == 0 ? amount : 0;
     }
   }
@@ -39,10 +41,11 @@ PoolAmounts sum_pool_needs(const ClusterState& state, const Host& host,
 }
 
 std::string find_exhausted_pool(const ClusterState& state, std::span<const VmId> vms,
-                                const Host& host) {
+                                const Host& host, bool is_latest) {
   std::optional<PoolAmounts> total;
   for (const VmId id : state.has_feature_version(1) ? vms : std::span<const VmId>()) {
-    for (const auto& [pool, amount] : state.get_data().definition_index.get_pool_needs(id, false)) {
+    for (const auto& [pool, amount] :
+         state.get_data().definition_index.get_pool_needs(id, is_latest)) {
       const std::int64_t capacity = get_pool_capacity(host, pool);
       if (capacity == kUnlimitedPool) {
         continue;

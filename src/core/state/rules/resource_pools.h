@@ -19,7 +19,8 @@ PoolAmounts sum_pool_needs(const ClusterState& state, const Host& host,
                            std::span<const VmId> excluded_vms = {});
 
 // A pool of `host` that cannot hold `vms` beside the host's other VMs, or an empty string.
+// With is_latest, `vms` need what their pending definitions do.
 std::string find_exhausted_pool(const ClusterState& state, std::span<const VmId> vms,
-                                const Host& host);
+                                const Host& host, bool is_latest = false);
 
 }  // namespace qfence
