@@ -156,7 +156,8 @@ class MainLoop {
                        .device = properties_.device,
                        .extra_stop_budget = properties_.extra_stop_budget,
                        .storage_filter_error = filter_ ? "" : filter_.error().message,
-                       .min_stop_budget = properties_.min_stop_budget}};
+                       .min_stop_budget = properties_.min_stop_budget,
+                       .reset_latency = properties_.reset_latency}};
       std::ranges::copy(core_.get_reports(), std::back_inserter(snapshot));
       snapshot.emplace_back(core_.get_status());
       clients_.add_subscriber(descriptor, snapshot);

@@ -107,7 +107,8 @@ void SimulatedDaemon::handle_watchdog_output(const std::optional<WatchdogStatus>
   node_thread_.post_task(kThreadDelay, [this, status, reports] {
     if (status) {
       watchdog_status_ = *status;
-      node_->handle_watchdog_status(*status);
+      watchdog_status_.min_lease = min_lease_;
+      node_->handle_watchdog_status(watchdog_status_);
     }
     for (const InstanceReport& report : reports) {
       node_->handle_instance_report(report);
@@ -281,6 +282,7 @@ void SimulatedDaemon::run_lease_step() {
     }
   }
   if (output.report) {
+    lease_report_ = output.report;
     node_thread_.post_task(kThreadDelay,
                            [this, report = output.report] { node_->handle_lease_report(report); });
   }

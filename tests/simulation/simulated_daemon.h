@@ -33,6 +33,7 @@ class SimulatedDaemon {
   void stall_disk(Duration duration) { disk_stall_end_time_ = environment_.get_time() + duration; }
   // The daemon replicates and renews as usual, but no report or request of it reaches the leader.
   void set_drops_proposals(bool drops_proposals) { drops_proposals_ = drops_proposals; }
+  void set_min_lease(Duration min_lease) { min_lease_ = min_lease; }
   void set_storage_health(bool is_reachable);
   void handle_watchdog_output(const std::optional<WatchdogStatus>& status,
                               const std::vector<InstanceReport>& reports);
@@ -42,6 +43,7 @@ class SimulatedDaemon {
 
   // Null while the daemon is down.
   const Node* find_node() const { return node_ ? &*node_ : nullptr; }
+  const LeaseReport& get_lease_report() const { return *lease_report_; }
   StoredState& get_disk() { return disk_; }
 
  private:
@@ -67,6 +69,8 @@ class SimulatedDaemon {
   std::optional<Node> node_;
   std::optional<LeaseEngine> lease_engine_;
   std::shared_ptr<const LeaseView> published_view_;
+  std::shared_ptr<const LeaseReport> lease_report_;
+  Duration min_lease_{};
   StoredState disk_;
   SimulatedKeyring keyring_;
   SimulatedLinks links_;

@@ -78,41 +78,30 @@ void Controller::append_entries(const ClusterState& applied,
   log_.share_records_if_idle(applied, times.cluster_time_ms);
   const LogIndex initial_index = raft_.get_last_index();
   log_.raise_feature_version_if_supported(times);
-  if (std::exchange(handled_report_, report) != report) {
+  const bool is_report_new = std::exchange(handled_report_, report) != report;
+  if (is_report_new) {
     const HostHealth previous_health = health_.get_health();
     health_.handle_report(applied, *report);
-    monitor_.handle_report(applied, *report, health_);
     if (health_.get_health() != previous_health) {
       plan_time_ = std::min(plan_time_, earliest_plan_time_);
-    }
-    if (times.now - report->time <= kMaxReportAge) {
-      add_revocations(log_.get_state(), report->revocable, *report, commands_);
-      add_revocations(log_.get_state(),
-                      select_revocations(log_.get_state(), monitor_.get_unresponsive_hosts(),
-                                         times.cluster_time_ms),
-                      *report, commands_);
-    }
-    fence_append_time_ = times.now;
-    // Without this entry, a voter would assume a former, longer lease after every reboot.
-    const ClusterState& state = log_.get_state();
-    if (state.get_data().metadata->longest_lease_ms > state.get_settings().lease_ms() &&
-        report->sole_lease_generation ==
-            raft_.get_latest_configuration().configuration.generation &&
-        state.has_feature_version(1)) {
-      commands_.emplace_back().mutable_expire_longer_leases();
     }
   }
   if (!reports_.empty()) {
     log_.append_commands(std::exchange(reports_, {}), times);
   }
   requests_.append_requests(log_, health_.get_health(), times);
-  if (times.now >= fence_append_time_) {
-    const std::size_t previous_count = commands_.size();
-    fence_append_time_ = add_fences(log_.get_state(), *report, times, commands_);
-    plan_time_ = commands_.size() > previous_count ? times.now : plan_time_;
+  CommandList commands;
+  if (is_report_new) {
+    add_lease_decisions(applied, *report, times, commands);
+    fence_append_time_ = times.now;
   }
-  if (!commands_.empty()) {
-    log_.append_commands(std::exchange(commands_, {}), times);
+  if (times.now >= fence_append_time_) {
+    const std::size_t previous_count = commands.size();
+    fence_append_time_ = add_fences(log_.get_state(), *report, times, commands);
+    plan_time_ = commands.size() > previous_count ? times.now : plan_time_;
+  }
+  if (!commands.empty()) {
+    log_.append_commands(std::move(commands), times);
   }
   if (CommandList joins = joins_.take_due_joins(log_.get_state(), *report, times); !joins.empty()) {
     log_.append_commands(std::move(joins), times);
@@ -126,8 +115,28 @@ void Controller::append_entries(const ClusterState& applied,
   }
 }
 
+void Controller::add_lease_decisions(const ClusterState& applied, const LeaseReport& report,
+                                     const LeaderTimes& times, CommandList& commands) {
+  const ClusterState& state = log_.get_state();
+  monitor_.handle_report(applied, report, health_, &state);
+  if (times.now - report.time <= kMaxReportAge) {
+    add_revocations(state, report.revocable, report, commands);
+    add_revocations(
+        state, select_revocations(state, monitor_.get_unresponsive_hosts(), times.cluster_time_ms),
+        report, commands);
+  }
+  // Without this entry, a voter would assume a former, longer lease after every reboot.
+  if (state.get_data().metadata->longest_lease_ms > state.get_settings().lease_ms() &&
+      report.sole_lease_generation == raft_.get_latest_configuration().configuration.generation &&
+      state.has_feature_version(1)) {
+    commands.emplace_back().mutable_expire_longer_leases();
+  }
+}
+
 MonotonicTime Controller::get_next_wakeup() const {
-  return raft_.can_propose() ? std::min(plan_time_, fence_append_time_) : MonotonicTime::max();
+  return raft_.can_propose()
+             ? std::min({plan_time_, fence_append_time_, requests_.get_next_wakeup()})
+             : MonotonicTime::max();
 }
 
 void Controller::append_plan(const LeaderTimes& times) {

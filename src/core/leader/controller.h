@@ -13,6 +13,9 @@ namespace qfence {
 
 // Orders the entries of one term's leader: reports, requests, revocations, fences, joins and plans.
 // It keeps no plan, so a new leader continues from the log alone.
+//
+// Invariant: each decision is taken on the state at the end of the log, and appended before any
+// other entry. It therefore applies to exactly that state, or never.
 class Controller {
  public:
   // `applied` is the state at raft.get_commit_index().
@@ -26,9 +29,12 @@ class Controller {
   Term get_term() const { return term_; }
   LeaderLog& get_log() { return log_; }
   RequestQueue& get_request_queue() { return requests_; }
+  ProgressMonitor& get_progress_monitor() { return monitor_; }
   MonotonicTime get_next_wakeup() const;
 
  private:
+  void add_lease_decisions(const ClusterState& applied, const LeaseReport& report,
+                           const LeaderTimes& times, CommandList& commands);
   void append_plan(const LeaderTimes& times);
 
   RaftNode& raft_;
@@ -38,7 +44,6 @@ class Controller {
   HealthMonitor health_;
   ProgressMonitor monitor_;
   std::shared_ptr<const LeaseReport> handled_report_;
-  std::vector<cluster_pb::Command> commands_;  // Revocations and fences for the next entry.
   std::vector<cluster_pb::Command> reports_;
   JoinQueue joins_;
   MonotonicTime fence_append_time_ = MonotonicTime::max();

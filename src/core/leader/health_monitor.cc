@@ -47,6 +47,12 @@ void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& 
     if (!host_report.is_unreachable) {
       health_.live_hosts.insert(host);
     }
+    const Host* record = state.find_host(host);
+    const bool is_online = record != nullptr && record->state == HostState::kOnline;
+    if (host_report.min_lease ? is_online || !host_report.is_unreachable
+                              : is_online && !host_report.is_unreachable) {
+      health_.min_leases[host] = host_report.min_lease;
+    }
     if (host_report.lacks_service_link) {
       health_.hosts_without_service_link.insert(host);
     }
@@ -54,6 +60,7 @@ void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& 
       health_.service_handover_hosts.insert(host);
     }
     if (host_report.lacks_quorum || host_report.is_presumed_alive ||
+        host_report.min_lease > from_milliseconds(state.get_settings().lease_ms()) ||
         has_other_watchdog(state, host, host_report)) {
       health_.lagging_hosts.insert(host);
     }

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "core/log/entry_codec.h"
 #include "core/log/feature_gate.h"
+#include "core/routing/entry_check.h"
 #include "core/state/commands.h"
 #include "core/state/request_log.h"
 #include "core/state/vm_selection.h"
@@ -76,6 +77,7 @@ Status LeaderLog::append_request(cluster_pb::Entry& entry, const LeaderTimes& ti
   QFENCE_RETURN_IF_ERROR(check_feature_version(state_, entry.commands(0)));
   set_times(entry, times);
   remove_unchanged_vms(state_, entry);
+  QFENCE_RETURN_IF_ERROR(check_decodable(entry));
   return append_entry(entry, times);
 }
 
@@ -106,14 +108,16 @@ Status LeaderLog::append_entry(cluster_pb::Entry& entry, const LeaderTimes& time
 ApplyResult LeaderLog::append_commands(std::vector<cluster_pb::Command> commands,
                                        const LeaderTimes& times) {
   cluster_pb::Entry entry;
-  set_times(entry, times);
   for (cluster_pb::Command& command : commands) {
     *entry.add_commands() = std::move(command);
   }
   restrict_to_feature_version(state_, entry);
-  if (entry.commands().empty()) {
-    return {};
-  }
+  remove_undecodable_commands(entry);
+  return entry.commands().empty() ? ApplyResult() : append_internal_entry(std::move(entry), times);
+}
+
+ApplyResult LeaderLog::append_internal_entry(cluster_pb::Entry entry, const LeaderTimes& times) {
+  set_times(entry, times);
   const Result<LogIndex> index = raft_.propose(encode_entry(entry), times.now);
   QFENCE_CHECK(index.has_value(), "cannot append an entry: {}", index.error().message);
   return state_.apply(*index, entry);

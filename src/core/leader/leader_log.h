@@ -31,6 +31,7 @@ class LeaderLog {
   Status append_request(cluster_pb::Entry& entry, const LeaderTimes& times);
   // Omits what the feature version does not permit.
   ApplyResult append_commands(std::vector<cluster_pb::Command> commands, const LeaderTimes& times);
+  void append_empty_entry(const LeaderTimes& times) { append_internal_entry({}, times); }
   void raise_feature_version_if_supported(const LeaderTimes& times);
   // The configuration that append_request would result in.
   Configuration predict_configuration(cluster_pb::Entry entry, const LeaderTimes& times) const;
@@ -40,6 +41,7 @@ class LeaderLog {
 
  private:
   Status append_entry(cluster_pb::Entry& entry, const LeaderTimes& times);
+  ApplyResult append_internal_entry(cluster_pb::Entry entry, const LeaderTimes& times);
 
   RaftNode& raft_;
   ClusterState state_;

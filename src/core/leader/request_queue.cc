@@ -11,15 +11,14 @@ namespace {
 
 // Bounds the requests that a Revoke or Fenced can wait behind.
 constexpr std::uint64_t kMaxUncommittedEntryCount = 8192;
-// Another host can list a peer as silent one renewal interval before the leader does.
-constexpr std::int64_t kUnreachableWaitMs = 1500;
+// A new leader can take this long to receive the health of every host.
+constexpr std::int64_t kHealthWaitMs = 2500;
 // A request that waits for its admission check is refused before its client's timeout.
 constexpr std::int64_t kMaxAdmissionWaitMs = 4000;
 constexpr std::size_t kMaxWaitingRequestCount = 256;
 
 // A retry must get its first outcome, although that outcome changed the entity tags.
-Status check_proposal(const ClusterState& state, const node_pb::Proposal& proposal) {
-  const bool is_retry = find_earlier_outcome(state.get_data(), proposal.entry()).has_value();
+Status check_proposal(const ClusterState& state, const node_pb::Proposal& proposal, bool is_retry) {
   return is_retry ? Status()
                   : check_preconditions(state, proposal.entry().commands(0),
                                         {proposal.token_hash(), proposal.if_match()});
@@ -49,6 +48,7 @@ void RequestQueue::remove_expired_requests(std::int64_t cluster_time_ms) {
 void RequestQueue::append_requests(LeaderLog& log, const HostHealth& health,
                                    const LeaderTimes& times) {
   remove_expired_requests(times.cluster_time_ms);
+  stall_notice_.deactivate_if_due(times.now);
   needs_other_leader_ = false;
   for (Request& request : std::exchange(queue_, {})) {
     if (times.cluster_time_ms <= request.proposal.expiry_cluster_time_ms() &&
@@ -63,6 +63,8 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
   cluster_pb::Entry& entry = *request.proposal.mutable_entry();
   const std::uint64_t uncommitted_count =
       raft_.get_last_index().get_value() - raft_.get_commit_index().get_value();
+  const bool is_retry = find_earlier_outcome(log.get_state().get_data(), entry).has_value();
+  bool is_bulk = false;
   Status status;
   if (uncommitted_count >= kMaxUncommittedEntryCount) {
     status = make_error(ErrorCode::kOverloaded,
@@ -74,7 +76,8 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
                         "cannot add a host that supports only feature_version={}; install qfence "
                         "{} on it, and join again",
                         request.proposal.added_host_feature_version(), QFENCE_VERSION);
-  } else if (const Status check = check_proposal(log.get_state(), request.proposal); !check) {
+  } else if (const Status check = check_proposal(log.get_state(), request.proposal, is_retry);
+             !check) {
     status = check;
   } else if (is_configuration_command(entry.commands(0))) {
     const Configuration configuration = log.predict_configuration(entry, times);
@@ -82,21 +85,30 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
     if (!raft_.can_change_configuration() || !configuration.has_voter(self_)) {
       return false;
     }
-  } else if (!find_earlier_outcome(log.get_state().get_data(), entry)) {
+    if (!is_retry) {
+      status = prepare_request(log.get_state(), health, *entry.mutable_commands(0));
+    }
+    if (!status && times.cluster_time_ms < request.arrival_cluster_time_ms + kHealthWaitMs) {
+      return false;
+    }
+  } else if (!is_retry) {
     // Not for a retry, which must get its first outcome and not a refusal.
-    const auto verdict = obtain_verdict(request, log.get_state(), health, times.cluster_time_ms);
-    if (!verdict) {
+    const auto verdict =
+        entry.commands(0).has_confirm_powered_off()
+            ? verify_host_silent(request, log.get_state(), health, times.now)
+            : obtain_verdict(request, log.get_state(), health, times.cluster_time_ms);
+    is_bulk = verdict && *verdict && is_bulk_change(log.get_state(), entry.commands(0));
+    if (!verdict || (is_bulk && !stall_notice_.announce_stall(log, times))) {
       return false;
     }
     status = verdict->and_then(
         [&] { return prepare_request(log.get_state(), health, *entry.mutable_commands(0)); });
-    if (!status && entry.commands(0).has_confirm_powered_off() &&
-        times.cluster_time_ms < request.arrival_cluster_time_ms + kUnreachableWaitMs) {
-      return false;
-    }
   }
   if (status) {
     status = log.append_request(entry, times);
+  }
+  if (is_bulk) {
+    stall_notice_.cover_appended_entries(times.now);
   }
   if (status) {
     raft_.expedite_commit(request.origin, raft_.get_last_index());
@@ -123,7 +135,9 @@ std::optional<Status> RequestQueue::obtain_verdict(Request& request, const Clust
         "the leader's queue of admission checks exceeds {} requests or {} ms; retry later",
         kMaxWaitingRequestCount, kMaxAdmissionWaitMs);
   }
-  if (!std::exchange(is_check_running_, true)) {
+  // An earlier request can have its verdict, and still wait for the stall notice.
+  if (std::ranges::none_of(queue_, &Request::has_check_started) &&
+      !std::exchange(is_check_running_, true)) {
     request.has_check_started = true;
     due_check_ =
         std::make_shared<AdmissionCheck>(AdmissionCheck{raft_.get_term(), state, health, command});
@@ -138,6 +152,56 @@ void RequestQueue::handle_admission_verdict(Status verdict) {
       request != queue_.end()) {
     request->verdict = std::move(verdict);
   }
+}
+
+// A refusal waits for the end of the poll, because the voters list a host as silent at different
+// times.
+std::optional<Status> RequestQueue::verify_host_silent(Request& request, const ClusterState& state,
+                                                       const HostHealth& health,
+                                                       MonotonicTime now) {
+  cluster_pb::Command& command = *request.proposal.mutable_entry()->mutable_commands(0);
+  const Host* host = state.find_host(command.confirm_powered_off().host());
+  if (host == nullptr || host->state == HostState::kFenced) {
+    return Status();
+  }
+  if (!request.silence_poll) {
+    request.silence_poll.emplace(host->id, silence_query_count_ + 1);
+  }
+  SilencePoll& poll = *request.silence_poll;
+  if (poll.start_round_if_due(raft_.get_round_trip(), now)) {
+    node_pb::SilenceQuery& query = silence_queries_.emplace_back();
+    query.set_term(raft_.get_term().get_value());
+    query.set_sequence(++silence_query_count_);
+    query.set_host(host->id.get_value());
+  }
+  Status status = prepare_request(state, health, command);
+  if (const Host* voter = state.find_host(poll.find_hearing_voter()); status && voter != nullptr) {
+    status = make_error(ErrorCode::kConflict,
+                        "cannot confirm that host {} is powered off: a voter still hears it ({}); "
+                        "check the name",
+                        host->get_name(), voter->get_name());
+  }
+  const std::vector<HostId>& voters = raft_.get_latest_configuration().configuration.voters;
+  const bool is_decided = poll.has_timed_out() || (status && poll.have_all_answered(voters));
+  return is_decided ? std::optional(status) : std::nullopt;
+}
+
+void RequestQueue::handle_silence_answer(HostId voter, const node_pb::SilenceQuery& answer) {
+  for (Request& request : queue_) {
+    if (request.silence_poll && answer.term() == request.proposal.term()) {
+      request.silence_poll->handle_answer(voter, answer);
+    }
+  }
+}
+
+MonotonicTime RequestQueue::get_next_wakeup() const {
+  MonotonicTime wakeup = MonotonicTime::max();
+  for (const Request& request : queue_) {
+    if (request.silence_poll) {
+      wakeup = std::min(wakeup, request.silence_poll->get_next_round_time());
+    }
+  }
+  return wakeup;
 }
 
 void RequestQueue::refuse_request(const Request& request, const Error& error) {

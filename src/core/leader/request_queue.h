@@ -10,6 +10,8 @@
 
 #include "core/leader/admission_check.h"
 #include "core/leader/leader_log.h"
+#include "core/leader/silence_poll.h"
+#include "core/leader/stall_notice.h"
 #include "core/routing/node.pb.h"
 
 namespace qfence {
@@ -34,6 +36,13 @@ class RequestQueue {
     return std::exchange(due_check_, {});
   }
   void handle_admission_verdict(Status verdict);
+  // Each one is for every voter, including this host.
+  std::vector<node_pb::SilenceQuery> take_silence_queries() {
+    return std::exchange(silence_queries_, {});
+  }
+  void handle_silence_answer(HostId voter, const node_pb::SilenceQuery& answer);
+  StallNotice& get_stall_notice() { return stall_notice_; }
+  MonotonicTime get_next_wakeup() const;
   // A queued request removes this host, which only another leader can do.
   bool needs_other_leader() const { return needs_other_leader_; }
   std::size_t count_seen_requests() const { return seen_requests_.size(); }
@@ -46,6 +55,7 @@ class RequestQueue {
     std::int64_t arrival_cluster_time_ms = 0;
     bool has_check_started = false;
     std::optional<Status> verdict;
+    std::optional<SilencePoll> silence_poll;
   };
 
   void remove_expired_requests(std::int64_t cluster_time_ms);
@@ -55,6 +65,9 @@ class RequestQueue {
   // Empty while the request must wait for its check, or for that of another request.
   std::optional<Status> obtain_verdict(Request& request, const ClusterState& state,
                                        const HostHealth& health, std::int64_t cluster_time_ms);
+  // Empty while the voters' answers are outstanding.
+  std::optional<Status> verify_host_silent(Request& request, const ClusterState& state,
+                                           const HostHealth& health, MonotonicTime now);
   void refuse_request(const Request& request, const Error& error);
 
   HostId self_;
@@ -65,6 +78,9 @@ class RequestQueue {
   std::deque<std::pair<std::int64_t, RequestKey>> expiries_;
   std::vector<std::pair<HostId, node_pb::Refusal>> refusals_;
   std::shared_ptr<const AdmissionCheck> due_check_;
+  std::vector<node_pb::SilenceQuery> silence_queries_;
+  std::uint64_t silence_query_count_ = 0;
+  StallNotice stall_notice_{raft_};
   bool is_check_running_ = false;
   bool needs_other_leader_ = false;
 };

@@ -44,8 +44,7 @@ lease_pb::Renewal LeaseHolder::start_renewal(bool requests_lease, MonotonicTime 
   lease_pb::Renewal renewal;
   renewal.set_run_id(context_.get_run_id());
   renewal.set_sequence(first_sequence_ + renewals_.size());
-  const Incarnation incarnation =
-      requests_lease && !context_.view->watchdog.is_unresponsive ? incarnation_ : Incarnation();
+  const Incarnation incarnation = requests_lease && can_take_lease() ? incarnation_ : Incarnation();
   renewal.set_incarnation(incarnation.get_value());
   if (const auto& abandoned = context_.view->watchdog.abandoned_lease) {
     renewal.set_abandoned_incarnation(abandoned->incarnation.get_value());
@@ -174,8 +173,15 @@ bool LeaseHolder::is_acquiring(MonotonicTime now) const {
          now - incarnation_start_ < context_.view->longest_lease;
 }
 
+// min_lease includes a margin, so a watchdog that has a lease may be able to keep a shorter one.
+bool LeaseHolder::can_take_lease() const {
+  const WatchdogStatus& watchdog = context_.view->watchdog;
+  return !watchdog.is_unresponsive &&
+         (watchdog.phase == WatchdogPhase::kLeased || context_.timers.lease >= watchdog.min_lease);
+}
+
 bool LeaseHolder::holds_lease(MonotonicTime now) const {
-  if (context_.view->watchdog.is_unresponsive) {
+  if (!can_take_lease()) {
     return false;
   }
   return get_remaining_lease(now) ||

@@ -43,6 +43,8 @@ class LeaseHolder {
   std::optional<Duration> get_tolerated_blackout() const;
   // True for one lease after this run learned of an incarnation, until it obtains a lease for it.
   bool is_acquiring(MonotonicTime now) const;
+  // False if the watchdog would not accept an extension. Grants would only postpone the fence.
+  bool can_take_lease() const;
   // Also true if the watchdog may still hold a lease that the previous daemon obtained.
   bool holds_lease(MonotonicTime now) const;
 

@@ -27,6 +27,8 @@ struct LeaseHostReport {
   // The least usable lease that the host had left within the last one to two minutes.
   std::optional<Duration> min_remaining_lease;
   std::optional<Duration> tolerated_blackout;  // See LeaseHolder. 0.4.0 does not announce it.
+  std::optional<Duration>
+      min_lease;  // Of its watchdog device. Empty until it announces its health.
   // Set for an unfenced incarnation that is silent or revoked. In this host's clock.
   std::optional<MonotonicTime> estimated_fence_time;
 };

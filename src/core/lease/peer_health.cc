@@ -136,7 +136,15 @@ void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime
   for (const HostId host : hosts) {
     datagram.mutable_health_query()->add_hosts(static_cast<std::uint32_t>(host.get_value()));
   }
-  context_.send_datagram(recipients, std::move(datagram));
+  // With aggregated rounds, `recipients` are only the collectors. Nothing but its silence at every
+  // voter protects a host that may be disarmed from a mistaken confirmation of its power-off.
+  const bool asks_all_voters =
+      context_.uses_aggregated_rounds() && std::ranges::any_of(hosts, [&](HostId host) {
+        return context_.view->get_host(host).may_be_disarmed &&
+               now - peers_.get_value(host).direct_contact_time >=
+                   context_.timers.silence_timeout / 2;
+      });
+  context_.send_datagram(asks_all_voters ? context_.all_voters : recipients, std::move(datagram));
 }
 
 bool PeerHealth::may_relay_health(HostId host, MonotonicTime now) const {
@@ -219,6 +227,7 @@ LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) co
   report.is_renewal_on_time = health.is_renewal_on_time() &&
                               now - announcement.health_time < 4 * context_.timers.renewal_interval;
   report.pending_join_token = has_recent_health(host, now) ? health.pending_join_token() : 0;
+  report.min_lease = from_milliseconds(health.min_lease_ms());
   report.applied_index = LogIndex(health.applied_index());
   if (health.has_min_remaining_lease_ms() && age_at_contact < kRemainingLeaseWindow) {
     report.min_remaining_lease = from_milliseconds(health.min_remaining_lease_ms());

@@ -107,7 +107,8 @@ void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now)
     health.set_tolerated_blackout_ms(encode_milliseconds(*blackout));
   }
   health.set_awaits_first_lease(watchdog.phase == WatchdogPhase::kBound &&
-                                !watchdog.is_unresponsive && holder_.is_acquiring(now));
+                                holder_.can_take_lease() && holder_.is_acquiring(now));
+  health.set_min_lease_ms(encode_milliseconds(watchdog.min_lease));
   health.set_applied_index(context_.applied_index.get_value());
   if (const std::optional<Duration> remaining_lease = holder_.get_min_remaining_lease()) {
     health.set_min_remaining_lease_ms(encode_milliseconds(*remaining_lease));

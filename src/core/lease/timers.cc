@@ -21,6 +21,20 @@ Duration derive_tolerated_blackout(const LeaseTimers& timers, Duration usable_le
   return std::max<Duration>(usable_lease - timers.renewal_interval - timers.retry_interval, 0s);
 }
 
+Duration derive_min_lease(Duration reset_latency, Duration extra_stop_budget,
+                          Duration min_stop_budget) {
+  constexpr Duration kRoundTripMargin = 100ms;
+  Duration lease = kMinimumLease;
+  for (; lease <= kMaximumLease; lease += 100ms) {
+    const LeaseTimers timers = derive_lease_timers(lease);
+    const Duration stop_budget = std::max(timers.stop_budget, min_stop_budget) + extra_stop_budget;
+    if (timers.get_usable_lease() >= std::max(stop_budget, reset_latency) + kRoundTripMargin) {
+      break;
+    }
+  }
+  return lease;
+}
+
 Status validate_lease_ms(std::int64_t lease_ms) {
   if (lease_ms < to_milliseconds(kMinimumLease) || lease_ms > to_milliseconds(kMaximumLease)) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -39,6 +39,11 @@ LeaseTimers derive_lease_timers(Duration lease);
 // `usable_lease` is the lease less the stop budget and the round trip.
 Duration derive_tolerated_blackout(const LeaseTimers& timers, Duration usable_lease);
 
+// The shortest lease that a watchdog with these values of WatchdogCoreConfig accepts as its first.
+// It exceeds kMaximumLease if there is none.
+Duration derive_min_lease(Duration reset_latency, Duration extra_stop_budget,
+                          Duration min_stop_budget);
+
 // Fails with kInvalidArgument outside [kMinimumLease, kMaximumLease].
 Status validate_lease_ms(std::int64_t lease_ms);
 

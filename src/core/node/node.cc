@@ -1,10 +1,12 @@
 #include "core/node/node.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/instrumentation.h"
 #include "core/log/feature_gate.h"
+#include "core/routing/entry_check.h"
 
 namespace qfence {
 namespace {
@@ -48,6 +50,12 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
   if (envelope.has_leader_time()) {
     clock_.observe_time(Term(envelope.leader_time().term()),
                         envelope.leader_time().cluster_time_ms(), now);
+    if (Term(envelope.leader_time().term()) >= raft_.get_term()) {
+      record_stall_notice(envelope.leader_time().expects_stall(), now);
+    }
+  }
+  if (envelope.raft().has_append_response() && controller_) {
+    controller_->get_progress_monitor().handle_agent_run_id(origin, envelope.agent_run_id());
   }
   if (envelope.has_raft()) {
     raft_.handle_message(origin, envelope.raft(), now);
@@ -56,11 +64,33 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
   } else if (envelope.has_proposal() && controller_) {
     controller_->handle_proposal(origin, std::move(*envelope.mutable_proposal()),
                                  clock_.get_time_ms(now));
+  } else if (envelope.has_silence_query()) {
+    if (auto answer = answer_silence_query(envelope.silence_query(), *report_, now)) {
+      node_pb::Envelope response;
+      *response.mutable_silence_answer() = std::move(*answer);
+      send_envelope(origin, std::move(response), now);
+    }
+  } else if (envelope.has_silence_answer() && controller_) {
+    controller_->get_request_queue().handle_silence_answer(origin, envelope.silence_answer());
   }
+}
+
+void Node::send_envelope(HostId to, node_pb::Envelope envelope, MonotonicTime now) {
+  if (to == options_.self) {
+    handle_envelope(to, envelope, now);
+  } else {
+    rack_router_.send_envelope(to, std::move(envelope), now);
+  }
+}
+
+// The notice of a leader that has failed also covers the election, and the successor's own stall.
+void Node::record_stall_notice(bool expects_stall, MonotonicTime now) {
+  stall_notice_expiry_ = expects_stall ? now + 3 * kExpectedStall : now;
 }
 
 NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   NodeOutput output;
+  raft_.set_expected_stall(now < stall_notice_expiry_ ? kExpectedStall : 0s);
   process_raft_output(now, output);
   run_agent(now, output);
   const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count,
@@ -111,6 +141,11 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
     if (controller_) {
       envelope.mutable_leader_time()->set_term(controller_->get_term().get_value());
       envelope.mutable_leader_time()->set_cluster_time_ms(clock_.get_time_ms(now));
+      const bool expects_stall = controller_->get_request_queue().get_stall_notice().is_active();
+      envelope.mutable_leader_time()->set_expects_stall(expects_stall);
+      record_stall_notice(expects_stall, now);
+    } else if (message.message.has_append_response()) {
+      envelope.set_agent_run_id(agent_run_id_);
     }
     rack_router_.send_raft_message(std::move(message), std::move(envelope), now);
   }
@@ -156,6 +191,9 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
     controller_.emplace(options_.self, raft_, get_state(), now);
     clock_.observe_time(raft_.get_term(), controller_->get_log().get_initial_time_ms(), now);
     rack_router_.group_followers(get_state(), now);
+    if (now < stall_notice_expiry_) {
+      controller_->get_request_queue().get_stall_notice().cover_appended_entries(now);
+    }
     output.elected_term = raft_.get_term();
   }
   const std::pair leadership{raft_.get_term(), raft_.get_leader()};
@@ -173,6 +211,11 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   output.watchdog_policy = std::move(agent_output.watchdog_policy);
   output.instance_commands = std::move(agent_output.instance_commands);
   output.storage_requests = std::move(agent_output.storage_requests);
+  // A host that can take no lease must not count as capacity.
+  if (agent_.get_watchdog_status().min_lease >
+      from_milliseconds(get_state().get_settings().lease_ms())) {
+    std::erase_if(agent_output.leader_commands, std::mem_fn(&cluster_pb::Command::has_join));
+  }
   if (agent_output.leader_commands.empty()) {
     return;
   }
@@ -187,6 +230,7 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
     *proposal.mutable_entry()->add_commands() = std::move(command);
   }
   restrict_to_feature_version(get_state(), *proposal.mutable_entry());
+  remove_undecodable_commands(*proposal.mutable_entry());
   send_proposal(std::move(proposal), now);
 }
 
@@ -201,15 +245,19 @@ void Node::send_proposal(node_pb::Proposal proposal, MonotonicTime now) {
 }
 
 void Node::run_controller(const LeaderTimes& times) {
+  controller_->get_progress_monitor().handle_agent_run_id(options_.self, agent_run_id_);
   controller_->append_entries(get_state(), report_, times);
   for (auto& [origin, refusal] : controller_->get_request_queue().take_refusals()) {
-    if (origin == options_.self) {
-      requests_.handle_refusal(refusal);
-      continue;
-    }
     node_pb::Envelope envelope;
     *envelope.mutable_refusal() = std::move(refusal);
-    rack_router_.send_envelope(origin, std::move(envelope), times.now);
+    send_envelope(origin, std::move(envelope), times.now);
+  }
+  for (node_pb::SilenceQuery& query : controller_->get_request_queue().take_silence_queries()) {
+    node_pb::Envelope envelope;
+    *envelope.mutable_silence_query() = std::move(query);
+    for (const HostId voter : raft_.get_latest_configuration().configuration.voters) {
+      send_envelope(voter, envelope, times.now);
+    }
   }
   transfer_leadership_if_ineligible(times.now);
 }

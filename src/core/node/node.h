@@ -94,7 +94,10 @@ class Node {
   void handle_lease_report(std::shared_ptr<const LeaseReport> report);
 
   // The watchdog connection was made anew or lost. The node forgets the status and the instances.
-  void handle_watchdog_reconnect() { agent_.handle_watchdog_reconnect(); }
+  void handle_watchdog_reconnect() {
+    agent_.handle_watchdog_reconnect();
+    ++agent_run_id_;
+  }
   void handle_watchdog_status(const WatchdogStatus& status) {
     agent_.handle_watchdog_status(status);
   }
@@ -144,6 +147,9 @@ class Node {
 
  private:
   void handle_envelope(HostId origin, node_pb::Envelope& envelope, MonotonicTime now);
+  // `to` may be this host.
+  void send_envelope(HostId to, node_pb::Envelope envelope, MonotonicTime now);
+  void record_stall_notice(bool expects_stall, MonotonicTime now);
   void process_raft_output(MonotonicTime now, NodeOutput& output);
   void install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output);
   void handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
@@ -169,6 +175,8 @@ class Node {
   RackRouter rack_router_;
   RequestTracker requests_;
   HostAgent agent_;
+  std::uint32_t agent_run_id_ = static_cast<std::uint32_t>(options_.random_seed);
+  MonotonicTime stall_notice_expiry_ = MonotonicTime::min();
   LeaseViewBuilder view_builder_;
   std::shared_ptr<const LeaseReport> report_ = std::make_shared<LeaseReport>();
   std::pair<Term, HostId> leadership_;

@@ -99,6 +99,33 @@ Status check_host_unreachable(const PlanContext& context, const std::string& nam
   return {};
 }
 
+// A watchdog ignores a lease that ends before its device could reset the host, and stops its VMs.
+Status check_lease_fits_devices(const PlanContext& context, std::uint32_t lease_ms) {
+  if (lease_ms >= context.state.get_settings().lease_ms()) {
+    return {};
+  }
+  for (const auto& [id, min_lease] : context.health.min_leases) {
+    const Host* host = context.state.find_host(id);
+    if (host == nullptr || host->spec->is_witness()) {
+      continue;
+    }
+    if (!min_lease) {
+      return make_error(ErrorCode::kConflict,
+                        "cannot decrease lease_ms: host {} has not reported its watchdog device to "
+                        "the leader; retry later",
+                        host->get_name());
+    }
+    if (lease_ms < to_milliseconds(*min_lease)) {
+      return make_error(ErrorCode::kConflict,
+                        "lease_ms={} is too short for the watchdog device of host {}, which needs "
+                        "at least {}; use a longer lease, or drain that host and restart "
+                        "qfence-watchdog with a shorter --device-timeout-s",
+                        lease_ms, host->get_name(), to_milliseconds(*min_lease));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status prepare_request(const ClusterState& state, const HostHealth& health,
@@ -114,6 +141,8 @@ Status prepare_request(const ClusterState& state, const HostHealth& health,
     add_selection_hints(state, health, command.change_vms(), *command.mutable_move_hints());
   } else if (command.has_confirm_powered_off()) {
     return check_host_unreachable(context, command.confirm_powered_off().host());
+  } else if (command.has_set_lease()) {
+    return check_lease_fits_devices(context, command.set_lease().lease_ms());
   } else if (!is_operator_command(command)) {
     return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not an operator command",
                       get_operation_name(command));

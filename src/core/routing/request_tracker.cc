@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "core/log/feature_gate.h"
+#include "core/routing/entry_check.h"
 #include "core/state/commands.h"
 
 namespace qfence {
@@ -40,6 +41,10 @@ void RequestTracker::submit_change(RequestId id, ChangeRequest request, Monotoni
   entry.set_actor(request.actor);
   entry.set_idempotency_key(request.idempotency_key);
   *entry.add_commands() = std::move(request.command);
+  if (Status status = check_decodable(entry); !status) {
+    outcomes_.push_back({id, std::move(status)});
+    return;
+  }
   add_request(id, {.submit_time = now, .proposal = std::move(proposal)});
 }
 

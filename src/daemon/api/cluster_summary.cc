@@ -82,6 +82,26 @@ void add_fencing_warnings(const ClusterView& view, const ClusterSummary& summary
   }
 }
 
+void add_slow_device_warning(const ClusterView& view, std::vector<std::string>& warnings) {
+  const std::uint32_t lease_ms = view.get_state().get_settings().lease_ms();
+  std::vector<std::string> names;
+  Duration needed_lease{};
+  for (const Host& host : view.get_state().get_hosts()) {
+    const LeaseHostReport& report = view.get_lease_report(host);
+    if (!report.is_unreachable && report.min_lease > from_milliseconds(lease_ms)) {
+      names.push_back(host.get_name());
+      needed_lease = std::max(needed_lease, *report.min_lease);
+    }
+  }
+  if (!names.empty()) {
+    warnings.push_back(fmt::format(
+        "lease_ms={} is too short for the watchdog device of hosts that therefore run no VM: {}; "
+        "set "
+        "lease_ms to at least {}, or pass qfence-watchdog a shorter --device-timeout-s",
+        lease_ms, format_names(names, kMaxListedNameCount), to_milliseconds(needed_lease)));
+  }
+}
+
 void add_service_link_warning(const ClusterView& view, std::vector<std::string>& warnings) {
   const ClusterState& state = view.get_state();
   if (state.get_settings().service_links().empty() && count_links(state) > 1) {
@@ -158,6 +178,7 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
                                    vms.front()->get_name(),
                                    describe_problem(view.get_state(), *vms.front())));
   }
+  add_slow_device_warning(view, warnings);
   add_service_link_warning(view, warnings);
   if (const auto obstacles = list_migration_obstacles(view.get_state()); !obstacles.empty()) {
     warnings.push_back(format_names(obstacles, 1));

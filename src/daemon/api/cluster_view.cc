@@ -9,6 +9,8 @@ ClusterView::ClusterView(LocalView local, MonotonicTime now, bool is_stale)
   for (const Host& host : get_state().get_hosts()) {
     if (get_lease_report(host).is_unreachable) {
       health_.unreachable_hosts.insert(host.id);
+    } else if (const std::optional<Duration> min_lease = get_lease_report(host).min_lease) {
+      health_.min_leases[host.id] = min_lease;
     }
   }
 }

@@ -1,6 +1,7 @@
 #include "daemon/host/watchdog_client.h"
 
 #include "base/os/clock.h"
+#include "core/lease/timers.h"
 #include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {
@@ -46,6 +47,10 @@ std::vector<InstanceReport> WatchdogClient::exchange_messages() {
       info_ = *info;
     } else if (const auto* status = std::get_if<WatchdogStatus>(&message)) {
       status_ = *status;
+      if (info_ && info_->extra_stop_budget > 0s) {
+        status_->min_lease = derive_min_lease(get_reset_latency(*info_), info_->extra_stop_budget,
+                                              info_->min_stop_budget);
+      }
     } else if (const auto* report = std::get_if<InstanceReport>(&message)) {
       reports_.push_back(*report);
     } else if (std::holds_alternative<Ping>(message) && status_) {

@@ -3,6 +3,7 @@
 #include "watchdog/protocol/messages.h"
 
 #include <algorithm>
+#include <charconv>
 #include <tuple>
 #include <type_traits>
 
@@ -29,7 +30,7 @@ auto tie_fields(Is<InstanceRequest> auto& value) {
 }
 auto tie_fields(Is<WatchdogInfo> auto& value) {
   return std::tie(value.accepts_guests, value.device, value.extra_stop_budget,
-                  value.storage_filter_error, value.min_stop_budget);
+                  value.storage_filter_error, value.min_stop_budget, value.reset_latency);
 }
 auto tie_fields(Is<AbandonedLease> auto& value) {
   return std::tie(value.incarnation, value.final_deadline);
@@ -195,6 +196,31 @@ bool decode_alternative(std::size_t type_index, std::string_view& input, Protoco
 }
 
 }  // namespace
+
+// In version 0.4.0 it equals extra_stop_budget. Version 0.5.0 adds the shortest time to a reset,
+// which follows from the number of whole device timeouts in extra_stop_budget.
+Duration get_reset_latency(const WatchdogInfo& info) {
+  constexpr std::string_view kTimeoutPrefix = ", timeout ";
+  const std::size_t prefix_index = info.device.rfind(kTimeoutPrefix);
+  int timeout_s = 0;
+  if (prefix_index != std::string::npos) {
+    std::from_chars(info.device.data() + prefix_index + kTimeoutPrefix.size(),
+                    info.device.data() + info.device.size(), timeout_s);
+  }
+  if (info.reset_latency > 0s || timeout_s <= 0) {
+    return std::max(info.reset_latency, info.extra_stop_budget);
+  }
+  const std::chrono::seconds timeout(timeout_s);
+  switch (info.extra_stop_budget / timeout) {
+    case 1:
+    case 3:
+      return info.extra_stop_budget + timeout;
+    case 2:
+      return info.extra_stop_budget + 2 * timeout;
+    default:
+      return info.extra_stop_budget;
+  }
+}
 
 std::string encode_watchdog_message(const WatchdogMessage& message, ProtocolVersion version) {
   std::string packet{static_cast<char>(version), static_cast<char>(message.index())};

@@ -33,7 +33,10 @@ struct WatchdogInfo {
   std::string storage_filter_error =
       "qfence-watchdog 0.4.0 is still running";  // Empty if it works.
   Duration min_stop_budget{};
+  Duration reset_latency{};  // Zero from versions 0.4.0 and 0.5.0; use get_reset_latency().
 };
+
+Duration get_reset_latency(const WatchdogInfo& info);
 
 using WatchdogMessage =
     std::variant<Subscription, WatchdogPolicy, LeaseExtension, InstanceRequest, WatchdogInfo,

@@ -43,6 +43,23 @@ TEST_F(LeaderLogTest, WaitsForTheCommitDelayOfAnEntryOfThePreviousRelease) {
   EXPECT_EQ(raft.get_commit_index(), index);
 }
 
+TEST_F(LeaderLogTest, AppendsNothingThatAReplicaCannotDecode) {
+  LeaderLog log(raft, {}, times.now);
+  const LogIndex initial_index = raft.get_last_index();
+  cluster_pb::Entry entry;
+  entry.add_commands()->mutable_remove_vm()->set_vm("\xed\xa0\x80");
+  EXPECT_FALSE(log.append_request(entry, times));
+  EXPECT_EQ(raft.get_last_index(), initial_index);
+
+  std::vector<cluster_pb::Command> commands(2);
+  commands[0].mutable_report_instance()->set_detail("\xff");
+  commands[1].mutable_report_instance()->set_detail("valid");
+  log.append_commands(commands, times);
+  ASSERT_TRUE(entry.ParseFromString(raft.get_entry(raft.get_last_index()).payload));
+  ASSERT_EQ(entry.commands_size(), 1);
+  EXPECT_EQ(entry.commands(0).report_instance().detail(), "valid");
+}
+
 TEST_F(LeaderLogTest, IdleLeaderKeepsARequestIdOnlyUntilItsExpiry) {
   LeaderLog log(raft, {}, times.now);
   RequestQueue queue(HostId(1), raft);

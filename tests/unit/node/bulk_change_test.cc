@@ -1,0 +1,36 @@
+#include "unit/node/running_cluster.h"
+
+namespace qfence {
+namespace {
+
+TEST(BulkChangeTest, StallDeposesNoLeaderAndTheElectionTimeoutReturnsAfterwards) {
+  RunningCluster cluster;
+  cluster_pb::Command command;
+  for (int index = 0; index < 1100; ++index) {
+    cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
+        make_vm_spec(fmt::format("guest-{}", index), 64);
+    spec.set_enabled(false);
+  }
+  const HostId leader = cluster.find_leader();
+  SimulatedDaemon& daemon = cluster.get_host(leader).get_daemon();
+  const RaftNode& follower =
+      cluster.get_host(cluster.find_follower()).get_daemon().find_node()->get_raft();
+  const Term term = follower.get_term();
+  bool has_stalled = false;
+  cluster.get_environment().observe_message = [&](HostId from, const PeerMessage& message) {
+    if (from == leader && message.bytes.size() > 500 && !std::exchange(has_stalled, true)) {
+      daemon.pause_node_thread(4s);
+    }
+  };
+  cluster.commit_change(leader, command);
+  EXPECT_TRUE(has_stalled);
+  EXPECT_EQ(follower.get_term(), term);
+
+  cluster.advance_time(6s);
+  daemon.kill_process();
+  cluster.advance_time(1500ms);
+  EXPECT_GT(follower.get_term(), term);
+}
+
+}  // namespace
+}  // namespace qfence
