@@ -1,10 +1,53 @@
 #include "storage_helper/claim.h"
 
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <iterator>
 #include <sstream>
 
 #include "base/text.h"
 
 namespace qfence {
+namespace {
+
+constexpr std::size_t kMaxPredecessorCount = 32;
+
+struct ClaimContent {
+  std::string owner;
+  std::string token;
+  std::uint64_t restore_epoch = 0;
+  std::vector<std::string> predecessors;  // The latest first.
+};
+
+std::optional<ClaimContent> parse_claim(const std::string& text) {
+  ClaimContent claim;
+  std::istringstream words(text);
+  if (!(words >> claim.owner >> claim.token) || sanitize_text(claim.token) != claim.token) {
+    return std::nullopt;
+  }
+  words >> claim.restore_epoch;
+  claim.predecessors.assign(std::istream_iterator<std::string>(words), {});
+  return claim;
+}
+
+// A restore also replaces the earlier restores of its backup's cluster, but never a later one.
+bool may_take_over(const ClaimContent& claim, const storage_pb::Request& request) {
+  const std::string& predecessor = request.spec().take_over_from();
+  return claim.owner == predecessor ||
+         (claim.restore_epoch != 0 && claim.restore_epoch < request.probe().restore_epoch() &&
+          std::ranges::count(claim.predecessors, predecessor) != 0);
+}
+
+// The token stays, so that concurrent hosts write the same claim.
+std::string format_successor_claim(ClaimContent claim, const storage_pb::Request& request) {
+  claim.predecessors.insert(claim.predecessors.begin(), claim.owner);
+  claim.predecessors.resize(std::min(claim.predecessors.size(), kMaxPredecessorCount));
+  return fmt::format("{} {} {} {}\n", request.cluster_id(), claim.token,
+                     request.probe().restore_epoch(), fmt::join(claim.predecessors, " "));
+}
+
+}  // namespace
 
 tl::unexpected<Error> make_foreign_claim_error(const std::string& owner) {
   return make_error(ErrorCode::kConflict,
@@ -15,36 +58,35 @@ tl::unexpected<Error> make_foreign_claim_error(const std::string& owner) {
 
 Status check_claim(const ClaimRecord& record, const storage_pb::Request& request,
                    storage_pb::Reply& reply) {
-  const auto format_claim = [&](const auto& token) {
-    return fmt::format("{} {}\n", request.cluster_id(), token);
-  };
   const std::string& expected_token = request.probe().claim_token();
   Result<std::optional<std::string>> content = record.read();
-  if (content && !*content && expected_token.empty()) {
-    const std::string token = fmt::format("host-{}", request.host());
-    content = record.write(format_claim(token), false).and_then(record.read);
+  // A claim in an empty mount point would use up the permission to take the real one over.
+  if (content && !*content && expected_token.empty() &&
+      (request.spec().take_over_from().empty() || record.is_mounted())) {
+    const std::string text = fmt::format("{} host-{}\n", request.cluster_id(), request.host());
+    content = record.write(text, false).and_then(record.read);
   }
   QFENCE_RETURN_IF_ERROR(content);
   if (!*content) {
     return make_error(ErrorCode::kSystem, "{} is missing; is the storage mounted?",
                       record.location);
   }
-  std::string owner;
-  std::string token;
-  if (!(std::istringstream(**content) >> owner >> token) || sanitize_text(token) != token) {
+  const std::optional<ClaimContent> claim = parse_claim(**content);
+  if (!claim) {
     return make_error(ErrorCode::kCorruptData, "{} is not a qfence claim", record.location);
   }
-  if (!expected_token.empty() && owner == request.cluster_id() && token != expected_token) {
+  if (!expected_token.empty() && claim->owner == request.cluster_id() &&
+      claim->token != expected_token) {
     return make_error(ErrorCode::kConflict, "it is not the storage that the other hosts reach");
   }
-  if (owner != request.cluster_id()) {
-    if (owner != request.spec().take_over_from()) {
-      return make_foreign_claim_error("cluster " + sanitize_text(owner, 64));
+  if (claim->owner != request.cluster_id()) {
+    if (!may_take_over(*claim, request)) {
+      reply.set_is_claim_lost(!expected_token.empty());
+      return make_foreign_claim_error("cluster " + sanitize_text(claim->owner, 64));
     }
-    // The token stays, so that concurrent hosts write the same content.
-    QFENCE_RETURN_IF_ERROR(record.write(format_claim(token), true));
+    QFENCE_RETURN_IF_ERROR(record.write(format_successor_claim(*claim, request), true));
   }
-  reply.set_claim_token(token);
+  reply.set_claim_token(claim->token);
   return {};
 }
 

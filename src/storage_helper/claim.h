@@ -1,7 +1,8 @@
 #pragma once
 
-// A cluster's claim on a datastore: the record "CLUSTER_ID TOKEN". A cluster that was replaced by a
-// restore finds a foreign id, and so starts no VM. The token tells apart two file systems that are
+// A cluster's claim on a datastore: the record "CLUSTER_ID TOKEN", which a takeover extends by
+// " RESTORE_EPOCH PREVIOUS_CLUSTER_ID...". A cluster that was replaced by a restore finds a foreign
+// id, and so kills its guests and starts none. The token tells apart two file systems that are
 // mounted at the same path.
 
 #include <functional>
@@ -18,6 +19,8 @@ struct ClaimRecord {
   std::function<Result<std::optional<std::string>>()> read;  // nullopt if it does not exist.
   // Atomic. Without may_replace, it succeeds and changes nothing if the record exists.
   std::function<Status(const std::string& content, bool may_replace)> write;
+  // False if the location may be an empty mount point.
+  std::function<bool()> is_mounted = [] { return true; };
 };
 
 // Makes the claim or takes it over if `request` permits that, and sets reply.claim_token.

@@ -51,8 +51,18 @@ class CephCluster:
             <source protocol='rbd' name='{POOL}/{name}'><config file='{self.config_path}'/></source>
             </disk>""")
 
+    def read_image_id(self, name):
+        return self._pool.read(f"rbd_id.{name}")[4:].decode()
+
+    @contextmanager
+    def hold_lock_without_watch(self, name):
+        lock = (f"rbd_header.{self.read_image_id(name)}", "rbd_lock", "test")
+        self._pool.lock_exclusive(*lock)
+        yield
+        self._pool.unlock(*lock)
+
     def read_counter(self, name):
-        image_id = self._pool.read(f"rbd_id.{name}")[4:].decode()
+        image_id = self.read_image_id(name)
         return int.from_bytes(self._pool.read(f"rbd_data.{image_id}.{0:016x}", 8, 512), "big")
 
     def remove_claim(self):

@@ -188,3 +188,14 @@ def test_test_command_and_wrong_keyring(start_lab, ceph):
     wait_until(lambda: "unusable on r1-h1, r2-h1, r3-h1: cannot connect to Ceph as client.qfence "
                "with the keyring /missing" in lab.run_cli("datastore", "list").stdout)
     assert lab.run_cli("datastore", "test", "ceph").returncode == 1
+
+
+def test_guest_has_no_barrier_while_a_local_lock_owner_has_no_watch(start_lab, ceph, name):
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
+    declare_datastore(lab, ceph)
+    xml = ceph.create_guest(name)
+    with ceph.hold_lock_without_watch(name):
+        add_vm(lab, name, xml)
+        wait_for_state(lab, name, "running")
+        assert lab.get_json("/v1/datastores/ceph")["unprotected_vms"] == [name]
+    wait_until(lambda: lab.get_json("/v1/datastores/ceph")["unprotected_vms"] == [])

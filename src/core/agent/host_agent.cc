@@ -105,6 +105,7 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
   // elsewhere only after this host's deadline.
   if (is_bound_to(*host) && host->state == HostState::kOnline &&
       watchdog_.phase != WatchdogPhase::kFrozen) {
+    vm_agent_.set_lost_claims(datastore_agent_.list_lost_claims());
     AgentOutput agent_output =
         vm_agent_.reconcile_instances(state, *host, get_launch_limit(hypervisor_.core_count), now);
     output.instance_commands = std::move(agent_output.instance_commands);

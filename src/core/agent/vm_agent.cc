@@ -86,6 +86,11 @@ class VmAgent::Reconciliation {
         return true;
       }
     }
+    if (report.phase == InstancePhase::kStopped && instance.has_lost_claim &&
+        report.stop_cause != StopCause::kMigrated) {
+      report.stop_cause = StopCause::kStorageUnavailable;
+      report.detail = "it was killed, because another cluster has claimed its datastore";
+    }
     if (report.stop_cause > StopCause::kLeaseLost && !state_.has_feature_version(1)) {
       if (std::exchange(report.stop_cause, StopCause::kStartFailed) != StopCause::kDiskLocked) {
         report.detail.insert(0, failure_prefix::kHostFailure);
@@ -119,10 +124,12 @@ class VmAgent::Reconciliation {
 
   void send_goal(const Vm& vm, const DesiredInstance& desired, Instance& instance) {
     instance.progress_time = instance.progress_time.value_or(now_);
-    const bool is_new_kill = !instance.kill_time && is_kill_due(vm, desired, instance);
+    const bool is_new_kill =
+        !instance.kill_time && (instance.has_lost_claim || is_kill_due(vm, desired, instance));
     if (is_new_kill) {
       instance.kill_time = now_;
-      instance.has_launch_timed_out = desired.goal != InstanceGoal::kStop;
+      instance.has_launch_timed_out =
+          desired.goal != InstanceGoal::kStop && !instance.has_lost_claim;
     }
     const bool is_resend = desired.is_confirmation_pending && now_ >= instance.resend_time;
     InstanceAttributes attributes = make_attributes(state_, vm);
@@ -294,6 +301,13 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
       continue;
     }
     const Vm& vm = *state.find_vm(id);
+    instance->has_lost_claim |= std::ranges::any_of(lost_claims_, [&](DatastoreId datastore) {
+      return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
+                                        datastore);
+    });
+    if (instance->has_lost_claim && instance->get_phase() != InstancePhase::kStopped) {
+      pass.send_goal(vm, *desired, *instance);  // Also while a report awaits its commit.
+    }
     // The next instance must start from the disks that a stopped one had last.
     if ((pass.report_guest(vm, *instance) && instance->get_phase() == InstancePhase::kStopped) ||
         pass.report_phase(*instance)) {

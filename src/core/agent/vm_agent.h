@@ -40,6 +40,10 @@ class VmAgent {
   }
   // A frozen guest cannot shut down, so freeze_duration does not count toward shutdown_timeout_ms.
   void postpone_shutdown_timeouts(Duration freeze_duration);
+  // The instances that write one of `datastores` are killed, without waiting for a commit.
+  void set_lost_claims(std::vector<DatastoreId> datastores) {
+    lost_claims_ = std::move(datastores);
+  }
   bool has_instance(VmId vm) const { return instances_.contains(vm); }
   // The VMs whose current instance runs on `host`, or is paused before its first instruction.
   std::vector<VmId> list_opened_vms(const ClusterState& state, HostId host) const;
@@ -61,6 +65,7 @@ class VmAgent {
     std::optional<MonotonicTime> progress_time;
     std::optional<MonotonicTime> kill_time;
     bool has_launch_timed_out = false;
+    bool has_lost_claim = false;
     MonotonicTime stop_report_time = MonotonicTime::max();
 
     InstancePhase get_phase() const { return report ? report->phase : InstancePhase::kStarting; }
@@ -71,6 +76,7 @@ class VmAgent {
   void remove_undesired_instances(const ClusterState& state, const Host& host, AgentOutput& output);
 
   std::map<VmId, Instance> instances_;  // The highest epoch of each VM.
+  std::vector<DatastoreId> lost_claims_;
 };
 
 }  // namespace qfence

@@ -66,6 +66,9 @@ std::string explain_waiting(const PlanContext& context, const Vm& vm) {
   if (context.now_ms < context.state.get_data().restore_wait_end_ms) {
     return "the leases from before the restore have yet to expire";
   }
+  if (context.now_ms < get_takeover_end_ms(context.state, vm)) {
+    return "the leases of the cluster that had claimed its datastore have yet to expire";
+  }
   if (context.now_ms < vm.io_drain_end_ms) {
     return "the I/O drain time of its previous instance has yet to pass";
   }

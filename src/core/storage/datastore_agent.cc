@@ -8,6 +8,7 @@
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
+#include "formats/nbd/epoch_generation.h"
 
 namespace qfence {
 namespace {
@@ -23,20 +24,53 @@ constexpr Duration kFenceInterval = 2s;
 // A Ceph monitor commits about once a second, and elects a leader within 5 s.
 constexpr Duration kFenceTimeout = 8s;
 constexpr std::size_t kBackupFencerCount = 2;
+constexpr int kSampleDiskCount = 64;
 
 bool is_available(const Datastore& datastore, HostId host) {
   return datastore.get_attachment(host).health() == Attachment::AVAILABLE;
 }
 
-// A reservation rejects the writes of every host that has not registered.
+// A reservation rejects the writes of every host that has not registered. A host without a VM
+// there may run domains that are yet to be imported, so its first verdict is awaited too.
 bool are_guest_hosts_registered(const ClusterState& state, const Datastore& datastore) {
   return std::ranges::all_of(state.get_hosts(), [&](const Host& host) {
     return host.state != HostState::kOnline || is_available(datastore, host.id) ||
-           std::ranges::none_of(*host.vm_ids, [&](VmId id) {
-             return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
-                                               datastore.id);
-           });
+           ((!includes_host(datastore.spec, *host.spec) ||
+             datastore.get_attachment(host.id).health() != Attachment::UNKNOWN) &&
+            std::ranges::none_of(*host.vm_ids, [&](VmId id) {
+              return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
+                                                datastore.id);
+            }));
   });
+}
+
+// Keys and the reservation belong to the logical unit, so one datastore must not undo the fence of
+// another one on it.
+void set_unit_permissions(const ClusterState& state, const Datastore& datastore, HostId host,
+                          storage_pb::Request::Probe& probe) {
+  probe.set_may_reserve(are_guest_hosts_registered(state, datastore));
+  for (const Datastore& other : get_datastores(state).datastores) {
+    if (other.spec.type() == cluster_pb::DatastoreSpec::SCSI && !other.claim_token.empty() &&
+        (datastore.claim_token.empty() || other.get_attachment(host).is_closed())) {
+      probe.mutable_excluded_units()->insert({other.claim_token, other.get_name()});
+    }
+  }
+  probe.set_keeps_reservation(
+      std::ranges::any_of(get_datastores(state).list_unit_aliases(datastore),
+                          [](const Datastore* alias) { return alias->spec.fencing(); }));
+}
+
+void set_takeover_fields(const ClusterState& state, const Datastore& datastore,
+                         storage_pb::Request::Probe& probe) {
+  const std::uint64_t epoch_floor = state.get_data().epoch_floor.get_value();
+  probe.set_restore_epoch(nbd::get_generation(epoch_floor) != 0 ? epoch_floor : 0);
+  for (const Vm& vm : state.get_vms()) {
+    if (probe.sample_disks_size() < kSampleDiskCount &&
+        std::ranges::binary_search(get_required_datastores(state, vm), datastore.id)) {
+      const std::vector<std::string> disks = list_inspected_disks(vm, datastore);
+      probe.mutable_sample_disks()->Add(disks.begin(), disks.end());
+    }
+  }
 }
 
 // Returns nullopt until the probes allow a verdict.
@@ -44,8 +78,11 @@ std::optional<Attachment> derive_attachment(const Attachment& committed,
                                             const std::optional<storage_pb::Reply>& reply,
                                             int missed_round_count) {
   const bool has_error = reply && !reply->error().empty();
-  const bool was_available =
-      committed.health() == Attachment::AVAILABLE || committed.health() == Attachment::LOST;
+  const bool was_available = committed.health() == Attachment::AVAILABLE ||
+                             committed.health() == Attachment::LOST || committed.changed_ms() != 0;
+  if (committed.health() == Attachment::LOST && reply && reply->has_helper_ended()) {
+    return std::nullopt;
+  }
   Attachment attachment = committed;
   if (missed_round_count > kMaxMissedProbeCount || (has_error && !was_available) ||
       (has_error && reply->is_misconfigured())) {
@@ -99,9 +136,20 @@ void DatastoreAgent::handle_reply(storage_pb::Reply reply) {
         task.missed_round_count = 0;
       }
       task.reply = std::move(reply);
+      task.reply_loss_count = task.request_loss_count;
       return;
     }
   }
+}
+
+std::vector<DatastoreId> DatastoreAgent::list_lost_claims() const {
+  std::vector<DatastoreId> ids;
+  for (const auto& [key, task] : tasks_) {
+    if (task.reply && task.reply->is_claim_lost()) {
+      ids.push_back(std::get<DatastoreId>(key));
+    }
+  }
+  return ids;
 }
 
 DatastoreAgentOutput DatastoreAgent::take_output(const ClusterState& state, const Host& host,
@@ -171,6 +219,7 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
       {TaskKind::kProbe, datastore.id, definition_hash, round.host.incarnation.get_value()},
       round.now);
   const Attachment& committed = datastore.get_attachment(round.host.id);
+  const bool is_scsi = datastore.spec.type() == cluster_pb::DatastoreSpec::SCSI;
   // Invariant: is_registering is committed from before a REGISTER until after its reply. This host
   // cannot know whether a report that clears it has committed, so it must then set it anew.
   // An earlier task's REGISTER gets no reply, so its flag stays set until it has timed out.
@@ -185,11 +234,22 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
     storage_pb::Request::Probe& probe = *request->mutable_probe();
     probe.set_claim_token(datastore.claim_token);
     probe.set_may_register(may_register);
-    probe.set_may_reserve(datastore.spec.type() == cluster_pb::DatastoreSpec::SCSI &&
-                          are_guest_hosts_registered(round.state, datastore));
+    if (is_scsi) {
+      set_unit_permissions(round.state, datastore, round.host.id, probe);
+    }
+    if (!datastore.spec.take_over_from().empty()) {
+      set_takeover_fields(round.state, datastore, probe);
+    }
+    task.request_loss_count = datastore.loss_count;
   }
   std::optional<Attachment> attachment =
       derive_attachment(committed, task.reply, task.missed_round_count);
+  if (attachment && attachment->health() == Attachment::AVAILABLE &&
+      round.state.has_feature_version(2)) {
+    attachment->set_confirmed_loss_count(task.reply_loss_count);
+    attachment->set_is_released(is_scsi && !datastore.spec.fencing() && task.reply &&
+                                (committed.is_released() || !task.reply->has_unregistered_path()));
+  }
   if (attachment && task.has_inherited_registration &&
       round.now < task.first_time + kMaxCommandLifetime) {
     attachment->set_is_registering(true);

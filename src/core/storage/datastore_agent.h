@@ -23,6 +23,8 @@ struct [[nodiscard]] DatastoreAgentOutput {
 class DatastoreAgent {
  public:
   void handle_reply(storage_pb::Reply reply);
+  // The datastores that another cluster has taken over, by their latest probes.
+  std::vector<DatastoreId> list_lost_claims() const;
   // `host` is this host's online incarnation. running_vms are those whose instance with Vm::epoch
   // has opened its disks. `state` is committed, so a fence follows its Revoke.
   DatastoreAgentOutput take_output(const ClusterState& state, const Host& host, HostId leader,
@@ -41,6 +43,9 @@ class DatastoreAgent {
     std::optional<std::uint64_t> registration_version;
     // is_registering was set before this task began, as by a daemon that has since died.
     bool has_inherited_registration = false;
+    // Datastore::loss_count at the beginning of the latest probe, and of that of `reply`.
+    std::uint64_t request_loss_count = 0;
+    std::uint64_t reply_loss_count = 0;
     bool is_needed = true;
   };
   enum class TaskKind { kProbe, kInspect, kFence };

@@ -76,6 +76,12 @@ Json encode_datastore(const ClusterState& state, const DatastoreSummary& summary
         "trust_abort=true is ignored, because the LIO target does not abort a preempted host's "
         "commands; set it to false");
   }
+  for (const Datastore* alias : get_datastores(state).list_unit_aliases(datastore)) {
+    problems.push_back(describe_shared_unit(alias->get_name()));
+  }
+  if (is_release_pending(state, datastore)) {
+    problems.push_back("the hosts have yet to release its reservation");
+  }
   std::uint32_t lock_timeout_ms = 0;
   for (const cluster_pb::Attachment& attachment : datastore.attachments) {
     lock_timeout_ms = std::max(lock_timeout_ms, attachment.lock_timeout_ms());

@@ -62,6 +62,7 @@ std::vector<storage_pb::Reply> StorageHelpers::take_replies() {
       reply.set_error("the storage helper ended" +
                       (output && !*output ? ": " + output->error().message : ""));
       reply.set_is_misconfigured(true);
+      reply.set_has_helper_ended(true);
     }
     helper = {};
   }

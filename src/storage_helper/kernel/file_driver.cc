@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/os/file_descriptor.h"
@@ -36,6 +37,12 @@ Status write_claim_file(const std::filesystem::path& path, std::uint64_t host,
   return status.and_then([&] { return synchronize_path(path.parent_path()); });
 }
 
+bool has_sample_disk(const Request& request) {
+  return std::ranges::any_of(request.probe().sample_disks(), [](const std::string& disk) {
+    return ::access(disk.c_str(), F_OK) == 0;
+  });
+}
+
 class FileDriver : public StorageDriver {
  public:
   Status probe(const Request& request, Reply& reply) override {
@@ -56,7 +63,8 @@ class FileDriver : public StorageDriver {
     }
     const std::filesystem::path path = root / ".qfence" / "claim";
     return check_claim({path, [&] { return read_first_block(path); },
-                        std::bind_front(write_claim_file, path, request.host())},
+                        std::bind_front(write_claim_file, path, request.host()),
+                        std::bind_front(has_sample_disk, request)},
                        request, reply);
   }
 

@@ -9,6 +9,7 @@
 
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
+#include "core/state/datastores/datastore_spec.h"
 #include "storage_helper/claim.h"
 #include "storage_helper/kernel/file_driver.h"
 #include "storage_helper/kernel/scsi_path.h"
@@ -97,11 +98,19 @@ Status update_reservation(const std::vector<ScsiPath>& paths, const KeyList& key
   const Result<std::uint8_t> type = try_each_path(paths, &ScsiPath::read_reservation_type);
   QFENCE_RETURN_IF_ERROR(type);
   if (!request.spec().fencing()) {
-    return *type == 0 ? Status() : send_on_any_path(paths, ReservationAction::kRelease, own_key);
+    return *type == 0 || request.probe().keeps_reservation()
+               ? Status()
+               : send_on_any_path(paths, ReservationAction::kRelease, own_key);
   }
   return *type == kAllRegistrantsType || !request.probe().may_reserve()
              ? Status()
              : send_on_any_path(paths, ReservationAction::kReserve, own_key);
+}
+
+// The kernel holds a command of an earlier helper for as long as the transport's timeout permits.
+bool has_pending_registration(const Request& request) {
+  const Result<std::set<ScsiPath>> paths = list_scsi_paths(request.spec().path());
+  return !paths || std::ranges::any_of(*paths, &ScsiPath::has_pending_registration);
 }
 
 Status check_reservation(const std::vector<ScsiPath>& paths) {
@@ -168,12 +177,23 @@ class ScsiDriver : public StorageDriver {
     QFENCE_RETURN_IF_ERROR(paths);
     const Result<KeyList> keys = try_each_path(*paths, &ScsiPath::read_keys);
     QFENCE_RETURN_IF_ERROR(keys);
-    QFENCE_RETURN_IF_ERROR(check_key_owners(*keys, request));
     reply.set_claim_token(paths->front().read_unit_id());
     if (const std::string& expected = request.probe().claim_token();
         !expected.empty() && expected != reply.claim_token()) {
       return make_error(ErrorCode::kConflict, "it is logical unit {}; the other hosts reach {}",
                         reply.claim_token(), expected);
+    }
+    if (const auto& units = request.probe().excluded_units(); units.contains(reply.claim_token())) {
+      return make_error(ErrorCode::kConflict, "{}",
+                        describe_shared_unit(units.at(reply.claim_token())));
+    }
+    if (Status status = check_key_owners(*keys, request); !status) {
+      // A takeover preempts each key of this cluster; a stray registration preempts none.
+      reply.set_is_claim_lost(!request.probe().claim_token().empty() &&
+                              std::ranges::none_of(*keys, [&](std::uint64_t key) {
+                                return is_key_of_cluster(key, request.cluster_id());
+                              }));
+      return status;
     }
     if (std::cmp_less(std::ranges::count(*keys, get_own_key(request)), registered_paths_.size())) {
       registered_paths_.clear();
@@ -182,7 +202,9 @@ class ScsiDriver : public StorageDriver {
       QFENCE_RETURN_IF_ERROR(
           registered_paths_.contains(path) ? Status() : register_path(path, request, reply));
     }
-    reply.set_needs_registration(reply.has_unregistered_path() || !unanswered_paths_.empty());
+    has_earlier_registration_ = has_earlier_registration_ && has_pending_registration(request);
+    reply.set_needs_registration(reply.has_unregistered_path() || !unanswered_paths_.empty() ||
+                                 has_earlier_registration_);
     return reply.has_unregistered_path() ? Status() : update_reservation(*paths, *keys, request);
   }
 
@@ -283,6 +305,7 @@ class ScsiDriver : public StorageDriver {
   // Only probe() uses these.
   std::set<ScsiPath> registered_paths_;
   std::set<std::string> unanswered_paths_;
+  bool has_earlier_registration_ = true;
 };
 
 }  // namespace

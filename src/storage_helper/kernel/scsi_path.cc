@@ -50,10 +50,20 @@ void collect_paths(const std::filesystem::path& entry, std::set<ScsiPath>& paths
   }
 }
 
+// Closing a writable descriptor would make udev scan the device.
+FileDescriptor open_device(const std::string& disk) {
+  return FileDescriptor(::open(("/dev/" + disk).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+}
+
+// An advisory lock on a byte of the device node that neither QEMU nor udev uses.
+struct flock make_registration_lock(short type) {
+  constexpr off_t kLockedByte = 0x7166;
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = kLockedByte, .l_len = 1};
+}
+
 Status send_command(const std::string& disk, CommandBlock command, int direction,
                     std::span<std::uint64_t> data) {
-  // Closing a writable descriptor would make udev scan the device.
-  const FileDescriptor device(::open(("/dev/" + disk).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const FileDescriptor device = open_device(disk);
   for (int attempt = 0;; ++attempt) {
     std::array<std::uint8_t, 32> sense{};
     sg_io_hdr_t header{.interface_id = 'S',
@@ -133,6 +143,13 @@ Status ScsiPath::send_action(ReservationAction action, std::uint64_t own_key,
                              std::uint64_t action_key) const {
   const bool is_registration =
       action == ReservationAction::kRegister || action == ReservationAction::kRegisterAndIgnoreKey;
+  // SG_IO waits uninterruptibly, so this lock outlasts a kill until the command has ended.
+  const FileDescriptor device = open_device(name);
+  if (struct flock lock = make_registration_lock(F_RDLCK);
+      action == ReservationAction::kRegisterAndIgnoreKey &&
+      ::fcntl(device.get(), F_OFD_SETLK, &lock) != 0) {
+    return make_errno_error("lock " + name);
+  }
   constexpr std::uint64_t kPersistThroughPowerLoss = 1ULL << 24U;
   std::array<std::uint64_t, 3> parameters{htobe64(own_key), htobe64(action_key),
                                           htobe64(is_registration ? kPersistThroughPowerLoss : 0)};
@@ -141,6 +158,12 @@ Status ScsiPath::send_action(ReservationAction action, std::uint64_t own_key,
                        is_registration ? std::uint8_t{0} : kAllRegistrantsType, 0, 0, 0, 0, 0,
                        sizeof(parameters), 0},
                       SG_DXFER_TO_DEV, parameters);
+}
+
+bool ScsiPath::has_pending_registration() const {
+  // A device that cannot be opened is offline, and the kernel has failed its commands.
+  struct flock lock = make_registration_lock(F_WRLCK);
+  return ::fcntl(open_device(name).get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 Status ScsiPath::send_neutral_write() const {

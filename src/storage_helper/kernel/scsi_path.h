@@ -39,6 +39,9 @@ struct ScsiPath {
   Result<std::uint8_t> read_reservation_type() const;
   Status send_action(ReservationAction action, std::uint64_t own_key,
                      std::uint64_t action_key) const;
+  // Whether a process of this machine, also a killed one, awaits the kernel's result of a
+  // kRegisterAndIgnoreKey on this path.
+  bool has_pending_registration() const;
   // A MODE SELECT without pages, which changes nothing, and which a reservation rejects like a
   // write. COMPARE AND WRITE would too, but its rejection corrupts the memory of LIO
   // (Linux 6.1).

@@ -26,6 +26,7 @@ constexpr std::chrono::years kBlocklistDuration{10};
 constexpr std::chrono::hours kTestBlocklistDuration{1};
 constexpr std::size_t kMaxWatcherCount = 64;
 constexpr std::size_t kMaxTextBytes = 256;
+constexpr std::size_t kMaxClaimBytes = 4096;
 
 std::string get_ip_address(const std::string& client) {
   return client.substr(0, client.rfind(':'));
@@ -33,7 +34,7 @@ std::string get_ip_address(const std::string& client) {
 
 ClaimRecord make_claim_record(rados_ioctx_t pool) {
   const auto read = [pool]() -> Result<std::optional<std::string>> {
-    std::array<char, kMaxTextBytes> content{};
+    std::array<char, kMaxClaimBytes> content{};
     const int size = ::rados_read(pool, kClaimObject, content.data(), content.size(), 0);
     if (size == -ENOENT) {
       return std::nullopt;
@@ -54,8 +55,39 @@ ClaimRecord make_claim_record(rados_ioctx_t pool) {
   return {fmt::format("object {}", kClaimObject), read, write};
 }
 
+struct ImageLock {
+  std::string object;
+  std::string owner;
+  std::string cookie;
+  std::string client;  // In the format of RbdImage.clients; empty if the image is not locked.
+};
+
+Result<ImageLock> read_image_lock(rados_ioctx_t pool, const std::string& image_id) {
+  const std::string header = "rbd_header." + image_id;
+  std::array<std::array<char, kMaxTextBytes>, 4> texts{};
+  std::array<std::size_t, 4> sizes{kMaxTextBytes, kMaxTextBytes, kMaxTextBytes, kMaxTextBytes};
+  auto& [tag, owner, cookie, address] = texts;
+  int is_exclusive = 0;
+  const ssize_t owner_count = ::rados_list_lockers(
+      pool, header.c_str(), kLockName, &is_exclusive, tag.data(), sizes.data(), owner.data(),
+      &sizes[1], cookie.data(), &sizes[2], address.data(), &sizes[3]);
+  QFENCE_RETURN_IF_ERROR(check_ceph_result(owner_count, "read the lock of " + header));
+  if (owner_count != 1) {
+    return ImageLock{};
+  }
+  // Unlike the address of a watcher, this one has a prefix.
+  const std::string client = address.data();
+  return ImageLock{header, owner.data(), cookie.data(),
+                   client.substr(client.starts_with("v1:") ? 3 : 0)};
+}
+
+bool has_client(const cluster_pb::RbdImage& image, const std::string& client) {
+  return std::ranges::count(image.clients(), client) != 0;
+}
+
 // `name` is "IMAGE" or "NAMESPACE/IMAGE". A read-only open registers no watch of its own.
-Result<cluster_pb::RbdImage> inspect_image(const CephClient& client, const std::string& name) {
+Result<cluster_pb::RbdImage> inspect_image(const CephClient& client, const std::string& name,
+                                           const Request::Inspect& request = {}) {
   cluster_pb::RbdImage record;
   const std::size_t separator = name.find('/');
   record.set_namespace_name(separator == std::string::npos ? "" : name.substr(0, separator));
@@ -86,6 +118,17 @@ Result<cluster_pb::RbdImage> inspect_image(const CephClient& client, const std::
   if (record.clients().empty()) {
     return make_error(ErrorCode::kConflict, "no client of this host has image {} open", name);
   }
+  // A guest whose watch has lapsed keeps its lock, and the watchers are then other programs.
+  const Result<ImageLock> lock = read_image_lock(pool->get(), record.id());
+  QFENCE_RETURN_IF_ERROR(lock);
+  const auto has_lock_owner = [&](const cluster_pb::RbdImage& other) {
+    return has_client(other, lock->client);
+  };
+  if (get_ip_address(lock->client) == get_ip_address(*own_address) && !has_lock_owner(record) &&
+      std::ranges::none_of(request.previous_images(), has_lock_owner)) {
+    return make_error(ErrorCode::kConflict,
+                      "client {} holds the lock of image {}, but has no watch", lock->client, name);
+  }
   return record;
 }
 
@@ -95,29 +138,18 @@ Status break_lock(const CephClient& client, const cluster_pb::RbdImage& image,
                   bool is_blocklisted = true) {
   const Result<CephClient::Pool> pool = client.open_pool(image.namespace_name());
   QFENCE_RETURN_IF_ERROR(pool);
-  const std::string header = "rbd_header." + image.id();
-  std::array<std::array<char, kMaxTextBytes>, 4> texts{};
-  std::array<std::size_t, 4> sizes{kMaxTextBytes, kMaxTextBytes, kMaxTextBytes, kMaxTextBytes};
-  auto& [tag, owner, cookie, address] = texts;
-  int is_exclusive = 0;
-  const ssize_t owner_count = ::rados_list_lockers(
-      pool->get(), header.c_str(), kLockName, &is_exclusive, tag.data(), sizes.data(), owner.data(),
-      &sizes[1], cookie.data(), &sizes[2], address.data(), &sizes[3]);
-  // `address` has the prefix "v1:", which the addresses of watchers in image.clients() lack.
-  const auto is_owner = [&](const std::string& watcher) {
-    return "v1:" + watcher == address.data();
-  };
-  const auto watcher = std::ranges::find_if(image.clients(), is_owner);
-  if (owner_count != 1 || watcher == image.clients().end()) {
+  const Result<ImageLock> lock = read_image_lock(pool->get(), image.id());
+  QFENCE_RETURN_IF_ERROR(lock);
+  if (!has_client(image, lock->client)) {
     return {};
   }
   if (!is_blocklisted) {
-    QFENCE_RETURN_IF_ERROR(client.blocklist_clients({*watcher}, kBlocklistDuration));
+    QFENCE_RETURN_IF_ERROR(client.blocklist_clients({lock->client}, kBlocklistDuration));
     QFENCE_RETURN_IF_ERROR(client.fetch_latest_map());
   }
-  return check_ceph_result(
-      ::rados_break_lock(pool->get(), header.c_str(), kLockName, owner.data(), cookie.data()),
-      "break the lock");
+  return check_ceph_result(::rados_break_lock(pool->get(), lock->object.c_str(), kLockName,
+                                              lock->owner.c_str(), lock->cookie.c_str()),
+                           "break the lock");
 }
 
 Status blocklist_images(const CephClient& client, const cluster_pb::StorageFence& fence,
@@ -188,7 +220,8 @@ class RbdDriver : public StorageDriver {
     const Result<std::shared_ptr<CephClient>> client = get_client();
     QFENCE_RETURN_IF_ERROR(client);
     for (const std::string& disk : request.inspect().disks()) {
-      Result<cluster_pb::RbdImage> image = inspect_image(**client, disk.substr(disk.find('/') + 1));
+      Result<cluster_pb::RbdImage> image =
+          inspect_image(**client, disk.substr(disk.find('/') + 1), request.inspect());
       QFENCE_RETURN_IF_ERROR(image);
       *reply.add_images() = std::move(*image);
     }

@@ -26,6 +26,32 @@ void reindex_vm_datastores(Transaction& transaction) {
   }
 }
 
+Status check_attachment_is_open(const Datastore& datastore, const Host& host) {
+  if (datastore.get_attachment(host.id).is_closed()) {
+    return make_error(ErrorCode::kConflict,
+                      "only the fence on datastore {0} rejects the queued writes of host {1}; "
+                      "run `qfence host drain {1}` first, and wait until it has rejoined",
+                      datastore.get_name(), host.get_name());
+  }
+  return {};
+}
+
+// Nobody would probe the datastore for that guest, or kill it after a takeover.
+Status check_host_is_excludable(const ClusterState& state, const Datastore& datastore,
+                                const Host& host) {
+  for (const VmId id : *host.vm_ids) {
+    if (state.get_desired_instance(host.id, id) &&
+        std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
+                                   datastore.id)) {
+      return make_error(
+          ErrorCode::kConflict,
+          "cannot exclude host {} from datastore {}, on which it runs VM {}; move that VM first",
+          host.get_name(), datastore.get_name(), state.find_vm(id)->get_name());
+    }
+  }
+  return {};
+}
+
 Status check_definition(const ClusterState& state, const DatastoreSpec& spec) {
   QFENCE_RETURN_IF_ERROR(validate_datastore_spec(spec));
   const Datastore* existing = get_datastores(state).find_datastore(spec.name());
@@ -59,29 +85,47 @@ Status check_definition(const ClusterState& state, const DatastoreSpec& spec) {
                       spec.name());
   }
   for (const Host& host : state.get_hosts()) {
-    if (existing->get_attachment(host.id).is_closed() &&
-        (!spec.fencing() || !includes_host(spec, *host.spec))) {
-      return make_error(ErrorCode::kConflict,
-                        "only the fence on datastore {0} rejects the queued writes of host {1}; "
-                        "run `qfence host drain {1}` first, and wait until it has rejoined",
-                        spec.name(), host.get_name());
+    const bool is_excluded = !includes_host(spec, *host.spec);
+    if (is_excluded || !spec.fencing()) {
+      QFENCE_RETURN_IF_ERROR(check_attachment_is_open(*existing, host));
+    }
+    if (is_excluded && includes_host(existing->spec, *host.spec) && state.has_feature_version(2)) {
+      QFENCE_RETURN_IF_ERROR(check_host_is_excludable(state, *existing, host));
     }
   }
   return {};
 }
 
+// A host of the claim's previous owner kills its guests at its next probe, or freezes them within
+// its lease if its daemon does not run. Cluster time begins at 0, so restore_wait_end_ms is also a
+// duration, which covers the longest lease of the backup's cluster.
+std::int64_t get_takeover_duration_ms(const ClusterState& state) {
+  const cluster_pb::Settings& settings = state.get_settings();
+  return std::max(state.get_data().restore_wait_end_ms,
+                  kStorageDetectionMs + settings.lease_ms() + settings.io_drain_ms());
+}
+
 // The first report decides which storage the datastore is.
-Attachment check_claim_token(Datastore& datastore,
+Attachment check_claim_token(const ClusterState& state, Datastore& datastore,
                              const cluster_pb::ReportDatastore::Health& report) {
   Attachment attachment = report.attachment();
   attachment.set_error(sanitize_text(attachment.error()));
   if (attachment.health() != Attachment::AVAILABLE) {
     return attachment;
   }
+  if (!datastore.spec.take_over_from().empty() && state.has_feature_version(2)) {
+    datastore.takeover_end_ms = state.get_cluster_time_ms() + get_takeover_duration_ms(state);
+  }
   // Otherwise this cluster would take the claim again after the operator had given it back.
   datastore.spec.clear_take_over_from();
   if (datastore.claim_token.empty()) {
     datastore.claim_token = sanitize_text(report.claim_token());
+    if (const auto aliases = get_datastores(state).list_unit_aliases(datastore);
+        !aliases.empty() && state.has_feature_version(2)) {
+      datastore.claim_token.clear();
+      attachment.set_health(Attachment::UNUSABLE);
+      attachment.set_error(describe_shared_unit(aliases.front()->get_name()));
+    }
   } else if (datastore.claim_token != report.claim_token()) {
     attachment.set_health(Attachment::UNUSABLE);
     attachment.set_error("it is not the storage that the other hosts reach");
@@ -101,10 +145,17 @@ Status apply_health(Transaction& transaction, DatastoreId id, HostId host,
     return make_error(ErrorCode::kConflict, "the report on datastore {} is stale",
                       datastore.get_name());
   }
-  Attachment attachment = check_claim_token(datastore, report);
+  const ClusterState& state = transaction.get_state();
+  Attachment attachment = check_claim_token(state, datastore, report);
   attachment.set_host(host.get_value());
+  attachment.set_is_released(attachment.is_released() && !datastore.spec.fencing());
+  const auto has_become = [&](Attachment::Health health) {
+    return attachment.health() == health && previous.health() != health;
+  };
   const bool has_changed =
-      (previous.health() == Attachment::LOST) != (attachment.health() == Attachment::LOST);
+      (previous.health() == Attachment::LOST) != (attachment.health() == Attachment::LOST) ||
+      (has_become(Attachment::AVAILABLE) && state.has_feature_version(2));
+  datastore.loss_count += has_become(Attachment::LOST) && state.has_feature_version(2) ? 1 : 0;
   attachment.set_changed_ms(has_changed ? transaction.get_time_ms() : previous.changed_ms());
   if (!attachment.is_registering() &&
       attachment.SerializeAsString() == previous.SerializeAsString()) {
@@ -136,6 +187,10 @@ Status define_datastore(Transaction& transaction, const DatastoreSpec& spec, boo
   if (existing != nullptr && is_create_only) {
     return make_error(ErrorCode::kConflict, "datastore {} exists", spec.name());
   }
+  // An inventory that is applied after a restore must not cancel its pending takeover.
+  if (existing != nullptr && stored.take_over_from().empty() && state.has_feature_version(2)) {
+    stored.set_take_over_from(existing->spec.take_over_from());
+  }
   if (existing != nullptr &&
       std::ranges::count(existing->attachments, Attachment::AVAILABLE, &Attachment::health) != 0) {
     stored.clear_take_over_from();
@@ -154,6 +209,8 @@ Status define_datastore(Transaction& transaction, const DatastoreSpec& spec, boo
   for (const Host& host : state.get_hosts()) {
     if (!includes_host(stored, *host.spec)) {
       datastore.attachments.erase(host.id.get_value());
+    } else if (stored.fencing() && datastore.get_attachment(host.id).is_released()) {
+      datastore.attachments.get_mutable(host.id.get_value()).clear_is_released();
     }
   }
   reindex_vm_datastores(transaction);
@@ -196,6 +253,12 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveDatastore
                       "host after its next reboot; set fencing=false first",
                       command.name());
   }
+  if (is_release_pending(transaction.get_state(), *datastore)) {
+    return make_error(ErrorCode::kConflict,
+                      "the hosts have yet to release the reservation of datastore {}; repeat the "
+                      "request in a few seconds",
+                      command.name());
+  }
   table.datastores.erase(datastore->id.get_value());
   reindex_vm_datastores(transaction);
   transaction.get_result().have_settings_changed = true;
@@ -220,6 +283,21 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportDatastore
   return command.has_fence_result()
              ? apply_fence_result(transaction, datastore->id, host, command.fence_result())
              : apply_health(transaction, datastore->id, host, command.health());
+}
+
+Status erase_excluded_attachments(Transaction& transaction, HostId host_id) {
+  const Host& host = *transaction.get_state().find_host(host_id);
+  std::vector<DatastoreId> ids;
+  for (const Datastore& datastore : get_datastores(transaction.get_state()).datastores) {
+    if (!includes_host(datastore.spec, *host.spec)) {
+      QFENCE_RETURN_IF_ERROR(check_attachment_is_open(datastore, host));
+      ids.push_back(datastore.id);
+    }
+  }
+  for (const DatastoreId id : ids) {
+    get_mutable_datastore(transaction, id).attachments.erase(host_id.get_value());
+  }
+  return {};
 }
 
 void close_attachments(Transaction& transaction, HostId host) {

@@ -15,5 +15,7 @@ Status define_datastore(Transaction& transaction, const cluster_pb::DatastoreSpe
 
 // Call when the host is revoked. Requests the storage fences of its incarnation.
 void close_attachments(Transaction& transaction, HostId host);
+// Call after a change of the definition of `host`. Fails, without an effect, if one is closed.
+Status erase_excluded_attachments(Transaction& transaction, HostId host);
 
 }  // namespace qfence

@@ -148,6 +148,12 @@ bool are_overlapping(const DatastoreSpec& first, const DatastoreSpec& second) {
   return contains_disk(first, second.path()) || contains_disk(second, first.path());
 }
 
+std::string describe_shared_unit(const std::string& owner_name) {
+  return fmt::format(
+      "its logical unit belongs to datastore {}; declare each unit once, with its volume_group",
+      owner_name);
+}
+
 bool matches_host(const std::string& selector, const cluster_pb::HostSpec& host) {
   return selector == "all" || selector == host.name() || selector == host.rack();
 }

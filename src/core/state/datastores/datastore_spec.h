@@ -25,6 +25,8 @@ bool contains_disk(const cluster_pb::DatastoreSpec& spec, const std::string& ide
 // Whether one disk could belong to both.
 bool are_overlapping(const cluster_pb::DatastoreSpec& first,
                      const cluster_pb::DatastoreSpec& second);
+// Why a second datastore on the logical unit of the datastore owner_name is unusable.
+std::string describe_shared_unit(const std::string& owner_name);
 // `selector` is an element of spec.hosts: a host, a rack or "all".
 bool matches_host(const std::string& selector, const cluster_pb::HostSpec& host);
 // Whether spec.hosts selects `host`.

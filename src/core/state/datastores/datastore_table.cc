@@ -51,6 +51,20 @@ const Datastore* DatastoreTable::find_disk_datastore(const std::string& disk) co
   return match != datastores.end() ? &*match : nullptr;
 }
 
+std::vector<const Datastore*> DatastoreTable::list_unit_aliases(const Datastore& datastore) const {
+  std::vector<const Datastore*> aliases;
+  if (datastore.spec.type() != cluster_pb::DatastoreSpec::SCSI || datastore.claim_token.empty()) {
+    return aliases;
+  }
+  for (const Datastore& other : datastores) {
+    if (other.id != datastore.id && other.spec.type() == datastore.spec.type() &&
+        other.claim_token == datastore.claim_token) {
+      aliases.push_back(&other);
+    }
+  }
+  return aliases;
+}
+
 const VmDatastores& DatastoreTable::get_vm_datastores(VmId vm) const {
   static const VmDatastores no_datastores;
   const VmDatastores* entry = vm_datastores.find(vm.get_value());
@@ -103,6 +117,8 @@ cluster_pb::StoredDatastoreTable DatastoreTable::encode() const {
     record.set_claim_token(datastore.claim_token);
     record.mutable_fences()->Assign(datastore.fences.begin(), datastore.fences.end());
     record.set_failed_fence_count(datastore.failed_fence_count);
+    record.set_loss_count(datastore.loss_count);
+    record.set_takeover_end_ms(datastore.takeover_end_ms);
   }
   stored.mutable_instances()->Assign(instances.begin(), instances.end());
   return stored;
@@ -119,7 +135,9 @@ Result<DatastoreTable> DatastoreTable::decode(const cluster_pb::StoredDatastoreT
                  .spec = record.spec(),
                  .claim_token = record.claim_token(),
                  .fences = {record.fences().begin(), record.fences().end()},
-                 .failed_fence_count = record.failed_fence_count()};
+                 .failed_fence_count = record.failed_fence_count(),
+                 .loss_count = record.loss_count(),
+                 .takeover_end_ms = record.takeover_end_ms()};
     for (const cluster_pb::Attachment& attachment : record.attachments()) {
       QFENCE_RETURN_IF_ERROR(validate_range("attached host id", attachment.host(), 1, kMaxId));
       QFENCE_RETURN_IF_ERROR(validate_range("changed_ms", attachment.changed_ms(), 0, kMaxTimeMs));

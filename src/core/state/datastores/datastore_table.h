@@ -22,6 +22,9 @@ struct Datastore {
   std::string claim_token;
   std::vector<cluster_pb::StorageFence> fences;  // The unconfirmed ones, oldest first.
   std::uint64_t failed_fence_count = 0;
+  std::uint64_t loss_count = 0;  // How often an attachment has become LOST.
+  // Until this cluster time, the guests of the claim's previous owner may still write.
+  std::int64_t takeover_end_ms = 0;
 
   const std::string& get_name() const { return spec.name(); }
   // Its health is UNKNOWN if the host has not reported.
@@ -51,6 +54,8 @@ struct DatastoreTable {
   const Datastore* find_datastore(std::string_view name) const;
   // Returns the datastore that holds the WritableDisk::identity `disk`, or nullptr.
   const Datastore* find_disk_datastore(const std::string& disk) const;
+  // The other SCSI datastores on the logical unit of `datastore`, which 0.5.0 accepted.
+  std::vector<const Datastore*> list_unit_aliases(const Datastore& datastore) const;
   const VmDatastores& get_vm_datastores(VmId vm) const;
   // Returns nullptr unless the instance with Vm::epoch was inspected.
   const cluster_pb::InstanceRecord* find_instance(const Vm& vm) const;

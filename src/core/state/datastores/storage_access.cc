@@ -1,6 +1,7 @@
 #include "core/state/datastores/storage_access.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "core/state/datastores/datastore_spec.h"
 
@@ -67,8 +68,13 @@ std::optional<std::int64_t> get_storage_failure_ms(const ClusterState& state, co
 std::int64_t get_storage_stable_ms(const ClusterState& state, const Vm& vm, const Host& host) {
   std::int64_t stable_ms = get_settled_ms(host.storage_changed_ms, kDefaultFailureTimeoutMs);
   for (const DatastoreId id : get_required_datastores(state, vm)) {
-    stable_ms =
-        std::max(stable_ms, get_settled_ms(*get_datastores(state).find_datastore(id), host.id));
+    const Datastore& datastore = *get_datastores(state).find_datastore(id);
+    if (const Attachment& attachment = datastore.get_attachment(host.id);
+        attachment.has_confirmed_loss_count() &&
+        attachment.confirmed_loss_count() != datastore.loss_count) {
+      return std::numeric_limits<std::int64_t>::max();
+    }
+    stable_ms = std::max(stable_ms, get_settled_ms(datastore, host.id));
   }
   return stable_ms;
 }
@@ -84,6 +90,22 @@ std::vector<std::int64_t> list_storage_stable_times(const ClusterState& state, c
     }
   }
   return times;
+}
+
+std::int64_t get_takeover_end_ms(const ClusterState& state, const Vm& vm) {
+  std::int64_t end_ms = 0;
+  for (const DatastoreId id : get_required_datastores(state, vm)) {
+    end_ms = std::max(end_ms, get_datastores(state).find_datastore(id)->takeover_end_ms);
+  }
+  return end_ms;
+}
+
+bool is_release_pending(const ClusterState& state, const Datastore& datastore) {
+  return state.has_feature_version(2) && datastore.spec.type() == cluster_pb::DatastoreSpec::SCSI &&
+         !datastore.spec.fencing() &&
+         std::ranges::any_of(datastore.attachments, [](const Attachment& attachment) {
+           return attachment.health() == Attachment::AVAILABLE && !attachment.is_released();
+         });
 }
 
 }  // namespace qfence

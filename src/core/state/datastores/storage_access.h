@@ -37,10 +37,16 @@ bool has_lost_any_storage(const ClusterState& state, const Host& host);
 // A VM leaves a host that lost its storage only from get_storage_failure_ms() of that host, and
 // only for a destination whose get_storage_stable_ms() has passed too. So neither a path failover
 // nor an outage that ends unevenly moves it. The first is unset unless has_lost_storage().
+// The second never passes until a probe has succeeded there since the latest loss on any host.
 std::optional<std::int64_t> get_storage_failure_ms(const ClusterState& state, const Vm& vm,
                                                    const Host& host);
 std::int64_t get_storage_stable_ms(const ClusterState& state, const Vm& vm, const Host& host);
 // The values other than 0 that get_storage_stable_ms() can have for `host`.
 std::vector<std::int64_t> list_storage_stable_times(const ClusterState& state, const Host& host);
+
+// Until then, the guests of a cluster from which a datastore of `vm` was taken over may write.
+std::int64_t get_takeover_end_ms(const ClusterState& state, const Vm& vm);
+// Whether a host that reaches `datastore` has yet to carry out fencing=false.
+bool is_release_pending(const ClusterState& state, const Datastore& datastore);
 
 }  // namespace qfence

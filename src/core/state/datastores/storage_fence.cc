@@ -107,12 +107,24 @@ bool can_close_attachment(const ClusterState& state, const Host& host, Datastore
   const DatastoreTable& table = get_datastores(state);
   const Datastore& datastore = *table.find_datastore(id);
   return datastore.spec.type() == DatastoreSpec::SCSI &&
-         datastore.get_attachment(host.id).health() == cluster_pb::Attachment::LOST &&
          std::ranges::all_of(*host.vm_ids, [&](VmId vm) {
            const std::optional<DesiredInstance> desired = state.get_desired_instance(host.id, vm);
            return !desired || desired->goal == InstanceGoal::kStop ||
                   !std::ranges::binary_search(table.get_vm_datastores(vm).current, id);
          });
+}
+
+// A guest that hangs on one unit has not exited, so only a fence excludes it from its other ones.
+bool can_close_attachments(const ClusterState& state, const Host& host,
+                           const std::vector<DatastoreId>& ids) {
+  const auto is_lost = [&](DatastoreId id) {
+    return get_datastores(state).find_datastore(id)->get_attachment(host.id).health() ==
+           cluster_pb::Attachment::LOST;
+  };
+  return (state.has_feature_version(2) ? std::ranges::any_of(ids, is_lost)
+                                       : std::ranges::all_of(ids, is_lost)) &&
+         std::ranges::all_of(ids,
+                             [&](DatastoreId id) { return can_close_attachment(state, host, id); });
 }
 
 void close_attachment(Transaction& transaction, const Host& host, DatastoreId id) {
@@ -122,6 +134,7 @@ void close_attachment(Transaction& transaction, const Host& host, DatastoreId id
     return;
   }
   attachment.set_is_closed(true);
+  attachment.set_health(cluster_pb::Attachment::LOST);
   attachment.set_error("fenced, because killed guests hung on it; drain the host to attach again");
   std::erase_if(datastore.fences,
                 [&](const StorageFence& other) { return HostId(other.host()) == host.id; });
@@ -215,9 +228,7 @@ void fence_hung_instances(Transaction& transaction, HostId host_id) {
     const std::vector<DatastoreId> ids = get_datastores(state).get_vm_datastores(vm_id).current;
     if (vm.host != host_id || vm.state != VmState::kStopping || !vm.is_overdue() ||
         !vm.target_host.is_set() || vm.migration_phase != MigrationPhase::kNone ||
-        !has_storage_barrier(state, vm) || !std::ranges::all_of(ids, [&](DatastoreId id) {
-          return can_close_attachment(state, host, id);
-        })) {
+        !has_storage_barrier(state, vm) || !can_close_attachments(state, host, ids)) {
       continue;
     }
     std::vector<std::int64_t> excluded_times_ms;
@@ -321,8 +332,11 @@ bool has_storage_barrier(const ClusterState& state, const Vm& vm) {
   const DatastoreTable& table = get_datastores(state);
   const VmDatastores& datastores = table.get_vm_datastores(vm.id);
   return datastores.is_fenceable && std::ranges::all_of(datastores.current, [&](DatastoreId id) {
+           const Datastore& datastore = *table.find_datastore(id);
+           // An alias registers the same key, and its guests would be rejected by a fence too.
            return table.is_inspected(vm, id) &&
-                  !table.find_datastore(id)->get_attachment(vm.host).is_registering();
+                  !datastore.get_attachment(vm.host).is_registering() &&
+                  (!state.has_feature_version(2) || table.list_unit_aliases(datastore).empty());
          });
 }
 

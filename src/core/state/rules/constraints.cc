@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/state/datastores/storage_access.h"
 #include "core/state/rules/resource_pools.h"
 
 namespace qfence {
@@ -176,7 +177,8 @@ std::int64_t get_detection_time_ms(const ClusterState& state) {
 }
 
 std::int64_t get_earliest_start_ms(const ClusterState& state, const Vm& vm) {
-  return std::max({vm.backoff_end_ms, vm.io_drain_end_ms, state.get_data().restore_wait_end_ms});
+  return std::max({vm.backoff_end_ms, vm.io_drain_end_ms, state.get_data().restore_wait_end_ms,
+                   get_takeover_end_ms(state, vm)});
 }
 
 const Vm* find_unmet_dependency(const ClusterState& state, const Vm& vm,

@@ -1,0 +1,2 @@
+qfence_add_unit_test(storage qfence_cluster_model qfence_node qfence_kernel_storage_helper)
+target_link_options(storage_test PRIVATE LINKER:--wrap=ioctl)

@@ -1,0 +1,64 @@
+#include "storage_helper/claim.h"
+
+#include <gtest/gtest.h>
+
+namespace qfence {
+namespace {
+
+class ClaimTest : public testing::Test {
+ protected:
+  bool probe_claim(const std::string& cluster_id, const std::string& predecessor = "",
+                   std::uint64_t restore_epoch = 0) {
+    storage_pb::Request request;
+    request.set_cluster_id(cluster_id);
+    request.mutable_spec()->set_take_over_from(predecessor);
+    request.mutable_probe()->set_restore_epoch(restore_epoch);
+    request.mutable_probe()->set_claim_token(tokens[cluster_id]);
+    reply.Clear();
+    const bool has_claim = check_claim(record, request, reply).has_value();
+    if (has_claim) {
+      tokens[cluster_id] = reply.claim_token();
+    }
+    return has_claim;
+  }
+
+  std::optional<std::string> content;
+  std::map<std::string, std::string> tokens;  // By cluster id.
+  storage_pb::Reply reply;
+  ClaimRecord record{.read = [this] { return content; },
+                     .write =
+                         [this](const std::string& text, bool /*may_replace*/) {
+                           content = text;
+                           return Status();
+                         }};
+};
+
+TEST_F(ClaimTest, OnlyAPreviousOwnerHasLostTheClaim) {
+  ASSERT_TRUE(probe_claim("old"));
+  ASSERT_TRUE(probe_claim("new", "old"));
+  EXPECT_FALSE(probe_claim("old"));
+  EXPECT_TRUE(reply.is_claim_lost());
+  EXPECT_FALSE(probe_claim("unrelated"));
+  EXPECT_FALSE(reply.is_claim_lost());
+}
+
+TEST_F(ClaimTest, RestoreReplacesOnlyEarlierRestoresOfItsCluster) {
+  ASSERT_TRUE(probe_claim("old"));
+  ASSERT_TRUE(probe_claim("first", "old", 10));
+  EXPECT_FALSE(probe_claim("unrelated", "other", 50));
+  EXPECT_FALSE(probe_claim("manual", "old"));
+  EXPECT_TRUE(probe_claim("third", "old", 30));
+  EXPECT_FALSE(probe_claim("second", "old", 20));
+  EXPECT_TRUE(probe_claim("fourth", "first", 40));
+}
+
+TEST_F(ClaimTest, TakeoverCreatesNoClaimInAnEmptyMountPoint) {
+  record.is_mounted = [] { return false; };
+  EXPECT_FALSE(probe_claim("new", "old", 10));
+  EXPECT_EQ(content, std::nullopt);
+  record.is_mounted = [] { return true; };
+  EXPECT_TRUE(probe_claim("new", "old", 10));
+}
+
+}  // namespace
+}  // namespace qfence
