@@ -2,6 +2,8 @@
 
 #include "base/instrumentation.h"
 #include "core/lease/timers.h"
+#include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/storage_access.h"
 
 namespace qfence {
 namespace {
@@ -63,6 +65,29 @@ void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& 
         host_report.min_lease > from_milliseconds(state.get_settings().lease_ms()) ||
         has_other_watchdog(state, host, host_report)) {
       health_.lagging_hosts.insert(host);
+    }
+  }
+  update_storage_verdicts(state, report.time);
+}
+
+// A daemon that starts or resumes keeps its committed storage health until it has missed its
+// probes. A new incarnation has not had its storage for the failure timeout either.
+void HealthMonitor::update_storage_verdicts(const ClusterState& state, MonotonicTime now) {
+  const bool is_any_storage_lost = std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+    return host.state == HostState::kOnline && has_lost_any_storage(state, host);
+  });
+  const MonotonicTime detection_time = now + from_milliseconds(kStorageDetectionMs) + 3s;
+  for (const Host& host : state.get_hosts()) {
+    MonotonicTime& verdict_time =
+        storage_verdict_times_.try_emplace(host.id, detection_time).first->second;
+    if (host.state != HostState::kOnline && is_any_storage_lost) {
+      verdict_time = now + from_milliseconds(kDefaultFailureTimeoutMs - kStorageDetectionMs);
+    } else if (health_.unreachable_hosts.contains(host.id) ||
+               health_.lagging_hosts.contains(host.id)) {
+      verdict_time = std::max(verdict_time, detection_time);
+    }
+    if (is_any_storage_lost && now < verdict_time) {
+      health_.hosts_without_storage_verdict.insert(host.id);
     }
   }
 }

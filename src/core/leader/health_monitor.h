@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <utility>
 
 #include "core/lease/lease_report.h"
@@ -22,8 +23,10 @@ class HealthMonitor {
  private:
   // The revision that every healthy host has applied at report.time.
   LogIndex update_due_revision(const ClusterState& state, const LeaseReport& report);
+  void update_storage_verdicts(const ClusterState& state, MonotonicTime now);
 
   HostHealth health_;
+  std::map<HostId, MonotonicTime> storage_verdict_times_;
   bool has_cluster_wide_fault_ = false;
   std::deque<std::pair<MonotonicTime, LogIndex>> revisions_;  // Recent samples, oldest first.
 };

@@ -84,7 +84,8 @@ std::vector<Departure> collect_departures(PlanContext& context) {
 }
 
 bool has_stable_storage(const PlanContext& context, const Vm& vm, const Host& host) {
-  return context.now_ms >= get_storage_stable_ms(context.state, vm, host);
+  return context.now_ms >= get_storage_stable_ms(context.state, vm, host) &&
+         !context.health.hosts_without_storage_verdict.contains(host.id);
 }
 
 void schedule_host_changes(PlanContext& context) {

@@ -21,6 +21,8 @@ struct HostHealth {
   std::set<HostId> live_hosts;              // Some voter hears them, whatever their state.
   // The shortest lease that each live or online host's watchdog device permits; empty if unknown.
   std::map<HostId, std::optional<Duration>> min_leases;
+  // While some host lacks storage: those not heard for long enough to have reported a loss too.
+  std::set<HostId> hosts_without_storage_verdict;
 
   bool operator==(const HostHealth&) const = default;
 };

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/state/commands/handlers.h"
+#include "core/state/datastores/datastore_handlers.h"
 #include "core/state/validation.h"
 #include "core/state/vm_selection.h"
 
@@ -135,6 +136,11 @@ Status apply_command(Transaction& transaction, const cluster_pb::SetHost& comman
   host.spec = spec;
   return transaction.apply_atomically([&, previous_state = state] {
     transaction.get_mutable_host(host.id) = host;
+    if (has_rack_changed && state.has_feature_version(2)) {
+      if (Status status = erase_excluded_attachments(transaction, host.id); !status) {
+        return status;
+      }
+    }
     transaction.emit_host_event(ClusterEventKind::kSettingsChanged, host.id,
                                 command.ShortDebugString());
     transaction.get_result().has_membership_changed = has_rack_changed;
