@@ -2,13 +2,24 @@
 
 import shutil
 
+import pytest
+
 from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
+from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
 
+pytestmark = pytest.mark.xdist_group("restore")
 
-def test_restore_starts_only_the_vm_whose_disks_the_backup_knows(start_lab, tmp_path):
-    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
+
+@pytest.fixture(scope="module")
+def restored_lab(start_module_lab, tmp_path_factory):
+    """After the backup, db was copied, diskless got a disk, and web was left as it was."""
+    tmp_path = tmp_path_factory.mktemp("restore")
+    lab = start_module_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
+    add_vm(lab, "diskless", make_domain_xml("diskless", "").replace(
+        "</devices>", "</devices><features><acpi/></features>"), initial_hosts=["r1"])
+    wait_for_state(lab, "diskless", "running")
     for name in ("web", "db"):
         xml, image = create_file_guest(lab, name)
         add_vm(lab, name, xml, initial_hosts=["r1"], max_restart=0, max_relocate=0)
@@ -17,6 +28,7 @@ def test_restore_starts_only_the_vm_whose_disks_the_backup_knows(start_lab, tmp_
     copy, record = image.with_suffix(".copy"), image.parent / ".qfence-disks/db"
     run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", copy, "--wait", "--pivot")
     wait_until(lambda: record.exists() and record.read_text().splitlines()[1:] == [str(copy)])
+    run_virsh(lab, "r1-h1", "attach-disk", "diskless", create_file_guest(lab, "extra")[1], "vdb")
 
     lab.inject("crash", hosts=["all"])
     assert lab.run_cli("cluster", "restore", lab.cluster.work_directory / "cluster.toml",
@@ -29,9 +41,20 @@ def test_restore_starts_only_the_vm_whose_disks_the_backup_knows(start_lab, tmp_
     shutil.copytree(tmp_path / "restored", lab.cluster.cluster_directory, dirs_exist_ok=True)
     del lab.cluster.client  # The next one reads the new CA certificate and token.
     lab.inject("restart", hosts=["all"])
-    wait_for_state(lab, "web", "running")
-    wait_for_state(lab, "db", "error")
-    assert f"last wrote {copy}" in lab.get_vms()["db"]["reason"]
+    wait_until(lambda: lab.send_request("GET", "/v1/vms", via="r1").is_ok)
+    return lab
+
+
+def test_restore_starts_only_the_vm_whose_disks_the_backup_knows(restored_lab):
+    wait_for_state(restored_lab, "web", "running")
+    reason = wait_for_state(restored_lab, "db", "error")["reason"]
+    assert "last wrote" in reason and "db.copy" in reason
+
+
+@pytest.mark.xfail(strict=True, reason="a VM without an image file has no disk record")
+def test_restore_notices_a_new_disk_of_a_vm_without_an_image_file(restored_lab):
+    wait_until(lambda: restored_lab.get_vms()["diskless"]["state"] in ("running", "error"), 120)
+    assert restored_lab.get_vms()["diskless"]["state"] == "error"
 
 
 def test_restore_exceeds_the_epochs_of_one_with_a_later_clock(direct_cluster, tmp_path):
