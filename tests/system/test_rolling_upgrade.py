@@ -1,4 +1,4 @@
-"""Clusters and files of the previous release, with its real programs."""
+"""Clusters and files of the earlier releases, with their real programs."""
 
 import itertools
 import os
@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from direct_cluster import open_direct_cluster
-from previous_release import provide_bin_directory
+from previous_release import COMMITS, provide_bin_directory
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
@@ -18,10 +18,15 @@ MAX_COMPACTION_ENTRY_COUNT = 10_000
 CURRENT = os.environ["QFENCE_BIN_DIRECTORY"]
 
 
+@pytest.fixture(params=COMMITS)
+def release(request):
+    return request.param
+
+
 @pytest.fixture
-def previous(monkeypatch):
+def previous(monkeypatch, release):
     """The directory of the previous release's programs, which new processes then use."""
-    directory = str(provide_bin_directory(Path(CURRENT)))
+    directory = str(provide_bin_directory(Path(CURRENT), release))
     monkeypatch.setenv("QFENCE_BIN_DIRECTORY", directory)
     return directory
 
@@ -130,7 +135,7 @@ def test_each_version_installs_the_snapshot_of_each_version(start_lab, monkeypat
 
 
 def test_feature_version_rises_with_the_last_host_and_ends_downgrades(
-        start_lab, monkeypatch, previous):
+        start_lab, monkeypatch, previous, release):
     cluster = MixedCluster(start_lab, monkeypatch, "all_to_all", hosts_per_rack=1)
     lab = cluster.lab
     last_host, downgraded_host, *other_hosts = cluster.list_live_hosts()
@@ -150,13 +155,16 @@ def test_feature_version_rises_with_the_last_host_and_ends_downgrades(
     for is_upgraded, vm in ((False, "vm-1"), (True, "vm-2")):
         cluster.elect_leader(is_upgraded)
         assert lab.send_request("POST", f"/v1/vms/{vm}/relocate", {}, via=via).is_ok
-        assert b"needs feature_version=1" in set_newer_setting().content
+        response = set_newer_setting()
+        assert (b"needs feature_version=1" in response.content if release == "0.4.0"
+                else response.is_ok)
         assert_replicas_agree()
     wait_until(lambda: set(lab.get_json("/v1/status", via)["feature_version"]["outdated_hosts"])
                == {last_host, downgraded_host})
 
     cluster.upgrade_hosts([downgraded_host, last_host])
     wait_until(lambda: set_newer_setting().is_ok)
+    wait_until(lambda: lab.get_json("/v1/status", last_host)["feature_version"]["current"] == 2)
     assert_replicas_agree()
     cluster.stop_daemon(last_host)
     result = subprocess.run([f"{previous}/qfenced", "--config", lab.hosts[last_host].config_path],

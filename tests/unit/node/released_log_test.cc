@@ -1,8 +1,8 @@
-// Release 0.4.0 (commit f6dcdb1) replays each file in logs-0.4.0; never regenerate them. Each is a
+// Each release replays the files in its directory logs-RELEASE; never regenerate them. Each is a
 // sequence of length-delimited BytesValue messages: a snapshot, the payloads of the following log
 // entries, and the snapshot after them. simulated-N is the log of its simulator's seed N, and
-// random-N holds random requests and faults. A failure means that a change of apply() lacks its
-// condition on has_feature_version(1).
+// the others hold random requests and faults. A failure means that a change of apply() lacks its
+// condition on has_feature_version().
 
 #include <google/protobuf/util/delimited_message_util.h>
 #include <google/protobuf/wrappers.pb.h>
@@ -19,7 +19,7 @@ namespace qfence {
 namespace {
 
 std::vector<std::string> read_records(const std::string& name) {
-  std::ifstream file(fmt::format("{}/{}.bin", QFENCE_RELEASED_LOG_DIRECTORY, name));
+  std::ifstream file(fmt::format("{}/logs-{}.bin", QFENCE_RELEASED_LOG_DIRECTORY, name));
   google::protobuf::io::IstreamInputStream input(&file);
   std::vector<std::string> records;
   google::protobuf::BytesValue record;
@@ -64,10 +64,17 @@ TEST_P(ReleasedLogTest, EntriesReplayToTheSameState) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, ReleasedLogTest,
-                         testing::Values("random-1", "random-2", "random-3", "simulated-7",
-                                         "simulated-11", "simulated-13", "simulated-15",
-                                         "simulated-23", "simulated-27", "simulated-31",
-                                         "simulated-35"));
+                         testing::Values("0.4.0/random-1", "0.4.0/random-2", "0.4.0/random-3",
+                                         "0.4.0/simulated-7", "0.4.0/simulated-11",
+                                         "0.4.0/simulated-13", "0.4.0/simulated-15",
+                                         "0.4.0/simulated-23", "0.4.0/simulated-27",
+                                         "0.4.0/simulated-31", "0.4.0/simulated-35"));
+INSTANTIATE_TEST_SUITE_P(FeatureVersion1Files, ReleasedLogTest,
+                         testing::Values("0.5.0/random-589", "0.5.0/simulated-102",
+                                         "0.5.0/simulated-122", "0.5.0/simulated-129",
+                                         "0.5.0/simulated-202", "0.5.0/simulated-208",
+                                         "0.5.0/simulated-229", "0.5.0/simulated-249",
+                                         "0.5.0/simulated-273"));
 
 }  // namespace
 }  // namespace qfence
