@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "base/os/background_writer.h"
 #include "base/os/file_descriptor.h"
-#include "watchdog/background_writer.h"
 
 namespace qfence {
 

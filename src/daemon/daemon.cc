@@ -8,6 +8,7 @@
 #include "daemon/domain_route.h"
 #include "daemon/lease_startup.h"
 #include "daemon/main_loop_monitor.h"
+#include "daemon/process_restart.h"
 #include "daemon/webhook_sender.h"
 #include "security/tokens.h"
 
@@ -16,6 +17,8 @@ namespace {
 
 // While the node thread is this far behind, its datagrams are dropped.
 constexpr std::size_t kMaxPendingTaskCount = 8192;
+constexpr const char* kUnopenedStateFault =
+    "the state directory cannot be opened; the log of qfenced has the cause";
 
 Result<std::unique_ptr<HostRuntime>> create_runtime(std::optional<HostRuntimeOptions> options,
                                                     const std::string& host_name,
@@ -53,19 +56,29 @@ Result<std::unique_ptr<Daemon>> Daemon::start_daemon(const DaemonConfig& config)
   // Reading the state directory can take longer than a lease.
   Result<std::unique_ptr<LeaseThread>> lease = start_lease_thread(config, *keyring);
   QFENCE_RETURN_IF_ERROR(lease);
-  Result<OpenedStateStore> store = StateStore::open_directory(
-      config.state_directory, {(*keyring)->get_member_list().cluster_id(), (*keyring)->get_self()});
-  QFENCE_RETURN_IF_ERROR(store);
-  if (!store->corruption.empty()) {
+  const StoreIdentity identity{(*keyring)->get_member_list().cluster_id(), (*keyring)->get_self()};
+  Result<OpenedStateStore> store = StateStore::open_directory(config.state_directory, identity);
+  if (!store && store.error().code != ErrorCode::kSystem) {
+    return tl::unexpected(store.error());
+  }
+  if (store && !store->corruption.empty()) {
     write_log(LogLevel::kError, "the state was corrupt; recovering from peers",
               {{"error", store->corruption}});
   }
   Result<std::unique_ptr<HostRuntime>> runtime =
       create_runtime(config.runtime, host_name, **keyring);
-  QFENCE_RETURN_IF_ERROR(runtime);
+  // Only a host on which a daemon has run since the boot can have VMs to keep.
+  if (!runtime || !*runtime || !(*runtime)->get_last_persisted_state()) {
+    QFENCE_RETURN_IF_ERROR(store);
+    QFENCE_RETURN_IF_ERROR(runtime);
+  }
 
-  std::unique_ptr<Daemon> daemon(
-      new Daemon(config, *keyring, std::move(*store), std::move(*runtime), std::move(*lease)));
+  std::unique_ptr<Daemon> daemon(new Daemon(config, *keyring,
+                                            store ? std::move(*store) : OpenedStateStore(),
+                                            std::move(*runtime), std::move(*lease)));
+  if (!store) {
+    daemon->restart_when_state_opens(config.state_directory, identity);
+  }
   QFENCE_RETURN_IF_ERROR(daemon->open_endpoints(config));
   write_log(LogLevel::kInfo, "started",
             {{"host", host_name}, {"version", QFENCE_VERSION}, {"api", config.api_listen_address}});
@@ -96,6 +109,7 @@ Daemon::~Daemon() {
   webhook_sender_ = {};
   api_.stop();
   disk_.reset();
+  store_.reset();  // Its checkpoint can stall, so the lease thread outlives it.
   tasks_.discard_tasks();
   backend_.discard_requests();
 }
@@ -141,12 +155,31 @@ bool Daemon::finish_write(Duration timeout) {
     wait_until_readable({tasks_.get_descriptor()}, deadline);
     tasks_.run_tasks();
   }
+  while (is_blocked_on_disk()) {
+    std::this_thread::sleep_for(10ms);
+  }
   return !is_writing_;
+}
+
+// Until then, the node runs as with an empty disk, and all its writes queue behind this one.
+void Daemon::restart_when_state_opens(const std::filesystem::path& directory,
+                                      const StoreIdentity& identity) {
+  const auto open_and_restart = [directory, identity,
+                                 program = read_own_program_path()]() -> Status {
+    QFENCE_RETURN_IF_ERROR(StateStore::open_directory(directory, identity).map([](const auto&) {}));
+    write_log(LogLevel::kInfo, "the state directory works again; restarting");
+    replace_process(program);
+    return make_error(ErrorCode::kSystem, "cannot restart; restart qfenced");
+  };
+  disk_->submit_write(open_and_restart, [] {});
 }
 
 Status Daemon::open_endpoints(const DaemonConfig& config) {
   if (!config.event_log.empty()) {
-    QFENCE_RETURN_IF_ERROR(event_log_.open_file(config.event_log));
+    // It may share the state directory's fault.
+    if (const Status status = event_log_.open_file(config.event_log); !status && store_) {
+      return status;
+    }
   }
   QFENCE_RETURN_IF_ERROR(transport_.listen_on_links(parse_listen_addresses(config)));
   lease_->set_callbacks(make_lease_callbacks());
@@ -166,8 +199,12 @@ Status Daemon::open_endpoints(const DaemonConfig& config) {
   api_.add_route(make_domain_route(config.runtime, domain_list_worker_));
   webhook_sender_ = start_webhook_sender(backend_);
   const SocketAddress api_address = *parse_socket_address(config.api_listen_address);
+  const std::string api_ip_address = format_ip_address(api_address);
+  const bool is_on_link =
+      std::ranges::count(parse_listen_addresses(config), api_ip_address, format_ip_address) != 0;
   QFENCE_RETURN_IF_ERROR(
-      api_.get_http_server().start(format_ip_address(api_address), api_address.get_port()));
+      api_.get_http_server().start(api_ip_address, api_address.get_port(),
+                                   is_on_link ? AbsentAddress::kAllow : AbsentAddress::kRefuse));
   return {};
 }
 
@@ -267,7 +304,8 @@ void Daemon::update_witness_status() {
 // NodeOutput and LeaseEngine state the constraints on this order.
 void Daemon::apply_node_output() {
   const MonotonicTime now = read_monotonic_time();
-  node_.set_state_disk_fault(disk_monitor_.check_disk(*disk_, *store_, now));
+  node_.set_state_disk_fault(store_ ? disk_monitor_.check_disk(*disk_, *store_, now)
+                                    : kUnopenedStateFault);
   NodeOutput output = backend_.take_node_output(now, to_milliseconds(read_clock(CLOCK_REALTIME)));
   if (output.write) {
     submit_write(std::move(*output.write));
@@ -331,8 +369,14 @@ void Daemon::submit_write(WriteBatch batch) {
     node_.handle_persisted(sequence, read_monotonic_time());
     is_writing_ = false;
   };
-  disk_->submit_write([this, batch = std::move(batch)] { return store_->write_batch(batch); },
-                      handle_completion);
+  disk_->submit_write(
+      [this, batch = std::move(batch)]() -> Status {
+        if (!store_) {
+          return make_error(ErrorCode::kSystem, "{}", kUnopenedStateFault);
+        }
+        return store_->write_batch(batch);
+      },
+      handle_completion);
 }
 
 void Daemon::flush_transport() {

@@ -32,12 +32,15 @@ class Daemon {
   void reopen_event_log() { event_log_.reopen_file(); }
   // Waits for the outstanding write, so that the watchdog's mark matches the disk and the next
   // daemon needs no recovery. After a timeout (false), the destructor would block on the disk.
+  // Keeps the lease for as long as the process could not exit.
   bool finish_write(Duration timeout);
 
  private:
   Daemon(const DaemonConfig& config, const KeyringPointer& keyring, OpenedStateStore store,
          std::unique_ptr<HostRuntime> runtime, std::unique_ptr<LeaseThread> lease);
 
+  void restart_when_state_opens(const std::filesystem::path& directory,
+                                const StoreIdentity& identity);
   Status open_endpoints(const DaemonConfig& config);
   LeaseThreadCallbacks make_lease_callbacks();
   void distribute_keyring(const KeyringPointer& keyring);
@@ -54,7 +57,7 @@ class Daemon {
   EventLog event_log_;
   StatusLog status_log_;
   StateDiskMonitor disk_monitor_;
-  std::unique_ptr<StateStore> store_;     // For the disk thread only.
+  std::unique_ptr<StateStore> store_;     // For the disk thread only. Null if it did not open.
   std::unique_ptr<HostRuntime> runtime_;  // Null on a host without a hypervisor.
   std::optional<MarkFile> own_mark_;      // Set if runtime_ is null.
   StorageHelpers storage_helpers_;

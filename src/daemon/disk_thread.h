@@ -12,6 +12,8 @@ namespace qfence {
 // Runs blocking writes in order, and retries each until it succeeds.
 class DiskThread {
  public:
+  static constexpr const char* kThreadName = "disk";
+
   explicit DiskThread(TaskQueue& completions) : completions_(completions) {}
   // Finishes the submitted writes, unless they fail.
   ~DiskThread() { may_retry_ = false; }
@@ -24,7 +26,7 @@ class DiskThread {
 
   TaskQueue& completions_;
   std::atomic<bool> may_retry_ = true;
-  ThreadPool thread_{"disk", 1, ThreadPool::PendingTasks::kFinish};
+  ThreadPool thread_{kThreadName, 1, ThreadPool::PendingTasks::kFinish};
 };
 
 }  // namespace qfence

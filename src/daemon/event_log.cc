@@ -10,31 +10,41 @@ namespace {
 // Linux writes a dirty page back within 35 s by default.
 constexpr Duration kRecentEventPeriod = 40s;
 constexpr std::size_t kMaxRecentEventCount = 8192;
+constexpr Duration kEventWriteTimeout = 100ms;
+
+Status open_event_file(const std::filesystem::path& path, FileDescriptor& file) {
+  FileDescriptor opened(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
+  if (!opened.is_open()) {
+    return make_errno_error("open event_log " + path.string());
+  }
+  file = std::move(opened);
+  // Ends a row that a crash left incomplete.
+  char last_byte = 0;
+  if (::pread(file.get(), &last_byte, 1, ::lseek(file.get(), -1, SEEK_END)) == 1 &&
+      last_byte != '\n') {
+    std::ignore = write_all(file.get(), "\n");
+  }
+  return {};
+}
 
 }  // namespace
 
 Status EventLog::open_file(const std::filesystem::path& path) {
-  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC, 0640));
-  if (!file.is_open()) {
-    return make_errno_error("open event_log " + path.string());
-  }
-  file_ = std::move(file);
+  QFENCE_RETURN_IF_ERROR(open_event_file(path, file_));
   path_ = path;
-  // Ends a row that a crash left incomplete.
-  char last_byte = 0;
-  if (::pread(file_.get(), &last_byte, 1, ::lseek(file_.get(), -1, SEEK_END)) == 1 &&
-      last_byte != '\n') {
-    rows_ = "\n";
-  }
   return {};
 }
 
 void EventLog::reopen_file() {
   flush_rows();
-  if (const Status status = path_.empty() ? Status() : open_file(path_); !status) {
-    write_log(LogLevel::kWarning, "event_log was not reopened",
-              {{"error", status.error().message}});
-  }
+  const auto reopen = [this] {
+    if (const Status status = path_.empty() ? Status() : open_event_file(path_, file_); !status) {
+      write_log(LogLevel::kWarning, "event_log was not reopened",
+                {{"error", status.error().message}});
+    }
+    return Status();
+  };
+  writer_.submit_write(reopen, kEventWriteTimeout);
 }
 
 void EventLog::record_output(const NodeOutput& output) {
@@ -100,14 +110,21 @@ void EventLog::record_lease_report(const LeaseReport& previous, const LeaseRepor
 }
 
 void EventLog::flush_rows() {
-  if (const Status status = write_all(file_.get(), rows_); !status) {
-    write_log(LogLevel::kWarning, "event_log rows were lost", {{"error", status.error().message}});
+  if (rows_.empty()) {
+    return;
   }
-  rows_.clear();
+  const auto write_rows = [this, rows = std::exchange(rows_, {})] {
+    if (const Status status = write_all(file_.get(), rows); !status) {
+      write_log(LogLevel::kWarning, "event_log rows were lost",
+                {{"error", status.error().message}});
+    }
+    return Status();
+  };
+  writer_.submit_write(write_rows, kEventWriteTimeout);
 }
 
 void EventLog::record_event(const ClusterEvent& event, Duration time, bool is_repeated) {
-  if (!event.vm.empty() && !file_.is_open()) {
+  if (!event.vm.empty() && path_.empty()) {
     return;
   }
   const std::string reason = describe_reason(event);
@@ -137,7 +154,7 @@ void EventLog::record_event(const ClusterEvent& event, Duration time, bool is_re
 
 void EventLog::add_row(std::string_view type, LogFields fields, Duration time) {
   constexpr std::size_t kMaxBufferedBytes = 60'000;
-  if (!file_.is_open()) {
+  if (path_.empty()) {
     return;
   }
   const auto time_ns = static_cast<std::uint64_t>(time.count());

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 
+#include "base/os/background_writer.h"
 #include "base/os/clock.h"
 #include "base/os/file_descriptor.h"
 #include "core/node/node.h"
@@ -26,7 +27,7 @@ class EventLog {
   // Records the incarnations that have become revocable or fenceable since `previous`.
   void record_lease_report(const LeaseReport& previous, const LeaseReport& report,
                            const ClusterState& state);
-  // Drops the rows if the write fails.
+  // Waits only briefly for a stalled disk. Drops the rows if the write fails.
   void flush_rows();
 
  private:
@@ -35,12 +36,13 @@ class EventLog {
                Duration time = read_clock(CLOCK_MONOTONIC));
 
   std::string host_name_;
-  std::filesystem::path path_;
-  FileDescriptor file_;
+  std::filesystem::path path_;  // Empty until open_file succeeds.
+  FileDescriptor file_;         // After open_file, for the writer's thread only.
   std::string rows_;
   // With the times of their apply. A new leader repeats them, because its predecessor's last rows
   // may have been lost with its power.
   std::deque<std::pair<Duration, ClusterEvent>> recent_events_;
+  BackgroundWriter writer_;
 };
 
 }  // namespace qfence

@@ -3,9 +3,9 @@
 #include <memory>
 #include <string>
 
+#include "base/os/background_writer.h"
 #include "base/os/file_descriptor.h"
 #include "core/watchdog/watchdog_core.h"
-#include "watchdog/background_writer.h"
 #include "watchdog/options.h"
 
 namespace qfence {

@@ -10,7 +10,13 @@
 
 namespace qfence {
 
-Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) {
+bool is_local_address(SocketAddress address) {
+  address.set_port(0);
+  return open_udp_socket(address).has_value();
+}
+
+Result<FileDescriptor> open_tcp_listener(const SocketAddress& address,
+                                         AbsentAddress absent_address) {
   const std::string operation = "listen on TCP " + format_socket_address(address);
   FileDescriptor socket(
       ::socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -18,6 +24,8 @@ Result<FileDescriptor> open_tcp_listener(const SocketAddress& address) {
     return make_errno_error(operation);
   }
   set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket.get(), IPPROTO_IP, IP_FREEBIND,
+                    absent_address == AbsentAddress::kAllow ? 1 : 0);
   set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   if (::bind(socket.get(), &address.generic, address.get_length()) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
@@ -40,9 +48,11 @@ FileDescriptor start_tcp_connection(SocketAddress source, const SocketAddress& d
   return socket;
 }
 
-Result<FileDescriptor> open_udp_socket(const SocketAddress& address) {
+Result<FileDescriptor> open_udp_socket(const SocketAddress& address, AbsentAddress absent_address) {
   FileDescriptor socket(
       ::socket(address.generic.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  set_socket_option(socket.get(), IPPROTO_IP, IP_FREEBIND,
+                    absent_address == AbsentAddress::kAllow ? 1 : 0);
   if (!socket.is_open() || ::bind(socket.get(), &address.generic, address.get_length()) != 0) {
     return make_errno_error("bind UDP " + format_socket_address(address));
   }

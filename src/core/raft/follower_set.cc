@@ -61,6 +61,17 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
                       "voter {} has not reported support for feature_version={}", outdated.front(),
                       configuration.feature_version);
   }
+  // A voter can use no quorum of a configuration that it lacks.
+  for (const auto& [follower, replicator] : replicators_) {
+    if (configuration.has_voter(follower) && replicator.is_responsive() &&
+        replicator.get_stall_duration() > 3 * context_.get_election_timeout()) {
+      return make_error(
+          ErrorCode::kConflict,
+          "cannot change the configuration: voter {} answers, but has received no entry for {} ms, "
+          "and would be cut off; check its MTU and peer TCP port, or shut it down",
+          follower, to_milliseconds(replicator.get_stall_duration()));
+    }
+  }
   QuorumCounter counter(configuration.voters.size());
   for (const HostId voter : configuration.voters) {
     if (current.voters.size() == 1 || get_responsive_trust(voter) == DiskTrust::kVerified) {
@@ -200,6 +211,19 @@ std::optional<DiskStatus> FollowerSet::find_responsive_disk(HostId voter) const 
     return std::nullopt;
   }
   return found->second.get_disk_status();
+}
+
+bool FollowerSet::is_replication_stalled(Duration timeout) const {
+  bool is_stalled = false;
+  for (const auto& [follower, replicator] : replicators_) {
+    if (replicator.is_responsive()) {
+      if (replicator.get_stall_duration() <= timeout) {
+        return false;
+      }
+      is_stalled = true;
+    }
+  }
+  return is_stalled;
 }
 
 std::vector<HostId> FollowerSet::list_outdated_voters(std::uint32_t feature_version,

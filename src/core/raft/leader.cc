@@ -13,6 +13,7 @@ namespace {
 // carries all entries since the previous one. An idle leader sends kBurstRoundCount rounds at once.
 constexpr Duration kRequestCost = 50us;
 constexpr int kBurstRoundCount = 3;
+constexpr Duration kReplicationStallTimeout = 15s;
 constexpr std::size_t kMaxPendingReads = 100'000;
 // Each request lists the outdated voters and disk faults.
 constexpr std::size_t kMaxListedVoterCount = 8;
@@ -141,6 +142,9 @@ void Leader::check_quorum() {
   has_quorum_ =
       followers_.count_responsive_voters(context_.make_quorum_counter()).has_any_quorum() ||
       (had_quorum && context_.now < election_time_ + context_.get_election_timeout());
+  // Heartbeats are datagrams, so they pass where this leader's streams do not.
+  has_quorum_ &= !followers_.is_replication_stalled(kReplicationStallTimeout +
+                                                    3 * context_.get_election_timeout());
   if (!has_quorum_) {
     reads_.clear();
   } else if (!had_quorum) {

@@ -51,14 +51,19 @@ void Replicator::handle_response(const raft_pb::Message& message) {
       LogIndex(response.received_index()) > context_.log.get_last_index()) {
     return;
   }
+  const LogIndex received_index(response.received_index());
+  if (!is_known_boot || !is_responsive() || received_index > received_index_ ||
+      received_index_ == context_.log.get_last_index() ||
+      response.snapshot_offset() > transfer_.offset) {
+    progress_time_ = context_.now;
+  }
   if (!is_known_boot) {
     handle_new_boot(message.boot_id());
   }
   contact_time_ = context_.now;
   durable_index_ = std::max(durable_index_, LogIndex(response.durable_index()));
   // A restarted daemon keeps its boot id, but loses the entries that were not durable.
-  received_index_ =
-      std::max(durable_index_, is_newest ? LogIndex(response.received_index()) : received_index_);
+  received_index_ = std::max(durable_index_, is_newest ? received_index : received_index_);
   window_index_ = std::max(window_index_, received_index_.get_next());
   next_index_ = std::max(next_index_, window_index_);
   QFENCE_CHECK(durable_index_ <= received_index_ && received_index_ < window_index_,

@@ -50,6 +50,8 @@ class Replicator {
   bool is_responsive() const {
     return context_.now < contact_time_ + context_.get_election_timeout();
   }
+  // How long the follower has answered without receiving any of the data that it lacks.
+  Duration get_stall_duration() const { return contact_time_ - progress_time_; }
   bool has_responded() const { return boot_id_.has_value(); }
   MonotonicTime get_contact_time() const { return contact_time_; }
   // When the follower's current boot first responded.
@@ -101,6 +103,7 @@ class Replicator {
   std::uint64_t boot_contact_round_ = 0;  // Only the current boot can have received a later round.
   std::uint32_t supported_feature_version_ = 0;
   MonotonicTime contact_time_;
+  MonotonicTime progress_time_ = contact_time_;
   MonotonicTime boot_contact_time_;
   std::uint64_t answered_round_ = 0;
   LogIndex recovery_index_;

@@ -4,6 +4,7 @@
 // it, so a log that ends earlier is damaged, and not merely torn by a power loss.
 
 #include <filesystem>
+#include <optional>
 
 #include "base/os/file_descriptor.h"
 #include "base/result.h"

@@ -1,5 +1,7 @@
 #include "daemon/transport/datagram_sockets.h"
 
+#include <algorithm>
+
 #include "base/os/sockets.h"
 
 namespace qfence {
@@ -24,9 +26,13 @@ void configure_socket(int socket, bool is_ipv4, std::uint32_t dscp) {
 
 Result<DatagramSockets> DatagramSockets::open_sockets(const std::vector<SocketAddress>& addresses,
                                                       std::uint32_t dscp) {
+  // A failed link may lose its address. If all are absent, this is probably the wrong machine.
+  const AbsentAddress absent_address = std::ranges::any_of(addresses, is_local_address)
+                                           ? AbsentAddress::kAllow
+                                           : AbsentAddress::kRefuse;
   DatagramSockets result;
   for (const SocketAddress& address : addresses) {
-    Result<FileDescriptor> socket = open_udp_socket(address);
+    Result<FileDescriptor> socket = open_udp_socket(address, absent_address);
     QFENCE_RETURN_IF_ERROR(socket);
     configure_socket(socket->get(), address.is_ipv4(), dscp);
     result.sockets_.push_back(std::move(*socket));

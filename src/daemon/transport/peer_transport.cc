@@ -11,6 +11,8 @@ constexpr Duration kMinProbeInterval = 300ms;
 constexpr Duration kProbeSpacing = 2ms;  // Among all peers.
 // A peer or stream that was heard within this time probably works.
 constexpr Duration kContactTimeout = 1s;
+// After this time without an answer, a stream may work where the current path does not.
+constexpr Duration kSilenceTimeout = 5s;
 constexpr Duration kFallbackDuration = 10s;
 constexpr Duration kMinFragmentInterval = 2s;
 // At 30% loss, all copies of a fragment are lost in 3% of cases.
@@ -37,7 +39,9 @@ struct PeerTransport::DatagramHeader {
 };
 
 PeerTransport::PeerTransport(KeyringPointer keyring, const PeerTransportOptions& options)
-    : options_(options), streams_(std::move(keyring), options.boot_id, *this) {}
+    : options_(options),
+      self_(keyring->get_self()),
+      streams_(std::move(keyring), options.boot_id, *this) {}
 
 Status PeerTransport::listen_on_links(const std::vector<SocketAddress>& addresses) {
   return streams_.listen_on_links(addresses);
@@ -86,7 +90,11 @@ void PeerTransport::handle_datagram(const ReceivedDatagram& datagram, MonotonicT
 
 void PeerTransport::handle_key_mismatch(HostId host, MonotonicTime now) {
   const Peer& peer = peers_[host];
-  if (streams_.find_stream(host) == nullptr && peer.reconnect_policy.is_unprobed_attempt_due(now)) {
+  // After a blackout, the existing stream waits for TCP's retransmission backoff.
+  const PeerStream* stream = streams_.find_stream(host);
+  const bool is_silent =
+      stream == nullptr || now - stream->get_last_receive_time() > kSilenceTimeout;
+  if (is_silent && peer.reconnect_policy.is_unprobed_attempt_due(now)) {
     request_connection(host, peer.last_datagram_link, now);
   }
 }
@@ -100,7 +108,11 @@ void PeerTransport::send_message(HostId to, std::string_view bytes, bool maintai
   ++peer.last_sequence;
   const bool fits_datagram = options_.uses_datagram_fallback &&
                              sizeof(DatagramHeader) + bytes.size() <= kMaxDatagramPayloadBytes;
-  const bool needs_stream = !fits_datagram || maintains_stream;
+  peer.first_send_time = peer.first_send_time.value_or(now);
+  // An earlier member that has missed this host's join accepts its certificate, but no datagram.
+  const bool may_be_unknown =
+      to < self_ && !peer.last_datagram_time && now - *peer.first_send_time > kSilenceTimeout;
+  const bool needs_stream = !fits_datagram || maintains_stream || may_be_unknown;
   if (needs_stream) {
     if (!std::exchange(peer.last_demand_time, now)) {
       demanded_peers_.push_back(to);

@@ -65,6 +65,7 @@ class PeerTransport : private StreamObserver {
     bool maintains_stream = false;                  // As of the last message.
     std::optional<MonotonicTime> last_demand_time;  // Of the last message that called for a stream.
     std::optional<MonotonicTime> last_datagram_time;
+    std::optional<MonotonicTime> first_send_time;
     std::size_t last_datagram_link = 0;
     std::optional<std::size_t> queued_link;  // Set while an attempt waits in the limiter.
     std::list<std::pair<std::uint64_t, std::string>> backlog;  // Waits for a stream.
@@ -102,6 +103,7 @@ class PeerTransport : private StreamObserver {
   void schedule_timers(MonotonicTime time);
 
   PeerTransportOptions options_;
+  HostId self_;
   StreamPool streams_;
   HandshakeLimiter limiter_;
   FragmentRateLimiter fragment_limiter_;

@@ -30,7 +30,12 @@ bool ReconnectPolicy::handle_probe_reply(StreamState state, Duration round_trip,
   const Duration timeout = state == StreamState::kConnecting
                                ? backoff_factor_ * kHandshakeTimeout + 8 * round_trip
                                : backoff_factor_ * kStreamTimeout + 4 * round_trip;
-  return now - *first_reply_time_ >= timeout;
+  if (now - *first_reply_time_ < timeout) {
+    return false;
+  }
+  // A link that drops only large packets still completes the handshake.
+  unconfirmed_link_ = last_attempt_link_;
+  return true;
 }
 
 bool ReconnectPolicy::is_unprobed_attempt_due(MonotonicTime now) const {
@@ -46,6 +51,7 @@ std::size_t ReconnectPolicy::begin_attempt(std::size_t working_link, std::size_t
   last_attempt_time_ = now;
   discard_evidence();
   unconfirmed_link_ = (working_link + (unconfirmed_link_ == working_link ? 1 : 0)) % link_count;
+  last_attempt_link_ = unconfirmed_link_;
   return *unconfirmed_link_;
 }
 

@@ -21,7 +21,8 @@ class ReconnectPolicy {
   // Whether to replace a missing stream although no probe is answered. A peer with an old member
   // list cannot authenticate this host's datagrams, but accepts its certificate.
   bool is_unprobed_attempt_due(MonotonicTime now) const;
-  // Returns the link for the attempt: working_link, unless the last attempt failed on that link.
+  // Returns the link for the attempt: working_link, unless the last attempt failed or its stream
+  // stalled on that link.
   std::size_t begin_attempt(std::size_t working_link, std::size_t link_count, MonotonicTime now);
   void handle_established_stream();
 
@@ -30,6 +31,7 @@ class ReconnectPolicy {
   std::optional<MonotonicTime> last_reply_time_;
   std::optional<MonotonicTime> last_attempt_time_;
   std::optional<std::size_t> unconfirmed_link_;
+  std::optional<std::size_t> last_attempt_link_;
   int backoff_factor_ = 1;
 };
 

@@ -31,7 +31,7 @@ StreamPool::StreamPool(KeyringPointer keyring, std::uint64_t boot_id, StreamObse
 Status StreamPool::listen_on_links(const std::vector<SocketAddress>& addresses) {
   listen_addresses_ = addresses;
   for (const SocketAddress& address : addresses) {
-    Result<FileDescriptor> listener = open_tcp_listener(address);
+    Result<FileDescriptor> listener = open_tcp_listener(address, AbsentAddress::kAllow);
     QFENCE_RETURN_IF_ERROR(listener);
     poller_.add_descriptor(listener->get(), EPOLLIN);
     listeners_.push_back(std::move(*listener));

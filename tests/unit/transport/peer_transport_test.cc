@@ -59,6 +59,9 @@ class PeerTransportTest : public testing::Test {
     }
     const PeerTransportOutput output = endpoint.transport->take_output(now);
     diagnostics += fmt::to_string(fmt::join(output.diagnostics, ""));
+    if (drops_datagrams) {
+      return;
+    }
     for (const auto& [to, payload] : output.datagrams) {
       endpoints.at(to).transport->handle_datagram(
           {host, endpoint.boot_id, 0, DatagramChannel::kPeer, payload}, now);
@@ -88,6 +91,7 @@ class PeerTransportTest : public testing::Test {
   std::map<HostId, Endpoint> endpoints;
   std::vector<std::string> received;
   std::string diagnostics;
+  bool drops_datagrams = false;
 };
 
 TEST_F(PeerTransportTest, DeliversLargeAndSmallMessagesInOrder) {
@@ -139,6 +143,31 @@ TEST_F(PeerTransportTest, StaleHostAnswersAHostThatItDoesNotKnow) {
   EXPECT_THAT(receive_through("append"), ElementsAre("append"));
   send_message(kFirstHost, added_host, "response");
   EXPECT_THAT(receive_through("response"), ElementsAre("response"));
+}
+
+TEST_F(PeerTransportTest, VoteReachesAStaleHostThatCannotAuthenticateDatagrams) {
+  const HostId added_host = add_member();
+  restart_host(keys.make_keyring(added_host), true);
+  drops_datagrams = true;
+  PeerTransport& transport = *endpoints.at(added_host).transport;
+  transport.send_message(kFirstHost, "vote", false, read_monotonic_time() - 10s);
+  EXPECT_TRUE(run_until([&] {
+    send_message(added_host, kFirstHost, "vote");
+    return !received.empty();
+  }));
+}
+
+TEST_F(PeerTransportTest, KeyMismatchReplacesASilentStream) {
+  drops_datagrams = true;
+  send_message(kFirstHost, kSecondHost, "a");
+  ASSERT_THAT(receive_through("a"), ElementsAre("a"));
+  // The second attempt closes the first one, which shows that it was made.
+  for (const Duration silence : {20s, 40s}) {
+    endpoints.at(kFirstHost)
+        .transport->handle_key_mismatch(kSecondHost, read_monotonic_time() + silence);
+  }
+  poll_endpoint(kFirstHost, endpoints.at(kFirstHost));
+  EXPECT_THAT(diagnostics, testing::HasSubstr("the handshake stalled"));
 }
 
 TEST_F(PeerTransportTest, DisconnectsAndRefusesARemovedHost) {

@@ -36,6 +36,15 @@ TEST(ReconnectPolicyTest, TriesAnotherLinkOnlyAfterAFailedAttempt) {
   EXPECT_EQ(policy.begin_attempt(0, 2, kStartTime), 1U);
 }
 
+TEST(ReconnectPolicyTest, ReplacesAStalledStreamOnAnotherLink) {
+  ReconnectPolicy policy;
+  EXPECT_EQ(policy.begin_attempt(0, 2, kStartTime), 0U);
+  policy.handle_established_stream();
+  ASSERT_FALSE(policy.handle_probe_reply(kStalled, 1ms, kStartTime + 1s));
+  ASSERT_TRUE(policy.handle_probe_reply(kStalled, 1ms, kStartTime + 2s));
+  EXPECT_EQ(policy.begin_attempt(0, 2, kStartTime + 2s), 1U);
+}
+
 TEST(ReconnectPolicyTest, RetriesSlowlyWithoutProbeReplies) {
   ReconnectPolicy policy;
   EXPECT_TRUE(policy.is_unprobed_attempt_due(kStartTime));

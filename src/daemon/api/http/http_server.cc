@@ -39,8 +39,15 @@ class HttpServer::Listener {
   }
 
   // Throws boost::system::system_error.
-  std::uint16_t start(const std::string& ip_address, std::uint16_t port) {
-    acceptor_.emplace(io_context_, tcp::endpoint(asio::ip::make_address(ip_address), port));
+  std::uint16_t start(const std::string& ip_address, std::uint16_t port,
+                      AbsentAddress absent_address) {
+    const tcp::endpoint endpoint(asio::ip::make_address(ip_address), port);
+    acceptor_.emplace(io_context_, endpoint.protocol());
+    acceptor_->set_option(tcp::acceptor::reuse_address(true));
+    set_socket_option(acceptor_->native_handle(), IPPROTO_IP, IP_FREEBIND,
+                      absent_address == AbsentAddress::kAllow ? 1 : 0);
+    acceptor_->bind(endpoint);
+    acceptor_->listen();
     const std::uint16_t bound_port = acceptor_->local_endpoint().port();
     accept_connection();
     thread_ = start_thread("api", [this] {
@@ -104,9 +111,10 @@ Status HttpServer::set_certificate(const ApiCertificate& certificate) {
   }
 }
 
-Result<std::uint16_t> HttpServer::start(const std::string& ip_address, std::uint16_t port) {
+Result<std::uint16_t> HttpServer::start(const std::string& ip_address, std::uint16_t port,
+                                        AbsentAddress absent_address) {
   try {
-    return listener_->start(ip_address, port);
+    return listener_->start(ip_address, port, absent_address);
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kSystem, "cannot listen on API address {}:{}: {}", ip_address,
                       port, error.code().message());

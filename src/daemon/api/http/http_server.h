@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/os/sockets.h"
 #include "base/result.h"
 #include "daemon/api/http/http_message.h"
 #include "daemon/api/limits.h"
@@ -43,7 +44,8 @@ class HttpServer {
   // Applies to new connections. Thread-safe.
   Status set_certificate(const ApiCertificate& certificate);
   // Starts the thread, and returns the bound port. Precondition: set_certificate succeeded.
-  Result<std::uint16_t> start(const std::string& ip_address, std::uint16_t port);
+  Result<std::uint16_t> start(const std::string& ip_address, std::uint16_t port,
+                              AbsentAddress absent_address = AbsentAddress::kRefuse);
   // Joins the thread. Tasks that are posted afterwards never run.
   void stop();
   // Runs `task` on the server's thread after `delay`. Thread-safe.

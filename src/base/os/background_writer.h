@@ -12,10 +12,12 @@
 
 namespace qfence {
 
-// Runs file writes in order on its own thread, so that a stalled disk cannot delay a kill.
+// Runs file writes in order on its own thread, so that a stalled disk cannot block the caller.
 // Destruction waits for the queued writes.
 class BackgroundWriter {
  public:
+  static constexpr const char* kThreadName = "file-writer";
+
   // Waits up to `timeout` for the write to finish, unless an earlier wait timed out and the queue
   // has not been empty since. Drops the write if thousands are queued.
   void submit_write(std::function<Status()> write, Duration timeout = 0s);
@@ -30,7 +32,7 @@ class BackgroundWriter {
   std::deque<std::function<Status()>> writes_;  // The front one may be in progress.
   bool is_stalled_ = false;
   std::jthread thread_ = start_thread(
-      "watchdog-writer", [this](const std::stop_token& stop_token) { run_writes(stop_token); });
+      kThreadName, [this](const std::stop_token& stop_token) { run_writes(stop_token); });
 };
 
 }  // namespace qfence

@@ -1,5 +1,6 @@
-#include "watchdog/background_writer.h"
+#include "base/os/background_writer.h"
 
+#include <cerrno>
 #include <cstdio>
 
 namespace qfence {
@@ -30,7 +31,8 @@ void BackgroundWriter::run_writes(const std::stop_token& stop_token) {
     lock.unlock();
     if (const Status status = write(); !status && status.error().message != last_error) {
       last_error = status.error().message;
-      std::fprintf(stderr, "qfence-watchdog: log or fence reason: %s\n", last_error.c_str());
+      std::fprintf(stderr, "%s: log or fence reason: %s\n", program_invocation_short_name,
+                   last_error.c_str());
     }
     lock.lock();
     writes_.pop_front();
