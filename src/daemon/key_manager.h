@@ -24,6 +24,10 @@ class KeyManager {
   void update_members(const ClusterState& state);
   // Calls `done` once `key` is durable.
   void add_own_key(HostKey key, TaskQueue::Task done);
+  // Calls `done` once a restarted daemon would load the current keyring.
+  void wait_until_stored(TaskQueue::Task done) {
+    disk_.submit_write([] { return Status(); }, std::move(done));
+  }
 
   // Logs, at most once a minute, that peers no longer accept this host's key.
   void report_key_mismatch(const KeyMismatch& mismatch, MonotonicTime now);

@@ -18,13 +18,17 @@ std::uint32_t get_next_generation(const Keyring& keyring) {
   return generation + 1;
 }
 
-void commit_credentials(const CredentialCall& call,
-                        const security_pb::HostCredentials& credentials) {
+void commit_credentials(const CredentialCall& call, const security_pb::HostCredentials& credentials,
+                        const std::string& host_name) {
   cluster_pb::Command command;
-  command.mutable_set_host_credentials()->set_host(
-      call.keys.get_keyring()->get_own_member().name());
+  command.mutable_set_host_credentials()->set_host(host_name);
   command.mutable_set_host_credentials()->set_credentials(credentials.SerializeAsString());
   call.commit_command(std::move(command));
+}
+
+void commit_credentials(const CredentialCall& call,
+                        const security_pb::HostCredentials& credentials) {
+  commit_credentials(call, credentials, call.keys.get_keyring()->get_own_member().name());
 }
 
 Status list_keys(const CredentialCall& call) {
@@ -93,8 +97,28 @@ Status activate_newest_key(const CredentialCall& call) {
   return {};
 }
 
+// Until the activation is on disk, a restarted daemon would use the old key.
 Status retire_inactive_key(const CredentialCall& call) {
-  commit_credentials(call, call.keys.get_keyring()->get_active_key().make_credentials());
+  call.keys.wait_until_stored(
+      [call, credentials = call.keys.get_keyring()->get_active_key().make_credentials()] {
+        commit_credentials(call, credentials);
+      });
+  return {};
+}
+
+// Two keys mean an unfinished rotation, so a skipped host lists its only key twice.
+Status postpone_rotation(const CredentialCall& call) {
+  const Host* host = call.get_state().find_host(call.route_call->name);
+  if (host == nullptr) {
+    return make_error(ErrorCode::kNotFound, "host {} does not exist", call.route_call->name);
+  }
+  security_pb::HostCredentials credentials = make_member(host->id, *host->spec).credentials();
+  if (credentials.keys_size() != 1) {
+    return make_error(ErrorCode::kConflict, "the key rotation of host {} is already unfinished",
+                      host->get_name());
+  }
+  *credentials.add_keys() = credentials.keys(0);
+  commit_credentials(call, credentials, host->get_name());
   return {};
 }
 
@@ -107,7 +131,8 @@ std::vector<CredentialRoute> make_rotation_routes() {
           {"POST", "/v1/keys/prepare", Access::kAdmin, std::bind_front(prepare_key, private_key)},
           {"POST", "/v1/keys/install", Access::kAdmin, std::bind_front(install_key, private_key)},
           {"POST", "/v1/keys/activate", Access::kAdmin, activate_newest_key},
-          {"POST", "/v1/keys/retire", Access::kAdmin, retire_inactive_key}};
+          {"POST", "/v1/keys/retire", Access::kAdmin, retire_inactive_key},
+          {"POST", "/v1/keys/postpone/{name}", Access::kAdmin, postpone_rotation}};
 }
 
 }  // namespace qfence

@@ -101,6 +101,12 @@ CertificateAuthority CertificateAuthority::generate_successor() const {
   return successor;
 }
 
+bool CertificateAuthority::is_successor_of(const CertificateAuthority& authority) const {
+  const auto certificates = decode_certificates(cross_certificate_pem_);
+  return !certificates.empty() &&
+         X509_verify(certificates.front().get(), authority.key_.get()) == 1;
+}
+
 std::string CertificateAuthority::get_certificate_pem() const {
   return encode_certificate(*certificate_);
 }

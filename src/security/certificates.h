@@ -39,6 +39,7 @@ class CertificateAuthority {
   // A new CA. The chains that it issues also verify against this one, so hosts and clients that
   // have not learned of it accept them.
   CertificateAuthority generate_successor() const;
+  bool is_successor_of(const CertificateAuthority& authority) const;
 
   std::string get_certificate_pem() const;
   // Returns the chain in PEM, starting with the host's certificate.

@@ -52,6 +52,7 @@ std::vector<std::pair<const char*, RotationStep>> make_rotation_steps(
 RotationResult rotate_hosts(ClientConfig config, const CertificateAuthority& authority,
                             std::vector<HostEntry> hosts, const RotationReporter& report_progress) {
   const auto steps = make_rotation_steps(authority);
+  ApiClient cluster_client(config);
   RotationResult result;
   for (std::size_t step_index = 0; step_index < steps.size(); ++step_index) {
     MonotonicTime next_report_time = read_monotonic_time();
@@ -70,6 +71,8 @@ RotationResult rotate_hosts(ClientConfig config, const CertificateAuthority& aut
                                                   : run_step(client, host);
       if (!status) {
         result.failures.push_back(fmt::format("{}: {}", host.name(), status.error().message));
+        // For `doctor`. It is refused if the host already has two keys.
+        std::ignore = cluster_client.fetch_bytes({"POST", "/v1/keys/postpone/" + host.name()});
       }
       return !status;
     });
@@ -88,10 +91,15 @@ Status set_trusted_authorities(ApiClient& client, const std::string& ca_pem) {
 // The new CA's key is durable before any host trusts it.
 Result<CertificateAuthority> load_or_generate_successor(const CertificateAuthority& authority,
                                                         const std::filesystem::path& key_file) {
-  if (std::error_code error; !std::filesystem::exists(key_file, error)) {
-    QFENCE_RETURN_IF_ERROR(
-        write_file_atomically(key_file, authority.generate_successor().encode_key_file()));
+  // A rotation that another machine has finished leaves the successor of an earlier CA here.
+  if (std::error_code error; std::filesystem::exists(key_file, error)) {
+    Result<CertificateAuthority> successor = load_authority(key_file);
+    if (!successor || successor->is_successor_of(authority)) {
+      return successor;
+    }
   }
+  QFENCE_RETURN_IF_ERROR(
+      write_file_atomically(key_file, authority.generate_successor().encode_key_file()));
   return load_authority(key_file);
 }
 

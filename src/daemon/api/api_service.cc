@@ -101,7 +101,8 @@ Result<RequestAdmission> ApiService::admit_request(const HttpRequest& request) {
   const Result<const Route*> route = resolve_route(call);
   QFENCE_RETURN_IF_ERROR(check_load(call.actor));
   QFENCE_RETURN_IF_ERROR(route);
-  return RequestAdmission{get_body_limit(**route, context_.limits), !call.actor.empty()};
+  return RequestAdmission{get_body_limit(**route, context_.limits), !call.actor.empty(),
+                          call.is_admin ? "" : call.actor};
 }
 
 // This host's copy of the state may lack a new token, so only a linearizable read justifies a 401.
@@ -203,7 +204,8 @@ Result<const Route*> ApiService::resolve_route(RouteCall& call) const {
     QFENCE_RETURN_IF_ERROR(token);
     call.actor = (*token)->name();
     call.token_hash = (*token)->secret_hash();
-    if (route.access == Access::kAdmin && (*token)->role() != cluster_pb::ApiToken::ADMIN) {
+    call.is_admin = (*token)->role() == cluster_pb::ApiToken::ADMIN;
+    if (route.access == Access::kAdmin && !call.is_admin) {
       return make_error(ErrorCode::kPermissionDenied,
                         "token {} is read-only, and {} {} needs an admin token", call.actor,
                         route.method, route.path);

@@ -6,6 +6,7 @@
 #include "daemon/api/definition_checks.h"
 #include "daemon/api/request_bodies.h"
 #include "daemon/api/routes.h"
+#include "formats/domain_xml/secrets.h"
 #include "security/tokens.h"
 
 namespace qfence {
@@ -115,6 +116,15 @@ void refuse_vms(const RouteCallPointer& call, int vm_count,
 // The response's warnings list the corrections of the VMs' definitions.
 void check_and_submit(ApiContext& context, ChangeSubmitter& changes, const RouteCallPointer& call,
                       Command command) {
+  for (const cluster_pb::VmSpec& spec : command.apply_vms().vms()) {
+    if (spec.libvirt_xml().find(kRedactedSecret) != std::string::npos) {
+      call->respond(make_error(ErrorCode::kInvalidArgument,
+                               "the libvirt_xml of VM {:.64} was read with a read-only token, and "
+                               "lacks a secret; export it with an admin token, or replace {}",
+                               spec.name(), kRedactedSecret));
+      return;
+    }
+  }
   DefinitionFindings findings;
   if (command.has_apply_vms()) {
     findings =

@@ -85,9 +85,12 @@ Result<HttpResponse> get_events(ApiContext& context,
   if (!find_flag(call->query, "follow").value_or(false)) {
     return render_events(batch);
   }
-  if (std::cmp_greater(stream_counter.use_count(), context.limits.max_event_streams)) {
+  const std::size_t max_stream_count =
+      call->is_admin ? context.limits.max_event_streams
+                     : ApiLimits::get_read_only_share(context.limits.max_event_streams);
+  if (std::cmp_greater(stream_counter.use_count(), max_stream_count)) {
     return make_error(ErrorCode::kOverloaded, "this host serves {} event streams; use another host",
-                      context.limits.max_event_streams);
+                      max_stream_count);
   }
   return HttpResponse{.content_type = "application/x-ndjson",
                       .body = render_event_lines(batch),

@@ -9,6 +9,9 @@
 namespace qfence {
 
 struct ApiLimits {
+  // What one read-only token may use of a limit, so that it locks out no other client.
+  static constexpr std::size_t get_read_only_share(std::size_t limit) { return limit - limit / 8; }
+
   std::size_t max_connections = 2048;
   std::size_t max_header_bytes = std::size_t{8} << 10;
   std::size_t max_body_bytes = std::size_t{1} << 20;

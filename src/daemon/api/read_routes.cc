@@ -107,7 +107,7 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
       page.add_match(vm.id.get_value(), vm);
     }
   }
-  return lists_specs ? render_vm_specs(view, page) : render_vm_list(view, page);
+  return lists_specs ? render_vm_specs(view, page, call.is_admin) : render_vm_list(view, page);
 }
 
 Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) {
@@ -189,7 +189,8 @@ Reader make_vm_reader(HttpResponse (*render)(const ClusterView&, const Vm&)) {
     if (vm == nullptr) {
       return make_error(ErrorCode::kNotFound, "VM {} does not exist", call.name);
     }
-    return add_entity_tag(render(view, *vm), compute_vm_tag(*vm));
+    const Vm visible_vm = call.is_admin ? *vm : redact_vm(*vm);
+    return add_entity_tag(render(view, visible_vm), compute_vm_tag(visible_vm));
   };
 }
 

@@ -6,6 +6,7 @@
 #include "daemon/api/json_values.h"
 #include "daemon/api/vm_formatter.h"
 #include "daemon/api/vm_timeline.h"
+#include "formats/domain_xml/secrets.h"
 #include "formats/json/proto_json.h"
 
 namespace qfence {
@@ -118,6 +119,17 @@ HttpResponse render_page(const ClusterView& view, const char* name, const Page<I
 
 }  // namespace
 
+Vm redact_vm(Vm vm) {
+  for (auto* spec : {&vm.spec, &vm.pending_spec}) {
+    if (*spec && !(*spec)->libvirt_xml().empty()) {
+      auto redacted = std::make_shared<cluster_pb::VmSpec>(**spec);
+      redacted->set_libvirt_xml(redact_secrets(redacted->libvirt_xml()));
+      *spec = std::move(redacted);
+    }
+  }
+  return vm;
+}
+
 HttpResponse render_vm(const ClusterView& view, const Vm& vm) {
   return make_read_response(view, Fields{{"vm", Json::parse(VmFormatter(view).format_vm(vm))},
                                          {"spec", encode_vm_spec(vm)},
@@ -143,8 +155,10 @@ HttpResponse render_vm_list(const ClusterView& view, const Page<Vm>& page) {
   });
 }
 
-HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page) {
-  return render_page(view, "vms", page, [](const Vm& vm) { return dump_json(encode_vm_spec(vm)); });
+HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page, bool shows_secrets) {
+  return render_page(view, "vms", page, [&](const Vm& vm) {
+    return dump_json(encode_vm_spec(shows_secrets ? vm : redact_vm(vm)));
+  });
 }
 
 HttpResponse render_host(const ClusterView& view, const Host& host) {

@@ -12,10 +12,13 @@
 
 namespace qfence {
 
+// The VM as a read-only token sees it. Its entity tag reveals nothing about a secret either.
+Vm redact_vm(Vm vm);
+
 HttpResponse render_vm(const ClusterView& view, const Vm& vm);
 HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm);
 HttpResponse render_vm_list(const ClusterView& view, const Page<Vm>& page);
-HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page);
+HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page, bool shows_secrets);
 HttpResponse render_host(const ClusterView& view, const Host& host);
 HttpResponse render_host_list(const ClusterView& view, const Page<Host>& page);
 HttpResponse render_audit_trail(const ClusterView& view, const Page<AuditRecord>& page);

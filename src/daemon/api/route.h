@@ -19,6 +19,7 @@ struct RouteCall {
   std::string name;   // The decoded path segment that matched {name}.
   std::string actor;  // The token's name; empty on a public route.
   std::string token_hash;
+  bool is_admin = false;
   Query query;
   // Call it once. An Error becomes the error document.
   std::function<void(Result<HttpResponse>)> respond;

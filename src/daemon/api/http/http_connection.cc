@@ -6,6 +6,7 @@
 #include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <map>
 
 namespace qfence {
 namespace {
@@ -42,10 +43,13 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void start_handshake() {
     error_code ignored;
     std::ignore = stream_.next_layer().set_option(tcp::no_delay(true), ignored);
+    client_address_ = stream_.next_layer().remote_endpoint(ignored).address();
     set_timeout(server_.limits.handshake_timeout);
     stream_.async_handshake(asio::ssl::stream_base::server,
                             continue_with(&HttpConnection::read_header));
   }
+
+  const asio::ip::address& get_client_address() const { return client_address_; }
 
   void close_socket() {
     if (list_ != nullptr) {
@@ -91,6 +95,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void release_response() {
     server_.unsent_byte_count -= response_ ? response_->body().size() : 0;
     response_.reset();
+    if (const auto position = std::exchange(token_position_, std::nullopt)) {
+      server_.read_only_tokens.erase(*position);
+    }
   }
 
   void release_body() {
@@ -108,6 +115,20 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       }
       server_.large_body_byte_count += large_body_byte_count_ = byte_count;
     }
+    return true;
+  }
+
+  bool reserve_token_share(const std::string& read_only_token) {
+    if (read_only_token.empty()) {
+      return true;
+    }
+    const ApiLimits& limits = server_.limits;
+    if (server_.read_only_tokens.count(read_only_token) >=
+        ApiLimits::get_read_only_share(
+            std::min(limits.max_connections, limits.max_pending_requests))) {
+      return false;
+    }
+    token_position_ = server_.read_only_tokens.insert(read_only_token);
     return true;
   }
 
@@ -158,6 +179,12 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         parser_->chunked() ? body_limit : parser_->content_length().value_or(0);
     if (body_size > body_limit) {
       refuse_body();
+      return;
+    }
+    if (admission_ && !reserve_token_share(admission_->read_only_token)) {
+      refuse_and_close({ErrorCode::kOverloaded,
+                        fmt::format("token {} has too many requests in progress; retry later",
+                                    admission_->read_only_token)});
       return;
     }
     if (!reserve_body(body_size)) {
@@ -216,9 +243,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   // Only a read's response may be replaced by a refusal: a change has already taken effect.
   bool exceeds_unsent_limit(const HttpResponse& response) const {
+    const std::size_t limit = server_.limits.max_unsent_bytes;
     return parser_->get().method() == http::verb::get &&
            response.body.size() > kLargeResponseBytes &&
-           server_.unsent_byte_count > server_.limits.max_unsent_bytes;
+           server_.unsent_byte_count >
+               (token_position_ ? ApiLimits::get_read_only_share(limit) : limit);
   }
 
   void write_response(HttpResponse response) {
@@ -307,6 +336,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   HttpServerState& server_;
+  asio::ip::address client_address_;
+  std::optional<std::multiset<std::string>::iterator> token_position_;
   asio::ssl::stream<tcp::socket> stream_;
   asio::steady_timer timer_;
   std::list<HttpConnection*>* list_;  // Null once the socket is closed.
@@ -329,7 +360,13 @@ void serve_http_connection(HttpServerState& server, tcp::socket socket,
     if (server.idle_connections.empty()) {
       return;
     }
-    server.idle_connections.front()->close_socket();
+    std::map<asio::ip::address, std::size_t> idle_counts;
+    for (const HttpConnection* connection : server.idle_connections) {
+      ++idle_counts[connection->get_client_address()];
+    }
+    std::ranges::max(server.idle_connections, {}, [&](const HttpConnection* connection) {
+      return idle_counts[connection->get_client_address()];
+    })->close_socket();
   }
   std::make_shared<HttpConnection>(server, std::move(socket), tls_context)->start_handshake();
 }

@@ -20,6 +20,7 @@ struct ApiCertificate {
 struct RequestAdmission {
   std::size_t max_body_bytes = 0;
   bool is_authenticated = false;
+  std::string read_only_token;  // Its name, if the request has one.
 };
 
 // Called on the server's thread, where each `respond` must be called too.
