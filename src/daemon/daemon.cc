@@ -188,10 +188,13 @@ Status Daemon::open_endpoints(const DaemonConfig& config) {
   apply_node_output();
   if (runs_libvirt_guests(config)) {
     runtime_->set_offer_query_source([this] { return collect_offer_queries(node_.get_state()); });
-    domain_guard_ = start_domain_guard(*config.runtime, config.state_directory, [this] {
-      const LocalView view = backend_.get_local_view();
-      return view.node.is_synchronized ? view.state : nullptr;
-    });
+    domain_guard_ = start_domain_guard(
+        *config.runtime, config.state_directory,
+        [this] {
+          const LocalView view = backend_.get_local_view();
+          return view.node.is_synchronized ? view.state : nullptr;
+        },
+        [this](std::function<void(Status)> done) { backend_.submit_read(std::move(done)); });
   }
   QFENCE_RETURN_IF_ERROR(
       api_.get_http_server().set_certificate(get_api_certificate(*keys_.get_keyring())));

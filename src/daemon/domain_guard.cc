@@ -4,6 +4,7 @@
 #include <sys/inotify.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <set>
 
@@ -12,6 +13,7 @@
 #include "base/os/process.h"
 #include "base/os/task_queue.h"
 #include "base/os/threads.h"
+#include "core/state/active_disk_list.h"
 #include "daemon/log.h"
 #include "daemon/managed_domains.h"
 #include "formats/domain_xml/definition.h"
@@ -30,10 +32,11 @@ constexpr Duration kExecutionPollInterval = 5ms;
 class DomainGuard {
  public:
   DomainGuard(HostRuntimeOptions options, const std::filesystem::path& state_directory,
-              CurrentStateSource get_state)
+              CurrentStateSource get_state, ReadSubmitter submit_read)
       : options_(std::move(options)),
         list_path_(state_directory / kManagedDomainsFileName),
-        get_state_(std::move(get_state)) {}
+        get_state_(std::move(get_state)),
+        submit_read_(std::move(submit_read)) {}
 
   void run_until_stop(const std::stop_token& stop) {
     const FileDescriptor stop_event(::eventfd(0, EFD_CLOEXEC));
@@ -45,6 +48,7 @@ class DomainGuard {
       const bool has_changes = ::read(changes.get(), events.data(), events.size()) > 0;
       if (const MonotonicTime now = read_monotonic_time(); now >= list_time_) {
         update_list();
+        answer_list_requests();
       }
       if (has_changes || read_monotonic_time() >= check_time) {
         // Repeated, because libvirtd may create the directory later.
@@ -56,6 +60,8 @@ class DomainGuard {
   }
 
  private:
+  enum class ReadOutcome { kPending, kSucceeded, kFailed };
+
   // Returns whether list_ is current.
   bool update_list() {
     const Duration start_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
@@ -64,14 +70,49 @@ class DomainGuard {
     if (is_current && std::exchange(revision_, state->get_revision()) != state->get_revision()) {
       const std::string previous = std::exchange(list_, encode_managed_domains(*state));
       is_list_stored_ &= previous == list_;
+      const std::string previous_disks =
+          std::exchange(disks_, encode_active_disks(list_active_disks(*state)));
+      are_disks_stored_ &= previous_disks == disks_;
     }
     state.reset();
+    if (is_current && !are_disks_stored_) {
+      are_disks_stored_ =
+          write_file_atomically(options_.watchdog_directory / kCurrentDisksFileName, disks_)
+              .has_value();
+    }
     if (is_current && !is_list_stored_) {
       is_list_stored_ = write_file_atomically(list_path_, list_).has_value();
     }
     const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - start_cpu_time;
     list_time_ = read_monotonic_time() + std::max(kListInterval, kListIdleFactor * cpu_time);
     return is_current;
+  }
+
+  void answer_list_requests() {
+    std::error_code error;
+    if (read_outcome_ && *read_outcome_ == ReadOutcome::kPending) {
+      return;
+    }
+    if (read_outcome_ && *read_outcome_ == ReadOutcome::kSucceeded && update_list() &&
+        is_list_stored_) {
+      for (const std::filesystem::path& request : requests_) {
+        std::filesystem::remove(request, error);
+      }
+    }
+    read_outcome_.reset();
+    requests_.clear();
+    const std::filesystem::path directory = options_.watchdog_directory / kListRequestDirectoryName;
+    std::filesystem::create_directory(directory, error);
+    for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
+         entry.increment(error)) {
+      requests_.push_back(entry->path());
+    }
+    if (!requests_.empty()) {
+      read_outcome_ = std::make_shared<std::atomic<ReadOutcome>>(ReadOutcome::kPending);
+      submit_read_([outcome = read_outcome_](const Status& status) {
+        *outcome = status ? ReadOutcome::kSucceeded : ReadOutcome::kFailed;
+      });
+    }
   }
 
   // Returns the time until the next check.
@@ -131,9 +172,14 @@ class DomainGuard {
   HostRuntimeOptions options_;
   std::filesystem::path list_path_;
   CurrentStateSource get_state_;
+  ReadSubmitter submit_read_;
+  std::vector<std::filesystem::path> requests_;  // Those that preceded the read.
+  std::shared_ptr<std::atomic<ReadOutcome>> read_outcome_;
   std::string list_;  // The result of encode_managed_domains() at revision_.
   LogIndex revision_;
   bool is_list_stored_ = false;
+  std::string disks_;  // For the alias check of a hot-plug.
+  bool are_disks_stored_ = false;
   MonotonicTime list_time_;
   std::set<pid_t> tolerated_pids_;
   bool has_checked_ = false;
@@ -143,10 +189,11 @@ class DomainGuard {
 
 std::jthread start_domain_guard(const HostRuntimeOptions& options,
                                 const std::filesystem::path& state_directory,
-                                CurrentStateSource get_state) {
-  return start_thread("domain-guard",
-                      [guard = DomainGuard(options, state_directory, std::move(get_state))](
-                          const std::stop_token& stop) mutable { guard.run_until_stop(stop); });
+                                CurrentStateSource get_state, ReadSubmitter submit_read) {
+  return start_thread(
+      "domain-guard",
+      [guard = DomainGuard(options, state_directory, std::move(get_state), std::move(submit_read))](
+          const std::stop_token& stop) mutable { guard.run_until_stop(stop); });
 }
 
 }  // namespace qfence

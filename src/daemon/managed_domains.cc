@@ -1,10 +1,18 @@
 #include "daemon/managed_domains.h"
 
 #include <fcntl.h>
+#include <google/protobuf/text_format.h>
 #include <sys/file.h>
+#include <unistd.h>
 
+#include <fstream>
+#include <sstream>
+#include <thread>
+
+#include "base/os/clock.h"
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
+#include "core/state/datastores/datastore_spec.h"
 #include "core/state/guests/guest_status.h"
 
 namespace qfence {
@@ -15,10 +23,127 @@ std::string format_domain_key(std::string_view kind, std::string_view value) {
   return fmt::format("\x1e{} {}\x1f", kind, value);
 }
 
+std::string format_disk_key(const WritableDisk& disk) {
+  const char* kind = disk.role == ImageRole::kBacking ? "backing" : "disk";
+  return format_domain_key(disk.is_shareable ? "shareable" : kind, disk.identity);
+}
+
 // A domain runs without a supervisor before its adoption and after its release.
 bool is_exclusively_managed(const Vm& vm) {
   return vm.origin != InstanceOrigin::kAdoption && !is_being_released(vm) &&
          (vm.is_active() || vm.host.is_set());
+}
+
+constexpr std::string_view kDatastoreKind = "datastore";
+
+struct DomainRecord {
+  std::string kind;
+  std::string value;
+  std::string name;
+};
+
+std::vector<DomainRecord> parse_domain_records(const std::string& text) {
+  std::vector<DomainRecord> records;
+  std::istringstream stream(text);
+  stream.ignore();
+  for (DomainRecord record; std::getline(stream, record.kind, ' ') &&
+                            std::getline(stream, record.value, '\x1f') &&
+                            std::getline(stream, record.name, '\x1e');) {
+    records.push_back(record);
+  }
+  return records;
+}
+
+std::string find_claiming_vm(const std::string& managed_domains, const std::string& domain_name,
+                             const std::vector<WritableDisk>& images) {
+  std::vector<std::string> keys{format_domain_key("name", domain_name)};
+  for (const WritableDisk& disk : images) {
+    for (const WritableDisk& claim : {WritableDisk{disk.identity},
+                                      {disk.identity, true},
+                                      {disk.identity, false, ImageRole::kBacking}}) {
+      if (disk.role != ImageRole::kBacking && disk.excludes(claim)) {
+        keys.push_back(format_disk_key(claim));
+      }
+    }
+  }
+  for (const std::string& key : keys) {
+    if (const std::size_t index = managed_domains.find(key); index != std::string::npos) {
+      const std::size_t name_index = index + key.size();
+      return managed_domains.substr(name_index,
+                                    managed_domains.find(key.front(), name_index) - name_index);
+    }
+  }
+  return {};
+}
+
+// Returns the name of a datastore that holds one of the written `images`, or an empty string.
+std::string find_written_datastore(const std::string& managed_domains,
+                                   const std::vector<WritableDisk>& images) {
+  for (const DomainRecord& record : parse_domain_records(managed_domains)) {
+    cluster_pb::DatastoreSpec spec;
+    if (record.kind == kDatastoreKind &&
+        google::protobuf::TextFormat::ParseFromString(record.value, &spec) &&
+        std::ranges::any_of(images, [&](const WritableDisk& image) {
+          return image.is_written() && contains_disk(spec, image.identity);
+        })) {
+      return record.name;
+    }
+  }
+  return {};
+}
+
+// Returns an empty string if `path` does not exist, or has no symbolic link.
+std::string resolve_links(const std::string& path) {
+  std::error_code error;
+  const std::string resolved = std::filesystem::canonical(path, error);
+  return resolved == path ? "" : resolved;
+}
+
+// Lists each block device also under its resolved path. Another path could block the hook.
+std::string read_managed_domains(const std::filesystem::path& path) {
+  constexpr std::size_t kMaxManagedDomainsBytes = std::size_t{1} << 30;
+  std::string text = read_file(path, kMaxManagedDomainsBytes).value_or("");
+  for (const DomainRecord& record : parse_domain_records(text)) {
+    if (const std::string device =
+            record.value.starts_with("/dev/") ? resolve_links(record.value) : "";
+        !device.empty()) {
+      text += format_domain_key(record.kind, device) + record.name;
+    }
+  }
+  return text;
+}
+
+std::vector<WritableDisk> list_images_with_aliases(const std::string& xml,
+                                                   const std::string& domain_name) {
+  std::vector<WritableDisk> images;
+  for (WritableDisk& image : list_disk_images(xml, domain_name, false)) {
+    images.push_back(image);
+    image.identity = image.is_path() ? resolve_links(image.identity) : "";
+    if (image.is_path()) {
+      images.push_back(std::move(image));
+    }
+  }
+  return images;
+}
+
+// The timeout covers an election, and the start of qfenced during a boot.
+bool wait_for_current_list(const HostRuntimeOptions& options) {
+  constexpr Duration kListTimeout = 15s;
+  constexpr Duration kListPollInterval = 20ms;
+  const std::filesystem::path directory = options.watchdog_directory / kListRequestDirectoryName;
+  const std::filesystem::path path = directory / std::to_string(::getpid());
+  const MonotonicTime deadline = read_monotonic_time() + kListTimeout;
+  std::error_code error;
+  for (bool is_requested = false; read_monotonic_time() < deadline;
+       std::this_thread::sleep_for(kListPollInterval)) {
+    if (!is_requested) {
+      is_requested = std::ofstream(path).is_open();
+    } else if (!std::filesystem::exists(path, error) && std::filesystem::exists(directory, error)) {
+      return true;
+    }
+  }
+  std::filesystem::remove(path, error);
+  return false;
 }
 
 }  // namespace
@@ -32,30 +157,23 @@ std::string encode_managed_domains(const ClusterState& state) {
   }
   for (const auto& [id, disk] : state.get_data().disk_claims.list_claims()) {
     if (const Vm& vm = *state.find_vm(id); is_exclusively_managed(vm)) {
-      text += format_domain_key(disk.is_shareable ? "shareable" : "disk", disk.identity) +
-              vm.get_name();
+      text += format_disk_key(disk) + vm.get_name();
     }
+  }
+  for (const Datastore& datastore : state.get_data().datastore_table.datastores) {
+    cluster_pb::DatastoreSpec location;
+    location.set_type(datastore.spec.type());
+    location.set_pool(datastore.spec.pool());
+    location.set_path(datastore.spec.path());
+    location.set_volume_group(datastore.spec.volume_group());
+    text += format_domain_key(kDatastoreKind, location.ShortDebugString()) + datastore.get_name();
   }
   return text;
 }
 
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,
                              const std::string& xml) {
-  std::vector<std::string> keys{format_domain_key("name", domain_name)};
-  for (const WritableDisk& disk : list_writable_disks(xml, domain_name, false)) {
-    keys.push_back(format_domain_key("disk", disk.identity));
-    if (!disk.is_shareable) {
-      keys.push_back(format_domain_key("shareable", disk.identity));
-    }
-  }
-  for (const std::string& key : keys) {
-    if (const std::size_t index = managed_domains.find(key); index != std::string::npos) {
-      const std::size_t name_index = index + key.size();
-      return managed_domains.substr(name_index,
-                                    managed_domains.find(key.front(), name_index) - name_index);
-    }
-  }
-  return {};
+  return find_claiming_vm(managed_domains, domain_name, list_disk_images(xml, domain_name, false));
 }
 
 bool has_supervisor(const HostRuntimeOptions& options, const std::string& domain_name) {
@@ -68,13 +186,24 @@ bool has_supervisor(const HostRuntimeOptions& options, const std::string& domain
 Status check_domain_start(const HostRuntimeOptions& options,
                           const std::filesystem::path& state_directory,
                           const std::string& domain_name, const std::string& xml) {
-  constexpr std::size_t kMaxManagedDomainsBytes = std::size_t{1} << 30;
   if (has_supervisor(options, domain_name)) {
     return {};
   }
   const std::filesystem::path path = state_directory / kManagedDomainsFileName;
-  const std::string vm_name =
-      find_original_vm(read_file(path, kMaxManagedDomainsBytes).value_or(""), domain_name, xml);
+  const std::vector<WritableDisk> images = list_images_with_aliases(xml, domain_name);
+  const std::string list = read_managed_domains(path);
+  std::string vm_name = find_claiming_vm(list, domain_name, images);
+  if (const std::string datastore = find_written_datastore(list, images);
+      vm_name.empty() && !datastore.empty()) {
+    if (!wait_for_current_list(options)) {
+      return make_error(ErrorCode::kConflict,
+                        "domain {} writes datastore {}, and qfenced on this host cannot confirm "
+                        "that no VM has got its disks; start it once `qfence status` works here. "
+                        "If this host has left the cluster, delete {}",
+                        domain_name, datastore, path.string());
+    }
+    vm_name = find_claiming_vm(read_managed_domains(path), domain_name, images);
+  }
   if (vm_name.empty()) {
     return {};
   }

@@ -12,6 +12,9 @@
 namespace qfence {
 
 inline constexpr const char* kManagedDomainsFileName = "managed-domains";  // In state_directory.
+// In watchdog_directory. The hook creates a file there. qfenced deletes it once the list reflects
+// every change that was committed before.
+inline constexpr const char* kListRequestDirectoryName = "list-requests";
 
 std::string encode_managed_domains(const ClusterState& state);
 
@@ -21,7 +24,8 @@ std::string find_original_vm(const std::string& managed_domains, const std::stri
 
 bool has_supervisor(const HostRuntimeOptions& options, const std::string& domain_name);
 
-// Fails only if the domain would be a second copy.
+// Fails if the domain would be a second copy, or if it writes a datastore and qfenced does not
+// confirm the list within a timeout.
 Status check_domain_start(const HostRuntimeOptions& options,
                           const std::filesystem::path& state_directory,
                           const std::string& domain_name, const std::string& xml);

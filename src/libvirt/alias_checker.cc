@@ -1,13 +1,58 @@
 #include "libvirt/alias_checker.h"
 
-#include <future>
+#include <algorithm>
+#include <condition_variable>
 #include <mutex>
 
+#include "base/os/clock.h"
+#include "base/os/files.h"
 #include "base/os/threads.h"
-#include "base/time.h"
+#include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "libvirt/storage_prediction.h"
 
 namespace qfence {
+namespace {
+
+// Shared with threads that may outlive their AliasChecker.
+struct ResolutionQueue {
+  std::mutex mutex;
+  std::condition_variable progress;
+  std::vector<ActiveDisk> waiting_disks;  // The last one is next.
+  std::multiset<std::string> active_paths;
+  std::vector<std::pair<ActiveDisk, StorageObject>> resolved_disks;
+
+  void resolve_disks(const AliasChecker::PathResolver& resolve_path) {
+    std::unique_lock lock(mutex);
+    while (!waiting_disks.empty()) {
+      const ActiveDisk foreign = std::move(waiting_disks.back());
+      waiting_disks.pop_back();
+      const auto position = active_paths.insert(foreign.disk.identity);
+      lock.unlock();
+      const std::optional<StorageObject> object = resolve_path(foreign.disk.identity);
+      lock.lock();
+      active_paths.erase(position);
+      if (object) {
+        resolved_disks.emplace_back(foreign, *object);
+      }
+    }
+    progress.notify_all();
+  }
+
+  // The longer the prefix that a path shares with a blocked one, the likelier it blocks too.
+  void defer_similar_paths() {
+    std::ranges::sort(waiting_disks, std::greater(), [&](const ActiveDisk& foreign) {
+      std::ptrdiff_t prefix_length = 0;
+      for (const std::string& path : active_paths) {
+        prefix_length = std::max(
+            prefix_length, std::ranges::mismatch(path, foreign.disk.identity).in1 - path.begin());
+      }
+      return prefix_length;
+    });
+  }
+};
+
+}  // namespace
 
 AliasChecker::AliasChecker(std::vector<ActiveDisk> foreign_disks, PathResolver resolve_path)
     : resolve_path_(std::move(resolve_path)) {
@@ -24,27 +69,28 @@ AliasChecker::AliasChecker(std::vector<ActiveDisk> foreign_disks, PathResolver r
 
 void AliasChecker::resolve_with_timeout(std::vector<ActiveDisk> foreign_disks) {
   constexpr Duration kResolutionTimeout = 5s;
-  struct SharedResult {
-    std::mutex mutex;
-    ResolvedDisks disks;
-    std::promise<void> completion;
+  constexpr Duration kThreadInterval = 100ms;
+  constexpr int kMaxThreadCount = 16;
+  const auto queue = std::make_shared<ResolutionQueue>();
+  queue->waiting_disks = std::move(foreign_disks);
+  const auto is_complete = [&] {
+    return queue->waiting_disks.empty() && queue->active_paths.empty();
   };
-  const auto result = std::make_shared<SharedResult>();
-  const std::future<void> completion = result->completion.get_future();
-  const auto resolve_disks = [result, disks = std::move(foreign_disks),
-                              resolve_path = resolve_path_] {
-    for (const ActiveDisk& foreign : disks) {
-      if (const auto object = resolve_path(foreign.disk.identity)) {
-        const std::scoped_lock lock(result->mutex);
-        result->disks.emplace_back(foreign, *object);
-      }
+  const MonotonicTime deadline = read_monotonic_time() + kResolutionTimeout;
+  std::unique_lock lock(queue->mutex);
+  for (int thread_count = 0; !is_complete() && read_monotonic_time() < deadline;) {
+    if (!queue->waiting_disks.empty() && thread_count < kMaxThreadCount) {
+      ++thread_count;
+      queue->defer_similar_paths();
+      start_thread("path-resolver", [queue, resolve_path = resolve_path_] {
+        queue->resolve_disks(resolve_path);
+      }).detach();
     }
-    result->completion.set_value();
-  };
-  start_thread("path-resolver", resolve_disks).detach();
-  completion.wait_for(kResolutionTimeout);
-  const std::scoped_lock lock(result->mutex);
-  resolved_disks_.insert(resolved_disks_.end(), result->disks.begin(), result->disks.end());
+    queue->progress.wait_for(lock, kThreadInterval, is_complete);
+  }
+  queue->waiting_disks.clear();
+  resolved_disks_.insert(resolved_disks_.end(), queue->resolved_disks.begin(),
+                         queue->resolved_disks.end());
 }
 
 Status AliasChecker::check_domain(const std::string& xml) const {
@@ -62,25 +108,66 @@ Status AliasChecker::check_domain(const std::string& xml) const {
                         "disk {} has '..' after a symbolic link; use a path without '..'",
                         path.string());
     }
-    QFENCE_RETURN_IF_ERROR(check_path(path, is_shareable(disk)));
-    for (const pugi::xpath_node& source : disk.select_nodes(".//backingStore/source")) {
-      QFENCE_RETURN_IF_ERROR(check_path(get_source_path(source.node()), is_shareable(disk)));
+  }
+  const std::vector<WritableDisk> images = list_disk_images(xml, "", false);
+  // These get the timeout too, because their storage may have been retired.
+  std::vector<ActiveDisk> obsolete_images;
+  for (std::string& identity : list_obsolete_images(document)) {
+    obsolete_images.push_back({.disk = {std::move(identity)}});
+  }
+  const AliasChecker obsolete_checker(std::move(obsolete_images), resolve_path_);
+  for (const WritableDisk& image : images) {
+    if (image.is_written() && !obsolete_checker.check_images({image})) {
+      return make_obsolete_image_error(image.identity);
+    }
+  }
+  return check_images(images);
+}
+
+std::optional<StorageObject> AliasChecker::resolve_image(const WritableDisk& image) const {
+  return image.is_path() || image.is_volume() ? resolve_path_(image.identity) : std::nullopt;
+}
+
+Status AliasChecker::check_images(const std::vector<WritableDisk>& images) const {
+  for (const WritableDisk& image : images) {
+    const std::optional<StorageObject> object = resolve_image(image);
+    for (const auto& [foreign, foreign_object] : resolved_disks_) {
+      if (object && object->overlaps(foreign_object) && image.excludes(foreign.disk)) {
+        return make_error(
+            ErrorCode::kConflict, "VM {} {} the same storage; use another disk: {} overlaps {}",
+            foreign.vm_name, foreign.disk.is_written() ? "writes" : "has a backing image on",
+            image.identity, foreign.disk.identity);
+      }
     }
   }
   return {};
 }
 
-Status AliasChecker::check_path(const std::string& path, bool is_shareable) const {
-  const std::optional<StorageObject> object = resolve_path_(path);
-  for (const auto& [foreign, foreign_object] : resolved_disks_) {
-    if (object && object->overlaps(foreign_object) &&
-        !(is_shareable && foreign.disk.is_shareable)) {
-      return make_error(ErrorCode::kConflict,
-                        "VM {} writes the same storage; use another disk: {} overlaps {}",
-                        foreign.vm_name, path, foreign.disk.identity);
+AliasChecker::PathResolver make_image_resolver(const std::string& uri) {
+  struct LazyConnection {
+    std::once_flag once;
+    LibvirtConnection connection;
+  };
+  return [uri, shared = std::make_shared<LazyConnection>()](const std::filesystem::path& path) {
+    const std::string& identity = path.native();
+    if (!WritableDisk{identity}.is_volume()) {
+      return find_storage_object(path);
     }
-  }
-  return {};
+    std::call_once(shared->once,
+                   [&] { shared->connection = open_connection(uri).value_or(nullptr); });
+    return find_storage_object(find_volume_path(shared->connection, identity));
+  };
+}
+
+Result<std::vector<ActiveDisk>> read_foreign_disks(const std::filesystem::path& path,
+                                                   const std::string& vm_name) {
+  constexpr std::size_t kMaxFileBytes = std::size_t{1} << 30;
+  return (path.empty() ? Result<std::string>() : read_file(path, kMaxFileBytes))
+      .and_then(decode_active_disks)
+      .map([&](std::vector<ActiveDisk> disks) {
+        std::erase_if(disks, [&](const ActiveDisk& disk) { return disk.vm_name == vm_name; });
+        return disks;
+      });
 }
 
 }  // namespace qfence

@@ -16,23 +16,31 @@ class AliasChecker {
  public:
   using PathResolver = std::function<std::optional<StorageObject>(const std::filesystem::path&)>;
 
-  // Resolves every path below /dev, and as many others as it can within a timeout, so that a hung
-  // file system does not block the recovery of VMs on other storage. QEMU's image locks still
-  // protect the files that it omits.
+  // Resolves every path below /dev, and each other one that answers within a timeout, so that a
+  // hung file system does not block the recovery of VMs on other storage. A path that hangs delays
+  // no other.
   explicit AliasChecker(std::vector<ActiveDisk> foreign_disks,
                         PathResolver resolve_path = find_storage_object);
 
-  // Checks the writable disks of `xml`, and the backing files that it lists.
+  // Checks every image that `xml` can write, also against its own obsolete images.
   Status check_domain(const std::string& xml) const;
+  Status check_images(const std::vector<WritableDisk>& images) const;
 
  private:
   using ResolvedDisks = std::vector<std::pair<ActiveDisk, StorageObject>>;
 
   void resolve_with_timeout(std::vector<ActiveDisk> foreign_disks);
-  Status check_path(const std::string& path, bool is_shareable) const;
+  std::optional<StorageObject> resolve_image(const WritableDisk& image) const;
 
   PathResolver resolve_path_;
   ResolvedDisks resolved_disks_;
 };
+
+// Like find_storage_object(), but also resolves the identity of a volume, through libvirtd.
+AliasChecker::PathResolver make_image_resolver(const std::string& uri);
+
+// Returns the disks of the list at `path` that are not those of vm_name. `path` may be empty.
+Result<std::vector<ActiveDisk>> read_foreign_disks(const std::filesystem::path& path,
+                                                   const std::string& vm_name);
 
 }  // namespace qfence

@@ -3,6 +3,7 @@
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
+#include "libvirt/alias_monitor.h"
 #include "libvirt/running_disks.h"
 #include "libvirt/status_gate.h"
 #include "libvirt/top_image.h"
@@ -21,13 +22,20 @@ constexpr Duration kSecureRetryInterval = 10s;
 class DeviceFollower : public SupervisorModule {
  public:
   explicit DeviceFollower(SupervisedDomain& domain)
-      : domain_(domain), gate_(domain), committed_xml_(domain.get_stored_xml()) {}
+      : domain_(domain),
+        gate_(domain),
+        aliases_(domain.get_options(), domain.get_stored_xml()),
+        committed_xml_(domain.get_stored_xml()) {}
 
   MonotonicTime update(MonotonicTime now) override {
     gate_.admit_write(now);
     observe_domain(now);
     ControlChannel& control = domain_.get_control();
-    if (has_sent_devices_) {
+    // Without a commit, a guest that has got another VM's disk stays paused.
+    const MonotonicTime check_time =
+        has_sent_devices_ ? aliases_.continue_check(now) : MonotonicTime::max();
+    domain_.set_problem("aliases", aliases_.get_problem());
+    if (has_sent_devices_ && aliases_.has_passed()) {
       control.send_attribute(guest_attribute::kDevices, devices_);
     }
     if (!is_committed_ && control.get_attribute(guest_attribute::kDevices) == devices_) {
@@ -36,7 +44,8 @@ class DeviceFollower : public SupervisorModule {
       has_uncommitted_disks_ = false;
       has_unrecorded_switch_ = false;
     }
-    return std::min({stop_until_recorded(now), pause_until_committed(now), secure_disks(now)});
+    return std::min(
+        {check_time, stop_until_recorded(now), pause_until_committed(now), secure_disks(now)});
   }
 
  private:
@@ -50,8 +59,10 @@ class DeviceFollower : public SupervisorModule {
     const pugi::xml_document document = parse_xml(live_xml);
     const Status status = check_devices(document, domain_.get_options().get_context());
     domain_.set_problem("devices", status ? "" : status.error().message);
-    if (std::string devices = extract_devices(live_xml, has_snapshot_job); devices != devices_) {
+    if (std::string devices = extract_devices(live_xml, has_snapshot_job, devices_);
+        devices != devices_) {
       devices_ = std::move(devices);
+      aliases_.set_devices(devices_);
       change_time_ = now;
       // An earlier report may be committed, also if this one undoes it.
       has_uncommitted_disks_ |= !list_changed_disks(committed_xml_, devices_).empty();
@@ -154,6 +165,7 @@ class DeviceFollower : public SupervisorModule {
 
   SupervisedDomain& domain_;
   StatusGate gate_;
+  AliasMonitor aliases_;
   std::string committed_xml_;  // The VM's libvirt_xml, as far as its devices are concerned.
   std::size_t live_xml_hash_ = 0;
   std::string devices_;

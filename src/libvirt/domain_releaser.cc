@@ -13,7 +13,8 @@ Status define_unmanaged_domain(const LibvirtDomain& domain) {
                                       kMetadataNamespace, VIR_DOMAIN_AFFECT_LIVE),
                  "mark the domain as unmanaged"));
   const Result<std::string> xml =
-      read_domain_xml(domain, VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE);
+      read_domain_xml(domain, VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE)
+          .map(prepare_persistent_xml);
   QFENCE_RETURN_IF_ERROR(xml);
   const LibvirtDomain defined(virDomainDefineXML(virDomainGetConnect(domain.get()), xml->c_str()));
   return defined ? Status() : make_libvirt_error("define the domain");

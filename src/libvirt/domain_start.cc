@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "base/os/clock.h"
-#include "base/os/files.h"
 #include "base/os/threads.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
@@ -54,17 +53,6 @@ Process attach_processes(DomainProcesses processes, ControlChannel& control) {
   }
   control.call_watchdog(fmt::format("attach {}", processes.qemu.get_pid()), "attached");
   return std::move(processes.qemu);
-}
-
-Result<std::vector<ActiveDisk>> load_foreign_disks(const LibvirtDriverOptions& options) {
-  constexpr std::size_t kMaxFileBytes = std::size_t{1} << 30;
-  const std::filesystem::path& path = options.active_disks_path;
-  return (path.empty() ? Result<std::string>() : read_file(path, kMaxFileBytes))
-      .and_then(decode_active_disks)
-      .map([&](std::vector<ActiveDisk> disks) {
-        std::erase_if(disks, [&](const ActiveDisk& disk) { return disk.vm_name == options.name; });
-        return disks;
-      });
 }
 
 // Only live_xml has the backing files that libvirt detected and the firmware that it selected.
@@ -130,9 +118,10 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   control.send_attribute(guest_attribute::kLaunchProgress, "waiting for libvirtd");
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
   control.send_attribute(guest_attribute::kLaunchProgress, "checking the disks");
-  const Result<std::vector<ActiveDisk>> foreign_disks = load_foreign_disks(options);
+  const Result<std::vector<ActiveDisk>> foreign_disks =
+      read_foreign_disks(options.active_disks_path, options.name);
   QFENCE_RETURN_IF_ERROR(foreign_disks);
-  const AliasChecker alias_checker(*foreign_disks);
+  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options.uri));
   // Even a paused QEMU can write an image's metadata.
   QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(xml));
   // Until the NFS server has expired a dead host, listing a directory can block (image_locks.cc).
@@ -171,14 +160,16 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
                       "libvirt would delete the TPM state of the adopted domain when it stops; "
                       "restart it with persistent_state='yes' in its TPM's <backend>");
   }
-  const Result<std::vector<ActiveDisk>> foreign_disks = load_foreign_disks(options);
+  const Result<std::vector<ActiveDisk>> foreign_disks =
+      read_foreign_disks(options.active_disks_path, options.name);
   QFENCE_RETURN_IF_ERROR(foreign_disks);
-  const AliasChecker alias_checker(*foreign_disks);
+  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options.uri));
   Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml, alias_checker);
   QFENCE_RETURN_IF_ERROR(processes);
   QFENCE_RETURN_IF_ERROR(secure_running_disks(*domain, *xml));
   QFENCE_RETURN_IF_ERROR(remove_definition(*domain));
-  const std::string marker = fmt::format("<instance epoch='{}'/>", options.owner.epoch);
+  const std::string marker =
+      fmt::format("<instance epoch='{}' name='{}'/>", options.owner.epoch, options.name);
   if (virDomainSetMetadata(domain->get(), VIR_DOMAIN_METADATA_ELEMENT, marker.c_str(), "qfence",
                            kMetadataNamespace, VIR_DOMAIN_AFFECT_LIVE) != 0) {
     return make_libvirt_error("mark the domain as managed");

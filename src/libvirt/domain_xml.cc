@@ -5,6 +5,7 @@
 #include <boost/uuid/uuid_io.hpp>
 
 #include "base/text.h"
+#include "formats/domain_xml/device_repairs.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
 
@@ -38,6 +39,7 @@ void set_marker(pugi::xml_node domain, Epoch epoch) {
   const pugi::xml_node marker = ensure_child(ensure_child(domain, "metadata"), kMarkerElement);
   set_attribute(marker, "xmlns:qfence", kMetadataNamespace);
   set_attribute(marker, "epoch", std::to_string(epoch.get_value()));
+  set_attribute(marker, "name", domain.child_value("name"));
 }
 
 void set_server_address(pugi::xml_node source, const std::string& address) {
@@ -48,7 +50,8 @@ void set_server_address(pugi::xml_node source, const std::string& address) {
   set_attribute(source.child("host"), "port", address.substr(colon_index + 1));
 }
 
-Status assign_export(pugi::xml_node disk, const std::string& vm_name, const DomainOwner& owner) {
+Status assign_export(pugi::xml_node disk, const std::string& vm_name, const DomainOwner& owner,
+                     bool is_read_only) {
   const pugi::xml_node source = disk.child("source");
   const std::string disk_name = get_nbd_disk_name(disk, vm_name);
   if (!source.child("host")) {
@@ -63,8 +66,15 @@ Status assign_export(pugi::xml_node disk, const std::string& vm_name, const Doma
                 nbd::format_export_name({.disk = disk_name,
                                          .epoch = owner.epoch.get_value(),
                                          .host = owner.host,
-                                         .is_read_only = !is_writable(disk)}));
+                                         .is_read_only = is_read_only}));
   return {};
+}
+
+// QEMU refuses an error policy for a floppy drive or an SD card.
+void set_default_error_policy(pugi::xml_node driver) {
+  if (!driver.select_node("parent::*[@device='floppy' or target/@bus='sd']")) {
+    set_default_attribute(driver, "error_policy", "stop");
+  }
 }
 
 // QEMU fails requests while the block service restarts. With error_policy='stop' it pauses instead,
@@ -74,7 +84,7 @@ void set_block_service_defaults(pugi::xml_node driver) {
   set_default_attribute(driver, "cache", "directsync");
   if (const std::string cache = get_attribute(driver, "cache");
       cache == "directsync" || cache == "writethrough") {
-    set_default_attribute(driver, "error_policy", "stop");
+    set_default_error_policy(driver);
   }
 }
 
@@ -84,9 +94,9 @@ void set_block_service_defaults(pugi::xml_node driver) {
 void set_shared_storage_defaults(pugi::xml_node disk) {
   const pugi::xml_node driver = ensure_child(disk, "driver");
   if (!has_direct_io(disk)) {
-    set_attribute(driver, "cache", "none");
+    set_attribute(driver, "cache", get_direct_cache_mode(disk));
   }
-  set_default_attribute(driver, "error_policy", "stop");
+  set_default_error_policy(driver);
   if (!disk.child("source").attribute("protocol")) {
     set_attribute(driver, "io", "native");
   }
@@ -99,12 +109,40 @@ Status prepare_disk(pugi::xml_node disk, const DefinitionContext& context,
   if (is_block_service_disk(disk, context.storage_enforces_epochs) ||
       (is_nbd_disk(disk) && std::ranges::count(owner.storage_addresses, address) != 0)) {
     QFENCE_RETURN_IF_ERROR(check_export(disk, context.name));
-    QFENCE_RETURN_IF_ERROR(assign_export(disk, context.name, owner));
+    QFENCE_RETURN_IF_ERROR(assign_export(disk, context.name, owner, !is_writable(disk)));
     set_block_service_defaults(ensure_child(disk, "driver"));
   } else if (is_writable(disk)) {
     set_shared_storage_defaults(disk);
   }
+  // A block commit writes the export below a snapshot's overlay.
+  for (const pugi::xml_node image : list_backing_images(disk)) {
+    if (is_block_service_disk(image, false)) {
+      const bool is_read_only =
+          !is_writable(disk) || get_export_name(image).value_or(nbd::ExportName()).is_read_only;
+      QFENCE_RETURN_IF_ERROR(assign_export(image, context.name, owner, is_read_only));
+    }
+  }
   return {};
+}
+
+void assign_standby_export(pugi::xml_node image, const DomainOwner& source,
+                           const DomainOwner& target) {
+  const std::optional<nbd::ExportName> name = get_export_name(image);
+  if (!name) {
+    return;
+  }
+  const pugi::xml_node element = image.child("source");
+  set_attribute(element, "name",
+                nbd::format_export_name({.disk = name->disk,
+                                         .epoch = target.epoch.get_value(),
+                                         .host = target.host,
+                                         .is_standby = true,
+                                         .is_read_only = name->is_read_only}));
+  const std::vector<std::string>& shards = source.storage_addresses;
+  const std::size_t index = std::ranges::find(shards, get_server_address(element)) - shards.begin();
+  if (index < std::min(shards.size(), target.storage_addresses.size())) {
+    set_server_address(element, target.storage_addresses[index]);
+  }
 }
 
 }  // namespace
@@ -167,34 +205,31 @@ Result<std::string> prepare_target_xml(const std::string& xml, const DomainOwner
   QFENCE_RETURN_IF_ERROR(parse_domain(xml, document));
   set_marker(document.child("domain"), target.epoch);
   for (const pugi::xml_node disk : list_disks(document)) {
-    const std::optional<nbd::ExportName> name = get_export_name(disk);
-    if (!name) {
-      if (is_writable(disk)) {
-        set_shared_storage_defaults(disk);  // For an adopted domain or a hot-plugged disk.
-      }
-      continue;
+    if (!get_export_name(disk) && is_writable(disk)) {
+      set_shared_storage_defaults(disk);  // For an adopted domain or a hot-plugged disk.
     }
-    const pugi::xml_node element = disk.child("source");
-    set_attribute(element, "name",
-                  nbd::format_export_name({.disk = name->disk,
-                                           .epoch = target.epoch.get_value(),
-                                           .host = target.host,
-                                           .is_standby = true,
-                                           .is_read_only = name->is_read_only}));
-    const std::vector<std::string>& shards = source.storage_addresses;
-    const std::size_t index =
-        std::ranges::find(shards, get_server_address(element)) - shards.begin();
-    if (index < std::min(shards.size(), target.storage_addresses.size())) {
-      set_server_address(element, target.storage_addresses[index]);
+    for (const pugi::xml_node image : list_chain_images(disk)) {
+      assign_standby_export(image, source, target);
     }
   }
   return format_node(document.child("domain"));
 }
 
+std::string prepare_persistent_xml(const std::string& live_xml) {
+  pugi::xml_document document;
+  return !parse_domain(live_xml, document) || repair_devices(document).empty()
+             ? live_xml
+             : format_node(document.child("domain"));
+}
+
 Epoch get_managed_epoch(const std::string& xml) {
   const pugi::xml_document document = parse_xml(xml);
   const pugi::xml_node marker = document.child("domain").child("metadata").child(kMarkerElement);
-  return Epoch(marker.attribute("epoch").as_ullong());
+  // A clone inherits the marker. That of version 0.5.0 has no name.
+  const char* name = document.child("domain").child_value("name");
+  return std::string_view(marker.attribute("name").as_string(name)) == name
+             ? Epoch(marker.attribute("epoch").as_ullong())
+             : Epoch();
 }
 
 }  // namespace qfence

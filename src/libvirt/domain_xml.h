@@ -32,6 +32,9 @@ Status check_adopted_xml(const std::string& live_xml, const std::string& stored_
 Result<std::string> prepare_target_xml(const std::string& xml, const DomainOwner& source,
                                        const DomainOwner& target);
 
+// Returns the XML from which a running domain can start again.
+std::string prepare_persistent_xml(const std::string& live_xml);
+
 // Returns no epoch for an unmanaged domain.
 Epoch get_managed_epoch(const std::string& xml);
 

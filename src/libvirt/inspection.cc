@@ -7,6 +7,14 @@
 #include "libvirt/connection.h"
 
 namespace qfence {
+namespace {
+
+// A managed domain is transient, so a persistent one has only copied the marker.
+bool is_managed_domain(const LibvirtDomain& domain, const std::string& xml) {
+  return get_managed_epoch(xml).is_set() && virDomainIsPersistent(domain.get()) != 1;
+}
+
+}  // namespace
 
 Status inspect_domains(const LibvirtDriverOptions& options) {
   const auto domains = list_domains(options.uri, VIR_CONNECT_LIST_DOMAINS_ACTIVE);
@@ -20,7 +28,7 @@ Status inspect_domains(const LibvirtDriverOptions& options) {
     }
     QFENCE_RETURN_IF_ERROR(xml);
     int state = VIR_DOMAIN_NOSTATE;
-    if (!get_managed_epoch(*xml).is_set()) {
+    if (!is_managed_domain(domain, *xml)) {
       const DomainSize size = get_domain_size(*xml);
       memory_kib += size.memory_kib;
       vcpus += size.vcpus;
@@ -42,7 +50,7 @@ Status list_unmanaged_domains(const LibvirtDriverOptions& options) {
   for (const LibvirtDomain& domain : *domains) {
     const Result<std::string> xml =
         read_domain_xml(domain, VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE);
-    if (xml ? get_managed_epoch(*xml).is_set() : xml.error().code == ErrorCode::kNotFound) {
+    if (xml ? is_managed_domain(domain, *xml) : xml.error().code == ErrorCode::kNotFound) {
       continue;
     }
     QFENCE_RETURN_IF_ERROR(xml);
@@ -50,7 +58,7 @@ Status list_unmanaged_domains(const LibvirtDriverOptions& options) {
     const nlohmann::json spec{{"name", virDomainGetName(domain.get())},
                               {"memory_mib", (size.memory_kib + 1023) / 1024},
                               {"vcpus", size.vcpus},
-                              {"libvirt_xml", *xml}};
+                              {"libvirt_xml", prepare_persistent_xml(*xml)}};
     response["domains"].push_back(
         {{"active", virDomainIsActive(domain.get()) == 1}, {"spec", spec}});
   }

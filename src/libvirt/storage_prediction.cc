@@ -5,27 +5,25 @@
 #include <pugixml.hpp>
 
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/connection.h"
 #include "libvirt/firmware_state.h"
 #include "watchdog/transport/storage_transport.h"
 
 namespace qfence {
-namespace {
 
-// Returns an empty string if the volume has no local path. libvirt fails on a null handle.
-std::string find_volume_path(const std::string& uri, pugi::xml_node source) {
-  const LibvirtConnection connection = open_connection(uri).value_or(nullptr);
+// libvirt fails on a null handle.
+std::string find_volume_path(const LibvirtConnection& connection, const std::string& identity) {
+  const std::string name = identity.substr(identity.find(':') + 1);
+  const std::size_t slash_index = name.find('/');
   const std::unique_ptr<virStoragePool, decltype(&virStoragePoolFree)> pool(
-      virStoragePoolLookupByName(connection.get(), source.attribute("pool").value()),
+      virStoragePoolLookupByName(connection.get(), name.substr(0, slash_index).c_str()),
       virStoragePoolFree);
   const std::unique_ptr<virStorageVol, decltype(&virStorageVolFree)> volume(
-      virStorageVolLookupByName(pool.get(), source.attribute("volume").value()), virStorageVolFree);
+      virStorageVolLookupByName(pool.get(), name.substr(slash_index + 1).c_str()),
+      virStorageVolFree);
   const std::unique_ptr<char, decltype(&std::free)> path(virStorageVolGetPath(volume.get()),
                                                          std::free);
   return path && *path == '/' ? path.get() : "";
 }
-
-}  // namespace
 
 StoragePath predict_storage_path(const std::string& uri, const std::string& xml) {
   const pugi::xml_document document = parse_xml(xml);
@@ -38,7 +36,8 @@ StoragePath predict_storage_path(const std::string& uri, const std::string& xml)
     // A node without a path is kUnfiltered.
     const std::string file =
         match.node().attribute("volume")
-            ? find_volume_path(uri, match.node())
+            ? find_volume_path(open_connection(uri).value_or(nullptr),
+                               identify_source(match.node()))
             : pugi::xpath_query("@file | @dev | self::text()").evaluate_string(match);
     path = combine_storage_paths(path, classify_file(file));
   }

@@ -4,6 +4,7 @@
 #include "core/placement/problem_builder.h"
 #include "core/placement/solver.h"
 #include "core/state/commands.h"
+#include "core/state/guests/uuid_checker.h"
 #include "core/state/vm_selection.h"
 
 namespace qfence {
@@ -143,6 +144,8 @@ Status prepare_request(const ClusterState& state, const HostHealth& health,
     return check_host_unreachable(context, command.confirm_powered_off().host());
   } else if (command.has_set_lease()) {
     return check_lease_fits_devices(context, command.set_lease().lease_ms());
+  } else if (command.has_apply_vms()) {
+    return check_changed_uuids(state, command.apply_vms());
   } else if (!is_operator_command(command)) {
     return make_error(ErrorCode::kInvalidArgument, "\"{}\" is not an operator command",
                       get_operation_name(command));

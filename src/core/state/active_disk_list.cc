@@ -1,5 +1,7 @@
 #include "core/state/active_disk_list.h"
 
+#include <algorithm>
+
 namespace qfence {
 
 std::vector<ActiveDisk> list_active_disks(const ClusterState& state) {
@@ -7,12 +9,30 @@ std::vector<ActiveDisk> list_active_disks(const ClusterState& state) {
   for (auto& [id, disk] : state.get_data().disk_claims.list_claims()) {
     const Vm& vm = *state.find_vm(id);
     // A disk that only the pending definition names is not open, and must not block another VM.
-    if (disk.is_path() && vm.get_assigned_host().is_set() &&
-        (!vm.pending_spec || collect_writable_disks(*vm.spec).contains(disk))) {
+    if ((disk.is_path() || disk.is_volume()) && vm.get_assigned_host().is_set() &&
+        (!vm.pending_spec || collect_disk_images(*vm.spec).contains(disk))) {
       disks.push_back({vm.get_name(), std::move(disk)});
     }
   }
   return disks;
+}
+
+const Vm* find_conflicting_vm(const ClusterState& state, VmId id, const WritableDisk& disk) {
+  const auto claims = state.get_data().disk_claims.list_claims(disk.identity);
+  // An image that the VM already writes must not block its snapshots, or its own export.
+  const bool is_new_writer = state.has_feature_version(2) && disk.is_written() &&
+                             std::ranges::none_of(claims, [&](const auto& claim) {
+                               return claim.first == id && claim.second.is_written();
+                             });
+  for (const auto& [claimant, claim] : claims) {
+    const Vm* other = state.find_vm(claimant);
+    if (claimant != id && disk.excludes(claim) &&
+        ((disk.is_top_image() && claim.is_top_image()) ||
+         (is_new_writer && other->epoch.is_set()))) {
+      return other;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace qfence

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/result.h"
@@ -16,18 +17,21 @@ using WritableDiskSet = std::set<WritableDisk>;
 WritableDiskSet collect_writable_disks(const cluster_pb::VmSpec& spec,
                                        const cluster_pb::VmSpec* pending_spec = nullptr);
 
+// Also returns their job targets, backing images and UEFI variables.
+WritableDiskSet collect_disk_images(const cluster_pb::VmSpec& spec,
+                                    const cluster_pb::VmSpec* pending_spec = nullptr);
+
 // The VMs that may write each disk. Fencing and epochs order only the instances of one VM, so a
 // disk has one writer only if one VM names it.
 class DiskClaims {
  public:
   void add_claims(VmId vm, const WritableDiskSet& disks);
   void remove_claims(VmId vm, const WritableDiskSet& disks);
-  // Returns a VM other than `vm` whose claim excludes `disk`, or an unset id.
-  VmId find_conflict(VmId vm, const WritableDisk& disk) const;
+  std::vector<std::pair<VmId, WritableDisk>> list_claims(const std::string& identity) const;
   std::vector<std::pair<VmId, WritableDisk>> list_claims() const;
 
  private:
-  using Claims = std::set<std::pair<VmId, bool>>;  // The VM, and WritableDisk::is_shareable.
+  using Claims = std::set<std::tuple<VmId, bool, ImageRole>>;  // With WritableDisk::is_shareable.
 
   ChunkedMap<Claims> claims_;  // By WritableDisk::identity.
 };

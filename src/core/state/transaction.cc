@@ -69,7 +69,7 @@ void check_vm_transition(HostId previous_host, Epoch previous_epoch, const Vm& v
 
 void index_vm(StateData& data, const Vm& vm) {
   data.vm_ids.get_mutable(vm.get_name()) = vm.id;
-  data.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  data.disk_claims.add_claims(vm.id, collect_disk_images(*vm.spec, vm.pending_spec.get()));
   data.datastore_table.index_vm(vm);
   data.definition_index.index_vm(vm);
   set_state_membership(data, vm.state, vm.id, true);
@@ -204,9 +204,9 @@ void Transaction::update_disk_claims(const Assignment& previous, Vm& vm) {
   if (vm.spec == previous.spec && vm.pending_spec == previous.pending_spec) {
     return;
   }
-  data_.disk_claims.remove_claims(
-      vm.id, collect_writable_disks(*previous.spec, previous.pending_spec.get()));
-  data_.disk_claims.add_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  data_.disk_claims.remove_claims(vm.id,
+                                  collect_disk_images(*previous.spec, previous.pending_spec.get()));
+  data_.disk_claims.add_claims(vm.id, collect_disk_images(*vm.spec, vm.pending_spec.get()));
   data_.datastore_table.index_vm(vm);
   if (collect_writable_disks(*vm.spec) == collect_writable_disks(*previous.spec)) {
     return;
@@ -245,7 +245,7 @@ void Transaction::record_transition(Vm& vm) {
 void Transaction::delete_vm(const Vm& vm) {
   emit_vm_event(ClusterEventKind::kVmRemoved, vm);
   raise_disk_floors(vm);
-  data_.disk_claims.remove_claims(vm.id, collect_writable_disks(*vm.spec, vm.pending_spec.get()));
+  data_.disk_claims.remove_claims(vm.id, collect_disk_images(*vm.spec, vm.pending_spec.get()));
   data_.datastore_table.erase_vm(vm.id);
   data_.definition_index.erase_vm(vm.id);
   set_state_membership(data_, vm.state, vm.id, false);

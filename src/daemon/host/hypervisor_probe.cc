@@ -19,7 +19,8 @@ void HypervisorProbe::run_round(MonotonicTime now) {
     probe_.reset();
     failure_count_ = 0;
   }
-  bool has_result = migration_probe_.run_round(now);
+  // The first report tells the cluster at once that it has a libvirt host.
+  bool has_result = migration_probe_.run_round(now) || offers_.empty();
   if (const auto listing = offer_probe_ ? offer_probe_->wait_for_output(0s) : std::nullopt) {
     listed_offers_ = parse_offers(listing->value_or(""));
     has_result = true;

@@ -1,11 +1,22 @@
 #include "formats/domain_xml/active_disks.h"
 
 namespace qfence {
+namespace {
+
+constexpr unsigned int kShareableFlag = 1;
+constexpr unsigned int kBackingFlag = 2;
+constexpr unsigned int kNoPathFlag = 4;
+
+}  // namespace
 
 std::string encode_active_disks(const std::vector<ActiveDisk>& disks) {
   std::string text;
   for (const auto& [vm_name, disk] : disks) {
-    text += fmt::format("{:d}{}{}{}", disk.is_shareable, vm_name, disk.identity, '\0');
+    const unsigned int flags = (disk.is_shareable ? kShareableFlag : 0) |
+                               (disk.is_written() ? 0 : kBackingFlag) |
+                               (disk.is_path() ? 0 : kNoPathFlag);
+    text +=
+        fmt::format("{}{}{}{}{}", flags, vm_name, disk.is_path() ? "" : "/", disk.identity, '\0');
   }
   return text;
 }
@@ -19,9 +30,12 @@ Result<std::vector<ActiveDisk>> decode_active_disks(std::string_view text) {
       return make_error(ErrorCode::kCorruptData, "record {} of the active disks is malformed",
                         disks.size() + 1);
     }
-    disks.push_back(
-        {std::string(text.substr(1, path_index - 1)),
-         {std::string(text.substr(path_index, end_index - path_index)), text[0] == '1'}});
+    const auto flags = static_cast<unsigned int>(text[0] - '0');
+    const std::size_t identity_index = path_index + ((flags & kNoPathFlag) != 0 ? 1 : 0);
+    disks.push_back({std::string(text.substr(1, path_index - 1)),
+                     {std::string(text.substr(identity_index, end_index - identity_index)),
+                      (flags & kShareableFlag) != 0,
+                      (flags & kBackingFlag) != 0 ? ImageRole::kBacking : ImageRole::kSource}});
     text.remove_prefix(end_index + 1);
   }
   return disks;

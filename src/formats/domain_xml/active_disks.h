@@ -1,6 +1,6 @@
 #pragma once
 
-// The writable files and devices of every VM that has a host. qfenced passes this list to
+// The files, devices and volumes of every VM that has a host. qfenced passes this list to
 // qfence-libvirt in a file.
 
 #include <string>
@@ -12,6 +12,9 @@
 
 namespace qfence {
 
+// In the watchdog's directory. Unlike the list for a start, it follows each change of the state.
+inline constexpr const char* kCurrentDisksFileName = "current-disks";
+
 struct ActiveDisk {
   std::string vm_name;
   WritableDisk disk;
@@ -19,7 +22,8 @@ struct ActiveDisk {
   bool operator==(const ActiveDisk&) const = default;
 };
 
-// Each disk is one record: is_shareable as 0 or 1, vm_name, the absolute path, and a null byte.
+// Each disk is one record: a digit of flags, vm_name, the identity, and a null byte. A slash
+// precedes an identity that is no path. Each role becomes ImageRole::kSource or kBacking.
 std::string encode_active_disks(const std::vector<ActiveDisk>& disks);
 Result<std::vector<ActiveDisk>> decode_active_disks(std::string_view text);
 

@@ -7,6 +7,8 @@
 #include <cmath>
 
 #include "base/text.h"
+#include "formats/domain_xml/device_history.h"
+#include "formats/domain_xml/device_repairs.h"
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
@@ -114,6 +116,44 @@ Status check_disk(pugi::xml_node disk, const DefinitionContext& context) {
   return {};
 }
 
+// The block service would take the second disk's connection for a reconnection of the first.
+Status check_distinct_exports(const pugi::xml_document& document,
+                              const DefinitionContext& context) {
+  std::multimap<std::string, pugi::xml_node> sources;
+  for (const pugi::xml_node disk : list_disks(document)) {
+    if (!is_nbd_disk(disk) || !is_writable(disk) || is_shareable(disk)) {
+      continue;
+    }
+    const std::string name = get_nbd_disk_name(disk, context.name);
+    const pugi::xml_node source = disk.child("source");
+    for (auto [other, end] = sources.equal_range(name); other != end; ++other) {
+      const bool may_share_shard =
+          is_block_service_disk(disk, context.storage_enforces_epochs) &&
+          is_block_service_disk(other->second.parent(), context.storage_enforces_epochs) &&
+          (!source.child("host") || !other->second.child("host") ||
+           get_server_address(source) == get_server_address(other->second));
+      if (may_share_shard || identify_source(source) == identify_source(other->second)) {
+        return make_disk_error(disk, fmt::format("another of the VM's disks is also the export "
+                                                 "'{}'; give each <source> a name of its own",
+                                                 name));
+      }
+    }
+    sources.emplace(name, source);
+  }
+  return {};
+}
+
+Status check_obsolete_images(const pugi::xml_document& document) {
+  const std::vector<std::string> identities = list_obsolete_images(document);
+  for (const pugi::xml_node disk : list_disks(document)) {
+    if (const std::string identity = identify_source(disk.child("source"));
+        is_writable(disk) && std::ranges::count(identities, identity) != 0) {
+      return make_obsolete_image_error(identity);
+    }
+  }
+  return {};
+}
+
 Status check_firmware(const pugi::xml_document& document, const DefinitionContext& context) {
   if (context.storage_enforces_epochs &&
       document.select_node(
@@ -164,7 +204,8 @@ void correct_disk_modes(pugi::xml_node disk, std::vector<std::string>& correctio
     driver.attribute(attribute) = value;
   };
   if (driver.attribute("cache") && !has_direct_io(disk)) {
-    correct_mode("cache", "none", "the host's page cache outlives a fenced VM");
+    correct_mode("cache", get_direct_cache_mode(disk),
+                 "the host's page cache outlives a fenced VM");
   }
   if (driver.attribute("io") && get_attribute(driver, "io") != "native" &&
       !disk.child("source").attribute("protocol")) {
@@ -204,6 +245,7 @@ Status check_devices(const pugi::xml_document& document, const DefinitionContext
   for (const pugi::xml_node disk : list_disks(document)) {
     QFENCE_RETURN_IF_ERROR(check_disk(disk, context));
   }
+  QFENCE_RETURN_IF_ERROR(check_distinct_exports(document, context));
   QFENCE_RETURN_IF_ERROR(check_firmware(document, context));
   return check_other_writers(document, context.storage_enforces_epochs);
 }
@@ -221,7 +263,8 @@ Result<CheckedDefinition> check_definition(const std::string& xml,
                       uuid.text().as_string());
   }
   QFENCE_RETURN_IF_ERROR(check_devices(document, context));
-  std::vector<std::string> corrections;
+  QFENCE_RETURN_IF_ERROR(check_obsolete_images(document));
+  std::vector<std::string> corrections = repair_devices(document);
   assign_mac_addresses(document, context.name, corrections);
   for (const pugi::xml_node disk : list_disks(document)) {
     if (is_writable(disk) && !is_block_service_disk(disk, context.storage_enforces_epochs)) {

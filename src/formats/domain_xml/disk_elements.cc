@@ -88,6 +88,10 @@ bool has_direct_io(pugi::xml_node disk) {
   return cache == "none" || cache == "directsync";
 }
 
+const char* get_direct_cache_mode(pugi::xml_node disk) {
+  return get_attribute(disk.child("driver"), "cache") == "writethrough" ? "directsync" : "none";
+}
+
 // libvirt reads every <devices> element, not only the first.
 std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document) {
   std::vector<pugi::xml_node> disks;
@@ -95,6 +99,25 @@ std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document) {
     disks.push_back(match.node());
   }
   return disks;
+}
+
+std::vector<pugi::xml_node> list_backing_images(pugi::xml_node disk) {
+  std::vector<pugi::xml_node> images;
+  for (pugi::xml_node image = disk.child("backingStore"); image.child("source");
+       image = image.child("backingStore")) {
+    images.push_back(image);
+  }
+  return images;
+}
+
+std::vector<pugi::xml_node> list_chain_images(pugi::xml_node disk) {
+  std::vector<pugi::xml_node> images = list_backing_images(disk);
+  images.insert(images.begin(), disk);
+  return images;
+}
+
+std::string get_disk_format(pugi::xml_node disk) {
+  return disk.child("driver").attribute("type").as_string("raw");
 }
 
 bool is_writable(pugi::xml_node disk) {

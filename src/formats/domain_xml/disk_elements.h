@@ -12,6 +12,9 @@
 
 namespace qfence {
 
+// The source of a <mirror> during a snapshot.
+inline constexpr const char* kUnknownOverlay = "an unknown snapshot overlay";
+
 // After a syntax error, the result holds the nodes that precede it.
 pugi::xml_document parse_xml(const std::string& xml);
 // Returns an empty string if `node` or the attribute is absent.
@@ -27,8 +30,15 @@ tl::unexpected<Error> make_disk_error(pugi::xml_node disk, const std::string& pr
 Status check_export(pugi::xml_node disk, const std::string& vm_name);
 // Whether the disk's cache mode bypasses the host's page cache.
 bool has_direct_io(pugi::xml_node disk);
+// The mode that replaces one without direct I/O. A guest sends no flushes to a write-through disk.
+const char* get_direct_cache_mode(pugi::xml_node disk);
 
 std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document);
+// Returns the <backingStore> elements of `disk` that have a source, from the top down.
+std::vector<pugi::xml_node> list_backing_images(pugi::xml_node disk);
+// Returns `disk` and its backing images. A function that reads a disk's <source> accepts each.
+std::vector<pugi::xml_node> list_chain_images(pugi::xml_node disk);
+std::string get_disk_format(pugi::xml_node disk);
 bool is_writable(pugi::xml_node disk);
 // Whether other domains may use the source of a writable disk.
 bool is_shareable(pugi::xml_node disk);

@@ -1,127 +1,31 @@
 #include "formats/domain_xml/live_devices.h"
 
 #include <algorithm>
-#include <cctype>
-#include <map>
+#include <array>
+#include <set>
 
 #include "formats/domain_xml/definition.h"
+#include "formats/domain_xml/device_repairs.h"
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
 namespace {
 
-// Its attribute `revision` counts the changes that qfence has made to a definition's devices.
-constexpr const char* kRevisionElement = "qfence-devices:followed";
-constexpr const char* kExpectedJob = "expected";
-
-using DeviceMap = std::map<std::string, pugi::xml_node>;
-
-struct DeviceChange {
-  std::string key;
-  pugi::xml_node stored;  // Null for an added device.
-  pugi::xml_node live;    // Null for a removed device.
-};
-
-// Returns an empty string for a device that is not followed, or an interface without an address.
-std::string get_device_key(pugi::xml_node device) {
-  const std::string kind = device.name();
-  if (kind == "disk") {
-    return "disk " + get_attribute(device.child("target"), "dev");
+bool has_switched_image(const DeviceChange& change, const std::string& vm_name, DeviceRules rules) {
+  if (!has_same_source(change.stored, change.live, vm_name, rules)) {
+    return true;
   }
-  if (kind == "controller" && get_attribute(device, "type") == "scsi") {
-    return fmt::format("controller {}", device.attribute("index").as_uint());
-  }
-  std::string address = kind == "interface" ? get_attribute(device.child("mac"), "address") : "";
-  std::ranges::transform(address, address.begin(),
-                         [](unsigned char digit) { return std::tolower(digit); });
-  return address.empty() ? "" : "interface " + address;
-}
-
-DeviceMap index_devices(const pugi::xml_document& document) {
-  DeviceMap devices;
-  for (const pugi::xpath_node& match : document.select_nodes("/domain/devices/*")) {
-    devices.emplace(get_device_key(match.node()), match.node());
-  }
-  devices.erase("");
-  return devices;
-}
-
-pugi::xml_node find_device(const DeviceMap& devices, const std::string& key) {
-  return devices.contains(key) ? devices.at(key) : pugi::xml_node();
-}
-
-std::string identify_backing_chain(pugi::xml_node disk) {
-  std::string chain;
-  for (pugi::xml_node image = disk.child("backingStore"); image.child("source");
-       image = image.child("backingStore")) {
-    chain += identify_source(image.child("source")) + '\n';
-  }
-  return chain;
-}
-
-// A start adds the owner and the server to an export of the block service.
-bool has_same_source(pugi::xml_node stored, pugi::xml_node live, const std::string& vm_name) {
-  if (is_nbd_disk(stored) && get_export_name(live)) {
-    return get_nbd_disk_name(stored, vm_name) == get_nbd_disk_name(live, vm_name);
-  }
-  return identify_source(stored.child("source")) == identify_source(live.child("source"));
-}
-
-bool is_expected_mirror(pugi::xml_node disk) {
-  return get_attribute(disk.child("mirror"), "job") == kExpectedJob;
-}
-
-std::string identify_mirror(pugi::xml_node disk) {
-  return identify_source(disk.child("mirror").child("source"));
-}
-
-bool has_disk_changed(pugi::xml_node stored, pugi::xml_node live, const std::string& vm_name) {
-  // libvirt drops a missing optional medium, and gives a transient disk an overlay, for one start.
-  if (stored.child("transient") || (stored.child("source").attribute("startupPolicy") &&
-                                    identify_source(live.child("source")).empty())) {
-    return false;
-  }
-  return !live || !has_same_source(stored, live, vm_name) ||
-         (stored.child("backingStore") &&
-          identify_backing_chain(stored) != identify_backing_chain(live)) ||
-         (is_expected_mirror(stored) ? "" : identify_mirror(stored)) != identify_mirror(live);
-}
-
-std::vector<DeviceChange> compare_devices(const pugi::xml_document& stored,
-                                          const pugi::xml_document& live) {
-  const std::string vm_name = live.child("domain").child_value("name");
-  const DeviceMap stored_devices = index_devices(stored);
-  const DeviceMap live_devices = index_devices(live);
-  std::vector<DeviceChange> changes;
-  for (const auto& [key, device] : stored_devices) {
-    const pugi::xml_node live_device = find_device(live_devices, key);
-    if (key.starts_with("disk") ? has_disk_changed(device, live_device, vm_name) : !live_device) {
-      changes.push_back({key, device, live_device});
-    }
-  }
-  // Each start gives these an address of its own.
-  std::size_t unaddressed_count =
-      stored.select_nodes("/domain/devices/interface[not(mac/@address)]").size();
-  // libvirt adds a controller for a SCSI disk by itself, which needs no change of the definition.
-  const bool has_new_disk = std::ranges::any_of(live_devices, [&](const auto& entry) {
-    return entry.first.starts_with("disk") && !stored_devices.contains(entry.first);
-  });
-  for (const auto& [key, device] : live_devices) {
-    if (stored_devices.contains(key) || (key.starts_with("controller") && !has_new_disk)) {
-      continue;
-    }
-    if (key.starts_with("interface") && unaddressed_count > 0) {
-      --unaddressed_count;
-    } else {
-      changes.push_back({key, {}, device});
-    }
-  }
-  return changes;
+  // A copy of an export to another server keeps its name.
+  const std::string mirror = identify_mirror(change.stored);
+  return rules == DeviceRules::kCurrent &&
+         (!has_same_format(change.stored, change.live) ||
+          (!mirror.empty() && mirror == identify_source(change.live.child("source"))));
 }
 
 // Keeps the operator's other settings of `disk`.
-void update_disk(pugi::xml_node disk, const DeviceChange& change, const std::string& vm_name) {
-  const bool is_switched = !has_same_source(change.stored, change.live, vm_name);
+void update_disk(pugi::xml_node disk, const DeviceChange& change, const std::string& vm_name,
+                 DeviceRules rules) {
+  const bool is_switched = has_switched_image(change, vm_name, rules);
   const auto copy_child = [&](const char* name) {
     disk.remove_child(name);
     disk.append_copy(change.live.child(name));
@@ -131,36 +35,218 @@ void update_disk(pugi::xml_node disk, const DeviceChange& change, const std::str
   }
   if (is_switched) {
     set_attribute(disk, "type", get_attribute(change.live, "type"));
-    set_attribute(ensure_child(disk, "driver"), "type",
-                  change.live.child("driver").attribute("type").as_string("raw"));
+    set_attribute(ensure_child(disk, "driver"), "type", get_disk_format(change.live));
     // The older notation has these two beside <source>, where they would apply to the new image.
     copy_child("auth");
     copy_child("encryption");
     copy_child("source");
   }
-  if (has_same_source(disk, change.live, vm_name)) {
+  if (has_same_source(disk, change.live, vm_name, rules)) {
     copy_child("backingStore");
   }
 }
 
-unsigned int get_revision(const pugi::xml_document& document) {
-  return document.child("domain")
-      .child("metadata")
-      .child(kRevisionElement)
-      .attribute("revision")
-      .as_uint();
+// An export that change.stored names without a server keeps the address that each host has for it.
+void remove_assigned_servers(pugi::xml_node disk, const DeviceChange& change,
+                             const std::string& vm_name) {
+  const bool is_copy = get_attribute(change.stored.child("mirror"), "job") == "copy";
+  for (const pugi::xml_node stored : list_chain_images(change.stored)) {
+    if (!is_nbd_disk(stored) || stored.child("source").child("host")) {
+      continue;
+    }
+    for (const pugi::xml_node image :
+         is_copy ? list_backing_images(disk) : list_chain_images(disk)) {
+      if (has_same_source(stored, image, vm_name)) {
+        image.child("source").remove_child("host");
+      }
+    }
+  }
 }
 
-void set_revision(pugi::xml_document& document, unsigned int revision) {
-  const pugi::xml_node element =
-      ensure_child(ensure_child(document.child("domain"), "metadata"), kRevisionElement);
-  set_attribute(element, "xmlns:qfence-devices", "urn:qfence:devices:1");
-  set_attribute(element, "revision", std::to_string(revision));
+// Returns the first of vda to vdz, vdaa and so on that is free, for the prefix "vd".
+std::string find_free_target(const DeviceMap& devices, const std::string& prefix) {
+  constexpr std::size_t kLetterCount = 26;
+  for (std::size_t number = 1;; ++number) {
+    std::string target = prefix;
+    for (std::size_t rest = number; rest != 0; rest = (rest - 1) / kLetterCount) {
+      target.insert(prefix.size(), 1, static_cast<char>('a' + (rest - 1) % kLetterCount));
+    }
+    if (!devices.contains("disk " + target)) {
+      return target;
+    }
+  }
+}
+
+bool has_same_address(pugi::xml_node first, pugi::xml_node second) {
+  const auto get_number = [](pugi::xml_node device, const char* name) {
+    return device.child("address").attribute(name).as_uint();
+  };
+  const std::string type = get_attribute(first.child("address"), "type");
+  return type == get_attribute(second.child("address"), "type") &&
+         (type != "drive" || get_attribute(first.child("target"), "bus") ==
+                                 get_attribute(second.child("target"), "bus")) &&
+         std::ranges::all_of(
+             std::array{"controller", "bus", "slot", "function", "target", "unit", "port"},
+             [&](const char* name) { return get_number(first, name) == get_number(second, name); });
+}
+
+// Applies changes of the running domain to a definition, which may be a pending one in which the
+// operator has renamed, replaced, added or removed devices.
+class DefinitionUpdater {
+ public:
+  DefinitionUpdater(pugi::xml_document& document, std::string vm_name, bool is_pending)
+      : document_(document), vm_name_(std::move(vm_name)), is_pending_(is_pending) {}
+
+  // Returns whether more has changed than the images of the definition's writable disks.
+  bool apply_changes(const std::vector<DeviceChange>& changes) {
+    // All are found first, because one change can give a disk the former source of another.
+    const std::vector<pugi::xml_node> devices = find_changed_devices(changes);
+    std::vector<DeviceChange> additions;
+    bool has_hot_plug = false;
+    for (std::size_t index = 0; index < changes.size(); ++index) {
+      const DeviceChange& change = changes[index];
+      if (change.stored && change.live && has_same_attachment(change.stored, change.live)) {
+        switch_images(devices[index], change);
+        has_hot_plug |= !devices[index] || !is_writable(change.live);
+        continue;
+      }
+      has_hot_plug = true;
+      devices[index].parent().remove_child(devices[index]);
+      if (change.live) {
+        additions.push_back({change.key, {}, change.live});
+      }
+    }
+    for (const DeviceChange& addition : additions) {
+      add_device(addition);
+    }
+    for (const DeviceChange& change : changes) {
+      if (!change.live.child("mirror")) {
+        remove_obsolete_image(document_, identify_source(change.live.child("source")));
+      }
+    }
+    // The start of the running domain has checked these.
+    for (const std::string& identity :
+         is_pending_ ? std::vector<std::string>() : list_obsolete_images(document_)) {
+      remove_obsolete_image(document_, identity);
+    }
+    return has_hot_plug;
+  }
+
+ private:
+  // Returns one node for each change, which is null if the definition lacks that device.
+  std::vector<pugi::xml_node> find_changed_devices(const std::vector<DeviceChange>& changes) const {
+    DeviceMap candidates = index_devices(document_);
+    std::vector<pugi::xml_node> devices;
+    for (const DeviceChange& change : changes) {
+      pugi::xml_node& device = devices.emplace_back();
+      if (change.stored) {
+        device = change.key.starts_with("disk")
+                     ? find_disk_by_source(candidates, change.stored, vm_name_)
+                     : find_device(candidates, change.key);
+      }
+      std::erase_if(candidates, [&](const auto& entry) { return entry.second == device; });
+    }
+    return devices;
+  }
+
+  void switch_images(pugi::xml_node disk, const DeviceChange& change) {
+    if (disk) {
+      update_disk(disk, change, vm_name_, DeviceRules::kCurrent);
+      remove_assigned_servers(disk, change, vm_name_);
+      return;
+    }
+    // A definition that already names a job's target must not start on an incomplete copy.
+    const pugi::xml_node mirror = change.live.child("mirror");
+    if (const pugi::xml_node job = mirror ? mirror : change.stored.child("mirror")) {
+      pugi::xml_node target = find_disk_by_source(index_devices(document_), job, vm_name_);
+      target.remove_child("mirror");
+      target.append_copy(mirror);
+    }
+    if (is_writable(change.stored) &&
+        (change.live.child("mirror") || !has_same_source(change.stored, change.live, vm_name_))) {
+      add_obsolete_image(document_, identify_source(change.stored.child("source")));
+    }
+  }
+
+  void add_device(const DeviceChange& change) {
+    const DeviceMap devices = index_devices(document_);
+    const bool is_disk = change.key.starts_with("disk");
+    if (is_pending_ && (is_disk ? find_disk_by_source(devices, change.live, vm_name_)
+                                : find_device(devices, change.key))) {
+      if (is_disk) {
+        switch_images(find_disk_by_source(devices, change.live, vm_name_), change);
+      }
+      return;
+    }
+    pugi::xml_node copy =
+        ensure_child(document_.child("domain"), "devices").append_copy(change.live);
+    if (devices.contains(change.key)) {
+      const pugi::xml_node target = copy.child("target");
+      set_attribute(target, "dev",
+                    find_free_target(devices, get_attribute(target, "dev").substr(0, 2)));
+      copy.remove_child("address");
+    }
+    if (is_pending_) {
+      remove_conflicts(copy);
+    }
+  }
+
+  void remove_conflicts(pugi::xml_node device) {
+    for (const pugi::xpath_node& match : document_.select_nodes("/domain/devices/*")) {
+      const pugi::xml_node other = match.node();
+      if (other != device && has_same_address(device, other)) {
+        device.remove_child("address");
+      }
+      if (other != device && get_attribute(device.child("boot"), "order") ==
+                                 get_attribute(other.child("boot"), "order")) {
+        device.remove_child("boot");
+      }
+    }
+  }
+
+  pugi::xml_document& document_;
+  std::string vm_name_;
+  bool is_pending_;
+};
+
+// The rule of DeviceRules::kFeatureVersion1.
+void apply_changes_by_target(pugi::xml_document& document, const std::vector<DeviceChange>& changes,
+                             const std::string& vm_name) {
+  const DeviceMap devices = index_devices(document);
+  for (const DeviceChange& change : changes) {
+    const pugi::xml_node device = find_device(devices, change.key);
+    if (change.stored && change.live) {
+      update_disk(device, change, vm_name, DeviceRules::kFeatureVersion1);
+      continue;
+    }
+    device.parent().remove_child(device);
+    ensure_child(document.child("domain"), "devices").append_copy(change.live);
+  }
+}
+
+void add_removed_sources(pugi::xml_document& extract, const pugi::xml_document& previous) {
+  std::set<std::string> keys;
+  for (const pugi::xml_node element : previous.child("domain").children(kRemovedSourceElement)) {
+    keys.insert(get_attribute(element, "key"));
+  }
+  for (const auto& [key, device] : index_devices(previous)) {
+    if (const pugi::xml_node source = device.child("source");
+        source.attribute("startupPolicy") && !identify_source(source).empty()) {
+      keys.insert(key);
+    }
+  }
+  const DeviceMap devices = index_devices(extract);
+  for (const std::string& key : keys) {
+    if (identify_source(find_device(devices, key).child("source")).empty()) {
+      set_attribute(extract.child("domain").append_child(kRemovedSourceElement), "key", key);
+    }
+  }
 }
 
 }  // namespace
 
-std::string extract_devices(const std::string& live_xml, bool has_snapshot_job) {
+std::string extract_devices(const std::string& live_xml, bool has_snapshot_job,
+                            const std::string& previous_devices) {
   const pugi::xml_document live = parse_xml(live_xml);
   pugi::xml_document extract;
   pugi::xml_node domain = extract.append_child("domain");
@@ -169,8 +255,7 @@ std::string extract_devices(const std::string& live_xml, bool has_snapshot_job) 
   for (const auto& [key, device] : index_devices(live)) {
     pugi::xml_node copy = devices.append_copy(device);
     if (has_snapshot_job && key.starts_with("disk") && is_writable(copy) && !copy.child("mirror")) {
-      set_attribute(copy.append_child("mirror").append_child("source"), "file",
-                    "an unknown snapshot overlay");
+      set_attribute(copy.append_child("mirror").append_child("source"), "file", kUnknownOverlay);
     }
   }
   // In reverse document order, so that a node is removed after its descendants.
@@ -185,11 +270,12 @@ std::string extract_devices(const std::string& live_xml, bool has_snapshot_job) 
     std::ignore = value.node() ? value.parent().remove_child(value.node())
                                : value.parent().remove_attribute(value.attribute());
   }
+  add_removed_sources(extract, parse_xml(previous_devices));
   return format_node(domain);
 }
 
 std::string follow_devices(const std::string& xml, const std::string& stored_xml,
-                           const std::string& devices) {
+                           const std::string& devices, DeviceRules rules) {
   pugi::xml_document document;
   pugi::xml_document stored;
   pugi::xml_document live;
@@ -197,33 +283,37 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
       !parse_domain(devices, live)) {
     return xml;
   }
-  const std::vector<DeviceChange> changes = compare_devices(stored, live);
+  if (rules == DeviceRules::kCurrent) {
+    for (pugi::xml_document* domain : {&document, &stored, &live}) {
+      restore_transient_sources(*domain);
+    }
+  }
+  const std::vector<DeviceChange> changes = compare_devices(stored, live, rules);
   if (changes.empty()) {
     return xml;
   }
-  const DeviceMap own_devices = index_devices(document);
-  for (const DeviceChange& change : changes) {
-    const pugi::xml_node device = find_device(own_devices, change.key);
-    if (change.stored && change.live) {
-      update_disk(device, change, live.child("domain").child_value("name"));
-      continue;
-    }
-    device.parent().remove_child(device);
-    ensure_child(document.child("domain"), "devices").append_copy(change.live);
+  const std::string vm_name = live.child("domain").child_value("name");
+  bool has_hot_plug = true;
+  if (rules == DeviceRules::kCurrent) {
+    has_hot_plug = DefinitionUpdater(document, vm_name, xml != stored_xml).apply_changes(changes);
+    repair_devices(document);
+  } else {
+    apply_changes_by_target(document, changes, vm_name);
   }
-  set_revision(document, get_revision(stored) + 1);
+  raise_revision(document, stored, has_hot_plug, rules);
   return format_node(document.child("domain"));
 }
 
 std::vector<std::string> list_changed_disks(const std::string& stored_xml,
                                             const std::string& devices) {
-  pugi::xml_document stored;
-  pugi::xml_document live;
-  stored.load_string(stored_xml.c_str());
-  live.load_string(devices.c_str());
+  pugi::xml_document stored = parse_xml(stored_xml);
+  pugi::xml_document live = parse_xml(devices);
+  restore_transient_sources(stored);
+  restore_transient_sources(live);
   std::vector<std::string> keys;
-  for (const DeviceChange& change : compare_devices(stored, live)) {
-    if (change.key.starts_with("disk") && is_writable(change.live ? change.live : change.stored)) {
+  for (const DeviceChange& change : compare_devices(stored, live, DeviceRules::kCurrent)) {
+    if (change.key.starts_with("disk") && ((change.live && is_writable(change.live)) ||
+                                           (change.stored && is_writable(change.stored)))) {
       keys.push_back(change.key);
     }
   }
@@ -231,7 +321,7 @@ std::vector<std::string> list_changed_disks(const std::string& stored_xml,
 }
 
 Result<std::string> set_expected_image(const std::string& xml, const std::string& target,
-                                       const std::string& path) {
+                                       const std::string& path, DeviceRules rules) {
   pugi::xml_document document;
   QFENCE_RETURN_IF_ERROR(parse_domain(xml, document));
   pugi::xml_node disk = find_device(index_devices(document), "disk " + target);
@@ -245,32 +335,17 @@ Result<std::string> set_expected_image(const std::string& xml, const std::string
     set_attribute(mirror, "job", kExpectedJob);
     set_attribute(mirror.append_child("source"), "file", path);
   }
-  set_revision(document, get_revision(document) + 1);
+  raise_revision(document, document, false, rules);
   return format_node(document.child("domain"));
 }
 
-Status check_replacement(const std::string& stored_xml, const std::string& new_xml) {
-  pugi::xml_document stored;
-  pugi::xml_document replacement;
-  stored.load_string(stored_xml.c_str());
-  if (get_revision(stored) == 0 || !replacement.load_string(new_xml.c_str()) ||
-      get_revision(replacement) == get_revision(stored)) {
-    return {};
-  }
-  const DeviceMap new_devices = index_devices(replacement);
-  for (const pugi::xml_node disk : list_disks(stored)) {
-    const pugi::xml_node new_disk = find_device(new_devices, get_device_key(disk));
-    if (is_writable(disk) &&
-        !(new_disk && has_same_source(new_disk, disk, stored.child("domain").child_value("name")) &&
-          identify_mirror(new_disk) == identify_mirror(disk))) {
-      return make_disk_error(
-          disk, fmt::format("the VM now uses {}, after a snapshot, block job or hot-plug that this "
-                            "XML predates, so "
-                            "writes would be lost; edit the output of `qfence vm export` instead",
-                            identify_source(disk.child("source"))));
-    }
-  }
-  return {};
+std::string find_pending_target(const std::string& pending_xml, const std::string& stored_xml,
+                                const std::string& target, const std::string& vm_name) {
+  const pugi::xml_document pending = parse_xml(pending_xml);
+  const pugi::xml_document stored = parse_xml(stored_xml);
+  const pugi::xml_node disk = find_disk_by_source(
+      index_devices(pending), find_device(index_devices(stored), "disk " + target), vm_name);
+  return disk ? get_attribute(disk.child("target"), "dev") : target;
 }
 
 }  // namespace qfence

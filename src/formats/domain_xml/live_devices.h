@@ -10,18 +10,21 @@
 #include <vector>
 
 #include "base/result.h"
+#include "formats/domain_xml/device_history.h"
 
 namespace qfence {
 
 // Returns the name, disks, interfaces and SCSI controllers of a running domain, without the
 // values that belong to one QEMU process. With has_snapshot_job each writable disk gets a <mirror>,
-// because libvirt names the overlays only after the switch.
-std::string extract_devices(const std::string& live_xml, bool has_snapshot_job = false);
+// because libvirt names the overlays only after the switch. previous_devices is the previous result
+// for the same QEMU process, which tells an unplugged disk from one that its start dropped.
+std::string extract_devices(const std::string& live_xml, bool has_snapshot_job = false,
+                            const std::string& previous_devices = "");
 
 // Applies to `xml` what `devices` changes in stored_xml. Returns `xml` itself if that is nothing.
 // `xml` is stored_xml, or the definition that will replace it.
 std::string follow_devices(const std::string& xml, const std::string& stored_xml,
-                           const std::string& devices);
+                           const std::string& devices, DeviceRules rules = DeviceRules::kCurrent);
 
 // Returns "disk TARGET" for each writable disk that `devices` adds, removes or changes.
 std::vector<std::string> list_changed_disks(const std::string& stored_xml,
@@ -29,9 +32,12 @@ std::vector<std::string> list_changed_disks(const std::string& stored_xml,
 
 // Replaces the <mirror> of the disk `target` by one for `path`, or by none if `path` is empty.
 Result<std::string> set_expected_image(const std::string& xml, const std::string& target,
-                                       const std::string& path);
+                                       const std::string& path,
+                                       DeviceRules rules = DeviceRules::kCurrent);
 
-// Fails if new_xml was written before a change of stored_xml's disks, and would undo it.
-Status check_replacement(const std::string& stored_xml, const std::string& new_xml);
+// Returns the target that pending_xml gives to the source of stored_xml's disk `target`, or else
+// `target` itself.
+std::string find_pending_target(const std::string& pending_xml, const std::string& stored_xml,
+                                const std::string& target, const std::string& vm_name);
 
 }  // namespace qfence

@@ -1,25 +1,54 @@
 #include "formats/domain_xml/writable_disks.h"
 
+#include <filesystem>
+
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
 
-std::vector<WritableDisk> list_writable_disks(const std::string& xml, const std::string& vm_name,
-                                              bool storage_enforces_epochs) {
+std::vector<WritableDisk> list_disk_images(const std::string& xml, const std::string& vm_name,
+                                           bool storage_enforces_epochs) {
   pugi::xml_document document;
   if (xml.empty() || !document.load_string(xml.c_str())) {
     return {};
   }
   std::vector<WritableDisk> disks;
+  const auto add_image = [&](pugi::xml_node image, bool is_shared, ImageRole role) {
+    if (is_block_service_disk(image, storage_enforces_epochs)) {
+      disks.push_back({"nbd:" + get_nbd_disk_name(image, vm_name), false, role});
+    } else if (std::string identity = identify_source(image.child("source")); !identity.empty()) {
+      disks.push_back({std::move(identity), is_shared, role});
+    }
+  };
   for (const pugi::xml_node disk : list_disks(document)) {
     if (!is_writable(disk)) {
       continue;
     }
-    if (is_block_service_disk(disk, storage_enforces_epochs)) {
-      disks.push_back({"nbd:" + get_nbd_disk_name(disk, vm_name)});
-    } else if (std::string identity = identify_source(disk.child("source")); !identity.empty()) {
-      disks.push_back({std::move(identity), is_shareable(disk)});
+    add_image(disk, is_shareable(disk),
+              disk.child("transient") ? ImageRole::kTransient : ImageRole::kSource);
+    if (const pugi::xml_node mirror = disk.child("mirror");
+        get_source_path(mirror.child("source")) != kUnknownOverlay) {
+      add_image(mirror, is_shareable(disk), ImageRole::kAuxiliary);
     }
+    for (pugi::xml_node image = disk.child("backingStore"); image;
+         image = image.child("backingStore")) {
+      add_image(image, is_shareable(disk), ImageRole::kBacking);
+    }
+  }
+  const pugi::xml_node variables = document.child("domain").child("os").child("nvram");
+  add_image(variables, false, ImageRole::kAuxiliary);
+  if (const std::filesystem::path path = variables.child_value(); path.is_absolute()) {
+    disks.push_back({path.lexically_normal(), false, ImageRole::kAuxiliary});
+  }
+  return disks;
+}
+
+std::vector<WritableDisk> list_writable_disks(const std::string& xml, const std::string& vm_name,
+                                              bool storage_enforces_epochs) {
+  std::vector<WritableDisk> disks = list_disk_images(xml, vm_name, storage_enforces_epochs);
+  std::erase_if(disks, [](const WritableDisk& disk) { return !disk.is_top_image(); });
+  for (WritableDisk& disk : disks) {
+    disk.role = ImageRole::kSource;
   }
   return disks;
 }

@@ -25,7 +25,11 @@ TEST_F(GuestStatusTest, NamesStoredDefinitionsThatAStartWouldRefuse) {
   const std::string twin_xml = "<domain><uuid>" + std::string(32, '1') + "</uuid></domain>";
   start_guest("text", "hello");
   start_guest("twin-a", twin_xml);
-  start_guest("twin-b", twin_xml);
+  cluster_pb::Entry entry;  // As a leader of version 0.5.0 appends it.
+  *entry.add_commands() =
+      parse_command("apply_vms { vms { name: 'twin-b' memory_mib: 64 vcpus: 1 libvirt_xml: '" +
+                    twin_xml + "' } }");
+  ASSERT_TRUE(apply_entry(entry).status);
   start_guest("valid", "<domain/>");
   const ClusterState loaded = ClusterState::decode_snapshot(get_state().encode_snapshot()).value();
   EXPECT_THAT(list_vms_with_problem(loaded), testing::SizeIs(3));

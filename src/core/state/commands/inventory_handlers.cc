@@ -3,9 +3,11 @@
 #include <unordered_set>
 
 #include "base/text.h"
+#include "core/state/active_disk_list.h"
 #include "core/state/commands/handlers.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "core/state/vm_selection.h"
@@ -60,7 +62,8 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
   if (existing != nullptr && state.has_feature_version(1) &&
       spec.libvirt_xml() != existing->get_latest_spec().libvirt_xml()) {
     if (const Status status =
-            check_replacement(existing->get_latest_spec().libvirt_xml(), spec.libvirt_xml());
+            check_replacement(existing->get_latest_spec().libvirt_xml(), spec.libvirt_xml(),
+                              spec.name(), get_device_rules(state));
         !status) {
       return make_error(ErrorCode::kConflict, "VM {}: {}", spec.name(), status.error().message);
     }
@@ -108,14 +111,13 @@ Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& 
 }
 
 Status check_disk_claims(const ClusterState& state, VmId id, const VmSpec& spec) {
-  for (const WritableDisk& disk : collect_writable_disks(spec)) {
-    if (const VmId other = state.get_data().disk_claims.find_conflict(id, disk); other.is_set()) {
+  for (const WritableDisk& disk : collect_disk_images(spec)) {
+    if (const Vm* other = find_conflicting_vm(state, id, disk)) {
       return make_error(ErrorCode::kConflict,
                         "VM {0}: disk {1} is also writable by VM {2}; use another disk, stop {2} "
                         "and remove the disk from its libvirt_xml first, or, outside the block "
                         "service, mark it <shareable/> in both VMs",
-                        spec.name(), sanitize_text(disk.identity),
-                        state.find_vm(other)->get_name());
+                        spec.name(), sanitize_text(disk.identity), other->get_name());
     }
   }
   return {};
@@ -144,7 +146,10 @@ void replace_spec(Vm& vm, const std::shared_ptr<const VmSpec>& spec) {
   }
 }
 
-Status change_vm(Transaction& transaction, const Vm& existing, const VmSpec& spec) {
+Status change_vm(Transaction& transaction, const Vm& existing, VmSpec spec) {
+  if (transaction.get_state().has_feature_version(2)) {
+    QFENCE_RETURN_IF_ERROR(keep_device_revision(existing, spec));
+  }
   const VmId id = existing.id;
   const bool is_toggled = spec.has_enabled() && spec.enabled() != existing.is_enabled;
   const std::shared_ptr<const VmSpec> stored = make_stored_spec(spec);

@@ -1,6 +1,7 @@
 #include "core/state/guests/guest_status.h"
 
 #include "base/text.h"
+#include "core/state/active_disk_list.h"
 #include "core/state/commands/handlers.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
@@ -133,22 +134,34 @@ std::vector<const Vm*> list_vms_with_problem(const ClusterState& state) {
   return vms;
 }
 
+DeviceRules get_device_rules(const ClusterState& state) {
+  return state.has_feature_version(2) ? DeviceRules::kCurrent : DeviceRules::kFeatureVersion1;
+}
+
+Status keep_device_revision(const Vm& vm, cluster_pb::VmSpec& spec) {
+  if (const std::string& stored_xml = vm.get_latest_spec().libvirt_xml();
+      stored_xml != spec.libvirt_xml()) {
+    spec.set_libvirt_xml(inherit_revision(stored_xml, spec.libvirt_xml()));
+  }
+  return check_xml_size(spec.libvirt_xml());
+}
+
 Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,
                                          const std::string& devices) {
   const std::string& stored_xml = vm.spec->libvirt_xml();
-  std::string xml = follow_devices(stored_xml, stored_xml, devices);
+  const DeviceRules rules = get_device_rules(state);
+  std::string xml = follow_devices(stored_xml, stored_xml, devices, rules);
   if (xml == stored_xml) {
     return xml;
   }
   QFENCE_RETURN_IF_ERROR(check_xml_size(xml));
-  QFENCE_RETURN_IF_ERROR(
-      check_xml_size(follow_devices(vm.get_latest_spec().libvirt_xml(), stored_xml, devices)));
-  for (const WritableDisk& disk : collect_writable_disks(*replace_xml(*vm.spec, xml))) {
-    if (const VmId other = state.get_data().disk_claims.find_conflict(vm.id, disk);
-        other.is_set()) {
+  QFENCE_RETURN_IF_ERROR(check_xml_size(
+      follow_devices(vm.get_latest_spec().libvirt_xml(), stored_xml, devices, rules)));
+  for (const WritableDisk& disk : collect_disk_images(*replace_xml(*vm.spec, xml))) {
+    if (const Vm* other = find_conflicting_vm(state, vm.id, disk)) {
       return make_error(ErrorCode::kConflict,
                         "its new disk {} is also writable by VM {}; detach it", disk.identity,
-                        state.find_vm(other)->get_name());
+                        other->get_name());
     }
   }
   return xml;
@@ -161,7 +174,8 @@ bool is_guest_report_needed(const ClusterState& state, const cluster_pb::ReportG
   }
   const std::string& xml = vm->spec->libvirt_xml();
   return (report.has_escaped() && vm->is_enabled) ||
-         (!report.devices().empty() && follow_devices(xml, xml, report.devices()) != xml) ||
+         (!report.devices().empty() &&
+          follow_devices(xml, xml, report.devices(), get_device_rules(state)) != xml) ||
          report.condition().SerializeAsString() !=
              get_guest_status(*vm).condition().SerializeAsString();
 }
@@ -180,7 +194,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& co
     QFENCE_RETURN_IF_ERROR(xml);
     store_xml(transaction, id, *xml,
               follow_devices(vm->get_latest_spec().libvirt_xml(), vm->spec->libvirt_xml(),
-                             command.devices()));
+                             command.devices(), get_device_rules(transaction.get_state())));
   }
   // After a stop has been requested, the guest may already be shutting down.
   const bool is_defined = command.condition().release() == guest_attribute::kDefined;
@@ -220,12 +234,17 @@ Status apply_command(Transaction& transaction, const cluster_pb::ExpectDisk& com
                       "path \"{}\" must be absolute, without control characters",
                       sanitize_text(path));
   }
-  const Result<std::string> xml =
-      set_expected_image((*vm)->spec->libvirt_xml(), command.target(), path);
+  const DeviceRules rules = get_device_rules(transaction.get_state());
+  const std::string& stored_xml = (*vm)->spec->libvirt_xml();
+  const Result<std::string> xml = set_expected_image(stored_xml, command.target(), path, rules);
   QFENCE_RETURN_IF_ERROR(xml);
   const std::string& pending_xml = (*vm)->get_latest_spec().libvirt_xml();
+  const std::string pending_target =
+      rules == DeviceRules::kCurrent
+          ? find_pending_target(pending_xml, stored_xml, command.target(), command.vm())
+          : command.target();
   const std::string latest_xml =
-      set_expected_image(pending_xml, command.target(), path).value_or(pending_xml);
+      set_expected_image(pending_xml, pending_target, path, rules).value_or(pending_xml);
   QFENCE_RETURN_IF_ERROR(check_xml_size(*xml));
   QFENCE_RETURN_IF_ERROR(check_xml_size(latest_xml));
   store_xml(transaction, (*vm)->id, *xml, latest_xml);

@@ -3,6 +3,7 @@
 // The commands about a libvirt VM's guest, and the meaning of Vm::guest_status.
 
 #include "core/state/transaction.h"
+#include "formats/domain_xml/device_comparison.h"
 
 namespace qfence {
 
@@ -25,6 +26,9 @@ std::string describe_guest(const Vm& vm);
 std::string describe_problem(const ClusterState& state, const Vm& vm);
 std::vector<const Vm*> list_vms_with_problem(const ClusterState& state);
 
+DeviceRules get_device_rules(const ClusterState& state);
+// Gives `spec`, which replaces the VM's definition, the result of inherit_revision().
+Status keep_device_revision(const Vm& vm, cluster_pb::VmSpec& spec);
 // Returns the libvirt_xml of the VM's instance after it has followed `devices`.
 Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,
                                          const std::string& devices);

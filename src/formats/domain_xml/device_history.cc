@@ -1,0 +1,174 @@
+#include "formats/domain_xml/device_history.h"
+
+#include <algorithm>
+
+#include "formats/domain_xml/definition.h"
+#include "formats/domain_xml/disk_elements.h"
+
+namespace qfence {
+namespace {
+
+constexpr const char* kHistoryElement = "qfence-devices:followed";
+constexpr const char* kObsoleteImageElement = "qfence-devices:obsolete";
+
+pugi::xml_node find_history(const pugi::xml_document& document) {
+  return document.child("domain").child("metadata").child(kHistoryElement);
+}
+
+pugi::xml_node ensure_history(pugi::xml_document& document) {
+  return ensure_child(ensure_child(document.child("domain"), "metadata"), kHistoryElement);
+}
+
+unsigned int get_revision(const pugi::xml_document& document) {
+  return find_history(document).attribute("revision").as_uint();
+}
+
+// Any change that feature version 1 recorded may have been a hot-plug.
+unsigned int get_hot_plug_revision(const pugi::xml_document& document) {
+  return find_history(document).attribute("hot-plug").as_uint(get_revision(document));
+}
+
+void set_revision(pugi::xml_document& document, unsigned int revision) {
+  const pugi::xml_node element = ensure_history(document);
+  set_attribute(element, "xmlns:qfence-devices", "urn:qfence:devices:1");
+  set_attribute(element, "revision", std::to_string(revision));
+}
+
+void set_revisions(pugi::xml_document& document, unsigned int revision,
+                   unsigned int hot_plug_revision) {
+  set_revision(document, revision);
+  set_attribute(find_history(document), "hot-plug", std::to_string(hot_plug_revision));
+}
+
+// libvirt reads the rest of a chain from the images, unless an empty <backingStore> ends it.
+bool contradicts_backing_chain(pugi::xml_node disk, pugi::xml_node stored,
+                               const std::string& vm_name) {
+  for (disk = disk.child("backingStore"), stored = stored.child("backingStore"); disk && stored;
+       disk = disk.child("backingStore"), stored = stored.child("backingStore")) {
+    if (!has_same_source(disk, stored, vm_name)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Status check_same_images(const pugi::xml_document& stored, const DeviceMap& new_devices,
+                         const std::string& vm_name, DeviceRules rules) {
+  const bool is_current = rules == DeviceRules::kCurrent;
+  for (const pugi::xml_node disk : list_disks(stored)) {
+    const pugi::xml_node new_disk =
+        is_current ? find_disk_by_source(new_devices, disk, vm_name)
+                   : find_device(new_devices, "disk " + get_attribute(disk.child("target"), "dev"));
+    const bool is_same = new_disk && has_same_source(new_disk, disk, vm_name, rules) &&
+                         identify_mirror(new_disk) == identify_mirror(disk) &&
+                         (!is_current || (has_same_format(new_disk, disk) &&
+                                          !contradicts_backing_chain(new_disk, disk, vm_name)));
+    if (is_writable(disk) && !is_same) {
+      return make_disk_error(
+          disk, fmt::format("the VM now uses {}, after a snapshot, block job or hot-plug that this "
+                            "XML predates, so "
+                            "writes would be lost; edit the output of `qfence vm export` instead",
+                            identify_source(disk.child("source"))));
+    }
+  }
+  return {};
+}
+
+Status check_same_devices(const DeviceMap& stored_devices, const DeviceMap& new_devices,
+                          const std::string& vm_name) {
+  DeviceMap all_devices = stored_devices;
+  all_devices.insert(new_devices.begin(), new_devices.end());
+  for (const auto& [key, device] : all_devices) {
+    const pugi::xml_node new_device = find_device(new_devices, key);
+    const bool is_same =
+        stored_devices.contains(key) && new_device &&
+        (!key.starts_with("disk") ||
+         (has_same_source(new_device, device, vm_name) &&
+          !contradicts_backing_chain(new_device, device, vm_name) &&
+          (has_same_attachment(new_device, device) || has_same_attachment(device, new_device))));
+    if (!is_same && !key.starts_with("controller")) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "libvirt_xml predates a hot-plug, and differs from the VM in {:.64}; edit "
+                        "the output of `qfence vm export` instead",
+                        key);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void raise_revision(pugi::xml_document& document, const pugi::xml_document& stored,
+                    bool has_hot_plug, DeviceRules rules) {
+  if (rules == DeviceRules::kFeatureVersion1) {
+    set_revision(document, get_revision(stored) + 1);
+    return;
+  }
+  const unsigned int revision = std::max(get_revision(document), get_revision(stored)) + 1;
+  set_revisions(document, revision, has_hot_plug ? revision : get_hot_plug_revision(document));
+}
+
+std::string inherit_revision(const std::string& stored_xml, const std::string& new_xml) {
+  const pugi::xml_document stored = parse_xml(stored_xml);
+  pugi::xml_document document;
+  if (get_revision(stored) == 0 || !parse_domain(new_xml, document) ||
+      get_revision(document) >= get_revision(stored)) {
+    return new_xml;
+  }
+  set_revisions(document, get_revision(stored), get_hot_plug_revision(stored));
+  for (const std::string& identity : list_obsolete_images(stored)) {
+    add_obsolete_image(document, identity);
+  }
+  return format_node(document.child("domain"));
+}
+
+void add_obsolete_image(pugi::xml_document& document, const std::string& identity) {
+  remove_obsolete_image(document, identity);
+  // Each backup adds an overlay. The pending definition is older than all but the first images.
+  constexpr std::size_t kMaxObsoleteImageCount = 64;
+  if (list_obsolete_images(document).size() < kMaxObsoleteImageCount) {
+    set_attribute(ensure_history(document).append_child(kObsoleteImageElement), "image", identity);
+  }
+}
+
+void remove_obsolete_image(pugi::xml_document& document, const std::string& identity) {
+  pugi::xml_node history = find_history(document);
+  history.remove_child(
+      history.find_child_by_attribute(kObsoleteImageElement, "image", identity.c_str()));
+}
+
+std::vector<std::string> list_obsolete_images(const pugi::xml_document& document) {
+  std::vector<std::string> identities;
+  for (const pugi::xml_node element : find_history(document).children(kObsoleteImageElement)) {
+    identities.push_back(get_attribute(element, "image"));
+  }
+  return identities;
+}
+
+tl::unexpected<Error> make_obsolete_image_error(const std::string& identity) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "disk {} lacks the VM's writes since a snapshot or block job; name the new "
+                    "image in libvirt_xml, or remove its <{}> to discard them",
+                    identity, kObsoleteImageElement);
+}
+
+Status check_replacement(const std::string& stored_xml, const std::string& new_xml,
+                         const std::string& vm_name, DeviceRules rules) {
+  const pugi::xml_document stored = parse_xml(stored_xml);
+  pugi::xml_document replacement;
+  if (get_revision(stored) == 0 || !replacement.load_string(new_xml.c_str()) ||
+      get_revision(replacement) == get_revision(stored)) {
+    return {};
+  }
+  const DeviceMap new_devices = index_devices(replacement);
+  if (rules == DeviceRules::kFeatureVersion1) {
+    return check_same_images(stored, new_devices, stored.child("domain").child_value("name"),
+                             rules);
+  }
+  QFENCE_RETURN_IF_ERROR(check_same_images(stored, new_devices, vm_name, rules));
+  return get_revision(replacement) < get_hot_plug_revision(stored)
+             ? check_same_devices(index_devices(stored), new_devices, vm_name)
+             : Status();
+}
+
+}  // namespace qfence

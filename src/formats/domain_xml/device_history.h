@@ -1,0 +1,34 @@
+#pragma once
+
+// The record, in a definition's <metadata>, of the changes that qfence has made to its devices. It
+// lets a later definition be told from an earlier one. Performs no I/O.
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "formats/domain_xml/device_comparison.h"
+
+namespace qfence {
+
+// Gives `document` a revision above its own and that of `stored`. With has_hot_plug, an XML of an
+// earlier revision must have the same disks and interfaces, and not only the current images.
+void raise_revision(pugi::xml_document& document, const pugi::xml_document& stored,
+                    bool has_hot_plug, DeviceRules rules);
+
+// Returns new_xml with the revision of stored_xml, which it replaces, unless its own is as high.
+std::string inherit_revision(const std::string& stored_xml, const std::string& new_xml);
+
+// An image is obsolete if the running domain left it while the pending definition did not name it.
+// Only a host can tell whether that definition names another image, or this one by another path.
+void add_obsolete_image(pugi::xml_document& document, const std::string& identity);
+void remove_obsolete_image(pugi::xml_document& document, const std::string& identity);
+std::vector<std::string> list_obsolete_images(const pugi::xml_document& document);
+tl::unexpected<Error> make_obsolete_image_error(const std::string& identity);
+
+// Fails if new_xml was written before a change of stored_xml's devices, and would undo it.
+Status check_replacement(const std::string& stored_xml, const std::string& new_xml,
+                         const std::string& vm_name = "",
+                         DeviceRules rules = DeviceRules::kCurrent);
+
+}  // namespace qfence

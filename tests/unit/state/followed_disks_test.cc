@@ -1,0 +1,86 @@
+#include "core/placement/planner.h"
+#include "unit/state/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+class FollowedDisksTest : public ClusterFixture {
+ protected:
+  static std::string make_xml(const std::string& path, const std::string& elements = "",
+                              const std::string& target = "vda") {
+    return fmt::format(
+        "<domain><devices><disk><source file='{}'/><target dev='{}'/>{}</disk></devices></domain>",
+        path, target, elements);
+  }
+  static std::string make_inventory(const std::string& name, const std::string& xml) {
+    return fmt::format(
+        R"(apply_vms {{ vms {{ name: '{}' memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})", name,
+        xml);
+  }
+  std::string make_report(const std::string& xml) {
+    const Vm& vm = get_vm("db");
+    return fmt::format(R"(report_guest {{ host: {} vm: {} epoch: {} devices: "{}" }})", vm.host,
+                       vm.id, vm.epoch, xml);
+  }
+  void SetUp() override {
+    execute(make_inventory("db", make_xml("/old")));
+    settle();
+  }
+};
+
+TEST_F(FollowedDisksTest, EditedInventoryKeepsTheRefusalOfOlderOnes) {
+  execute(make_report(make_xml("/new")));
+  execute(make_inventory("db", make_xml("/new")));
+  EXPECT_THAT(submit(make_inventory("db", make_xml("/new"))).changed_vms, testing::IsEmpty());
+  EXPECT_THAT(get_refusal(make_inventory("db", make_xml("/old"))),
+              HasSubstr("writes would be lost"));
+}
+
+TEST_F(FollowedDisksTest, ClaimsJobTargetAndBackingImageUntilTheDomainLeavesThem) {
+  const std::string backing = "<backingStore><source file='/old'/></backingStore>";
+  execute(make_report(make_xml("/overlay", backing + "<mirror><source file='/new'/></mirror>")));
+  for (const char* path : {"/old", "/new"}) {
+    EXPECT_THAT(get_refusal(make_inventory("web", make_xml(path))), HasSubstr("by VM db"));
+  }
+  EXPECT_TRUE(submit(make_inventory("web", make_xml("/clone", backing))).status);
+  execute(make_report(make_xml("/new")));
+  EXPECT_TRUE(submit(make_inventory("web", make_xml("/old"))).status);
+}
+
+TEST_F(FollowedDisksTest, TemplateVmBlocksNeitherTheSnapshotOfItsCloneNorItsOwnInventory) {
+  execute(make_inventory("template", make_xml("/base")));
+  settle();
+  EXPECT_TRUE(submit(make_report(make_xml("/overlay",
+                                          "<backingStore><source file='/base'/></backingStore>")))
+                  .status);
+  EXPECT_TRUE(submit(make_inventory("template", make_xml("/base"))).status);
+}
+
+TEST_F(FollowedDisksTest, FeatureVersion1KeepsTheResultsOfItsRelease) {
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  ClusterState state(std::move(data));
+  for (const std::string& text :
+       {make_inventory("db", make_xml("/old", "", "sda")),
+        make_report(make_xml("/old", "<mirror><source file='/new'/></mirror>")),
+        make_inventory("web", make_xml("/new"))}) {
+    cluster_pb::Entry entry;
+    *entry.add_commands() = parse_command(text);
+    EXPECT_TRUE(state.apply(state.get_revision().get_next(), entry).status) << text;
+  }
+  EXPECT_EQ(state.find_vm("db")->get_latest_spec().libvirt_xml(),
+            R"(<domain><devices><disk><source file="/old"/><target dev="sda"/></disk></devices>)"
+            R"(<metadata><qfence-devices:followed xmlns:qfence-devices="urn:qfence:devices:1" )"
+            R"(revision="1"/></metadata></domain>)");
+}
+
+TEST_F(FollowedDisksTest, LeaderRefusesUuidOfConcurrentRequest) {
+  const std::string xml = "<domain><uuid>" + std::string(32, '1') + "</uuid></domain>";
+  cluster_pb::Command command = parse_command(make_inventory("second", xml));
+  EXPECT_TRUE(prepare_request(get_state(), get_health(), command));
+  execute(make_inventory("first", xml));
+  EXPECT_FALSE(prepare_request(get_state(), get_health(), command));
+}
+
+}  // namespace
+}  // namespace qfence
