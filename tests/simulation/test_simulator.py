@@ -63,6 +63,11 @@ def test_late_registration_of_a_dead_daemon_readmits_no_fenced_guest(seed):
     assert result.returncode == 0, result.stdout
 
 
+def test_packet_loss_does_not_restart_the_timer_of_a_service_link_handover():
+    result = run_simulator("--seed", 7086900907)
+    assert result.returncode == 0, result.stdout
+
+
 def test_seeds_replay_exactly_on_any_number_of_threads():
     traces = [run_simulator("--seed", 7, "--trace").stdout for _ in range(2)]
     assert "FAULT" in traces[0]

@@ -60,6 +60,12 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
     requests_.add_request(origin, std::move(proposal), cluster_time_ms);
     return;
   }
+  // Reports can overtake each other on different paths. The host repeats those that are still true.
+  std::int64_t& latest_time_ns = report_send_times_ns_[{origin, proposal.join_token()}];
+  if (proposal.send_time_ns() < latest_time_ns) {
+    return;
+  }
+  latest_time_ns = proposal.send_time_ns();
   for (cluster_pb::Command& command : commands) {
     if (command.has_join()) {
       joins_.add_join(origin, std::move(command), proposal.expiry_cluster_time_ms());

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "core/leader/incarnation_commands.h"
@@ -45,6 +47,7 @@ class Controller {
   ProgressMonitor monitor_;
   std::shared_ptr<const LeaseReport> handled_report_;
   std::vector<cluster_pb::Command> reports_;
+  std::map<std::pair<HostId, std::uint64_t>, std::int64_t> report_send_times_ns_;  // By join token.
   JoinQueue joins_;
   MonotonicTime fence_append_time_ = MonotonicTime::max();
   PlanHints plan_hints_;

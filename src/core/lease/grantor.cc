@@ -83,7 +83,7 @@ bool LeaseGrantor::handle_renewal(const RenewalRequest& request, MonotonicTime n
   HostGrants& record = records_[request.host];
   update_usable_lease(record, request, now);
   context_.has_record_changed = true;
-  if (may_be_revoked_soon(request, now)) {
+  if (may_be_revoked_soon(request, now) || !retract_report(request, now)) {
     QFENCE_PROBE("lease_grant_withheld_after_report");
     return false;
   }
@@ -102,15 +102,36 @@ bool LeaseGrantor::may_be_revoked_soon(const RenewalRequest& request, MonotonicT
   if (!context_.view->pauses_on_lease_loss || !records_.get_value(request.host).was_reported) {
     return false;
   }
-  const MonotonicTime start_time =
-      std::max(now - renewal_periods_.get_value(request.host).get_duration(),
-               suspicion_start_times_.get_value(request.host).value_or(kDistantPast));
+  const MonotonicTime start_time = get_return_time(request.host, now);
   // A host that keeps announcing a lease has it from other voters, and must not need a leader.
   const MonotonicTime wait_start_time =
       request.holds_lease ? start_time : std::max(start_time, leader_start_time_);
   const Duration round_trip = contact_.get_round_trip_with_leader();
   return now - wait_start_time < context_.timers.get_grant_period() + round_trip &&
          now - start_time < context_.timers.get_usable_lease();
+}
+
+// A slow voter's report could otherwise complete the leader's majority just as the others grant.
+// There is one retraction in each period of renewals, so a host that the grants do not reach is
+// still revoked.
+bool LeaseGrantor::retract_report(const RenewalRequest& request, MonotonicTime now) {
+  if (!context_.view->pauses_on_lease_loss || request.holds_lease ||
+      !suspicion_start_times_.get_value(request.host)) {
+    return true;
+  }
+  Retraction& retraction = retractions_[request.host];
+  if (retraction.start_time < get_return_time(request.host, now)) {
+    const Duration round_trip = contact_.get_round_trip_with_leader();
+    const MonotonicTime grant_time = now + 2 * context_.timers.retry_interval + round_trip;
+    retraction = {now, grant_time, grant_time + context_.timers.get_grant_period() + round_trip};
+    has_changed_ = true;
+  }
+  return now >= retraction.grant_time;
+}
+
+MonotonicTime LeaseGrantor::get_return_time(HostId host, MonotonicTime now) const {
+  return std::max(now - renewal_periods_.get_value(host).get_duration(),
+                  suspicion_start_times_.get_value(host).value_or(kDistantPast));
 }
 
 void LeaseGrantor::update_usable_lease(HostGrants& record, const RenewalRequest& request,
@@ -218,6 +239,10 @@ ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) {
     } else if (view.pauses_on_lease_loss && grace_.defers_suspicion(record, now)) {
       QFENCE_PROBE("lease_suspicion_deferred_after_stall");
       result.next_change = std::min(result.next_change, now + context_.timers.retry_interval);
+    } else if (const MonotonicTime end_time = retractions_.get_value(host).end_time;
+               now < end_time) {
+      result.next_change = std::min(result.next_change, end_time);
+      suspicion_start_times_[host] = suspicion_start_time;
     } else {
       add_observation(Observation::NO_USABLE_LEASE, now);
       suspicion_start_times_[host] = suspicion_start_time.value_or(now);

@@ -41,8 +41,19 @@ class LeaseGrantor {
   MonotonicTime estimate_fence_time(HostId host) const;
 
  private:
+  // A pause in the reports of a suspected host that renews again.
+  struct Retraction {
+    MonotonicTime start_time = kDistantPast;
+    MonotonicTime grant_time = kDistantPast;  // A Revoke that rests on the reports has arrived.
+    MonotonicTime end_time = kDistantPast;    // The host has had the time to announce a lease.
+  };
+
   MonotonicTime get_acquisition_deadline(MonotonicTime now) const;
   bool may_be_revoked_soon(const RenewalRequest& request, MonotonicTime now) const;
+  // Returns whether the leader can no longer act on a report of this voter about request.host.
+  bool retract_report(const RenewalRequest& request, MonotonicTime now);
+  // Since when the host, whose renewal arrived at `now`, has been both suspected and renewing.
+  MonotonicTime get_return_time(HostId host, MonotonicTime now) const;
   void update_usable_lease(HostGrants& record, const RenewalRequest& request, MonotonicTime now);
   MonotonicTime get_grant_expiry(HostId host) const;
 
@@ -55,6 +66,7 @@ class LeaseGrantor {
   std::optional<MonotonicTime> assumed_expiry_;
   HostTable<ContactPeriod> renewal_periods_;
   HostTable<std::optional<MonotonicTime>> suspicion_start_times_;  // Of the reported suspicions.
+  HostTable<Retraction> retractions_;
   MonotonicTime leader_start_time_ = kDistantFuture;  // Since when this voter follows the leader.
   bool has_changed_ = false;
 };

@@ -18,7 +18,8 @@ class LeaseEngine::Implementation {
 
   void resume_renewals(const WatchdogStatus& watchdog, MonotonicTime now) {
     const GrantRecord& record = context_.record;
-    LeaseView view{.committed = record.committed,
+    LeaseView view{.is_from_record = true,
+                   .committed = record.committed,
                    .latest = record.latest,
                    .longest_lease = record.scalars.longest_lease,
                    .watchdog = watchdog,
@@ -100,8 +101,8 @@ class LeaseEngine::Implementation {
     output.has_record_changed =
         std::exchange(context_.has_record_changed, false) || has_sent_renewal;
     context_.record.scalars.update_time = now;
-    output.datagrams = context_.take_outgoing(now);
     output.report = publisher_.take_report(has_sent_renewal, now);
+    output.datagrams = context_.take_outgoing(now);
     return output;
   }
 
@@ -161,6 +162,9 @@ class LeaseEngine::Implementation {
         return peers_.handle_query(from, datagram.health_query(), now);
       case lease_pb::Datagram::kHealthReply:
         return peers_.handle_reply(datagram.health_reply(), now, delay);
+      case lease_pb::Datagram::kHandoverTimers:
+        return sender_.get_service_link_monitor().record_leader_timers(datagram.handover_timers(),
+                                                                       now);
       case lease_pb::Datagram::BODY_NOT_SET:
         return;
     }

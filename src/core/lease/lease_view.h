@@ -55,7 +55,8 @@ struct LeaseHostView {
 // What the lease engine needs of the replicated state and of the watchdog. The node builds it after
 // it has applied every entry that it knows to be committed.
 struct LeaseView {
-  bool may_grant = false;  // False until a restarted voter has caught up.
+  bool is_from_record = false;  // The daemon has not read its state yet, so most fields are unset.
+  bool may_grant = false;       // False until a restarted voter has caught up.
   // `latest` is the latest appended configuration: `committed` or its direct successor.
   LeaseConfiguration committed;
   LeaseConfiguration latest;

@@ -5,9 +5,10 @@
 namespace qfence {
 namespace {
 
-// The divisors are the largest encoded sizes of one element.
+// The divisor is the largest encoded size of one host id.
 constexpr std::size_t kMaxQueryHosts = kLeasePayloadBytes / 3;
-constexpr std::size_t kMaxReplyEntries = kLeasePayloadBytes / 48;
+constexpr std::size_t kMaxReplyEntryBytes = 72;
+constexpr std::size_t kMaxReplyEntries = 23;  // At their usual size, they fit in one datagram.
 // The time for a host to learn of its join, which a congested log stream can delay regardless of
 // the lease length. A failure, this timeout and the fence take 106 s at the default lease.
 constexpr Duration kJoinTimeout = 60s;
@@ -163,7 +164,8 @@ void PeerHealth::send_health(HostId recipient, const std::vector<HostId>& hosts,
                              MonotonicTime now) {
   for (auto next = hosts.begin(); next != hosts.end();) {
     lease_pb::Datagram datagram;
-    for (std::size_t size = 0; next != hosts.end() && size < kLeasePayloadBytes; ++next) {
+    for (std::size_t size = 0;
+         next != hosts.end() && size + kMaxReplyEntryBytes <= kLeasePayloadBytes; ++next) {
       if (may_relay_health(*next, now)) {
         const Announcement& announcement = announcements_.get_value(*next);
         lease_pb::HealthReply::Entry& entry = *datagram.mutable_health_reply()->add_entries();

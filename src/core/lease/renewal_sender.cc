@@ -99,7 +99,7 @@ void RenewalSender::fill_health(lease_pb::HostHealth& health, MonotonicTime now)
   health.set_is_renewal_on_time(health.holds_lease() &&
                                 now - slow_renewal_time_ > context_.timers.silence_timeout);
   health.set_lacks_quorum(lacks_quorum(now));
-  health.set_lacks_service_link(service_links_.lacks_service_link(now));
+  service_links_.fill_health(health, now);
   const WatchdogStatus& watchdog = context_.view->watchdog;
   if (watchdog.phase == WatchdogPhase::kUnbound) {
     health.set_pending_join_token(watchdog.join_token);

@@ -23,6 +23,7 @@ class RenewalSender {
   void handle_view(const LeaseView& previous, MonotonicTime now);
   void request_renewal(MonotonicTime now) { due_time_ = now; }
   void record_peer_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now);
+  ServiceLinkMonitor& get_service_link_monitor() { return service_links_; }
   // Cancels a retry that the new deadline makes unnecessary.
   void record_extension(MonotonicTime now);
   // Sends a renewal if one is due, and returns its main recipients: the voters or the collectors.

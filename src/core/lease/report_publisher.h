@@ -11,9 +11,8 @@ namespace qfence {
 // Evaluates the voters' reports, and decides when the node gets a new LeaseReport.
 class LeaseReportPublisher {
  public:
-  LeaseReportPublisher(const LeaseContext& context, const VoterContact& contact,
-                       const PeerHealth& peers, const LeaseHolder& holder,
-                       const LeaseGrantor& grantor)
+  LeaseReportPublisher(LeaseContext& context, const VoterContact& contact, const PeerHealth& peers,
+                       const LeaseHolder& holder, const LeaseGrantor& grantor)
       : context_(context), contact_(contact), peers_(peers), holder_(holder), grantor_(grantor) {}
 
   void handle_view(MonotonicTime now);
@@ -31,7 +30,7 @@ class LeaseReportPublisher {
   std::size_t count_reached_voters(MonotonicTime now) const;
   std::shared_ptr<const LeaseReport> build_report(MonotonicTime now);
 
-  const LeaseContext& context_;
+  LeaseContext& context_;
   const VoterContact& contact_;
   const PeerHealth& peers_;
   const LeaseHolder& holder_;

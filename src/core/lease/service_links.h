@@ -10,26 +10,37 @@ class ServiceLinkMonitor {
   explicit ServiceLinkMonitor(const LeaseContext& context) : context_(context) {}
 
   void record_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now);
-  // True if voters answer this host, but no majority of them on any one service link.
-  bool lacks_service_link(MonotonicTime now) const;
+  void record_leader_timers(const lease_pb::HandoverTimers& timers, MonotonicTime now);
+  // Sets the service link fields of `health`.
+  void fill_health(lease_pb::HostHealth& health, MonotonicTime now);
 
  private:
+  enum class LinkState { kDown, kUnknown, kUp };
   struct Answer {
     MonotonicTime time = kDistantPast;
     std::uint32_t outbound_down_link_mask = 0;
+    MonotonicTime previous_time = kDistantPast;
+    bool is_from_collector = false;
   };
 
-  bool lacks_link(std::uint32_t link, MonotonicTime now) const;
+  // kDown if voters answer this host, but no majority of them on that link.
+  LinkState assess_link(std::uint32_t link, MonotonicTime now) const;
+  bool can_prove_link(const Answer& answer) const;
 
   const LeaseContext& context_;
   HostTable<Answer> answers_;
+  MonotonicTime up_time_ = kDistantPast;  // When a service link was last known to work.
+  std::optional<MonotonicTime> loss_time_ = context_.start_time;  // The assessment after up_time_.
+  lease_pb::HandoverTimers leader_timers_;
+  MonotonicTime leader_timers_time_ = kDistantPast;
 };
 
 // Decides when a host without a service link must hand its VMs over; spec/service_link.pml checks
-// the rules. Each host runs the timers of all hosts, so an election does not reset them.
+// the rules. Each host runs the timers of all hosts whose health it receives. The leader also
+// stores them with the affected host, so an election does not reset them.
 class ServiceLinkTimers {
  public:
-  ServiceLinkTimers(const LeaseContext& context, const PeerHealth& peers)
+  ServiceLinkTimers(LeaseContext& context, const PeerHealth& peers)
       : context_(context), peers_(peers) {}
 
   // Advances the timers to report.time, and sets the service link fields of report.hosts.
@@ -42,7 +53,9 @@ class ServiceLinkTimers {
     Duration total{};       // Bounds the delay that repeated outages cause.
   };
 
-  const LeaseContext& context_;
+  void send_timers(HostId host, const Timers& timers);
+
+  LeaseContext& context_;
   const PeerHealth& peers_;
   HostTable<Timers> timers_;
   MonotonicTime update_time_ = kDistantFuture;

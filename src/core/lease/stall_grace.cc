@@ -29,6 +29,12 @@ void StallGrace::record_contact(MonotonicTime contact_time, MonotonicTime now) {
   }
   const Duration gap = contact_time - std::exchange(history_.contact_time, contact_time);
   if (gap > get_stall_threshold()) {
+    // The gaps between a period's renewals omit, on average, one renewal interval of it. That is
+    // most or all of a short period between two stalls.
+    if (history_.end_time != kDistantPast &&
+        contact_time - gap < history_.end_time + kStallGracePeriod) {
+      history_.contact_duration += context_.timers.renewal_interval;
+    }
     history_.end_time = now;
   } else {
     history_.contact_duration += gap;

@@ -11,7 +11,8 @@ class LeadershipTransfer {
  public:
   LeadershipTransfer(HostId self, RaftNode& raft) : self_(self), raft_(raft) {}
 
-  void start_attempt_if_due(const ClusterState& state, MonotonicTime now);
+  // With is_exiting, any voter is a target if no eligible one can take over.
+  void start_attempt_if_due(const ClusterState& state, bool is_exiting, MonotonicTime now);
   void reset_backoff() { backoff_ = {}; }
 
  private:

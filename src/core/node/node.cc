@@ -34,7 +34,8 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
       requests_(options.random_seed | 1, raft_, clock_),
       agent_(options.self),
       view_builder_(options.self, raft_),
-      leadership_transfer_(options.self, raft_) {
+      leadership_transfer_(options.self, raft_),
+      leader_time_(now) {
   raft_.request_read(kSynchronizationRead, now);
 }
 
@@ -50,7 +51,8 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
   if (envelope.has_leader_time()) {
     clock_.observe_time(Term(envelope.leader_time().term()),
                         envelope.leader_time().cluster_time_ms(), now);
-    if (Term(envelope.leader_time().term()) >= raft_.get_term()) {
+    if (Term(envelope.leader_time().term()) >= raft_.get_term() &&
+        !envelope.raft().has_vote_response()) {
       record_stall_notice(envelope.leader_time().expects_stall(), now);
     }
   }
@@ -107,9 +109,7 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
     process_raft_output(now, output);
   }
 
-  if (has_left_cluster(voters.has_majority())) {
-    raft_.begin_shutdown(now);
-  }
+  update_shutdown(voters.has_majority(), now);
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
   output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
@@ -146,6 +146,10 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
       record_stall_notice(expects_stall, now);
     } else if (message.message.has_append_response()) {
       envelope.set_agent_run_id(agent_run_id_);
+    } else if (message.message.has_vote_response()) {
+      // The candidate may have restarted since it last heard a leader.
+      envelope.mutable_leader_time()->set_term(clock_.get_term().get_value());
+      envelope.mutable_leader_time()->set_cluster_time_ms(clock_.get_time_ms(now));
     }
     rack_router_.send_raft_message(std::move(message), std::move(envelope), now);
   }
@@ -189,7 +193,8 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
   }
   if (!controller_ && raft_.is_leader()) {
     controller_.emplace(options_.self, raft_, get_state(), now);
-    clock_.observe_time(raft_.get_term(), controller_->get_log().get_initial_time_ms(), now);
+    clock_.start_term(raft_.get_term(), find_inherited_term(),
+                      controller_->get_log().get_initial_time_ms(), now);
     rack_router_.group_followers(get_state(), now);
     if (now < stall_notice_expiry_) {
       controller_->get_request_queue().get_stall_notice().cover_appended_entries(now);
@@ -200,6 +205,16 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
   if (std::exchange(leadership_, leadership) != leadership) {
     agent_.handle_leader_change();
   }
+}
+
+Term Node::find_inherited_term() const {
+  for (LogIndex index = raft_.get_last_index(); index > applier_.get_position().index;
+       index = LogIndex(index.get_value() - 1)) {
+    if (const Term term = raft_.get_entry(index).term; term != raft_.get_term()) {
+      return term;
+    }
+  }
+  return applier_.get_position().term;
 }
 
 void Node::run_agent(MonotonicTime now, NodeOutput& output) {
@@ -221,7 +236,12 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   }
   node_pb::Proposal proposal;
   proposal.set_term(raft_.get_term().get_value());
-  // Reports stay true however late they arrive. A late Join could admit a host that has died since.
+  // A witness keeps its join token across a reboot, which resets its clock.
+  if (!get_state().find_host(options_.self)->spec->is_witness()) {
+    proposal.set_join_token(agent_.get_watchdog_status().join_token);
+    proposal.set_send_time_ns(now.time_since_epoch().count());
+  }
+  // A late report is still the latest that the leader has. A late Join could admit a dead host.
   const bool has_join = agent_output.leader_commands.front().has_join();
   const Duration round_trip = std::max(raft_.get_round_trip(), report_->round_trip);
   proposal.set_expiry_cluster_time_ms(
@@ -271,7 +291,7 @@ void Node::transfer_leadership_if_ineligible(MonotonicTime now) {
       !controller_->get_request_queue().needs_other_leader()) {
     leadership_transfer_.reset_backoff();
   } else {
-    leadership_transfer_.start_attempt_if_due(get_state(), now);
+    leadership_transfer_.start_attempt_if_due(get_state(), departure_time_.has_value(), now);
   }
 }
 
@@ -311,22 +331,35 @@ bool Node::is_synchronized() const {
          !raft_.is_recovering();
 }
 
-// Without a majority nothing can be handed over, so the host leaves once none of its VMs runs.
-bool Node::has_left_cluster(bool has_majority) const {
+// Without a majority or a leader nothing can be handed over, so the host leaves once none of its
+// VMs runs.
+bool Node::has_left_cluster(bool has_majority, MonotonicTime now) const {
   if (!agent_.is_shutting_down()) {
     return false;
   }
+  const bool can_commit = has_majority && now - leader_time_ < 5 * raft_.get_election_timeout();
   const Host* self = get_state().find_host(options_.self);
   const WatchdogPhase phase = agent_.get_watchdog_status().phase;
-  const bool has_left =
-      self == nullptr || self->state != HostState::kOnline || phase == WatchdogPhase::kUnbound ||
-      (phase == WatchdogPhase::kFrozen && !has_majority) ||
-      ((self->is_leaving || !has_majority) && get_state().get_vm_ids(options_.self).empty());
-  const bool has_successor = std::ranges::any_of(get_state().get_hosts(), [&](const Host& host) {
-    return host.id != options_.self && host.state == HostState::kOnline && !host.is_leaving &&
-           !host.spec->is_witness();
-  });
-  return has_left && !(raft_.is_leader() && has_successor);
+  return self == nullptr || self->state != HostState::kOnline || phase == WatchdogPhase::kUnbound ||
+         (phase == WatchdogPhase::kFrozen && !can_commit) ||
+         ((self->is_leaving || !can_commit) && get_state().get_vm_ids(options_.self).empty());
+}
+
+// Only a follower can leave the notice with which its next boot completes a bare majority. So a
+// leader first hands over, unless it is the only voter or no other one takes over in time.
+void Node::update_shutdown(bool has_majority, MonotonicTime now) {
+  if (raft_.get_leader().is_set()) {
+    leader_time_ = now;
+  }
+  if (!has_left_cluster(has_majority, now)) {
+    departure_time_.reset();
+    return;
+  }
+  departure_time_ = departure_time_.value_or(now);
+  if (!raft_.is_leader() || raft_.get_latest_configuration().configuration.voters.size() == 1 ||
+      now - *departure_time_ >= 10 * raft_.get_election_timeout()) {
+    raft_.begin_shutdown(now);
+  }
 }
 
 MonotonicTime Node::get_next_wakeup() const {

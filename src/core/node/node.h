@@ -155,13 +155,16 @@ class Node {
   void handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
                             const ApplyResult& result, MonotonicTime now, NodeOutput& output);
   void update_leadership(MonotonicTime now, NodeOutput& output);
+  // The term of the last entry that precedes this new leader's own.
+  Term find_inherited_term() const;
   void run_agent(MonotonicTime now, NodeOutput& output);
   void send_proposal(node_pb::Proposal proposal, MonotonicTime now);
   void run_controller(const LeaderTimes& times);
   void transfer_leadership_if_ineligible(MonotonicTime now);
   bool compact_log_if_due();
   bool is_synchronized() const;
-  bool has_left_cluster(bool has_majority) const;
+  bool has_left_cluster(bool has_majority, MonotonicTime now) const;
+  void update_shutdown(bool has_majority, MonotonicTime now);
 
   NodeOptions options_;
   RaftNode raft_;
@@ -183,6 +186,8 @@ class Node {
   std::optional<Controller> controller_;  // From this host's election to the end of that term.
   MonotonicTime majority_time_;           // When this leader last reached a majority directly.
   LeadershipTransfer leadership_transfer_;
+  MonotonicTime leader_time_;  // When this host last knew of a leader, or started.
+  std::optional<MonotonicTime> departure_time_;  // Since when has_left_cluster() holds.
 };
 
 }  // namespace qfence

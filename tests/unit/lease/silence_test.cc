@@ -67,6 +67,16 @@ TEST_P(SilenceTest, RestartedHostIsNotSilentAlthoughItsScheduleStartsAtZero) {
 }
 
 // The returning voter completes a majority for the last renewal before the partition.
+TEST_P(SilenceTest, StartingDaemonListsNoHealthyPeerAsSilent) {
+  for (int count = 0; count < 32; ++count) {
+    cluster.crash_host(kLeader);
+    cluster.advance_time(count * 170ms);
+    cluster.restart_daemon(kLeader);
+    cluster.advance_time(1ms);
+    expect_victim_silence(false, 3s);
+  }
+}
+
 TEST_P(SilenceTest, VoterThatReturnsToAMinorityDoesNotRestoreItsQuorum) {
   LeaseCluster divided({.host_count = 7, .renewal_mode = GetParam()});
   const HostId observer(2);

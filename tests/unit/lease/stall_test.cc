@@ -98,6 +98,18 @@ TEST_P(StallTest, RepeatedStallsPostponeAFenceOnlyUpToALimit) {
   expect_fence_of_rack_within(0s);
 }
 
+TEST_P(StallTest, ShortPeriodsOfContactCountTowardTheLimit) {
+  const LeaseTimers timers = derive_lease_timers(lease);
+  const Duration period = timers.renewal_interval * 3 / 2;
+  const Duration limit = std::max<Duration>(lease, 33s) * 5 / 4;
+  for (Duration contact_time{}; contact_time < limit; contact_time += period) {
+    stall_network(timers.renewal_interval * 523 / 100);
+    cluster.black_out_hosts(rack);
+    cluster.advance_time(period);
+  }
+  expect_fence_of_rack_within(0s);
+}
+
 TEST_P(StallTest, RackThatCrashesAfterItsReturnGetsNoGracePeriod) {
   stall_network(90s);
   cluster.heal_network();

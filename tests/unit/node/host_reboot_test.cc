@@ -32,6 +32,13 @@ TEST(HostRebootTest, CleanRebootOfEitherHostCompletesABareMajority) {
   }
 }
 
+bool shuts_down_within(RunningCluster& cluster, HostId host, Duration timeout) {
+  SimulatedDaemon& daemon = cluster.get_host(host).get_daemon();
+  daemon.run_on_node([](Node& node, MonotonicTime) { node.begin_host_shutdown(); });
+  return cluster.run_until([&] { return daemon.find_node()->is_host_shutdown_complete(); },
+                           timeout);
+}
+
 // Returns whether the shutdown of a host ends within `timeout` after it has lost the majority.
 bool shuts_down_without_majority(RunningCluster& cluster, HostId host, Duration timeout) {
   for (const HostId other : make_host_range(1, 3)) {
@@ -39,10 +46,7 @@ bool shuts_down_without_majority(RunningCluster& cluster, HostId host, Duration 
       cluster.get_host(other).cut_power();
     }
   }
-  SimulatedDaemon& daemon = cluster.get_host(host).get_daemon();
-  daemon.run_on_node([](Node& node, MonotonicTime) { node.begin_host_shutdown(); });
-  return cluster.run_until([&] { return daemon.find_node()->is_host_shutdown_complete(); },
-                           timeout);
+  return shuts_down_within(cluster, host, timeout);
 }
 
 TEST(HostRebootTest, ShutdownWithoutMajorityEndsWhenTheVmsAreFrozen) {
@@ -61,6 +65,38 @@ TEST(HostRebootTest, ShutdownWithoutMajorityEndsOnAnEmptyDisarmedHost) {
   cluster.advance_time(5s);
   ASSERT_TRUE(cluster.get_state().get_vm_ids(host).empty());
   EXPECT_TRUE(shuts_down_without_majority(cluster, host, 15s));
+}
+
+TEST(HostRebootTest, CleanRebootOfTheLastHostCompletesAMajorityWithTheWitness) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    RunningCluster cluster(
+        {.seed = seed, .host_count = 3, .has_witness = true, .pauses_on_lease_loss = true});
+    cluster.get_host(HostId(1)).cut_power();
+    cluster.advance_time(15s);
+    ASSERT_TRUE(shuts_down_within(cluster, HostId(2), 30s));
+    SimulatedHost& host = cluster.get_host(HostId(2));
+    host.cut_power();
+    cluster.advance_time(30s);
+    host.start_processes();
+    EXPECT_TRUE(cluster.run_until([&] { return host.is_recovered(); }, 60s)) << "seed=" << seed;
+  }
+}
+
+TEST(HostRebootTest, ShutdownEndsWhileAMajorityAnswersButElectsNoLeader) {
+  BareMajorityCluster cluster;
+  const HostId host = cluster.find_leader();
+  ASSERT_FALSE(cluster.recovers_from_reboot(cluster.find_follower()));
+  EXPECT_TRUE(shuts_down_within(cluster, host, 5s));
+}
+
+TEST(HostRebootTest, ShutdownEndsWhileTheOnlyEligibleSuccessorIsUnreachable) {
+  RunningCluster cluster({.host_count = 3, .has_witness = true});
+  cluster.commit_change(HostId(2), make_relocate_command("vm2", HostId(1)));
+  cluster.commit_change(HostId(2), parse_command("disarm {}"));
+  cluster.advance_time(5s);
+  cluster.get_host(HostId(1)).cut_power();
+  cluster.advance_time(15s);
+  EXPECT_TRUE(shuts_down_within(cluster, HostId(2), 5s));
 }
 
 TEST(HostRebootTest, CrashCompletesABareMajorityOnlyUnderTrustIntactDisks) {

@@ -90,6 +90,20 @@ TEST_P(RevocationRaceTest, LeaderIsFartherAwayThanTheMajority) {
   });
 }
 
+// The sudden delay deposes the leader, whose late report can then complete its successor's
+// majority.
+TEST_P(RevocationRaceTest, LeaderIsSuddenlyDelayed) {
+  for (const Duration max_start_delay : {0s, 1s, 2s}) {
+    run_seeds([&](RunningCluster& cluster, HostId leader, HostId) {
+      Environment& environment = cluster.get_environment();
+      cluster.advance_time(environment.random.draw_duration(0s, max_start_delay));
+      environment.network.add_fault({.hosts = make_host_set({leader}),
+                                     .loss_percent = 0,
+                                     .delay = environment.random.draw_duration(500ms, 1500ms)});
+    });
+  }
+}
+
 TEST_P(RevocationRaceTest, NetworkStallsWhileOnlyTheLeaderHasTheRevoke) {
   run_seeds([](RunningCluster& cluster, HostId leader, HostId host) {
     mute_leader(cluster, leader, host);

@@ -56,6 +56,54 @@ TEST(ServiceLinkHandoverTest, DaemonThatDiesAsTheLinkReturnsKeepsItsVms) {
   EXPECT_EQ(cluster.list_interrupted_hosts(), std::vector<HostId>());
 }
 
+TEST(ServiceLinkHandoverTest, TimerSurvivesElectionsWithAggregatedRounds) {
+  RunningCluster cluster({.host_count = 30,
+                          .lease = 45s,
+                          .uses_aggregated_rounds = true,
+                          .link_count = 2,
+                          .service_links = 0b01});
+  const HostId host = cluster.find_follower();
+  cut_service_link(cluster, {host});
+  for (int count = 0; count < 2; ++count) {
+    cluster.advance_time(20s);
+    SimulatedHost& leader = cluster.get_host(cluster.find_leader());
+    leader.get_daemon().kill_process();
+    cluster.advance_time(1s);
+    leader.start_processes();
+  }
+  cluster.advance_time(25s);
+  EXPECT_EQ(cluster.list_interrupted_hosts(), std::vector{host});
+}
+
+TEST(ServiceLinkHandoverTest, TimerSurvivesASlowRestartOfTheAffectedDaemon) {
+  RunningCluster cluster({.lease = 45s, .link_count = 2, .service_links = 0b01});
+  const HostId host = cluster.find_follower();
+  cut_service_link(cluster, {host});
+  cluster.advance_time(40s);
+  cluster.get_host(host).get_daemon().kill_process();
+  cluster.get_host(host).start_processes();
+  cluster.get_host(host).get_daemon().pause_node_thread(3s);
+  cluster.advance_time(25s);
+  EXPECT_EQ(cluster.list_interrupted_hosts(), std::vector{host});
+}
+
+TEST(ServiceLinkHandoverTest, TimerSurvivesShortBlackoutsThatDeposeTheAffectedLeader) {
+  RunningCluster cluster({.host_count = 20,
+                          .pauses_on_lease_loss = true,
+                          .uses_aggregated_rounds = true,
+                          .link_count = 2,
+                          .service_links = 0b01});
+  const HostId host = cluster.find_leader();
+  cut_service_link(cluster, {host}, 1h, /*is_one_way=*/true);
+  cluster.advance_time(30s);
+  for (int count = 0; count < 5; ++count) {
+    cluster.partition_hosts({host}, 450ms + count * 100ms);
+    cluster.advance_time(2s);
+  }
+  cluster.advance_time(25s);
+  EXPECT_EQ(cluster.list_interrupted_hosts(), std::vector{host});
+}
+
 // Each collector hears a given host only once in 9 s.
 TEST(ServiceLinkHandoverTest, LargeClusterNoticesTheReturnOfALinkBeforeTheTimeout) {
   RunningCluster cluster({.host_count = 127, .lease = 45s, .link_count = 2, .service_links = 0b01});
