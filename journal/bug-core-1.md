@@ -14,4 +14,4 @@ or that was in the log but uncommitted. Fences, joins and plans already followed
 
 **Cost.** None.
 
-**Tests.** `LeaseDecreaseTest.SecondDecreaseKeepsTheRecordOfLeasesThatStillRun`, `SlowStopTest.ReportCannotCommit`.
+**Tests.** `LeaseDecreaseTest.SecondDecreaseKeepsTheRecordOfLeasesThatStillRun`, `SlowStopTest.ReportCannotCommit`, and `spec/lease_decreases.pml`.

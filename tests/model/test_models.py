@@ -41,6 +41,9 @@ VARIANTS = {
                      uncommitted_majority_alone revoked_holder_renews""",
     "lease_length": """granted_length_ignored own_length_ignored old_length_grants_kept
                        assumed_lease_has_current_length assumed_lease_not_extended""",
+    "lease_decreases": "request_between_decision_and_entry expiry_not_awaited expiry_is_reachable",
+    "retraction": """grant_while_reporting wait_covers_one_way resume_is_reachable
+                     revocation_after_retraction_is_reachable""",
     "recovery": """no_recovery no_barrier barrier_of_previous_boot barrier_not_committed
                    barrier_not_stored cold_start_with_majority recovery_is_reachable
                    cold_start_is_reachable""",

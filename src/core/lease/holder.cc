@@ -124,6 +124,7 @@ std::optional<LeaseExtension> LeaseHolder::take_extension(MonotonicTime now) {
   deadline_ = std::max(deadline_.value_or(deadline), deadline);
   if (get_remaining_lease(now)) {
     extension_length_ = deadline - now;
+    extension_round_trip_ = lease - *extension_length_;
   }
   return LeaseExtension{incarnation_, deadline, stop_budget_};
 }
@@ -165,7 +166,9 @@ std::optional<Duration> LeaseHolder::get_tolerated_blackout() const {
     return std::nullopt;
   }
   const Duration stop_budget = *deadline_ - get_stop_time();
-  return derive_tolerated_blackout(context_.timers, *extension_length_ - stop_budget);
+  // A blackout also loses the renewals that are in transit when it begins: a second round trip.
+  return derive_tolerated_blackout(context_.timers,
+                                   *extension_length_ - extension_round_trip_ - stop_budget);
 }
 
 bool LeaseHolder::is_acquiring(MonotonicTime now) const {

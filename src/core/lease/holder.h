@@ -73,6 +73,7 @@ class LeaseHolder {
   Duration stop_budget_{};
   // From the latest usable extension to its deadline: the lease less the round trip.
   std::optional<Duration> extension_length_;
+  Duration extension_round_trip_{};
 
   // The minimum in the current and in the previous window.
   std::array<Duration, 2> min_remaining_lease_{Duration::max(), Duration::max()};

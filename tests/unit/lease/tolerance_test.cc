@@ -171,6 +171,23 @@ TEST_P(LeaseToleranceTest, ReportsToleratedBlackoutFromPresentDelayAndNotFromNea
   EXPECT_LT(get_reported_blackout(), blackout - 1s);
 }
 
+TEST_P(LeaseToleranceTest, SurvivesTheReportedBlackoutUnderDelay) {
+  for (Duration phase{}; phase < 1s; phase += 130ms) {
+    LeaseCluster delayed(get_options());
+    delayed.degrade_network(400ms, 0);
+    delayed.advance_time(10s + phase);
+    const Duration blackout = delayed.get_host(kLeaderHost)
+                                  .report->hosts[kFailedHost.get_value()]
+                                  .tolerated_blackout.value();
+    delayed.black_out_hosts({kFailedHost});
+    delayed.advance_time(blackout);
+    delayed.heal_network();
+    delayed.advance_time(5s);
+    EXPECT_FALSE(delayed.get_host(kFailedHost).has_lost_lease)
+        << "phase_ms=" << to_milliseconds(phase);
+  }
+}
+
 TEST_P(LeaseToleranceTest, FrozenHostsResumeAfterOutageAndOnlyTheDeadOneIsFenced) {
   LeaseClusterOptions options = get_options();
   options.pauses_on_lease_loss = true;
