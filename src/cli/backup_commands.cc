@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/os/files.h"
 #include "cli/command_table.h"
 #include "cli/requests.h"
 #include "cli/setup/backup_sources.h"
@@ -51,12 +52,36 @@ std::string_view describe_completeness(const NewestBackup& newest) {
              : "That is no majority, so acknowledged changes after this revision may be missing.";
 }
 
+// The hosts that still answer may be behind the backup that `path` already holds.
+Status protect_newer_backup(const std::string& path, const cluster_pb::Backup& backup) {
+  std::error_code error;
+  const cluster_pb::Backup existing = std::filesystem::is_regular_file(path, error)
+                                          ? read_backup_file(path).value_or(cluster_pb::Backup())
+                                          : cluster_pb::Backup();
+  if (existing.cluster_id() != backup.cluster_id() || existing.revision() <= backup.revision()) {
+    return {};
+  }
+  // The later entries of a host's log may never have been committed.
+  if (const std::string kept_path = fmt::format("{}.{}", path, existing.revision());
+      existing.has_source() &&
+      std::filesystem::copy_file(path, kept_path, std::filesystem::copy_options::overwrite_existing,
+                                 error)) {
+    print_notice(fmt::format("warning: {} had a later revision, which is now {}", path, kept_path));
+    return synchronize_path(kept_path);
+  }
+  return make_error(ErrorCode::kConflict,
+                    "{} has revision {}, and the hosts that answer have only revision {}; restore "
+                    "that file, or specify another",
+                    path, existing.revision(), backup.revision());
+}
+
 Status back_up_newest_state(const Invocation& invocation) {
   const Result<NewestBackup> newest =
       invocation.load_config().and_then([&](const ClientConfig& config) {
         return fetch_newest_backup(config, !invocation.has_argument("--endpoint"));
       });
   QFENCE_RETURN_IF_ERROR(newest);
+  QFENCE_RETURN_IF_ERROR(protect_newer_backup(invocation.get_string("FILE"), newest->backup));
   return save_backup(invocation, newest->bytes, newest->backup,
                      {{"answering_hosts", newest->answering_hosts},
                       {"may_lack_changes", !newest->has_majority(newest->verified_hosts)}},

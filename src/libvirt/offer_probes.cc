@@ -157,11 +157,14 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
     const std::string_view kind = get_offer_kind(query);
     const std::string name = query.substr(query.find(' ') + 1);
     std::string_view prefix;
-    if (kind == offer_kind::kCpuModel ? connection == nullptr : has_hook) {
+    if (kind == offer_kind::kCpuModel ? connection == nullptr
+                                      : has_hook && kind != offer_kind::kDirectory) {
       continue;
     }
     if (kind == offer_kind::kDirectory) {
       prefix = probe_directory(mounts, name);
+      // A hook may mount a missing directory.
+      prefix = has_hook && prefix == kLackedOfferPrefix ? std::string_view() : prefix;
     } else if ((kind == offer_kind::kCpuModel && lacks_cpu_model(connection, name)) ||
                (kind == offer_kind::kDevice && is_path_absent(name)) ||
                (kind == offer_kind::kUsbDevice && lacks_usb_device(name))) {

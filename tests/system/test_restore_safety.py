@@ -91,3 +91,17 @@ def test_stale_backup_does_not_count_a_removed_host_of_the_same_name(direct_clus
 
     result = cluster.get_json("cluster", "backup", tmp_path / "backup", "--stale")
     assert (result["answering_hosts"], result["may_lack_changes"]) == (["h2"], True)
+
+
+def test_stale_backup_keeps_a_newer_file(direct_cluster, tmp_path):
+    cluster, path = direct_cluster, tmp_path / "backup"
+    cluster.start_new_cluster(3)
+    cluster.stop_hosts(3)
+    cluster.wait_for_hosts(1, 2)
+    cluster.get_json("vm", "add", "db", "--memory-mib", 1, "--vcpus", 1)
+    cluster.get_json("cluster", "backup", path)
+    cluster.stop_hosts(1, 2)
+    cluster.start_hosts(3)
+    wait_until(lambda: "quorum" in cluster.run_cli("status", "--json", via=3).stdout)
+    assert "restore that file" in cluster.run_cli("cluster", "backup", path, "--stale").stderr
+    assert cluster.get_json("backup", "show", path)["vm_count"] == 1

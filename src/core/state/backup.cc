@@ -82,6 +82,7 @@ std::string encode_backup(const ClusterState& state,
       cluster_pb::VmSpec& spec = *backup.add_vms() = vm.get_latest_spec();
       spec.set_enabled(vm.is_enabled);
       record_inactive_vm(state, vm, backup);
+      *backup.add_local_disks() = *vm.local_disk;
       const Host* host =
           state.find_host(vm.get_final_host().is_set() ? vm.get_final_host() : vm.previous_host);
       backup.add_last_hosts(host != nullptr ? host->get_name() : "");

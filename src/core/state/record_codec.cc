@@ -79,6 +79,9 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   for (const HostId host : *vm.failed_hosts) {
     stored.add_failed_hosts(host.get_value());
   }
+  if (!vm.local_disk->directory().empty()) {
+    *stored.mutable_local_disk() = *vm.local_disk;
+  }
   *stored.mutable_spec() = *vm.spec;
   if (vm.pending_spec) {
     *stored.mutable_pending_spec() = *vm.pending_spec;
@@ -95,6 +98,9 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   vm.spec = std::make_shared<const cluster_pb::VmSpec>(stored.spec());
   for (const std::uint64_t host : stored.failed_hosts()) {
     vm.failed_hosts.get_mutable().emplace_back(host);
+  }
+  if (stored.has_local_disk()) {
+    vm.local_disk.get_mutable() = stored.local_disk();
   }
   if (stored.has_guest_status()) {
     vm.guest_status.get_mutable() = stored.guest_status();

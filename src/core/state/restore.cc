@@ -23,7 +23,6 @@ constexpr std::int64_t kRestoreMarginMs = 2000;
 void restore_inactive_vm(const cluster_pb::Backup::InactiveVm& record, bool is_enabled, Vm& vm) {
   vm.is_enabled = is_enabled;
   vm.state = record.is_error() ? VmState::kError : VmState::kStopped;
-  vm.origin = record.is_unadopted() ? InstanceOrigin::kAdoption : InstanceOrigin::kLaunch;
   set_cause(
       vm,
       record.cause() < kVmCauseCount ? static_cast<VmCause>(record.cause()) : VmCause::kDisabled,
@@ -47,10 +46,9 @@ Status restore_vms(const cluster_pb::Backup& backup, Transaction& transaction) {
     const auto spec = std::make_shared<cluster_pb::VmSpec>(fill_vm_defaults(original));
     spec->clear_enabled();
     spec->clear_initial_hosts();
-    if (inactive == nullptr || !inactive->is_unadopted()) {
-      spec->clear_adopt_host();
-    }
     transaction.update_vm(transaction.insert_vm(spec), [&](Vm& vm) {
+      const bool is_unadopted = inactive != nullptr && inactive->is_unadopted();
+      vm.origin = is_unadopted ? InstanceOrigin::kAdoption : InstanceOrigin::kLaunch;
       if (inactive != nullptr) {
         restore_inactive_vm(*inactive, is_enabled, vm);
       } else if (is_enabled) {
@@ -83,6 +81,23 @@ Command make_inventory_command(const cluster_pb::Backup& backup,
     }
   }
   return command;
+}
+
+// An empty list would select all hosts, so a datastore that has lost each of its own keeps them.
+Status restore_lost_selectors(const cluster_pb::Backup& backup, const WarningSink& report_warning,
+                              Transaction& transaction) {
+  DatastoreTable& table = transaction.get_data().datastore_table;
+  for (const cluster_pb::DatastoreSpec& original : backup.datastores()) {
+    if (const Datastore* datastore = table.find_datastore(original.name());
+        datastore->spec.hosts().empty() && !original.hosts().empty()) {
+      *table.datastores.get_mutable(datastore->id.get_value()).spec.mutable_hosts() =
+          original.hosts();
+      report_warning(fmt::format(
+          "datastore {0} has no host, so its VMs wait for `qfence datastore set {0} --hosts`",
+          original.name()));
+    }
+  }
+  return {};
 }
 
 cluster_pb::Rule drop_unknown_locations(const ClusterState& state, const cluster_pb::Rule& original,
@@ -152,6 +167,10 @@ ClusterState restore_placement(const ClusterState& state, const cluster_pb::Back
       data.vms.get_mutable(id.get_value()).previous_host = host->id;
     }
   }
+  for (int index = 0; index < std::min(backup.vms_size(), backup.local_disks_size()); ++index) {
+    const VmId id = state.find_vm(backup.vms(index).name())->id;
+    data.vms.get_mutable(id.get_value()).local_disk.get_mutable() = backup.local_disks(index);
+  }
   for (const std::string& name : backup.drained_hosts()) {
     if (const Host* host = state.find_host(name); host != nullptr && !host->spec->is_witness()) {
       data.hosts.get_mutable(host->id.get_value()).is_drained = true;
@@ -170,9 +189,9 @@ std::vector<std::string> list_unclaimable_vms(const cluster_pb::Backup& backup) 
   // The loss of a datastore's claim stops the whole VM. The block service protects only its disks.
   const auto is_claimable = [&](const WritableDisk& disk) {
     return std::ranges::any_of(backup.datastores(), [&](const cluster_pb::DatastoreSpec& spec) {
-      const bool is_plain_device =
-          spec.type() == cluster_pb::DatastoreSpec::SHARED &&
-          (spec.path().starts_with("/dev/") || spec.path() == disk.identity);
+      const bool is_plain_device = spec.type() == cluster_pb::DatastoreSpec::SHARED &&
+                                   (spec.path().starts_with("/dev/") ||
+                                    spec.path() == disk.identity || !spec.volume_group().empty());
       return !is_plain_device && contains_disk(spec, disk.identity);
     });
   };
@@ -231,6 +250,8 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
       apply_founding_command(state, make_inventory_command(backup, founding, report_warning)));
   QFENCE_RETURN_IF_ERROR(
       state.apply_founding_change(std::bind_front(restore_vms, std::cref(backup))));
+  QFENCE_RETURN_IF_ERROR(state.apply_founding_change(
+      std::bind_front(restore_lost_selectors, std::cref(backup), report_warning)));
   warn_of_inactive_vms(state, report_warning);
   std::vector<cluster_pb::Rule> rules;
   for (const cluster_pb::Rule& rule : backup.rules()) {

@@ -130,6 +130,7 @@ struct Vm {
   std::uint32_t migration_bandwidth_mib_s = 0;
 
   CopyOnWrite<std::vector<HostId>> failed_hosts;  // Those that relocate_count counts.
+  CopyOnWrite<cluster_pb::LocalDisk> local_disk;  // See local_disk_pins.h.
   CopyOnWrite<std::string> migration_address;
   CopyOnWrite<std::string> failure_detail;  // The hypervisor's latest error text.
   // Why the start or stop on get_blocking_host() is late; empty if it is not.

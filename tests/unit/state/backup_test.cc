@@ -77,6 +77,23 @@ TEST_F(BackupTest, EarlierReleasesRefuseABackupWithADatastore) {
   EXPECT_EQ(get_format_version(), 2U);
 }
 
+TEST_F(BackupTest, DatastoreThatLostAllItsHostsGetsNoOthers) {
+  execute("apply_vms { datastores { name: 'vms' type: SHARED path: '/vms' hosts: 'r2-h2' } }");
+  fence_host("r2-h2");
+  execute("remove_host { host: 'r2-h2' }");
+  const ClusterModel restored = restore_and_settle();
+  EXPECT_THAT(restored.get_state().get_data().datastore_table.find_datastore("vms")->spec.hosts(),
+              testing::ElementsAre("r2-h2"));
+}
+
+TEST_F(BackupTest, VolumeGroupOnASharedDeviceCannotBeClaimed) {
+  execute(R"(apply_vms { datastores { name: 'lun' type: SHARED path: '/srv/lun' volume_group: 'vg' }
+      vms { name: 'db' memory_mib: 1 vcpus: 1 libvirt_xml:
+      "<domain><devices><disk type='block'><source dev='/dev/vg/db'/></disk></devices></domain>" } })");
+  EXPECT_THAT(list_unclaimable_vms(decode_backup(encode_backup(get_state())).value()),
+              testing::ElementsAre("db"));
+}
+
 TEST(RestoredEpochTest, LaterRestoreOfOneBackupHasAHigherFloor) {
   constexpr std::uint64_t kFirstRestoreMs = 27'000'000 * nbd::kGenerationMs;
   std::uint64_t backup_epoch = 0;

@@ -49,6 +49,16 @@ TEST(DamagedStateTest, DefinitionMustStayUtf8WhenItIsRewritten) {
 
 using LateAdoptionTest = ClusterFixture;
 
+TEST_F(LateAdoptionTest, StoppedVmAdoptsItsDomainInsteadOfLaunchingIt) {
+  for (const char* fields : {"enabled: false", "enabled: true adopt_host: 'r2-h1'"}) {
+    execute(fmt::format(
+        "apply_vms {{ vms {{ name: 'db' memory_mib: 1 vcpus: 1 libvirt_xml: '<domain/>' {} }} }}",
+        fields));
+  }
+  const auto desired = get_state().get_desired_instance(get_host("r2-h1").id, get_vm("db").id);
+  EXPECT_TRUE(desired && desired->is_adoption);
+}
+
 TEST_F(LateAdoptionTest, RunningVmCannotAdoptADomain) {
   start_vm("db", "r1-h1");
   EXPECT_THAT(get_refusal("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 "

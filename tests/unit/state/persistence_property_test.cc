@@ -90,9 +90,8 @@ TEST(PersistencePropertyTest, BackupRestoresEachVmAndStartsNoInactiveOne) {
       if (copy != nullptr) {
         cluster_pb::VmSpec expected = vm.get_latest_spec();
         expected.clear_initial_hosts();
-        if (vm.origin != InstanceOrigin::kAdoption) {
-          expected.clear_adopt_host();
-        }
+        EXPECT_EQ(copy->origin == InstanceOrigin::kAdoption,
+                  vm.origin == InstanceOrigin::kAdoption);
         EXPECT_EQ(copy->spec->SerializeAsString(), expected.SerializeAsString());
         EXPECT_EQ(copy->is_enabled, vm.is_enabled);
         EXPECT_TRUE(vm.is_active() || !copy->is_active());

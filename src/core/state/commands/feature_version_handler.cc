@@ -1,4 +1,5 @@
 #include "core/state/commands/handlers.h"
+#include "core/state/local_disk_pins.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -16,6 +17,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   cluster_pb::Settings settings = get_default_settings();
   settings.MergeFrom(metadata.settings);
   metadata.settings = std::move(settings);
+  for (const Host& host : transaction.get_state().get_hosts()) {
+    pin_local_disks(transaction, host.id);
+  }
   transaction.get_result().have_settings_changed = true;
   transaction.emit_event(ClusterEventKind::kSettingsChanged,
                          fmt::format("feature_version: {}", command.version()));

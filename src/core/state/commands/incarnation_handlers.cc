@@ -8,10 +8,10 @@
 #include "core/state/commands/handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
 #include "core/state/datastores/storage_fence.h"
+#include "core/state/local_disk_pins.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
-#include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
 namespace {
@@ -250,9 +250,11 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportHyperviso
   const HostId host_id(command.host());
   QFENCE_RETURN_IF_ERROR(
       check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kOnline));
-  if (std::vector offers = normalize_offers({command.offers().begin(), command.offers().end()});
+  if (std::vector offers =
+          merge_local_offers(state, host_id, {command.offers().begin(), command.offers().end()});
       offers != *state.find_host(host_id)->offers) {
     transaction.get_mutable_host(host_id).offers.get_mutable() = std::move(offers);
+    pin_local_disks(transaction, host_id);
   }
   if (state.find_host(host_id)->is_hypervisor_unresponsive != command.is_responsive()) {
     return {};

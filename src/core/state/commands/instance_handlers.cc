@@ -6,6 +6,7 @@
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/local_disk_pins.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/vm_lifecycle.h"
 
@@ -234,6 +235,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
     if (state.has_feature_version(2) && vm.state == VmState::kRunning && vm.running_since_ms == 0) {
       vm.running_since_ms = transaction.get_time_ms();
     }
+    pin_local_disk(state, vm);
     if (keeps_host && vm.state == VmState::kQueued) {
       reassign_vm(vm, host_id);
     }

@@ -158,10 +158,17 @@ Status change_vm(Transaction& transaction, const Vm& existing, VmSpec spec) {
                         transaction.get_state().has_feature_version(1) &&
                         (spec.libvirt_xml() != existing.spec->libvirt_xml() ||
                          get_spec_size(spec) != existing.get_size());
+  const bool is_new_adoption = transaction.get_state().has_feature_version(2) &&
+                               !existing.host.is_set() && !spec.adopt_host().empty() &&
+                               spec.adopt_host() != existing.spec->adopt_host();
+  const bool is_enabled = existing.is_enabled != is_toggled;
   if (stored->SerializeAsString() != existing.get_latest_spec().SerializeAsString()) {
     transaction.update_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
   }
-  if (is_retry || (is_toggled && spec.enabled())) {
+  if (is_new_adoption) {
+    transaction.update_vm(id, [](Vm& vm) { vm.origin = InstanceOrigin::kAdoption; });
+  }
+  if (is_retry || ((is_toggled || is_new_adoption) && is_enabled)) {
     return activate_vm(transaction, id, VmCause::kEnabled);
   }
   if (is_toggled) {
