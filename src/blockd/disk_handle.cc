@@ -32,6 +32,17 @@ void DiskHandle::open_export(const nbd::ExportName& name, OpenCompletion complet
   }));
 }
 
+// The claim is stored as the owner of a disk that has no image.
+void DiskHandle::claim_service(std::uint64_t epoch, Callback completion) {
+  const nbd::ExportName owner{"qfence:claim", epoch, "cluster"};
+  Disk& disk = store_.get_or_add_disk(owner.disk);
+  if (nbd::get_generation(epoch) > nbd::get_generation(disk.owner.epoch) &&
+      epoch > disk.owner.epoch) {
+    store_.set_owner(disk, owner);
+  }
+  store_.await_durable_owner(disk, bind_to_lifetime(std::move(completion)));
+}
+
 void DiskHandle::read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) {
   const auto data = std::make_shared<std::string>(length, '\0');
   if (image_->read_cached_range(offset, *data)) {

@@ -37,7 +37,15 @@ Result<Disk*> DiskStore::get_disk(const std::string& name) {
   if (disks_.size() >= kMaxDiskCount && !disks_.contains(name)) {
     return make_error(ErrorCode::kTooLarge, "the limit of {} disks is reached", kMaxDiskCount);
   }
-  return &disks_.try_emplace(name, Disk{.owner = {.disk = name}}).first->second;
+  return &get_or_add_disk(name);
+}
+
+Disk& DiskStore::get_or_add_disk(const std::string& name) {
+  return disks_.try_emplace(name, Disk{.owner = {.disk = name}}).first->second;
+}
+
+bool DiskStore::has_image(const std::string& name) const {
+  return ::access(get_image_path(name).c_str(), F_OK) == 0 || errno != ENOENT;
 }
 
 std::uint64_t DiskStore::get_image_size(const std::string& name) const {

@@ -41,6 +41,8 @@ class DiskStore {
 
   // The result stays valid for the store's lifetime.
   Result<Disk*> get_disk(const std::string& name);
+  Disk& get_or_add_disk(const std::string& name);  // Ignores the limit on the number of disks.
+  bool has_image(const std::string& name) const;   // True if that cannot be determined.
   // Returns the size that open_image would report, and creates nothing.
   std::uint64_t get_image_size(const std::string& name) const;
   Result<std::shared_ptr<DiskImage>> open_image(Disk& disk);

@@ -23,6 +23,9 @@ class ExportBackend {
   // Returns what open_export would, and changes nothing.
   virtual Result<std::uint64_t> query_export(const nbd::ExportName& name) = 0;
   virtual void open_export(const nbd::ExportName& name, OpenCompletion completion) = 0;
+  virtual bool has_image(const std::string& disk) const = 0;
+  // Refuses the generations before that of `epoch` from now on. Completes once that is durable.
+  virtual void claim_service(std::uint64_t epoch, std::function<void()> completion) = 0;
 
   // Preconditions: an open has succeeded, and the range lies within the export.
   virtual void read_range(std::uint64_t offset, std::uint32_t length,

@@ -137,6 +137,16 @@ void NbdSession::execute_option(std::uint32_t option, std::string_view data) {
     append_option_reply(option, nbd::kReplyErrorTlsRequired, "this server requires TLS");
   } else if (option == nbd::kOptionGo || option == nbd::kOptionInfo) {
     select_export(option, data);
+  } else if (option == nbd::kOptionClaim && data.size() == sizeof(std::uint64_t)) {
+    is_waiting_ = true;
+    backend_.claim_service(take_integer<std::uint64_t>(data), [this] {
+      append_option_reply(nbd::kOptionClaim, nbd::kReplyAck);
+      finish_operation();
+    });
+  } else if (option == nbd::kOptionFindDisk && nbd::is_valid_identifier(data)) {
+    append_option_reply(option, backend_.has_image(std::string(data))
+                                    ? nbd::kReplyAck
+                                    : nbd::kReplyErrorUnknownExport);
   } else if (option == nbd::kOptionList) {
     // The list is empty because clients construct export names.
     append_option_reply(option, data.empty() ? nbd::kReplyAck : nbd::kReplyErrorInvalid);

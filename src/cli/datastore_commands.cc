@@ -1,4 +1,5 @@
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/os/clock.h"
 #include "base/os/task_queue.h"
@@ -91,7 +92,22 @@ Status change_datastore(bool is_new, Invocation& invocation) {
                    .format_details = is_new ? advise : Formatter()});
 }
 
+// The removal itself reports any error, and a release that takes longer.
+void wait_for_reservation_release(Invocation& invocation) {
+  const MonotonicTime deadline = read_monotonic_time() + 10s;
+  while (read_monotonic_time() < deadline) {
+    const Result<Json> response =
+        invocation.fetch_json({.target = get_datastore_target(invocation)});
+    if (!response || std::ranges::count(response->at("datastore").at("problems"),
+                                        Json(kPendingReleaseProblem)) == 0) {
+      return;
+    }
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
 Status remove_datastore(Invocation& invocation) {
+  wait_for_reservation_release(invocation);
   return execute_change(invocation,
                         {.method = "DELETE",
                          .target = get_datastore_target(invocation),

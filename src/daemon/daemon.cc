@@ -93,6 +93,8 @@ Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, Opened
       own_mark_(runtime_ ? std::nullopt
                          : std::optional(open_boot_mark_file(config.mark_directory))),
       storage_helpers_(config.runtime ? config.runtime->program_directory : ""),
+      block_service_claimer_(config.runtime ? config.runtime->storage_addresses
+                                            : std::vector<std::string>()),
       node_(make_node_options(config, keyring->get_self()), store.state,
             runtime_ ? runtime_->get_last_persisted_state() : own_mark_->read_mark(),
             read_monotonic_time()),
@@ -252,6 +254,8 @@ void Daemon::distribute_keyring(const KeyringPointer& keyring) {
 
 void Daemon::receive_runtime_output() {
   const HostRuntimeOutput output = runtime_->take_output();
+  block_service_claimer_.claim_shards(node_.get_state().get_data().epoch_floor.get_value(),
+                                      read_monotonic_time());
   if (output.capacity) {
     node_.set_detected_capacity(
         {static_cast<std::int64_t>(output.capacity->memory_mib), output.capacity->vcpus});

@@ -13,6 +13,7 @@
 #include "daemon/raft_store/state_store.h"
 #include "daemon/state_disk_monitor.h"
 #include "daemon/status_log.h"
+#include "daemon/storage/block_service_claimer.h"
 #include "daemon/storage/storage_helpers.h"
 #include "daemon/transport/peer_transport.h"
 #include "daemon/witness.h"
@@ -61,6 +62,7 @@ class Daemon {
   std::unique_ptr<HostRuntime> runtime_;  // Null on a host without a hypervisor.
   std::optional<MarkFile> own_mark_;      // Set if runtime_ is null.
   StorageHelpers storage_helpers_;
+  BlockServiceClaimer block_service_claimer_;
   Node node_;
   NodeBackend backend_;
   ApiServer api_;

@@ -18,6 +18,10 @@ class CheckingBackend final : public ExportBackend {
     is_open_ = true;
     completion(query_export(name));
   }
+  bool has_image(const std::string& /*disk*/) const override { return true; }
+  void claim_service(std::uint64_t /*epoch*/, std::function<void()> completion) override {
+    completion();
+  }
   void read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) override {
     completion(check_range(offset, length), std::string(length, '\0'));
   }

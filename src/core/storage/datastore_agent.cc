@@ -20,6 +20,8 @@ constexpr Duration kMaxCommandLifetime = 130s;
 constexpr Duration kProbeInterval = 1s;
 constexpr int kMaxMissedProbeCount = kStorageDetectionMs / to_milliseconds(kProbeInterval);
 constexpr Duration kInspectionInterval = 10s;
+// A disk that is detached and attached again has a new Ceph client, and the same definition.
+constexpr Duration kReinspectionInterval = 60s;
 constexpr Duration kFenceInterval = 2s;
 // A Ceph monitor commits about once a second, and elects a leader within 5 s.
 constexpr Duration kFenceTimeout = 8s;
@@ -176,7 +178,9 @@ DatastoreAgentOutput DatastoreAgent::take_output(const ClusterState& state, cons
     for (const DatastoreId datastore_id : table.get_vm_datastores(id).current) {
       const Datastore& datastore = *table.find_datastore(datastore_id);
       if (datastore.spec.fencing() && is_available(datastore, host.id) &&
-          vm.migration_phase == MigrationPhase::kNone && !table.is_inspected(vm, datastore_id)) {
+          vm.migration_phase == MigrationPhase::kNone &&
+          (!table.is_inspected(vm, datastore_id) ||
+           datastore.spec.type() == cluster_pb::DatastoreSpec::RBD)) {
         run_inspection(round, datastore, vm);
       }
     }
@@ -268,11 +272,13 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
 
 void DatastoreAgent::run_inspection(Round& round, const Datastore& datastore, const Vm& vm) {
   const std::vector<std::string> disks = list_inspected_disks(vm, datastore);
-  const std::size_t instance_hash =
-      std::hash<std::string>()(fmt::format("{} {}", vm.epoch, fmt::join(disks, " ")));
+  const bool is_inspected = get_datastores(round.state).is_inspected(vm, datastore.id);
+  const std::size_t instance_hash = std::hash<std::string>()(
+      fmt::format("{} {} {}", vm.epoch, is_inspected, fmt::join(disks, " ")));
   Task& task =
       get_task({TaskKind::kInspect, datastore.id, vm.id.get_value(), instance_hash}, round.now);
-  if (storage_pb::Request* request = start_request(round, datastore, task, kInspectionInterval)) {
+  if (storage_pb::Request* request = start_request(
+          round, datastore, task, is_inspected ? kReinspectionInterval : kInspectionInterval)) {
     request->mutable_inspect()->mutable_disks()->Assign(disks.begin(), disks.end());
     if (const auto* previous = get_datastores(round.state).instances.find(vm.id.get_value());
         previous != nullptr && Epoch(previous->epoch()) < vm.epoch) {
@@ -283,7 +289,8 @@ void DatastoreAgent::run_inspection(Round& round, const Datastore& datastore, co
       }
     }
   }
-  if (task.reply && task.reply->error().empty()) {
+  if (task.reply && task.reply->error().empty() &&
+      (!is_inspected || has_reopened_image(round.state, vm, task.reply->images()))) {
     auto& instance = *round.add_report(datastore).mutable_instance();
     instance.set_vm(vm.id.get_value());
     instance.set_epoch(vm.epoch.get_value());

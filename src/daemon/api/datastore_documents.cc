@@ -80,7 +80,7 @@ Json encode_datastore(const ClusterState& state, const DatastoreSummary& summary
     problems.push_back(describe_shared_unit(alias->get_name()));
   }
   if (is_release_pending(state, datastore)) {
-    problems.push_back("the hosts have yet to release its reservation");
+    problems.push_back(kPendingReleaseProblem);
   }
   std::uint32_t lock_timeout_ms = 0;
   for (const cluster_pb::Attachment& attachment : datastore.attachments) {

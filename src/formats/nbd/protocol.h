@@ -43,6 +43,10 @@ constexpr std::uint32_t kOptionList = 3;
 constexpr std::uint32_t kOptionStartTls = 5;
 constexpr std::uint32_t kOptionInfo = 6;
 constexpr std::uint32_t kOptionGo = 7;
+// Our extension. Its data is an epoch of 64 bits, whose generation claims the service.
+constexpr std::uint32_t kOptionClaim = 0x71660001;
+// Our extension. Its data is a disk's name; the reply is kReplyErrorUnknownExport without an image.
+constexpr std::uint32_t kOptionFindDisk = 0x71660002;
 
 constexpr std::uint32_t kReplyAck = 1;
 constexpr std::uint32_t kReplyInfo = 3;

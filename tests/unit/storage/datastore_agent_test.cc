@@ -203,6 +203,33 @@ TEST_F(DatastoreAgentTest, AliasOfAnEarlierReleaseNeitherReleasesNorReadmits) {
   EXPECT_TRUE(output.requests[0].probe().excluded_units().contains("san"));
 }
 
+TEST_F(DatastoreAgentTest, FenceIncludesTheClientOfAReopenedImage) {
+  std::vector<std::string> clients{"first"};
+  edit_reply = [&](const Request& /*request*/, Reply& reply) {
+    reply.add_images()->mutable_clients()->Assign(clients.begin(), clients.end());
+    return true;
+  };
+  execute("set_datastore { create_only: true datastore { name: 'ceph' type: RBD pool: 'vms' } }");
+  run_for_seconds(2);
+  start_vm("db", "r1-h1", 1024,
+           "libvirt_xml: \"<domain><devices><disk><source protocol='rbd' "
+           "name='vms/db'/></disk></devices></domain>\"");
+  run_for_seconds(2);
+  clients = {"second"};
+  agents.erase("r1-h1");
+  run_for_seconds(2);
+  clients = {"third"};
+  run_for_seconds(61);
+  clients = {"third", "backup"};
+  run_for_seconds(61);
+  revoke_host("r1-h1");
+  std::vector<std::string> fenced_clients;
+  for (const cluster_pb::RbdImage& image : get_datastore("ceph").fences.at(0).images()) {
+    fenced_clients.insert(fenced_clients.end(), image.clients().begin(), image.clients().end());
+  }
+  EXPECT_THAT(fenced_clients, testing::ElementsAre("first", "second", "third"));
+}
+
 TEST_F(DatastoreAgentTest, HungGuestOnTwoUnitsIsFencedOnBoth) {
   start_guest({"/san/db", "/data/db"});
   fail_probes({1});

@@ -16,6 +16,9 @@ inline constexpr std::size_t kMaxDatastoreCount = 256;
 inline constexpr std::int64_t kStorageDetectionMs = 5000;
 // Above a multipath failover, which takes up to 20 s with the defaults of open-iscsi.
 inline constexpr std::uint32_t kDefaultFailureTimeoutMs = 30'000;
+// The problem that a SCSI datastore lists from fencing=false until it can be removed.
+inline constexpr const char* kPendingReleaseProblem =
+    "the hosts have yet to release its reservation";
 
 Status validate_datastore_spec(const cluster_pb::DatastoreSpec& spec);
 cluster_pb::DatastoreSpec fill_datastore_defaults(cluster_pb::DatastoreSpec spec);

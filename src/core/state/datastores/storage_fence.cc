@@ -160,13 +160,26 @@ std::vector<std::string> list_inspected_disks(const Vm& vm, const Datastore& dat
   return disks;
 }
 
+bool has_reopened_image(const ClusterState& state, const Vm& vm,
+                        const google::protobuf::RepeatedPtrField<cluster_pb::RbdImage>& images) {
+  const InstanceRecord* record = get_datastores(state).find_instance(vm);
+  return record != nullptr && state.has_feature_version(2) &&
+         std::ranges::any_of(images, [&](cluster_pb::RbdImage image) {
+           const int client_count = image.clients_size();
+           remove_known_clients(*record, image);
+           return client_count != 0 && image.clients_size() == client_count;
+         });
+}
+
 Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
                          const cluster_pb::ReportDatastore::Instance& report) {
   const ClusterState& state = transaction.get_state();
   const Vm* vm = state.find_vm(VmId(report.vm()));
   // During a migration, the target has the images open too.
   if (vm == nullptr || vm->host != host || vm->epoch != Epoch(report.epoch()) ||
-      vm->migration_phase != MigrationPhase::kNone || get_datastores(state).is_inspected(*vm, id) ||
+      vm->migration_phase != MigrationPhase::kNone ||
+      (get_datastores(state).is_inspected(*vm, id) &&
+       !has_reopened_image(state, *vm, report.images())) ||
       !std::ranges::equal(report.disks(),
                           list_inspected_disks(*vm, *get_datastores(state).find_datastore(id)))) {
     return make_error(ErrorCode::kConflict, "the inspection of VM id {} at epoch {} is stale",

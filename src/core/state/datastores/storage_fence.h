@@ -15,6 +15,9 @@ Datastore& get_mutable_datastore(Transaction& transaction, DatastoreId id);
 
 // The unshared disks that the current definition of `vm` writes on `datastore`.
 std::vector<std::string> list_inspected_disks(const Vm& vm, const Datastore& datastore);
+// Whether one of `images` has none of the clients that are recorded for the instance of `vm`.
+bool has_reopened_image(const ClusterState& state, const Vm& vm,
+                        const google::protobuf::RepeatedPtrField<cluster_pb::RbdImage>& images);
 Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
                          const cluster_pb::ReportDatastore::Instance& report);
 // Call when `host` is revoked, while its attachments still exist.
