@@ -44,7 +44,7 @@ bool gather_group(const PlanContext& context, const Vm& misplaced, std::vector<D
     const Vm& vm = *state.find_vm(id);
     return vm.state == VmState::kRunning && !has_failed_to_migrate(vm) &&
            context.is_usable(*state.find_host(vm.host)) &&
-           find_unmet_dependency(state, vm) == nullptr;
+           find_unmet_dependency(state, vm, context.health.unreachable_hosts) == nullptr;
   };
   if (state.find_vm(ids.front())->is_misplaced || !std::ranges::all_of(ids, is_movable) ||
       has_destination(neighbor_ids) || !has_destination(ids)) {
@@ -91,7 +91,9 @@ void add_returning_demands(const PlanContext& context, std::vector<Demand>& dema
                  !member.is_misplaced && !has_failed_to_migrate(member) &&
                  context.is_usable(*state.find_host(vm.host)) &&
                  !has_lost_storage(state, member, *state.find_host(vm.host)) &&
-                 (member.spec->live_migration() || find_unmet_dependency(state, member) == nullptr);
+                 (member.spec->live_migration() ||
+                  find_unmet_dependency(state, member, context.health.unreachable_hosts) ==
+                      nullptr);
         })) {
       demands.push_back({.vm = &vm, .kind = DemandKind::kVoluntary, .required_host = home->id});
       for (const VmId member_id : std::span(ids).subspan(1)) {
@@ -127,7 +129,7 @@ std::vector<Demand> collect_demands(PlanContext& context,
       queued_vms.set_membership(id, true);
     }
   }
-  remove_blocked_demands(state, queued_vms, demands);
+  remove_blocked_demands(context, queued_vms, demands);
   for (const Host& host : state.get_hosts()) {
     if (!demands.empty() && context.is_fence_expected(host) && !restart.is_host_awaited(host)) {
       add_expected_demands(state, host, demands);
@@ -136,11 +138,14 @@ std::vector<Demand> collect_demands(PlanContext& context,
   return demands;
 }
 
-bool remove_blocked_demands(const ClusterState& state, const VmIdSet& placed_vms,
+bool remove_blocked_demands(const PlanContext& context, const VmIdSet& placed_vms,
                             std::vector<Demand>& demands) {
-  DependencyResolver resolver(state, placed_vms);
+  DependencyResolver start_resolver(context.state, placed_vms);
+  DependencyResolver move_resolver(context.state, placed_vms, &context);
   return std::erase_if(demands, [&](const Demand& demand) {
-           return resolver.is_blocked(demand.vm->id) && needs_dependencies(demand);
+           return needs_dependencies(demand) &&
+                  (demand.vm->awaits_start() ? start_resolver : move_resolver)
+                      .is_blocked(demand.vm->id);
          }) > 0;
 }
 

@@ -14,7 +14,7 @@ std::vector<Demand> collect_demands(PlanContext& context, const std::vector<Depa
 
 // Removes the demands that would wait for a dependency that neither runs nor is in `placed_vms`.
 // Returns whether it removed one.
-bool remove_blocked_demands(const ClusterState& state, const VmIdSet& placed_vms,
+bool remove_blocked_demands(const PlanContext& context, const VmIdSet& placed_vms,
                             std::vector<Demand>& demands);
 
 // Sets ProblemHost::start_count: the starts in progress or reserved, and in a recovery also the

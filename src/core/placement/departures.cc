@@ -1,9 +1,11 @@
 #include "core/placement/departures.h"
 
+#include <algorithm>
+
 #include "base/instrumentation.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
-#include "core/state/rules/constraints.h"
+#include "core/state/rules/destinations.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
@@ -39,6 +41,31 @@ bool is_kept_by_migration_failure(const Vm& vm) {
           (vm.state == VmState::kStarting && vm.cause == VmCause::kMigrationAborted));
 }
 
+// Whether `vm` may get a destination once the silent and lagging hosts are usable again.
+bool awaits_unusable_host(const PlanContext& context, const Vm& vm) {
+  const ClusterState& state = context.state;
+  const bool is_any_host_awaited = std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+    return host.id != vm.host && host.state == HostState::kOnline &&
+           (!context.is_reachable(host) || context.health.lagging_hosts.contains(host.id));
+  });
+  return is_any_host_awaited &&
+         !explain_missing_destination(
+             state, {&vm.id, 1}, RuleFilter(state, vm), [&](const Host& host) {
+               return host.accepts_vms() &&
+                      !context.health.hosts_without_service_link.contains(host.id);
+             });
+}
+
+// An affinity group moves only as a whole, so all of it leaves with a member that lost its storage.
+bool has_group_storage_failed(PlanContext& context, const Vm& vm, const Host& host) {
+  return has_lost_any_storage(context.state, host) &&
+         std::ranges::any_of(context.state.get_rule_set().list_colocated_vms(vm.id), [&](VmId id) {
+           const Vm& member = *context.state.find_vm(id);
+           return member.host == host.id && member.is_movable() &&
+                  has_storage_failed(context, member, host);
+         });
+}
+
 }  // namespace
 
 std::vector<Departure> collect_departures(PlanContext& context) {
@@ -53,12 +80,12 @@ std::vector<Departure> collect_departures(PlanContext& context) {
     }
     for (const VmId id : *host.vm_ids) {
       const Vm& vm = *state.find_vm(id);
-      const bool is_urgent =
-          host.is_leaving || needs_handover || has_storage_failed(context, vm, host);
+      const bool lacks_storage = has_group_storage_failed(context, vm, host);
+      const bool is_urgent = host.is_leaving || needs_handover || lacks_storage;
       if (vm.is_movable() &&
           (is_urgent || (host.is_drained && !is_kept_by_migration_failure(vm)))) {
         departures.push_back({&vm, is_urgent ? DemandKind::kEvacuation : DemandKind::kVoluntary,
-                              has_lost_storage(state, vm, host)});
+                              lacks_storage || has_lost_storage(state, vm, host)});
         departing_vms.set_membership(id, true);
       }
     }
@@ -108,15 +135,19 @@ bool should_migrate_live(PlanContext& context, const Vm& vm, const Host& source)
 }
 
 void requeue_unplaced_vms(PlanContext& context, const std::vector<Departure>& departures,
-                          const VmIdSet& placed_vms) {
+                          const VmIdSet& placed_vms, const VmIdSet& claiming_vms) {
   for (const Departure& departure : departures) {
     const Host* source = context.state.find_host(departure.vm->host);
     // The members of an affinity group bind each other to an unusable reservation.
     const bool is_bound =
         source == nullptr &&
         !context.state.get_rule_set().get_affinity_group(departure.vm->id).empty();
+    const auto can_wait = [&](const Vm& vm) {
+      return should_migrate_live(context, vm, *source) &&
+             (claiming_vms.contains(vm.id) || awaits_unusable_host(context, vm));
+    };
     if (!placed_vms.contains(departure.vm->id) &&
-        (is_bound || (source != nullptr && source->is_leaving))) {
+        (is_bound || (source != nullptr && source->is_leaving && !can_wait(*departure.vm)))) {
       context.add_action(cluster_pb::PlanAction::REQUEUE, *departure.vm);
     }
   }

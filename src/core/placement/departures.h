@@ -34,9 +34,10 @@ void schedule_host_changes(PlanContext& context);
 // If false, the VM is stopped and started on its destination.
 bool should_migrate_live(PlanContext& context, const Vm& vm, const Host& source);
 // Queues those of `departures` that got no destination and cannot stay: the VMs of a host that
-// shuts down, and affinity groups with an unusable reservation.
+// shuts down, and affinity groups with an unusable reservation. A live handover waits while its VM
+// is in `claiming_vms`, or lacks a destination only because a host is silent or lagging.
 void requeue_unplaced_vms(PlanContext& context, const std::vector<Departure>& departures,
-                          const VmIdSet& placed_vms);
+                          const VmIdSet& placed_vms, const VmIdSet& claiming_vms);
 // Aborts each migration that has exceeded migration_timeout_ms.
 void abort_overdue_migrations(PlanContext& context);
 

@@ -19,7 +19,9 @@ bool DependencyResolver::is_blocked(VmId vm) {
 
 bool DependencyResolver::will_run(const Vm& vm) {
   if (!vm.awaits_start()) {
-    return vm.is_active();
+    const Host* host = state_.find_host(vm.get_final_host());
+    return vm.is_active() &&
+           (context_ == nullptr || (host != nullptr && context_->is_reachable(*host)));
   }
   return (vm.state == VmState::kWaiting || placed_vms_.contains(vm.id)) && !is_blocked(vm.id);
 }

@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "core/state/cluster_state.h"
+#include "core/placement/plan_context.h"
 
 namespace qfence {
 
@@ -10,9 +10,12 @@ namespace qfence {
 // prospect of running. Such a VM must hold no reservation: its dependency may need that capacity.
 class DependencyResolver {
  public:
-  // Of the queued VMs, those in `placed_vms` are about to get a host.
-  DependencyResolver(const ClusterState& state, const VmIdSet& placed_vms)
-      : state_(state), placed_vms_(placed_vms) {}
+  // Of the queued VMs, those in `placed_vms` are about to get a host. With `context`, a VM on a
+  // host that is not reachable has no prospect either: its recovery is too uncertain to stop a
+  // running dependent for.
+  DependencyResolver(const ClusterState& state, const VmIdSet& placed_vms,
+                     const PlanContext* context = nullptr)
+      : state_(state), placed_vms_(placed_vms), context_(context) {}
 
   bool is_blocked(VmId vm);
 
@@ -21,6 +24,7 @@ class DependencyResolver {
 
   const ClusterState& state_;
   const VmIdSet& placed_vms_;
+  const PlanContext* context_;
   std::unordered_map<VmId, bool> results_;
 };
 

@@ -59,7 +59,7 @@ class LossEvaluator {
         queued_demands_.push_back({&vm});
       }
     }
-    remove_blocked_demands(state_, {}, queued_demands_);
+    remove_blocked_demands(context, {}, queued_demands_);
     for (ProblemHost& host : hosts_) {
       host.free = host.capacity;
       for (const Vm* vm : final_vms_[host.id]) {

@@ -18,6 +18,11 @@ bool would_split_group(const ClusterState& state, const Demand& demand) {
   return member_count > std::ssize(demand.other_members) + 1;
 }
 
+bool is_evacuated(const Vm& vm) {
+  return vm.cause == VmCause::kHostDrained || vm.cause == VmCause::kHostLeaving ||
+         vm.cause == VmCause::kRuleViolated;
+}
+
 }  // namespace
 
 std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm,
@@ -29,7 +34,8 @@ std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm
            !context.handled_vms.contains(member.id) && !has_failed_to_migrate(member) &&
            !has_lost_storage(state, member, *state.find_host(vm.host)) &&
            (member.spec->live_migration() ||
-            (!member.pending_spec && find_unmet_dependency(state, member) == nullptr)) &&
+            (!member.pending_spec &&
+             find_unmet_dependency(state, member, context.health.unreachable_hosts) == nullptr)) &&
            context.check_or_await_time(member.backoff_end_ms);
   };
   if (!is_movable(vm)) {
@@ -48,11 +54,12 @@ std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm
   return resident;
 }
 
-Mover::Mover(PlanContext& context) : context_(context) {
+Mover::Mover(PlanContext& context) : context_(&context) {
   for (const VmId id : context.state.list_vm_ids(VmState::kMigrating)) {
     if (const Vm& vm = *context.state.find_vm(id); vm.migration_phase != MigrationPhase::kQueued) {
       ++migration_counts_[vm.host];
       ++move_count_;
+      evacuation_count_ += is_evacuated(vm) ? 1 : 0;
     }
   }
   // A VM that an optional move restarts counts until it runs again.
@@ -64,29 +71,30 @@ Mover::Mover(PlanContext& context) : context_(context) {
   }
 }
 
-bool Mover::is_cluster_at_limit() const {
-  return move_count_ >= context_.state.get_settings().max_migrations_per_cluster();
+bool Mover::is_cluster_at_limit(PlanAction::Purpose purpose) const {
+  return move_count_ - (purpose == PlanAction::DEFRAGMENTATION ? evacuation_count_ : 0) >=
+         context_->state.get_settings().max_migrations_per_cluster();
 }
 
 // max_migrations_per_cluster=0 ends the optional moves, but an operator has requested these.
 void Mover::begin_queued_migrations() {
-  const ClusterState& state = context_.state;
+  const ClusterState& state = context_->state;
   for (const VmId id : state.list_vm_ids(VmState::kMigrating)) {
     const Vm& vm = *state.find_vm(id);
     const Host& source = *state.find_host(vm.host);
     const Host& target = *state.find_host(vm.target_host);
-    if (vm.migration_phase != MigrationPhase::kQueued || !context_.is_reachable(source)) {
+    if (vm.migration_phase != MigrationPhase::kQueued || !context_->is_reachable(source)) {
       continue;
     }
     // An evacuation must not wait in this queue.
     if (source.is_leaving || has_lost_storage(state, vm, source) ||
-        context_.health.service_handover_hosts.contains(vm.host) || !target.accepts_vms() ||
+        context_->health.service_handover_hosts.contains(vm.host) || !target.accepts_vms() ||
         !has_datastores(state, vm, target.id)) {
-      context_.add_action(PlanAction::ABORT_MIGRATION, vm);
-    } else if (context_.is_usable(target) && (move_count_ == 0 || !is_cluster_at_limit()) &&
+      context_->add_action(PlanAction::ABORT_MIGRATION, vm);
+    } else if (context_->is_usable(target) && (move_count_ == 0 || !is_cluster_at_limit()) &&
                migration_counts_[vm.host] < state.get_settings().max_migrations_per_host()) {
       QFENCE_PROBE("queued_migration_begun");
-      context_.add_action(PlanAction::BEGIN_MIGRATION, vm);
+      context_->add_action(PlanAction::BEGIN_MIGRATION, vm);
       ++migration_counts_[vm.host];
       ++move_count_;
     }
@@ -94,19 +102,20 @@ void Mover::begin_queued_migrations() {
 }
 
 bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::Purpose purpose) {
-  const ClusterState& state = context_.state;
+  const ClusterState& state = context_->state;
   // A migration could outlast the two minutes in which a VM must have a network again.
-  const bool is_handover = context_.health.service_handover_hosts.contains(demand.vm->host);
+  const bool is_handover = context_->health.service_handover_hosts.contains(demand.vm->host);
   purpose = is_handover ? PlanAction::SERVICE_LINK : purpose;
   const auto is_live = [&](const Vm& vm) {
-    return !is_handover && should_migrate_live(context_, vm, *state.find_host(vm.host));
+    return !is_handover && should_migrate_live(*context_, vm, *state.find_host(vm.host));
   };
-  bool must_wait = would_split_group(state, demand) ||
-                   (purpose != PlanAction::EVACUATION && !is_handover && is_cluster_at_limit());
+  bool must_wait =
+      would_split_group(state, demand) ||
+      (purpose != PlanAction::EVACUATION && !is_handover && is_cluster_at_limit(purpose));
   demand.visit_vms([&](const Vm& vm) {
     must_wait |= is_live(vm) &&
                  (migration_counts_[vm.host] >= state.get_settings().max_migrations_per_host() ||
-                  !context_.check_or_await_time(vm.backoff_end_ms));
+                  !context_->check_or_await_time(vm.backoff_end_ms));
   });
   if (must_wait) {
     return false;
@@ -116,7 +125,7 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
       migration_counts_[vm.host] += is_live(vm) ? 1 : 0;
       ++move_count_;
       context_
-          .add_action(is_live(vm) ? PlanAction::MIGRATE : PlanAction::RELOCATE, vm, &destination)
+          ->add_action(is_live(vm) ? PlanAction::MIGRATE : PlanAction::RELOCATE, vm, &destination)
           .set_purpose(purpose);
     }
   });

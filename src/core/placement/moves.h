@@ -32,14 +32,17 @@ class Mover {
   // did. A move with a `purpose` is optional, and only such a move waits for the cluster's limit.
   bool move_vms(const Demand& demand, const Host& destination,
                 cluster_pb::PlanAction::Purpose purpose = cluster_pb::PlanAction::EVACUATION);
-  bool is_cluster_at_limit() const;
+  // Evacuations do not delay the migrations that make room for a recovery.
+  bool is_cluster_at_limit(
+      cluster_pb::PlanAction::Purpose purpose = cluster_pb::PlanAction::REBALANCING) const;
   // Begins as many migrations of a ChangeVms as both limits permit.
   void begin_queued_migrations();
 
  private:
-  PlanContext& context_;
+  PlanContext* context_;
   std::map<HostId, std::size_t> migration_counts_;  // By source.
   std::size_t move_count_ = 0;
+  std::size_t evacuation_count_ = 0;  // The part of move_count_ that ignores the cluster's limit.
 };
 
 }  // namespace qfence

@@ -28,12 +28,13 @@ struct StartCandidate {
 struct Placement {
   Problem problem;
   Solution solution;
+  Solution claims;  // `solution`, and the hosts on which room is being made.
 
-  VmIdSet collect_placed_vms() const {
+  VmIdSet collect_placed_vms(const Solution& hosts) const {
     VmIdSet ids;
     for (std::size_t index = 0; index < solution.size(); ++index) {
       problem.demands[index].visit_vms(
-          [&](const Vm& vm) { ids.set_membership(vm.id, solution[index] != kNoHost); });
+          [&](const Vm& vm) { ids.set_membership(vm.id, hosts[index] != kNoHost); });
     }
     return ids;
   }
@@ -55,7 +56,7 @@ KeptHosts collect_kept_hosts(const Placement& placement) {
   KeptHosts kept_hosts;
   for (std::size_t index = 0; index < placement.solution.size(); ++index) {
     const Demand& demand = placement.problem.demands[index];
-    if (const HostIndex host = placement.solution[index];
+    if (const HostIndex host = placement.claims[index];
         host != kNoHost && demand.kind == DemandKind::kExpected) {
       kept_hosts[demand.vm->id] = placement.problem.hosts[host].record->id;
     }
@@ -64,16 +65,19 @@ KeptHosts collect_kept_hosts(const Placement& placement) {
 }
 
 // A VM whose dependency gets no host must hold no capacity, so the problem is solved again.
-Placement place_demands(PlanContext& context, ProblemBuilder& builder, std::vector<Demand> demands,
-                        const KeptHosts& kept_hosts) {
+Placement place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mover,
+                        std::vector<Demand> demands, const KeptHosts& kept_hosts) {
   std::vector<ProblemHost> hosts = collect_usable_hosts(context);
   count_starts(context, demands, hosts);
+  const std::tuple initial_values(context.result, context.handled_vms, mover);
   while (true) {
     Placement placement{builder.build_problem(hosts, demands)};
     placement.solution = solve_problem(placement.problem, make_hint(placement.problem, kept_hosts));
-    if (!remove_blocked_demands(context.state, placement.collect_placed_vms(), demands)) {
+    placement.claims = make_room(context, builder, mover, placement.problem, placement.solution);
+    if (!remove_blocked_demands(context, placement.collect_placed_vms(placement.claims), demands)) {
       return placement;
     }
+    std::tie(context.result, context.handled_vms, mover) = initial_values;
   }
 }
 
@@ -176,17 +180,18 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
   std::vector<Demand> demands = collect_demands(context, departures);
   Mover mover(context);
   VmIdSet placed_vms;
+  VmIdSet claiming_vms;
   std::vector<StartCandidate> candidates;
   if (!demands.empty()) {
     ProblemBuilder builder(context);
-    Placement placement = place_demands(context, builder, std::move(demands), kept_hosts);
-    make_room(context, builder, mover, placement.problem, placement.solution);
+    Placement placement = place_demands(context, builder, mover, std::move(demands), kept_hosts);
     kept_hosts = collect_kept_hosts(placement);
     if (!kept_hosts.empty()) {
       defer_lower_priority_demands(placement);
     }
     candidates = apply_placement(context, mover, placement);
-    placed_vms = placement.collect_placed_vms();
+    placed_vms = placement.collect_placed_vms(placement.solution);
+    claiming_vms = placement.collect_placed_vms(placement.claims);
   } else if (!context.is_any_fence_expected()) {
     kept_hosts.clear();
   }
@@ -194,9 +199,11 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
     for (const Departure& departure : departures) {
       if (departure.vm->host.is_set() && !placed_vms.contains(departure.vm->id)) {
         context.result.blocked_vms.push_back(departure.vm->id);
+        context.result.has_evacuation_claim |=
+            departure.kind == DemandKind::kEvacuation && claiming_vms.contains(departure.vm->id);
       }
     }
-    requeue_unplaced_vms(context, departures, placed_vms);
+    requeue_unplaced_vms(context, departures, placed_vms, claiming_vms);
     schedule_host_changes(context);
   }
   add_waiting_candidates(context, placed_vms, candidates);
@@ -230,6 +237,7 @@ Plan compute_plan(const ClusterState& state, const HostHealth& health, std::int6
                   const PlanHints& hints) {
   Plan result = plan_placements(state, health, cluster_time_ms, hints);
   if (!health.hosts_without_service_link.empty() && result.commands.empty() &&
+      !result.has_evacuation_claim &&
       state.count_vms(VmState::kQueued) + state.count_vms(VmState::kWaiting) > 0) {
     add_starts_without_service_link(state, health, cluster_time_ms, result);
   }

@@ -43,7 +43,8 @@ struct Plan {
   // Queued VMs without rules that fit on no host. They cost far less time than the other ones.
   std::size_t oversized_vm_count = 0;
   PlanHints hints;
-  std::vector<VmId> blocked_vms;  // They should leave their host, and have no destination.
+  std::vector<VmId> blocked_vms;      // They should leave their host, and have no destination.
+  bool has_evacuation_claim = false;  // Room is being made for one of blocked_vms.
 };
 
 // A deterministic, level-triggered function. Call it when the state or `health` has changed and at

@@ -114,7 +114,7 @@ std::optional<std::string> explain_move(const PlanContext& context, const Vm& vm
           "with `qfence vm relocate`",
           subject, get_guest_status(member).migration_failure());
     }
-    if (!member.spec->live_migration() && DependencyResolver(state, {}).is_blocked(id)) {
+    if (!member.spec->live_migration() && DependencyResolver(state, {}, &context).is_blocked(id)) {
       return fmt::format(
           "{}it could not start again: {}", subject,
           describe_dependency(context, member).value_or("a VM that it starts after cannot start"));

@@ -7,6 +7,7 @@
 #include "base/instrumentation.h"
 #include "core/placement/packing.h"
 #include "core/placement/solver.h"
+#include "core/state/datastores/storage_access.h"
 
 namespace qfence {
 namespace {
@@ -58,10 +59,26 @@ std::pair<std::size_t, std::int64_t> compute_cost(const Residents& residents) {
   return cost;
 }
 
+// A VM that has failed on its reserved host can still start there.
+bool needs_room(const PlanContext& context, const Demand& demand) {
+  if (const Vm& vm = *demand.vm;
+      demand.kind == DemandKind::kEvacuation && vm.state == VmState::kWaiting) {
+    return !context.is_usable(*context.state.find_host(vm.target_host)) ||
+           !has_datastores(context.state, vm, vm.target_host);
+  }
+  return demand.kind != DemandKind::kVoluntary;
+}
+
+// Whether the demand ends if its host is heard again.
+bool is_on_silent_host(const PlanContext& context, const Demand& demand) {
+  const Host* host = context.state.find_host(demand.vm->get_assigned_host());
+  return host != nullptr && host->state == HostState::kOnline && !context.is_reachable(*host);
+}
+
 class RoomMaker {
  public:
   RoomMaker(PlanContext& context, ProblemBuilder& builder, Mover& mover, const Problem& problem,
-            Solution& solution)
+            const Solution& solution)
       : context_(context),
         state_(context.state),
         builder_(builder),
@@ -72,9 +89,15 @@ class RoomMaker {
         released_(problem.hosts.size()),
         unplanned_(problem.hosts.size()) {
     std::ranges::transform(problem.hosts, unplanned_.begin(), &ProblemHost::free);
+    unreserved_ = unplanned_;
     for (std::size_t index = 0; index < solution.size(); ++index) {
       problem.demands[index].visit_vms([&](const Vm& vm) { taken_vms_.insert(vm.id); });
       plan_demand(index, solution[index], kNoHost);
+      if (const auto members =
+              state_.get_rule_set().get_affinity_group(problem.demands[index].vm->id);
+          !members.empty() && problem.demands[index].is_for_stopped_vm()) {
+        unserved_groups_[members.front()].push_back(index);
+      }
     }
     for (const VmState vm_state : {VmState::kStopping, VmState::kMigrating}) {
       for (const VmId id : state_.list_vm_ids(vm_state)) {
@@ -89,14 +112,25 @@ class RoomMaker {
     }
   }
 
-  void serve_demand(std::size_t index) {
+  const Solution& get_solution() const { return solution_; }
+
+  // Returns the host on which the demand is placed or has a claim.
+  HostIndex serve_demand(std::size_t index) {
     const Demand& demand = problem_.demands[index];
+    is_dry_run_ = demand.kind == DemandKind::kExpected;
+    filter_.reset();
+    if (has_moved_vm_with_rules_) {
+      filter_.emplace(state_, *demand.vm, served_assumptions_);
+    }
+    choose_group_host(demand);
     HostIndex host = solution_[index];
-    if (host != kNoHost &&
-        !(permits_host(demand, host) && demand.size.fits_in(get_available(host)))) {
+    if (host != kNoHost && !can_place(demand, host)) {
       const HostIndex lost_host = std::exchange(host, find_unclaimed_host(demand));
       plan_demand(index, host, lost_host);
-    } else if (host == kNoHost && demand.kind == DemandKind::kQueued) {
+    }
+    if (host != kNoHost) {
+      unreserved_[host] -= demand.size;
+    } else if (needs_room(context_, demand)) {
       host = claim_host(demand);
     }
     if (host != kNoHost) {
@@ -104,13 +138,22 @@ class RoomMaker {
       packing_.add_demand(demand);
       packing_.move_group(demand.group_index, host);
       group_hosts_[state_.get_rule_set().get_group_representative(demand.vm->id)] = host;
+      demand.visit_vms([&](const Vm& vm) { assume_arrival(vm, host); });
+      has_served_silent_host_ |= is_on_silent_host(context_, demand);
     }
+    return host;
   }
 
  private:
   // What the host has for the current demand, once the stops and migrations have ended.
   Resources get_available(HostIndex host) const {
     return packing_.get_host(host).free + released_[host];
+  }
+
+  void assume_arrival(const Vm& vm, HostIndex host) {
+    for (PlacementAssumptions* assumptions : {&assumptions_, &served_assumptions_}) {
+      assumptions->arriving_vms[vm.id] = problem_.hosts[host].record->id;
+    }
   }
 
   void plan_demand(std::size_t index, HostIndex host, HostIndex previous_host) {
@@ -128,7 +171,8 @@ class RoomMaker {
   }
 
   bool permits_host(const Demand& demand, HostIndex host) const {
-    if (!packing_.has_free_pools(demand.pool_needs, host)) {
+    if (!packing_.has_free_pools(demand.pool_needs, host) ||
+        (filter_ && filter_->find_violated_rule(*problem_.hosts[host].record) != nullptr)) {
       return false;
     }
     const auto entry =
@@ -140,17 +184,73 @@ class RoomMaker {
                          kForbidden;
   }
 
+  bool can_place(const Demand& demand, HostIndex host) const {
+    return demand.size.fits_in(get_componentwise_minimum(unreserved_[host], get_available(host))) &&
+           permits_host(demand, host);
+  }
+
+  // It displaces a later demand only if it must.
   HostIndex find_unclaimed_host(const Demand& demand) const {
+    const auto get_cost = [&](HostIndex host) {
+      return std::pair(!demand.size.fits_in(unplanned_[host]), packing_.get_host(host).start_count);
+    };
     HostIndex best = kNoHost;
     for (HostIndex host = 0; host < problem_.hosts.size(); ++host) {
-      if (demand.size.fits_in(get_componentwise_minimum(unplanned_[host], get_available(host))) &&
-          permits_host(demand, host) &&
-          (best == kNoHost ||
-           packing_.get_host(host).start_count < packing_.get_host(best).start_count)) {
+      if (can_place(demand, host) && (best == kNoHost || get_cost(host) < get_cost(best))) {
         best = host;
       }
     }
     return best;
+  }
+
+  // The first member binds its affinity group. If the solution omits a member, the group gets a
+  // host on which room can be made for all. Each member still claims its capacity in its own turn.
+  void choose_group_host(const Demand& first) {
+    const auto group =
+        unserved_groups_.extract(state_.get_rule_set().get_group_representative(first.vm->id));
+    if (group.empty() || group.mapped().size() < 2 || group_hosts_.contains(group.key()) ||
+        std::ranges::all_of(group.mapped(),
+                            [&](std::size_t index) { return solution_[index] != kNoHost; }) ||
+        ++group_trial_count_ > kMaxTrialsPerPlan) {
+      return;
+    }
+    Demand total = first;
+    total.size = {};
+    for (const std::size_t index : group.mapped()) {
+      total.size += problem_.demands[index].size;
+      total.priority = problem_.demands[index].priority;
+    }
+    std::vector<HostIndex> hosts = list_permitted_hosts(total);
+    for (const std::size_t index : group.mapped()) {
+      std::erase_if(hosts,
+                    [&](HostIndex host) { return !permits_host(problem_.demands[index], host); });
+    }
+    RoomMaker trial = *this;
+    trial.is_dry_run_ = true;
+    if (const HostIndex host = trial.claim_any_host(total, hosts); host != kNoHost) {
+      group_hosts_[group.key()] = host;
+    }
+  }
+
+  std::vector<HostIndex> list_permitted_hosts(const Demand& demand) const {
+    std::vector<HostIndex> hosts;
+    for (HostIndex host = 0; host < problem_.hosts.size(); ++host) {
+      if (demand.size.fits_in(problem_.hosts[host].capacity) && permits_host(demand, host)) {
+        hosts.push_back(host);
+      }
+    }
+    return hosts;
+  }
+
+  HostIndex claim_any_host(const Demand& demand, const std::vector<HostIndex>& hosts) {
+    for (const HostIndex host : hosts) {
+      if (demand.size.fits_in(get_available(host))) {
+        return host;
+      }
+    }
+    const HostIndex host = migrate_residents(demand, hosts);
+    return host == kNoHost && state_.get_settings().preemption() ? preempt_residents(demand, hosts)
+                                                                 : host;
   }
 
   HostIndex claim_host(const Demand& demand) {
@@ -160,19 +260,7 @@ class RoomMaker {
         })) {
       return kNoHost;
     }
-    std::vector<HostIndex> hosts;
-    for (HostIndex host = 0; host < problem_.hosts.size(); ++host) {
-      if (demand.size.fits_in(problem_.hosts[host].capacity) && permits_host(demand, host)) {
-        if (demand.size.fits_in(get_available(host))) {
-          return host;
-        }
-        hosts.push_back(host);
-      }
-    }
-    HostIndex host = migrate_residents(demand, hosts);
-    if (host == kNoHost && state_.get_settings().preemption()) {
-      host = preempt_residents(demand, hosts);
-    }
+    const HostIndex host = claim_any_host(demand, list_permitted_hosts(demand));
     if (host == kNoHost && !state_.get_rule_set().has_rules(demand.vm->id)) {
       failures_.emplace_back(group.penalties.get(), demand.size);
     }
@@ -186,11 +274,13 @@ class RoomMaker {
     }
   }
 
-  // The usable hosts with what neither the solution nor a claim needs.
+  // The usable hosts with what the served demands leave. That of later demands is used last.
   std::vector<ProblemHost> list_destinations() const {
     std::vector<ProblemHost> hosts = problem_.hosts;
     for (HostIndex host = 0; host < hosts.size(); ++host) {
-      hosts[host].free = get_componentwise_minimum(unplanned_[host], get_available(host));
+      hosts[host].free = get_available(host);
+      hosts[host].kept +=
+          hosts[host].free - get_componentwise_minimum(unplanned_[host], hosts[host].free);
     }
     return hosts;
   }
@@ -275,20 +365,33 @@ class RoomMaker {
         demands.push_back({state_.find_vm(id), DemandKind::kVoluntary});
       }
     }
-    const Problem moves = builder_.build_problem(destinations, std::move(demands), assumptions_);
-    const Solution hosts = solve_problem(moves);
+    Problem moves = builder_.build_problem(destinations, demands, assumptions_);
+    Solution hosts = solve_problem(moves);
+    const bool has_rules = std::ranges::any_of(demands, [&](const Demand& demand) {
+      return state_.get_rule_set().has_rules(demand.vm->id);
+    });
+    if (has_rules && std::ranges::count(hosts, kNoHost) != 0) {
+      moves = builder_.build_problem(destinations, std::move(demands), served_assumptions_);
+      hosts = solve_problem(moves);
+    }
     if (const auto missing = std::ranges::find(hosts, kNoHost); missing != hosts.end()) {
       return moves.demands[missing - hosts.begin()];
     }
     QFENCE_PROBE("capacity_defragmented");
+    has_moved_vm_with_rules_ |= has_rules;
     for (std::size_t index = 0; index < hosts.size(); ++index) {
       const Demand& demand = moves.demands[index];
-      const Host& destination = *moves.hosts[hosts[index]].record;
-      mover_.move_vms(demand, destination, PlanAction::DEFRAGMENTATION);
+      // Otherwise the migration waits for the VMs that leave its destination.
+      if (demand.size.fits_in(unreserved_[hosts[index]])) {
+        unreserved_[hosts[index]] -= demand.size;
+        if (!is_dry_run_) {
+          mover_.move_vms(demand, *moves.hosts[hosts[index]].record, PlanAction::DEFRAGMENTATION);
+        }
+      }
       unplanned_[hosts[index]] -= demand.size;
       released_[hosts[index]] -= demand.size;
       demand.visit_vms([&](const Vm& vm) {
-        assumptions_.arriving_vms[vm.id] = destination.id;
+        assume_arrival(vm, hosts[index]);
         taken_vms_.insert(vm.id);
       });
     }
@@ -323,9 +426,12 @@ class RoomMaker {
         }
       }
     }
-    for (const Resident& victim : best_victims) {
-      QFENCE_PROBE("vm_preempted");
-      context_.add_action(PlanAction::PREEMPT, *victim.vm);
+    // The return of a silent host may make the preemption unnecessary.
+    if (!is_dry_run_ && !has_served_silent_host_ && !is_on_silent_host(context_, demand)) {
+      for (const Resident& victim : best_victims) {
+        QFENCE_PROBE("vm_preempted");
+        context_.add_action(PlanAction::PREEMPT, *victim.vm);
+      }
     }
     release_residents(best_host, best_victims);
     return best_host;
@@ -336,33 +442,46 @@ class RoomMaker {
   ProblemBuilder& builder_;
   Mover& mover_;
   const Problem& problem_;
-  Solution& solution_;
+  Solution solution_;
   Packing packing_;                   // The demands served so far, placed or with a claim.
   std::vector<Resources> released_;   // For each host: what leaves it, less what migrates to it.
   std::vector<Resources> unplanned_;  // For each host: what stays free after this plan.
+  // For each host: what is free now, less the placements and migrations of the served demands.
+  std::vector<Resources> unreserved_;
   PlacementAssumptions assumptions_;
+  PlacementAssumptions served_assumptions_;  // Without the later demands.
+  std::optional<RuleFilter> filter_;         // The current demand's rules after the migrations.
+  // The demands of each affinity group, by its representative, until the first one is served.
+  std::map<VmId, std::vector<std::size_t>> unserved_groups_;
   std::map<HostIndex, Residents> movable_residents_;  // Computed on first use.
   std::map<VmId, HostIndex> group_hosts_;  // By the representative of the affinity group.
   std::unordered_set<VmId> taken_vms_;     // They are demands, or were selected to leave.
   // No room can be made for a later demand with these penalties and at least this size.
   std::vector<std::pair<const HostPenalties*, Resources>> failures_;
   int trial_count_ = 0;
+  int group_trial_count_ = 0;
+  bool is_dry_run_ = false;  // The current demand claims capacity, but causes no command.
+  bool has_moved_vm_with_rules_ = false;
+  bool has_served_silent_host_ = false;
 };
 
 }  // namespace
 
-void make_room(PlanContext& context, ProblemBuilder& builder, Mover& mover, const Problem& problem,
-               Solution& solution) {
+Solution make_room(PlanContext& context, ProblemBuilder& builder, Mover& mover,
+                   const Problem& problem, Solution& solution) {
   const bool is_room_needed =
-      !std::ranges::equal(problem.demands, solution, [](const Demand& demand, HostIndex host) {
-        return host != kNoHost || demand.kind != DemandKind::kQueued;
+      !std::ranges::equal(problem.demands, solution, [&](const Demand& demand, HostIndex host) {
+        return host != kNoHost || !needs_room(context, demand);
       });
+  Solution claims = solution;
   if (is_room_needed) {
     RoomMaker maker(context, builder, mover, problem, solution);
     for (std::size_t index = 0; index < solution.size(); ++index) {
-      maker.serve_demand(index);
+      claims[index] = maker.serve_demand(index);
     }
+    solution = maker.get_solution();
   }
+  return claims;
 }
 
 }  // namespace qfence

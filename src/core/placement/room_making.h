@@ -5,10 +5,12 @@
 
 namespace qfence {
 
-// Frees capacity for the queued demands that `solution` leaves unplaced, in service order: by the
-// fewest live migrations or else, with preemption=true, by stopping VMs of lower priority. Later
-// demands of `solution` yield that capacity. A later plan places the demands themselves.
-void make_room(PlanContext& context, ProblemBuilder& builder, Mover& mover, const Problem& problem,
-               Solution& solution);
+// Frees capacity for the demands that `solution` leaves unplaced although they need a host, in
+// service order: by the fewest live migrations or else, with preemption=true, by stopping VMs of
+// lower priority. Later demands of `solution` yield that capacity and the migrations' destinations.
+// Returns for each demand its host in `solution`, or else the one that it has claimed, on which a
+// later plan places it.
+Solution make_room(PlanContext& context, ProblemBuilder& builder, Mover& mover,
+                   const Problem& problem, Solution& solution);
 
 }  // namespace qfence

@@ -31,7 +31,8 @@ std::int64_t get_boot_duration_ms(const ClusterState& state, const Vm& vm) {
 }  // namespace
 
 std::int64_t get_boot_end_ms(const ClusterState& state, const Vm& vm) {
-  return vm.state_since_ms + get_boot_duration_ms(state, vm);
+  return (vm.running_since_ms != 0 ? vm.running_since_ms : vm.state_since_ms) +
+         get_boot_duration_ms(state, vm);
 }
 
 bool StartGate::admit_start(const Vm& vm, const Host& host) {
@@ -84,9 +85,11 @@ bool StartGate::have_dependencies_booted(const Vm& vm) {
 }
 
 bool StartGate::is_booting(const Vm& vm) {
-  return vm.state == VmState::kStarting ||
-         (vm.state == VmState::kRunning &&
-          !context_.check_or_await_time(get_boot_end_ms(context_.state, vm)));
+  const bool has_started = vm.state == VmState::kRunning ||
+                           (vm.running_since_ms != 0 &&
+                            (vm.state == VmState::kMigrating || vm.state == VmState::kStarting));
+  return has_started ? !context_.check_or_await_time(get_boot_end_ms(context_.state, vm))
+                     : vm.state == VmState::kStarting;
 }
 
 // At the limit, `vm` starts at the latest time that still lets the VMs behind it start within P3,
