@@ -227,6 +227,12 @@ class RoomMaker {
     }
     RoomMaker trial = *this;
     trial.is_dry_run_ = true;
+    // The demands between the members keep their hosts.
+    for (std::size_t index = group.mapped().front(); index < group.mapped().back(); ++index) {
+      if (solution_[index] != kNoHost && !std::ranges::binary_search(group.mapped(), index)) {
+        trial.released_[solution_[index]] -= problem_.demands[index].size;
+      }
+    }
     if (const HostIndex host = trial.claim_any_host(total, hosts); host != kNoHost) {
       group_hosts_[group.key()] = host;
     }
