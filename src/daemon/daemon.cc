@@ -31,6 +31,11 @@ Result<std::unique_ptr<HostRuntime>> create_runtime(std::optional<HostRuntimeOpt
   return HostRuntime::create(*options);
 }
 
+// Only a host on which a daemon has run since the boot can have VMs to keep.
+bool may_have_vms(const std::unique_ptr<HostRuntime>& runtime) {
+  return runtime && runtime->get_last_persisted_state();
+}
+
 NodeOptions make_node_options(const DaemonConfig& config, HostId self) {
   NodeOptions options{.self = self, .random_seed = generate_random_id()};
   if (config.rack_relay_min_voter_count != 0) {
@@ -67,8 +72,7 @@ Result<std::unique_ptr<Daemon>> Daemon::start_daemon(const DaemonConfig& config)
   }
   Result<std::unique_ptr<HostRuntime>> runtime =
       create_runtime(config.runtime, host_name, **keyring);
-  // Only a host on which a daemon has run since the boot can have VMs to keep.
-  if (!runtime || !*runtime || !(*runtime)->get_last_persisted_state()) {
+  if (!runtime || !may_have_vms(*runtime)) {
     QFENCE_RETURN_IF_ERROR(store);
     QFENCE_RETURN_IF_ERROR(runtime);
   }
@@ -80,6 +84,7 @@ Result<std::unique_ptr<Daemon>> Daemon::start_daemon(const DaemonConfig& config)
     daemon->restart_when_state_opens(config.state_directory, identity);
   }
   QFENCE_RETURN_IF_ERROR(daemon->open_endpoints(config));
+  record_completed_start(config, **keyring);
   write_log(LogLevel::kInfo, "started",
             {{"host", host_name}, {"version", QFENCE_VERSION}, {"api", config.api_listen_address}});
   return daemon;
@@ -178,9 +183,12 @@ void Daemon::restart_when_state_opens(const std::filesystem::path& directory,
 
 Status Daemon::open_endpoints(const DaemonConfig& config) {
   if (!config.event_log.empty()) {
-    // It may share the state directory's fault.
-    if (const Status status = event_log_.open_file(config.event_log); !status && store_) {
-      return status;
+    if (const Status status = event_log_.open_file(config.event_log); !status) {
+      if (!may_have_vms(runtime_)) {
+        return status;
+      }
+      write_log(LogLevel::kError, "continuing without event_log",
+                {{"error", status.error().message}});
     }
   }
   QFENCE_RETURN_IF_ERROR(transport_.listen_on_links(parse_listen_addresses(config)));

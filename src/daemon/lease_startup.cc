@@ -1,5 +1,7 @@
 #include "daemon/lease_startup.h"
 
+#include <fcntl.h>
+
 #include "base/os/clock.h"
 #include "daemon/host/watchdog_client.h"
 
@@ -15,6 +17,12 @@ WatchdogStatus fetch_watchdog_status(const std::filesystem::path& directory,
     client.wait_for_status(kWatchdogStatusTimeout);
   }
   return client.get_status().value_or(WatchdogStatus());
+}
+
+// Exists from the beginning of a daemon's start until one has completed.
+std::filesystem::path get_start_marker_path(const DaemonConfig& config, const Keyring& keyring) {
+  return config.mark_directory /
+         fmt::format("starting-{:x}", std::hash<std::string>()(get_member_identity(keyring)));
 }
 
 }  // namespace
@@ -45,10 +53,19 @@ Result<std::unique_ptr<LeaseThread>> start_lease_thread(const DaemonConfig& conf
   WatchdogStatus status;
   if (config.runtime) {
     watchdog.emplace(config.runtime->watchdog_directory);
-    status = fetch_watchdog_status(config.runtime->watchdog_directory, identity);
+    // A daemon that fails at each start must not keep its host online with these early renewals.
+    const FileDescriptor marker(::open(get_start_marker_path(config, *keyring).c_str(),
+                                       O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (marker.is_open() || errno != EEXIST) {
+      status = fetch_watchdog_status(config.runtime->watchdog_directory, identity);
+    }
   }
   return std::make_unique<LeaseThread>(keyring, std::move(*sockets), std::move(*record_file),
                                        std::move(watchdog), status);
+}
+
+void record_completed_start(const DaemonConfig& config, const Keyring& keyring) {
+  ::unlink(get_start_marker_path(config, keyring).c_str());
 }
 
 }  // namespace qfence

@@ -17,4 +17,7 @@ std::string get_member_identity(const Keyring& keyring);
 Result<std::unique_ptr<LeaseThread>> start_lease_thread(const DaemonConfig& config,
                                                         const KeyringPointer& keyring);
 
+// Lets the next daemon renew the lease before it has read its state.
+void record_completed_start(const DaemonConfig& config, const Keyring& keyring);
+
 }  // namespace qfence

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/os/background_writer.h"
 #include "formats/json/json.h"
 
 namespace qfence {
@@ -24,7 +25,14 @@ void write_log(LogLevel level, std::string_view message, LogFields fields) {
   const spdlog::level::level_enum spdlog_level = kLevels[static_cast<std::size_t>(level)];
   if (spdlog::should_log(spdlog_level)) {
     fields.insert(fields.begin(), {"message", message});
-    spdlog::log(spdlog_level, format_json_object(fields).substr(1));
+    // Never destroyed, so that a blocked standard error does not delay the exit either.
+    static auto* const writer = new BackgroundWriter();
+    const auto write_line = [logger = spdlog::default_logger(), spdlog_level,
+                             line = format_json_object(fields).substr(1)] {
+      logger->log(spdlog_level, line);
+      return Status();
+    };
+    writer->submit_write(write_line, 100ms);
   }
 }
 

@@ -74,14 +74,19 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
   }
   QuorumCounter counter(configuration.voters.size());
   for (const HostId voter : configuration.voters) {
-    if (current.voters.size() == 1 || get_responsive_trust(voter) == DiskTrust::kVerified) {
+    const auto found = replicators_.find(voter);
+    const bool has_disk_fault =
+        found != replicators_.end() ? found->second.has_disk_fault() : context_.has_disk_fault;
+    if (current.voters.size() == 1 || (get_responsive_trust(voter) == DiskTrust::kVerified &&
+                                       (changed_count == 0 || !has_disk_fault))) {
       counter.add_voter({DiskTrust::kVerified});
     }
   }
   if (!counter.has_majority()) {
     return make_error(ErrorCode::kConflict,
                       "cannot change the configuration: {} voters need a majority of {}, but only "
-                      "{} are reachable and recovered; start the missing hosts first",
+                      "{} are reachable and recovered, with a working disk; start the missing "
+                      "hosts first, and repair failing disks",
                       configuration.voters.size(), counter.get_majority_size(),
                       counter.get_usable_count());
   }

@@ -53,9 +53,14 @@ class QuorumCounter {
   void add_joining_voter() { ++verified_count_; }
 
   // Copies count only up to the tolerated number of stale disks, so the other disks of a cold
-  // quorum intersect every majority.
+  // quorum intersect every majority. After a change of the voters that the copies predate, half of
+  // these voters can be a majority. While one is absent, the other disks must therefore exceed
+  // half.
   std::size_t get_usable_count() const {
-    return intact_count_ + std::min(copy_count_, get_tolerated_stale_count());
+    const bool may_miss_change =
+        2 * intact_count_ == voter_count_ && intact_count_ + copy_count_ < voter_count_;
+    return intact_count_ +
+           (may_miss_change ? 0 : std::min(copy_count_, get_tolerated_stale_count()));
   }
   std::size_t get_majority_size() const { return voter_count_ / 2 + 1; }
   std::size_t get_cold_quorum_size() const {

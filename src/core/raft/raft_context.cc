@@ -18,6 +18,9 @@ raft_pb::Message& queue_message(RaftContext& context, HostId to) {
   message.set_has_disk_fault(context.has_disk_fault);
   message.set_is_founding_complete(context.log.get_position(context.log.get_commit_index()).term >
                                    kFoundingTerm);
+  message.set_has_committed_feature_version(
+      context.log.get_configuration_at(context.log.get_commit_index())
+          .configuration.feature_version > 0);
   message.set_supported_feature_version(context.options.supported_feature_version);
   if (const auto found = context.acknowledged_indexes.find(to);
       found != context.acknowledged_indexes.end()) {

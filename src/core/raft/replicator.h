@@ -60,7 +60,7 @@ class Replicator {
   // After a notice, an unverified disk acknowledges as a verified one does, even if it was rolled
   // back: it has cast no verified vote in a later term. spec/reboot.pml checks this.
   DiskStatus get_acknowledging_disk_status() const {
-    return has_shutdown_notice_ && disk_.trust == DiskTrust::kUnverified
+    return has_shutdown_notice_ && disk_.trust == DiskTrust::kUnverified && !disk_.is_copy
                ? DiskStatus{DiskTrust::kVerified}
                : disk_;
   }

@@ -24,13 +24,7 @@ void RoleCoordinator::handle_message(HostId from, const raft_pb::Message& messag
     return;
   }
   detect_stale_disk(LogIndex(message.acknowledged_index()));
-  // A founding state is meant to be copied to its host, so the store cannot tell a late founder
-  // from a host that was installed again, and has lost what it acknowledged.
-  if (message.is_founding_complete() && context_.hard_state.trust == DiskTrust::kUnverified &&
-      context_.log.get_last_position().term == kFoundingTerm &&
-      !std::exchange(context_.hard_state.is_copy, true)) {
-    candidate_.discard_ballots();
-  }
+  detect_disk_copy(message);
   switch (message.body_case()) {
     case raft_pb::Message::kVoteRequest:
       handle_vote_request(from, message);
@@ -60,6 +54,19 @@ void RoleCoordinator::detect_stale_disk(LogIndex acknowledged_index) {
     QFENCE_PROBE("raft_disk_behind_acknowledgement");
     context_.hard_state.trust = DiskTrust::kIncomplete;
     leader_.reset();
+  }
+}
+
+// The store cannot detect the copy of a founding state, or of one that release 0.4.0 wrote last. If
+// the cluster has moved on, this voter may have lost what it acknowledged.
+void RoleCoordinator::detect_disk_copy(const raft_pb::Message& message) {
+  const bool may_be_copy =
+      (message.is_founding_complete() && context_.log.get_last_position().term == kFoundingTerm) ||
+      (message.has_committed_feature_version() &&
+       context_.get_configuration().feature_version == 0);
+  if (may_be_copy && context_.hard_state.trust == DiskTrust::kUnverified &&
+      !std::exchange(context_.hard_state.is_copy, true)) {
+    candidate_.discard_ballots();
   }
 }
 

@@ -37,6 +37,7 @@ class RoleCoordinator {
 
  private:
   void detect_stale_disk(LogIndex acknowledged_index);
+  void detect_disk_copy(const raft_pb::Message& message);
   void handle_vote_request(HostId from, const raft_pb::Message& message);
   void handle_leader_request(HostId from, const raft_pb::Message& message,
                              const raft_pb::LeaderState& state);

@@ -127,7 +127,7 @@ TEST(RebootTest, CopiesOfTheFoundingStateWaitForTheNewestLog) {
 }
 
 TEST(RebootTest, LateFounderCompletesAColdQuorum) {
-  RaftCluster cluster({.voter_count = 4});
+  RaftCluster cluster({.voter_count = 5});
   const HostList early_founders = cluster.list_voters_except({HostId(4)});
   cluster.crash_hosts({HostId(4)});
   ASSERT_TRUE(cluster.commit_entry(cluster.wait_for_convergence(early_founders)));
