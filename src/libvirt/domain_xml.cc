@@ -60,7 +60,11 @@ Status assign_export(pugi::xml_node disk, const std::string& vm_name, const Doma
       return make_disk_error(disk,
                              "add a <host> element, or set storage addresses in qfenced.toml");
     }
-    set_server_address(source, shards[nbd::choose_shard(disk_name, shards.size())]);
+    const Result<std::size_t> index = owner.locate_shard
+                                          ? owner.locate_shard(disk_name)
+                                          : nbd::choose_shard(disk_name, shards.size());
+    QFENCE_RETURN_IF_ERROR(index);
+    set_server_address(source, shards[*index]);
   }
   set_attribute(source, "name",
                 nbd::format_export_name({.disk = disk_name,
@@ -140,7 +144,10 @@ void assign_standby_export(pugi::xml_node image, const DomainOwner& source,
                                          .is_read_only = name->is_read_only}));
   const std::vector<std::string>& shards = source.storage_addresses;
   const std::size_t index = std::ranges::find(shards, get_server_address(element)) - shards.begin();
-  if (index < std::min(shards.size(), target.storage_addresses.size())) {
+  // An address that both hosts have is one shard, wherever each lists it.
+  if (index < std::min(shards.size(), target.storage_addresses.size()) &&
+      std::ranges::count(target.storage_addresses, shards[index]) == 0 &&
+      std::ranges::count(shards, target.storage_addresses[index]) == 0) {
     set_server_address(element, target.storage_addresses[index]);
   }
 }

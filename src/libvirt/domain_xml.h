@@ -2,6 +2,7 @@
 
 // Checks and rewrites libvirt domain XML. Performs no I/O.
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct DomainOwner {
   std::string host;
   Epoch epoch;
   std::vector<std::string> storage_addresses;  // The block service's shards, as seen from `host`.
+  // Returns a disk's index in storage_addresses. If it is empty, nbd::choose_shard() applies.
+  std::function<Result<std::size_t>(const std::string& disk)> locate_shard;
 };
 
 // Returns the result of check_definition() with the VM's name, the managed marker, the owner in

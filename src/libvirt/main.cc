@@ -6,6 +6,7 @@
 
 #include "libvirt/inspection.h"
 #include "libvirt/offer_listing.h"
+#include "libvirt/shard_locator.h"
 #include "libvirt/supervisor.h"
 
 namespace qfence {
@@ -49,6 +50,9 @@ int run_program(int argument_count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);
   virSetErrorFunc(nullptr, [](void* /*context*/, virError* /*error*/) {});
   if (app.got_subcommand("run")) {
+    if (!options.is_adoption) {
+      options.owner.locate_shard = std::bind_front(locate_shard, options.owner.storage_addresses);
+    }
     supervise_domain(options);
   }
   const std::map<std::string, Status (*)(const LibvirtDriverOptions&)> subcommands{

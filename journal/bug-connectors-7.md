@@ -1,4 +1,4 @@
-# A Ceph fence missed a disk that had been attached anew
+# connectors-7: a Ceph fence missed a disk that had been attached anew
 
 **Found by** a model tester, on the testbed.
 
