@@ -6,6 +6,7 @@
 #include "cli/requests.h"
 #include "cli/text_format.h"
 #include "core/state/validation.h"
+#include "formats/json/proto_json.h"
 
 namespace qfence::cli {
 namespace {
@@ -27,6 +28,7 @@ Status change_settings(Invocation& invocation) {
     }
   }
   cluster_pb::Settings settings;
+  Json body;
   for (const std::string& assignment : assignments) {
     const std::size_t index = assignment.find('=');
     if (index == std::string::npos) {
@@ -34,14 +36,15 @@ Status change_settings(Invocation& invocation) {
                         "'{}': expected KEY=VALUE; `qfence cluster settings` lists the keys",
                         assignment);
     }
-    QFENCE_RETURN_IF_ERROR(
-        set_field_from_text(settings, assignment.substr(0, index), assignment.substr(index + 1)));
+    const std::string key = assignment.substr(0, index);
+    QFENCE_RETURN_IF_ERROR(set_field_from_text(settings, key, assignment.substr(index + 1)));
+    body[key] = convert_to_json(settings).value(key, Json::array());  // It omits an empty list.
   }
   QFENCE_RETURN_IF_ERROR(validate_settings(settings));
   return execute_change(invocation,
                         {.method = "PATCH",
                          .target = "/v1/settings",
-                         .body = format_body(settings),
+                         .body = dump_json(body),
                          .description = fmt::format("set {}", fmt::join(assignments, " "))});
 }
 

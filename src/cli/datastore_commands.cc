@@ -76,6 +76,9 @@ Status change_datastore(bool is_new, Invocation& invocation) {
   DatastoreSpec spec;
   spec.set_name(invocation.get_string("NAME"));
   QFENCE_RETURN_IF_ERROR(set_fields_from_options(invocation, spec));
+  if (is_new && invocation.has_argument("--hosts") && spec.hosts().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--hosts is empty; omit it to select all hosts");
+  }
   QFENCE_RETURN_IF_ERROR(is_new ? validate_datastore_spec(fill_datastore_defaults(spec))
                                 : Status());
   const auto advise = [&](const Json& /*response*/) {
@@ -86,7 +89,7 @@ Status change_datastore(bool is_new, Invocation& invocation) {
   return execute_change(
       invocation, {.method = is_new ? "POST" : "PATCH",
                    .target = is_new ? "/v1/datastores" : get_datastore_target(invocation),
-                   .body = format_body(spec),
+                   .body = dump_json(convert_patch_to_json(invocation, spec)),
                    .description = (is_new ? "add datastore " : "set datastore ") + spec.name(),
                    .probe = probe_datastore,
                    .format_details = is_new ? advise : Formatter()});

@@ -88,7 +88,7 @@ Status set_host(Invocation& invocation) {
   return execute_change(invocation,
                         {.method = "PATCH",
                          .target = get_host_target(invocation),
-                         .body = format_body(request),
+                         .body = dump_json(convert_patch_to_json(invocation, request)),
                          .description = "change host " + invocation.get_string("NAME")});
 }
 

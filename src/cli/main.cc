@@ -6,6 +6,30 @@
 namespace qfence::cli {
 namespace {
 
+// CLI11 drops an empty value after `=`, and a list without elements such as `,` or `[]`. An option
+// would then consume the next word, and a positional argument would count as absent.
+std::vector<std::string> normalize_empty_values(const std::vector<std::string>& words) {
+  const auto is_empty_list = [](std::string_view value) {
+    return value.find_first_not_of(",[]{}") == std::string_view::npos;
+  };
+  std::vector<std::string> result;
+  for (const std::string& word : words) {
+    const std::size_t index = word.starts_with("--") ? word.find('=') : std::string::npos;
+    if (index != std::string::npos && is_empty_list(word.substr(index + 1))) {
+      result.insert(result.end(), {word.substr(0, index), ""});
+    } else {
+      result.push_back(is_empty_list(word) ? "" : word);
+    }
+  }
+  return result;
+}
+
+// After an unquoted empty shell variable, CLI11 takes the next option as the value.
+std::string check_option_value(const std::string& value) {
+  return value.starts_with("--") || value == "-h" ? "expected a value, found the option " + value
+                                                  : "";
+}
+
 void add_parameter(CLI::App& parser, const Parameter& parameter, const std::string& help_group) {
   if (parameter.arity == Arity::kFlag) {
     parser.add_flag(parameter.name, parameter.help)->disable_flag_override()->group(help_group);
@@ -14,6 +38,9 @@ void add_parameter(CLI::App& parser, const Parameter& parameter, const std::stri
   CLI::Option* const option = parser.add_option(parameter.name, parameter.help)->group(help_group);
   option->type_name(parameter.is_positional() ? "" : "VALUE");
   option->required(parameter.is_required());
+  if (!parameter.is_positional()) {
+    option->check(check_option_value);
+  }
   if (parameter.is_list()) {
     option->expected(1, -1)->allow_extra_args()->delimiter(parameter.splits_at_commas ? ',' : '\0');
   }
@@ -95,7 +122,8 @@ ExitStatus run_command_line(const std::vector<std::string>& words) {
   CLI::App root(kProgramSummary, "qfence");
   const auto commands_by_parser = define_commands(root, commands);
   try {
-    root.parse(std::vector<std::string>(words.rbegin(), words.rend()));
+    const std::vector<std::string> normalized_words = normalize_empty_values(words);
+    root.parse(std::vector<std::string>(normalized_words.rbegin(), normalized_words.rend()));
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() != 0) {
       return report_usage_error(words, error.what());

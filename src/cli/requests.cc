@@ -34,6 +34,23 @@ Result<std::string> get_idempotency_key(const Invocation& invocation) {
   return key;
 }
 
+std::string get_option_name(const google::protobuf::FieldDescriptor& field) {
+  std::string option = "--" + field.name();
+  std::ranges::replace(option, '_', '-');
+  return option;
+}
+
+Json make_empty_value(const google::protobuf::FieldDescriptor& field) {
+  using google::protobuf::FieldDescriptor;
+  if (field.is_repeated()) {
+    return Json::array();
+  }
+  if (field.type() == FieldDescriptor::TYPE_BOOL) {
+    return false;
+  }
+  return field.type() == FieldDescriptor::TYPE_STRING ? Json("") : Json(0U);
+}
+
 }  // namespace
 
 std::vector<Parameter> make_read_parameters(std::vector<Parameter> parameters) {
@@ -139,6 +156,8 @@ std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters)
 Result<Json> send_change(Invocation& invocation, const Change& change) {
   // A bad option must be refused before anything is stored.
   QFENCE_RETURN_IF_ERROR(invocation.get_integer("--wait-timeout-s", 0));
+  const Result<std::string> key = get_idempotency_key(invocation);
+  QFENCE_RETURN_IF_ERROR(key);
   if (invocation.has_argument("--dry-run")) {
     return invocation.fetch_json({.method = change.method,
                                   .target = append_query(change.target, "dry_run", "true"),
@@ -146,8 +165,6 @@ Result<Json> send_change(Invocation& invocation, const Change& change) {
                                   .if_match = change.if_match,
                                   .is_read_only = true});
   }
-  const Result<std::string> key = get_idempotency_key(invocation);
-  QFENCE_RETURN_IF_ERROR(key);
   Result<Json> response = invocation.fetch_json(
       {change.method, change.target, change.body,
        change.is_repeatable ? *key + change.key_suffix : "", change.if_match});
@@ -221,11 +238,21 @@ Status execute_change(Invocation& invocation, const Change& change) {
   return {};
 }
 
+Status retry_after_concurrent_change(const std::function<Status()>& read_and_change) {
+  constexpr int kMaxAttemptCount = 100;
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = read_and_change();
+    if (status || status.error().code != ErrorCode::kPreconditionFailed ||
+        attempt_count == kMaxAttemptCount) {
+      return status;
+    }
+  }
+}
+
 Status set_fields_from_options(const Invocation& invocation, google::protobuf::Message& message) {
   for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
     const std::string& name = message.GetDescriptor()->field(index)->name();
-    std::string option = "--" + name;
-    std::ranges::replace(option, '_', '-');
+    const std::string option = get_option_name(*message.GetDescriptor()->field(index));
     if (invocation.has_argument(option)) {
       const std::string text = fmt::format("{}", fmt::join(invocation.get_list(option), ","));
       QFENCE_RETURN_IF_ERROR(set_field_from_text(message, name, text));
@@ -236,6 +263,17 @@ Status set_fields_from_options(const Invocation& invocation, google::protobuf::M
 
 std::string format_body(const google::protobuf::Message& message) {
   return dump_json(convert_to_json(message));
+}
+
+Json convert_patch_to_json(const Invocation& invocation, const google::protobuf::Message& message) {
+  Json patch = convert_to_json(message);
+  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
+    const auto& field = *message.GetDescriptor()->field(index);
+    if (invocation.has_argument(get_option_name(field))) {
+      patch.emplace(field.name(), make_empty_value(field));
+    }
+  }
+  return patch;
 }
 
 }  // namespace qfence::cli

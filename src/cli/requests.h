@@ -62,9 +62,14 @@ Result<Json> send_change(Invocation& invocation, const Change& change);
 Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe);
 // Sends the change, prints the response and applies --wait.
 Status execute_change(Invocation& invocation, const Change& change);
+// Repeats `read_and_change` while a concurrent change fails its If-Match.
+Status retry_after_concurrent_change(const std::function<Status()>& read_and_change);
 
 // Sets each field of `message` whose option was given: --memory-mib sets memory_mib.
 Status set_fields_from_options(const Invocation& invocation, google::protobuf::Message& message);
 std::string format_body(const google::protobuf::Message& message);
+// Like convert_to_json(), but keeps each empty or zero field whose option was given, so that the
+// API does not take it for an unchanged one.
+Json convert_patch_to_json(const Invocation& invocation, const google::protobuf::Message& message);
 
 }  // namespace qfence::cli

@@ -36,7 +36,7 @@ Status add_rule(Invocation& invocation) {
                                      .description = "add rule " + request.rules(0).name()});
 }
 
-Status set_rule(Invocation& invocation) {
+Status try_set_rule(Invocation& invocation) {
   const Result<Json> response = read_resource(invocation, "/v1/rules");
   QFENCE_RETURN_IF_ERROR(response);
   cluster_pb::Rule rule;
@@ -49,7 +49,12 @@ Status set_rule(Invocation& invocation) {
   return execute_change(invocation, {.method = "PUT",
                                      .target = get_rule_target(invocation),
                                      .body = format_body(rule),
-                                     .description = "set rule " + rule.name()});
+                                     .description = "set rule " + rule.name(),
+                                     .if_match = (*invocation.get_client())->get_entity_tag()});
+}
+
+Status set_rule(Invocation& invocation) {
+  return retry_after_concurrent_change([&] { return try_set_rule(invocation); });
 }
 
 Status remove_rule(Invocation& invocation) {

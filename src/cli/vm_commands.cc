@@ -185,14 +185,7 @@ Status try_set_vm(Invocation& invocation, const std::string& name) {
 
 // Reads the definition again after each concurrent change, so that no field of that one is lost.
 Status set_vm(Invocation& invocation, const std::string& name) {
-  constexpr int kMaxAttemptCount = 100;
-  for (int attempt_count = 1;; ++attempt_count) {
-    Status status = try_set_vm(invocation, name);
-    if (status || status.error().code != ErrorCode::kPreconditionFailed ||
-        attempt_count == kMaxAttemptCount) {
-      return status;
-    }
-  }
+  return retry_after_concurrent_change([&] { return try_set_vm(invocation, name); });
 }
 
 Status remove_vm(Invocation& invocation, const std::string& name) {
@@ -275,6 +268,10 @@ Status change_vms(const std::string& verb, Invocation& invocation,
     }
     QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, *request.mutable_fields()));
   }
+  Json body = convert_to_json(request);
+  if (verb == "set") {
+    body["fields"] = convert_patch_to_json(invocation, request.fields());
+  }
   const bool is_move = verb == "relocate" || verb == "migrate";
   std::map<std::string, std::string> sources;
   if (is_move && invocation.has_argument("--wait")) {
@@ -298,7 +295,7 @@ Status change_vms(const std::string& verb, Invocation& invocation,
   };
   return execute_change(invocation,
                         {.target = "/v1/vms/change",
-                         .body = format_body(request),
+                         .body = dump_json(body),
                          .description = verb + " VMs",
                          .format_details = std::bind_front(
                              format_selection, invocation.has_argument("--dry-run"), verb == "set"),

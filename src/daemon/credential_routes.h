@@ -17,8 +17,8 @@ struct CredentialCall {
   const std::string& get_body() const { return route_call->request.body; }
   const ClusterState& get_state() const { return *backend.get_published_view().state; }
   void respond_with_message(const google::protobuf::Message& message) const;
-  // Responds with the revision.
-  void commit_command(cluster_pb::Command command) const;
+  // Responds with the revision. `keys_tag`, if set, must still be the result of compute_keys_tag().
+  void commit_command(cluster_pb::Command command, const std::string& keys_tag = {}) const;
 };
 
 // A handler that returns an error has not responded.

@@ -1,5 +1,6 @@
 // The steps of a key rotation. Each acts on the key of the host that answers.
 
+#include "core/state/preconditions.h"
 #include "daemon/credential_routes.h"
 #include "security/member_list.h"
 #include "security/message_json.h"
@@ -18,17 +19,21 @@ std::uint32_t get_next_generation(const Keyring& keyring) {
   return generation + 1;
 }
 
-void commit_credentials(const CredentialCall& call, const security_pb::HostCredentials& credentials,
-                        const std::string& host_name) {
+// The task's commit is refused if the host's keys or the trusted CAs change after this call.
+TaskQueue::Task make_commit_task(const CredentialCall& call,
+                                 const security_pb::HostCredentials& credentials,
+                                 const std::string& host_name) {
   cluster_pb::Command command;
   command.mutable_set_host_credentials()->set_host(host_name);
   command.mutable_set_host_credentials()->set_credentials(credentials.SerializeAsString());
-  call.commit_command(std::move(command));
+  return [call, command, keys_tag = compute_keys_tag(call.get_state(), host_name)] {
+    call.commit_command(command, keys_tag);
+  };
 }
 
-void commit_credentials(const CredentialCall& call,
-                        const security_pb::HostCredentials& credentials) {
-  commit_credentials(call, credentials, call.keys.get_keyring()->get_own_member().name());
+TaskQueue::Task make_commit_task(const CredentialCall& call,
+                                 const security_pb::HostCredentials& credentials) {
+  return make_commit_task(call, credentials, call.keys.get_keyring()->get_own_member().name());
 }
 
 Status list_keys(const CredentialCall& call) {
@@ -43,7 +48,9 @@ Status list_keys(const CredentialCall& call) {
     *entry.mutable_credentials() = make_member(host.id, *host.spec).credentials();
     entry.set_is_unreachable(index < reports.size() && reports[index].is_unreachable);
   }
-  call.respond_with_message(inventory);
+  HttpResponse response{.body = encode_message_json(inventory)};
+  response.headers.emplace_back("ETag", compute_keys_tag(call.get_state()));
+  call.route_call->respond(std::move(response));
   return {};
 }
 
@@ -54,7 +61,12 @@ Status set_trusted_authorities(const CredentialCall& call) {
       verify_certificate_chain(call.keys.get_keyring()->get_active_key().pem, document->pem()));
   cluster_pb::Command command;
   command.mutable_set_cluster_credentials()->set_credentials(document->pem());
-  call.commit_command(std::move(command));
+  const std::string& if_match = call.route_call->request.if_match;
+  if (!call.get_state().has_feature_version(2) &&
+      call.get_state().get_cluster_credentials() != document->pem()) {
+    QFENCE_RETURN_IF_ERROR(check_preconditions(call.get_state(), command, {.if_match = if_match}));
+  }
+  call.commit_command(std::move(command), if_match);
   return {};
 }
 
@@ -82,7 +94,7 @@ Status install_key(const std::shared_ptr<std::string>& private_key, const Creden
   private_key->clear();
   security_pb::HostCredentials credentials = keyring->get_active_key().make_credentials();
   *credentials.add_keys() = key->get_public_key();
-  call.keys.add_own_key(*key, [call, credentials] { commit_credentials(call, credentials); });
+  call.keys.add_own_key(*key, make_commit_task(call, credentials));
   return {};
 }
 
@@ -93,16 +105,14 @@ Status activate_newest_key(const CredentialCall& call) {
       credentials.keys(0).generation() < credentials.keys(1).generation()) {
     credentials.mutable_keys()->SwapElements(0, 1);
   }
-  commit_credentials(call, credentials);
+  make_commit_task(call, credentials)();
   return {};
 }
 
 // Until the activation is on disk, a restarted daemon would use the old key.
 Status retire_inactive_key(const CredentialCall& call) {
   call.keys.wait_until_stored(
-      [call, credentials = call.keys.get_keyring()->get_active_key().make_credentials()] {
-        commit_credentials(call, credentials);
-      });
+      make_commit_task(call, call.keys.get_keyring()->get_active_key().make_credentials()));
   return {};
 }
 
@@ -118,7 +128,7 @@ Status postpone_rotation(const CredentialCall& call) {
                       host->get_name());
   }
   *credentials.add_keys() = credentials.keys(0);
-  commit_credentials(call, credentials, host->get_name());
+  make_commit_task(call, credentials, host->get_name())();
   return {};
 }
 

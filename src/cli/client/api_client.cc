@@ -68,6 +68,7 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
     std::ranges::rotate(endpoints_, std::ranges::find(endpoints_, outcome.endpoint));
     if (outcome.status_code / 100 == 2) {
       error_body_.clear();
+      entity_tag_ = std::move(outcome.entity_tag);
       return std::move(outcome.body);
     }
     error = decode_error(outcome);
@@ -91,7 +92,15 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
 }
 
 Result<Json> ApiClient::fetch_json(const ClientRequest& request) {
-  return fetch_bytes(request).and_then(parse_json);
+  const Result<std::string> body = fetch_bytes(request);
+  QFENCE_RETURN_IF_ERROR(body);
+  // A response can exceed the limits that parse_json() applies to requests.
+  Json document = Json::parse(*body, nullptr, /*allow_exceptions=*/false);
+  if (document.is_discarded()) {
+    return make_error(request.is_change() ? ErrorCode::kUnknownOutcome : ErrorCode::kCorruptData,
+                      "the response to {} {} is not JSON", request.method, request.target);
+  }
+  return document;
 }
 
 Result<Json> ApiClient::fetch_freshest_status() {

@@ -28,6 +28,8 @@ class ApiClient {
   void rotate_endpoints();
   // The body of the last request's error response, or empty.
   const std::string& get_error_body() const { return error_body_; }
+  // The ETag header of the last successful response, or empty.
+  const std::string& get_entity_tag() const { return entity_tag_; }
 
  private:
   ClientConfig config_;
@@ -35,6 +37,7 @@ class ApiClient {
   std::deque<std::string> endpoints_;
   HttpsTransport transport_;
   std::string error_body_;
+  std::string entity_tag_;
 };
 
 // True if the same request may succeed later or on another host.

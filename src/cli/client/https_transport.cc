@@ -52,6 +52,10 @@ class Attempt {
   HttpsOutcome take_outcome(CURLcode result) {
     if (result == CURLE_OK) {
       ::curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &outcome_.status_code);
+      if (curl_header* header = nullptr;
+          ::curl_easy_header(handle_, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK) {
+        outcome_.entity_tag = header->value;
+      }
     } else {
       outcome_.failure = error_text_[0] != '\0' ? error_text_.data() : ::curl_easy_strerror(result);
     }
@@ -96,8 +100,9 @@ class Attempt {
     if (!request_.if_match.empty()) {
       add_header("If-Match: " + request_.if_match);
     }
-    // libcurl sends a request again if a reused connection fails before the response.
-    set_option(CURLOPT_FRESH_CONNECT, static_cast<long>(!request_.is_repeatable()));
+    // libcurl sends a request again if a reused connection fails before the response, and reports
+    // only the second outcome. A refusal would then hide that the first attempt was stored.
+    set_option(CURLOPT_FRESH_CONNECT, static_cast<long>(request_.is_change()));
   }
 
   // libcurl calls this after the handshake and before it sends the request.

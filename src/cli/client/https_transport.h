@@ -16,6 +16,7 @@ struct HttpsOutcome {
   bool was_sent = false;
   long status_code = 0;  // 0 unless the response is complete.
   std::string body;
+  std::string entity_tag;
   std::string failure;  // Why status_code is 0.
 };
 

@@ -32,6 +32,13 @@ Status check_entity_tags(const ClusterState& state, const cluster_pb::Command& c
   if (command.has_update_settings() || command.has_set_lease()) {
     return match_entity_tag(if_match, "the settings", compute_settings_tag(state));
   }
+  if (command.has_set_host_credentials() || command.has_set_cluster_credentials()) {
+    return if_match == compute_keys_tag(state, command.set_host_credentials().host())
+               ? Status()
+               : make_error(ErrorCode::kPreconditionFailed,
+                            "another key rotation or a join has changed the keys; repeat the "
+                            "rotation once that has ended");
+  }
   if (command.has_set_rule() || command.has_remove_rule() || !command.apply_vms().rules().empty()) {
     QFENCE_RETURN_IF_ERROR(match_entity_tag(if_match, "the rules", compute_rules_tag(state)));
   } else if (!command.has_apply_vms()) {
@@ -69,6 +76,19 @@ std::string compute_rules_tag(const ClusterState& state) {
     *rules.add_rules() = rule.definition;
   }
   return fmt::format("\"rules-{:x}\"", compute_checksum(rules));
+}
+
+std::string compute_keys_tag(const ClusterState& state, std::string_view host_name) {
+  cluster_pb::Entry keys;
+  keys.add_commands()->mutable_set_cluster_credentials()->set_credentials(
+      state.get_cluster_credentials());
+  for (const Host& host : state.get_hosts()) {
+    if (host_name.empty() || host.get_name() == host_name) {
+      keys.add_commands()->mutable_set_host_credentials()->set_credentials(
+          host.spec->credentials());
+    }
+  }
+  return fmt::format("\"keys-{:x}\"", compute_checksum(keys));
 }
 
 Status check_preconditions(const ClusterState& state, const cluster_pb::Command& command,

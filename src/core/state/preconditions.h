@@ -20,6 +20,8 @@ struct Preconditions {
 std::string compute_vm_tag(const Vm& vm);
 std::string compute_settings_tag(const ClusterState& state);
 std::string compute_rules_tag(const ClusterState& state);
+// Of the trusted CAs, and of the keys of host_name, or of every host if that is empty.
+std::string compute_keys_tag(const ClusterState& state, std::string_view host_name = {});
 
 Status check_preconditions(const ClusterState& state, const cluster_pb::Command& command,
                            const Preconditions& preconditions);

@@ -5,6 +5,7 @@
 #include "core/state/request_log.h"
 #include "core/state/validation.h"
 #include "daemon/api/inventory_errors.h"
+#include "daemon/api/patch_checks.h"
 
 namespace qfence {
 namespace {
@@ -29,17 +30,19 @@ Status simulate_request(const ClusterView& view, ChangeRequest request) {
   return check_admission(view.get_state(), view.get_health(), command);
 }
 
-// A leader that runs 0.4.0 ignores the preconditions. Precondition: `state` is from a linearizable
-// read. A retry must get its first outcome, although that outcome changed the entity tags.
-Status check_for_earlier_leader(const ClusterState& state, const ChangeRequest& request) {
-  if (state.has_feature_version(1)) {
-    return {};
-  }
+// Precondition: `state` is from a linearizable read.
+Status check_against_state(const ClusterState& state, const ChangeRequest& request,
+                           std::string_view body) {
   cluster_pb::Entry entry;
   entry.set_actor(request.actor);
   entry.set_idempotency_key(request.idempotency_key);
   *entry.add_commands() = request.command;
-  return find_earlier_outcome(state.get_data(), entry)
+  if (find_earlier_outcome(state.get_data(), entry)) {
+    return {};  // A retry must get its first outcome.
+  }
+  QFENCE_RETURN_IF_ERROR(check_empty_fields(state, request.command, body));
+  // A leader that runs 0.4.0 ignores the preconditions.
+  return state.has_feature_version(1)
              ? Status()
              : check_preconditions(state, request.command, request.preconditions);
 }
@@ -100,6 +103,7 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
   } else if (change->receipt.is_dry_run) {
     read_state(change, &ChangeSubmitter::simulate_change);
   } else if (change->request.command.has_apply_vms() || change->request.command.has_change_vms() ||
+             is_patch_command(change->request.command) ||
              !context_.backend.get_local_state()->has_feature_version(1)) {
     read_state(change, &ChangeSubmitter::commit_change);
   } else {
@@ -116,7 +120,9 @@ void ChangeSubmitter::read_state(const ChangePointer& change,
           return;
         }
         const StatePointer state = context_.backend.get_local_state();
-        if (const Status check = check_for_earlier_leader(*state, change->request); !check) {
+        if (const Status check =
+                check_against_state(*state, change->request, change->call->request.body);
+            !check) {
           complete_step(change, check);
           return;
         }
