@@ -166,9 +166,10 @@ std::optional<Duration> LeaseHolder::get_tolerated_blackout() const {
     return std::nullopt;
   }
   const Duration stop_budget = *deadline_ - get_stop_time();
-  // A blackout also loses the renewals that are in transit when it begins: a second round trip.
+  // A blackout also loses the renewals that are in transit when it begins, and a restarted
+  // daemon needs a handshake before it renews. Each costs one more round trip.
   return derive_tolerated_blackout(context_.timers,
-                                   *extension_length_ - extension_round_trip_ - stop_budget);
+                                   *extension_length_ - 2 * extension_round_trip_ - stop_budget);
 }
 
 bool LeaseHolder::is_acquiring(MonotonicTime now) const {

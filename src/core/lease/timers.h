@@ -36,7 +36,7 @@ struct LeaseTimers {
 // Precondition: validate_lease_ms accepts `lease`.
 LeaseTimers derive_lease_timers(Duration lease);
 
-// `usable_lease` is the lease less the stop budget and two round trips.
+// `usable_lease` is the lease less the stop budget and three round trips.
 Duration derive_tolerated_blackout(const LeaseTimers& timers, Duration usable_lease);
 
 // The shortest lease that a watchdog with these values of WatchdogCoreConfig accepts as its first.

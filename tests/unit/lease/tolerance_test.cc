@@ -180,7 +180,7 @@ TEST_P(LeaseToleranceTest, SurvivesTheReportedBlackoutUnderDelay) {
                                   .report->hosts[kFailedHost.get_value()]
                                   .tolerated_blackout.value();
     delayed.black_out_hosts({kFailedHost});
-    delayed.advance_time(blackout);
+    delayed.advance_time(blackout + 800ms);  // Includes the handshake of a restarted daemon.
     delayed.heal_network();
     delayed.advance_time(5s);
     EXPECT_FALSE(delayed.get_host(kFailedHost).has_lost_lease)
