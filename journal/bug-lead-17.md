@@ -13,7 +13,8 @@ estimate, for a candidate that has just restarted. Two rules keep every safety w
 - A follower's estimate advances 0.2% slower than its own clock. It used to keep the highest offset of the whole term, so a faster clock
   ran ahead of the leader's without bound.
 
-**Cost and limit.** Time without a leader now counts, as it already did for a leader that outlasted a stall. If every daemon is down at
-once, the time since the last entry is still lost, which only lengthens waits.
+If every daemon is down at once, no estimate survives. So while a VM is down after a host's failure, an idle leader appends an empty entry every 10 s.
+
+**Cost.** Those entries. Time without a leader now counts, as it already did for a leader that outlasted a stall.
 
 **Test.** `ClusterClockTest`.

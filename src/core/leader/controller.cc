@@ -15,6 +15,7 @@ constexpr Duration kMaxReportAge = 1s;
 // Bounds the leader's share of time in the planner under a stream of requests.
 constexpr Duration kPlanIntervalPerItem = 25us;
 constexpr std::size_t kOversizedVmsPerItem = 16;
+constexpr std::int64_t kTimeRecordIntervalMs = 10'000;
 
 // A host repeats a report until it commits. Appending the repetitions would lengthen the log
 // fastest when commits are slowest.
@@ -118,6 +119,21 @@ void Controller::append_entries(const ClusterState& applied,
   }
   if (times.now >= plan_time_) {
     append_plan(times);
+  }
+  record_time_if_due(times);
+}
+
+// If every daemon restarts at once, the cluster time continues from the last entry. That would
+// erase the downtime of a VM that waits while the log is idle.
+void Controller::record_time_if_due(const LeaderTimes& times) {
+  const ClusterState& state = log_.get_state();
+  if (times.cluster_time_ms <
+      std::max(state.get_cluster_time_ms(), time_check_ms_) + kTimeRecordIntervalMs) {
+    return;
+  }
+  time_check_ms_ = times.cluster_time_ms;
+  if (std::ranges::any_of(state.get_vms(), [](const Vm& vm) { return vm.failure_id != 0; })) {
+    log_.append_empty_entry(times);
   }
 }
 

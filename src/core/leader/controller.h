@@ -38,6 +38,7 @@ class Controller {
   void add_lease_decisions(const ClusterState& applied, const LeaseReport& report,
                            const LeaderTimes& times, CommandList& commands);
   void append_plan(const LeaderTimes& times);
+  void record_time_if_due(const LeaderTimes& times);
 
   RaftNode& raft_;
   Term term_;
@@ -53,6 +54,7 @@ class Controller {
   PlanHints plan_hints_;
   MonotonicTime plan_time_;
   MonotonicTime earliest_plan_time_;
+  std::int64_t time_check_ms_ = 0;  // When record_time_if_due() last looked for a VM that is down.
 };
 
 }  // namespace qfence

@@ -29,6 +29,29 @@ TEST(ClusterClockTest, ElectionNeitherErasesNorAddsTime) {
   }
 }
 
+TEST(ClusterClockTest, RestartOfEveryDaemonKeepsTheDowntimeOfAQueuedVm) {
+  RunningCluster cluster({.host_count = 3});
+  cluster_pb::Command command;
+  for (const char* name : {"a", "b", "c"}) {
+    *command.mutable_apply_vms()->add_vms() = make_vm_spec(name, 12288);
+  }
+  cluster.commit_change(HostId(1), command);
+  cluster.advance_time(3s);
+  cluster.get_host(HostId(3)).cut_power();
+  cluster.advance_time(130s);
+  ASSERT_EQ(cluster.get_state().count_vms(VmState::kQueued), 1U);
+  const Duration initial_time = read_cluster_time(cluster, cluster.find_leader());
+  for (const HostId host : make_host_range(1, 2)) {
+    cluster.get_host(host).get_daemon().kill_process();
+  }
+  cluster.advance_time(1s);
+  for (const HostId host : make_host_range(1, 2)) {
+    cluster.get_host(host).start_processes();
+  }
+  cluster.advance_time(5s);
+  EXPECT_GE(read_cluster_time(cluster, cluster.find_leader()), initial_time - 10s);
+}
+
 TEST(ClusterClockTest, FollowerWithAFasterClockDoesNotRunAhead) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     RunningCluster cluster({.seed = seed});
