@@ -132,10 +132,13 @@ class DomainGuard {
       const std::string xml = format_node(status.child("domstatus").child("domain"));
       // Read after has_supervisor(), so that it reflects the release that ended a supervisor.
       const std::shared_ptr<const ClusterState> state = update_list() ? get_state_() : nullptr;
-      const Vm* vm = state ? state->find_vm(find_original_vm(list_, name, xml)) : nullptr;
-      // A domain that ran before the VM was added or enabled is no second copy until the VM runs.
       const bool is_earlier = !has_checked_ || previous_pids.contains(pid);
-      if (vm == nullptr || (is_earlier && vm->state != VmState::kRunning)) {
+      const Vm* vm = nullptr;
+      if (state) {
+        vm = is_earlier ? find_running_original(*state, name, xml)
+                        : state->find_vm(find_original_vm(list_, name, xml));
+      }
+      if (vm == nullptr) {
         tolerated_pids_.insert(pid);
       } else if (!kill_copy(Process(pid), name, xml, *vm)) {
         interval = is_earlier ? interval : kExecutionPollInterval;

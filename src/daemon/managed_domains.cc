@@ -31,7 +31,7 @@ std::string format_disk_key(const WritableDisk& disk) {
 // A domain runs without a supervisor before its adoption and after its release.
 bool is_exclusively_managed(const Vm& vm) {
   return vm.origin != InstanceOrigin::kAdoption && !is_being_released(vm) &&
-         (vm.is_active() || vm.host.is_set());
+         (vm.is_active() || (vm.is_enabled && vm.state == VmState::kError) || vm.host.is_set());
 }
 
 constexpr std::string_view kDatastoreKind = "datastore";
@@ -174,6 +174,28 @@ std::string encode_managed_domains(const ClusterState& state) {
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,
                              const std::string& xml) {
   return find_claiming_vm(managed_domains, domain_name, list_disk_images(xml, domain_name, false));
+}
+
+const Vm* find_running_original(const ClusterState& state, const std::string& domain_name,
+                                const std::string& xml) {
+  const auto is_running = [](const Vm* vm) {
+    return vm != nullptr && vm->state == VmState::kRunning && is_exclusively_managed(*vm);
+  };
+  for (const WritableDisk& image : list_disk_images(xml, domain_name, false)) {
+    for (const auto& [id, claim] : state.get_data().disk_claims.list_claims(image.identity)) {
+      if (const Vm* vm = state.find_vm(id); image.role != ImageRole::kBacking &&
+                                            image.excludes(claim) && is_running(vm) &&
+                                            collect_disk_images(*vm->spec).contains(claim)) {
+        return vm;
+      }
+    }
+  }
+  const Vm* vm = state.find_vm(domain_name);
+  if (!is_running(vm)) {
+    return nullptr;
+  }
+  const std::string uuid = get_domain_uuid(vm->spec->libvirt_xml());
+  return uuid.empty() || uuid == get_domain_uuid(xml) ? vm : nullptr;
 }
 
 bool has_supervisor(const HostRuntimeOptions& options, const std::string& domain_name) {

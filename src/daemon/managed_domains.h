@@ -22,6 +22,11 @@ std::string encode_managed_domains(const ClusterState& state);
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,
                              const std::string& xml);
 
+// For a domain that may have run before the VM was added or changed: returns a running VM whose
+// current disks it writes, or whose name it has without a UUID that tells them apart, or null.
+const Vm* find_running_original(const ClusterState& state, const std::string& domain_name,
+                                const std::string& xml);
+
 bool has_supervisor(const HostRuntimeOptions& options, const std::string& domain_name);
 
 // Fails if the domain would be a second copy, or if it writes a datastore and qfenced does not

@@ -1,8 +1,7 @@
 #include "libvirt/domain_xml.h"
 
 #include <algorithm>
-#include <boost/uuid/name_generator_sha1.hpp>
-#include <boost/uuid/uuid_io.hpp>
+#include <filesystem>
 
 #include "base/text.h"
 #include "formats/domain_xml/device_repairs.h"
@@ -13,11 +12,6 @@ namespace qfence {
 namespace {
 
 constexpr const char* kMarkerElement = "qfence:instance";
-
-std::string derive_uuid(const std::string& vm_name) {
-  const boost::uuids::name_generator_sha1 generate_uuid(boost::uuids::ns::url());
-  return to_string(generate_uuid("urn:qfence:vm:" + vm_name));
-}
 
 // libvirt generates a missing UUID anew for each transient domain, so the guest would find other
 // hardware after a failover. It refuses a domain without the other values.
@@ -152,6 +146,22 @@ void assign_standby_export(pugi::xml_node image, const DomainOwner& source,
   }
 }
 
+bool has_same_variables(pugi::xml_node stored, pugi::xml_node live) {
+  const auto identify_variables = [](pugi::xml_node domain) {
+    const pugi::xml_node element = domain.child("os").child("nvram");
+    return element.child("source")
+               ? identify_source(element.child("source"))
+               : std::filesystem::path(element.child_value()).lexically_normal().string();
+  };
+  const std::string identity = identify_variables(live);
+  // Without a path, libvirt derives one from the domain's name.
+  const bool is_default =
+      identify_variables(stored).empty() &&
+      stored.select_node("os[@firmware='efi' or loader/@type='pflash']") &&
+      identity.find(fmt::format("/nvram/{}_VARS.", live.child_value("name"))) != std::string::npos;
+  return identity.empty() || is_default || identity == identify_variables(stored);
+}
+
 }  // namespace
 
 Result<std::string> prepare_launch_xml(const std::string& xml, const DefinitionContext& context,
@@ -192,10 +202,21 @@ Status check_adopted_xml(const std::string& live_xml, const std::string& stored_
     differences.push_back(
         fmt::format("its size ({} KiB and {} vCPUs)", live.memory_kib, live.vcpus));
   }
+  // libvirt finds a TPM's state by the domain's UUID.
+  constexpr const char* kPersistentTpm = "/domain/devices/tpm/backend[@persistent_state='yes']";
+  const bool has_tpm = !document.select_nodes(kPersistentTpm).empty();
+  const pugi::xml_document stored_document = parse_xml(stored_xml);
   if (const std::string uuid = get_domain_uuid(live_xml);
       uuid != get_domain_uuid(stored_xml) &&
-      get_domain_uuid(stored_xml) != derive_uuid(document.child("domain").child_value("name"))) {
+      (has_tpm ||
+       get_domain_uuid(stored_xml) != derive_uuid(document.child("domain").child_value("name")))) {
     differences.push_back("its UUID (" + uuid + ")");
+  }
+  if (has_tpm && !stored_document.select_node(kPersistentTpm)) {
+    differences.emplace_back("its TPM");
+  }
+  if (!has_same_variables(stored_document.child("domain"), document.child("domain"))) {
+    differences.emplace_back("its UEFI variables");
   }
   if (!differences.empty()) {
     return make_error(ErrorCode::kConflict,

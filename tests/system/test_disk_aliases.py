@@ -57,3 +57,12 @@ def test_hook_admits_writer_of_datastore_only_with_a_current_list(lab):
     refusal = run_hook(lab, "r2-h1", "copy", xml)
     assert refusal.returncode and "writes datastore san" in refusal.stderr
     assert run_hook(lab, "r2-h1", "local", xml.replace(str(path), "/local.img")).returncode == 0
+
+
+def test_hook_refuses_link_to_disk_of_vm(lab):
+    xml, path = create_file_guest(lab, "db")
+    add_vm(lab, "db", xml, initial_hosts=["r1"])
+    wait_for_list_entry(lab, "managed-domains", path)
+    link = path.with_suffix(".link")
+    link.symlink_to(path)
+    assert "VM db" in run_hook(lab, "r2-h1", "copy", xml.replace(str(path), str(link))).stderr

@@ -22,13 +22,14 @@ const Vm* find_conflicting_vm(const ClusterState& state, VmId id, const Writable
   // An image that the VM already writes must not block its snapshots, or its own export.
   const bool is_new_writer = state.has_feature_version(2) && disk.is_written() &&
                              std::ranges::none_of(claims, [&](const auto& claim) {
-                               return claim.first == id && claim.second.is_written();
+                               return claim.first == id && claim.second.is_written() &&
+                                      claim.second.is_shareable == disk.is_shareable;
                              });
   for (const auto& [claimant, claim] : claims) {
     const Vm* other = state.find_vm(claimant);
     if (claimant != id && disk.excludes(claim) &&
         ((disk.is_top_image() && claim.is_top_image()) ||
-         (is_new_writer && other->epoch.is_set()))) {
+         (is_new_writer && (claim.is_written() || other->epoch.is_set())))) {
       return other;
     }
   }

@@ -9,8 +9,9 @@ namespace qfence {
 // that only has a reservation is listed too, so that no other VM takes its disks during a recovery.
 std::vector<ActiveDisk> list_active_disks(const ClusterState& state);
 
-// Returns a VM whose claim keeps the VM `id` from using `disk`, or null. Until a VM has run, only
-// its top images count, so the order of an inventory's VMs has no effect. A start checks the rest.
+// Returns a VM whose claim keeps the VM `id` from using `disk`, or null. A VM's backing images
+// count only once it has run, so the order of an inventory's VMs has no effect. A start checks them
+// too.
 const Vm* find_conflicting_vm(const ClusterState& state, VmId id, const WritableDisk& disk);
 
 }  // namespace qfence

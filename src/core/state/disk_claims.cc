@@ -26,7 +26,17 @@ WritableDiskSet collect_writable_disks(const cluster_pb::VmSpec& spec,
 
 WritableDiskSet collect_disk_images(const cluster_pb::VmSpec& spec,
                                     const cluster_pb::VmSpec* pending_spec) {
-  return collect_from_specs(spec, pending_spec, list_disk_images);
+  WritableDiskSet images = collect_from_specs(spec, pending_spec, list_disk_images);
+  // Only a host knows whether an NBD server is a shard of the block service. The added claim is
+  // shareable, so that exports of one name on two other servers do not conflict.
+  for (const WritableDisk& image : WritableDiskSet(images)) {
+    const std::size_t server_index = image.identity.find('@');
+    if (image.is_written() && image.identity.starts_with("nbd:") &&
+        server_index != std::string::npos && image.identity[server_index + 1] != '/') {
+      images.insert({image.identity.substr(0, server_index), true, ImageRole::kAuxiliary});
+    }
+  }
+  return images;
 }
 
 void DiskClaims::add_claims(VmId vm, const WritableDiskSet& disks) {

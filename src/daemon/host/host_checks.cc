@@ -110,7 +110,7 @@ std::vector<HostCheck> check_libvirt(const HostRuntimeOptions& options,
                         fmt::format("VM {} has a persistent definition on this host, so autostart, "
                                     "libvirt-guests or a managed save could start a second copy",
                                     name),
-                        "run: virsh undefine --managed-save --keep-nvram " + name});
+                        "run: virsh undefine --managed-save --keep-nvram --keep-tpm " + name});
     }
   }
   return checks;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <boost/crc.hpp>
+#include <boost/uuid/name_generator_sha1.hpp>
+#include <boost/uuid/uuid_io.hpp>
 #include <cctype>
 #include <cmath>
 
@@ -278,6 +280,16 @@ Result<CheckedDefinition> check_definition(const std::string& xml,
 std::string get_domain_uuid(const std::string& xml) {
   const pugi::xml_document document = parse_xml(xml);
   return normalize_uuid(find_uuid_element(document));
+}
+
+std::string derive_uuid(const std::string& vm_name) {
+  const boost::uuids::name_generator_sha1 generate_uuid(boost::uuids::ns::url());
+  return to_string(generate_uuid("urn:qfence:vm:" + vm_name));
+}
+
+std::string get_start_uuid(const std::string& xml, const std::string& vm_name) {
+  const std::string uuid = get_domain_uuid(xml);
+  return uuid.empty() && !xml.empty() ? derive_uuid(vm_name) : uuid;
 }
 
 tl::unexpected<Error> make_uuid_conflict(const std::string& uuid, const std::string& other_vm) {

@@ -37,6 +37,10 @@ Status parse_domain(const std::string& xml, pugi::xml_document& document);
 
 // Returns the UUID in libvirt's notation, or an empty string if the domain has no valid one.
 std::string get_domain_uuid(const std::string& xml);
+// Returns the UUID that a start gives a domain without one.
+std::string derive_uuid(const std::string& vm_name);
+// Returns the one of these two that the VM starts with, or an empty string if `xml` is empty.
+std::string get_start_uuid(const std::string& xml, const std::string& vm_name);
 
 tl::unexpected<Error> make_uuid_conflict(const std::string& uuid, const std::string& other_vm);
 

@@ -1,6 +1,6 @@
 #include "formats/domain_xml/external_state.h"
 
-#include <pugixml.hpp>
+#include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
 
@@ -13,6 +13,13 @@ bool has_state_outside_disks(const std::string& xml) {
       "/domain/devices/hostdev");
   pugi::xml_document document;
   return !document.load_string(xml.c_str()) || writers.evaluate_boolean(document);
+}
+
+bool has_default_tpm(const std::string& xml) {
+  return !parse_xml(xml)
+              .select_nodes(
+                  "/domain/devices/tpm/backend[@type='emulator' and not(@persistent_state)]")
+              .empty();
 }
 
 }  // namespace qfence

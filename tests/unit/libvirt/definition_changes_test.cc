@@ -234,6 +234,19 @@ TEST(PreparedDefinitionTest, FloppyDriveGetsNoErrorPolicy) {
       "1");
 }
 
+TEST(PreparedDefinitionTest, AdoptionNeedsTheTpmStateAndVariablesOfTheDomain) {
+  const std::string uuid = "<uuid>" + std::string(32, '1') + "</uuid>";
+  const std::string tpm = "<tpm><backend type='emulator' persistent_state='yes'/></tpm>";
+  const std::string live = "<domain><name>db</name><memory>1024</memory>" + uuid +
+                           "<os><nvram>/srv/db.fd</nvram></os><devices>" + tpm +
+                           "</devices></domain>";
+  for (const std::string& omitted : {uuid, tpm, std::string("/srv"), std::string()}) {
+    const std::string xml = std::string(live).erase(live.find(omitted), omitted.size());
+    EXPECT_EQ(check_adopted_xml(live, prepare_start(xml), Epoch(9)).has_value(), omitted.empty())
+        << omitted;
+  }
+}
+
 TEST(PreparedDefinitionTest, RenamedCloneIsUnmanaged) {
   std::string xml = prepare_start(format_domain(""));
   EXPECT_FALSE(get_managed_epoch(xml.replace(xml.find(">db<"), 4, ">clone<")).is_set());

@@ -136,6 +136,14 @@ TEST_F(DatastoreTest, InspectionOfOtherDisksIsRefused) {
   EXPECT_TRUE(has_storage_barrier(get_state(), get_vm("db")));
 }
 
+TEST_F(DatastoreTest, TpmThatIsPersistentByDefaultHasNoBarrier) {
+  std::string definition = make_definition(rbd_disk_);
+  definition.insert(definition.find("</devices>"), "<tpm><backend type='emulator'/></tpm>");
+  start_vm("db", "r1-h1", 1024, definition);
+  ASSERT_TRUE(inspect_guest());
+  EXPECT_FALSE(has_storage_barrier(get_state(), get_vm("db")));
+}
+
 TEST_F(DatastoreTest, InspectionAfterRevokeIsRefused) {
   start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
   revoke_host("r1-h1");

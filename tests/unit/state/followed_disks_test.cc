@@ -82,5 +82,29 @@ TEST_F(FollowedDisksTest, LeaderRefusesUuidOfConcurrentRequest) {
   EXPECT_FALSE(prepare_request(get_state(), get_health(), command));
 }
 
+TEST_F(FollowedDisksTest, RefusesUuidThatAnotherVmDerivesFromItsName) {
+  cluster_pb::Command command = parse_command(make_inventory(
+      "clone", "<domain><uuid>84d1c41c-e09f-505f-a22b-acff70d54c61</uuid></domain>"));
+  EXPECT_FALSE(prepare_request(get_state(), get_health(), command));
+}
+
+TEST_F(FollowedDisksTest, ExportWithServerConflictsOnlyWithTheBlockService) {
+  const auto define_vm = [&](const std::string& name, const std::string& host) {
+    return submit(
+               make_inventory(name, "<domain><devices><disk><source protocol='nbd' name='data'>" +
+                                        host + "</source></disk></devices></domain>"))
+        .status;
+  };
+  EXPECT_TRUE(define_vm("first", "<host name='127.0.0.1'/>"));
+  EXPECT_TRUE(define_vm("second", "<host name='127.0.0.2'/>"));
+  EXPECT_FALSE(define_vm("second", ""));
+}
+
+TEST_F(FollowedDisksTest, RefusesUefiVariablesOfAnotherVm) {
+  const std::string xml = "<domain><os><nvram>/variables</nvram></os></domain>";
+  execute(make_inventory("first", xml));
+  EXPECT_THAT(get_refusal(make_inventory("second", xml)), HasSubstr("by VM first"));
+}
+
 }  // namespace
 }  // namespace qfence

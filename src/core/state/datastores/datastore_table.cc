@@ -88,6 +88,7 @@ void DatastoreTable::index_vm(const Vm& vm) {
     const WritableDiskSet disks = collect_writable_disks(*vm.spec);
     entry.current = list_disk_datastores(*this, disks);
     entry.is_fenceable = !entry.current.empty() && is_fenceable(*this, *vm.spec, disks);
+    entry.has_default_tpm = entry.is_fenceable && has_default_tpm(vm.spec->libvirt_xml());
     entry.required =
         vm.pending_spec
             ? list_disk_datastores(*this, collect_writable_disks(*vm.spec, vm.pending_spec.get()))

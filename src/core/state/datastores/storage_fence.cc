@@ -344,6 +344,9 @@ bool awaits_inspection(const ClusterState& state, const Vm& vm) {
 bool has_storage_barrier(const ClusterState& state, const Vm& vm) {
   const DatastoreTable& table = get_datastores(state);
   const VmDatastores& datastores = table.get_vm_datastores(vm.id);
+  if (datastores.has_default_tpm && state.has_feature_version(2)) {
+    return false;
+  }
   return datastores.is_fenceable && std::ranges::all_of(datastores.current, [&](DatastoreId id) {
            const Datastore& datastore = *table.find_datastore(id);
            // An alias registers the same key, and its guests would be rejected by a fence too.

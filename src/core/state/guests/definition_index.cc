@@ -14,7 +14,7 @@ void DefinitionIndex::index_vm(const Vm& vm) {
   const Result<CheckedDefinition> checked =
       check_definition(spec.libvirt_xml(), get_definition_context(spec));
   Definition& definition = definitions_.get_mutable(vm.id.get_value());
-  definition = {get_domain_uuid(spec.libvirt_xml()),
+  definition = {get_start_uuid(spec.libvirt_xml(), spec.name()),
                 checked ? "" : sanitize_text(checked.error().message),
                 list_required_offers(spec.libvirt_xml()),
                 list_pool_needs(vm.spec->libvirt_xml(), vm.spec->memory_mib())};

@@ -5,8 +5,7 @@ namespace qfence {
 UuidChecker::UuidChecker(const ClusterState& state, const cluster_pb::ApplyVms& command)
     : state_(state) {
   for (const cluster_pb::VmSpec& spec : command.vms()) {
-    const std::string& uuid = uuids_[spec.name()] =
-        spec.libvirt_xml().empty() ? "" : get_domain_uuid(spec.libvirt_xml());
+    const std::string& uuid = uuids_[spec.name()] = get_start_uuid(spec.libvirt_xml(), spec.name());
     first_names_.emplace(uuid, spec.name());
   }
 }

@@ -1,0 +1,40 @@
+#include <gtest/gtest.h>
+
+#include "cluster_model/cluster_model.h"
+#include "daemon/managed_domains.h"
+
+namespace qfence {
+namespace {
+
+TEST(RunningOriginalTest, EarlierDomainIsACopyOnlyWithTheUuidOrACurrentDisk) {
+  const auto make_xml = [](char uuid_digit, const std::string& path) {
+    return fmt::format(
+        "<domain><uuid>{}</uuid><devices><disk><source file='{}'/></disk></devices></domain>",
+        std::string(32, uuid_digit), path);
+  };
+  ClusterModel model(make_uniform_hosts(3, 1, {1024, 1}));
+  for (const char* path : {"/current", "/pending"}) {
+    model.execute(fmt::format(
+        R"(apply_vms {{ vms {{ name: 'db' memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})",
+        make_xml('1', path)));
+    model.settle();
+  }
+  const ClusterState& state = model.get_state();
+  EXPECT_NE(find_running_original(state, "other", make_xml('2', "/current")), nullptr);
+  EXPECT_NE(find_running_original(state, "db", make_xml('1', "/other")), nullptr);
+  EXPECT_EQ(find_running_original(state, "other", make_xml('2', "/pending")), nullptr);
+  EXPECT_EQ(find_running_original(state, "db", make_xml('2', "/other")), nullptr);
+}
+
+TEST(ManagedDomainsTest, ListsEnabledVmInError) {
+  ClusterModel model(make_uniform_hosts(3, 1, {1024, 1}));
+  model.execute(
+      "apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 max_restart: 0 max_relocate: 0 } }");
+  model.settle();
+  model.report_instance(model.locate_vm("db"), "db", InstancePhase::kStopped, StopCause::kCrashed);
+  ASSERT_EQ(model.get_vm("db").state, VmState::kError);
+  EXPECT_EQ(find_original_vm(encode_managed_domains(model.get_state()), "db", ""), "db");
+}
+
+}  // namespace
+}  // namespace qfence
