@@ -14,6 +14,7 @@
 #include "libvirt/image_locks.h"
 #include "libvirt/running_disks.h"
 #include "libvirt/top_image.h"
+#include "libvirt/tpm_state_guard.h"
 
 namespace qfence {
 namespace {
@@ -50,6 +51,7 @@ Result<DomainProcesses> find_processes(const LibvirtDriverOptions& options,
 Process attach_processes(DomainProcesses processes, ControlChannel& control) {
   if (processes.tpm.process.is_open()) {
     ControlChannel::send_line(fmt::format("helper {}", processes.tpm.process.get_pid()));
+    start_tpm_state_guard(processes.tpm.state_directory);
   }
   control.call_watchdog(fmt::format("attach {}", processes.qemu.get_pid()), "attached");
   return std::move(processes.qemu);
@@ -77,10 +79,11 @@ Status clear_domain_name(const LibvirtDriverOptions& options) {
     return xml.error().code == ErrorCode::kNotFound ? Status() : tl::unexpected(xml.error());
   }
   if (virDomainIsPersistent(domain->get()) == 1) {
-    return make_error(ErrorCode::kConflict,
-                      "domain {0} has a persistent definition on host {1}, which could start a "
-                      "second copy; run there: virsh undefine --managed-save --keep-nvram {0}",
-                      options.name, options.owner.host);
+    return make_error(
+        ErrorCode::kConflict,
+        "domain {0} has a persistent definition on host {1}, which could start a "
+        "second copy; run there: virsh undefine --managed-save --keep-nvram --keep-tpm {0}",
+        options.name, options.owner.host);
   }
   if (!get_managed_epoch(*xml).is_set()) {
     return make_error(ErrorCode::kConflict,

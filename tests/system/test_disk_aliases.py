@@ -66,3 +66,11 @@ def test_hook_refuses_link_to_disk_of_vm(lab):
     link = path.with_suffix(".link")
     link.symlink_to(path)
     assert "VM db" in run_hook(lab, "r2-h1", "copy", xml.replace(str(path), str(link))).stderr
+
+
+def test_remedy_for_a_persistent_definition_keeps_the_tpm_state(lab):
+    xml, _ = create_file_guest(lab, "db")
+    for host in lab.hosts:
+        run_virsh(lab, host, "define", "/dev/stdin", xml=xml)
+    add_vm(lab, "db", xml, max_restart=0, max_relocate=0)
+    assert "--keep-tpm db" in wait_for_state(lab, "db", "error")["reason"]
