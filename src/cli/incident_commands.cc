@@ -37,6 +37,20 @@ std::string format_csv(const Json& elements, const std::vector<std::string>& key
   return text;
 }
 
+std::string describe_estimates(const Json& incidents) {
+  std::vector<std::string> ids;
+  for (const Json& incident : incidents) {
+    if (incident.value("is_estimate", false)) {
+      ids.push_back(format_value(incident.at("id")));
+    }
+  }
+  return ids.empty()
+             ? ""
+             : fmt::format(
+                   "The times of incident {} are estimates; the outage may have been longer.\n",
+                   fmt::join(ids, ", "));
+}
+
 std::string format_incidents(const Json& incidents) {
   return format_table(incidents, {{"ID", "id"},
                                   {"FAULT", "fault_time_ms", format_time},
@@ -47,7 +61,8 @@ std::string format_incidents(const Json& incidents) {
                                   {"DOWN", "down_count"},
                                   {"MAX DOWNTIME", "max_downtime_ms", format_duration},
                                   {"FIRST HOST", "first_host"},
-                                  {"REASON", "reason"}});
+                                  {"REASON", "reason"}}) +
+         describe_estimates(incidents);
 }
 
 std::string format_incident(const Json& response) {

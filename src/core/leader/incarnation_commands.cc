@@ -22,8 +22,9 @@ std::uint32_t get_time_since_renewal_ms(const ClusterState& state, const LeaseRe
   if (index >= report.hosts.size() || !report.hosts[index].estimated_fence_time) {
     return 0;
   }
-  const MonotonicTime renewal_time = *report.hosts[index].estimated_fence_time - kFenceMargin -
-                                     from_milliseconds(state.get_settings().lease_ms());
+  const MonotonicTime renewal_time = report.hosts[index].last_renewal_time.value_or(
+      *report.hosts[index].estimated_fence_time - kFenceMargin -
+      from_milliseconds(state.get_settings().lease_ms()));
   return to_milliseconds(std::clamp<Duration>(report.time - renewal_time, 0s, 24h));
 }
 
@@ -68,6 +69,12 @@ MonotonicTime add_fences(const ClusterState& state, const LeaseReport& report,
     cluster_pb::Fenced& fenced = *commands.emplace_back().mutable_fenced();
     fenced.set_host(fence.host.get_value());
     fenced.set_incarnation(fence.incarnation.get_value());
+    if (const std::size_t index = fence.host.get_value(); state.has_feature_version(2) &&
+                                                          index < report.hosts.size() &&
+                                                          report.hosts[index].last_renewal_time) {
+      fenced.set_time_since_renewal_ms(to_milliseconds(
+          std::max<Duration>(times.now - *report.hosts[index].last_renewal_time, 0s)));
+    }
   }
   return times.now;  // The report may hold later fences.
 }

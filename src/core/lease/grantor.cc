@@ -222,6 +222,10 @@ ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) {
       observation.set_kind(kind);
       // The lower limit bounds the interval over which clocks drift.
       observation.set_remaining_ms(encode_milliseconds(std::max(time - now, -kFenceMargin)));
+      if (const HostGrants& grants = records_.get_value(host);
+          grants.incarnation == host_view.incarnation && grants.leased_renewal_time > now - 500h) {
+        observation.set_time_since_renewal_ms(to_milliseconds(now - grants.leased_renewal_time));
+      }
     };
     HostGrants& record = records_[host];
     if (record.abandoned_incarnation == host_view.incarnation) {

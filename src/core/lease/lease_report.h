@@ -31,6 +31,7 @@ struct LeaseHostReport {
       min_lease;  // Of its watchdog device. Empty until it announces its health.
   // Set for an unfenced incarnation that is silent or revoked. In this host's clock.
   std::optional<MonotonicTime> estimated_fence_time;
+  std::optional<MonotonicTime> last_renewal_time;  // Likewise, if a voter has reported it.
 };
 
 struct RevocableIncarnation {

@@ -19,6 +19,7 @@ void LeaseReportPublisher::handle_voter_report(HostId voter, const lease_pb::Vot
                                                MonotonicTime now) {
   suspicions_.handle_report(voter, report, now);
   prover_.handle_report(voter, report, now);
+  renewal_times_.handle_report(voter, report, now);
   next_evaluation_time_ =
       std::min(next_evaluation_time_, last_evaluation_time_ + kEvaluationInterval);
 }
@@ -112,6 +113,7 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicT
     if (state == IncarnationState::kRevoked ||
         (state == IncarnationState::kActive && host_report.is_unreachable)) {
       host_report.estimated_fence_time = grantor_.estimate_fence_time(host);
+      host_report.last_renewal_time = renewal_times_.find_last_renewal(host);
     }
   }
   service_links_.update_timers(*report);

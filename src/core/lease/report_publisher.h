@@ -3,6 +3,7 @@
 #include "core/lease/fence_proof.h"
 #include "core/lease/grantor.h"
 #include "core/lease/holder.h"
+#include "core/lease/renewal_times.h"
 #include "core/lease/service_links.h"
 #include "core/lease/suspicion.h"
 
@@ -37,6 +38,7 @@ class LeaseReportPublisher {
   const LeaseGrantor& grantor_;
   SuspicionTable suspicions_{context_, contact_, peers_};
   FenceProver prover_{context_};
+  RenewalTimes renewal_times_{context_};
   ServiceLinkTimers service_links_{context_, peers_};
 
   std::vector<RevocableIncarnation> revocable_;

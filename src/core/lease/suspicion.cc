@@ -83,7 +83,8 @@ std::vector<RevocableIncarnation> SuspicionTable::find_revocable(MonotonicTime n
   for (const auto& [host, suspect] : suspects_) {
     if (suspect.is_abandoned) {
       revocable.push_back(
-          {host, suspect.incarnation, "its watchdog stopped the VMs and abandoned the lease"});
+          {host, suspect.incarnation,
+           "it restarted, or its watchdog stopped the VMs and abandoned the lease"});
     } else if (has_lost_lease(host, suspect, now)) {
       revocable.push_back(
           {host, suspect.incarnation, "it did not renew its lease with a majority of the voters"});

@@ -101,12 +101,13 @@ std::optional<std::int64_t> IncidentLog::find_fault_time_ms(const Vm& vm) const 
 }
 
 void IncidentLog::record_outcome(const Vm& vm, const Host* recovery_host,
-                                 std::int64_t cluster_time_ms) {
+                                 const ClusterState& state) {
   for (std::uint64_t id = vm.failure_id; const auto position = find_down_row(id, vm.id);) {
-    AffectedVm& row =
-        *failures_.get_mutable()[position->first].get_mutable().mutable_vms(position->second);
+    HostFailure& failure = failures_.get_mutable()[position->first].get_mutable();
+    failure.set_is_measured(failure.is_measured() && !has_clock_gap(state, failure));
+    AffectedVm& row = *failure.mutable_vms(position->second);
     row.set_outcome(recovery_host != nullptr ? AffectedVm::RECOVERED : AffectedVm::WITHDRAWN);
-    row.set_end_time_ms(cluster_time_ms);
+    row.set_end_time_ms(state.get_cluster_time_ms());
     row.set_recovery_host(recovery_host != nullptr ? recovery_host->get_name() : "");
     id = row.previous_failure_id();
   }
@@ -131,6 +132,12 @@ std::vector<Incident> IncidentLog::list_incidents() const {
     first += std::ssize(incidents.back());
   }
   return incidents;
+}
+
+bool has_clock_gap(const ClusterState& state, const HostFailure& failure) {
+  constexpr std::int64_t kToleranceMs = 2000;
+  return state.get_wall_time_ms() - failure.fault_wall_time_ms() >
+         state.get_cluster_time_ms() - failure.fault_time_ms() + kToleranceMs;
 }
 
 void record_host_failure(Transaction& transaction, const Host& host,
@@ -163,12 +170,22 @@ void record_host_failure(Transaction& transaction, const Host& host,
   }
 }
 
-void record_host_fence(Transaction& transaction, const Host& host) {
+void record_host_fence(Transaction& transaction, const Host& host,
+                       const cluster_pb::Fenced& command) {
   HostFailure* failure = transaction.get_data().incidents.find_mutable_failure(host);
   if (failure == nullptr) {
     return;
   }
   failure->set_fenced_time_ms(transaction.get_time_ms());
+  if (command.has_time_since_renewal_ms()) {
+    // A host can renew until it learns of its revocation.
+    const std::int64_t elapsed_ms = std::max<std::int64_t>(
+        command.time_since_renewal_ms(), transaction.get_time_ms() - failure->revoked_time_ms());
+    failure->set_fault_time_ms(transaction.get_time_ms() - elapsed_ms);
+    failure->set_fault_wall_time_ms(transaction.get_state().get_wall_time_ms() - elapsed_ms);
+    failure->set_is_measured(true);
+    return;
+  }
   // The fence follows the last renewal by at least a lease and the margin. That bounds the fault of
   // a host which the leader still heard.
   const std::int64_t latest_fault_ms = transaction.get_time_ms() - to_milliseconds(kFenceMargin) -
@@ -184,7 +201,7 @@ void update_incidents(Transaction& transaction, Vm& vm) {
   const bool is_recovered = vm.state == VmState::kRunning && host->state == HostState::kOnline;
   if (is_recovered || !vm.is_enabled) {
     transaction.get_data().incidents.record_outcome(vm, is_recovered ? host : nullptr,
-                                                    transaction.get_time_ms());
+                                                    transaction.get_state());
     vm.failure_id = 0;
   }
 }

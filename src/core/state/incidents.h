@@ -6,11 +6,14 @@
 #include <vector>
 
 #include "base/result.h"
+#include "core/state/cluster.pb.h"
 #include "core/state/host.h"
 #include "core/state/incident.pb.h"
 #include "core/state/vm.h"
 
 namespace qfence {
+
+class ClusterState;
 
 using HostFailurePointer = CopyOnWrite<cluster_pb::HostFailure>;
 // The failures of the hosts that failed together, in the order of their revocations. Never empty.
@@ -32,7 +35,7 @@ class IncidentLog {
   void mark_host_removed(const Host& host);
   // Ends the VM's downtime in vm.failure_id and in each earlier failure that it was still down
   // from.
-  void record_outcome(const Vm& vm, const Host* recovery_host, std::int64_t cluster_time_ms);
+  void record_outcome(const Vm& vm, const Host* recovery_host, const ClusterState& state);
   // For a snapshot's records, oldest first.
   Status restore_failure(const cluster_pb::HostFailure& failure);
 
@@ -53,10 +56,15 @@ class IncidentLog {
 
 class Transaction;
 
+// Whether the wall clock has advanced further than cluster time since the fault. Cluster time stops
+// while all hosts are down.
+bool has_clock_gap(const ClusterState& state, const cluster_pb::HostFailure& failure);
+
 // Adds the host, which is being revoked, and its enabled VMs to an incident.
 void record_host_failure(Transaction& transaction, const Host& host,
                          std::int64_t time_since_fault_ms);
-void record_host_fence(Transaction& transaction, const Host& host);
+void record_host_fence(Transaction& transaction, const Host& host,
+                       const cluster_pb::Fenced& command);
 // Call after each change of a VM that has a failure_id.
 void update_incidents(Transaction& transaction, Vm& vm);
 

@@ -86,6 +86,12 @@ Json encode_progress(Incident incident) {
   return points;
 }
 
+bool is_estimate(const ClusterView& view, const HostFailurePointer& failure) {
+  return !failure->is_measured() ||
+         (has_clock_gap(view.get_state(), *failure) &&
+          std::ranges::count(failure->vms(), AffectedVm::DOWN, &AffectedVm::outcome) != 0);
+}
+
 Json encode_incident_summary(const ClusterView& view, Incident incident) {
   std::map<AffectedVm::Outcome, std::size_t> counts;
   std::size_t vm_count = 0;
@@ -98,17 +104,19 @@ Json encode_incident_summary(const ClusterView& view, Incident incident) {
     }
   }
   const HostFailure& first = get_first_failure(incident);
-  return {{"id", first.incident_id()},
-          {"fault_time_ms", first.fault_wall_time_ms()},
-          {"first_host", first.host()},
-          {"reason", first.reason()},
-          {"host_count", incident.size()},
-          {"racks", collect_racks(incident)},
-          {"vm_count", vm_count},
-          {"recovered_count", counts[AffectedVm::RECOVERED]},
-          {"down_count", counts[AffectedVm::DOWN]},
-          {"withdrawn_count", counts[AffectedVm::WITHDRAWN]},
-          {"max_downtime_ms", max_downtime_ms ? Json(*max_downtime_ms) : Json()}};
+  return {
+      {"id", first.incident_id()},
+      {"fault_time_ms", first.fault_wall_time_ms()},
+      {"first_host", first.host()},
+      {"reason", first.reason()},
+      {"host_count", incident.size()},
+      {"racks", collect_racks(incident)},
+      {"vm_count", vm_count},
+      {"recovered_count", counts[AffectedVm::RECOVERED]},
+      {"down_count", counts[AffectedVm::DOWN]},
+      {"withdrawn_count", counts[AffectedVm::WITHDRAWN]},
+      {"is_estimate", std::ranges::any_of(incident, std::bind_front(is_estimate, std::cref(view)))},
+      {"max_downtime_ms", max_downtime_ms ? Json(*max_downtime_ms) : Json()}};
 }
 
 Json encode_failed_host(const HostFailure& clock, const HostFailure& failure) {

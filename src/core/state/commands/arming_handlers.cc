@@ -65,7 +65,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::AcknowledgeArmi
   if (command.is_abandoned() && current->state == HostState::kOnline &&
       state.has_feature_version(1)) {
     const HostId host_id = current->id;
-    revoke_host(transaction, host_id, "its watchdog stopped the VMs and abandoned the lease");
+    revoke_host(transaction, host_id,
+                fmt::format("{}its watchdog stopped the VMs and abandoned the lease",
+                            state.has_feature_version(2) ? "it restarted, or " : ""));
     mark_armed(transaction, transaction.get_mutable_host(host_id));
     return {};
   }

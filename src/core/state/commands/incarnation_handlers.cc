@@ -206,7 +206,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command
   FenceRecord& fence = host.fences.get_mutable().back();
   fence.fenced_revision = state.get_revision();
   fence.fenced_wall_time_ms = state.get_wall_time_ms();
-  record_host_fence(transaction, host);
+  record_host_fence(transaction, host, command);
   transaction.emit_host_event(ClusterEventKind::kHostFenced, host_id, fence.revocation_reason);
   const std::int64_t failure_start_ms = open_failure_window(transaction);
   for (const VmId id : std::vector(*host.vm_ids)) {

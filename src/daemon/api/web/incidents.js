@@ -5,11 +5,12 @@ import { showLiveDialog } from './dialogs.js';
 import { createBadge, createButton, createDetail, createElement, createScrollingTable, createTable, createText } from './dom.js';
 import { formatCount, formatDuration, formatQuantity, formatTime } from './format.js';
 
-function describeOutcome({ vm_count: vmCount, recovered_count: recovered, down_count: down, withdrawn_count: withdrawn }) {
+function describeOutcome({ vm_count: vmCount, recovered_count: recovered, down_count: down, withdrawn_count: withdrawn, is_estimate: isEstimate }) {
   return [
     `${formatCount(recovered)} of ${formatQuantity(vmCount, 'VM')} back`,
     down > 0 && `${formatCount(down)} still down`,
     withdrawn > 0 && `${formatCount(withdrawn)} disabled or removed`,
+    isEstimate && 'times are estimates, and the outage may have been longer',
   ].filter(Boolean).join(', ');
 }
 
