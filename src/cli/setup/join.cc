@@ -3,8 +3,10 @@
 #include "cli/setup/credential_client.h"
 #include "cli/setup/host_directory.h"
 #include "config/cluster_description.h"
+#include "config/configured_keyring.h"
 #include "config/daemon_config.h"
 #include "core/state/validation.h"
+#include "daemon/raft_store/state_store.h"
 #include "security/keyring.h"
 #include "security/member_list.h"
 #include "security/tokens.h"
@@ -126,6 +128,25 @@ Status commit_membership(ApiClient& client, const std::string& secret, const Can
   return tl::unexpected(response.error());
 }
 
+// An empty directory may have lost entries, so its voter counts toward no quorum. This one has
+// acknowledged nothing yet, and must count if the leader fails before the daemon's first start.
+Status create_intact_state(const std::filesystem::path& directory) {
+  const Result<DaemonConfig> config = load_daemon_config(directory / kDaemonConfigName, {});
+  QFENCE_RETURN_IF_ERROR(config);
+  const Result<KeyringPointer> keyring = load_configured_keyring(*config);
+  QFENCE_RETURN_IF_ERROR(keyring);
+  const Result<OpenedStateStore> opened = StateStore::open_directory(
+      config->state_directory,
+      {(*keyring)->get_member_list().cluster_id(), (*keyring)->get_self()});
+  QFENCE_RETURN_IF_ERROR(opened);
+  if (opened->state.hard_state.write_sequence != 0) {
+    return {};
+  }
+  return opened->store->write_batch(
+      {.hard_state = {.write_sequence = 1, .trust = DiskTrust::kUnverified},
+       .first_index = LogIndex(1)});
+}
+
 }  // namespace
 
 Result<std::string> invite_host(const ClientConfig& config, cluster_pb::HostSpec host,
@@ -168,6 +189,8 @@ Result<std::string> join_cluster(const std::string& token, const std::filesystem
   QFENCE_RETURN_IF_ERROR(daemon_config);
   QFENCE_RETURN_IF_ERROR(
       commit_membership(client, ticket->secret(), *candidate, directory, *daemon_config));
+  // After a failure the daemon starts with an empty directory, or reports the same error.
+  std::ignore = create_intact_state(directory);
   return candidate->spec.name();
 }
 

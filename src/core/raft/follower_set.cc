@@ -108,7 +108,7 @@ void FollowerSet::change_configuration(const Configuration& configuration) {
 }
 
 void FollowerSet::clear_joining_voter_if_recovered(HostId follower) {
-  if (follower == joining_voter_ && get_responsive_trust(follower) > DiskTrust::kIncomplete) {
+  if (follower == joining_voter_ && get_responsive_trust(follower) == DiskTrust::kVerified) {
     joining_voter_ = {};
   }
 }
@@ -181,8 +181,8 @@ QuorumCounter FollowerSet::count_responsive_voters(QuorumCounter counter) const 
   counter.add_voter(context_.get_disk_status());
   for (const auto& [follower, replicator] : replicators_) {
     if (replicator.has_responded() && replicator.is_responsive()) {
-      follower == joining_voter_ ? counter.add_joining_voter()
-                                 : counter.add_voter(replicator.get_acknowledging_disk_status());
+      const DiskStatus disk = replicator.get_acknowledging_disk_status();
+      follower == joining_voter_ ? counter.add_joining_voter(disk) : counter.add_voter(disk);
     }
   }
   return counter;

@@ -40,7 +40,7 @@ class FollowerSet {
                                            std::size_t max_count) const;
   // Unset if none of `targets` (empty: of all followers) is responsive and recovered.
   HostId select_successor(const std::vector<HostId>& targets) const;
-  // A joining voter becomes an ordinary one once its disk is usable.
+  // A joining voter becomes an ordinary one once it is verified.
   void clear_joining_voter_if_recovered(HostId follower);
 
  private:

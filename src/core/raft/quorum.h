@@ -49,8 +49,12 @@ class QuorumCounter {
     trusting_count_ += disk.trusts_intact_disks && rules_.trusts_intact_disks ? 1 : 0;
   }
 
-  // A voter that is being added counts toward the majority, but never toward the cold quorum.
-  void add_joining_voter() { ++verified_count_; }
+  // A voter that is being added counts toward the majority, and with an intact disk toward the cold
+  // quorum.
+  void add_joining_voter(DiskStatus disk) {
+    ++verified_count_;
+    intact_count_ += disk.trust != DiskTrust::kIncomplete && !disk.is_copy ? 1 : 0;
+  }
 
   // Copies count only up to the tolerated number of stale disks, so the other disks of a cold
   // quorum intersect every majority. After a change of the voters that the copies predate, half of

@@ -62,9 +62,11 @@ void RoleCoordinator::detect_stale_disk(LogIndex acknowledged_index) {
 void RoleCoordinator::detect_disk_copy(const raft_pb::Message& message) {
   const bool may_be_copy =
       (message.is_founding_complete() && context_.log.get_last_position().term == kFoundingTerm) ||
-      (message.has_committed_feature_version() &&
+      (message.has_committed_feature_version() && context_.log.get_last_index().is_set() &&
        context_.get_configuration().feature_version == 0);
-  if (may_be_copy && context_.hard_state.trust == DiskTrust::kUnverified &&
+  // After the first contact, such a log may be a leader's snapshot.
+  if (may_be_copy && !context_.last_leader_contact &&
+      context_.hard_state.trust == DiskTrust::kUnverified &&
       !std::exchange(context_.hard_state.is_copy, true)) {
     candidate_.discard_ballots();
   }

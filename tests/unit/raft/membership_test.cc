@@ -31,6 +31,19 @@ TEST(MembershipTest, FourthVoterJoinsAlthoughOneOfThreeHasJustCrashed) {
   EXPECT_EQ(cluster.wait_for_convergence(running_hosts), cluster.leader);
 }
 
+TEST(MembershipTest, JoinerWithAnIntactDiskCompletesABareMajority) {
+  ElectedCluster cluster({.voter_count = 7, .spare_count = 1});
+  const HostList crashed_hosts(cluster.followers.begin(), cluster.followers.begin() + 3);
+  cluster.crash_hosts(crashed_hosts);
+  HostList voters = cluster.voters;
+  HostList running_hosts = cluster.list_voters_except(crashed_hosts);
+  running_hosts.push_back(voters.emplace_back(8));
+  ASSERT_TRUE(cluster.propose_voters(cluster.leader, voters));
+  cluster.reboot_hosts({voters.back()},
+                       StoredState{{.write_sequence = 1, .trust = DiskTrust::kUnverified}});
+  EXPECT_EQ(cluster.wait_for_convergence(running_hosts), cluster.leader);
+}
+
 TEST(MembershipTest, RefusesUnsafeChanges) {
   ElectedCluster cluster({.spare_count = 2});
   const auto get_error_code = [&](const HostList& voters) {
