@@ -17,13 +17,17 @@
 #include "base/os/sockets.h"
 #include "base/os/threads.h"
 #include "watchdog/socket_table.h"
+#include "watchdog/tunnels.h"
 
 namespace qfence {
 namespace {
 
 constexpr std::uint32_t kClosedStates =
     1U << TCP_FIN_WAIT1 | 1U << TCP_CLOSING | 1U << TCP_LAST_ACK;
+constexpr const char* kDaemonCgroupPath = "/sys/fs/cgroup/system.slice/qfenced.service";
 constexpr int kNfsPort = 2049;
+constexpr int kFirstConsolePort = 5900;  // libvirt assigns the ports of VNC and SPICE upwards.
+constexpr int kLastConsolePort = 6999;
 constexpr int kRetransmissionTimer = 1;  // A value of idiag_timer.
 constexpr int kMinTimeoutCount = 3;
 // An earlier retransmission is faster than a reset, and NFS delays a second reconnection.
@@ -65,24 +69,27 @@ std::string read_tcp_timeout_count() {
   return value;
 }
 
-// The cgroups of the guests and of qfenced. Another program may use a port of Ceph's range.
-std::set<std::uint64_t> list_ceph_client_cgroups() {
-  std::set<std::uint64_t> ids;
-  const auto add_cgroup = [&](const std::filesystem::path& path) {
-    if (struct stat status{}; ::stat(path.c_str(), &status) == 0) {
-      ids.insert(status.st_ino);
-    }
-  };
-  add_cgroup("/sys/fs/cgroup/system.slice/qfenced.service");
+// Returns an id that no socket has if the cgroup does not exist.
+std::uint64_t read_cgroup_id(const std::filesystem::path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? status.st_ino : UINT64_MAX;
+}
+
+// The cgroups of the guests, and the one at extra_path.
+std::set<std::uint64_t> list_client_cgroups(const char* extra_path) {
+  std::set<std::uint64_t> ids{read_cgroup_id(extra_path)};
   std::error_code error;
   for (std::filesystem::recursive_directory_iterator entry("/sys/fs/cgroup/machine.slice", error);
        entry != end(entry); entry.increment(error)) {
     if (entry->is_directory(error)) {
-      add_cgroup(*entry);
+      ids.insert(read_cgroup_id(*entry));
     }
   }
   return ids;
 }
+
+// One unit of a closed socket's send queue is its FIN.
+bool has_unsent_data(const TcpSocketInfo& closed_socket) { return closed_socket.idiag_wqueue > 1; }
 
 // The Ceph and NFS connections whose last transmission timed out.
 std::vector<TcpSocketInfo> list_timed_out_connections() {
@@ -111,10 +118,12 @@ void reset_backed_off_connections(std::vector<TcpSocketInfo> sockets) {
   if (sockets.empty()) {
     return;
   }
-  std::erase_if(sockets, [cgroup_ids = list_ceph_client_cgroups()](const TcpSocketInfo& socket) {
-    return get_peer_address(socket).get_port() != kNfsPort &&
-           !cgroup_ids.contains(socket.cgroup_id);
-  });
+  // Another program may use a port of Ceph's range.
+  std::erase_if(sockets,
+                [cgroup_ids = list_client_cgroups(kDaemonCgroupPath)](const TcpSocketInfo& socket) {
+                  return get_peer_address(socket).get_port() != kNfsPort &&
+                         !cgroup_ids.contains(socket.cgroup_id);
+                });
   std::map<std::string, FileDescriptor> probes;  // By server address.
   for (const TcpSocketInfo& socket : sockets) {
     const SocketAddress server = get_peer_address(socket);
@@ -140,12 +149,64 @@ Status reset_storage_connections() {
     QFENCE_RETURN_IF_ERROR(sockets);
     for (const TcpSocketInfo& socket : *sockets) {
       const bool is_closed = socket.idiag_state != TCP_ESTABLISHED;
-      // One unit of a closed socket's send queue is its FIN.
-      if (is_closed && socket.idiag_wqueue > 1) {
+      if (is_closed && has_unsent_data(socket)) {
         QFENCE_RETURN_IF_ERROR(destroy_tcp_socket(socket));
       } else if (is_closed || is_storage_port(get_peer_address(socket).get_port())) {
         std::ignore = destroy_tcp_socket(socket);
       }
+    }
+  }
+  return {};
+}
+
+Status discard_unsent_data(const std::set<std::string>& peers) {
+  const bool uses_ceph = std::ranges::any_of(peers, [](const std::string& peer) {
+    return is_ceph_port(parse_socket_address(peer).value_or(SocketAddress()).get_port());
+  });
+  // A listing can miss a socket while others change.
+  for (int listing_index = 0; listing_index < 2; ++listing_index) {
+    const auto sockets = list_tcp_sockets(kClosedStates);
+    QFENCE_RETURN_IF_ERROR(sockets);
+    for (const TcpSocketInfo& socket : *sockets) {
+      const SocketAddress peer = get_peer_address(socket);
+      // A socket with an inode is half-closed, and belongs to a live process.
+      if (socket.idiag_inode == 0 && has_unsent_data(socket) &&
+          (peers.contains(format_socket_address(peer)) ||
+           (uses_ceph && is_ceph_port(peer.get_port())))) {
+        std::ignore = destroy_tcp_socket(socket);
+      }
+    }
+  }
+  return {};
+}
+
+Status check_storage_routes() {
+  const Result<std::set<int>> tunnels = list_tunnel_interfaces();
+  QFENCE_RETURN_IF_ERROR(tunnels);
+  if (tunnels->empty()) {
+    return {};
+  }
+  auto sockets = list_tcp_sockets(kClosedStates | 1U << TCP_ESTABLISHED | 1U << TCP_SYN_SENT |
+                                  1U << TCP_CLOSE_WAIT);
+  QFENCE_RETURN_IF_ERROR(sockets);
+  std::erase_if(
+      *sockets, [&, daemon_id = read_cgroup_id(kDaemonCgroupPath)](const TcpSocketInfo& socket) {
+        return socket.cgroup_id == daemon_id || !tunnels->contains(find_egress_interface(socket));
+      });
+  if (sockets->empty()) {
+    return {};
+  }
+  // The kernel's file system clients have their sockets in the root cgroup.
+  const std::set<std::uint64_t> cgroup_ids = list_client_cgroups("/sys/fs/cgroup");
+  for (const TcpSocketInfo& socket : *sockets) {
+    const SocketAddress peer = get_peer_address(socket);
+    // A console's viewer has connected to QEMU, and carries no write.
+    const int local_port = ntohs(socket.id.idiag_sport);
+    const bool is_console = local_port >= kFirstConsolePort && local_port <= kLastConsolePort;
+    if (is_storage_port(peer.get_port()) ||
+        (cgroup_ids.contains(socket.cgroup_id) && !is_console)) {
+      return make_error(ErrorCode::kConflict, "the connection to {} is routed into a tunnel",
+                        format_socket_address(peer));
     }
   }
   return {};

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <set>
 #include <stop_token>
+#include <string>
 
 #include "base/result.h"
 
@@ -10,6 +12,13 @@ namespace qfence {
 // of a killed guest, so it is an error if one with unsent data remains. On an established one to a
 // storage port, both ends have backed off by up to two minutes; its client then reconnects.
 Status reset_storage_connections();
+
+// Destroys the closed sockets with unsent data that an exited process may have left. `peers` are
+// the addresses, with ports, to which it was ever seen connected. One Ceph daemon stands for all.
+Status discard_unsent_data(const std::set<std::string>& peers);
+
+// Fails if a connection that may carry a guest's writes is routed into a tunnel; see tunnels.h.
+Status check_storage_routes();
 
 // A stall that closes no filter also leaves TCP's retransmissions up to two minutes apart. Until a
 // stop is requested, this destroys each Ceph or NFS connection that has backed off, once its server

@@ -105,7 +105,7 @@ class DeviceTimer : public ResetTimer {
     const std::scoped_lock lock(mutex_);
     reset_time_ = reset_time.value_or(MonotonicTime::max());
     has_request_ = true;
-    changed_.notify_one();
+    changed_.notify_all();
   }
 
   TimerProperties get_properties() const override { return properties_; }
@@ -119,6 +119,7 @@ class DeviceTimer : public ResetTimer {
 
   void stop_timer() override {
     thread_ = {};
+    backup_thread_ = {};
     stop_device(std::move(device_));
   }
 
@@ -129,13 +130,12 @@ class DeviceTimer : public ResetTimer {
     constexpr Duration kMinInterval = 250ms;
     constexpr Duration kLastKeepaliveLead = 20ms;
     std::ignore = set_real_time_priority();
-    MonotonicTime last_time = read_monotonic_time();
     std::unique_lock lock(mutex_);
     while (changed_.wait(lock, stop_token, [this] { return has_request_; })) {
       const MonotonicTime final_time = reset_time_ - kLastKeepaliveLead;
-      const bool is_final =
-          last_time < final_time && final_time < last_time + kMinInterval + kUpdateInterval;
-      const MonotonicTime due_time = is_final ? final_time : last_time + kMinInterval;
+      const bool is_final = keepalive_time_ < final_time &&
+                            final_time < keepalive_time_ + kMinInterval + kUpdateInterval;
+      const MonotonicTime due_time = is_final ? final_time : keepalive_time_ + kMinInterval;
       const MonotonicTime now = read_monotonic_time();
       if (now < due_time) {
         changed_.wait_for(lock, due_time - now);
@@ -143,7 +143,7 @@ class DeviceTimer : public ResetTimer {
       }
       has_request_ = false;
       if (now < reset_time_) {
-        last_time = now;
+        keepalive_time_ = now;
         lock.unlock();
         error_number_ = ::ioctl(device_.get(), WDIOC_KEEPALIVE, 0) == 0 ? 0 : errno;
         lock.lock();
@@ -151,16 +151,40 @@ class DeviceTimer : public ResetTimer {
     }
   }
 
+  // A keepalive that a BMC or a stall delays postpones the device's reset, and the exit of this
+  // process would then postpone it beyond reset_latency. So the kernel resets the host once the
+  // device is overdue. reboot(2) would first stop the device, and could then hang.
+  void reset_host_when_overdue(const std::stop_token& stop_token) {
+    std::ignore = set_real_time_priority();
+    const Duration timeout = properties_.reset_latency / 2;  // One countdown and half the margin.
+    std::unique_lock lock(mutex_);
+    while (!stop_token.stop_requested()) {
+      const MonotonicTime now = read_monotonic_time();
+      const MonotonicTime start_time = std::min(now, std::max(reset_time_, keepalive_time_));
+      if (now >= start_time + timeout) {
+        std::ignore = write_all(sysrq_trigger_.get(), "b");
+        return;
+      }
+      changed_.wait_for(lock, stop_token, start_time + timeout - now,
+                        [&, reset_time = reset_time_] { return reset_time_ < reset_time; });
+    }
+  }
+
   FileDescriptor device_;
+  FileDescriptor sysrq_trigger_{::open("/proc/sysrq-trigger", O_WRONLY | O_CLOEXEC)};
   TimerProperties properties_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   MonotonicTime reset_time_;
+  MonotonicTime keepalive_time_ = read_monotonic_time();  // When the last one began.
   bool has_request_ = false;
   std::atomic<int> error_number_ = 0;
   std::jthread thread_ = start_thread("watchdog-device", [this](const std::stop_token& stop_token) {
     send_keepalives(stop_token);
   });
+  std::jthread backup_thread_ = start_thread(
+      "watchdog-reset",
+      [this](const std::stop_token& stop_token) { reset_host_when_overdue(stop_token); });
 };
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/os/files.h"
 #include "base/os/signals.h"
 #include "base/text.h"
+#include "watchdog/connection_reset.h"
 #include "watchdog/protocol/packet_socket.h"
 #include "watchdog/transport/storage_transport.h"
 
@@ -77,8 +78,11 @@ std::vector<InstanceReport> InstanceProcess::collect_reports() {
   // A change of the guest's devices causes a report, and a QEMU that crashes cannot be inspected.
   if (!reports.empty() || has_child_exited) {
     update_storage_path();
+    prepare_guest_sockets();
   }
-  if (!has_child_exited || !finish_stop()) {
+  const bool has_stopped = has_child_exited && finish_stop();
+  discard_writes_after_crash();
+  if (!has_stopped) {
     return reports;
   }
   const std::string exit_status = child_.collect_exit_status();
@@ -146,6 +150,24 @@ void InstanceProcess::update_storage_path() {
   }
 }
 
+void InstanceProcess::prepare_guest_sockets() {
+  if (!guest_.is_open()) {
+    return;
+  }
+  const std::vector<std::string> peers = guest_.enable_reset_on_exit();
+  guest_peers_.insert(peers.begin(), peers.end());
+  // QEMU still had its sockets, and opens no other, so its exit needs no search for them.
+  if (last_signal_ == SIGKILL && !peers.empty()) {
+    guest_peers_.clear();
+  }
+}
+
+void InstanceProcess::discard_writes_after_crash() {
+  if (!guest_peers_.empty() && guest_.has_exited()) {
+    std::ignore = discard_unsent_data(std::exchange(guest_peers_, {}));
+  }
+}
+
 void InstanceProcess::thaw_instance() {
   ++freeze_sequence_;
   freeze_.is_io_drained = false;
@@ -203,10 +225,7 @@ bool InstanceProcess::store_attribute(std::string_view assignment) {
 // process.
 void InstanceProcess::send_signal(int signal_number) {
   last_signal_ = last_signal_ == SIGKILL ? SIGKILL : signal_number;
-  if (guest_.is_open()) {
-    // Otherwise the kernel would deliver QEMU's buffered writes whenever a storage path heals.
-    guest_.enable_reset_on_exit();
-  }
+  prepare_guest_sockets();
   get_vm_process().send_signal(signal_number);
   if (helper_.is_open()) {
     helper_.send_signal(signal_number);

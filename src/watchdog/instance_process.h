@@ -3,6 +3,7 @@
 #include <array>
 #include <csignal>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -59,6 +60,10 @@ class InstanceProcess {
   // of an incoming migration writes nothing until it is attached and resumed.
   bool is_before_creation() const;
   void update_storage_path();
+  // These two keep the kernel from delivering QEMU's buffered writes after its exit, whenever a
+  // storage path heals. The second covers the sockets that QEMU has opened since the first.
+  void prepare_guest_sockets();
+  void discard_writes_after_crash();
   // Answers a `create`, unless the instance is frozen or killed.
   void permit_creation();
   void send_signal(int signal_number);
@@ -78,6 +83,7 @@ class InstanceProcess {
   bool is_creating_guest_ = false;
   Process guest_;
   KillPipe guest_kill_pipe_;
+  std::set<std::string> guest_peers_;
   Process helper_;  // Writes the guest's state, as swtpm does.
   KillPipe helper_kill_pipe_;
   int last_signal_ = 0;  // Also applies to a guest that is attached later.

@@ -126,8 +126,9 @@ Result<ChildProcess> StorageFilter::launch_script(const std::string& command) co
 void StorageFilter::start_task() {
   is_task_current_ = true;
   task_ = run_real_time_task("watchdog-filter", [goal = goal_, should_purge = !is_goal_reached_] {
-    return goal == Goal::kSeal ? seal_interfaces(kDeviceProgramPath, should_purge)
-                               : reset_storage_connections();
+    return goal == Goal::kSeal
+               ? seal_interfaces(kDeviceProgramPath, should_purge).and_then(check_storage_routes)
+               : reset_storage_connections();
   });
 }
 

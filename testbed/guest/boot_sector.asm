@@ -34,11 +34,12 @@ ERROR_COUNT   equ RECORD + 36
     mov [INSTANCE + 4], edx
 
 read_ring:
+    mov word [read_packet + 2], RING_LENGTH
     mov si, read_packet
     mov ah, 0x42
     mov dl, 0x80
     int 0x13
-    jc halt
+    jc retry_read
     push RING_SEGMENT
     pop fs
     mov bx, SEQUENCE - RECORD
@@ -70,9 +71,10 @@ write_record:
     loop .wait_for_tick
     jmp write_record
 
-halt:
+retry_read:
+    inc dword [ERROR_COUNT]
     hlt
-    jmp halt
+    jmp read_ring
 
 read_packet:
     dw 16, RING_LENGTH, 0, RING_SEGMENT

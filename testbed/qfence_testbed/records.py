@@ -16,7 +16,7 @@ class Record(NamedTuple):
     disk: str
     instance: int  # Random, and drawn at each boot of the guest.
     sequence: int
-    error_count: int  # The writes of this instance that failed before.
+    error_count: int  # The reads and writes of this instance that failed before.
 
 
 class RecordLog:

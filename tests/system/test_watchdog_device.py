@@ -14,7 +14,7 @@ from qfence_lab.processes import get_program_path
 MODULES = ("watchdog.ko", "i6300esb.ko", "softdog.ko", "ipmi_msghandler.ko", "ipmi_si.ko",
            "ipmi_watchdog.ko", "lpc_ich.ko", "intel_pmc_bxt.ko", "iTCO_vendor_support.ko",
            "iTCO_wdt.ko", "sch_ingress.ko", "sch_netem.ko", "cls_bpf.ko", "inet_diag.ko",
-           "tcp_diag.ko")
+           "tcp_diag.ko", "tun.ko")
 XZ_MAGIC = b"\xfd7zXZ\0\0"
 ITCO_OPTIONS = ("-machine", "q35", "-global", "ICH9-LPC.noreboot=off")
 FILTER_PROGRAMS = ("bash", "bpftool", "grep", "ip", "ss", "stat", "tc", "timeout")
@@ -139,6 +139,19 @@ def test_slow_bmc_resets_no_healthy_host(run_guest):
     assert "vm running" in output and "vm stopped" not in output
     assert MockBmc.DELAY_S < bmc.get_longest_interval_s() < bmc.timeout_s
     assert len(bmc.keepalive_times) < 4.5 * (bmc.keepalive_times[-1] - bmc.keepalive_times[0])
+
+
+def test_kernel_resets_guest_whose_bmc_is_late(run_guest):
+    with MockBmc() as bmc:
+        output, was_reset = run_guest("ipmi_mock_hung_stop", bmc)
+    assert "vm running" in output and "vm stopped" not in output
+    assert was_reset and get_last_remaining_ms(output) > 500
+
+
+def test_guest_with_storage_in_tunnel_never_counts_as_frozen(run_guest):
+    output, was_reset = run_guest("block_with_tunnel")
+    assert "undrained" in output and '"blocked"' not in output
+    assert was_reset and get_last_remaining_ms(output) > 500
 
 
 @pytest.mark.parametrize("fault", ["block_and_resume", "block_and_discard", "block_and_revoke",

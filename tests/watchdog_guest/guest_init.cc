@@ -69,6 +69,14 @@ void prepare_guest(std::string_view fault) {
     }
     run_shell("/bin/ip link set lo up");
   }
+  if (fault == "block_with_tunnel") {
+    load_module("tun");
+    run_shell(
+        "/bin/ip tuntap add vpn mode tun && /bin/ip address add 192.0.2.1/24 dev vpn && "
+        "/bin/ip link set vpn up");
+    static const FileDescriptor connection = start_tcp_connection(
+        *parse_ip_address("192.0.2.1"), *parse_socket_address("192.0.2.2:2049"));
+  }
 }
 
 class GuestHost {
@@ -216,7 +224,7 @@ void run_fault(std::string_view fault) {
   if (is_blocked) {
     return run_blocked_freeze(host, fault);
   }
-  if (has_mock_bmc) {
+  if (has_mock_bmc && !fault.ends_with("hung_stop")) {
     return host.print_progress(20s, InstancePhase::kStopped);
   }
   if (fault.find("freeze") != std::string_view::npos) {
@@ -267,7 +275,7 @@ void run_vm(std::string_view fault) {
     }
     std::_Exit(EXIT_SUCCESS);
   }
-  if (fault == "hung_stop") {
+  if (fault.ends_with("hung_stop")) {
     ::dprintf(STDOUT_FILENO, "create\n");
   }
   // The forked copy has no parent-death signal, like a VM that is stuck in the kernel.

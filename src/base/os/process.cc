@@ -47,7 +47,8 @@ char Process::read_state() const {
   return read_stat_field(fmt::format("/proc/{}", pid_), kStateField)[0];
 }
 
-void Process::enable_reset_on_exit() const {
+std::vector<std::string> Process::enable_reset_on_exit() const {
+  std::vector<std::string> peers;
   std::error_code error;
   std::filesystem::directory_iterator link(fmt::format("/proc/{}/fd", pid_), error);
   for (; link != std::filesystem::directory_iterator(); link.increment(error)) {
@@ -57,8 +58,15 @@ void Process::enable_reset_on_exit() const {
       const FileDescriptor socket(
           static_cast<int>(::syscall(SYS_pidfd_getfd, pidfd_.get(), number, 0)));
       enable_reset_on_close(socket.get());
+      SocketAddress peer;
+      socklen_t length = sizeof(peer);
+      if (::getpeername(socket.get(), &peer.generic, &length) == 0 &&
+          (peer.is_ipv4() || peer.generic.sa_family == AF_INET6)) {
+        peers.push_back(format_socket_address(peer));
+      }
     }
   }
+  return peers;
 }
 
 std::string Process::read_identity() const {

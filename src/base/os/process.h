@@ -30,8 +30,8 @@ class Process {
   // The state of the main thread: 'S' while it waits for input, 'T' after SIGSTOP; 0 if unknown.
   char read_state() const;
   // Makes the exit of the process drop the unsent data of its current sockets. Skips sockets to
-  // which the caller has no access.
-  void enable_reset_on_exit() const;
+  // which the caller has no access. Returns the addresses of their IP peers, with ports.
+  std::vector<std::string> enable_reset_on_exit() const;
   // The boot id and the start time. Together with the process id they are unique.
   std::string read_identity() const;
 

@@ -18,16 +18,28 @@ tl::unexpected<Error> make_thread_error(const char* name, const std::system_erro
 
 }  // namespace
 
-std::jthread start_thread(const char* name, ThreadBody body) try {
-  return std::jthread([name, body = std::move(body)](const std::stop_token& stop_token) {
+std::jthread start_thread(const char* name, ThreadBody body) {
+  // Another program can exhaust the process ids for a moment.
+  constexpr int kMaxAttemptCount = 100;
+  constexpr Duration kAttemptInterval = 50ms;
+  constexpr int kExitStatus = 2;
+  // A failed attempt destroys its arguments, so each gets a copy.
+  const auto run_body = [name, body = std::move(body)](const std::stop_token& stop_token) {
     ::pthread_setname_np(::pthread_self(), name);
     body(stop_token);
-  });
-} catch (const std::system_error& error) {
-  constexpr int kExitStatus = 2;
-  fmt::print(stderr, "{}: {}\n", program_invocation_short_name,
-             make_thread_error(name, error).value().message);
-  std::_Exit(kExitStatus);  // Other threads may still use static objects.
+  };
+  for (int attempt_count = 1;; ++attempt_count) {
+    try {
+      return std::jthread(run_body);
+    } catch (const std::system_error& error) {
+      if (attempt_count == kMaxAttemptCount) {
+        fmt::print(stderr, "{}: {}\n", program_invocation_short_name,
+                   make_thread_error(name, error).value().message);
+        std::_Exit(kExitStatus);  // Other threads may still use static objects.
+      }
+    }
+    std::this_thread::sleep_for(kAttemptInterval);
+  }
 }
 
 std::jthread start_thread(const char* name, std::function<void()> body) {

@@ -13,8 +13,8 @@ namespace qfence {
 
 using ThreadBody = std::function<void(const std::stop_token&)>;
 
-// For a thread without which the program cannot work: a failure prints its cause and exits with
-// status 2. `name` is a literal of at most 15 characters.
+// For a thread without which the program cannot work: a failure that lasts 5 s prints its cause
+// and exits with status 2. `name` is a literal of at most 15 characters.
 std::jthread start_thread(const char* name, ThreadBody body);
 std::jthread start_thread(const char* name, std::function<void()> body);
 

@@ -22,11 +22,11 @@ void InstanceTable::handle_request(const InstanceRequest& request) {
     stop_instance(position, StopCause::kRequested, InstanceOperation::kKill);
     return;
   }
-  if (instance.stop_cause != StopCause::kNone) {
-    return;
-  }
   for (const auto& [key, value] : request.attributes) {
     instance.has_new_attributes |= std::exchange(instance.request.attributes[key], value) != value;
+  }
+  if (instance.stop_cause != StopCause::kNone) {
+    return;
   }
   // A standby that was never launched has received no state, so it cannot resume.
   const bool resumes_unlaunched_standby = instance.state == State::kPending &&
@@ -94,7 +94,7 @@ void InstanceTable::start_pending_operations() {
   VmId previous_vm;
   for (auto& [key, instance] : instances_) {
     const bool has_older_instance = std::exchange(previous_vm, key.first) == key.first;
-    if (!has_older_instance && instance.stop_cause == StopCause::kNone) {
+    if (!has_older_instance && instance.state != State::kKilled) {
       start_next_operation(instance);
     }
   }
@@ -118,11 +118,14 @@ void InstanceTable::start_next_operation(Instance& instance) {
   if (instance.report.phase == InstancePhase::kStarting) {
     return;
   }
-  const bool should_run =
-      request.goal == InstanceGoal::kRun || request.goal == InstanceGoal::kResume;
-  if (instance.needs_resume && should_run) {
-    instance.needs_resume = false;
-    actions_.push_back({InstanceOperation::kResume, request});
+  // A source that shuts down is never reported as kMigrated, so its target never runs.
+  const bool should_run = request.goal == InstanceGoal::kRun ||
+                          request.goal == InstanceGoal::kResume ||
+                          instance.stop_cause != StopCause::kNone;
+  if (should_run) {
+    if (std::exchange(instance.needs_resume, false)) {
+      actions_.push_back({InstanceOperation::kResume, request});
+    }
   } else if (request.goal == InstanceGoal::kSend &&
              request.target_epoch > instance.last_target_epoch &&
              instance.report.phase != InstancePhase::kStandby) {
@@ -148,9 +151,13 @@ void InstanceTable::stop_instance(Instances::iterator position, StopCause cause,
     handle_report(stopped);
     return;
   }
-  // Only a guest that executes can shut down.
-  if (instance.state != State::kActive || instance.needs_resume ||
-      instance.report.phase != InstancePhase::kRunning) {
+  // Only a guest that executes can shut down. A migration's source is resumed for that.
+  const InstancePhase phase = instance.report.phase;
+  const bool is_source = phase == InstancePhase::kSendFailed ||
+                         (phase == InstancePhase::kRunning && instance.needs_resume);
+  const bool can_shut_down =
+      is_source ? instance.request.launch.is_guest : phase == InstancePhase::kRunning;
+  if (instance.state != State::kActive || !can_shut_down) {
     operation = InstanceOperation::kKill;
   }
   if (operation == InstanceOperation::kKill) {

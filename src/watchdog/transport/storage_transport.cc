@@ -32,6 +32,18 @@ std::vector<fs::path> list_directory(const fs::path& path) {
   return entries;
 }
 
+// `parent` is a controller or, with native multipath, a subsystem that links to its controllers.
+bool is_nvme_over_tcp(const fs::path& parent) {
+  std::set<std::string> transports{read_kernel_file(parent / "transport")};
+  for (const fs::path& entry : list_directory(parent)) {
+    if (entry.filename().native().starts_with("nvme")) {
+      transports.insert(read_kernel_file(entry / "transport"));
+    }
+  }
+  transports.erase("");
+  return transports == std::set<std::string>{"tcp\n"};
+}
+
 // `link` is a block device's entry in sysfs.
 bool is_tcp_block_device(const fs::path& link) {
   std::error_code error;
@@ -42,8 +54,7 @@ bool is_tcp_block_device(const fs::path& link) {
   if (const auto slaves = list_directory(device / "slaves"); !slaves.empty()) {
     return std::ranges::all_of(slaves, is_tcp_block_device);
   }
-  if (device.filename().native().starts_with("rbd") ||
-      read_kernel_file(device / "device/transport") == "tcp\n") {
+  if (device.filename().native().starts_with("rbd") || is_nvme_over_tcp(device / "device")) {
     return true;
   }
   for (; device.has_relative_path(); device = device.parent_path()) {

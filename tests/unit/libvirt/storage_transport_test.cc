@@ -1,6 +1,8 @@
 #include "watchdog/transport/storage_transport.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <fstream>
 
@@ -74,6 +76,29 @@ TEST_F(StorageTransportTest, PredictionIsUnfilteredUnlessEveryWritableDiskIsKnow
        {"<disk><source dev='/dev/absent'/></disk>", "<disk><source pool='a' volume='b'/></disk>",
         "<disk><source pool='b' volume='b'/></disk>"}) {
     EXPECT_EQ(predict_with_device(device), StoragePath::kUnfiltered) << device;
+  }
+}
+
+TEST_F(StorageTransportTest, NvmeSubsystemIsFilteredOnlyIfEveryControllerUsesTcp) {
+  std::filesystem::directory_iterator entries("/dev");
+  const auto device = std::ranges::find_if(
+      entries, [](const auto& entry) { return is_block_file(entry.symlink_status()); });
+  struct stat status{};
+  if (device == std::filesystem::directory_iterator() ||
+      ::stat(device->path().c_str(), &status) != 0) {
+    GTEST_SKIP() << "/dev has no block device whose number the mock sysfs could use";
+  }
+  add_descriptor(device->path(), 1);
+  const auto subsystem = root / fmt::format("sys/dev/block/{}:{}/device", major(status.st_rdev),
+                                            minor(status.st_rdev));
+  std::filesystem::create_directories(subsystem / "power");
+  EXPECT_EQ(inspect_process().path, StoragePath::kUnfiltered);
+  for (const auto& [name, transport, path] : {std::tuple{"nvme0", "tcp\n", StoragePath::kKernelTcp},
+                                              {"nvme1", "tcp\n", StoragePath::kKernelTcp},
+                                              {"nvme2", "rdma\n", StoragePath::kUnfiltered}}) {
+    std::filesystem::create_directory(subsystem / name);
+    std::ofstream(subsystem / name / "transport") << transport;
+    EXPECT_EQ(inspect_process().path, path) << name;
   }
 }
 

@@ -1,7 +1,9 @@
 #include "watchdog/connection_reset.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <linux/filter.h>
+#include <linux/if_tun.h>
 #include <poll.h>
 
 #include <string>
@@ -82,6 +84,50 @@ TEST(ConnectionResetTest, DiscardsUnsentDataOfClosedSocketOnAnyPort) {
     }
     connection.client.reset();
     return reset_storage_connections() && read_until_end(connection.server) == -1;
+  });
+}
+
+TEST(ConnectionResetTest, DiscardsUnsentDataOnlyForPeersOfExitedProcess) {
+  expect_success_in_child([] {
+    enter_network_namespace();
+    enable_loopback();
+    TcpConnection ceph = open_tcp_connection("127.0.0.2:6801");
+    TcpConnection unrelated = open_tcp_connection("127.0.0.1:20000");
+    const std::string data(65536, 'x');
+    for (TcpConnection* connection : {&ceph, &unrelated}) {
+      while (::send(connection->client.get(), data.data(), data.size(), MSG_DONTWAIT) > 0) {
+      }
+      connection->client.reset();
+    }
+    return discard_unsent_data({"127.0.0.1:3300"}) && read_until_end(ceph.server) == -1 &&
+           read_until_end(unrelated.server) > 0;
+  });
+}
+
+TEST(ConnectionResetTest, OnlyStorageConnectionInTunnelFailsRouteCheck) {
+  expect_success_in_child([] {
+    enter_network_namespace();
+    enable_loopback();
+    const FileDescriptor tunnel(::open("/dev/net/tun", O_RDWR));
+    ifreq request{.ifr_ifrn = {"vpn"}, .ifr_ifru = {.ifru_flags = IFF_TUN}};
+    require_support(::ioctl(tunnel.get(), TUNSETIFF, &request) == 0);
+    const FileDescriptor control(::socket(AF_INET, SOCK_DGRAM, 0));
+    request.ifr_flags = IFF_UP;
+    ::ioctl(control.get(), SIOCSIFFLAGS, &request);
+    request.ifr_addr = parse_ip_address("192.0.2.1")->generic;
+    ::ioctl(control.get(), SIOCSIFADDR, &request);
+    request.ifr_addr = parse_ip_address("192.0.2.2")->generic;
+    ::ioctl(control.get(), SIOCSIFDSTADDR, &request);
+    const TcpConnection outside_tunnel = open_tcp_connection("127.0.0.1:2049");
+    for (const auto& [source, server] :
+         {std::pair{"0.0.0.0", "192.0.2.2:2049"}, {"::", "[::ffff:192.0.2.2]:3260"}}) {
+      const FileDescriptor socket =
+          start_tcp_connection(*parse_ip_address(source), *parse_socket_address(server));
+      if (check_storage_routes()) {
+        return false;
+      }
+    }
+    return check_storage_routes().has_value();
   });
 }
 

@@ -1,9 +1,13 @@
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "base/os/sockets.h"
+#include "isolated_child.h"
 #include "unit/watchdog/watchdog_fixture.h"
 #include "watchdog/protocol/packet_socket.h"
 
@@ -276,6 +280,37 @@ TEST_F(WatchdogGuestTest, KillResetsStorageConnectionOfGuest) {
   char byte = 0;
   EXPECT_EQ(::recv(connection.get(), &byte, 1, MSG_DONTWAIT), -1);
   EXPECT_EQ(errno, ECONNRESET);
+}
+
+TEST_F(WatchdogGuestTest, CrashDiscardsUnsentWritesOfReconnectedGuest) {
+  expect_success_in_child([this] {
+    const uid_t user_id = ::geteuid();
+    const gid_t group_id = ::getegid();
+    enter_network_namespace();
+    // Only user 0 keeps its capabilities through execve().
+    std::ofstream("/proc/self/uid_map") << fmt::format("0 {} 1", user_id);
+    std::ofstream("/proc/self/setgroups") << "deny";
+    std::ofstream("/proc/self/gid_map") << fmt::format("0 {} 1", group_id);
+    require_support(::geteuid() == 0);
+    enable_loopback();
+    const auto listener = open_tcp_listener(*parse_socket_address("127.0.0.1:20000")).value();
+    write_guest_driver(
+        "exec 5<>/dev/tcp/127.0.0.1/20000; (until [ -e reconnect ]; do sleep 0.01; done; "
+        "exec 5>&-; exec 5<>/dev/tcp/127.0.0.1/20000; "
+        "exec dd if=/dev/zero bs=64K oflag=nonblock >&5 2>&-) 3>&- & "
+        "echo attach $!; dd count=1 of=/dev/null; echo running");
+    start_host(60s);
+    const bool has_run = wait_for_vm_phase(InstancePhase::kRunning);
+    std::ofstream(directory / "reconnect").close();
+    const FileDescriptor first_connection(::accept(listener.get(), nullptr, nullptr));
+    pollfd entry{.fd = -1};  // Without events, only a reset makes it ready.
+    const bool was_reset = wait_until([&] {
+      entry.fd = entry.fd < 0 ? ::accept(listener.get(), nullptr, nullptr) : entry.fd;
+      return ::poll(&entry, 1, 0) == 1;
+    });
+    stop_watchdog(SIGKILL);
+    return has_run && was_reset;
+  });
 }
 
 TEST_F(WatchdogGuestTest, HungCreationNeverCountsAsStoppedAndResetsHost) {

@@ -182,6 +182,39 @@ TEST_F(WatchdogCoreTest, LeaseLossKillsGuestThatIsShuttingDown) {
   EXPECT_THAT(advance_time(7s), ElementsAre(kKill));
 }
 
+TEST_F(WatchdogCoreTest, MigrationSourceIsResumedAndShutDown) {
+  launch.is_guest = true;
+  extend_lease();
+  for (const auto& [epoch, phase] :
+       {std::pair{5, InstancePhase::kRunning}, {7, InstancePhase::kSendFailed}}) {
+    send_request(InstanceGoal::kRun, epoch);
+    report_phase(InstancePhase::kRunning, epoch);
+    ASSERT_THAT(send_request(InstanceGoal::kSend, epoch, epoch + 1), ElementsAre(kSend));
+    report_phase(phase, epoch);
+    EXPECT_THAT(send_request(InstanceGoal::kStop, epoch), ElementsAre(kShutDown, kResume));
+    EXPECT_THAT(send_request(InstanceGoal::kStop, epoch), IsEmpty());
+    report_phase(InstancePhase::kStopped, epoch);
+  }
+}
+
+TEST_F(WatchdogCoreTest, MigrationTargetIsKilledAndNeverResumed) {
+  launch.is_guest = true;
+  extend_lease();
+  send_request(InstanceGoal::kReceive, 5);
+  report_phase(InstancePhase::kStandby, 5);
+  EXPECT_THAT(send_request(InstanceGoal::kStop, 5), ElementsAre(kKill));
+}
+
+TEST_F(WatchdogCoreTest, AttributesReachGuestThatIsShuttingDown) {
+  start_vm();
+  send_request(InstanceGoal::kStop, 5);
+  InstanceRequest request{kIncarnation, kVm, Epoch(5), InstanceGoal::kStop};
+  request.attributes["key"] = "value";
+  core.handle_request(request);
+  ASSERT_THAT(advance_time(0s), ElementsAre(kUpdate));
+  EXPECT_EQ(output.actions[0].request.attributes, request.attributes);
+}
+
 TEST_F(WatchdogCoreTest, AbandonedLeaseIsReportedOnlyToItsMember) {
   core.abandon_incarnation("test", now);
   advance_time(0s);
