@@ -3,6 +3,7 @@
 #include "cli/command_table.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
+#include "cli/vm_progress.h"
 #include "core/state/cluster.pb.h"
 
 namespace qfence::cli {
@@ -85,11 +86,16 @@ Status set_host(Invocation& invocation) {
     return make_error(ErrorCode::kInvalidArgument,
                       "specify --rack, --memory-mib, --vcpus or a label option");
   }
-  return execute_change(invocation,
-                        {.method = "PATCH",
-                         .target = get_host_target(invocation),
-                         .body = dump_json(convert_patch_to_json(invocation, request)),
-                         .description = "change host " + invocation.get_string("NAME")});
+  const auto make_probe = [&](const Json& response) {
+    return make_placement_probe(response, [&](const Json& vm) {
+      return vm.at("host") == invocation.get_string("NAME") || !vm.contains("misplaced");
+    });
+  };
+  return execute_change(invocation, {.method = "PATCH",
+                                     .target = get_host_target(invocation),
+                                     .body = dump_json(convert_patch_to_json(invocation, request)),
+                                     .description = "change host " + invocation.get_string("NAME"),
+                                     .make_probe = make_probe});
 }
 
 Result<Progress> probe_fence(Invocation& invocation) {

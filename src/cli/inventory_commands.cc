@@ -100,10 +100,10 @@ Error locate_errors(Invocation& invocation, const Inventory& inventory, const Er
   return {error.code, summary + rows};
 }
 
-std::unordered_set<std::string> collect_vm_names(const Inventory& inventory) {
-  std::unordered_set<std::string> names;
+EnabledByName collect_vm_names(const Inventory& inventory) {
+  EnabledByName names;
   for (const cluster_pb::VmSpec& vm : inventory.vms) {
-    names.insert(vm.name());
+    names.emplace(vm.name(), vm.has_enabled() ? std::optional(vm.enabled()) : std::nullopt);
   }
   return names;
 }
@@ -123,7 +123,20 @@ Status apply_inventory(Invocation& invocation) {
     for (const Json& name : response.value("removed", Json::array())) {
       probes.push_back(make_removal_probe(name));
     }
-    probes.push_back(make_inventory_probe(collect_vm_names(*inventory)));
+    const EnabledByName names = collect_vm_names(*inventory);
+    // A replayed response lists no VM, and no response lists one whose removal began earlier.
+    if (invocation.has_argument("--prune")) {
+      probes.push_back(make_pending_vms_probe([names](const Json& vm) {
+        return !names.contains(vm.at("name")) && !vm.at("enabled") && is_in_transition(vm);
+      }));
+    }
+    const bool has_rules = !inventory->rules.empty() || !inventory->hosts.empty();
+    if (has_rules || response.contains("moved") || response.contains("replayed")) {
+      probes.push_back(make_placement_probe(response, [names, has_rules](const Json& vm) {
+        return has_rules || names.contains(vm.at("name"));
+      }));
+    }
+    probes.push_back(make_inventory_probe(names));
     return probes.size() == 1 ? probes.front() : chain_probes(std::move(probes));
   };
   return execute_change(invocation,
@@ -141,6 +154,7 @@ Status apply_inventory(Invocation& invocation) {
 Status validate_inventory(Invocation& invocation) {
   Result<Inventory> inventory = load_inventory(invocation);
   QFENCE_RETURN_IF_ERROR(inventory);
+  QFENCE_RETURN_IF_ERROR(inventory->definition_status);
   for (const std::string& correction : inventory->corrections) {
     print_notice("when applied: " + correction);
   }
@@ -220,7 +234,29 @@ Status import_proxmox(Invocation& invocation) {
   return write_inventory(invocation, std::move(*inventory));
 }
 
+// Waits for each VM that has an adopt_host.
+ProgressProbe make_adoption_probe() {
+  return [](Invocation& invocation) -> Result<Progress> {
+    Inventory inventory;
+    QFENCE_RETURN_IF_ERROR(read_messages(invocation, "/v1/vms?view=spec", "vms", inventory.vms));
+    std::erase_if(inventory.vms,
+                  [](const cluster_pb::VmSpec& vm) { return vm.adopt_host().empty(); });
+    return make_inventory_probe(collect_vm_names(inventory))(invocation);
+  };
+}
+
 Status import_libvirt(Invocation& invocation) {
+  const std::string intent = dump_json(
+      {{"import", invocation.get_list("NAME")}, {"hosts", invocation.get_list("--hosts")}});
+  // A repetition would not discover the domains that it has adopted.
+  if (!invocation.has_argument("--output")) {
+    if (const auto status = replay_change(invocation, {.target = "/v1/vms/apply",
+                                                       .description = "adopt domains",
+                                                       .probe = make_adoption_probe(),
+                                                       .intent = intent})) {
+      return *status;
+    }
+  }
   Result<Inventory> inventory = discover_domains(invocation);
   QFENCE_RETURN_IF_ERROR(inventory);
   if (invocation.has_argument("--output")) {
@@ -234,12 +270,13 @@ Status import_libvirt(Invocation& invocation) {
   Json body = convert_inventory_to_json(*inventory);
   body["create_only"] = true;
   return execute_change(
-      invocation, {.target = "/v1/vms/apply",
-                   .body = dump_json(body),
-                   .description = "adopt " + format_count(inventory->vms.size(), "domain"),
-                   .probe = make_inventory_probe(collect_vm_names(*inventory)),
-                   .format_details =
-                       std::bind_front(format_differences, invocation.has_argument("--dry-run"))});
+      invocation,
+      {.target = "/v1/vms/apply",
+       .body = dump_json(body),
+       .description = "adopt " + format_count(inventory->vms.size(), "domain"),
+       .probe = make_inventory_probe(collect_vm_names(*inventory)),
+       .format_details = std::bind_front(format_differences, invocation.has_argument("--dry-run")),
+       .intent = intent});
 }
 
 }  // namespace

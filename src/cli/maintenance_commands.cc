@@ -35,18 +35,18 @@ Change make_drain_change(const Invocation& invocation, const std::string& verb, 
 }
 
 // Complete when no VM has yet to leave, or to return to, the selected hosts. It fails once only
-// blocked VMs remain.
-ProgressProbe make_drain_probe(bool is_draining) {
+// blocked VMs remain, or fewer than host_count of them are drained.
+ProgressProbe make_drain_probe(bool is_draining, std::size_t host_count = 0) {
   return [=, progress_time =
                  read_monotonic_time()](Invocation& invocation) mutable -> Result<Progress> {
     const Result<Json> response = read_resource(invocation, "/v1/drains");
     QFENCE_RETURN_IF_ERROR(response);
-    bool is_any_draining = false;
+    std::size_t draining_count = 0;
     std::size_t remaining_count = 0;
     std::vector<std::string> reasons;
     for (const Json& drain : response->at("drains")) {
       if (is_selected_host(invocation, drain.at("host"), drain.at("rack"))) {
-        is_any_draining |= drain.at("draining").get<bool>();
+        draining_count += drain.at("draining") ? 1 : 0;
         remaining_count += drain.at("remaining_vm_count").get<std::size_t>();
         for (const Json& vm : drain.at("blocked")) {
           reasons.push_back(
@@ -54,7 +54,7 @@ ProgressProbe make_drain_probe(bool is_draining) {
         }
       }
     }
-    if (is_any_draining != is_draining) {
+    if ((draining_count > 0) != is_draining || draining_count < host_count) {
       return make_error(ErrorCode::kConflict, "the {} was cancelled by another request",
                         is_draining ? "drain" : "return");
     }
@@ -69,31 +69,37 @@ ProgressProbe make_drain_probe(bool is_draining) {
   };
 }
 
-Result<std::unordered_set<std::string>> fetch_resident_names(Invocation& invocation) {
+struct DrainSubjects {
+  std::size_t host_count = 0;
+  EnabledByName vms;
+};
+
+Result<DrainSubjects> fetch_drain_subjects(Invocation& invocation) {
   const Result<Json> hosts = read_resource(invocation, "/v1/hosts");
   QFENCE_RETURN_IF_ERROR(hosts);
-  std::unordered_set<std::string> names;
+  DrainSubjects subjects;
   for (const Json& host : hosts->at("hosts")) {
     if (is_selected_host(invocation, host.at("name"), host.at("rack"))) {
+      subjects.host_count += host.at("witness") ? 0 : 1;
       const Result<Json> vms =
           read_resource(invocation, append_query("/v1/vms", "host", host.at("name")));
       QFENCE_RETURN_IF_ERROR(vms);
       for (const Json& vm : vms->at("vms")) {
-        names.insert(vm.at("name"));
+        subjects.vms.try_emplace(vm.at("name").get<std::string>());
       }
     }
   }
-  return names;
+  return subjects;
 }
 
 // A drain is complete when the hosts are empty and the VMs that were on them run elsewhere.
 Status drain_hosts(Invocation& invocation) {
   Change change = make_drain_change(invocation, "drain", Json::object());
   if (invocation.has_argument("--wait")) {
-    const auto names = fetch_resident_names(invocation);
-    QFENCE_RETURN_IF_ERROR(names);
-    change.probe = [probe_hosts = make_drain_probe(true),
-                    probe_vms = make_inventory_probe(*names)](Invocation& caller) {
+    const auto subjects = fetch_drain_subjects(invocation);
+    QFENCE_RETURN_IF_ERROR(subjects);
+    change.probe = [probe_hosts = make_drain_probe(true, subjects->host_count),
+                    probe_vms = make_inventory_probe(subjects->vms)](Invocation& caller) {
       const Result<Progress> progress = probe_hosts(caller);
       return progress && progress->is_complete ? probe_vms(caller) : progress;
     };

@@ -11,6 +11,7 @@
 #include "cli/inventory/field_text.h"
 #include "cli/text_format.h"
 #include "formats/json/proto_json.h"
+#include "security/tokens.h"
 
 namespace qfence::cli {
 namespace {
@@ -34,6 +35,11 @@ Result<std::string> get_idempotency_key(const Invocation& invocation) {
   return key;
 }
 
+std::string compute_fingerprint(const Change& change) {
+  const std::string hash = change.intent.empty() ? "" : hash_token(change.intent);
+  return fmt::format("{:02x}", fmt::join(std::vector<unsigned char>(hash.begin(), hash.end()), ""));
+}
+
 std::string get_option_name(const google::protobuf::FieldDescriptor& field) {
   std::string option = "--" + field.name();
   std::ranges::replace(option, '_', '-');
@@ -49,6 +55,43 @@ Json make_empty_value(const google::protobuf::FieldDescriptor& field) {
     return false;
   }
   return field.type() == FieldDescriptor::TYPE_STRING ? Json("") : Json(0U);
+}
+
+Status report_response(Invocation& invocation, const Change& change, const Json& response) {
+  const bool is_dry_run = invocation.has_argument("--dry-run");
+  if (!invocation.prints_json()) {
+    print_text(fmt::format("{}: {}\n{}", change.description,
+                           is_dry_run
+                               ? "valid; nothing was stored (dry run)"
+                               : "stored as revision " + format_value(response.at("revision")),
+                           change.format_details ? change.format_details(response) : ""));
+  }
+  for (const Json& warning : response.at("warnings")) {
+    print_notice("warning: " + format_value(warning));
+  }
+  const auto warn_about_vms = [&](const char* key, std::string_view action,
+                                  std::string_view effect) {
+    if (const std::vector<std::string> names = response.value(key, Json::array()); !names.empty()) {
+      print_notice(
+          fmt::format("warning: {} {}, {}: {}", action, format_count(names.size(), "VM"), effect,
+                      is_dry_run ? format_names(names, names.size()) : format_names(names)));
+    }
+  };
+  warn_about_vms("moved", "the rules move", "by a restart unless live_migration is set");
+  if (response.value("moving_vms", Json()) != response.value("moved", Json())) {
+    warn_about_vms("moving_vms", "the change would move", "live or by a restart");
+  }
+  warn_about_vms("stopping_vms", "the change would stop", "for lack of a suitable host");
+  if (response.contains("headroom_check_skipped")) {
+    print_notice("warning: the host was too busy to check the headroom; see `qfence status`");
+  }
+  if (const ProgressProbe probe = change.make_probe ? change.make_probe(response) : change.probe;
+      probe && invocation.has_argument("--wait") && !is_dry_run) {
+    QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, probe));
+  }
+  // Standard output gets one JSON document: this one, or the error of the wait.
+  invocation.print_result(response, "");
+  return {};
 }
 
 }  // namespace
@@ -165,9 +208,10 @@ Result<Json> send_change(Invocation& invocation, const Change& change) {
                                   .if_match = change.if_match,
                                   .is_read_only = true});
   }
-  Result<Json> response = invocation.fetch_json(
-      {change.method, change.target, change.body,
-       change.is_repeatable ? *key + change.key_suffix : "", change.if_match});
+  Result<Json> response =
+      invocation.fetch_json({change.method, change.target, change.body,
+                             change.is_repeatable ? *key + change.key_suffix : "", change.if_match,
+                             compute_fingerprint(change)});
   if (response) {
     invocation.record_stored_change(response->at("revision"));
   } else if (response.error().code == ErrorCode::kUnknownOutcome && change.is_repeatable) {
@@ -209,33 +253,30 @@ Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe) {
 Status execute_change(Invocation& invocation, const Change& change) {
   const Result<Json> response = send_change(invocation, change);
   QFENCE_RETURN_IF_ERROR(response);
-  const bool is_dry_run = invocation.has_argument("--dry-run");
-  if (!invocation.prints_json()) {
-    print_text(fmt::format("{}: {}\n{}", change.description,
-                           is_dry_run
-                               ? "valid; nothing was stored (dry run)"
-                               : "stored as revision " + format_value(response->at("revision")),
-                           change.format_details ? change.format_details(*response) : ""));
+  return report_response(invocation, change, *response);
+}
+
+std::optional<Status> replay_change(Invocation& invocation, const Change& change) {
+  const Result<std::string> key = get_idempotency_key(invocation);
+  if (!invocation.has_argument("--idempotency-key") || invocation.has_argument("--dry-run") ||
+      !key) {
+    return std::nullopt;
   }
-  for (const Json& warning : response->at("warnings")) {
-    print_notice("warning: " + format_value(warning));
+  const Result<Json> response =
+      invocation.fetch_json({.method = change.method,
+                             .target = append_query(change.target, "dry_run", "true"),
+                             .body = "{}",
+                             .idempotency_key = *key,
+                             .idempotency_fingerprint = compute_fingerprint(change),
+                             .is_read_only = true});
+  if (!response) {
+    return Status(tl::unexpected(response.error()));
   }
-  if (response->contains("moved")) {
-    const std::vector<std::string> names = response->at("moved");
-    print_notice(
-        fmt::format("warning: the rules move {}, by a restart unless live_migration is set: {}",
-                    format_count(names.size(), "VM"), format_names(names)));
+  if (!response->contains("replayed")) {
+    return std::nullopt;
   }
-  if (response->contains("headroom_check_skipped")) {
-    print_notice("warning: the host was too busy to check the headroom; see `qfence status`");
-  }
-  if (const ProgressProbe probe = change.make_probe ? change.make_probe(*response) : change.probe;
-      probe && invocation.has_argument("--wait") && !is_dry_run) {
-    QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, probe));
-  }
-  // Standard output gets one JSON document: this one, or the error of the wait.
-  invocation.print_result(*response, "");
-  return {};
+  invocation.record_stored_change(response->at("revision"));
+  return report_response(invocation, change, *response);
 }
 
 Status retry_after_concurrent_change(const std::function<Status()>& read_and_change) {

@@ -47,6 +47,8 @@ struct Change {
   // Distinguishes the changes of one command that share its --idempotency-key.
   std::string key_suffix;
   std::string if_match;
+  // What the operator asked for, if `body` also depends on a read. It identifies a repetition.
+  std::string intent;
   // Replaces `probe` if the response tells what to wait for.
   std::function<ProgressProbe(const Json& response)> make_probe;
 };
@@ -62,6 +64,9 @@ Result<Json> send_change(Invocation& invocation, const Change& change);
 Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe);
 // Sends the change, prints the response and applies --wait.
 Status execute_change(Invocation& invocation, const Change& change);
+// For a repetition that cannot rebuild its body. Like execute_change if --idempotency-key has
+// stored change.intent already, and otherwise empty. Stores nothing.
+std::optional<Status> replay_change(Invocation& invocation, const Change& change);
 // Repeats `read_and_change` while a concurrent change fails its If-Match.
 Status retry_after_concurrent_change(const std::function<Status()>& read_and_change);
 

@@ -4,6 +4,7 @@
 #include "cli/inventory/field_text.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
+#include "cli/vm_progress.h"
 #include "core/state/cluster.pb.h"
 #include "core/state/validation.h"
 #include "formats/json/proto_json.h"
@@ -23,17 +24,27 @@ Status list_rules(Invocation& invocation) {
 Status apply_rule_arguments(const Invocation& invocation, cluster_pb::Rule& rule) {
   rule.set_name(invocation.get_string("NAME"));
   QFENCE_RETURN_IF_ERROR(set_field_from_text(rule, "kind", invocation.get_string("KIND")));
-  QFENCE_RETURN_IF_ERROR(set_fields_from_options(invocation, rule));
-  return validate_rule(rule);
+  return set_fields_from_options(invocation, rule);
+}
+
+ProgressProbe make_rule_probe(const cluster_pb::Rule& rule, const Json& response) {
+  return make_placement_probe(response, [rule](const Json& vm) {
+    const std::vector<std::string> tags = vm.value("tags", Json::array());
+    return std::ranges::count(rule.vms(), vm.at("name").get<std::string>()) > 0 ||
+           std::ranges::find_first_of(tags, rule.tags()) != tags.end();
+  });
 }
 
 Status add_rule(Invocation& invocation) {
   cluster_pb::ApplyVms request;
   request.set_create_only(true);
   QFENCE_RETURN_IF_ERROR(apply_rule_arguments(invocation, *request.add_rules()));
-  return execute_change(invocation, {.target = "/v1/vms/apply",
-                                     .body = format_body(request),
-                                     .description = "add rule " + request.rules(0).name()});
+  QFENCE_RETURN_IF_ERROR(validate_rule(request.rules(0)));
+  return execute_change(invocation,
+                        {.target = "/v1/vms/apply",
+                         .body = format_body(request),
+                         .description = "add rule " + request.rules(0).name(),
+                         .make_probe = std::bind_front(make_rule_probe, request.rules(0))});
 }
 
 Status try_set_rule(Invocation& invocation) {
@@ -46,11 +57,19 @@ Status try_set_rule(Invocation& invocation) {
     }
   }
   QFENCE_RETURN_IF_ERROR(apply_rule_arguments(invocation, rule));
-  return execute_change(invocation, {.method = "PUT",
-                                     .target = get_rule_target(invocation),
-                                     .body = format_body(rule),
-                                     .description = "set rule " + rule.name(),
-                                     .if_match = (*invocation.get_client())->get_entity_tag()});
+  cluster_pb::Rule given_fields;
+  QFENCE_RETURN_IF_ERROR(apply_rule_arguments(invocation, given_fields));
+  const Change change{.method = "PUT",
+                      .target = get_rule_target(invocation),
+                      .body = format_body(rule),
+                      .description = "set rule " + rule.name(),
+                      .if_match = (*invocation.get_client())->get_entity_tag(),
+                      .intent = dump_json(convert_patch_to_json(invocation, given_fields)),
+                      .make_probe = std::bind_front(make_rule_probe, rule)};
+  // After the rule's removal, the given lists alone can be invalid. The API knows a repetition.
+  QFENCE_RETURN_IF_ERROR(invocation.has_argument("--idempotency-key") ? Status()
+                                                                      : validate_rule(rule));
+  return execute_change(invocation, change);
 }
 
 Status set_rule(Invocation& invocation) {

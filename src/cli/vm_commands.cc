@@ -1,11 +1,11 @@
 #include <algorithm>
-#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
 #include "cli/command_table.h"
 #include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_file.h"
+#include "cli/selection_progress.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
 #include "core/state/cluster.pb.h"
@@ -157,35 +157,54 @@ Status add_vm(Invocation& invocation, const std::string& name) {
   spec.set_name(name);
   QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, spec));
   QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
-  return execute_change(invocation, {.target = "/v1/vms",
-                                     .body = format_body(spec),
-                                     .description = "add VM " + name,
-                                     .probe = make_vm_probe(name)});
+  return execute_change(invocation,
+                        {.target = "/v1/vms",
+                         .body = format_body(spec),
+                         .description = "add VM " + name,
+                         .probe = make_vm_probe(name, get_expected_enabled("add", spec))});
 }
 
-Status try_set_vm(Invocation& invocation, const std::string& name) {
+Status try_set_vm(Invocation& invocation, const std::string& name, Change change,
+                  const Json& patch) {
   const Result<Json> current = read_resource(invocation, get_vm_target(name));
+  if (!current && current.error().code == ErrorCode::kNotFound) {
+    return replay_change(invocation, change).value_or(tl::unexpected(current.error()));
+  }
   QFENCE_RETURN_IF_ERROR(current);
   cluster_pb::ApplyVms request;
   VmSpec& spec = *request.add_vms();
-  QFENCE_RETURN_IF_ERROR(convert_from_json(current->at("spec"), spec));
-  spec.clear_enabled();  // Preserves a concurrent enable or disable.
-  QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, spec));
+  Json fields = current->at("spec");
+  fields.erase("enabled");  // Preserves a concurrent enable or disable.
+  fields.update(patch);
+  QFENCE_RETURN_IF_ERROR(convert_from_json(fields, spec));
   QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
-  return execute_change(invocation,
-                        {.target = "/v1/vms/apply",
-                         .body = format_body(request),
-                         .description = "change VM " + name,
-                         .probe = make_vm_probe(name),
-                         .format_details = invocation.has_argument("--dry-run")
-                                               ? std::bind_front(format_differences, true)
-                                               : Formatter(),
-                         .if_match = current->value("etag", "")});
+  change.body = format_body(request);
+  change.if_match = current->value("etag", "");
+  return execute_change(invocation, change);
 }
 
 // Reads the definition again after each concurrent change, so that no field of that one is lost.
 Status set_vm(Invocation& invocation, const std::string& name) {
-  return retry_after_concurrent_change([&] { return try_set_vm(invocation, name); });
+  VmSpec fields;
+  fields.set_name(name);
+  QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, fields));
+  const Json patch = convert_patch_to_json(invocation, fields);
+  const auto make_probe = [&](const Json& response) {
+    const ProgressProbe probe = make_vm_probe(name, get_expected_enabled("set", fields));
+    const auto is_affected = [&](const Json& vm) { return vm.at("name") == name; };
+    // A tag can subject the VM to a rule.
+    return !fields.tags().empty()
+               ? chain_probes({make_placement_probe(response, is_affected), probe})
+               : probe;
+  };
+  const Change change{.target = "/v1/vms/apply",
+                      .description = "change VM " + name,
+                      .format_details = invocation.has_argument("--dry-run")
+                                            ? std::bind_front(format_differences, true)
+                                            : Formatter(),
+                      .intent = dump_json(patch),
+                      .make_probe = make_probe};
+  return retry_after_concurrent_change([&] { return try_set_vm(invocation, name, change, patch); });
 }
 
 Status remove_vm(Invocation& invocation, const std::string& name) {
@@ -200,7 +219,8 @@ Status switch_vm(const std::string& verb, Invocation& invocation, const std::str
       invocation, {.target = get_vm_target(name) + "/" + verb,
                    .body = invocation.has_argument("--force") ? R"({"force": true})" : "",
                    .description = verb + " VM " + name,
-                   .probe = verb == "release" ? make_removal_probe(name) : make_vm_probe(name)});
+                   .probe = verb == "release" ? make_removal_probe(name)
+                                              : make_vm_probe(name, get_expected_enabled(verb))});
 }
 
 // `request` is a MigrateVm or a ChangeVms.
@@ -219,16 +239,13 @@ Status apply_move_options(const Invocation& invocation, auto& request) {
 Status move_vm(const std::string& verb, Invocation& invocation, const std::string& name) {
   cluster_pb::MigrateVm request;  // Its fields include those of a relocation.
   QFENCE_RETURN_IF_ERROR(apply_move_options(invocation, request));
-  std::string source;
-  if (invocation.has_argument("--wait")) {
-    const Result<Json> current = read_resource(invocation, get_vm_target(name));
-    QFENCE_RETURN_IF_ERROR(current);
-    source = format_value(current->at("vm").at("host"));
-  }
+  const auto make_probe = [&](const Json& response) {
+    return make_move_probe(name, response.at("revision"), request.to());
+  };
   return execute_change(invocation, {.target = get_vm_target(name) + "/" + verb,
                                      .body = format_body(request),
                                      .description = verb + " VM " + name,
-                                     .probe = make_move_probe(name, source, request.to())});
+                                     .make_probe = make_probe});
 }
 
 Status expect_disk(Invocation& invocation, const std::string& name) {
@@ -272,27 +289,7 @@ Status change_vms(const std::string& verb, Invocation& invocation,
   if (verb == "set") {
     body["fields"] = convert_patch_to_json(invocation, request.fields());
   }
-  const bool is_move = verb == "relocate" || verb == "migrate";
-  std::map<std::string, std::string> sources;
-  if (is_move && invocation.has_argument("--wait")) {
-    const Result<Json> current = read_resource(invocation, "/v1/vms");
-    QFENCE_RETURN_IF_ERROR(current);
-    for (const Json& vm : current->at("vms")) {
-      sources[vm.at("name")] = format_value(vm.at("host"));
-    }
-  }
-  const auto make_probe = [&](const Json& response) {
-    std::vector<ProgressProbe> probes;
-    for (const Json& name : response.value("selected", Json::array())) {
-      if (is_move) {
-        probes.push_back(make_move_probe(name, sources[name], request.to()));
-      } else {
-        probes.push_back(verb == "remove" || verb == "release" ? make_removal_probe(name)
-                                                               : make_vm_probe(name));
-      }
-    }
-    return chain_probes(std::move(probes));
-  };
+  const auto make_probe = std::bind_front(make_selection_probe, verb, request);
   return execute_change(invocation,
                         {.target = "/v1/vms/change",
                          .body = dump_json(body),

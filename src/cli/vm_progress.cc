@@ -2,7 +2,10 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <unordered_set>
 
+#include "base/os/clock.h"
+#include "base/text.h"
 #include "cli/text_format.h"
 
 namespace qfence::cli {
@@ -39,14 +42,24 @@ Result<Json> fetch_vm(Invocation& invocation, const std::string& name) {
   });
 }
 
-Result<Progress> assess_vm(const Json& vm) {
+Status check_enabled(const Json& vm, std::optional<bool> expected_enabled) {
+  if (expected_enabled && vm.at("enabled") != *expected_enabled) {
+    return make_error(ErrorCode::kConflict, "another request has {} VM {}",
+                      *expected_enabled ? "disabled" : "enabled", format_value(vm.at("name")));
+  }
+  return {};
+}
+
+Result<Progress> assess_vm(std::optional<bool> expected_enabled, const Json& vm) {
+  QFENCE_RETURN_IF_ERROR(check_enabled(vm, expected_enabled));
   if (is_blocked(vm)) {
     return make_error(ErrorCode::kConflict, "{}", describe_vm(vm));
   }
   return Progress{has_requested_state(vm), describe_vm(vm)};
 }
 
-Result<Progress> assess_vms(const Json& vms, const std::unordered_set<std::string>& names) {
+Result<Progress> assess_vms(const Json& vms, const EnabledByName& names) {
+  EnabledByName absent_vms = names;
   std::map<std::string, std::size_t> counts_by_state;
   std::vector<std::string> blocked_vms;
   bool is_complete = true;
@@ -54,11 +67,18 @@ Result<Progress> assess_vms(const Json& vms, const std::unordered_set<std::strin
     if (!names.contains(vm.at("name"))) {
       continue;
     }
+    absent_vms.erase(vm.at("name").get<std::string>());
+    QFENCE_RETURN_IF_ERROR(check_enabled(vm, names.at(vm.at("name"))));
     ++counts_by_state[vm.at("host_failed") ? "on a failed host" : format_value(vm.at("state"))];
     if (is_blocked(vm)) {
       blocked_vms.push_back(describe_vm(vm));
     } else {
       is_complete &= has_requested_state(vm);
+    }
+  }
+  for (const auto& [name, expected_enabled] : absent_vms) {
+    if (expected_enabled.value_or(false)) {
+      return make_error(ErrorCode::kConflict, "another request has removed VM {}", name);
     }
   }
   if (is_complete && !blocked_vms.empty()) {
@@ -72,40 +92,119 @@ Result<Progress> assess_vms(const Json& vms, const std::unordered_set<std::strin
   return Progress{is_complete, description};
 }
 
+// The VM's host just before `revision`, or else the oldest one that `history` retains.
+Json find_source_host(const Json& history, std::uint64_t revision) {
+  Json source = history.empty() ? Json() : history.front().at("host");
+  for (const Json& event : history) {
+    if (event.at("type") == "vm" && event.at("revision") < revision) {
+      source = event.at("host");
+    }
+  }
+  return source;
+}
+
 }  // namespace
 
 std::string get_vm_target(const std::string& name) {
   return "/v1/vms/" + encode_url_component(name);
 }
 
-ProgressProbe make_vm_probe(std::string name) {
-  return [name = std::move(name)](Invocation& invocation) {
-    return fetch_vm(invocation, name).and_then(assess_vm);
+bool is_in_transition(const Json& vm) { return !has_requested_state(vm) && !is_blocked(vm); }
+
+ProgressProbe make_vm_probe(std::string name, std::optional<bool> expected_enabled) {
+  return [name = std::move(name), expected_enabled](Invocation& invocation) {
+    return fetch_vm(invocation, name).and_then(std::bind_front(assess_vm, expected_enabled));
   };
 }
 
-ProgressProbe make_inventory_probe(std::unordered_set<std::string> names) {
-  return [names = std::move(names)](Invocation& invocation) {
+ProgressProbe make_inventory_probe(EnabledByName vms) {
+  return [vms = std::move(vms)](Invocation& invocation) {
     return invocation.fetch_json({.target = "/v1/vms"}).and_then([&](const Json& response) {
-      return assess_vms(response.at("vms"), names);
+      return assess_vms(response.at("vms"), vms);
     });
   };
 }
 
-ProgressProbe make_move_probe(std::string name, std::string source, std::string destination) {
-  return [name = std::move(name), source = std::move(source),
-          destination = std::move(destination)](Invocation& invocation) -> Result<Progress> {
-    const Result<Json> vm = fetch_vm(invocation, name);
-    QFENCE_RETURN_IF_ERROR(vm);
-    const Json& host = vm->at("host");
-    const bool has_moved =
-        destination.empty() ? !host.is_null() && host != source : host == destination;
-    if (has_requested_state(*vm) && !has_moved) {
+ProgressProbe make_move_probe(std::string name, std::uint64_t revision, std::string destination) {
+  return [name = std::move(name), revision, destination = std::move(destination),
+          source = std::string()](Invocation& invocation) mutable -> Result<Progress> {
+    const Result<Json> response =
+        invocation.fetch_json({.target = get_vm_target(name) + "/explain"});
+    QFENCE_RETURN_IF_ERROR(response);
+    const Json& vm = response->at("vm");
+    if (source.empty()) {
+      source = format_value(find_source_host(response->at("history"), revision));
+    }
+    const auto is_destination = [&](const Json& host) {
+      return destination.empty() ? !host.is_null() && host != source : host == destination;
+    };
+    bool has_moved = is_destination(vm.at("host"));
+    for (const Json& event : response->at("history")) {
+      has_moved |= event.at("revision") > revision && event.at("event") == "running" &&
+                   is_destination(event.at("host"));
+    }
+    if (has_requested_state(vm) && !has_moved) {
       return make_error(ErrorCode::kConflict,
                         "the move did not complete: {}; see `qfence vm explain {}`",
-                        describe_vm(*vm), name);
+                        describe_vm(vm), name);
     }
-    return assess_vm(*vm);
+    return assess_vm(std::nullopt, vm);
+  };
+}
+
+ProgressProbe make_placement_probe(const Json& response, VmPredicate is_affected) {
+  EnabledByName names;
+  for (const Json& name : response.value("moved", Json::array())) {
+    names.try_emplace(name.get<std::string>());
+  }
+  // A replayed response lists no VM, and one that has left its host is no longer misplaced.
+  return [names = std::move(names), is_affected = std::move(is_affected),
+          includes_transitions = response.contains("replayed"),
+          progress_time =
+              std::optional<MonotonicTime>()](Invocation& invocation) mutable -> Result<Progress> {
+    const Result<Json> list = invocation.fetch_json({.target = "/v1/vms"});
+    QFENCE_RETURN_IF_ERROR(list);
+    std::vector<std::string> misplaced_vms;
+    bool is_any_moving = false;
+    for (const Json& vm : list->at("vms")) {
+      if ((vm.contains("misplaced") || (includes_transitions && is_in_transition(vm))) &&
+          is_affected(vm)) {
+        names.try_emplace(vm.at("name").get<std::string>());
+      }
+      if (vm.contains("misplaced") && names.contains(vm.at("name"))) {
+        misplaced_vms.push_back(describe_vm(vm));
+      }
+      is_any_moving |= is_in_transition(vm);
+    }
+    includes_transitions = false;
+    if (misplaced_vms.empty()) {
+      return names.empty() ? Progress{true, "no VM has to move"}
+                           : assess_vms(list->at("vms"), names);
+    }
+    const std::string count = format_count(misplaced_vms.size(), "VM");
+    if (is_any_moving || !progress_time) {
+      progress_time = read_monotonic_time();
+    } else if (to_milliseconds(read_monotonic_time() - *progress_time) > kQueueTimeoutMs) {
+      return make_error(ErrorCode::kConflict, "{} cannot move; {}", count, misplaced_vms.front());
+    }
+    return Progress{false, count + " left to move"};
+  };
+}
+
+ProgressProbe make_pending_vms_probe(VmPredicate is_pending) {
+  return [is_pending = std::move(is_pending),
+          names = std::optional<std::unordered_set<std::string>>()](
+             Invocation& invocation) mutable -> Result<Progress> {
+    const Result<Json> list = invocation.fetch_json({.target = "/v1/vms"});
+    QFENCE_RETURN_IF_ERROR(list);
+    std::unordered_set<std::string> pending_names;
+    for (const Json& vm : list->at("vms")) {
+      if ((!names || names->contains(vm.at("name"))) && is_pending(vm)) {
+        pending_names.insert(vm.at("name").get<std::string>());
+      }
+    }
+    names = std::move(pending_names);
+    return Progress{names->empty(), "waiting for " + format_count(names->size(), "VM")};
   };
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
-#include <unordered_set>
+#include <unordered_map>
 #include <vector>
 
 #include "cli/requests.h"
@@ -10,12 +11,25 @@ namespace qfence::cli {
 
 std::string get_vm_target(const std::string& name);
 
-// Complete when the VM runs if it is enabled, and is stopped if it is not.
-ProgressProbe make_vm_probe(std::string name);
-// Like make_vm_probe, for all of `names`.
-ProgressProbe make_inventory_probe(std::unordered_set<std::string> names);
-// Complete when the VM runs on `destination`, or if that is empty, anywhere but on `source`.
-ProgressProbe make_move_probe(std::string name, std::string source, std::string destination);
+// By VM name, the value that the change gave to `enabled`, if any.
+using EnabledByName = std::unordered_map<std::string, std::optional<bool>>;
+using VmPredicate = std::function<bool(const Json& vm)>;
+
+// Complete when the VM runs if it is enabled, and is stopped if it is not. Fails once `enabled`
+// differs from expected_enabled.
+ProgressProbe make_vm_probe(std::string name, std::optional<bool> expected_enabled);
+// Like make_vm_probe, for all of `vms`.
+ProgressProbe make_inventory_probe(EnabledByName vms);
+// Complete when the VM has run, after `revision`, on `destination`, or if that is empty, on
+// another host than before.
+ProgressProbe make_move_probe(std::string name, std::uint64_t revision, std::string destination);
+// Complete when the VMs that `response` lists as moved, and those of is_affected that must move,
+// run where the rules permit.
+ProgressProbe make_placement_probe(const Json& response, VmPredicate is_affected);
+// Complete when each VM for which is_pending holds at the first poll has ceased to be so.
+ProgressProbe make_pending_vms_probe(VmPredicate is_pending);
+// Whether the VM is on its way to running or to stopped.
+bool is_in_transition(const Json& vm);
 ProgressProbe make_removal_probe(std::string name);
 // Complete once each of `probes` has been, in turn.
 ProgressProbe chain_probes(std::vector<ProgressProbe> probes);

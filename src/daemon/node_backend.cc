@@ -9,7 +9,7 @@ NodeBackend::NodeBackend(HostId self, Node& node, TaskQueue& node_tasks)
       node_tasks_(node_tasks),
       view_{.state = {std::shared_ptr<void>(), &node.get_state()}, .self = self} {}
 
-void NodeBackend::submit_change(ChangeRequest request, RevisionCallback done) {
+void NodeBackend::submit_observed_change(ChangeRequest request, ChangeCallback done) {
   node_tasks_.post_task([this, request = std::move(request), done = std::move(done)]() mutable {
     node_.submit_change(register_callback(std::move(done)), std::move(request),
                         read_monotonic_time());
@@ -17,7 +17,8 @@ void NodeBackend::submit_change(ChangeRequest request, RevisionCallback done) {
 }
 
 void NodeBackend::submit_read(StatusCallback done) {
-  RevisionCallback callback = [done = std::move(done)](const Result<LogIndex>& revision) {
+  ChangeCallback callback = [done = std::move(done)](const Result<LogIndex>& revision,
+                                                     const AppliedChangePointer&) {
     done(revision.map([](LogIndex) {}));
   };
   node_tasks_.post_task([this, callback = std::move(callback)]() mutable {
@@ -59,7 +60,8 @@ NodeOutput NodeBackend::take_node_output(MonotonicTime now, std::int64_t wall_ti
 
 void NodeBackend::complete_requests(const NodeOutput& output) {
   for (const RequestOutcome& outcome : output.outcomes) {
-    callbacks_.extract(outcome.id).mapped()(outcome.status.map([&] { return outcome.revision; }));
+    callbacks_.extract(outcome.id)
+        .mapped()(outcome.status.map([&] { return outcome.revision; }), outcome.change);
   }
 }
 
@@ -81,7 +83,7 @@ void NodeBackend::publish_watchdog_status(const WatchdogStatus& status) {
   view_.watchdog = status == WatchdogStatus() ? std::nullopt : std::optional(status);
 }
 
-RequestId NodeBackend::register_callback(RevisionCallback done) {
+RequestId NodeBackend::register_callback(ChangeCallback done) {
   last_request_id_ = last_request_id_.get_next();
   callbacks_.emplace(last_request_id_, std::move(done));
   return last_request_id_;

@@ -17,7 +17,7 @@ class NodeBackend : public ApiBackend {
   NodeBackend(HostId self, Node& node, TaskQueue& node_tasks);
 
   // Thread-safe. The callbacks run on the node thread.
-  void submit_change(ChangeRequest request, RevisionCallback done) override;
+  void submit_observed_change(ChangeRequest request, ChangeCallback done) override;
   void submit_read(StatusCallback done) override;
   void accept_bare_majority(StatusCallback done) override;
   void read_uncommitted_state(std::function<void(UncommittedState)> done) override;
@@ -38,12 +38,12 @@ class NodeBackend : public ApiBackend {
   void discard_requests() { callbacks_.clear(); }
 
  private:
-  RequestId register_callback(RevisionCallback done);
+  RequestId register_callback(ChangeCallback done);
 
   Node& node_;
   TaskQueue& node_tasks_;
   RequestId last_request_id_;
-  std::unordered_map<RequestId, RevisionCallback> callbacks_;
+  std::unordered_map<RequestId, ChangeCallback> callbacks_;
   std::mutex view_mutex_;  // Also guards the node's state. Never held during I/O.
   LocalView view_;
   std::atomic<Duration> main_loop_stall_{};

@@ -34,11 +34,15 @@ ModelBackend::ModelBackend(int rack_count, int hosts_per_rack, int vm_count)
   model.settle();
 }
 
-void ModelBackend::submit_change(ChangeRequest request, RevisionCallback done) {
+void ModelBackend::submit_observed_change(ChangeRequest request, ChangeCallback done) {
   if (ignores_preconditions) {
     request.preconditions = {};
   }
-  done(check_quorum().and_then([&] {
+  if (const auto command = std::exchange(concurrent_command, std::nullopt)) {
+    model.execute(*command);
+  }
+  AppliedChangePointer change;
+  const Result<LogIndex> revision = check_quorum().and_then([&] {
     cluster_pb::Entry entry;
     entry.set_actor(request.actor);
     entry.set_idempotency_key(request.idempotency_key);
@@ -50,11 +54,15 @@ void ModelBackend::submit_change(ChangeRequest request, RevisionCallback done) {
       });
     }
     return status.and_then([&] {
+      const ClusterState before = model.get_state();
       ApplyResult result = model.apply_entry(std::move(entry));
+      change = std::make_shared<AppliedChange>(
+          AppliedChange{before, model.get_state(), result.changed_vms});
       publish_events(std::move(result.events));
       return result.status.map([&] { return result.revision; });
     });
-  }));
+  });
+  done(revision, change);
 }
 
 void ModelBackend::submit_read(StatusCallback done) {

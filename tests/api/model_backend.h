@@ -18,7 +18,7 @@ class ModelBackend : public ApiBackend {
   // Each host has capacity for 64 of the VMs vm-1, vm-2, ..., which are running.
   ModelBackend(int rack_count, int hosts_per_rack, int vm_count);
 
-  void submit_change(ChangeRequest request, RevisionCallback done) override;
+  void submit_observed_change(ChangeRequest request, ChangeCallback done) override;
   void submit_read(StatusCallback done) override;
   void accept_bare_majority(StatusCallback done) override;
   void read_uncommitted_state(std::function<void(UncommittedState)> done) override;
@@ -30,8 +30,9 @@ class ModelBackend : public ApiBackend {
   ClusterModel model;
   std::set<HostId> presumed_alive_hosts;
   std::function<void(EventList)> publish_events;
-  std::optional<cluster_pb::Command> unapplied_command;  // The next linearizable read applies it.
-  bool ignores_preconditions = false;                    // As a leader that runs 0.4.0 does.
+  std::optional<cluster_pb::Command> unapplied_command;   // The next linearizable read applies it.
+  std::optional<cluster_pb::Command> concurrent_command;  // Commits just before the next change.
+  bool ignores_preconditions = false;                     // As a leader that runs 0.4.0 does.
 
  private:
   std::shared_ptr<const LeaseReport> make_lease_report();

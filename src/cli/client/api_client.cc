@@ -74,7 +74,8 @@ Result<std::string> ApiClient::fetch_bytes(const ClientRequest& request) {
     error = decode_error(outcome);
     error_body_ = std::move(outcome.body);
     // A later refusal does not settle an earlier attempt, which may still be on its way to the log.
-    may_be_stored |= request.is_change() && error->code == ErrorCode::kUnknownOutcome;
+    may_be_stored |=
+        request.is_change() && (outcome.was_resent || error->code == ErrorCode::kUnknownOutcome);
     // Only the caller knows where a broken stream continues.
     if (!is_transient_error(*error) || request.on_body_chunk ||
         (may_be_stored && !request.is_repeatable())) {

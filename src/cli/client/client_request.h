@@ -13,6 +13,7 @@ struct ClientRequest {
   // A change with a key is sent again after an unknown outcome; one without is not.
   std::string idempotency_key;
   std::string if_match;
+  std::string idempotency_fingerprint;
   // Marks a request other than GET that stores nothing, so that its outcome is never unknown.
   bool is_read_only = false;
   // If set, it receives the body of a successful response as it arrives, with no overall timeout.

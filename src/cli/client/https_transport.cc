@@ -97,17 +97,20 @@ class Attempt {
     if (!request_.idempotency_key.empty()) {
       add_header("Idempotency-Key: " + request_.idempotency_key);
     }
+    if (!request_.idempotency_fingerprint.empty()) {
+      add_header("Idempotency-Fingerprint: " + request_.idempotency_fingerprint);
+    }
     if (!request_.if_match.empty()) {
       add_header("If-Match: " + request_.if_match);
     }
-    // libcurl sends a request again if a reused connection fails before the response, and reports
-    // only the second outcome. A refusal would then hide that the first attempt was stored.
-    set_option(CURLOPT_FRESH_CONNECT, static_cast<long>(request_.is_change()));
+    // libcurl sends a request again if a reused connection fails before the response.
+    set_option(CURLOPT_FRESH_CONNECT, static_cast<long>(!request_.is_repeatable()));
   }
 
   // libcurl calls this after the handshake and before it sends the request.
   static int claim_request(void* context, char*, char*, int, int) {
     auto* const attempt = static_cast<Attempt*>(context);
+    attempt->outcome_.was_resent = attempt->outcome_.was_sent;
     if (attempt->winner_ == nullptr) {
       attempt->winner_ = attempt;
       attempt->outcome_.was_sent = true;

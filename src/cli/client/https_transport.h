@@ -14,7 +14,8 @@ struct HttpsOutcome {
   // The endpoint that received the request, or else the last one that failed.
   std::string endpoint;
   bool was_sent = false;
-  long status_code = 0;  // 0 unless the response is complete.
+  bool was_resent = false;  // libcurl sent it again, so the response is that of a later attempt.
+  long status_code = 0;     // 0 unless the response is complete.
   std::string body;
   std::string entity_tag;
   std::string failure;  // Why status_code is 0.

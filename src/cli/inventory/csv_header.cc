@@ -123,13 +123,17 @@ bool is_required_column(std::string_view key) {
 
 std::optional<CsvHeader> find_csv_header(std::string_view text) {
   std::optional<CsvHeader> best_header;
-  std::size_t best_key_count = 0;
+  std::tuple<bool, bool, std::size_t> best_score;
   for (const char delimiter : {',', ';', '\t', '|'}) {
     read_csv_rows(text, delimiter, [&](const CsvRow& row) {
       CsvHeader header = parse_header(delimiter, row);
-      if (const std::size_t key_count = header.keys.size() - std::ranges::count(header.keys, "");
-          key_count > best_key_count) {
-        best_key_count = key_count;
+      const std::size_t key_count = header.keys.size() - std::ranges::count(header.keys, "");
+      // A comment is the header only if no other row names two columns.
+      if (const std::tuple score(key_count > 1 && !has_comment_prefix(row.cells[0]),
+                                 std::ranges::count_if(header.keys, is_required_column) >= 3,
+                                 key_count);
+          score > best_score) {
+        best_score = score;
         best_header = std::move(header);
       }
       return row.line < kMaxHeaderLine;

@@ -32,8 +32,8 @@ bool is_data_row(const CsvHeader& header, const CsvRow& row) {
   }
   const bool has_memory =
       parse_memory_mib(get_cell(header, row, "memory_mib"), header.memory_unit, true).has_value();
-  if (trim_text(row.cells[0]).starts_with('#')) {
-    // In a column that is not the inventory's, "#4711" is a value, not a comment.
+  if (has_comment_prefix(row.cells[0])) {
+    // In a column that is not the inventory's, it can be a value; check_comment_prefix() decides.
     return header.keys[0].empty() && has_memory;
   }
   return row.line > header.row.line || has_memory;
@@ -88,8 +88,28 @@ bool set_restart_priority(VmSpec& vm, std::string_view text) {
   return entry != kPrioritiesByName.end() || name == "disabled";
 }
 
+// Whether the row defines a VM. "#4711" is a value, "# bob" starts a comment, and "#bob" may be
+// either.
+bool check_comment_prefix(const CsvHeader& header, const CsvRow& row, InventoryBuilder& builder) {
+  const std::string_view cell = trim_text(row.cells[0]);
+  if (!has_comment_prefix(cell) || cell.find_first_of("0123456789") == 1) {
+    return true;
+  }
+  if (row.cells[0].find_first_of(" #", row.cells[0].find('#') + 1) == row.cells[0].find('#') + 1) {
+    builder.add_warning(row.line,
+                        fmt::format("VM {:.64} is commented out", get_cell(header, row, "name")));
+    return false;
+  }
+  return builder.check_status(
+      row.line,
+      make_error(ErrorCode::kInvalidArgument,
+                 "'{:.64}' is either a value or a comment; remove the #, or add a space after it",
+                 cell));
+}
+
 void add_row(const CsvHeader& header, const CsvRow& row, InventoryBuilder& builder) {
-  if (!builder.check_status(row.line, check_row_shape(header, row))) {
+  if (!check_comment_prefix(header, row, builder) ||
+      !builder.check_status(row.line, check_row_shape(header, row))) {
     return;
   }
   if (parse_boolean(get_cell(header, row, kTemplateKey)).value_or(false)) {

@@ -31,7 +31,21 @@ struct RowCollector {
   }
 };
 
+// Whether `line`, the first of its row, is a comment or a title, whose quotation marks quote no
+// cell.
+bool is_free_text(std::string_view line, char delimiter) {
+  const std::string_view first_cell = line.substr(0, line.find(delimiter));
+  const std::string_view text = trim_text(first_cell);
+  const bool has_one_cell = line.find_first_not_of(std::string(" \r\n") + delimiter,
+                                                   first_cell.size()) == std::string_view::npos;
+  const bool has_inner_quote = !text.starts_with('"') && text.find('"') != std::string_view::npos;
+  return text.starts_with("# ") || text.starts_with("##") ||
+         (has_inner_quote && (has_one_cell || has_comment_prefix(text)));
+}
+
 }  // namespace
+
+bool has_comment_prefix(std::string_view text) { return trim_text(text).starts_with('#'); }
 
 std::optional<std::size_t> read_csv_rows(std::string_view text, char delimiter,
                                          const std::function<bool(const CsvRow&)>& visit) {
@@ -42,10 +56,13 @@ std::optional<std::size_t> read_csv_rows(std::string_view text, char delimiter,
   RowCollector collector{visit};
   // libcsv counts no lines, so it gets one at a time.
   for (std::size_t line = 1; !text.empty() && !collector.is_stopped; ++line) {
+    std::string bytes(take_line(text));
     if (collector.row.line == 0) {
       collector.row.line = line;
+      if (is_free_text(bytes, delimiter)) {
+        std::erase(bytes, '"');
+      }
     }
-    const std::string_view bytes = take_line(text);
     if (::csv_parse(&parser, bytes.data(), bytes.size(), RowCollector::add_cell,
                     RowCollector::end_row, &collector) != bytes.size()) {
       return collector.row.line;

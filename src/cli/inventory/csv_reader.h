@@ -16,6 +16,8 @@ struct CsvRow {
   std::vector<std::string> cells;
 };
 
+bool has_comment_prefix(std::string_view text);
+
 // Calls `visit` for each row, until it returns false. Returns the line of a row whose quotation
 // marks are unbalanced, if there is one; no row after it is visited.
 std::optional<std::size_t> read_csv_rows(std::string_view text, char delimiter,

@@ -21,6 +21,8 @@ struct Inventory {
   std::string webhook_url;               // A secret: it is sent, and never printed.
   std::vector<std::string> warnings;     // What the source contains and the inventory omits.
   std::vector<std::string> corrections;  // Those that the cluster will make to libvirt_xml.
+  // The errors in libvirt_xml. The cluster accepts them in a definition that it has stored already.
+  Status definition_status;
   // The source line of each element of `vms`, `rules` and `hosts`, if they were parsed from one
   // file.
   std::vector<std::size_t> vm_lines;

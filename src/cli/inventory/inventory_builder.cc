@@ -30,8 +30,11 @@ Status register_name(std::string_view kind, const std::string& name, std::size_t
 }  // namespace
 
 void InventoryBuilder::add_vm(std::size_t line, cluster_pb::VmSpec vm) {
-  if (check_status(line, validate_vm_spec(vm)) && check_status(line, check_libvirt_xml(line, vm)) &&
-      check_status(line, register_name("VM", vm.name(), line, kMaxVmCount, vm_lines_))) {
+  if (!check_status(line, validate_vm_spec(vm))) {
+    return;
+  }
+  definition_error_count_ += check_status(line, check_libvirt_xml(line, vm)) ? 0 : 1;
+  if (check_status(line, register_name("VM", vm.name(), line, kMaxVmCount, vm_lines_))) {
     inventory_.vms.push_back(std::move(vm));
     inventory_.vm_lines.push_back(line);
   }
@@ -133,7 +136,12 @@ Result<Inventory> InventoryBuilder::finish_inventory() {
   for (const auto& [line, error] : errors_by_line_) {
     message += fmt::format("\n{}:{}: {}", source_name_, line, error);
   }
-  return make_error(ErrorCode::kInvalidArgument, "{}", message);
+  const auto error = make_error(ErrorCode::kInvalidArgument, "{}", message);
+  if (error_count_ > definition_error_count_) {
+    return error;
+  }
+  inventory_.definition_status = error;
+  return std::move(inventory_);
 }
 
 }  // namespace qfence

@@ -30,7 +30,8 @@ class InventoryBuilder {
   // Does nothing if `path` is empty.
   Status load_libvirt_xml(const std::string& path, cluster_pb::VmSpec& vm);
 
-  // The error has one line, "FILE:LINE: message", for each recorded error.
+  // The error has one line, "FILE:LINE: message", for each recorded error. If all concern
+  // libvirt_xml, it becomes the inventory's definition_status.
   Result<Inventory> finish_inventory();
 
  private:
@@ -49,6 +50,7 @@ class InventoryBuilder {
   std::size_t loaded_byte_count_ = 0;
   std::multimap<std::size_t, std::string> errors_by_line_;
   std::size_t error_count_ = 0;
+  std::size_t definition_error_count_ = 0;  // Those of error_count_ that concern libvirt_xml.
 };
 
 }  // namespace qfence

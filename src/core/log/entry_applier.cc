@@ -1,5 +1,6 @@
 #include "core/log/entry_applier.h"
 
+#include <optional>
 #include <utility>
 
 #include "base/check.h"
@@ -29,7 +30,8 @@ void EntryApplier::install_snapshot(const Snapshot& snapshot) {
 }
 
 EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entries,
-                                      const EntryVisitor& visit) {
+                                      const EntryVisitor& visit,
+                                      const EntryPredicate& is_observed) {
   EventList events;
   for (const LogEntryPointer& log_entry : log_entries) {
     QFENCE_CHECK(log_entry->index == position_.index.get_next(),
@@ -37,9 +39,16 @@ EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entri
                  position_.index);
     const cluster_pb::Entry entry = decode_entry(*log_entry);
     check_commands_are_known(log_entry->index, entry);
+    std::optional<ClusterState> before;
+    if (is_observed && is_observed(entry)) {
+      before = state_;
+    }
     ApplyResult result = state_.apply(log_entry->index, entry);
     position_ = {log_entry->term, log_entry->index};
-    visit(*log_entry, entry, result);
+    visit(*log_entry, entry, result,
+          before ? std::make_shared<const AppliedChange>(
+                       AppliedChange{std::move(*before), state_, result.changed_vms})
+                 : nullptr);
     std::ranges::move(result.events, std::back_inserter(events));
   }
   return events;

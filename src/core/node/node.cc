@@ -127,7 +127,8 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
   }
   EventList events = applier_.apply_entries(
       raft_output.committed_entries,
-      [&](const auto&... applied) { handle_applied_entry(applied..., now, output); });
+      [&](const auto&... applied) { handle_applied_entry(applied..., now, output); },
+      [this](const cluster_pb::Entry& entry) { return requests_.is_observed(entry); });
   std::ranges::move(events, std::back_inserter(output.events));
   for (const ReadResult& result : raft_output.reads) {
     if (result.id == kSynchronizationRead) {
@@ -169,10 +170,11 @@ void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOut
 }
 
 void Node::handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
-                                const ApplyResult& result, MonotonicTime now, NodeOutput& output) {
+                                const ApplyResult& result, const AppliedChangePointer& change,
+                                MonotonicTime now, NodeOutput& output) {
   uncompacted_bytes_ += entry.ByteSizeLong();
   clock_.observe_time(log_entry.term, get_state().get_cluster_time_ms(), now);
-  requests_.handle_applied_entry(entry, result);
+  requests_.handle_applied_entry(entry, result, change);
   agent_.handle_applied_entry(get_state(), result);
   if (!result.changed_hosts.empty() || result.has_membership_changed ||
       result.have_settings_changed) {
@@ -378,8 +380,7 @@ UncommittedState Node::compute_uncommitted_state() const {
        is_log_contiguous && index <= raft_.get_last_index(); index = index.get_next()) {
     entries.push_back(std::make_shared<const LogEntry>(raft_.get_entry(index)));
   }
-  applier.apply_entries(entries,
-                        [](const LogEntry&, const cluster_pb::Entry&, const ApplyResult&) {});
+  applier.apply_entries(entries, [](const auto&...) {});
   return {.state = std::make_shared<const ClusterState>(applier.get_state()),
           .last_term = applier.get_position().term,
           .is_log_verified = is_log_contiguous && !raft_.is_recovering()};

@@ -153,7 +153,8 @@ class Node {
   void process_raft_output(MonotonicTime now, NodeOutput& output);
   void install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output);
   void handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
-                            const ApplyResult& result, MonotonicTime now, NodeOutput& output);
+                            const ApplyResult& result, const AppliedChangePointer& change,
+                            MonotonicTime now, NodeOutput& output);
   void update_leadership(MonotonicTime now, NodeOutput& output);
   // The term of the last entry that precedes this new leader's own.
   Term find_inherited_term() const;

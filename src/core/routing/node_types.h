@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "core/agent/instance_command.h"
+#include "core/log/applied_change.h"
 #include "core/state/cluster.pb.h"
 #include "core/state/preconditions.h"
 #include "core/state/state_data.h"
@@ -25,6 +26,8 @@ struct ChangeRequest {
   std::string idempotency_key;                                 // Optional.
   std::uint32_t added_host_feature_version = kFeatureVersion;  // For AddHost.
   Preconditions preconditions;
+  // The outcome needs an AppliedChange, which duplicates the records that the entry changes.
+  bool is_observed = false;
 };
 
 struct RequestOutcome {
@@ -32,6 +35,7 @@ struct RequestOutcome {
   // After any error except ErrorCode::kUnknownOutcome, the change never takes effect.
   Status status;
   LogIndex revision;
+  AppliedChangePointer change;  // Set if the entry of an observed request was applied.
 };
 
 }  // namespace qfence

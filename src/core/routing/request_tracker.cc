@@ -45,7 +45,9 @@ void RequestTracker::submit_change(RequestId id, ChangeRequest request, Monotoni
     outcomes_.push_back({id, std::move(status)});
     return;
   }
-  add_request(id, {.submit_time = now, .proposal = std::move(proposal)});
+  add_request(
+      id,
+      {.submit_time = now, .proposal = std::move(proposal), .is_observed = request.is_observed});
 }
 
 void RequestTracker::submit_read(RequestId id, MonotonicTime now) {
@@ -65,16 +67,23 @@ bool RequestTracker::add_request(RequestId id, Request request) {
   return true;
 }
 
-void RequestTracker::complete_request(RequestId id, Status status, LogIndex revision) {
+void RequestTracker::complete_request(RequestId id, Status status, LogIndex revision,
+                                      const AppliedChangePointer& change) {
   if (requests_.erase(id) != 0) {
-    outcomes_.push_back({id, std::move(status), revision});
+    outcomes_.push_back({id, std::move(status), revision, change});
   }
 }
 
-void RequestTracker::handle_applied_entry(const cluster_pb::Entry& entry,
-                                          const ApplyResult& result) {
+bool RequestTracker::is_observed(const cluster_pb::Entry& entry) const {
+  const auto request = requests_.find(RequestId(entry.request_id()));
+  return entry.origin_boot() == boot_id_ && request != requests_.end() &&
+         request->second.is_observed;
+}
+
+void RequestTracker::handle_applied_entry(const cluster_pb::Entry& entry, const ApplyResult& result,
+                                          const AppliedChangePointer& change) {
   if (entry.origin_boot() == boot_id_) {
-    complete_request(RequestId(entry.request_id()), result.status, result.revision);
+    complete_request(RequestId(entry.request_id()), result.status, result.revision, change);
   }
 }
 

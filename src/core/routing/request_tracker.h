@@ -33,7 +33,8 @@ class RequestTracker {
   void submit_change(RequestId id, ChangeRequest request, MonotonicTime now);
   void submit_read(RequestId id, MonotonicTime now);
 
-  void handle_applied_entry(const cluster_pb::Entry& entry, const ApplyResult& result);
+  void handle_applied_entry(const cluster_pb::Entry& entry, const ApplyResult& result,
+                            const AppliedChangePointer& change = {});
   void handle_installed_snapshot();
   void handle_read_result(const ReadResult& result);
   void handle_refusal(const node_pb::Refusal& refusal);
@@ -46,6 +47,7 @@ class RequestTracker {
   std::vector<RequestOutcome> take_outcomes(LogPosition applied, VoterCounts voters,
                                             MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
+  bool is_observed(const cluster_pb::Entry& entry) const;
   std::size_t count_requests() const { return requests_.size(); }
 
  private:
@@ -56,12 +58,14 @@ class RequestTracker {
     MonotonicTime resend_time = MonotonicTime::max();
     bool may_be_in_snapshot = false;
     std::optional<LogIndex> read_index;
+    bool is_observed = false;
 
     bool may_be_stored() const { return proposal && proposal->term() != 0; }
   };
 
   bool add_request(RequestId id, Request request);
-  void complete_request(RequestId id, Status status, LogIndex revision);
+  void complete_request(RequestId id, Status status, LogIndex revision,
+                        const AppliedChangePointer& change = {});
   Error describe_failure(const Request& request, VoterCounts voters, MonotonicTime now) const;
   Duration get_timeout() const;
 

@@ -54,7 +54,7 @@ std::optional<RecordedOutcome> find_earlier_outcome(const StateData& data,
                  "idempotency key \"{}\" was used for a different request at revision {}; use a "
                  "new key",
                  sanitize_text(entry.idempotency_key()), record.revision),
-      data.revision};
+      data.revision, /*is_same_request=*/false};
 }
 
 void record_request(StateData& data, const cluster_pb::Entry& entry, const Status& status,

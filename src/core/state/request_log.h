@@ -12,6 +12,7 @@ namespace qfence {
 struct RecordedOutcome {
   Status status;
   LogIndex revision;
+  bool is_same_request = true;
 };
 
 // The outcome to repeat if the entry's idempotency key was used before. It is an error if that use

@@ -27,11 +27,20 @@ struct LocalView {
 class ApiBackend {
  public:
   using RevisionCallback = std::function<void(Result<LogIndex>)>;
+  // The second argument is set after the success of a request with is_observed.
+  using ChangeCallback = std::function<void(Result<LogIndex>, const AppliedChangePointer&)>;
   using StatusCallback = std::function<void(Status)>;
 
   virtual ~ApiBackend() = default;
 
-  virtual void submit_change(ChangeRequest request, RevisionCallback done) = 0;
+  virtual void submit_observed_change(ChangeRequest request, ChangeCallback done) = 0;
+  void submit_change(ChangeRequest request, RevisionCallback done) {
+    submit_observed_change(
+        std::move(request),
+        [done = std::move(done)](const Result<LogIndex>& revision, const AppliedChangePointer&) {
+          done(revision);
+        });
+  }
   // After a success, get_local_state() and get_local_view() are linearizable for this read.
   virtual void submit_read(StatusCallback done) = 0;
   virtual void accept_bare_majority(StatusCallback done) = 0;

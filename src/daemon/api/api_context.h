@@ -35,9 +35,10 @@ struct ApiContext {
   // Returns a backend callback that calls `callback` on the API thread.
   template <typename Callback>
   auto bind_to_api_thread(Callback callback) const {
-    return [&scheduler = scheduler, callback = std::move(callback)](auto result) {
-      scheduler.post_task(
-          [callback, result = std::move(result)]() mutable { callback(std::move(result)); }, {});
+    return [&scheduler = scheduler, callback = std::move(callback)](auto... results) {
+      scheduler.post_task([callback, ... results = std::move(
+                                         results)]() mutable { callback(std::move(results)...); },
+                          {});
     };
   }
 };

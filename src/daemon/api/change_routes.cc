@@ -3,7 +3,6 @@
 #include "core/lease/timers.h"
 #include "core/state/validation.h"
 #include "daemon/api/change_submitter.h"
-#include "daemon/api/definition_checks.h"
 #include "daemon/api/request_bodies.h"
 #include "daemon/api/routes.h"
 #include "formats/domain_xml/secrets.h"
@@ -82,7 +81,8 @@ Status parse_new_vm(const RouteCall& call, Command& command) {
 Status parse_rule(const RouteCall& call, Command& command) {
   cluster_pb::Rule& rule = *command.mutable_set_rule()->mutable_rule();
   QFENCE_RETURN_IF_ERROR(parse_named_body(call, rule));
-  return validate_rule(rule);
+  // A rebuilt body may be invalid, so ChangeSubmitter validates it unless it is a retry.
+  return call.request.idempotency_fingerprint.empty() ? validate_rule(rule) : Status();
 }
 
 Status parse_datastore(const RouteCall& call, Command& command) {
@@ -106,16 +106,7 @@ Status parse_settings(const RouteCall& call, Command& command) {
   return {};
 }
 
-void refuse_vms(const RouteCallPointer& call, int vm_count,
-                const std::vector<ErrorDetail>& details) {
-  const std::string message = fmt::format("{} of {} VMs are invalid; vms[{}]: {}", details.size(),
-                                          vm_count, details.front().index, details.front().message);
-  call->respond(make_error_response({ErrorCode::kInvalidArgument, message}, details));
-}
-
-// The response's warnings list the corrections of the VMs' definitions.
-void check_and_submit(ApiContext& context, ChangeSubmitter& changes, const RouteCallPointer& call,
-                      Command command) {
+void check_and_submit(ChangeSubmitter& changes, const RouteCallPointer& call, Command command) {
   for (const cluster_pb::VmSpec& spec : command.apply_vms().vms()) {
     if (spec.libvirt_xml().find(kRedactedSecret) != std::string::npos) {
       call->respond(make_error(ErrorCode::kInvalidArgument,
@@ -125,34 +116,22 @@ void check_and_submit(ApiContext& context, ChangeSubmitter& changes, const Route
       return;
     }
   }
-  DefinitionFindings findings;
-  if (command.has_apply_vms()) {
-    findings =
-        correct_definitions(*context.backend.get_local_state(), context.limits.requires_libvirt_xml,
-                            *command.mutable_apply_vms());
-  }
-  if (findings.errors.empty()) {
-    changes.submit_command(call, std::move(command), {.warnings = std::move(findings.corrections)});
-  } else if (command.apply_vms().create_only() && command.apply_vms().vms_size() == 1) {
-    call->respond(make_error(ErrorCode::kInvalidArgument, "{}", findings.errors.front().message));
-  } else {
-    refuse_vms(call, command.apply_vms().vms_size(), findings.errors);
-  }
+  changes.submit_command(call, std::move(command));
 }
 
-void apply_inventory(ApiContext& context, ChangeSubmitter& changes, const RouteCallPointer& call) {
+void apply_inventory(ChangeSubmitter& changes, const RouteCallPointer& call) {
   Result<ParsedInventory> inventory = parse_inventory_body(call->request.body);
   if (!inventory) {
     call->respond(tl::unexpected(inventory.error()));
     return;
   }
   if (!inventory->invalid_vms.empty()) {
-    refuse_vms(call, inventory->command.vms_size(), inventory->invalid_vms);
+    call->respond(make_invalid_vms_response(inventory->command.vms_size(), inventory->invalid_vms));
     return;
   }
   Command command;
   *command.mutable_apply_vms() = std::move(inventory->command);
-  check_and_submit(context, changes, call, std::move(command));
+  check_and_submit(changes, call, std::move(command));
 }
 
 void create_token(ChangeSubmitter& changes, const RouteCallPointer& call) {
@@ -176,25 +155,24 @@ void accept_bare_majority(ApiContext& context, const RouteCallPointer& call) {
 }  // namespace
 
 std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& changes) {
-  std::vector<Route> routes = {
-      {"POST",
-       "/v1/vms/apply",
-       Access::kAdmin,
-       std::bind_front(apply_inventory, std::ref(context), std::ref(changes)),
-       {"dry_run"},
-       /*accepts_bulk_body=*/true},
-      {"POST",
-       "/v1/tokens",
-       Access::kAdmin,
-       std::bind_front(create_token, std::ref(changes)),
-       {"dry_run"}},
-      {"POST", "/v1/cluster/accept-bare-majority", Access::kAdmin,
-       std::bind_front(accept_bare_majority, std::ref(context))}};
+  std::vector<Route> routes = {{"POST",
+                                "/v1/vms/apply",
+                                Access::kAdmin,
+                                std::bind_front(apply_inventory, std::ref(changes)),
+                                {"dry_run"},
+                                /*accepts_bulk_body=*/true},
+                               {"POST",
+                                "/v1/tokens",
+                                Access::kAdmin,
+                                std::bind_front(create_token, std::ref(changes)),
+                                {"dry_run"}},
+                               {"POST", "/v1/cluster/accept-bare-majority", Access::kAdmin,
+                                std::bind_front(accept_bare_majority, std::ref(context))}};
   const auto add_route = [&](const char* method, const char* path, const CommandParser& parse) {
-    const auto handle = [&context, &changes, parse](const RouteCallPointer& call) {
+    const auto handle = [&changes, parse](const RouteCallPointer& call) {
       Command command;
       if (const Status status = parse(*call, command)) {
-        check_and_submit(context, changes, call, std::move(command));
+        check_and_submit(changes, call, std::move(command));
       } else {
         call->respond(tl::unexpected(status.error()));
       }

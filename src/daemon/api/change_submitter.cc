@@ -4,8 +4,11 @@
 #include "core/placement/admission.h"
 #include "core/state/request_log.h"
 #include "core/state/validation.h"
+#include "daemon/api/definition_checks.h"
 #include "daemon/api/inventory_errors.h"
 #include "daemon/api/patch_checks.h"
+#include "daemon/api/release_checks.h"
+#include "daemon/api/request_retries.h"
 
 namespace qfence {
 namespace {
@@ -32,15 +35,12 @@ Status simulate_request(const ClusterView& view, ChangeRequest request) {
 
 // Precondition: `state` is from a linearizable read.
 Status check_against_state(const ClusterState& state, const ChangeRequest& request,
-                           std::string_view body) {
-  cluster_pb::Entry entry;
-  entry.set_actor(request.actor);
-  entry.set_idempotency_key(request.idempotency_key);
-  *entry.add_commands() = request.command;
-  if (find_earlier_outcome(state.get_data(), entry)) {
-    return {};  // A retry must get its first outcome.
+                           const RouteCall& call) {
+  if (request.command.has_set_rule()) {
+    QFENCE_RETURN_IF_ERROR(validate_rule(request.command.set_rule().rule()));
   }
-  QFENCE_RETURN_IF_ERROR(check_empty_fields(state, request.command, body));
+  QFENCE_RETURN_IF_ERROR(check_releasable(state, request.command));
+  QFENCE_RETURN_IF_ERROR(check_empty_fields(state, request.command, call.request.body));
   // A leader that runs 0.4.0 ignores the preconditions.
   return state.has_feature_version(1)
              ? Status()
@@ -77,6 +77,29 @@ bool is_refused_inventory(const Command& command, const Status& status) {
          std::ranges::count(kElementErrorCodes, status.error().code) > 0;
 }
 
+std::optional<InventoryDifference> compare_command(const ClusterState& state,
+                                                   const Command& command) {
+  if (command.has_apply_vms()) {
+    return compare_inventory(state, command.apply_vms());
+  }
+  return command.has_change_vms() ? std::optional(compare_selection(state, command.change_vms()))
+                                  : std::nullopt;
+}
+
+bool has_reported_effects(const Command& command) {
+  return command.has_apply_vms() || command.has_change_vms() || command.has_set_rule() ||
+         command.has_set_host() || command.has_undrain_host();
+}
+
+// Describes what the entry did at its position in the log, which other changes may have preceded.
+void record_effects(const AppliedChange& applied, const Command& command, ChangeReceipt& receipt) {
+  receipt.is_replayed = receipt.revision <= applied.before.get_revision();
+  receipt.difference = compare_command(applied.before, command);
+  receipt.moved_vms = list_displaced_vms(applied);
+  std::ranges::move(list_undrain_warnings(applied.after, command),
+                    std::back_inserter(receipt.warnings));
+}
+
 }  // namespace
 
 struct ChangeSubmitter::Change {
@@ -98,12 +121,15 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
                                                        kFeatureVersion,
                                                        {call->token_hash, request.if_match}},
                                                       std::move(receipt)});
+  change->request.is_observed = has_reported_effects(change->request.command);
   if (const Status status = validate_idempotency_key(request.idempotency_key); !status) {
     complete_step(change, status);
   } else if (change->receipt.is_dry_run) {
     read_state(change, &ChangeSubmitter::simulate_change);
   } else if (change->request.command.has_apply_vms() || change->request.command.has_change_vms() ||
              is_patch_command(change->request.command) ||
+             change->request.command.has_release_vm() ||
+             has_fingerprint(*call, change->request.command) ||
              !context_.backend.get_local_state()->has_feature_version(1)) {
     read_state(change, &ChangeSubmitter::commit_change);
   } else {
@@ -119,21 +145,62 @@ void ChangeSubmitter::read_state(const ChangePointer& change,
           complete_step(change, status);
           return;
         }
-        const StatePointer state = context_.backend.get_local_state();
-        if (const Status check =
-                check_against_state(*state, change->request, change->call->request.body);
-            !check) {
-          complete_step(change, check);
-          return;
+        if (check_change(change, *context_.backend.get_local_state())) {
+          (this->*next_step)(change);
         }
-        change->receipt.revision = state->get_revision();
-        if (const Command& command = change->request.command; command.has_apply_vms()) {
-          change->receipt.difference = compare_inventory(*state, command.apply_vms());
-        } else if (command.has_change_vms()) {
-          change->receipt.difference = compare_selection(*state, command.change_vms());
-        }
-        (this->*next_step)(change);
       }));
+}
+
+bool ChangeSubmitter::check_change(const ChangePointer& change, const ClusterState& state) {
+  const RouteCall& call = *change->call;
+  Command& command = change->request.command;
+  ChangeReceipt& receipt = change->receipt;
+  const auto replay_outcome = [&] {
+    const auto outcome = find_retry_outcome(state, call, command);
+    if (!outcome || (receipt.is_dry_run && call.request.idempotency_fingerprint.empty())) {
+      return false;
+    }
+    receipt.revision = outcome->revision;
+    receipt.is_replayed = true;
+    complete_step(change, outcome->status);
+    return true;
+  };
+  const std::uint64_t request_hash = compute_request_hash(call, command);
+  // Below feature version 2, the state has recorded the hash of the corrected command.
+  if (replay_outcome() ||
+      (command.has_apply_vms() && (!correct_change(change, state) || replay_outcome()))) {
+    return false;
+  }
+  // A host that runs 0.5.0 would compute another hash for the retry.
+  if (!call.request.idempotency_key.empty() && state.has_feature_version(2)) {
+    command.set_request_hash(request_hash);
+  }
+  if (const Status status = check_against_state(state, change->request, call); !status) {
+    complete_step(change, status);
+    return false;
+  }
+  if (receipt.is_dry_run) {
+    receipt.revision = state.get_revision();
+    receipt.difference = compare_command(state, command);
+    std::ranges::move(list_undrain_warnings(state, command), std::back_inserter(receipt.warnings));
+  }
+  return true;
+}
+
+// The response's warnings list the corrections of the VMs' definitions.
+bool ChangeSubmitter::correct_change(const ChangePointer& change, const ClusterState& state) {
+  cluster_pb::ApplyVms& inventory = *change->request.command.mutable_apply_vms();
+  DefinitionFindings findings =
+      correct_definitions(state, context_.limits.requires_libvirt_xml, inventory);
+  if (findings.errors.empty()) {
+    change->receipt.warnings = std::move(findings.corrections);
+  } else if (inventory.create_only() && inventory.vms_size() == 1) {
+    change->call->respond(
+        make_error(ErrorCode::kInvalidArgument, "{}", findings.errors.front().message));
+  } else {
+    change->call->respond(make_invalid_vms_response(inventory.vms_size(), findings.errors));
+  }
+  return findings.errors.empty();
 }
 
 void ChangeSubmitter::simulate_change(const ChangePointer& change) {
@@ -143,7 +210,13 @@ void ChangeSubmitter::simulate_change(const ChangePointer& change) {
   }
   start_check(change);
   context_.analyzer.run_analysis([this, change, view = context_.make_view(false)] {
-    return [this, change, status = simulate_request(view, change->request)] {
+    const Command& command = change->request.command;
+    const Status status = simulate_request(view, change->request);
+    return [this, change, status, moved_vms = list_displaced_vms(view.get_state(), command),
+            preview = status ? preview_change(view.get_state(), view.get_health(), command)
+                             : ChangePreview()] {
+      change->receipt.moved_vms = moved_vms;
+      change->receipt.preview = preview;
       complete_step(change, status);
     };
   });
@@ -165,25 +238,27 @@ void ChangeSubmitter::commit_change(const ChangePointer& change) {
       start_check(change);
     }
   }
-  context_.backend.submit_change(
+  context_.backend.submit_observed_change(
       change->request,
-      context_.bind_to_api_thread([this, change](const Result<LogIndex>& revision) {
-        if (revision) {
-          context_.last_event_time = context_.scheduler.get_time();
-          change->receipt.is_replayed = *revision <= change->receipt.revision;
-          change->receipt.revision = *revision;
-        }
-        complete_step(change, revision.map([](LogIndex) {}));
-      }));
+      context_.bind_to_api_thread(
+          [this, change](const Result<LogIndex>& revision, const AppliedChangePointer& applied) {
+            if (revision) {
+              context_.last_event_time = context_.scheduler.get_time();
+              change->receipt.revision = *revision;
+              if (change->request.is_observed) {
+                record_effects(*applied, change->request.command, change->receipt);
+              }
+            }
+            complete_step(change, revision.map([](LogIndex) {}));
+          }));
 }
 
 void ChangeSubmitter::start_check(const ChangePointer& change) {
   ++change->pending_step_count;
   context_.analyzer.run_analysis([this, change, view = context_.make_view(false)] {
     const Command& command = change->request.command;
-    return [this, change, moved_vms = list_displaced_vms(view.get_state(), command),
+    return [this, change,
             warnings = list_request_warnings(view.get_state(), view.get_health(), command)] {
-      change->receipt.moved_vms = moved_vms;
       change->receipt.warnings.insert(change->receipt.warnings.end(), warnings.begin(),
                                       warnings.end());
       complete_step(change, {});
@@ -193,8 +268,11 @@ void ChangeSubmitter::start_check(const ChangePointer& change) {
 
 void ChangeSubmitter::send_response(const ChangePointer& change) {
   if (ChangeReceipt& receipt = change->receipt; receipt.is_replayed) {
-    receipt = {
-        .revision = receipt.revision, .is_replayed = true, .difference = InventoryDifference()};
+    const Command& command = change->request.command;
+    receipt = {.revision = receipt.revision, .is_replayed = true};
+    if (command.has_apply_vms() || command.has_change_vms()) {
+      receipt.difference.emplace();
+    }
   }
   if (!is_refused_inventory(change->request.command, change->status) ||
       !context_.analyzer.check_capacity()) {

@@ -23,6 +23,9 @@ class ChangeSubmitter {
   // Calls `next_step` once this host's state includes every acknowledged change.
   void read_state(const ChangePointer& change,
                   void (ChangeSubmitter::*next_step)(const ChangePointer&));
+  // Each returns false if it has responded. Precondition: `state` is from a linearizable read.
+  bool check_change(const ChangePointer& change, const ClusterState& state);
+  bool correct_change(const ChangePointer& change, const ClusterState& state);
   // Checks the change, and stores nothing.
   void simulate_change(const ChangePointer& change);
   void commit_change(const ChangePointer& change);

@@ -120,18 +120,23 @@ Json encode_difference(const InventoryDifference& difference) {
 
 std::vector<std::string> list_displaced_vms(const ClusterState& state,
                                             const cluster_pb::Command& command) {
-  std::vector<std::string> names;
   const auto has_tags = [](const ResolvedRule& rule) { return !rule.definition.tags().empty(); };
   if (!command.has_set_rule() && !command.has_set_host() && command.apply_vms().rules().empty() &&
       command.apply_vms().hosts().empty() &&
       std::ranges::none_of(state.get_rule_set().rules, has_tags)) {
-    return names;
+    return {};
   }
-  ClusterState changed = state;
-  for (const VmId id : changed.apply_speculatively(command, 0).changed_vms) {
-    const Vm* before = state.find_vm(id);
-    if (before != nullptr && !before->is_misplaced && changed.find_vm(id) != nullptr &&
-        changed.find_vm(id)->is_misplaced) {
+  AppliedChange change{state, state};
+  change.changed_vms = change.after.apply_speculatively(command, 0).changed_vms;
+  return list_displaced_vms(change);
+}
+
+std::vector<std::string> list_displaced_vms(const AppliedChange& change) {
+  std::vector<std::string> names;
+  for (const VmId id : change.changed_vms) {
+    const Vm* before = change.before.find_vm(id);
+    const Vm* after = change.after.find_vm(id);
+    if (before != nullptr && !before->is_misplaced && after != nullptr && after->is_misplaced) {
       names.push_back(before->get_name());
     }
   }

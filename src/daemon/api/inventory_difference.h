@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/log/applied_change.h"
 #include "core/state/cluster_state.h"
 #include "formats/json/json.h"
 
@@ -42,5 +43,6 @@ Json encode_difference(const InventoryDifference& difference);
 // The running VMs that must leave their host because of the rules in `command`.
 std::vector<std::string> list_displaced_vms(const ClusterState& state,
                                             const cluster_pb::Command& command);
+std::vector<std::string> list_displaced_vms(const AppliedChange& change);
 
 }  // namespace qfence

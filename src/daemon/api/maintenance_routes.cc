@@ -2,9 +2,11 @@
 
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "core/placement/queue.h"
 #include "core/placement/rebalancer.h"
+#include "core/state/rules/destinations.h"
 #include "daemon/api/api_context.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/routes.h"
@@ -28,6 +30,16 @@ std::map<HostId, std::vector<const Vm*>> collect_returning_vms(const ClusterStat
     }
   }
   return vms;
+}
+
+// `vms`, and the members of their affinity groups, which move with them.
+Json encode_moving_vms(const ClusterState& state, const std::vector<const Vm*>& vms) {
+  std::set<VmId> ids;
+  for (const Vm* vm : vms) {
+    const std::vector<VmId> group = list_vms_moving_with(state, *vm);
+    ids.insert(group.begin(), group.end());
+  }
+  return encode_array(ids, [&](VmId id) { return state.find_vm(id)->get_name(); });
 }
 
 // The hosts that are drained, or to which VMs have yet to return.
@@ -54,8 +66,7 @@ HttpResponse render_drains(const ClusterView& view, const RouteCall& /*call*/) {
                         {"rack", host.spec->rack()},
                         {"draining", host.is_drained},
                         {"remaining_vm_count", vms.size()},
-                        {"moved", encode_array(returning_vms[host.id],
-                                               [](const Vm* vm) { return vm->get_name(); })},
+                        {"moved", encode_moving_vms(state, returning_vms[host.id])},
                         {"blocked", std::move(blocked)}});
     }
   }
@@ -104,13 +115,16 @@ void analyze_current_view(ApiContext& context, ViewRenderer render, const RouteC
 }  // namespace
 
 std::vector<Route> make_maintenance_routes(ApiContext& context) {
-  return {{"GET", "/v1/drains", Access::kReadOnly,
-           std::bind_front(analyze_current_view, std::ref(context), render_drains)},
+  return {{"GET",
+           "/v1/drains",
+           Access::kReadOnly,
+           std::bind_front(analyze_current_view, std::ref(context), render_drains),
+           {"stale"}},
           {"GET",
            "/v1/cluster/rebalance",
            Access::kReadOnly,
            std::bind_front(analyze_current_view, std::ref(context), render_rebalancing),
-           {"allow_restart"}}};
+           {"allow_restart", "stale"}}};
 }
 
 }  // namespace qfence

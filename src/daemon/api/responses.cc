@@ -34,6 +34,12 @@ HttpResponse make_error_response(const Error& error, const std::vector<ErrorDeta
 
 HttpResponse make_error_response(const Error& error) { return make_error_response(error, {}); }
 
+HttpResponse make_invalid_vms_response(int vm_count, const std::vector<ErrorDetail>& details) {
+  const std::string message = fmt::format("{} of {} VMs are invalid; vms[{}]: {}", details.size(),
+                                          vm_count, details.front().index, details.front().message);
+  return make_error_response({ErrorCode::kInvalidArgument, message}, details);
+}
+
 HttpResponse make_change_response(const ChangeReceipt& receipt) {
   Json document = {{"revision", receipt.revision.get_value()}, {"warnings", receipt.warnings}};
   if (receipt.is_check_skipped) {
@@ -50,6 +56,12 @@ HttpResponse make_change_response(const ChangeReceipt& receipt) {
   }
   if (!receipt.moved_vms.empty()) {
     document["moved"] = receipt.moved_vms;
+  }
+  if (!receipt.preview.moving_vms.empty()) {
+    document["moving_vms"] = receipt.preview.moving_vms;
+  }
+  if (!receipt.preview.stopping_vms.empty()) {
+    document["stopping_vms"] = receipt.preview.stopping_vms;
   }
   if (!receipt.token.empty() && !receipt.is_dry_run) {
     document["token"] = receipt.token;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "daemon/api/change_preview.h"
 #include "daemon/api/http/http_message.h"
 #include "daemon/api/inventory_difference.h"
 #include "formats/json/json.h"
@@ -28,11 +29,14 @@ struct ChangeReceipt {
   bool is_replayed = false;  // An earlier request with the same idempotency key made the change.
   std::optional<InventoryDifference> difference;
   std::vector<std::string> moved_vms;  // Those that violate a rule because of the change.
+  ChangePreview preview;               // Of a dry run.
   std::string token;                   // The secret of a new API token.
 };
 
 HttpResponse make_json_response(const Json& document);
 HttpResponse make_error_response(const Error& error, const std::vector<ErrorDetail>& details);
+// Precondition: `details` is not empty.
+HttpResponse make_invalid_vms_response(int vm_count, const std::vector<ErrorDetail>& details);
 HttpResponse make_change_response(const ChangeReceipt& receipt);
 
 }  // namespace qfence

@@ -103,6 +103,9 @@ std::string VmFormatter::format_vm(const Vm& vm) {
   if (!vm.spec->tags().empty()) {
     text += fmt::format(R"(,"tags":["{}"])", fmt::join(vm.spec->tags(), R"(",")"));
   }
+  if (vm.is_misplaced) {
+    text += R"(,"misplaced":true)";
+  }
   if (vm.pending_spec) {
     text += R"(,"restart_pending":true)";
   }

@@ -2,6 +2,7 @@
 
 #include <sys/timerfd.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/os/clock.h"
@@ -12,6 +13,7 @@
 #include "daemon/host/mark_file.h"
 #include "daemon/host/storage_monitor.h"
 #include "daemon/host/watchdog_client.h"
+#include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
 namespace {
@@ -72,11 +74,12 @@ class WatchdogHostRuntime : public HostRuntime {
     output.capacity = take_change(published_capacity_, capacity_.get_capacity());
     output.is_storage_reachable =
         take_change<bool>(published_storage_health_, storage_.get_health().has_value());
+    const std::vector<std::string> offers = list_offers();
     if (!published_hypervisor_ ||
         published_hypervisor_->is_responsive != hypervisor_.is_responsive() ||
-        published_hypervisor_->offers != hypervisor_.get_offers()) {
+        published_hypervisor_->offers != offers) {
       output.hypervisor = published_hypervisor_ =
-          HypervisorReport{hypervisor_.is_responsive(), hypervisor_.get_offers()};
+          HypervisorReport{hypervisor_.is_responsive(), offers};
     }
     output.status = take_change<WatchdogStatus>(published_status_, get_status());
     output.warnings = std::exchange(warnings_, {});
@@ -84,6 +87,16 @@ class WatchdogHostRuntime : public HostRuntime {
   }
 
  private:
+  std::vector<std::string> list_offers() {
+    std::vector<std::string> offers = hypervisor_.get_offers();
+    if (const WatchdogStatus status = get_status();
+        !offers.empty() && status.join_token != 0 && !status.forwards_attributes) {
+      offers.emplace(std::ranges::lower_bound(offers, kLackedAttributesOffer),
+                     kLackedAttributesOffer);
+    }
+    return offers;
+  }
+
   void schedule_tick(Duration delay) {
     const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
     ::timerfd_settime(timer_.get(), 0, &setting, nullptr);

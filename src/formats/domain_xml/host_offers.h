@@ -39,6 +39,8 @@ inline constexpr std::string_view kUsbDevice = "usb-device";
 
 inline constexpr std::string_view kLackedOfferPrefix = "no ";
 inline constexpr std::string_view kLocalOfferPrefix = "local ";
+// Reported by a host whose watchdog forwards no attributes to its guests' supervisors.
+inline constexpr std::string_view kLackedAttributesOffer = "no watchdog-feature attributes";
 
 // What the cluster asks a host to probe.
 struct OfferQueries {

@@ -168,6 +168,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         .target = header.target(),
         .authorization = header[http::field::authorization],
         .idempotency_key = header["Idempotency-Key"],
+        .idempotency_fingerprint = header["Idempotency-Fingerprint"],
         .if_match = header[http::field::if_match],
         .prefers_headroom_check = http::token_list(header["Prefer"]).exists("check-headroom")};
     is_keep_alive_ = header.keep_alive();

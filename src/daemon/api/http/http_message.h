@@ -14,10 +14,11 @@ namespace qfence {
 
 struct HttpRequest {
   std::string method;
-  std::string target;           // Path and query string, percent-encoded.
-  std::string authorization;    // Value of the Authorization header.
-  std::string idempotency_key;  // Value of the Idempotency-Key header.
-  std::string if_match;         // Value of the If-Match header.
+  std::string target;                   // Path and query string, percent-encoded.
+  std::string authorization;            // Value of the Authorization header.
+  std::string idempotency_key;          // Value of the Idempotency-Key header.
+  std::string idempotency_fingerprint;  // Value of the Idempotency-Fingerprint header.
+  std::string if_match;                 // Value of the If-Match header.
   std::string body;
   bool prefers_headroom_check = false;  // The header "Prefer: check-headroom".
 };

@@ -1,0 +1,155 @@
+"""What the CLI reports for repeated, reversed and slow changes, and in dry runs."""
+
+import json
+import ssl
+import threading
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from certificates import create_certificates
+from direct_cluster import run_program
+from qfence_lab.fleet import make_small_fleet
+
+STORED = {"revision": 7, "warnings": []}
+REPLAYED = STORED | {"replayed": True}
+
+
+def make_vm(name, state, **fields):
+    return {"name": name, "state": state, "enabled": state == "running", "host": "h1",
+            "host_failed": False, "reason": None} | fields
+
+
+class ReplyHandler(BaseHTTPRequestHandler):
+    """Repeats the last of server.replies[method]. A reply of None closes the connection."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        replies = self.server.replies[self.command]
+        reply = replies.pop(0) if len(replies) > 1 else replies[0]
+        self.close_connection = reply is None
+        if reply is not None:
+            body = json.dumps(reply).encode()
+            self.send_response_only(503 if "error" in reply else 200)
+            self.send_header("Content-Length", len(body))
+            self.end_headers()
+            self.wfile.write(body)
+
+    do_POST = do_GET
+
+
+@contextmanager
+def serve_replies(directory, replies):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(directory / "server-cert.pem", directory / "server-key.pem")
+    with ThreadingHTTPServer(("127.0.0.2", 0), ReplyHandler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        server.replies = replies
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield "{}:{}".format(*server.server_address)
+        finally:
+            server.shutdown()
+
+
+def run_with_replies(tmp_path, arguments, **replies):
+    directory = create_certificates(tmp_path / "client")
+    (directory / "token").touch(0o600)
+    (directory / "token").write_text("secret\n")
+    with serve_replies(directory, replies) as endpoint:
+        (directory / "client.toml").write_text(
+            f"endpoints = ['{endpoint}']\nca_file = 'ca-cert.pem'\ntoken_file = 'token'\n")
+        return run_program("qfence", *arguments, "--config", directory / "client.toml")
+
+
+def read_json(lab, line):
+    result = lab.run_cli(*line.split(), "--json")
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+@pytest.mark.parametrize("line", ["disable db-1 db-2", "disable --tag db", "remove db-*",
+                                  "apply --prune --format toml /dev/null"])
+def test_wait_after_a_replay_lasts_while_a_vm_stops(tmp_path, line):
+    result = run_with_replies(tmp_path, ["vm", *line.split(), "--wait", "--wait-timeout-s", 0],
+                              POST=[REPLAYED], GET=[{"vms": [make_vm("db-1", "stopping")],
+                                                     "vm": make_vm("db-1", "stopping")}])
+    assert result.returncode == 4 and "has passed" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["db", "d*"])
+def test_wait_for_a_stop_fails_after_a_concurrent_enable(tmp_path, name):
+    vm = make_vm("db", "running")
+    result = run_with_replies(tmp_path, ["vm", "disable", name, "--wait"],
+                              POST=[STORED | {"selected": ["db"]}], GET=[{"vm": vm, "vms": [vm]}])
+    assert result.returncode == 4 and "another request has enabled VM db" in result.stderr
+
+
+def test_wait_for_a_rule_lasts_while_a_vm_violates_it(tmp_path):
+    line = "rule add required-location pin --vms db --hosts h2 --wait --wait-timeout-s 0"
+    result = run_with_replies(tmp_path, line.split(), POST=[STORED],
+                              GET=[{"vms": [make_vm("db", "running", misplaced=True)]}])
+    assert result.returncode == 4 and "1 VM left to move" in result.stderr
+
+
+def test_refusal_of_a_resent_change_leaves_its_outcome_unknown(tmp_path):
+    result = run_with_replies(
+        tmp_path, ["vm", "set", "db", "--priority", 700],
+        GET=[{"spec": {"name": "db", "memory_mib": 1, "vcpus": 1}}],
+        POST=[None, {"error": {"outcome": "refused", "message": "no quorum"}}])
+    assert result.returncode == 3 and "--idempotency-key" in result.stderr
+
+
+def test_response_may_exceed_the_limits_of_a_request(tmp_path):
+    response = STORED | {"changed_fields": [0] * 2_000_001}
+    assert run_with_replies(tmp_path, ["vm", "enable", "db"], POST=[response]).returncode == 0
+
+
+def test_repeated_command_returns_its_first_revision_after_other_changes(start_lab):
+    lab = start_lab(make_small_fleet())
+    read_json(lab, "rule add preferred-location near --vms vm-3 --racks r1")
+    for index, (line, *other_lines) in enumerate([
+            ("vm relocate vm-2 --wait", "vm show vm-2"),
+            ("vm migrate vm-4,vm-5 --wait", "vm show vm-4"),
+            ("vm set vm-1 --priority 700", "vm set vm-1 --max-restart 5", "vm remove vm-1 --wait"),
+            ("rule set preferred-location near --racks r2",
+             "rule set preferred-location near --vms vm-4", "rule remove near")]):
+        line += f" --idempotency-key key-{index}"
+        revision = read_json(lab, line)["revision"]
+        for other_line in other_lines:
+            read_json(lab, other_line)
+            assert read_json(lab, line)["revision"] == revision
+    result = lab.run_cli(*"vm set vm-2 --priority 700 --idempotency-key key-2".split())
+    assert result.returncode == 1 and "different request" in result.stderr
+
+
+def test_previews_and_waits_include_the_vms_that_rules_move(start_lab):
+    lab = start_lab(make_small_fleet())
+    host = lab.get_vms()["vm-1"]["host"]
+    read_json(lab, f"host drain {host} --wait")
+    read_json(lab, "vm add partner --memory-mib 1 --vcpus 1 --priority 1 --wait")
+    read_json(lab, "rule add affinity pair --vms vm-1 partner --wait")
+    vms = lab.get_vms()
+    assert (vms["partner"]["state"], vms["partner"]["host"]) == ("running", vms["vm-1"]["host"])
+    assert "partner" in lab.get_json("/v1/drains")["drains"][0]["moved"]
+    assert "partner" in lab.run_cli("host", "undrain", host, "--restore", "--dry-run").stderr
+
+
+def test_undrain_warns_about_a_host_that_is_not_online(direct_cluster):
+    direct_cluster.start_new_cluster(1)
+    assert "accepts no VM" in direct_cluster.run_cli("host", "undrain", "h1").stderr
+
+
+def test_apply_leaves_the_verdict_on_domain_xml_to_the_cluster(tmp_path, direct_cluster):
+    path = tmp_path / "vms.csv"
+    path.write_text("name,memory_mib,vcpus,libvirt_xml\n"
+                    "db,64,1,<domain><memory unit='MiB'>128</memory></domain>\n")
+    assert run_program("qfence", "vm", "validate", path).returncode == 2
+    assert run_with_replies(tmp_path, ["vm", "apply", path, "--json"],
+                            POST=[STORED]).returncode == 0
+    direct_cluster.start_new_cluster(1)
+    result = direct_cluster.run_cli("vm", "apply", path)
+    assert result.returncode == 2 and "vms.csv:2: VM db" in result.stderr
