@@ -83,6 +83,15 @@ TEST_F(InterruptedMoveTest, ReservationYieldsToARunningPeerOfANewRule) {
   EXPECT_NE(locate_vm("db"), "r2-h1");
 }
 
+TEST_F(InterruptedMoveTest, ReservationOutranksAPeerThatIsAlreadyMisplaced) {
+  start_vm("db", "r1-h1");
+  start_vm("web", "r2-h1");
+  set_rule("name: 'together' kind: AFFINITY vms: ['db', 'web']");
+  report_instance("r1-h1", "db", InstancePhase::kStopped, StopCause::kCrashed);
+  execute("set_host { host: 'r2-h2' labels: 'gpu' }");
+  EXPECT_EQ(get_vm("db").target_host, get_host("r1-h1").id);
+}
+
 using FailureCountTest = ClusterFixture;
 
 TEST_F(FailureCountTest, EachRelocationTriesAnotherHost) {

@@ -26,12 +26,13 @@ RulesByName copy_rules(const ClusterState& state) {
 }
 
 // Marks those of `ids` that must move, and releases the reservations that the rules forbid. Of two
-// VMs in conflict, one that has only a reservation yields, and otherwise the one of lower priority.
+// VMs in conflict, one that has a reservation or must move anyway yields, and otherwise the one of
+// lower priority.
 void reconcile_placements(Transaction& transaction, std::vector<VmId> ids) {
   const ClusterState& state = transaction.get_state();
   std::ranges::sort(ids, {}, [&](VmId id) {
     const Vm& vm = *state.find_vm(id);
-    return std::tuple(state.has_feature_version(2) && vm.target_host.is_set(),
+    return std::tuple(state.has_feature_version(2) && (vm.target_host.is_set() || vm.is_misplaced),
                       kMaxPriority - vm.spec->priority(), id);
   });
   PlacementAssumptions assumptions{.departing_vms = {ids.begin(), ids.end()}};
