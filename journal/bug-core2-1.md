@@ -6,6 +6,6 @@
 
 **Fix.** While a voter is absent, copies count only beside a majority of other disks. `spec/cold_quorum.pml` checks the intersection for 3 to 81 voters. The cost: with four or six voters, a copy completes a cold start only if all are present.
 
-**What remains.** If every voter that committed a removal is replaced by an older copy, and the removed host is started too, no disk knows of the removal. Refusing that input was tried. It equals the ordinary case of two copies among four present voters, or one among two, which existing tests require to start.
+**What remains.** If every voter that committed a removal is emptied or replaced by an older copy, and the removed host is started too, no disk knows of the removal. Refusing that input was tried. It equals the ordinary case of two copies among four present voters, or one among two, which existing tests require to start. Simulator seed 502348 likewise had no leader while a present voter with an empty disk counted as absent.
 
 **Test.** `DiskCopyTest.CopyFromBeforeARemovalCompletesNoQuorumWithTheRemovedVoter` failed before.

@@ -33,6 +33,7 @@ class QuorumCounter {
       : voter_count_(voter_count), rules_(rules) {}
 
   void add_voter(DiskStatus disk) {
+    ++present_count_;
     // With two voters, the other voter's disk is the only copy that can ever exist.
     const bool is_usable =
         disk.trust != DiskTrust::kIncomplete || (rules_.accepts_bare_majority && voter_count_ == 2);
@@ -61,8 +62,7 @@ class QuorumCounter {
   // these voters can be a majority. While one is absent, the other disks must therefore exceed
   // half.
   std::size_t get_usable_count() const {
-    const bool may_miss_change =
-        2 * intact_count_ == voter_count_ && intact_count_ + copy_count_ < voter_count_;
+    const bool may_miss_change = 2 * intact_count_ == voter_count_ && present_count_ < voter_count_;
     return intact_count_ +
            (may_miss_change ? 0 : std::min(copy_count_, get_tolerated_stale_count()));
   }
@@ -88,6 +88,7 @@ class QuorumCounter {
   QuorumRules rules_;
   std::size_t intact_count_ = 0;  // Usable, and not known to be a copy.
   std::size_t copy_count_ = 0;
+  std::size_t present_count_ = 0;
   std::size_t verified_count_ = 0;
   std::size_t trusting_count_ = 0;
 };

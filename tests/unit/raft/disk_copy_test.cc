@@ -25,6 +25,15 @@ TEST(DiskCopyTest, CopyFromBeforeARemovalCompletesNoQuorumWithTheRemovedVoter) {
   EXPECT_FALSE(cluster.wait_for_convergence(followers, 60s).is_set());
 }
 
+TEST(DiskCopyTest, CopyCountsIfNoAbsentVoterCanHaveANewerLog) {
+  ElectedCluster cluster({.voter_count = 4});
+  cluster.crash_hosts(cluster.voters);
+  cluster.reboot_hosts({cluster.followers[0]}, copy_disk(cluster, cluster.followers[0]));
+  cluster.reboot_hosts({cluster.followers[1]}, StoredState());
+  cluster.start_hosts(cluster.voters);
+  EXPECT_TRUE(cluster.wait_for_convergence(cluster.voters).is_set());
+}
+
 TEST(DiskCopyTest, ShutdownNoticeCoversNoCopy) {
   ElectedCluster cluster({.voter_count = 5, .feature_version = 1});
   std::map<HostId, StoredState> copies;
