@@ -140,13 +140,28 @@ std::string format_rebalancing(const Json& preview) {
                      format_range("utilization_before"), format_range("utilization_after"));
 }
 
-Result<Progress> probe_rebalancing(Invocation& invocation) {
-  return read_resource(invocation, "/v1/cluster/rebalance").map([](const Json& response) {
-    return response.at("running")
-               ? Progress{false,
-                          format_count(response.at("moves").size(), "move") + " left to start"}
-               : Progress{true, "the rebalancing has ended"};
-  });
+Result<Progress> probe_rebalancing(std::uint64_t revision, Invocation& invocation) {
+  const Result<Json> response = invocation.fetch_json({.target = "/v1/cluster/rebalance"});
+  QFENCE_RETURN_IF_ERROR(response);
+  if (response->at("running")) {
+    return Progress{false, format_count(response->at("moves").size(), "move") + " left to start"};
+  }
+  const Result<Json> events =
+      invocation.fetch_json({.target = fmt::format("/v1/events?after={}", revision)});
+  QFENCE_RETURN_IF_ERROR(events);
+  for (const Json& event : events->at("events")) {
+    if (event.at("reason") == "rebalancing cancelled") {
+      return make_error(ErrorCode::kConflict, "the rebalancing was cancelled by another request");
+    }
+    if (event.at("reason") == "rebalancing finished") {
+      break;
+    }
+  }
+  return Progress{true, "the rebalancing has ended"};
+}
+
+ProgressProbe make_rebalancing_probe(const Json& response) {
+  return std::bind_front(probe_rebalancing, response.at("revision").get<std::uint64_t>());
 }
 
 Status rebalance_cluster(Invocation& invocation) {
@@ -167,8 +182,8 @@ Status rebalance_cluster(Invocation& invocation) {
       invocation, {.target = "/v1/cluster/rebalance",
                    .body = dump_json({{"mode", allows_restart ? "with_restarts" : "live"}}),
                    .description = "rebalance the cluster",
-                   .probe = probe_rebalancing,
-                   .format_details = [&](const Json&) { return format_rebalancing(*preview); }});
+                   .format_details = [&](const Json&) { return format_rebalancing(*preview); },
+                   .make_probe = make_rebalancing_probe});
 }
 
 }  // namespace

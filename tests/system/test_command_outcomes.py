@@ -153,3 +153,12 @@ def test_apply_leaves_the_verdict_on_domain_xml_to_the_cluster(tmp_path, direct_
     direct_cluster.start_new_cluster(1)
     result = direct_cluster.run_cli("vm", "apply", path)
     assert result.returncode == 2 and "vms.csv:2: VM db" in result.stderr
+
+
+def test_wait_for_a_cancelled_rebalancing_fails(tmp_path):
+    utilization = {"lowest_percent": 0, "highest_percent": 90}
+    preview = {"running": False, "moves": [], "utilization_before": utilization}
+    result = run_with_replies(
+        tmp_path, ["cluster", "rebalance", "--wait"], POST=[STORED],
+        GET=[preview | {"events": [{"reason": "rebalancing cancelled"}]}])
+    assert result.returncode == 4 and "cancelled by another request" in result.stderr

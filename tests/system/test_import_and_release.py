@@ -44,7 +44,9 @@ def test_released_guest_can_be_adopted_again_and_outlives_the_watchdog(lab):
     pids = find_pids(lab, "db")
     assert "cannot release VM off in state stopped" in lab.run_cli("vm", "release", "db,off").stderr
     assert lab.run_cli("vm", "release", "--tag", "leaving", "--wait").returncode == 0
-    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+    for _ in range(2):
+        result = lab.run_cli("import", "libvirt", "--wait", "--idempotency-key", "adopt")
+        assert result.returncode == 0 and "stored as revision" in result.stdout
     assert lab.run_cli("vm", "release", "db", "--wait").returncode == 0
     assert list(lab.get_vms()) == ["off"]
 
