@@ -5,16 +5,12 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include <array>
 #include <cstring>
 
-#include "base/os/file_descriptor.h"
-#include "base/os/files.h"
+#include "watchdog/netlink.h"
 
 namespace qfence {
 namespace {
-
-constexpr std::size_t kMaxReplyBytes = 32768;
 
 TcpSocketInfo parse_socket_info(nlmsghdr* header) {
   auto* message = static_cast<inet_diag_msg*>(NLMSG_DATA(header));
@@ -36,29 +32,11 @@ Result<std::vector<TcpSocketInfo>> send_diag_request(std::uint16_t type, std::ui
     nlmsghdr header;
     inet_diag_req_v2 body;
   } request{{.nlmsg_len = sizeof(request), .nlmsg_type = type, .nlmsg_flags = flags}, body};
-  const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
-  if (::send(netlink.get(), &request, sizeof(request), 0) < 0) {
-    return make_errno_error("send a sock_diag request");
-  }
   std::vector<TcpSocketInfo> sockets;
-  alignas(nlmsghdr) std::array<char, kMaxReplyBytes> reply{};
-  while (true) {
-    ssize_t byte_count = ::recv(netlink.get(), reply.data(), reply.size(), 0);
-    if (byte_count <= 0) {
-      return make_errno_error("receive a sock_diag reply");
-    }
-    for (auto* header = reinterpret_cast<nlmsghdr*>(reply.data()); NLMSG_OK(header, byte_count);
-         header = NLMSG_NEXT(header, byte_count)) {
-      if (header->nlmsg_type == SOCK_DIAG_BY_FAMILY) {
-        sockets.push_back(parse_socket_info(header));
-      } else if (const int result = *static_cast<const int*>(NLMSG_DATA(header)); result < 0) {
-        return make_error(ErrorCode::kSystem, "sock_diag request type={} failed with errno={}",
-                          type, -result);
-      } else {
-        return sockets;  // NLMSG_DONE, or an acknowledgement.
-      }
-    }
-  }
+  QFENCE_RETURN_IF_ERROR(send_netlink_request(
+      NETLINK_SOCK_DIAG, request.header,
+      [&](nlmsghdr* header) { sockets.push_back(parse_socket_info(header)); }));
+  return sockets;
 }
 
 }  // namespace

@@ -4,11 +4,13 @@
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <unistd.h>
 
 #include <array>
+#include <tuple>
 
-#include "base/os/file_descriptor.h"
 #include "base/os/files.h"
+#include "watchdog/netlink.h"
 
 namespace qfence {
 namespace {
@@ -66,27 +68,23 @@ int find_egress_interface(const TcpSocketInfo& socket) {
     rtmsg route;
     RouteAddressAttribute source;
     RouteAddressAttribute destination;
-  } request{
-      {.nlmsg_len = sizeof(request), .nlmsg_type = RTM_GETROUTE, .nlmsg_flags = NLM_F_REQUEST},
-      {.rtm_family = family},
-      make_route_address(RTA_SRC, socket.id.idiag_src, is_mapped),
-      make_route_address(RTA_DST, peer, is_mapped)};
-  const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_ROUTE));
-  alignas(nlmsghdr) std::array<char, 4096> reply{};
-  auto* const header = reinterpret_cast<nlmsghdr*>(reply.data());
-  if (::send(netlink.get(), &request, sizeof(request), 0) < 0 ||
-      ::recv(netlink.get(), reply.data(), reply.size(), 0) < 0 ||
-      header->nlmsg_type != RTM_NEWROUTE || header->nlmsg_len > reply.size()) {
-    return 0;
-  }
-  int byte_count = static_cast<int>(RTM_PAYLOAD(header));
-  for (auto* attribute = RTM_RTA(NLMSG_DATA(header)); RTA_OK(attribute, byte_count);
-       attribute = RTA_NEXT(attribute, byte_count)) {
-    if (attribute->rta_type == RTA_OIF) {
-      return *static_cast<const int*>(RTA_DATA(attribute));
+  } request{{.nlmsg_len = sizeof(request),
+             .nlmsg_type = RTM_GETROUTE,
+             .nlmsg_flags = NLM_F_REQUEST | NLM_F_ACK},
+            {.rtm_family = family},
+            make_route_address(RTA_SRC, socket.id.idiag_src, is_mapped),
+            make_route_address(RTA_DST, peer, is_mapped)};
+  int interface_index = 0;
+  std::ignore = send_netlink_request(NETLINK_ROUTE, request.header, [&](nlmsghdr* header) {
+    int byte_count = static_cast<int>(RTM_PAYLOAD(header));
+    for (auto* attribute = RTM_RTA(NLMSG_DATA(header)); RTA_OK(attribute, byte_count);
+         attribute = RTA_NEXT(attribute, byte_count)) {
+      if (attribute->rta_type == RTA_OIF) {
+        interface_index = *static_cast<const int*>(RTA_DATA(attribute));
+      }
     }
-  }
-  return 0;
+  });
+  return interface_index;
 }
 
 }  // namespace qfence

@@ -154,6 +154,13 @@ def test_guest_with_storage_in_tunnel_never_counts_as_frozen(run_guest):
     assert was_reset and get_last_remaining_ms(output) > 500
 
 
+def test_interface_with_ingress_qdisc_is_sealed_without_reset(run_guest):
+    output, was_reset = run_guest("block_with_ingress")
+    assert '"blocked"' in output and not was_reset
+    before_deadline, after_deadline = output.split("remaining_ms -", 1)
+    assert "storage written" in before_deadline and "storage" not in after_deadline
+
+
 @pytest.mark.parametrize("fault", ["block_and_resume", "block_and_discard", "block_and_revoke",
                                    "block_and_restart"])
 def test_filter_holds_writes_of_undrained_guest(run_guest, fault):

@@ -69,6 +69,9 @@ void prepare_guest(std::string_view fault) {
     }
     run_shell("/bin/ip link set lo up");
   }
+  if (fault == "block_with_ingress") {
+    run_shell("/bin/tc qdisc add dev lo ingress");
+  }
   if (fault == "block_with_tunnel") {
     load_module("tun");
     run_shell(
@@ -188,6 +191,9 @@ void run_blocked_freeze(GuestHost& host, std::string_view fault) {
   host.print_progress(32s);
   run_shell("/bin/tc qdisc change dev lo root netem delay 0s");
   fmt::print(stderr, "stall ended\n");
+  if (fault == "block_with_ingress") {
+    return;
+  }
   if (fault == "block_and_resume") {
     host.print_progress(15s, InstancePhase::kStopped);
     return;
