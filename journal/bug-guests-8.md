@@ -6,4 +6,4 @@
 
 **Fix.** The source gets its shutdown request, and is resumed under a usable lease, which cancels the transfer. The watchdog never reports it as migrated afterwards, so its target never runs.
 
-**Test.** `MigrationSourceIsResumedAndShutDown`, which failed before.
+**Test.** `MigrationSourceIsResumedAndShutDown` and `SourceOfFailedMigrationGetsItsShutdownTimeout`, which failed before.

@@ -186,7 +186,8 @@ class VmAgent::Reconciliation {
     if (desired.goal == InstanceGoal::kStop) {
       // Only a guest that runs and has storage can shut down.
       return vm.is_stop_forced || vm.cause == VmCause::kStorageLost ||
-             instance.get_phase() != InstancePhase::kRunning ||
+             (instance.get_phase() != InstancePhase::kRunning &&
+              instance.get_phase() != InstancePhase::kSendFailed) ||
              check_deadline(instance.goal_time + get_shutdown_timeout(vm));
     }
     if (desired.is_confirmation_pending && instance.get_phase() == InstancePhase::kStarting &&

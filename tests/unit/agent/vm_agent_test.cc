@@ -99,6 +99,15 @@ TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsAfterLaunchTimeout) {
   EXPECT_THAT(reconcile_instances().reports, SizeIs(1));
 }
 
+TEST_F(VmAgentTest, SourceOfFailedMigrationGetsItsShutdownTimeout) {
+  start_vm("guest", "r2-h1", 512, "libvirt_xml: '<domain/>'");
+  execute("disable_vm { vm: 'guest' }");
+  report_phase("guest", InstancePhase::kSendFailed);
+  EXPECT_FALSE(is_killed("guest"));
+  now += 10min;
+  EXPECT_TRUE(is_killed("guest"));
+}
+
 TEST_F(VmAgentTest, ReportsAFailedLaunchAtOnce) {
   start_recovery();
   report_phase("10", InstancePhase::kStopped);
