@@ -20,7 +20,10 @@ groups:
           )
           or (qfence:leader_view unless on (job) qfence_is_leader == 1) and on (job) up
           # A leader exports no headroom while it computes it.
-          or qfence:leader_view{metric="loss_survivable"} and on (job) up
+          or (
+            qfence:leader_view{metric="loss_survivable"}
+              unless on (job, domain) (qfence_loss_survivable and on (job, instance) qfence_is_leader == 1)
+          ) and on (job) up
 
       - record: qfence:best_view
         expr: |
@@ -172,7 +175,8 @@ groups:
         annotations:
           summary: "The state disk of {{ $labels.instance }} is full or failing. Run qfence doctor."
 
-      # A fence takes one lease, which is at most 100 s. It may be overdue for lack of a leader.
+      # VMs count from their host's silence or revocation, and the fence follows within one lease,
+      # which is at most 100 s. It may be overdue for lack of a leader.
       - alert: QfenceFenceOverdue
         expr: max by (job) (qfence:best_view{metric="vms_awaiting_fence"}) > 0
         for: 2m

@@ -78,12 +78,17 @@ class WebhookSender {
     if (!has_failed_) {
       pending_since_.reset();
     }
-    if (!stop.stop_requested() && (error.empty() || error != webhook.error())) {
+    const bool is_new_message =
+        stores_undelivered_message() && notification->conditions.SerializeAsString() !=
+                                            webhook.undelivered_conditions().SerializeAsString();
+    if (!stop.stop_requested() && (error.empty() || error != webhook.error() || is_new_message)) {
       record_outcome(webhook, *notification, error);
     }
   }
 
  private:
+  bool stores_undelivered_message() { return backend_.get_local_state()->has_feature_version(2); }
+
   // Also sets `webhook`. The view is dropped before the message is sent.
   std::optional<Notification> find_due_notification(MonotonicTime now,
                                                     cluster_pb::Webhook& webhook) {
@@ -101,7 +106,8 @@ class WebhookSender {
     const ClusterView view(std::move(local), now, false);
     const bool is_recovering = is_recovery_in_progress(view);
     std::optional<Notification> notification = compose_notification(view, nullptr);
-    if (notification ? !is_recovering : now >= next_headroom_time_) {
+    // The headroom that a failure takes belongs in the message about its fence.
+    if (notification ? !is_recovering : now >= next_headroom_time_ && !is_fence_scheduled(view)) {
       update_headroom(view.get_state());
       notification = compose_notification(view, &headroom_);
     } else if (!notification) {
@@ -132,6 +138,9 @@ class WebhookSender {
     record.set_delivered_count(webhook.delivered_count());
     *record.mutable_notified() = notification.conditions;
     record.set_error(error);
+    if (!error.empty() && stores_undelivered_message()) {
+      record.set_undelivered_body(notification.body);
+    }
     const auto completion = std::make_shared<std::promise<void>>();
     recording_ = completion->get_future();
     backend_.submit_change({std::move(command), "qfenced"},

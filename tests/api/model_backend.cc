@@ -69,7 +69,7 @@ void ModelBackend::submit_read(StatusCallback done) {
   if (const auto command = std::exchange(unapplied_command, std::nullopt)) {
     submit_change({*command, "admin"}, [](const Result<LogIndex>& /*revision*/) {});
   }
-  done(check_quorum());
+  done(is_behind ? make_error(ErrorCode::kNoQuorum, "this host is behind") : check_quorum());
 }
 
 void ModelBackend::accept_bare_majority(StatusCallback done) { done(check_quorum()); }
@@ -109,6 +109,7 @@ std::shared_ptr<const LeaseReport> ModelBackend::make_lease_report() {
   const std::set<HostId>& unreachable_hosts = model.get_health().unreachable_hosts;
   LeaseReport report{.reached_voter_count = voter_count - unreachable_hosts.size(),
                      .needed_voter_count = voter_count / 2 + 1};
+  report.time = lease_report_time;
   report.hosts.resize(model.get_state().get_next_host_id().get_value(),
                       {.min_remaining_lease = 38s});
   for (const HostId id : unreachable_hosts) {

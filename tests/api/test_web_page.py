@@ -272,6 +272,7 @@ def test_longest_name_keeps_the_actions_in_view_and_a_row_keeps_the_focus(start_
         page.driver.set_window_size(1280, 800)
         select_vm(page, "xxx")
         page.confirm_action("#vms", "Enable")
+        page.wait_for_text("#notifications", "in progress")
         api.send_request("POST", "/model/settle")
         page.wait_for_text("#vms", "running")
         assert page.driver.execute_script("""

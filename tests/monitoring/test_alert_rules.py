@@ -96,7 +96,7 @@ def make_input_series(instance, changes):
     The key "up" has the values of that series, and "end" replaces all others after 10 minutes.
     """
     series = HEALTHY_SERIES | changes
-    target = f'job="qfence",instance="{instance}"'
+    target = f'job="qfence",instance="{instance}",node="{instance}"'
     yield {"series": f"up{{{target}}}", "values": series.pop("up", "1+0x120")}
     end = series.pop("end", None)
     for key, value in series.items():

@@ -35,10 +35,13 @@ def find_outages(history: History) -> list[Outage]:
                 continue
             new = next((later for later in instances[index + 1:] if later.write_times_ns), None)
             covered_until_ns = new.write_times_ns[0] if new else evidence.end_ns
-            if covered_until_ns > fault_times[lease] and not any(
-                    row.state in ("stopped", "removed")
-                    and old.open_ns < row.time_ns <= covered_until_ns
-                    for row in history.placements_by_vm[old.disk]):
+            was_stopped = any(
+                row.state in ("stopped", "removed")
+                and old.open_ns < row.time_ns <= covered_until_ns
+                for row in history.placements_by_vm[old.disk])
+            needs_operator = (not new and not evidence.vms.get(old.disk, {}).get("ha", True)
+                              and evidence.final_vms.get(old.disk, {}).get("enabled"))
+            if covered_until_ns > fault_times[lease] and (needs_operator or not was_stopped):
                 outages.append(Outage(old, new, fault_times[lease], lease.deadline_ns))
     return outages
 

@@ -82,6 +82,22 @@ void add_fencing_warnings(const ClusterView& view, const ClusterSummary& summary
   }
 }
 
+void add_partition_warning(const ClusterView& view, const ClusterSummary& summary,
+                           std::vector<std::string>& warnings) {
+  std::vector<std::string> names;
+  for (const Host* host : summary.failing_hosts) {
+    if (view.has_outlasted_countdown(*host)) {
+      names.push_back(host->get_name());
+    }
+  }
+  if (!names.empty()) {
+    warnings.push_back(
+        fmt::format("this host cannot reach {}, which the cluster has not revoked; compare another "
+                    "host's status",
+                    format_names(names, kMaxListedNameCount)));
+  }
+}
+
 void add_slow_device_warning(const ClusterView& view, std::vector<std::string>& warnings) {
   const std::uint32_t lease_ms = view.get_state().get_settings().lease_ms();
   std::vector<std::string> names;
@@ -178,6 +194,7 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
                                    vms.front()->get_name(),
                                    describe_problem(view.get_state(), *vms.front())));
   }
+  add_partition_warning(view, summary, warnings);
   add_slow_device_warning(view, warnings);
   add_service_link_warning(view, warnings);
   if (const auto obstacles = list_migration_obstacles(view.get_state()); !obstacles.empty()) {

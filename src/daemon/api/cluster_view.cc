@@ -68,6 +68,12 @@ bool ClusterView::is_failing(const Host& host) const {
          (host.state == HostState::kOnline && get_lease_report(host).is_unreachable);
 }
 
+bool ClusterView::has_outlasted_countdown(const Host& host) const {
+  const std::optional<MonotonicTime>& fence_time = get_lease_report(host).estimated_fence_time;
+  return host.state == HostState::kOnline && is_failing(host) && !host.may_be_disarmed &&
+         reaches_majority() && fence_time && *fence_time < local_.lease->time;
+}
+
 bool ClusterView::is_link_up(const Host& host, int link_index) const {
   const std::size_t index = host.id.get_value();
   return host.id == local_.self ||
@@ -84,7 +90,8 @@ bool ClusterView::has_confirmed_arming(const Host& host) const {
 
 std::optional<Duration> ClusterView::get_time_until_fence(const Host& host) const {
   const std::optional<MonotonicTime>& fence_time = get_lease_report(host).estimated_fence_time;
-  if (!fence_time || !is_failing(host) || host.may_be_disarmed || !reaches_majority()) {
+  if (!fence_time || !is_failing(host) || host.may_be_disarmed || !reaches_majority() ||
+      has_outlasted_countdown(host)) {
     return std::nullopt;
   }
   return std::max(*fence_time - now_, Duration::zero());

@@ -37,6 +37,8 @@ class ClusterView {
   const LeaseHostReport& get_lease_report(const Host& host) const;
   // Silent or revoked, and not yet fenced.
   bool is_failing(const Host& host) const;
+  // Silent here for longer than a lease, yet not revoked: other voters may still hear it.
+  bool has_outlasted_countdown(const Host& host) const;
   bool is_link_up(const Host& host, int link_index) const;
   // Whether the host has acknowledged the latest disarm or arm, or need not.
   bool has_confirmed_arming(const Host& host) const;

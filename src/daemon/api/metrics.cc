@@ -10,6 +10,7 @@
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/recovery_summary.h"
+#include "daemon/api/vm_formatter.h"
 
 namespace qfence {
 namespace {
@@ -189,9 +190,7 @@ void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
   metrics.add_sample(
       "guests_not_executing",
       "Running VMs whose guest is paused, suspended, panicked or blocked by an I/O error.",
-      std::ranges::count_if(view.get_state().list_vm_ids(VmState::kRunning), [&](VmId id) {
-        return !get_guest_status(*view.get_state().find_vm(id)).condition().state().empty();
-      }));
+      count_guests_not_executing(view));
   metrics.add_sample("vms_overdue", "VMs whose start or stop is overdue.", recovery.overdue_count);
   for (const DownVm& down : recovery.down_vms | std::views::take(kMaxNamedVmCount)) {
     metrics.add_sample("vm_down_seconds", "Downtime of the first 50 VMs of qfence_vms_down.",

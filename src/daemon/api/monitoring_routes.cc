@@ -1,4 +1,5 @@
 #include "daemon/api/api_context.h"
+#include "daemon/api/freshness.h"
 #include "daemon/api/metrics.h"
 #include "daemon/api/routes.h"
 #include "daemon/api/status_documents.h"
@@ -6,23 +7,10 @@
 namespace qfence {
 namespace {
 
-// After these timeouts, the answer uses the local state and the previous headroom.
-constexpr Duration kReadTimeout = 1s;
+constexpr Duration kReadinessTimeout = 3s;
+// After these timeouts, the answer uses the previous headroom.
 constexpr Duration kHeadroomTimeout = 40ms;
 constexpr Duration kInvalidHeadroomTimeout = 200ms;
-
-// Returns a function that forwards to `done`. If `timeout` passes first, calls done(false) instead.
-std::function<void(bool)> race_with_timeout(ApiContext& context, Duration timeout,
-                                            std::function<void(bool)> done) {
-  auto complete =
-      [pending = std::make_shared<std::function<void(bool)>>(std::move(done))](bool is_success) {
-        if (*pending) {
-          std::exchange(*pending, nullptr)(is_success);
-        }
-      };
-  context.scheduler.post_task([complete] { complete(false); }, timeout);
-  return complete;
-}
 
 void wait_for_headroom(ApiContext& context, const Task& done) {
   const Duration timeout =
@@ -41,14 +29,11 @@ void get_status(ApiContext& context, const RouteCallPointer& call) {
           context.analyzer.has_valid_headroom() ? context.analyzer.get_headroom() : nullptr));
     });
   };
-  if (find_flag(call->query, "stale").value_or(false) ||
-      !context.make_view(true).reaches_majority()) {
+  if (find_flag(call->query, "stale").value_or(false)) {
     respond(false);
-    return;
+  } else {
+    attempt_read(context, respond);
   }
-  const auto complete = race_with_timeout(context, kReadTimeout, respond);
-  context.backend.submit_read(context.bind_to_api_thread(
-      [complete](const Status& status) { complete(status.has_value()); }));
 }
 
 void get_metrics(ApiContext& context, const RouteCallPointer& call) {
@@ -91,25 +76,43 @@ Result<HttpResponse> check_readiness(const ClusterView& view) {
   return make_healthy_response();
 }
 
+// A host that hears a majority may still lack a leader, or the leader's entries.
+void get_host_readiness(ApiContext& context, const std::shared_ptr<ReadProbe>& probe,
+                        const RouteCallPointer& call) {
+  const Result<HttpResponse> response =
+      check_liveness(context.backend).and_then([&](const HttpResponse& /*alive*/) {
+        return check_readiness(context.make_view(true));
+      });
+  if (!response) {
+    call->respond(response);
+    return;
+  }
+  probe->request_read(race_with_timeout(context, kReadinessTimeout, [call](bool is_confirmed) {
+    if (is_confirmed) {
+      call->respond(make_healthy_response());
+    } else {
+      call->respond(
+          make_error(ErrorCode::kNoQuorum, "no leader confirms that this host has caught up"));
+    }
+  }));
+}
+
 }  // namespace
 
 std::vector<Route> make_monitoring_routes(ApiContext& context) {
-  return {
-      {"GET",
-       "/v1/status",
-       Access::kReadOnly,
-       std::bind_front(get_status, std::ref(context)),
-       {"stale"}},
-      {"GET", "/metrics", Access::kReadOnly, std::bind_front(get_metrics, std::ref(context))},
-      {"GET", "/healthz", Access::kPublic,
-       [&context](const RouteCallPointer& call) {
-         call->respond(check_liveness(context.backend));
-       }},
-      {"GET", "/readyz", Access::kPublic, [&context](const RouteCallPointer& call) {
-         call->respond(check_liveness(context.backend).and_then([&](const HttpResponse& /*alive*/) {
-           return check_readiness(context.make_view(true));
-         }));
-       }}};
+  return {{"GET",
+           "/v1/status",
+           Access::kReadOnly,
+           std::bind_front(get_status, std::ref(context)),
+           {"stale"}},
+          {"GET", "/metrics", Access::kReadOnly, std::bind_front(get_metrics, std::ref(context))},
+          {"GET", "/healthz", Access::kPublic,
+           [&context](const RouteCallPointer& call) {
+             call->respond(check_liveness(context.backend));
+           }},
+          {"GET", "/readyz", Access::kPublic,
+           std::bind_front(get_host_readiness, std::ref(context),
+                           std::make_shared<ReadProbe>(context))}};
 }
 
 }  // namespace qfence

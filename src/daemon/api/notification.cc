@@ -17,8 +17,34 @@ using cluster_pb::NotifiedConditions;
 constexpr std::int64_t kRecoveryDeadlineMs = 120'000;
 constexpr std::size_t kMaxListedVmCount = 50;
 
-// One event for each incident with new failures.
+// Returns the failures whose fence is new, and records them in `conditions`. A failure's record
+// exists from the revocation on, and fences need not follow in the same order.
+std::set<std::uint64_t> take_new_fences(const ClusterState& state, NotifiedConditions& conditions) {
+  const NotifiedConditions notified = conditions;
+  std::set<std::uint64_t> fenced_ids;
+  std::vector<std::uint64_t> unfenced_ids;
+  for (const HostFailurePointer& failure : state.get_data().incidents.get_failures()) {
+    if (failure->id() <= notified.last_failure_id() &&
+        std::ranges::count(notified.unfenced_failure_ids(), failure->id()) == 0) {
+      continue;
+    }
+    if (failure->has_fenced_time_ms() || failure->is_host_removed()) {
+      fenced_ids.insert(failure->id());
+      conditions.set_last_failure_id(std::max(conditions.last_failure_id(), failure->id()));
+    } else if (state.has_feature_version(2)) {
+      unfenced_ids.push_back(failure->id());
+    } else {
+      break;
+    }
+  }
+  std::erase_if(unfenced_ids, [&](std::uint64_t id) { return id > conditions.last_failure_id(); });
+  conditions.mutable_unfenced_failure_ids()->Assign(unfenced_ids.begin(), unfenced_ids.end());
+  return fenced_ids;
+}
+
+// One event for each incident with new fences.
 void add_fence_events(const ClusterState& state, NotifiedConditions& conditions, Json& events) {
+  const std::set<std::uint64_t> fenced_ids = take_new_fences(state, conditions);
   for (const Incident& incident : state.get_data().incidents.list_incidents()) {
     std::vector<std::string> hosts;
     std::set<std::string> racks;
@@ -26,8 +52,7 @@ void add_fence_events(const ClusterState& state, NotifiedConditions& conditions,
     std::size_t recovered_count = 0;
     std::string reason;
     for (const HostFailurePointer& failure : incident) {
-      if (failure->id() > conditions.last_failure_id()) {
-        conditions.set_last_failure_id(failure->id());
+      if (fenced_ids.contains(failure->id())) {
         hosts.push_back(failure->host());
         racks.insert(failure->rack());
         reason = failure->reason();
@@ -77,9 +102,15 @@ std::set<std::uint64_t> collect_unrecovered_vms(const ClusterView& view,
   return ids;
 }
 
+// `events` has those of the new fences.
 void add_vm_event(const ClusterView& view, NotifiedConditions& conditions, Json& events) {
   const std::set<std::uint64_t> ids = collect_unrecovered_vms(view, conditions);
-  if (std::ranges::equal(ids, conditions.unrecovered_vms())) {
+  const bool was_pending = conditions.is_recovery_pending();
+  conditions.set_is_recovery_pending((was_pending || !events.empty()) &&
+                                     view.get_state().has_feature_version(2) &&
+                                     summarize_recovery(view).starting_count > 0);
+  const bool has_recovery_ended = was_pending && !conditions.is_recovery_pending();
+  if (!has_recovery_ended && std::ranges::equal(ids, conditions.unrecovered_vms())) {
     return;
   }
   const bool has_new_vm = !std::ranges::includes(conditions.unrecovered_vms(), ids);
@@ -117,7 +148,37 @@ bool add_headroom_event(std::string_view domain, const std::vector<HeadroomShort
   return is_lacking;
 }
 
+std::vector<std::uint64_t> list_differing_vms(const NotifiedConditions& left,
+                                              const NotifiedConditions& right) {
+  std::vector<std::uint64_t> ids;
+  std::ranges::set_symmetric_difference(left.unrecovered_vms(), right.unrecovered_vms(),
+                                        std::back_inserter(ids));
+  return ids;
+}
+
+// Whether a message about `current` would omit a change that the undelivered message reports.
+bool omits_undelivered_change(const cluster_pb::Webhook& webhook,
+                              const NotifiedConditions& current) {
+  const NotifiedConditions& notified = webhook.notified();
+  const NotifiedConditions& undelivered = webhook.undelivered_conditions();
+  const auto is_reverted = [&](bool (NotifiedConditions::*get_flag)() const) {
+    return (undelivered.*get_flag)() != (notified.*get_flag)() &&
+           (current.*get_flag)() == (notified.*get_flag)();
+  };
+  return !webhook.undelivered_body().empty() &&
+         (is_reverted(&NotifiedConditions::lacks_host_headroom) ||
+          is_reverted(&NotifiedConditions::lacks_rack_headroom) ||
+          !std::ranges::includes(list_differing_vms(notified, current),
+                                 list_differing_vms(notified, undelivered)));
+}
+
 }  // namespace
+
+bool is_fence_scheduled(const ClusterView& view) {
+  return std::ranges::any_of(view.get_state().get_hosts(), [&](const Host& host) {
+    return view.get_time_until_fence(host) > Duration::zero();
+  });
+}
 
 bool is_recovery_in_progress(const ClusterView& view) {
   return std::ranges::any_of(view.get_state().get_hosts(),
@@ -143,8 +204,15 @@ std::optional<Notification> compose_notification(const ClusterView& view,
     conditions.set_test_revision(webhook.test_revision());
     events.push_back({{"type", "test"}, {"text", "this is a test of the webhook"}});
   }
+  if (omits_undelivered_change(webhook, conditions)) {
+    return Notification{webhook.undelivered_conditions(), webhook.undelivered_body()};
+  }
   if (events.empty()) {
-    return std::nullopt;
+    if (webhook.error().empty()) {
+      return std::nullopt;
+    }
+    // Below feature version 2 the failed message is not stored, and only a delivery ends the error.
+    events.push_back({{"type", "test"}, {"text", "an earlier message was not delivered"}});
   }
   std::vector<std::string> texts;
   for (const Json& event : events) {

@@ -15,6 +15,9 @@ struct Notification {
   std::string body;
 };
 
+// Whether the countdown to a host's fence is running.
+bool is_fence_scheduled(const ClusterView& view);
+
 // Whether a host awaits its fence, or a VM of a fenced host is about to run.
 bool is_recovery_in_progress(const ClusterView& view);
 

@@ -27,6 +27,17 @@ std::int64_t get_last_change_ms(Incident incident) {
   return time_ms;
 }
 
+// Whether a host has fallen silent, more than a lease after the start of `incident`.
+bool has_later_outage(const ClusterView& view, Incident incident) {
+  const ClusterState& state = view.get_state();
+  return view.get_cluster_time_ms() >
+             incident.front()->revoked_time_ms() + state.get_settings().lease_ms() &&
+         std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+           return host.state == HostState::kOnline && !host.vm_ids->empty() &&
+                  view.is_failing(host);
+         });
+}
+
 // A VM that has recovered from one failure may be down from a later one, or await a fence.
 void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
   const ClusterState& state = view.get_state();
@@ -35,7 +46,7 @@ void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
   for (const Incident& incident : incidents) {
     const bool is_latest = &incident == &incidents.back();
     if (!has_down_vm(incident) &&
-        !(is_latest &&
+        !(is_latest && !has_later_outage(view, incident) &&
           view.get_cluster_time_ms() < get_last_change_ms(incident) + kCurrentIncidentMs)) {
       continue;
     }

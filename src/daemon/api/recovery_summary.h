@@ -19,7 +19,8 @@ struct DownVm {
 };
 
 struct RecoverySummary {
-  // The latest incident while it has a VM that is down, and for 10 minutes after its last change.
+  // The latest incident while it has a VM that is down, and then for 10 minutes or until the next
+  // outage.
   std::optional<Incident> current_incident;
   // Of the current incident and of each earlier one that has a VM that is down.
   std::size_t recovered_count = 0;

@@ -214,8 +214,9 @@ HttpResponse render_tokens(const ClusterView& view) {
       view, Fields{{"tokens", encode_array(view.get_state().get_api_tokens(), encode_token)}});
 }
 
-HttpResponse render_events(const EventBatch& batch) {
+HttpResponse render_events(const EventBatch& batch, bool is_stale) {
   return make_json_response({{"revision", batch.revision.get_value()},
+                             {"stale", is_stale},
                              {"has_gap", batch.gap.has_value()},
                              {"events", encode_array(batch.events, encode_event)}});
 }

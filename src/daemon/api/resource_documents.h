@@ -26,7 +26,7 @@ HttpResponse render_settings(const ClusterView& view);
 HttpResponse render_webhook(const ClusterView& view);
 HttpResponse render_rules(const ClusterView& view);
 HttpResponse render_tokens(const ClusterView& view);
-HttpResponse render_events(const EventBatch& batch);
+HttpResponse render_events(const EventBatch& batch, bool is_stale);
 // One JSON object a line, preceded by a "gap" event if the batch has a gap.
 std::string render_event_lines(const EventBatch& batch);
 

@@ -150,6 +150,7 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
          {"unconfirmed_hosts", summary.unconfirmed_arming_hosts}}},
        {"host_counts", encode_host_counts(state, summary)},
        {"vm_counts", encode_vm_counts(state)},
+       {"guests_not_executing", count_guests_not_executing(view)},
        {"racks", encode_array(summary.racks, encode_rack)},
        {"fences", encode_array(summary.failing_hosts,
                                [&](const Host* host) { return encode_fence(view, *host); })},

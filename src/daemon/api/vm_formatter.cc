@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <unordered_set>
+
 #include "core/placement/queue.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
@@ -37,6 +39,27 @@ std::optional<InferredGuestState> infer_guest_state(const ClusterView& view, con
 }
 
 }  // namespace
+
+std::size_t count_guests_not_executing(const ClusterView& view) {
+  const ClusterState& state = view.get_state();
+  std::unordered_set<HostId> impaired_hosts;  // Only their VMs can have an inferred state.
+  for (const Host& host : state.get_hosts()) {
+    const LeaseHostReport& report = view.get_lease_report(host);
+    if (report.is_presumed_alive || report.lacks_lease || has_lost_any_storage(state, host)) {
+      impaired_hosts.insert(host.id);
+    }
+  }
+  std::size_t count = 0;
+  for (const Vm& vm : state.get_vms()) {
+    if (vm.get_reported_state() == VmState::kRunning &&
+        (!get_guest_status(vm).condition().state().empty() ||
+         (impaired_hosts.contains(vm.host) && infer_guest_state(view, vm))) &&
+        !view.is_failing(*state.find_host(vm.host))) {
+      ++count;
+    }
+  }
+  return count;
+}
 
 std::string explain_vm(const ClusterView& view, const Vm& vm) {
   if (const std::optional<InferredGuestState> inferred = infer_guest_state(view, vm)) {

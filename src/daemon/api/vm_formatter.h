@@ -8,6 +8,9 @@
 
 namespace qfence {
 
+// The running VMs that have a guest_state, except those that await the fence of their host.
+std::size_t count_guests_not_executing(const ClusterView& view);
+
 // Why the VM is in its state, with the hypervisor's latest error and any overdue start or stop.
 std::string explain_vm(const ClusterView& view, const Vm& vm);
 

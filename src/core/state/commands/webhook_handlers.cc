@@ -86,9 +86,14 @@ Status apply_command(Transaction& transaction, const cluster_pb::RecordNotificat
   }
   webhook.set_error(sanitize_text(command.error()));
   if (command.error().empty()) {
+    webhook.clear_undelivered_conditions();
+    webhook.clear_undelivered_body();
     *webhook.mutable_notified() = command.notified();
     webhook.set_delivered_count(webhook.delivered_count() + 1);
     webhook.set_delivered_wall_time_ms(transaction.get_state().get_wall_time_ms());
+  } else if (transaction.get_state().has_feature_version(2)) {
+    *webhook.mutable_undelivered_conditions() = command.notified();
+    webhook.set_undelivered_body(command.undelivered_body());
   }
   return {};
 }

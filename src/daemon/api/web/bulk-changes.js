@@ -2,13 +2,15 @@
 // VM that matches the filters only afterwards is not changed.
 
 import { sendRequest } from './api.js';
-import { confirmChange } from './changes.js';
+import { confirmChange, readBasis } from './changes.js';
 import { reportError, showDialog } from './dialogs.js';
 import { createButton, createElement } from './dom.js';
 import { formatCount, formatQuantity } from './format.js';
-import { PRECONDITIONS_BY_VERB, describePreemption, isActive, isRunning, listMovingVms } from './vm-changes.js';
+import { PRECONDITIONS_BY_VERB, describePreemption, isActive, isRunning, listMovingVms, listPlacements } from './vm-changes.js';
 
 const MAX_SEPARATE_READ_COUNT = 32;
+
+const listNames = (vms) => vms.map(({ name }) => name);
 
 // These compare a VM with its `original` at the confirmation: true is done, false is failed, null is pending.
 const checkStarted = (vm, isChanged) => isActive(vm) && (isRunning(vm) ? isChanged : null);
@@ -38,7 +40,7 @@ async function readVms(names) {
 }
 
 async function checkVms(originals, checkVm) {
-  const vms = await readVms(originals.map(({ name }) => name));
+  const vms = await readVms(listNames(originals));
   const [pending, failed] = [null, false].map((result) => vms.filter((vm, index) => checkVm(vm, originals[index]) === result));
   const describeVms = (label, [vm, ...others]) =>
     vm && `${formatCount(others.length + 1)} ${label} (${vm.name} is ${vm.state}${vm.host ? ` on ${vm.host}` : ''}${vm.reason ? `: ${vm.reason}` : ''})`;
@@ -51,10 +53,19 @@ async function checkVms(originals, checkVm) {
   };
 }
 
+function describeTagChange(originals, tag, isAdded) {
+  const unchangedCount = originals.filter((vm) => Boolean(vm.tags?.includes(tag)) === isAdded).length;
+  const text = `${formatCount(originals.length - unchangedCount)} done${unchangedCount > 0 ? `, ${formatCount(unchangedCount)} unchanged` : ''}`;
+  return { severity: 'good', text, isFinal: true };
+}
+
 export async function confirmBulkChange(verb, selectedVms) {
-  const { effect, checkVm = () => true, tagField } = ACTIONS_BY_VERB[verb];
-  const vms = checkVm === checkMoved ? await listMovingVms(selectedVms) : selectedVms;
-  const names = vms.map(({ name }) => name);
+  const { effect, checkVm, tagField } = ACTIONS_BY_VERB[verb];
+  const isMove = checkVm === checkMoved;
+  const readSelection = () => readVms(listNames(selectedVms)).then((current) => (isMove ? listMovingVms(current) : current));
+  const basis = await readBasis(readSelection, isMove ? listPlacements : listNames, () => confirmBulkChange(verb, selectedVms));
+  const vms = basis.value;
+  const names = listNames(vms);
   const tagInput = createElement('input');
   confirmChange(() => ({
     verb,
@@ -65,12 +76,12 @@ export async function confirmBulkChange(verb, selectedVms) {
       vms: names.slice(0, selectedVms.length),
       ...(tagField ? { action: 'set', [tagField]: [tagInput.value.trim()] } : { action: verb.toLowerCase() }),
     },
-    checkProgress: () => checkVms(vms, checkVm),
+    checkProgress: async () => (tagField ? describeTagChange(basis.value, tagInput.value.trim(), verb === 'Tag') : checkVms(basis.value, checkVm)),
   }), [
     createElement('p', { className: 'scroll short' }, `${effect}: ${names.join(', ')}${vms.length > selectedVms.length ? ' (with affinity groups)' : ''}.`),
     verb === 'Enable' && await describePreemption(),
     tagField && createElement('label', {}, 'Tag ', tagInput),
-  ]);
+  ], basis);
 }
 
 export function showBulkActions(vms) {

@@ -5,7 +5,7 @@
 
 import { sendRequest } from './api.js';
 import { closeDialog, createNotification, reportError, showDialog } from './dialogs.js';
-import { createBanner, createButton, createElement } from './dom.js';
+import { createBanner, createButton, createElement, getElement } from './dom.js';
 import { view } from './view.js';
 
 const RETRY_TIMEOUT_MS = 120000;
@@ -13,6 +13,13 @@ const POLL_INTERVAL_MS = 1000;
 // These refusals precede the lookup of the key, so they say nothing about an earlier attempt,
 // which the browser may also have made by itself.
 const INCONCLUSIVE_CODES = ['no_quorum', 'overloaded', 'unauthenticated'];
+
+// The lists of VMs that a dry run may return.
+const EFFECTS_BY_FIELD = {
+  moved: 'A rule then moves these VMs, and restarts those without live_migration',
+  moving_vms: 'These VMs move, by a restart unless they can migrate',
+  stopping_vms: 'These VMs stop, and wait for capacity',
+};
 
 const changeRevisionsBySubject = new Map(); // Infinity until the change is stored.
 const notificationsBySubject = new Map();
@@ -37,7 +44,9 @@ function setChangeRevision(subjects, revision) {
 
 // Resolves to the API's receipt, or rejects with its refusal. After RETRY_TIMEOUT_MS the operator
 // decides whether to go on, so that a forgotten change does not take effect hours later.
-async function storeChange({ method = 'POST', path, body }, showState) {
+// A refused first attempt is not repeated, because the operator may make the change on another host.
+async function storeChange({ method = 'POST', path, body, subjects }, showState) {
+  let mayBeStored = false;
   const headers = { 'Idempotency-Key': crypto.randomUUID() };
   for (let deadlineMs = Date.now() + RETRY_TIMEOUT_MS; ;) {
     try {
@@ -46,12 +55,18 @@ async function storeChange({ method = 'POST', path, body }, showState) {
       if (isRefusal(error)) {
         throw error;
       }
+      if (error.outcome === 'refused' && !mayBeStored) {
+        throw new Error(`${error.message}. It is not retried. A browser repeats a request on a broken connection, so check the events first.`);
+      }
+      mayBeStored = true;
       showState('warning', `outcome unknown, retrying: ${error.message}`, []);
       await waitForNextPoll();
       if (Date.now() > deadlineMs) {
+        setChangeRevision(subjects, 0);
         await new Promise((resolve) => {
           showState('bad', `outcome unknown, it may have taken effect: ${error.message}`, [createButton('Retry', resolve)]);
         });
+        setChangeRevision(subjects, Infinity);
         deadlineMs = Date.now() + RETRY_TIMEOUT_MS;
       }
     }
@@ -84,34 +99,76 @@ async function submitChange(change) {
   }
 }
 
+// The data from which a confirmation was built. If describe(value) differs when the operator confirms,
+// reopen() builds the confirmation again.
+export async function readBasis(read, describe, reopen) {
+  const basis = { value: await read(), reopen };
+  const shownDescription = JSON.stringify(describe(basis.value));
+  basis.checkUnchanged = async () => {
+    basis.value = await read();
+    return JSON.stringify(describe(basis.value)) === shownDescription;
+  };
+  return basis;
+}
+
+const listEffects = (receipt) => Object.entries(EFFECTS_BY_FIELD).filter(([field]) => receipt[field]?.length > 0)
+  .map(([field, effect]) => `${effect}: ${receipt[field].join(', ')}.`);
+
+const showOutdatedNotice = () => getElement('dialog-title')
+  .after(createBanner('warning', 'The cluster has changed since the preview, so nothing was submitted. Confirm again.'));
+
 // Shows the warnings or the refusal of a dry run, again after each edit of an input in `content`.
-export function confirmChange(getChange, content) {
+// The confirmation repeats the dry run, and submits the change only if it affects the VMs that were shown.
+export function confirmChange(getChange, content, basis) {
   const { verb, name, subjects } = getChange();
   const form = createElement('div', {}, ...content);
   const preview = createElement('div');
-  const button = createButton(verb, () => {
+  let previewCount = 0;
+  let shownEffects = '';
+  const refreshPreview = () => previewChange(false);
+
+  // Resolves to whether the change can be confirmed.
+  async function previewChange(isConfirmed) {
+    const previewNumber = ++previewCount;
+    const { method = 'POST', path, body } = getChange();
+    button.disabled = true;
+    preview.replaceChildren(createBanner('inactive', 'Checking'));
+    const [dryRun, basisCheck] = await Promise.allSettled([sendRequest(method, `${path}?dry_run=true`, body), isConfirmed ? basis?.checkUnchanged() : true]);
+    if (previewNumber !== previewCount || !form.isConnected || !getElement('dialog').open) {
+      return false;
+    }
+    if (basisCheck.value === false) {
+      await basis.reopen().then(showOutdatedNotice, reportError);
+      return false;
+    }
+    const error = dryRun.reason ?? basisCheck.reason;
+    if (error) {
+      preview.replaceChildren(createBanner('bad', error.message), createButton('Check again', refreshPreview));
+      return false;
+    }
+    const effects = listEffects(dryRun.value);
+    shownEffects = effects.join();
+    button.disabled = false;
+    preview.replaceChildren(...[...dryRun.value.warnings, ...effects].map((text) => createBanner('warning', text)));
+    return true;
+  }
+
+  const button = createButton(verb, async () => {
+    const confirmedEffects = shownEffects;
+    if (!await previewChange(true)) {
+      return;
+    }
+    if (shownEffects !== confirmedEffects) {
+      showOutdatedNotice();
+      return;
+    }
     closeDialog();
     if (subjects.every((subject) => changeRevisionsBySubject.get(subject) !== Infinity)) {
       submitChange(getChange());
     }
   }, { className: 'primary' });
-  let previewCount = 0;
-  const previewChange = async () => {
-    const previewNumber = ++previewCount;
-    const { method = 'POST', path, body } = getChange();
-    button.disabled = true;
-    preview.replaceChildren(createBanner('inactive', 'Checking'));
-    const { warnings, moved = [], error } = await sendRequest(method, `${path}?dry_run=true`, body).catch((reason) => ({ error: reason }));
-    if (previewNumber === previewCount) {
-      button.disabled = Boolean(error);
-      preview.replaceChildren(...(error ? [createBanner('bad', error.message)] : warnings.map((text) => createBanner('warning', text))));
-      if (moved.length > 0) {
-        preview.append(createBanner('warning', `A rule then moves these VMs, and restarts those without live_migration: ${moved.join(', ')}.`));
-      }
-    }
-  };
   showDialog(`${verb} ${name}`, [form, preview], button);
-  form.querySelectorAll('input').forEach((input) => input.addEventListener('input', previewChange));
-  form.querySelectorAll('select').forEach((select) => select.addEventListener('change', previewChange));
-  previewChange();
+  form.querySelectorAll('input').forEach((input) => input.addEventListener('input', refreshPreview));
+  form.querySelectorAll('select').forEach((select) => select.addEventListener('change', refreshPreview));
+  refreshPreview();
 }

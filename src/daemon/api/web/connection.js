@@ -45,7 +45,7 @@ const openHost = (host) => window.open(`https://${host.api_address}/#token=${enc
 
 function describeOwnVms({ paused, on_lease_loss: leaseLossAction }) {
   return paused ? 'It has paused its VMs. They resume when it reaches a majority, unless that has restarted them elsewhere'
-    : `It ${leaseLossAction === 'pause' ? 'pauses' : 'kills'} its VMs before its lease ends`;
+    : `It ${leaseLossAction === 'pause' ? 'pauses' : 'kills'} its VMs before its lease ends, or has done so`;
 }
 
 export function describeStaleStatus(status) {

@@ -14,7 +14,9 @@ export function formatDuration(durationMs) {
   if (seconds < 120) {
     return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
   }
-  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+  // Rounds up, so that an exceeded limit shows.
+  const [count, largeUnit, smallUnit] = seconds < 7200 ? [Math.ceil(seconds), 'min', 's'] : [Math.ceil(seconds / 60), 'h', 'min'];
+  return `${Math.floor(count / 60)} ${largeUnit}${count % 60 > 0 ? ` ${count % 60} ${smallUnit}` : ''}`;
 }
 
 export function formatMemory(memoryMib) {

@@ -1,7 +1,7 @@
 // Drains, host labels and rebalancing.
 
 import { sendRequest } from './api.js';
-import { confirmChange } from './changes.js';
+import { confirmChange, readBasis } from './changes.js';
 import { reportError, showDialog } from './dialogs.js';
 import { createDetail, createElement, createScrollingTable, createTable, createText, getElement } from './dom.js';
 import { formatQuantity, splitNames } from './format.js';
@@ -18,6 +18,11 @@ async function checkDrains(hostNames, isDrain) {
     return { severity: 'bad', text: isDrain ? 'a host was undrained or removed' : 'a host was drained again', isFinal: true };
   }
   const remainingCount = drains.reduce((sum, drain) => sum + drain.remaining_vm_count, 0);
+  const offlineHost = !isDrain && view.hosts.find((host) => hostNames.includes(host.name) && (host.state !== 'online' || host.silent || host.quarantined));
+  if (offlineHost) {
+    const state = (offlineHost.state !== 'online' && offlineHost.state) || (offlineHost.silent ? 'silent' : 'quarantined');
+    return { severity: 'warning', text: `undrained, but ${offlineHost.name} is ${state}`, isFinal: remainingCount === 0 };
+  }
   if (remainingCount === 0) {
     return { severity: 'good', text: isDrain ? 'no VM remains' : 'it accepts VMs', isFinal: true };
   }
@@ -40,23 +45,27 @@ function makeDrainChange(verb, kind, name, options = {}) {
 }
 
 export async function confirmDrain(kind, name) {
-  const { vms } = await sendRequest('GET', `vms?view=spec&${kind}=${name}`);
+  const basis = await readBasis(() => sendRequest('GET', `vms?view=spec&${kind}=${name}`),
+    (list) => list.vms.map((vm) => [vm.name, vm.live_migration]), () => confirmDrain(kind, name));
+  const { vms } = basis.value;
   const describeVms = (effect, isLive) => {
     const names = vms.filter((vm) => Boolean(vm.live_migration) === isLive).map((vm) => vm.name);
     return createElement('p', { className: 'scroll short' }, `${effect}: ${names.join(', ') || 'no VM'}.`);
   };
   confirmChange(() => makeDrainChange('Drain', kind, name),
-    [describeVms('Stops, then starts on another host', false), describeVms('Migrates, and keeps running', true)]);
+    [describeVms('Stops, then starts on another host', false), describeVms('Migrates, and keeps running', true)], basis);
 }
 
 export async function confirmUndrain(kind, name) {
   const hostNames = listHosts(kind, name).map((host) => host.name);
-  const vmNames = (await sendRequest('GET', 'drains')).drains.filter(({ host }) => hostNames.includes(host)).flatMap((drain) => drain.moved);
+  const listMovedVms = ({ drains }) => drains.filter(({ host }) => hostNames.includes(host)).flatMap((drain) => drain.moved);
+  const basis = await readBasis(() => sendRequest('GET', 'drains'), listMovedVms, () => confirmUndrain(kind, name));
+  const vmNames = listMovedVms(basis.value);
   const checkbox = createElement('input', { type: 'checkbox' });
   confirmChange(() => makeDrainChange('Undrain', kind, name, { restore: checkbox.checked }), [
-    createElement('p', {}, `${name} accepts VMs again.`),
+    createElement('p', {}, `${name} accepts VMs again while it is online.`),
     vmNames.length > 0 && createElement('label', {}, checkbox, ` Bring its VMs back, by a restart unless they have live_migration: ${vmNames.join(', ')}.`),
-  ]);
+  ], basis);
 }
 
 // Sends the difference, so that a concurrent change of another label is kept.
@@ -90,7 +99,8 @@ async function checkRebalancing() {
 }
 
 async function confirmRebalancing() {
-  const { running, moves, utilization_before: before, utilization_after: after } = await sendRequest('GET', REBALANCE_PATH);
+  const basis = await readBasis(() => sendRequest('GET', REBALANCE_PATH), (plan) => plan.running || plan.moves.map(({ vm }) => vm), confirmRebalancing);
+  const { running, moves, utilization_before: before, utilization_after: after } = basis.value;
   const formatRange = (range) => `${range.lowest_percent}-${range.highest_percent}%`;
   const content = [
     createElement('p', {}, `${running ? 'Rebalancing is in progress.' : 'Only VMs with live_migration move, and none stops.'} `
@@ -105,7 +115,7 @@ async function confirmRebalancing() {
   confirmChange(() => ({
     verb: running ? 'Cancel' : 'Start', method: running ? 'DELETE' : 'POST', name: 'rebalancing',
     subjects: [REBALANCE_PATH], path: REBALANCE_PATH, checkProgress: checkRebalancing,
-  }), content);
+  }), content, basis);
 }
 
 getElement('rebalance').onclick = () => confirmRebalancing().catch(reportError);

@@ -37,10 +37,17 @@ function createStatistics(status) {
   const silentCount = fences.filter((fence) => fence.state === 'silent' && fence.rack).length;
   const [onlineCount, hostCount] = ['online_count', 'host_count'].map((name) => racks.reduce((sum, rack) => sum + rack[name], 0));
   const unreachedCount = quorum.voter_count - quorum.reached; // This precedes silence by a quarter of the lease.
-  const runningCount = Math.max(0, vms.running + vms.migrating - recovery.waiting);
-  const vmSeverity = recovery.waiting + status.down_vms.length + vms.queued + vms.error > 0 ? 'warning' : 'good';
-  const vmDetail = describeCounts({ ...vms, 'on failed hosts': recovery.waiting },
-    ['on failed hosts', 'starting', 'waiting', 'queued', 'error', 'stopping', 'stopped'], 'none is down');
+  const runningCount = Math.max(0, vms.running + vms.migrating - recovery.waiting - status.guests_not_executing);
+  const vmSeverity = recovery.waiting + status.guests_not_executing + status.down_vms.length + vms.queued + vms.error > 0 ? 'warning' : 'good';
+  // Only a revocation shows that a host has failed: the serving host may be the only one that cannot reach it.
+  const unreachedVmCount = fences.reduce((sum, fence) => sum + (fence.state === 'silent' ? fence.vm_count : 0), 0);
+  const impairedCounts = {
+    'on failed hosts': recovery.waiting - unreachedVmCount,
+    [`on hosts that ${status.host} cannot reach`]: unreachedVmCount,
+    'paused, blocked or unconfirmed': status.guests_not_executing,
+  };
+  const vmDetail = describeCounts({ ...vms, ...impairedCounts },
+    [...Object.keys(impairedCounts), 'starting', 'waiting', 'queued', 'error', 'stopping', 'stopped'], 'none is down');
   return [
     createStatistic('Voters reached', formatRatio(quorum.reached, quorum.voter_count),
       unreachedCount === 0 ? 'good' : 'warning', `needs ${quorum.needed}, leader ${quorum.leader ?? 'unknown'}`),

@@ -27,8 +27,10 @@ export async function runPlan(selectors) {
   output.replaceChildren(createBanner('inactive', 'Planning'));
   try {
     output.replaceChildren(...createPrediction(await sendRequest('POST', 'plan', { fail: splitNames(selectors) })));
+    output.classList.remove('failed');
   } catch (error) {
     output.replaceChildren(createBanner('bad', error.message));
+    output.classList.add('failed');
   }
   output.scrollIntoView({ block: 'nearest' });
 }

@@ -118,7 +118,8 @@ export function createRecovery(recovery, { fences }) {
   if (milestones.length > 0) {
     const rows = milestones.map(({ timeMs, state, subject }) =>
       [`+${((timeMs - milestones[0].timeMs) / 1000).toFixed(2)} s`, createBadge(state), subject]);
-    content.push(createChart(recovery, milestones, vmCount), createTable(['Since the fault', 'Event', 'Subject'], rows));
+    content.push(createText('muted', `The timeline shows incident ${recovery.incident} only. The counts above include each incident with a VM that is down.`),
+      createChart(recovery, milestones, vmCount), createTable(['Since the fault', 'Event', 'Subject'], rows));
   }
   return content.length > 0 ? content : [createText('muted', 'No host has failed in the last 10 minutes.')];
 }

@@ -1,7 +1,7 @@
 // Enable, disable, relocate and migrate.
 
 import { readLocal, sendRequest } from './api.js';
-import { confirmChange } from './changes.js';
+import { confirmChange, readBasis } from './changes.js';
 import { createElement } from './dom.js';
 import { createMigrationWarnings } from './readiness.js';
 import { view } from './view.js';
@@ -11,6 +11,7 @@ const createParagraph = (text) => createElement('p', {}, text);
 const makeChange = (verb, name, checkProgress, body) =>
   ({ verb, name, subjects: [`vms/${name}`], path: `vms/${name}/${verb.toLowerCase()}`, body, checkProgress });
 
+export const listPlacements = (vms) => vms.map(({ name, host }) => [name, host]);
 export const isActive = (vm) => vm.enabled && !['stopped', 'error'].includes(vm.state);
 export const isRunning = (vm) => vm.state === 'running' && !vm.host_failed && !vm.target_host;
 
@@ -96,7 +97,9 @@ export async function confirmDisable(name) {
 
 // `verb` is Relocate or Migrate.
 export async function confirmMove(verb, name) {
-  const vms = await listMovingVms([(await sendRequest('GET', `vms/${name}`)).vm]);
+  const basis = await readBasis(async () => listMovingVms([(await sendRequest('GET', `vms/${name}`)).vm]),
+    listPlacements, () => confirmMove(verb, name));
+  const vms = basis.value;
   const sumField = (field) => vms.reduce((sum, vm) => sum + vm[field], 0);
   const candidates = view.hosts.filter((host) => host.name !== vms[0].host && host.state === 'online' && !host.silent && !host.draining
     && host.memory_mib - host.used_memory_mib >= sumField('memory_mib') && host.vcpus - host.used_vcpus >= sumField('vcpus'));
@@ -109,5 +112,5 @@ export async function confirmMove(verb, name) {
     createParagraph(`${effect}: ${vms.map((vm) => vm.name).join(', ')}${vms.length > 1 ? ' (an affinity group)' : ''}.`),
     createElement('label', {}, 'Destination ', select),
     ...(verb === 'Migrate' ? createMigrationWarnings(await readLocal('readiness', { vm: name })) : []),
-  ]);
+  ], basis);
 }

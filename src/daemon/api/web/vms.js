@@ -19,6 +19,8 @@ const CONFIRMATIONS_BY_VERB = {
   Disable: confirmDisable,
   Restart: (name) => confirmAsSelection('Restart', name),
   Release: (name) => confirmAsSelection('Release', name),
+  Tag: (name) => confirmAsSelection('Tag', name),
+  Untag: (name) => confirmAsSelection('Untag', name),
   Relocate: (name) => confirmMove('Relocate', name),
   Migrate: (name) => confirmMove('Migrate', name),
 };
@@ -31,7 +33,7 @@ let minRequestNumber = 0; // An earlier request has other filters or older data.
 const createStateBadge = (vm) => createBadge(vm.host_failed ? 'host failed' : vm.guest_state ?? vm.state);
 
 const createAction = (verb, vm, revision) =>
-  createChangeButton(verb, `vms/${vm.name}`, revision, () => CONFIRMATIONS_BY_VERB[verb](vm.name), PRECONDITIONS_BY_VERB[verb](vm));
+  createChangeButton(verb, `vms/${vm.name}`, revision, () => CONFIRMATIONS_BY_VERB[verb](vm.name), PRECONDITIONS_BY_VERB[verb]?.(vm));
 
 async function loadExplanation(name) {
   const [{ vm, rules, history, revision }, readiness] = await Promise.all([readLocal(`vms/${name}/explain`), loadVmReadiness(name)]);
@@ -41,7 +43,7 @@ async function loadExplanation(name) {
       'Other hosts that can start it': readiness,
     }),
     createElement('div', { className: 'scroll' }, createEventTable(history)),
-    createElement('div', { className: 'controls' }, createAction('Release', vm, revision)),
+    createElement('div', { className: 'controls' }, ...['Tag', 'Untag', 'Release'].map((verb) => createAction(verb, vm, revision))),
   ];
 }
 

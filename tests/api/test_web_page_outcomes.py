@@ -1,0 +1,103 @@
+"""The web page's previews and outcomes while the cluster changes, over a model of a cluster."""
+
+from dashboard import open_dashboard
+from test_web_page import fail_rack, get_vm, select_vm, send_change
+
+# The host loses its quorum between a change's last dry run and its submission.
+REFUSING_FETCH_SCRIPT = """
+    const originalFetch = window.fetch;
+    window.attemptCount = 0;
+    window.fetch = async (url, options) => {
+        if (!options.headers?.['Idempotency-Key']) return originalFetch(url, options);
+        ++window.attemptCount;
+        return Response.json({error: {code: 'no_quorum', outcome: 'refused', message: 'minority'}});
+    };"""
+
+
+def test_refused_change_is_not_repeated(start_model_api):
+    api = start_model_api()
+    with open_dashboard(api.address, api.admin_token) as page:
+        page.driver.execute_script(REFUSING_FETCH_SCRIPT)
+        select_vm(page, "vm-17")
+        page.confirm_action("#vms", "Restart")
+        page.wait_for_text("#notifications", "Restart vm-17: refused: minority")
+        page.wait_for_text("#vms", "running")
+        assert page.driver.execute_script("return attemptCount") == 1
+
+
+def test_outdated_preview_must_be_confirmed_again(start_model_api):
+    api = start_model_api()
+    source = get_vm(api, "vm-17")["host"]
+    host = "r3-h1" if source != "r3-h1" else "r3-h2"
+    with open_dashboard(api.address, api.admin_token) as page:
+        page.click_button("#racks", host)
+        page.click_button("#dialog", "Drain")
+        page.find_element("#dialog button.primary:enabled")
+        send_change(api, "POST", "/v1/vms/vm-17/relocate", {"to": host})
+        page.click_button("#dialog", "Drain")
+        page.wait_for_text("#dialog", "nothing was submitted")
+        page.wait_for_text("#dialog", "vm-17")
+        assert api.send_request("GET", "/v1/drains")[1]["drains"] == []
+        page.click_button("#dialog", "Close")
+
+        select_vm(page, "vm-17")
+        page.click_button("#vms", "Relocate")
+        page.find_element("#dialog button.primary:enabled")
+        send_change(api, "POST", "/v1/vms/vm-17/relocate", {"to": source})
+        page.click_button("#dialog", "Relocate")
+        page.wait_for_text("#dialog", "nothing was submitted")
+        page.select_option("#dialog select", host)
+        page.click_button("#dialog", "Relocate")
+        page.wait_for_text("#notifications", "in progress")
+        api.send_request("POST", "/model/settle")
+        page.wait_for_text("#notifications .good", f"running on {host}")
+
+
+def test_undrain_of_a_fenced_host_says_that_it_is_fenced(start_model_api):
+    api = start_model_api()
+    send_change(api, "POST", "/v1/hosts/r1-h1/drain")
+    fail_rack(api, "r1")
+    with open_dashboard(api.address, api.admin_token) as page:
+        page.click_button("#racks", "r1-h1")
+        page.click_button("#dialog", "Undrain")
+        page.find_element("#dialog button.primary:enabled").click()
+        page.wait_for_text("#notifications", "undrained, but r1-h1 is fenced")
+
+
+def test_one_vm_is_tagged_and_an_absent_tag_changes_nothing(start_model_api):
+    api = start_model_api()
+    with open_dashboard(api.address, api.admin_token) as page:
+        for verb, outcome in (("Untag", "0 done, 1 unchanged"), ("Tag", "1 done")):
+            page.click_button("#vms", "vm-1")
+            page.click_button("#dialog", verb)
+            page.enter_text("#dialog input", "web")
+            page.click_button("#dialog", verb)
+            page.wait_for_text("#notifications", f"{verb} vm-1: {outcome}")
+    assert [vm["name"] for vm in api.send_request("GET", "/v1/vms?tag=web")[1]["vms"]] == ["vm-1"]
+
+
+def test_plan_in_a_minority_shows_its_error(start_model_api):
+    api = start_model_api()
+    for rack in ("r1", "r2"):
+        api.send_request("POST", f"/model/silence/{rack}")
+    with open_dashboard(api.address, api.admin_token) as page:
+        page.wait_for_text("#connection", "No quorum")
+        page.enter_text("#plan-selectors", "r3\n")
+        page.wait_for_text("#plan", "minority")
+
+
+def test_duration_shows_that_two_minutes_were_exceeded(start_model_api):
+    api = start_model_api()
+    with open_dashboard(api.address, api.admin_token) as page:
+        assert page.driver.execute_script("""
+            const url = new URL('format.js', document.querySelector('script[src]').src);
+            return import(url).then(({formatDuration}) =>
+                [120000, 120100, 144900, 8100000].map(formatDuration))""") == [
+            "2 min", "2 min 1 s", "2 min 25 s", "2 h 15 min"]
+
+
+def test_summary_does_not_call_a_silent_host_failed(start_model_api):
+    api = start_model_api()
+    api.send_request("POST", "/model/silence/r1")
+    with open_dashboard(api.address, api.admin_token) as page:
+        page.wait_for_text("#overview", "10 on hosts that r4-h2 cannot reach")

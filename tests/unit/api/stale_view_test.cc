@@ -1,0 +1,79 @@
+#include "unit/api/api_assertions.h"
+
+namespace qfence {
+namespace {
+
+bool is_stream_open_after(ApiHarness& api, const HttpResponse& stream, Duration duration) {
+  for (Duration elapsed{}; elapsed < duration; elapsed += 500ms) {
+    api.advance_time(500ms);
+    if (!stream.read_next_chunk()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+TEST(StaleViewTest, HostThatIsBehindIsNotReadyAndMarksItsEvents) {
+  ApiHarness api;
+  EXPECT_EQ(request_json(api, "GET /v1/events")["stale"], false);
+  api.backend.is_behind = true;
+  EXPECT_EQ(request_json(api, "GET /v1/events")["stale"], true);
+  for (const char* request_line : {"GET /readyz", "GET /v1/events?follow=true"}) {
+    EXPECT_THAT(api.send_request(request_line), is_refusal(503, "no_quorum"));
+  }
+  api.backend.is_behind = false;
+  EXPECT_EQ(api.send_request("GET /readyz").status, 200);
+}
+
+TEST(StaleViewTest, StreamOutlastsAShortStallAndEndsInALongOne) {
+  ApiHarness api;
+  const HttpResponse stream = api.send_request("GET /v1/events?follow=true");
+  api.backend.is_behind = true;
+  EXPECT_TRUE(is_stream_open_after(api, stream, 5s));
+  api.backend.is_behind = false;
+  EXPECT_TRUE(is_stream_open_after(api, stream, 60s));
+  api.backend.is_behind = true;
+  EXPECT_FALSE(is_stream_open_after(api, stream, 13s));
+}
+
+TEST(StaleViewTest, StreamSinceATimeStartsWithItsGap) {
+  ApiHarness api;
+  api.service.publish_snapshot(LogIndex(9));
+  EXPECT_THAT(api.send_request("GET /v1/events?follow=true&since_ms=0").body,
+              testing::HasSubstr(R"("gap")"));
+  EXPECT_EQ(request_json(api, "GET /v1/events?follow=false")["has_gap"], true);
+  EXPECT_EQ(api.send_request("GET /v1/events?follow=true").body, "");
+}
+
+TEST(StaleViewTest, CountdownEndsForAHostThatTheClusterDoesNotRevoke) {
+  ApiHarness api;
+  api.backend.mark_rack_unreachable("r1");
+  api.advance_time(31s);
+  api.backend.lease_report_time = MonotonicTime(31s);
+  const Json status = request_json(api, "GET /v1/status");
+  EXPECT_EQ(status["fences"][0]["fence_in_ms"], nullptr);
+  EXPECT_THAT(status["warnings"].dump(), testing::HasSubstr("this host cannot reach r1-h1, r1-h2"));
+}
+
+TEST(StaleViewTest, StatusAndMetricsCountInferredGuestStates) {
+  ApiHarness api;
+  api.backend.presumed_alive_hosts = {api.backend.model.get_vm("vm-1").host};
+  EXPECT_EQ(request_json(api, "GET /v1/status")["guests_not_executing"], 1);
+  EXPECT_THAT(api.send_request("GET /metrics").body,
+              testing::HasSubstr("qfence_guests_not_executing 1"));
+}
+
+TEST(StaleViewTest, NewOutageIsNotShownOnTheTimelineOfAFinishedOne) {
+  ApiHarness api;
+  api.backend.model.fence_rack("r1");
+  api.backend.model.settle();
+  api.backend.model.advance_time(120'000);
+  EXPECT_EQ(request_json(api, "GET /v1/recovery")["incident"], 1);
+  api.backend.mark_rack_unreachable("r2");
+  const Json recovery = request_json(api, "GET /v1/recovery");
+  EXPECT_EQ(recovery["incident"], nullptr);
+  EXPECT_EQ(recovery["counts"]["recovered"], 0);
+}
+
+}  // namespace
+}  // namespace qfence
