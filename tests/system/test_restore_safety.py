@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from known_issue import check_promise, mark_known_issue
 from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
@@ -51,10 +52,10 @@ def test_restore_starts_only_the_vm_whose_disks_the_backup_knows(restored_lab):
     assert "last wrote" in reason and "db.copy" in reason
 
 
-@pytest.mark.xfail(strict=True, reason="a VM without an image file has no disk record")
+@mark_known_issue("a VM without an image file has no disk record")
 def test_restore_notices_a_new_disk_of_a_vm_without_an_image_file(restored_lab):
     wait_until(lambda: restored_lab.get_vms()["diskless"]["state"] in ("running", "error"), 120)
-    assert restored_lab.get_vms()["diskless"]["state"] == "error"
+    check_promise(restored_lab.get_vms()["diskless"]["state"] == "error")
 
 
 def test_restore_exceeds_the_epochs_of_one_with_a_later_clock(direct_cluster, tmp_path):

@@ -1,5 +1,6 @@
 #include "core/state/founding.h"
 #include "unit/api/api_assertions.h"
+#include "unit/known_issues/known_issue.h"
 
 namespace qfence {
 namespace {
@@ -34,6 +35,17 @@ TEST_F(EarlierLeaderTest, OutdatedEntityTagIsRefusedExceptInARetry) {
   EXPECT_EQ(request_json(api_, "POST /v1/vms/vm-1/disable")["revision"], first["revision"]);
   api_.idempotency_key = "second";
   EXPECT_THAT(api_.send_request("POST /v1/vms/vm-1/enable"), is_refusal(412, "another request"));
+}
+
+using EarlierLeaderKnownIssueTest = EarlierLeaderTest;
+
+TEST_F(EarlierLeaderKnownIssueTest, SimultaneousChangeFailsTheEntityTag) {
+  api_.if_match = api_.send_request("GET /v1/vms/vm-1").headers.at(0).second;
+  api_.backend.concurrent_command =
+      parse_command("apply_vms { vms { name: 'vm-1' memory_mib: 1024 vcpus: 1 priority: 7 } }");
+  const auto response = api_.send_request("POST /v1/vms/vm-1/disable");
+  ASSERT_EQ(api_.backend.model.get_vm("vm-1").get_latest_spec().priority(), 7U);
+  CHECK_KNOWN_ISSUE(response.status == 412, "a leader of 0.4.0 ignores If-Match");
 }
 
 }  // namespace

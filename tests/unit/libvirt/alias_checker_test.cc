@@ -7,6 +7,8 @@
 #include <future>
 #include <map>
 
+#include "unit/known_issues/known_issue.h"
+
 namespace qfence {
 namespace {
 
@@ -91,6 +93,19 @@ TEST(ActiveDisksTest, DecodesAnyPathAndRefusesTruncatedRecord) {
   const std::vector<ActiveDisk> disks{{"db", {"/a \"b\"\n\\", true}}, {"web", {"/c"}}};
   EXPECT_EQ(decode_active_disks(encode_active_disks(disks)).value(), disks);
   EXPECT_FALSE(decode_active_disks("0db/a"));
+}
+
+TEST(AliasCheckerKnownIssueTest, RefusesTheAliasOfAPathThatHangs) {
+  std::promise<void> recovery;
+  const AliasChecker checker({{"db", {"/hung/link"}}}, [future = recovery.get_future().share()](
+                                                           const std::filesystem::path& path) {
+    if (path == "/hung/link") {
+      future.wait();
+    }
+    return find_example_object("/dev/vg/a");
+  });
+  CHECK_KNOWN_ISSUE(!check_disk_path(checker, "/dev/vg/a").empty(),
+                    "a path that hangs on the starting host is compared with no disk");
 }
 
 }  // namespace

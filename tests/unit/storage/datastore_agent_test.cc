@@ -1,6 +1,9 @@
 #include "core/agent/host_agent.h"
+#include "core/leader/revocation_policy.h"
+#include "core/state/commands.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -312,6 +315,46 @@ TEST_F(DatastoreAgentTest, LostClaimKillsOnlyItsGuestsWithoutACommit) {
   ASSERT_EQ(commands.size(), 1U);
   EXPECT_EQ(commands[0].vm, get_vm("db").id);
   EXPECT_TRUE(commands[0].goal == InstanceGoal::kStop && commands[0].is_forced);
+}
+
+class StorageLossKnownIssueTest : public DatastoreAgentTest {
+ protected:
+  // r1-h1 loses the first datastore, and the guest "db" survives its kill.
+  bool recovers_hung_guest() {
+    fail_probes({1});
+    run_for_seconds(35);
+    report_hung_stop();
+    run_for_seconds(85);
+    return get_vm("db").epoch != Epoch(1) ||
+           !select_revocations(get_state(), {}, get_time_ms()).empty();
+  }
+};
+
+TEST_F(StorageLossKnownIssueTest, HungGuestThatSharesAWorkingUnitIsRecovered) {
+  start_guest({"/san/db", "/data/db"});
+  start_vm("web", "r1-h1", 1024, make_definition({"/data/web"}));
+  CHECK_KNOWN_ISSUE(recovers_hung_guest(), "a hung guest beside a healthy one stays `stopping`");
+}
+
+TEST_F(StorageLossKnownIssueTest, HungGuestOnNfsIsRecoveredBesideAHealthyOne) {
+  add_datastore("filer", "type: NFS");
+  start_guest({"/filer/db"});
+  start_vm("web", "r1-h1", 1024, make_definition({"/data/web"}));
+  CHECK_KNOWN_ISSUE(recovers_hung_guest(), "a guest that hangs on NFS waits for the server");
+}
+
+TEST_F(StorageLossKnownIssueTest, HungGuestsOnNfsStopNoHealthyOne) {
+  add_datastore("filer", "type: NFS");
+  start_guest({"/filer/db"});
+  start_vm("mail", "r1-h1", 1024, make_definition({"/filer/mail"}));
+  start_vm("web", "r1-h1", 1024, make_definition({"/data/web"}));
+  recovers_hung_guest();
+  const Vm& vm = get_vm("mail");
+  execute(
+      make_report_command(vm.host, get_host("r1-h1").incarnation,
+                          {vm.id, vm.epoch, InstancePhase::kOverdue, StopCause::kNone, "no exit"}));
+  CHECK_KNOWN_ISSUE(select_revocations(get_state(), {}, get_time_ms()).empty(),
+                    "a host whose hung guests outnumber its healthy ones is revoked");
 }
 
 }  // namespace

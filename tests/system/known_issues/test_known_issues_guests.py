@@ -1,0 +1,145 @@
+"""Open bugs that need a QEMU guest and a virsh command."""
+
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from known_issue import check_promise, mark_known_issue, poll_condition
+from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
+from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
+from qfence_lab.live import wait_until
+from test_disk_aliases import wait_for_list_entry
+from test_running_domain import get_stored_xml, run_hook, start_guest
+
+
+def enable_hot_plug(xml):
+    return xml.replace("<os>", "<features><acpi/></features><os>")
+
+
+def remove_image_lock(lab, path):
+    """A new file at `path` has no image lock, like a block device that another host writes."""
+    path.unlink()
+    create_file_guest(lab, path.stem)
+
+
+def create_link(path):
+    link = path.with_suffix(".link")
+    link.symlink_to(path)
+    return link
+
+
+@mark_known_issue("a block job onto another VM's disk keeps writing it")
+def test_block_copy_does_not_overwrite_the_disk_of_another_vm(start_guest_lab):
+    lab = start_guest_lab()
+    _, path = start_guest(lab)
+    add_vm(lab, "web", create_file_guest(lab, "web")[0], initial_hosts=["r2"])
+    wait_for_state(lab, "web", "running")
+    wait_for_list_entry(lab, "managed-domains", path)
+    remove_image_lock(lab, path)
+    path.write_bytes(content := b"d" * path.stat().st_size)
+    with suppress(subprocess.CalledProcessError):
+        run_virsh(lab, "r2-h1", "blockcopy", "web", "vda", path, "--reuse-external",
+                  "--format", "raw")
+    check_promise(not poll_condition(lambda: path.read_bytes() != content, 5))
+
+
+@mark_known_issue("two hot-plugs of one disk are not compared until one of them is stored")
+def test_simultaneous_hot_plugs_give_a_disk_one_writer(start_guest_lab):
+    lab = start_guest_lab(5)
+    _, path = create_file_guest(lab, "data")
+    guests = [("db", "r1-h1", path), ("web", "r2-h1", create_link(path))]
+    for name, host, _ in guests:
+        add_vm(lab, name, enable_hot_plug(make_domain_xml(name, "")), initial_hosts=[host])
+        wait_for_state(lab, name, "running")
+    for name, host, source in guests:
+        lab.inject("crash", hosts=[host], target="daemon")
+        remove_image_lock(lab, path)
+        run_virsh(lab, host, "attach-disk", name, source, "vda")
+    poll_condition(lambda: run_virsh(lab, "r2-h1", "domstate", "web") == ["paused"], 2)
+    lab.inject("restart", hosts=["r1", "r2"])
+    check_promise(not poll_condition(lambda: all(
+        str(source) in lab.get_json(f"/v1/vms/{name}", via="r3")["spec"]["libvirt_xml"]
+        and run_virsh(lab, host, "domstate", name) == ["running"]
+        for name, host, source in guests), 8))
+
+
+@mark_known_issue("qfenced compares an unmanaged domain's paths as text")
+def test_daemon_kills_a_copy_that_names_the_disk_by_a_link(start_guest_lab):
+    lab = start_guest_lab()
+    xml, path = start_guest(lab)
+    wait_for_list_entry(lab, "managed-domains", path)
+    remove_image_lock(lab, path)
+    with suppress(subprocess.CalledProcessError):  # The lab's libvirtd runs no hook.
+        run_virsh(lab, "r2-h1", "create", "/dev/stdin",
+                  xml=xml.replace(str(path), str(create_link(path))).replace(">db<", ">copy<"))
+    check_promise(poll_condition(lambda: not find_pids(lab, "copy"), 6))
+
+
+@mark_known_issue("the hook admits every domain if it cannot read its files")
+@pytest.mark.parametrize("file_name", ["state/managed-domains", "qfenced.toml"])
+def test_hook_refuses_a_copy_although_a_file_is_damaged(start_guest_lab, file_name):
+    lab = start_guest_lab()
+    xml, path = start_guest(lab)
+    wait_for_list_entry(lab, "managed-domains", path)
+    lab.inject("crash", hosts=["r2"], target="daemon")
+    assert run_hook(lab, "r2-h1", "copy", xml).returncode
+    (lab.hosts["r2-h1"].state_directory.parent / file_name).write_text("damaged")
+    check_promise(run_hook(lab, "r2-h1", "copy", xml).returncode)
+
+
+@mark_known_issue("outside a datastore, the hook admits a copy of a VM that its host has not seen")
+def test_hook_refuses_a_copy_of_a_vm_that_was_added_while_its_daemon_was_down(start_guest_lab):
+    lab = start_guest_lab()
+    host = next(host for host in ("r2-h1", "r3-h1") if host != lab.get_leader())
+    lab.inject("crash", hosts=[host], target="daemon")
+    xml, _ = start_guest(lab)
+    check_promise(run_hook(lab, host, "copy", xml).returncode)
+
+
+@mark_known_issue("a refused copy deletes the TPM state of a VM that is not running")
+def test_refused_copy_keeps_the_tpm_state_of_a_stopped_vm(start_guest_lab):
+    lab = start_guest_lab()
+    xml, path = create_file_guest(lab, "db")
+    xml = xml.replace("</devices>", "<tpm model='tpm-tis'><backend type='emulator' version='2.0'/>"
+                                    f"</tpm></devices><uuid>{'1' * 32}</uuid>")
+    add_vm(lab, "db", xml, initial_hosts=["r1"], max_restart=0, max_relocate=0)
+    wait_for_state(lab, "db", "running")
+    run_virsh(lab, "r1-h1", "destroy", "db")
+    wait_for_state(lab, "db", "error")
+    wait_until(lambda: not run_virsh(lab, "r1-h1", "list", "--name"))
+    state_path = next(lab.cluster.hypervisor.get_home(lab.hosts["r1-h1"]).rglob("*.permall"))
+    # The lab's libvirtd runs no hook, so a missing disk ends the start instead.
+    with pytest.raises(subprocess.CalledProcessError):
+        run_virsh(lab, "r1-h1", "create", "/dev/stdin", xml=xml.replace(str(path), f"{path}.none"))
+    check_promise(state_path.exists())
+
+
+@mark_known_issue("a hot-plugged export with a higher epoch keeps its VM from starting again")
+def test_vm_restarts_after_the_hot_plug_of_an_export_with_a_higher_epoch(start_guest_lab):
+    lab = start_guest_lab()
+    service = lab.cluster.block_service
+    write_guest_image(service.get_image_path("db"))
+    add_vm(lab, "db", enable_hot_plug(make_domain_xml("db")), initial_hosts=["r1"],
+           storage_enforces_epochs=True, shutdown_timeout_ms=0, max_restart=0, max_relocate=0)
+    epoch = wait_for_state(lab, "db", "running")["epoch"]
+    ip_address, port = service.addresses[0].split(":")
+    run_virsh(lab, "r1-h1", "attach-device", "db", "/dev/stdin", xml=f"""<disk type='network'>
+        <source protocol='nbd' name='extra/epoch=99/host=r1-h1'>
+        <host name='{ip_address}' port='{port}'/></source><target dev='vdb'/></disk>""")
+    wait_until(lambda: "extra" in get_stored_xml(lab))
+    assert lab.run_cli("vm", "restart", "db").returncode == 0
+    check_promise(poll_condition(
+        lambda: (vm := lab.get_vms()["db"])["state"] == "running" and vm["epoch"] > epoch, 6))
+
+
+@mark_known_issue("a repeated `host drain --wait` ignores the VMs that have left the host")
+def test_repeated_drain_waits_for_the_start_of_a_moved_vm(start_guest_lab):
+    lab = start_guest_lab()
+    _, path = start_guest(lab, live_migration=False, shutdown_timeout_ms=0, max_restart=0,
+                          max_relocate=0)
+    path.unlink()
+    command = ["host", "drain", "r1-h1", "--idempotency-key", "drain", "--wait",
+               "--wait-timeout-s", 5]
+    assert lab.run_cli(*command).returncode != 0
+    check_promise(lab.run_cli(*command).returncode != 0)

@@ -1,0 +1,95 @@
+"""Open bugs of keys, restores, commands and the daemon's restart."""
+
+import ctypes
+import os
+import shutil
+import socket
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import pytest
+
+from block_service import TIMEOUT_S, split_address
+from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
+from qfence_lab.fleet import make_small_fleet
+
+SYS_PIDFD_GETFD = 438
+
+
+@mark_known_issue("a client sends its token to whoever holds a removed host's key")
+def test_client_sends_no_token_to_a_removed_host(direct_cluster):
+    cluster = direct_cluster
+    cluster.start_new_cluster(4)
+    cluster.stop_hosts(4)
+    cluster.wait_for_hosts(1, 2, 3)
+    cluster.get_json("host", "remove", "h4")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(next(cluster.get_host_directory(4).rglob("host-*.pem")))
+    request = b""
+    with ThreadPoolExecutor() as executor, socket.create_server(
+            split_address(cluster.describe_host(4)["api_address"])) as listener:
+        listener.settimeout(TIMEOUT_S)
+        executor.submit(cluster.run_cli, "vm", "list", via=4)
+        with suppress(ssl.SSLError, ConnectionError), context.wrap_socket(
+                listener.accept()[0], server_side=True) as connection:
+            request = connection.recv(1 << 16)
+            connection.sendall(b"HTTP/1.1 400 Bad Request\r\nContent-Length: 2\r\n\r\n{}")
+    check_promise(b"Bearer" not in request)
+
+
+@mark_known_issue("a restore from another directory, with an earlier clock, gets lower epochs")
+def test_restore_of_a_copied_backup_exceeds_the_earlier_epochs(direct_cluster, tmp_path):
+    cluster = direct_cluster
+    cluster.start_new_cluster(1)
+    cluster.get_json("cluster", "backup", tmp_path / "backup")
+
+    def restore_backup(name, epoch_floor=None):
+        (directory := tmp_path / name).mkdir()
+        floor_path = directory / ".qfence-epoch-floor"
+        if epoch_floor:
+            floor_path.write_text(f"{epoch_floor}\n")
+        cluster.get_json("cluster", "restore", cluster.write_description(1), "--backup",
+                         shutil.copy(tmp_path / "backup", directory), "--output",
+                         directory / "output", "--old-hosts-are-stopped")
+        return int(floor_path.read_text())
+
+    # The floor stands for a clock that is an hour ahead.
+    earlier_floor = restore_backup("ahead", restore_backup("now") + 3_600_000 * 1024)
+    check_promise(restore_backup("corrected") > earlier_floor)
+
+
+@mark_known_issue("service_links cannot be unset")
+def test_service_links_can_be_unset(start_unchecked_lab):
+    lab = start_unchecked_lab(make_small_fleet(3, vm_count=0, link_count=2))
+    assert lab.run_cli("cluster", "set", "service_links=0").returncode == 0
+    check_promise(lab.run_cli("cluster", "set", "service_links=").returncode == 0)
+
+
+@contextmanager
+def hold_sockets(pid):
+    """Keeps the sockets of `pid` open, as its thread in an uninterruptible call would."""
+    with ExitStack() as stack:
+        stack.callback(os.close, pidfd := os.pidfd_open(pid))
+        socket_count = 0
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            if path.is_socket() and (descriptor := ctypes.CDLL(None).syscall(
+                    SYS_PIDFD_GETFD, pidfd, int(path.name), 0)) >= 0:
+                stack.callback(os.close, descriptor)
+                socket_count += 1
+        if not socket_count:
+            pytest.skip("pidfd_getfd is not permitted")
+        yield
+
+
+@mark_slow
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@mark_known_issue("a daemon that is killed inside an fsync keeps its ports from its successor")
+def test_host_keeps_its_lease_while_a_killed_daemon_holds_its_ports(start_unchecked_lab):
+    lab = start_unchecked_lab(make_small_fleet(3, vm_count=3))
+    with hold_sockets(lab.hosts["r1-h1"].daemon.pid):
+        lab.inject("crash", hosts=["r1"], target="daemon")
+        lab.inject("restart", hosts=["r1"])
+        check_promise(not poll_condition(
+            lambda: lab.get_hosts("r2")["r1-h1"]["state"] != "online", 15))

@@ -1,0 +1,155 @@
+"""Open bugs of the block service and of Ceph fences."""
+
+import json
+import re
+import select
+import socket
+import socketserver
+import threading
+from contextlib import contextmanager, suppress
+
+import pytest
+import rados
+import rbd
+
+from block_service import split_address
+from ceph_cluster import POOL, start_ceph_cluster
+from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
+from libvirt_guests import add_vm, run_virsh, wait_for_state
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
+from qfence_lab.live import wait_until
+from test_rbd_fencing import declare_datastore
+
+
+def set_storage_addresses(lab, host, addresses):
+    path = next(lab.hosts[host].directory.rglob("qfenced.toml"))
+    text, match_count = re.subn(r'(?m)^"?storage"? = .*$', f"storage = {json.dumps(addresses)}",
+                                path.read_text())
+    assert match_count == 1
+    path.write_text(text)
+    lab.inject("crash", hosts=[host], target="daemon")
+    lab.inject("restart", hosts=[host])
+    wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
+
+
+def find_follower(lab):
+    return next(host for host in lab.hosts if host != lab.get_leader())
+
+
+@contextmanager
+def open_proxy(address):
+    """Yields an address that forwards to `address` until the context ends."""
+    is_closed = threading.Event()
+
+    def forward_connection(client, *_):
+        with suppress(OSError), socket.create_connection(split_address(address)) as upstream:
+            while not is_closed.is_set():
+                for source in select.select([client, upstream], [], [], 0.1)[0]:
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    (upstream if source is client else client).sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), forward_connection) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"127.0.0.1:{server.server_address[1]}"
+        finally:
+            is_closed.set()
+            server.shutdown()
+
+
+@mark_known_issue("removing a shard from `storage` gives its VMs blank disks")
+def test_removal_of_a_shard_creates_no_blank_disk(start_guest_lab):
+    lab = start_guest_lab(shard_count=2)
+    service, host = lab.cluster.block_service, find_follower(lab)
+    write_guest_image(path := service.get_image_path("db"))
+    add_vm(lab, "db", make_domain_xml("db"), storage_enforces_epochs=True, initial_hosts=[host],
+           shutdown_timeout_ms=0)
+    wait_for_state(lab, "db", "running")
+    set_storage_addresses(lab, host, [service.addresses[1 - service.get_shard_index("db")]])
+    assert lab.run_cli("vm", "restart", "db").returncode == 0
+    check_promise(not poll_condition(lambda: len(list(path.parents[2].glob("*/*/db.img"))) > 1, 8))
+
+
+@mark_slow
+@mark_known_issue("a host that loses only some shards keeps their VMs")
+def test_loss_of_one_shard_is_detected(start_guest_lab):
+    lab = start_guest_lab(shard_count=2)
+    service, host = lab.cluster.block_service, find_follower(lab)
+    write_guest_image(service.get_image_path("db"))
+    addresses, index = list(service.addresses), service.get_shard_index("db")
+    with open_proxy(addresses[index]) as addresses[index]:
+        set_storage_addresses(lab, host, addresses)
+        add_vm(lab, "db", make_domain_xml("db"), storage_enforces_epochs=True, initial_hosts=[host])
+        wait_for_state(lab, "db", "running")
+    # The loss of every shard clears storage_ok within this time, and the move follows from that.
+    check_promise(poll_condition(lambda: not lab.get_hosts()[host]["storage_ok"]
+                                 or lab.get_vms()["db"]["host"] != host, 15))
+
+
+@mark_slow
+@mark_known_issue("storage that holds a write for longer than io_drain_ms applies it late")
+def test_write_that_outlasts_the_drain_time_is_not_applied(start_unchecked_lab):
+    # The block service in audit mode stands for a SCSI target that aborts no accepted write.
+    document = make_small_fleet(3, vm_count=1, io_drain_ms=500)
+    document["vms"][0] |= {"initial_hosts": ["r1"], "storage_enforces_epochs": False}
+    lab = start_unchecked_lab(document)
+    lab.inject("hold_writes", hosts=["r1"])
+    lab.inject("partition", hosts=["r1"])
+    wait_until(lambda: (vm := lab.get_vms("r2")["vm-1"])["host"] != "r1-h1"
+               and vm["state"] == "running")
+    lab.inject("heal")
+    wait_until(lambda: lab.get_hosts("r2")["r1-h1"]["state"] == "online")
+    check_promise(not lab.stop().summary["promises"]["P1"]["violations"])
+
+
+@pytest.fixture
+def ceph():
+    with start_ceph_cluster() as cluster:
+        yield cluster
+
+
+def start_protected_guest(lab, xml):
+    """Returns the guest's host, a follower, once a Ceph fence covers the guest."""
+    add_vm(lab, "db", xml, initial_hosts=[find_follower(lab)], ha=False)
+    host = wait_for_state(lab, "db", "running")["host"]
+    wait_until(lambda: lab.get_json("/v1/datastores/ceph")["unprotected_vms"] == [])
+    return host
+
+
+@mark_slow
+@mark_known_issue("a Ceph fence blocklists another client of the host that had the image open")
+def test_ceph_fence_blocklists_only_the_guest(start_unchecked_lab, ceph):
+    lab = start_unchecked_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
+    declare_datastore(lab, ceph)
+    xml = ceph.create_guest("db")
+    with rados.Rados(conffile=str(ceph.config_path)) as client, client.open_ioctx(POOL) as pool:
+        with rbd.Image(pool, "db"):
+            (other_client,) = ceph.list_clients("db")
+            host = start_protected_guest(lab, xml)
+        lab.inject("crash", hosts=[host])
+        wait_until(ceph.get_blocklist)
+        check_promise(not poll_condition(lambda: other_client in ceph.get_blocklist(), 5))
+
+
+@mark_slow
+@mark_known_issue("a Ceph fence misses a disk that was attached again while qfenced was down")
+def test_ceph_fence_covers_a_disk_that_is_attached_again(start_unchecked_lab, ceph):
+    lab = start_unchecked_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
+    declare_datastore(lab, ceph)
+    # A SCSI disk is unplugged without the guest's cooperation.
+    xml = ceph.create_guest("db").replace("dev='vda' bus='virtio'", "dev='sda' bus='scsi'").replace(
+        "</devices>", "<controller type='scsi' model='virtio-scsi'/></devices>")
+    host = start_protected_guest(lab, xml)
+    assert lab.run_cli("cluster", "disarm", "--wait").returncode == 0
+    lab.inject("crash", hosts=[host], target="daemon")
+    run_virsh(lab, host, "detach-disk", "db", "sda")
+    wait_until(lambda: "sda" not in run_virsh(lab, host, "domblklist", "db"))
+    run_virsh(lab, host, "attach-device", "db", "/dev/stdin",
+              xml=re.search(r"(?s)<disk.*</disk>", xml)[0])
+    new_clients = wait_until(lambda: set(ceph.list_clients("db")))
+    lab.inject("crash", hosts=[host])
+    wait_until(lambda: lab.run_cli("host", "confirm-off", host).returncode == 0)
+    wait_until(ceph.get_blocklist)
+    check_promise(poll_condition(lambda: new_clients <= set(ceph.get_blocklist()), 2))

@@ -1,0 +1,93 @@
+"""Open bugs that need a program or a backup of an earlier release."""
+
+import os
+import socket
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from block_service import OPTION_INFO, REPLY_POLICY, TIMEOUT_S, NbdClient, split_address
+from known_issue import check_promise, mark_known_issue, poll_condition
+from libvirt_guests import wait_for_state
+from previous_release import provide_bin_directory
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.libvirt_hypervisor import make_domain_xml
+from qfence_lab.live import wait_until
+from test_datastore_takeover import restore_backup
+
+
+@contextmanager
+def use_release(release):
+    """Processes that start in this context run the programs of `release`."""
+    directory = provide_bin_directory(Path(os.environ["QFENCE_BIN_DIRECTORY"]), release)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("QFENCE_BIN_DIRECTORY", str(directory))
+        yield
+
+
+def start_mixed_lab(start_lab, release):
+    """Returns a lab of `release`, and its one upgraded host, a follower."""
+    with use_release(release):
+        lab = start_lab(make_small_fleet(3, vm_count=1, lease_ms=None))
+    host = next(host for host in lab.hosts if host != lab.get_leader())
+    lab.inject("crash", hosts=[host], target="daemon")
+    lab.inject("restart", hosts=[host])
+    wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
+    return lab, host
+
+
+@mark_known_issue("a backup of 0.5.0 does not record that a VM must stay stopped")
+def test_restore_of_an_earlier_backup_starts_no_stopped_vm(start_unchecked_lab, tmp_path):
+    document = make_small_fleet(3, vm_count=1)
+    document["vms"][0]["ha"] = False
+    with use_release("0.5.0"):
+        lab = start_unchecked_lab(document)
+        lab.inject("kill_vm", vms=["vm-1"])
+        wait_for_state(lab, "vm-1", "stopped")
+        assert lab.run_cli("cluster", "backup", tmp_path / "backup").returncode == 0
+    restore_backup(lab, tmp_path / "restored")
+    check_promise(lab.get_vms("r1")["vm-1"]["state"] == "stopped")
+
+
+@mark_known_issue("a restore does not claim a shard that runs 0.5.0")
+def test_restore_claims_a_shard_of_an_earlier_release(start_unchecked_lab, tmp_path):
+    with use_release("0.5.0"):
+        lab = start_unchecked_lab(make_small_fleet(3, vm_count=0))
+    assert lab.run_cli("cluster", "backup", tmp_path / "backup").returncode == 0
+    restore_backup(lab, tmp_path / "restored")
+    lab.get_vms("r1")
+
+    def is_old_epoch_refused():
+        address = split_address(lab.cluster.block_service.addresses[0])
+        with socket.create_connection(address, TIMEOUT_S) as connection:
+            return NbdClient(connection).select_export(
+                "db/epoch=2/host=a", OPTION_INFO) == REPLY_POLICY
+
+    check_promise(poll_condition(is_old_epoch_refused, 6))
+
+
+@mark_known_issue("a host of 0.4.0 refuses the retry of a request whose XML was corrected")
+def test_retry_on_an_earlier_release_reports_the_stored_request(start_unchecked_lab):
+    lab, upgraded_host = start_mixed_lab(start_unchecked_lab, "0.4.0")
+    spec = {"name": "db", "memory_mib": 16, "vcpus": 1, "enabled": False,
+            "libvirt_xml": make_domain_xml("db", """<disk type='file'>
+                <driver name='qemu' type='raw' cache='none' io='threads'/>
+                <source file='/images/db'/><target dev='vda'/></disk>""")}
+
+    def send_until_answered(host):
+        return wait_until(lambda: 200 <= (exchange := lab.send_request(
+            "POST", "/v1/vms", spec, host, {"Idempotency-Key": "add"})).status < 500 and exchange)
+
+    assert send_until_answered(upgraded_host).is_ok
+    check_promise(send_until_answered(min(set(lab.hosts) - {upgraded_host})).is_ok)
+
+
+@mark_known_issue("below feature version 2, a repeated `vm set` is reported as refused")
+def test_repeated_vm_set_succeeds_during_an_upgrade(start_unchecked_lab):
+    lab, upgraded_host = start_mixed_lab(start_unchecked_lab, "0.5.0")
+    command = ["vm", "set", "vm-1", "--endpoint", lab.hosts[upgraded_host].api_address]
+    first_change = [*command, "--priority", 7, "--idempotency-key", "first"]
+    assert lab.run_cli(*first_change).returncode == 0
+    assert lab.run_cli(*command, "--max-restart", 9).returncode == 0
+    check_promise(lab.run_cli(*first_change).returncode == 0)

@@ -1,0 +1,91 @@
+// Open bugs that the state machine and the planner show.
+
+#include "core/state/datastores/storage_access.h"
+#include "core/state/guests/guest_status.h"
+#include "unit/known_issues/known_issue.h"
+#include "unit/state/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+class StateKnownIssueTest : public ClusterFixture {
+ protected:
+  static std::string make_definition(const std::string& disk) {
+    return "libvirt_xml: \"<domain><devices>" + disk + "</devices></domain>\"";
+  }
+
+  void report_health(const std::string& host, const std::string& health) {
+    const Datastore& datastore = *get_datastores(get_state()).find_datastore("filer");
+    ASSERT_TRUE(submit_for_host(
+                    "report_datastore", host,
+                    fmt::format("datastore: 1 health {{ attachment {{ health: {} version: {} }} }}",
+                                health, datastore.get_attachment(get_host(host).id).version()))
+                    .status);
+  }
+
+  // Starts "db" with `disk` on r1-h1, which then lacks the NFS datastore /srv for two minutes.
+  void lose_datastore_under_vm(const std::string& disk) {
+    execute(
+        "set_datastore { create_only: true datastore { name: 'filer' type: NFS path: '/srv' } }");
+    for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
+      report_health(host, "AVAILABLE");
+    }
+    start_vm("db", "r1-h1", 1024, make_definition(disk));
+    report_health("r1-h1", "LOST");
+    for (int step = 0; step < 4; ++step) {
+      advance_time(30'000);
+      settle();
+    }
+  }
+};
+
+TEST_F(StateKnownIssueTest, VmWhoseHostFailsBeforeListingItsLocalDiskBootsNoOtherCopy) {
+  start_vm("db", "r2-h1", 1024,
+           make_definition("<disk type='file'><source file='/images/db'/></disk>"));
+  for (const char* host : {"r1-h1", "r1-h2", "r2-h2"}) {
+    submit_for_host(
+        "report_hypervisor", host,
+        fmt::format("is_responsive: true offers: ['local directory /images', 'boot-id {}']", host));
+  }
+  fence_host("r2-h1");
+  advance_time(60'000);
+  settle();
+  CHECK_KNOWN_ISSUE(locate_vm("db") == "queued",
+                    "a disk counts as local only once its host has listed the directory");
+}
+
+TEST_F(StateKnownIssueTest, StoredVmsThatShareAnExportHaveAProblem) {
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  ClusterState state(std::move(data));
+  for (const auto& [name, host] : {std::pair{"db", ""}, {"web", "<host name='127.0.0.1'/>"}}) {
+    cluster_pb::Entry entry;  // As a leader of 0.5.0 appends it.
+    *entry.add_commands() = parse_command(fmt::format(
+        "apply_vms {{ vms {{ name: '{}' memory_mib: 1 vcpus: 1 {} }} }}", name,
+        make_definition(fmt::format("<disk type='network'><driver cache='none'/><source "
+                                    "protocol='nbd' name='data'>{}</source></disk>",
+                                    host))));
+    ASSERT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
+  }
+  data = state.get_data();
+  data.metadata.get_mutable().feature_version = 2;
+  const auto upgraded = ClusterState::decode_snapshot(ClusterState(data).encode_snapshot());
+  CHECK_KNOWN_ISSUE(!list_vms_with_problem(upgraded.value()).empty(),
+                    "two VMs that 0.5.0 stored with one export are not reported");
+}
+
+TEST_F(StateKnownIssueTest, MoveForLostStorageLeavesAnIncident) {
+  lose_datastore_under_vm("<disk><source file='/srv/db'/></disk>");
+  ASSERT_EQ(get_vm("db").epoch, Epoch(2));
+  CHECK_KNOWN_ISSUE(!get_state().get_data().incidents.list_incidents().empty(),
+                    "only the failure of a host leaves an incident");
+}
+
+TEST_F(StateKnownIssueTest, VmOnAVolumeLeavesAHostThatLostItsStorage) {
+  lose_datastore_under_vm("<disk type='volume'><source pool='srv' volume='db'/></disk>");
+  CHECK_KNOWN_ISSUE(locate_vm("db") != "r1-h1",
+                    "a volume, like any disk outside the declared paths, has no storage health");
+}
+
+}  // namespace
+}  // namespace qfence
