@@ -79,9 +79,9 @@ TEST(RecoveryKnownIssueTest, ResetOfAllHostsDuringARecoveryKeepsItWithinTwoMinut
 TEST(RecoveryKnownIssueTest, FailureOfTheDestinationKeepsARecoveryWithinTwoMinutes) {
   RunningCluster cluster({.lease = 45s});
   const HostId host = cluster.find_follower();
-  cluster.commit_change(host, parse_command("update_settings { settings { io_drain_ms: 10000 } }"));
   cluster_pb::Command command;
   cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() = make_vm_spec("db", 1024);
+  spec.set_libvirt_xml("<domain/>");  // Only a guest has a drain time.
   spec.add_initial_hosts(make_host_spec(host).name());
   cluster.commit_change(host, command);
   cluster.advance_time(3s);
