@@ -108,7 +108,7 @@ class WebhookSender {
     std::optional<Notification> notification = compose_notification(view, nullptr);
     // The headroom that a failure takes belongs in the message about its fence.
     if (notification ? !is_recovering : now >= next_headroom_time_ && !is_fence_scheduled(view)) {
-      update_headroom(view.get_state());
+      update_headroom(view.get_state(), get_headroom_inputs(view.get_health()));
       notification = compose_notification(view, &headroom_);
     } else if (!notification) {
       return std::nullopt;
@@ -119,10 +119,12 @@ class WebhookSender {
                : std::nullopt;
   }
 
-  void update_headroom(const ClusterState& state) {
-    if (std::exchange(headroom_revision_, state.get_revision()) != state.get_revision()) {
+  void update_headroom(const ClusterState& state, const HostHealth& inputs) {
+    if (headroom_revision_ != state.get_revision() || headroom_inputs_ != inputs) {
+      headroom_revision_ = state.get_revision();
+      headroom_inputs_ = inputs;
       const Duration start = read_clock(CLOCK_THREAD_CPUTIME_ID);
-      headroom_ = compute_headroom(state);
+      headroom_ = compute_headroom(state, inputs);
       next_headroom_time_ = read_monotonic_time() +
                             kHeadroomPauseFactor * (read_clock(CLOCK_THREAD_CPUTIME_ID) - start);
     }
@@ -155,6 +157,7 @@ class WebhookSender {
   bool has_failed_ = false;
   Headroom headroom_;
   LogIndex headroom_revision_;
+  HostHealth headroom_inputs_;
   MonotonicTime next_headroom_time_;
 };
 

@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "base/check.h"
+#include "core/placement/speculation.h"
 #include "core/state/commands.h"
 #include "core/state/founding.h"
 
@@ -24,19 +25,6 @@ ClusterState found_cluster(const std::vector<cluster_pb::HostSpec>& hosts) {
   founding.mutable_hosts()->Assign(hosts.begin(), hosts.end());
   founding.mutable_settings()->set_lease_ms(8000);
   return make_founding_state(founding, kFoundingWallTimeMs).value();
-}
-
-InstanceReport make_successful_report(VmId vm, const DesiredInstance& desired) {
-  switch (desired.goal) {
-    case InstanceGoal::kStop:
-      return {vm, desired.epoch, InstancePhase::kStopped, StopCause::kRequested};
-    case InstanceGoal::kSend:
-      return {vm, desired.epoch, InstancePhase::kStopped, StopCause::kMigrated};
-    case InstanceGoal::kReceive:
-      return {vm, desired.epoch, InstancePhase::kStandby};
-    default:
-      return {vm, desired.epoch, InstancePhase::kRunning};
-  }
 }
 
 }  // namespace

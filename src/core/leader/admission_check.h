@@ -11,8 +11,13 @@ struct AdmissionCheck {
   ClusterState state;
   HostHealth health;
   cluster_pb::Command command;
+  // Set by compute_verdict(). If `state` refuses the command, the verdict says nothing about it.
+  mutable Status predicted_status;
 
-  Status compute_verdict() const { return check_admission(state, health, command); }
+  Status compute_verdict() const {
+    predicted_status = predict_status(state, health, command);
+    return predicted_status ? check_admission(state, health, command) : Status();
+  }
 };
 
 }  // namespace qfence

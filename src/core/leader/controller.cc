@@ -49,7 +49,7 @@ Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied,
                  return raft.get_last_follower_contact(host) >
                         now - 2 * raft.get_election_timeout();
                }),
-      plan_hints_{.leader = self} {}
+      self_(self) {}
 
 void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
                                  std::int64_t cluster_time_ms) {
@@ -163,6 +163,14 @@ MonotonicTime Controller::get_next_wakeup() const {
 
 void Controller::append_plan(const LeaderTimes& times) {
   const ClusterState& state = log_.get_state();
+  // No prediction can know a leader that was elected after the failure, so it gets a full share.
+  const bool is_elected_after_failure =
+      std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+        return host.state == HostState::kFenced &&
+               host.state_since_ms + state.get_settings().lease_ms() / 2 >= times.cluster_time_ms &&
+               host.id != self_ && !raft_.get_last_follower_contact(host.id);
+      });
+  plan_hints_.leader = is_elected_after_failure ? HostId() : self_;
   Plan result = compute_plan(state, health_.get_health(), times.cluster_time_ms, plan_hints_);
   plan_hints_ = std::move(result.hints);
   const bool has_changed_vms =

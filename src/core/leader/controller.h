@@ -51,6 +51,7 @@ class Controller {
   std::map<std::pair<HostId, std::uint64_t>, std::int64_t> report_send_times_ns_;  // By join token.
   JoinQueue joins_;
   MonotonicTime fence_append_time_ = MonotonicTime::max();
+  HostId self_;
   PlanHints plan_hints_;
   MonotonicTime plan_time_;
   MonotonicTime earliest_plan_time_;

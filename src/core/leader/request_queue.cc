@@ -24,6 +24,16 @@ Status check_proposal(const ClusterState& state, const node_pb::Proposal& propos
                                         {proposal.token_hash(), proposal.if_match()});
 }
 
+// A command that the checked state refuses is appended only so that the log records its refusal. An
+// entry since then may have removed the cause, and the command would then apply without a check.
+Status confirm_verdict(const AdmissionCheck& check, const ClusterState& state,
+                       const HostHealth& health) {
+  const bool may_apply_unchecked =
+      !check.predicted_status && state.get_revision() != check.state.get_revision() &&
+      (is_bulk_change(state, check.command) || predict_status(state, health, check.command));
+  return may_apply_unchecked ? check.predicted_status : Status();
+}
+
 }  // namespace
 
 void RequestQueue::add_request(HostId origin, node_pb::Proposal proposal,
@@ -123,7 +133,8 @@ std::optional<Status> RequestQueue::obtain_verdict(Request& request, const Clust
                                                    std::int64_t cluster_time_ms) {
   const cluster_pb::Command& command = request.proposal.entry().commands(0);
   if (request.has_check_started) {
-    return request.verdict;
+    return request.verdict && *request.verdict ? confirm_verdict(*request.check, state, health)
+                                               : request.verdict;
   }
   if (!is_admission_check_needed(state, command)) {
     return Status();
@@ -141,6 +152,7 @@ std::optional<Status> RequestQueue::obtain_verdict(Request& request, const Clust
     request.has_check_started = true;
     due_check_ =
         std::make_shared<AdmissionCheck>(AdmissionCheck{raft_.get_term(), state, health, command});
+    request.check = due_check_;
   }
   return std::nullopt;
 }

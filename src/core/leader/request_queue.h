@@ -54,6 +54,7 @@ class RequestQueue {
     node_pb::Proposal proposal;
     std::int64_t arrival_cluster_time_ms = 0;
     bool has_check_started = false;
+    std::shared_ptr<const AdmissionCheck> check;
     std::optional<Status> verdict;
     std::optional<SilencePoll> silence_poll;
   };

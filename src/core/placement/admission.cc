@@ -1,6 +1,7 @@
 #include "core/placement/admission.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "core/placement/headroom_loss.h"
@@ -23,18 +24,12 @@ struct Outcome {
   std::vector<VmId> changed_vms;
 };
 
-// Null for an unknown VM, and for any command other than enable, relocate and migrate.
-const Vm* find_subject_vm(const ClusterState& state, const Command& command) {
-  switch (command.kind_case()) {
-    case Command::kEnableVm:
-      return state.find_vm(command.enable_vm().vm());
-    case Command::kRelocateVm:
-      return state.find_vm(command.relocate_vm().vm());
-    case Command::kMigrateVm:
-      return state.find_vm(command.migrate_vm().vm());
-    default:
-      return nullptr;
-  }
+bool is_dependency(const ClusterState& state, VmId id) {
+  return state.get_rule_set().inherited_priorities.contains(id);
+}
+
+bool is_bulk_disable(const Command& command) {
+  return command.change_vms().action() == cluster_pb::ChangeVms::DISABLE;
 }
 
 // Empty if the command would be refused or change nothing.
@@ -44,9 +39,17 @@ std::optional<Outcome> predict_outcome(const ClusterState& state, const HostHeal
     return std::nullopt;
   }
   Outcome outcome{state, state};
+  if (command.has_undrain_host()) {  // Only the return of the VMs is judged.
+    Command without_return = command;
+    without_return.mutable_undrain_host()->clear_restore();
+    outcome.before.apply_speculatively(std::move(without_return), health.get_time_ms(state));
+  }
+  const bool only_stops_vms = is_bulk_disable(command);
   ApplyResult result =
-      outcome.after.apply_speculatively(std::move(command), state.get_cluster_time_ms());
-  if (result.events.empty() && result.changed_vms.empty()) {
+      outcome.after.apply_speculatively(std::move(command), health.get_time_ms(state));
+  if ((result.events.empty() && result.changed_vms.empty()) ||
+      (only_stops_vms && std::ranges::none_of(result.changed_vms,
+                                              [&](VmId id) { return is_dependency(state, id); }))) {
     return std::nullopt;
   }
   outcome.changed_vms = std::exchange(result, {}).changed_vms;  // Also frees the events.
@@ -74,7 +77,7 @@ std::string describe_missing_host(const ClusterState& state, const HostHealth& h
 }
 
 std::vector<VmId> list_blocked_vms(const ClusterState& state, const HostHealth& health) {
-  std::vector<VmId> ids = compute_plan(state, health, state.get_cluster_time_ms()).blocked_vms;
+  std::vector<VmId> ids = compute_plan(state, health, health.get_time_ms(state)).blocked_vms;
   std::ranges::sort(ids);
   return ids;
 }
@@ -106,42 +109,131 @@ void add_placement_warnings(const Outcome& outcome, const HostHealth& health, Wa
   }
 }
 
-// The command's rules that differ from the stored ones.
-std::set<std::string> collect_changed_rule_names(const ClusterState& state,
-                                                 const Command& command) {
-  std::set<std::string> names;
-  const auto add_if_changed = [&](const cluster_pb::Rule& rule) {
-    const ResolvedRule* stored = state.get_rule_set().find_rule(rule.name());
-    if (stored == nullptr || stored->definition.SerializeAsString() != rule.SerializeAsString()) {
-      names.insert(rule.name());
+bool changes_hosts(const Command& command) {
+  return command.has_set_host() || !command.apply_vms().hosts().empty();
+}
+
+// Whether the command can change a rule, a rule's VMs, or the hosts that the rules permit.
+bool can_change_rules(const ClusterState& state, const Command& command) {
+  if (command.has_set_rule() || !command.apply_vms().rules().empty()) {
+    return true;
+  }
+  std::set<std::string_view> added_tags(command.change_vms().add_tags().begin(),
+                                        command.change_vms().add_tags().end());
+  added_tags.insert(command.change_vms().fields().tags().begin(),
+                    command.change_vms().fields().tags().end());
+  for (const cluster_pb::VmSpec& spec : command.apply_vms().vms()) {
+    if (const Vm* vm = spec.tags().empty() ? nullptr : state.find_vm(spec.name());
+        vm == nullptr || !std::ranges::equal(vm->get_latest_spec().tags(), spec.tags())) {
+      added_tags.insert(spec.tags().begin(), spec.tags().end());
     }
-  };
-  std::ranges::for_each(command.apply_vms().rules(), add_if_changed);
-  if (command.has_set_rule()) {
-    add_if_changed(command.set_rule().rule());
+  }
+  return (changes_hosts(command) || !added_tags.empty()) &&
+         std::ranges::any_of(state.get_rule_set().rules, [&](const ResolvedRule& rule) {
+           return (changes_hosts(command) && is_anti_affinity_rule(rule.definition)) ||
+                  (!is_spread_rule(rule.definition) &&
+                   std::ranges::any_of(rule.definition.tags(), [&](const std::string& tag) {
+                     return added_tags.contains(tag);
+                   }));
+         });
+}
+
+// The rules of `after` that are new or differ, or have gained a VM.
+std::set<std::string> collect_changed_rule_names(const ClusterState& before,
+                                                 const ClusterState& after) {
+  std::set<std::string> names;
+  for (const ResolvedRule& rule : after.get_rule_set().rules) {
+    const ResolvedRule* stored = before.get_rule_set().find_rule(rule.definition.name());
+    if (stored == nullptr ||
+        stored->definition.SerializeAsString() != rule.definition.SerializeAsString() ||
+        (stored->vms != rule.vms && !std::ranges::includes(stored->vms, rule.vms))) {
+      names.insert(rule.definition.name());
+    }
   }
   return names;
 }
 
-Status check_rules(ClusterState state, const Command& command) {
-  const std::set<std::string> names = collect_changed_rule_names(state, command);
-  if (names.empty() || !state.apply_speculatively(command, state.get_cluster_time_ms()).status) {
-    return {};
+Status check_all_rules(const ClusterState& state) {
+  std::set<std::string> names;
+  for (const ResolvedRule& rule : state.get_rule_set().rules) {
+    names.insert(rule.definition.name());
   }
   return check_rule_satisfiability(state, names);
 }
 
+Status check_rules(const ClusterState& state, const Command& command) {
+  if (!can_change_rules(state, command)) {
+    return {};
+  }
+  ClusterState after = state;
+  if (!after.apply_speculatively(command, state.get_cluster_time_ms()).status) {
+    return {};
+  }
+  QFENCE_RETURN_IF_ERROR(
+      check_rule_satisfiability(after, collect_changed_rule_names(state, after)));
+  const Status status = changes_hosts(command) ? check_all_rules(after) : Status();
+  // A contradiction that exists already does not prevent the change of a host.
+  return !status && check_all_rules(state) ? status : Status();
+}
+
 }  // namespace
 
+// A command that only frees capacity is harmless, although a queued VM may then take it.
 bool can_reduce_headroom(const ClusterState& state, const Command& command) {
-  if (const Vm* vm = find_subject_vm(state, command)) {
-    return command.has_enable_vm() != vm->is_active();
+  const auto test_vm = [&](const std::string& name, const auto& predicate) {
+    const Vm* vm = state.find_vm(name);
+    return vm != nullptr && std::invoke(predicate, *vm);
+  };
+  switch (command.kind_case()) {
+    case Command::kEnableVm:
+      return test_vm(command.enable_vm().vm(), std::not_fn(&Vm::is_active));
+    case Command::kRelocateVm:
+      return test_vm(command.relocate_vm().vm(), &Vm::is_active);
+    case Command::kMigrateVm:
+      return test_vm(command.migrate_vm().vm(), &Vm::is_active);
+    case Command::kDisableVm:
+      return test_vm(command.disable_vm().vm(),
+                     [&](const Vm& vm) { return is_dependency(state, vm.id); });
+    case Command::kRestartVm:  // It is harmless if the VM keeps its definition and its host.
+      return test_vm(command.restart_vm().vm(), [&](const Vm& vm) {
+        return vm.host.is_set() && (vm.pending_spec || state.get_rule_set().has_rules(vm.id) ||
+                                    find_ineligibility(state, get_host_requirements(state, vm),
+                                                       *state.find_host(vm.host)));
+      });
+    case Command::kChangeVms:
+      return is_bulk_disable(command)
+                 ? !state.get_rule_set().inherited_priorities.empty()
+                 : command.change_vms().action() != cluster_pb::ChangeVms::REMOVE;
+    case Command::kUndrainHost:
+      return command.undrain_host().restore();
+    case Command::kRebalance:
+      return command.rebalance().mode() != cluster_pb::Rebalance::OFF;
+    case Command::kUpdateSettings:  // Only these settings change which VMs get a host.
+      return command.update_settings().settings().preemption() ||
+             command.update_settings().settings().max_migrations_per_cluster() > 0;
+    case Command::kRemoveVm:
+    case Command::kReleaseVm:
+    case Command::kRemoveRule:
+    case Command::kAddHost:
+    case Command::kRemoveHost:
+    case Command::kConfirmPoweredOff:
+    case Command::kExpectDisk:
+    case Command::kSetLease:
+    case Command::kDisarm:
+    case Command::kArm:
+    case Command::kCreateApiToken:
+    case Command::kRemoveApiToken:
+    case Command::kCreateJoinToken:
+    case Command::kSetHostCredentials:
+    case Command::kSetClusterCredentials:
+    case Command::kSetWebhook:
+    case Command::kRemoveWebhook:
+    case Command::kTestWebhook:
+    case Command::kRecordNotification:
+      return false;
+    default:
+      return true;
   }
-  if (const auto action = command.change_vms().action(); command.has_change_vms()) {
-    return action != cluster_pb::ChangeVms::DISABLE && action != cluster_pb::ChangeVms::REMOVE;
-  }
-  return command.has_apply_vms() || command.has_set_host() || command.has_set_rule() ||
-         command.has_drain_host() || command.has_retire_host();
 }
 
 bool has_free_capacity(const ClusterState& state, const cluster_pb::VmSpec& spec) {
@@ -151,15 +243,20 @@ bool has_free_capacity(const ClusterState& state, const cluster_pb::VmSpec& spec
 }
 
 bool is_admission_check_needed(const ClusterState& state, const Command& command) {
-  return command.has_set_rule() || !command.apply_vms().rules().empty() ||
+  return can_change_rules(state, command) ||
          (state.get_settings().admission_control() && can_reduce_headroom(state, command));
+}
+
+Status predict_status(ClusterState state, const HostHealth& health, Command command) {
+  QFENCE_RETURN_IF_ERROR(prepare_request(state, health, command));
+  return state.apply_speculatively(std::move(command), health.get_time_ms(state)).status;
 }
 
 Warnings list_request_warnings(const ClusterState& state, const HostHealth& health,
                                const Command& command) {
   Warnings warnings;
   if (const std::optional<Outcome> outcome = predict_outcome(state, health, command)) {
-    if (const auto warning = describe_lost_headroom(outcome->before, outcome->after)) {
+    if (const auto warning = describe_lost_headroom(outcome->before, outcome->after, health)) {
       warnings.push_back(*warning);
     }
     add_placement_warnings(*outcome, health, warnings);
@@ -170,12 +267,14 @@ Warnings list_request_warnings(const ClusterState& state, const HostHealth& heal
 Status check_admission(const ClusterState& state, const HostHealth& health,
                        const Command& command) {
   QFENCE_RETURN_IF_ERROR(check_rules(state, command));
-  if (!state.get_settings().admission_control()) {
+  const cluster_pb::Settings& settings = command.update_settings().settings();
+  if (!state.get_settings().admission_control() ||
+      (settings.has_admission_control() && !settings.admission_control())) {
     return {};
   }
   const std::optional<Outcome> outcome = predict_outcome(state, health, command);
-  if (const auto text =
-          outcome ? describe_lost_headroom(outcome->before, outcome->after) : std::nullopt) {
+  if (const auto text = outcome ? describe_lost_headroom(outcome->before, outcome->after, health)
+                                : std::nullopt) {
     return make_error(
         ErrorCode::kNoCapacity,
         "refused by admission control: {}; add capacity or set admission_control=false", *text);

@@ -11,12 +11,16 @@ namespace qfence {
 
 using Warnings = std::vector<std::string>;
 
-// O(1). If false, list_request_warnings() returns none.
+// O(1). False only for a command that is known to be harmless; list_request_warnings() returns
+// none.
 bool can_reduce_headroom(const ClusterState& state, const cluster_pb::Command& command);
 // O(hosts). Whether a host that accepts VMs has the size of `spec` free.
 bool has_free_capacity(const ClusterState& state, const cluster_pb::VmSpec& spec);
-// O(1). If false, check_admission() returns no error.
+// O(rules and size of the command). If false, check_admission() returns no error.
 bool is_admission_check_needed(const ClusterState& state, const cluster_pb::Command& command);
+
+// The error with which the leader or the state would refuse `command`, if any.
+Status predict_status(ClusterState state, const HostHealth& health, cluster_pb::Command command);
 
 // Both functions below can cost as much as compute_headroom(); call them off the node's thread.
 // They have nothing to report about a command that the state would refuse.

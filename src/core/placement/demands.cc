@@ -169,7 +169,9 @@ void count_starts(const PlanContext& context, const std::vector<Demand>& demands
     }
     // Replicating to this many followers costs the leader as much CPU time as one launch.
     constexpr std::size_t kFollowersPerLaunch = 5;
-    counts[context.result.hints.leader.get_value()] += hosts.size() / kFollowersPerLaunch;
+    if (const Host* leader = state.find_host(context.result.hints.leader)) {
+      counts[leader->id.get_value()] += hosts.size() / kFollowersPerLaunch;
+    }
   }
   for (ProblemHost& host : hosts) {
     host.start_count = counts[host.id];

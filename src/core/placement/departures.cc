@@ -11,14 +11,6 @@
 namespace qfence {
 namespace {
 
-// systemd kills the guests of a host that has been shutting down for 28 minutes. Live migration
-// ends early enough for the remaining guests to shut down cleanly.
-bool is_handover_overdue(PlanContext& context, const Host& host) {
-  constexpr std::int64_t kLiveHandoverMs = std::int64_t{15} * 60 * 1000;
-  return host.is_leaving && host.leaving_since_ms != 0 &&
-         context.check_or_await_time(host.leaving_since_ms + kLiveHandoverMs);
-}
-
 bool has_storage_failed(PlanContext& context, const Vm& vm, const Host& host) {
   const std::optional<std::int64_t> failure_ms = get_storage_failure_ms(context.state, vm, host);
   return failure_ms && context.check_or_await_time(*failure_ms);
@@ -57,8 +49,9 @@ bool awaits_unusable_host(const PlanContext& context, const Vm& vm) {
 }
 
 // An affinity group moves only as a whole, so all of it leaves with a member that lost its storage.
+// A disarmed cluster waits for the outage to end.
 bool has_group_storage_failed(PlanContext& context, const Vm& vm, const Host& host) {
-  return has_lost_any_storage(context.state, host) &&
+  return !context.state.is_disarmed() && has_lost_any_storage(context.state, host) &&
          std::ranges::any_of(context.state.get_rule_set().list_colocated_vms(vm.id), [&](VmId id) {
            const Vm& member = *context.state.find_vm(id);
            return member.host == host.id && member.is_movable() &&
@@ -124,6 +117,14 @@ void schedule_host_changes(PlanContext& context) {
       }
     }
   }
+}
+
+// systemd kills the guests of a host that has been shutting down for 28 minutes. Live migration
+// ends early enough for the remaining guests to shut down cleanly.
+bool is_handover_overdue(PlanContext& context, const Host& host) {
+  constexpr std::int64_t kLiveHandoverMs = std::int64_t{15} * 60 * 1000;
+  return host.is_leaving && host.leaving_since_ms != 0 &&
+         context.check_or_await_time(host.leaving_since_ms + kLiveHandoverMs);
 }
 
 // A migration needs storage at the source. A shutdown cannot wait for a second attempt.

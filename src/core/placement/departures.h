@@ -31,6 +31,8 @@ bool has_stable_storage(const PlanContext& context, const Vm& vm, const Host& ho
 // Repeats the plan when a quarantine ends or a host's storage has become stable.
 void schedule_host_changes(PlanContext& context);
 
+// Whether `host` has been shutting down for too long to migrate a VM.
+bool is_handover_overdue(PlanContext& context, const Host& host);
 // If false, the VM is stopped and started on its destination.
 bool should_migrate_live(PlanContext& context, const Vm& vm, const Host& source);
 // Queues those of `departures` that got no destination and cannot stay: the VMs of a host that

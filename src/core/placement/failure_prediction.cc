@@ -26,13 +26,11 @@ Result<FailurePrediction> predict_failure(const ClusterState& state, const HostH
                                           const std::vector<std::string>& selectors) {
   const auto failed_hosts = resolve_selectors(state, {selectors.begin(), selectors.end()});
   QFENCE_RETURN_IF_ERROR(failed_hosts);
-  ClusterState outcome = fence_hosts(state, *failed_hosts);
+  ClusterState outcome = fence_hosts(state, *failed_hosts, health.get_time_ms(state));
   settle_placements(outcome, health);
 
-  std::set<HostId> absent_hosts = health.unreachable_hosts;
-  absent_hosts.insert(failed_hosts->begin(), failed_hosts->end());
   FailurePrediction prediction{.failed_hosts = {failed_hosts->begin(), failed_hosts->end()},
-                               .has_quorum = has_quorum_without(state, absent_hosts)};
+                               .has_quorum = has_quorum_without(state, health, *failed_hosts)};
   for (const Vm& vm : outcome.get_vms()) {
     const Vm& current = *state.find_vm(vm.id);
     const bool is_preempted = vm.cause == VmCause::kPreempted && vm.version != current.version;

@@ -49,6 +49,7 @@ class LossEvaluator {
  public:
   explicit LossEvaluator(const PlanContext& context)
       : state_(context.state),
+        health_(context.health),
         builder_(context, Occupancy::kFinal),
         final_vms_(state_.get_next_host_id().get_value()),
         hosts_(collect_usable_hosts(context)) {
@@ -72,7 +73,7 @@ class LossEvaluator {
   void evaluate_loss(const std::string& name, const std::set<HostId>& failed_hosts,
                      std::vector<HeadroomShortfall>& shortfalls) {
     HeadroomShortfall shortfall{.name = name,
-                                .has_quorum = has_quorum_without(state_, failed_hosts)};
+                                .has_quorum = has_quorum_without(state_, health_, failed_hosts)};
     place_lost_vms(failed_hosts, shortfall);
     if (shortfall.queued_vm_count > 0 || !shortfall.has_quorum) {
       shortfalls.push_back(std::move(shortfall));
@@ -126,6 +127,27 @@ class LossEvaluator {
     return names;
   }
 
+  // A peer that is misplaced only beside lost members binds their affinity group after the fence.
+  void bind_to_misplaced_peer(const Vm& vm, const std::set<HostId>& failed_hosts,
+                              PlacementAssumptions& assumptions) const {
+    const Vm* binding_peer = nullptr;
+    for (const VmId id : state_.get_rule_set().get_affinity_group(vm.id)) {
+      const Vm& peer = *state_.find_vm(id);
+      if (!peer.get_final_host().is_set() || failed_hosts.contains(peer.get_final_host())) {
+        continue;
+      }
+      if (!peer.is_misplaced || peer.target_host.is_set()) {
+        return;
+      }
+      if (binding_peer == nullptr || peer.spec->priority() > binding_peer->spec->priority()) {
+        binding_peer = &peer;
+      }
+    }
+    if (binding_peer != nullptr) {
+      assumptions.arriving_vms[binding_peer->id] = binding_peer->host;
+    }
+  }
+
   // A VM that could start on no host goes to `shortfall` instead.
   std::vector<Demand> collect_demands(const std::set<HostId>& failed_hosts,
                                       PlacementAssumptions& assumptions,
@@ -140,6 +162,7 @@ class LossEvaluator {
         }
         if (state_.get_rule_set().has_rules(vm->id)) {
           assumptions.departing_vms.insert(vm->id);
+          bind_to_misplaced_peer(*vm, failed_hosts, assumptions);
         }
       }
     }
@@ -147,6 +170,7 @@ class LossEvaluator {
   }
 
   const ClusterState& state_;
+  const HostHealth& health_;
   ProblemBuilder builder_;
   std::vector<std::vector<const Vm*>> final_vms_;  // By host id.
   std::vector<ProblemHost> hosts_;
@@ -156,20 +180,28 @@ class LossEvaluator {
 
 }  // namespace
 
-Headroom compute_headroom(const ClusterState& current_state) {
-  // The queued VMs and those of revoked hosts take their capacity before any further loss.
-  std::set<HostId> revoked_hosts;
+HostHealth get_headroom_inputs(const HostHealth& health) {
+  return {.unreachable_hosts = health.unreachable_hosts,
+          .disk_fault_hosts = health.disk_fault_hosts,
+          .unlisted_disk_fault_count = health.unlisted_disk_fault_count};
+}
+
+Headroom compute_headroom(const ClusterState& current_state, const HostHealth& health) {
+  const HostHealth inputs = get_headroom_inputs(health);
+  // The queued VMs and those of failed hosts take their capacity before any further loss.
+  std::set<HostId> failed_hosts;
   for (const Host& host : current_state.get_hosts()) {
-    if (host.state == HostState::kRevoked) {
-      revoked_hosts.insert(host.id);
+    if (host.state == HostState::kRevoked ||
+        (host.state == HostState::kOnline && inputs.unreachable_hosts.contains(host.id))) {
+      failed_hosts.insert(host.id);
     }
   }
-  const HostHealth health;
-  ClusterState state = fence_hosts(current_state, revoked_hosts);
+  ClusterState state =
+      fence_hosts(current_state, failed_hosts, current_state.get_cluster_time_ms());
   if (state.count_vms(VmState::kQueued) > 0) {
-    settle_placements(state, health);
+    settle_placements(state, inputs);
   }
-  const PlanContext context{state, health, state.get_cluster_time_ms()};
+  const PlanContext context{state, inputs, state.get_cluster_time_ms()};
   LossEvaluator evaluator(context);
   Headroom headroom;
   std::map<std::string, std::set<HostId>> racks;

@@ -26,16 +26,43 @@ ResourceTotals sum_resources(const ClusterState& state) {
   return totals;
 }
 
+// Whether a host has another rack, or can no longer run a VM that it could.
+bool has_lost_eligible_host(const ClusterState& before, const ClusterState& after) {
+  std::set<std::pair<HostRequirements, HostRequirements>> requirements;
+  for (const Vm& vm : after.get_vms()) {
+    if (const Vm* previous = before.find_vm(vm.id); previous != nullptr && vm.is_active()) {
+      requirements.emplace(get_host_requirements(before, *previous),
+                           get_host_requirements(after, vm));
+    }
+  }
+  return std::ranges::any_of(before.get_hosts(), [&](const Host& previous) {
+    const Host* host = after.find_host(previous.id);
+    return host == nullptr || host->spec->rack() != previous.spec->rack() ||
+           std::ranges::any_of(requirements, [&](const auto& pair) {
+             return !find_ineligibility(before, pair.first, previous) &&
+                    find_ineligibility(after, pair.second, *host);
+           });
+  });
+}
+
+bool has_lost_dependency(const ClusterState& before, const ClusterState& after) {
+  return std::ranges::any_of(after.get_rule_set().inherited_priorities, [&](const auto& entry) {
+    const Vm* previous = before.find_vm(entry.first);
+    return previous != nullptr && previous->is_active() && !after.find_vm(entry.first)->is_active();
+  });
+}
+
 // If not, as after a move, a shortfall only shifts between domains or varies with the packing.
 bool is_more_constrained(const ClusterState& before, const ClusterState& after) {
   const ResourceTotals previous = sum_resources(before);
   const ResourceTotals totals = sum_resources(after);
   const auto encode_rule = [](const ResolvedRule& rule) {
-    return rule.definition.SerializeAsString();
+    return std::tuple(rule.definition.SerializeAsString(), rule.vms, rule.after);
   };
   return !totals.ha_demand.fits_in(previous.ha_demand) || !previous.free.fits_in(totals.free) ||
          !std::ranges::equal(before.get_rule_set().rules, after.get_rule_set().rules, {},
-                             encode_rule, encode_rule);
+                             encode_rule, encode_rule) ||
+         has_lost_dependency(before, after) || has_lost_eligible_host(before, after);
 }
 
 std::optional<std::string> describe_worse_shortfall(std::string_view domain,
@@ -62,21 +89,28 @@ std::optional<std::string> describe_worse_shortfall(std::string_view domain,
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<std::string> describe_lost_headroom(const ClusterState& before,
-                                                  const ClusterState& after) {
-  const Headroom headroom = compute_headroom(after);
+std::optional<std::string> compare_headroom(const ClusterState& before, const ClusterState& after,
+                                            const HostHealth& health) {
+  const Headroom headroom = compute_headroom(after, health);
   if (headroom.host_shortfalls.empty() && headroom.rack_shortfalls.empty()) {
     return std::nullopt;
   }
-  const Headroom previous = compute_headroom(before);
+  const Headroom previous = compute_headroom(before, health);
   const bool reports_growth = is_more_constrained(before, after);
   const auto text = describe_worse_shortfall("host", previous.host_shortfalls,
                                              headroom.host_shortfalls, reports_growth);
   return text ? text
               : describe_worse_shortfall("rack", previous.rack_shortfalls, headroom.rack_shortfalls,
                                          reports_growth);
+}
+
+}  // namespace
+
+std::optional<std::string> describe_lost_headroom(const ClusterState& before,
+                                                  const ClusterState& after,
+                                                  const HostHealth& health) {
+  const auto text = compare_headroom(before, after, {});
+  return text || health.unreachable_hosts.empty() ? text : compare_headroom(before, after, health);
 }
 
 }  // namespace qfence

@@ -23,20 +23,46 @@ bool is_evacuated(const Vm& vm) {
          vm.cause == VmCause::kRuleViolated;
 }
 
+bool can_move_optionally(PlanContext& context, const Vm& vm, bool allows_restart) {
+  const ClusterState& state = context.state;
+  return (allows_restart || vm.spec->live_migration()) && vm.state == VmState::kRunning &&
+         !vm.is_misplaced && !context.handled_vms.contains(vm.id) && !has_failed_to_migrate(vm) &&
+         !has_lost_storage(state, vm, *state.find_host(vm.host)) &&
+         (vm.spec->live_migration() ||
+          (!vm.pending_spec &&
+           find_unmet_dependency(state, vm, context.health.unreachable_hosts) == nullptr)) &&
+         context.check_or_await_time(vm.backoff_end_ms);
+}
+
 }  // namespace
+
+std::optional<Demand> find_movable_members(PlanContext& context, const Vm& vm) {
+  std::optional<Demand> members;
+  for (const VmId id : list_vms_moving_with(context.state, vm)) {
+    const Vm& member = *context.state.find_vm(id);
+    if (member.state == VmState::kQueued) {
+      continue;
+    }
+    if (!can_move_optionally(context, member, false) ||
+        (members && member.host != members->vm->host) ||
+        !context.is_usable(*context.state.find_host(member.host))) {
+      return std::nullopt;
+    }
+    if (members) {
+      members->other_members.push_back(&member);
+    } else {
+      members = Demand{&member, DemandKind::kVoluntary};
+    }
+    members->size += member.get_size();
+  }
+  return members;
+}
 
 std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm,
                                               bool allows_restart) {
   const ClusterState& state = context.state;
   const auto is_movable = [&](const Vm& member) {
-    return (allows_restart || member.spec->live_migration()) && member.state == VmState::kRunning &&
-           member.host == vm.host && !member.is_misplaced &&
-           !context.handled_vms.contains(member.id) && !has_failed_to_migrate(member) &&
-           !has_lost_storage(state, member, *state.find_host(vm.host)) &&
-           (member.spec->live_migration() ||
-            (!member.pending_spec &&
-             find_unmet_dependency(state, member, context.health.unreachable_hosts) == nullptr)) &&
-           context.check_or_await_time(member.backoff_end_ms);
+    return member.host == vm.host && can_move_optionally(context, member, allows_restart);
   };
   if (!is_movable(vm)) {
     return std::nullopt;
@@ -72,32 +98,55 @@ Mover::Mover(PlanContext& context) : context_(&context) {
 }
 
 bool Mover::is_cluster_at_limit(PlanAction::Purpose purpose) const {
-  return move_count_ - (purpose == PlanAction::DEFRAGMENTATION ? evacuation_count_ : 0) >=
-         context_->state.get_settings().max_migrations_per_cluster();
+  const std::size_t limit = context_->state.get_settings().max_migrations_per_cluster();
+  return !(context_->result.hints.ignores_migration_limits && limit > 0) &&
+         move_count_ - (purpose == PlanAction::DEFRAGMENTATION ? evacuation_count_ : 0) >= limit;
 }
 
-// max_migrations_per_cluster=0 ends the optional moves, but an operator has requested these.
+bool Mover::is_host_at_limit(HostId source) {
+  return !context_->result.hints.ignores_migration_limits &&
+         migration_counts_[source] >= context_->state.get_settings().max_migrations_per_host();
+}
+
 void Mover::begin_queued_migrations() {
+  for (const VmId id : context_->state.list_vm_ids(VmState::kMigrating)) {
+    if (const Vm& vm = *context_->state.find_vm(id); vm.cause == VmCause::kMigrated) {
+      advance_queued_migration(vm);
+    }
+  }
+}
+
+void Mover::continue_group_migrations() {
+  for (const VmId id : context_->state.list_vm_ids(VmState::kMigrating)) {
+    if (const Vm& vm = *context_->state.find_vm(id); vm.cause != VmCause::kMigrated) {
+      advance_queued_migration(vm);
+    }
+  }
+}
+
+// max_migrations_per_cluster=0 ends the optional moves, but these are requested or have begun.
+void Mover::advance_queued_migration(const Vm& vm) {
   const ClusterState& state = context_->state;
-  for (const VmId id : state.list_vm_ids(VmState::kMigrating)) {
-    const Vm& vm = *state.find_vm(id);
-    const Host& source = *state.find_host(vm.host);
-    const Host& target = *state.find_host(vm.target_host);
-    if (vm.migration_phase != MigrationPhase::kQueued || !context_->is_reachable(source)) {
-      continue;
-    }
-    // An evacuation must not wait in this queue.
-    if (source.is_leaving || has_lost_storage(state, vm, source) ||
-        context_->health.service_handover_hosts.contains(vm.host) || !target.accepts_vms() ||
-        !has_datastores(state, vm, target.id)) {
-      context_->add_action(PlanAction::ABORT_MIGRATION, vm);
-    } else if (context_->is_usable(target) && (move_count_ == 0 || !is_cluster_at_limit()) &&
-               migration_counts_[vm.host] < state.get_settings().max_migrations_per_host()) {
-      QFENCE_PROBE("queued_migration_begun");
-      context_->add_action(PlanAction::BEGIN_MIGRATION, vm);
-      ++migration_counts_[vm.host];
-      ++move_count_;
-    }
+  const Host& source = *state.find_host(vm.host);
+  const Host& target = *state.find_host(vm.target_host);
+  if (vm.migration_phase != MigrationPhase::kQueued || !context_->is_reachable(source)) {
+    return;
+  }
+  // An evacuation must not wait for the cluster's limit.
+  if ((source.is_leaving && !is_evacuated(vm)) || is_handover_overdue(*context_, source) ||
+      has_lost_storage(state, vm, source) ||
+      context_->health.service_handover_hosts.contains(vm.host) || !target.accepts_vms() ||
+      !has_datastores(state, vm, target.id)) {
+    context_->add_action(PlanAction::ABORT_MIGRATION, vm);
+  } else if (context_->is_usable(target) && !is_host_at_limit(vm.host) &&
+             (is_evacuated(vm) || move_count_ == 0 ||
+              !is_cluster_at_limit(vm.cause == VmCause::kDefragmented ? PlanAction::DEFRAGMENTATION
+                                                                      : PlanAction::REBALANCING))) {
+    QFENCE_PROBE("queued_migration_begun");
+    context_->add_action(PlanAction::BEGIN_MIGRATION, vm);
+    ++migration_counts_[vm.host];
+    ++move_count_;
+    evacuation_count_ += is_evacuated(vm) ? 1 : 0;
   }
 }
 
@@ -109,24 +158,28 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
   const auto is_live = [&](const Vm& vm) {
     return !is_handover && should_migrate_live(*context_, vm, *state.find_host(vm.host));
   };
-  bool must_wait =
-      would_split_group(state, demand) ||
-      (purpose != PlanAction::EVACUATION && !is_handover && is_cluster_at_limit(purpose));
+  const auto is_at_limit = [&](const Vm& vm) {
+    return (purpose != PlanAction::EVACUATION && !is_handover && is_cluster_at_limit(purpose)) ||
+           (is_live(vm) && is_host_at_limit(vm.host));
+  };
+  bool must_wait = would_split_group(state, demand);
   demand.visit_vms([&](const Vm& vm) {
-    must_wait |= is_live(vm) &&
-                 (migration_counts_[vm.host] >= state.get_settings().max_migrations_per_host() ||
-                  !context_->check_or_await_time(vm.backoff_end_ms));
+    must_wait |=
+        is_at_limit(vm) || (is_live(vm) && !context_->check_or_await_time(vm.backoff_end_ms));
   });
   if (must_wait) {
     return false;
   }
   demand.visit_vms([&](const Vm& vm) {
     if (vm.host != destination.id) {
-      migration_counts_[vm.host] += is_live(vm) ? 1 : 0;
-      ++move_count_;
-      context_
-          ->add_action(is_live(vm) ? PlanAction::MIGRATE : PlanAction::RELOCATE, vm, &destination)
-          .set_purpose(purpose);
+      PlanAction& action = context_->add_action(
+          is_live(vm) ? PlanAction::MIGRATE : PlanAction::RELOCATE, vm, &destination);
+      action.set_purpose(purpose);
+      action.set_is_queued(state.has_feature_version(2) && is_live(vm) && is_at_limit(vm));
+      if (!action.is_queued()) {
+        migration_counts_[vm.host] += is_live(vm) ? 1 : 0;
+        ++move_count_;
+      }
     }
   });
   return true;

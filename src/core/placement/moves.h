@@ -22,6 +22,10 @@ struct Resident {
 std::optional<Resident> find_movable_resident(PlanContext& context, const Vm& vm,
                                               bool allows_restart = false);
 
+// The members of the affinity group of the queued `vm` that have a host, as one demand. Set if all
+// of them run on one host, and may migrate live.
+std::optional<Demand> find_movable_members(PlanContext& context, const Vm& vm);
+
 // Issues moves within max_migrations_per_host and max_migrations_per_cluster. It refers to
 // `context`.
 class Mover {
@@ -30,6 +34,7 @@ class Mover {
 
   // Moves all VMs of `demand` or, if a limit or a back-off applies, none, and returns whether it
   // did. A move with a `purpose` is optional, and only such a move waits for the cluster's limit.
+  // The members of an affinity group beyond a limit get a queued migration.
   bool move_vms(const Demand& demand, const Host& destination,
                 cluster_pb::PlanAction::Purpose purpose = cluster_pb::PlanAction::EVACUATION);
   // Evacuations do not delay the migrations that make room for a recovery.
@@ -37,8 +42,13 @@ class Mover {
       cluster_pb::PlanAction::Purpose purpose = cluster_pb::PlanAction::REBALANCING) const;
   // Begins as many migrations of a ChangeVms as both limits permit.
   void begin_queued_migrations();
+  // The same for the members of an affinity group whose move exceeded a limit.
+  void continue_group_migrations();
 
  private:
+  bool is_host_at_limit(HostId source);
+  void advance_queued_migration(const Vm& vm);
+
   PlanContext* context_;
   std::map<HostId, std::size_t> migration_counts_;  // By source.
   std::size_t move_count_ = 0;

@@ -179,6 +179,7 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
   const std::vector<Departure> departures = collect_departures(context);
   std::vector<Demand> demands = collect_demands(context, departures);
   Mover mover(context);
+  mover.continue_group_migrations();
   VmIdSet placed_vms;
   VmIdSet claiming_vms;
   std::vector<StartCandidate> candidates;
@@ -235,6 +236,11 @@ void add_starts_without_service_link(const ClusterState& state, HostHealth healt
 
 Plan compute_plan(const ClusterState& state, const HostHealth& health, std::int64_t cluster_time_ms,
                   const PlanHints& hints) {
+  if (state.is_disarmed() && !health.service_handover_hosts.empty()) {
+    HostHealth without_handover = health;
+    without_handover.service_handover_hosts.clear();
+    return compute_plan(state, without_handover, cluster_time_ms, hints);
+  }
   Plan result = plan_placements(state, health, cluster_time_ms, hints);
   if (!health.hosts_without_service_link.empty() && result.commands.empty() &&
       !result.has_evacuation_claim &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -24,6 +25,15 @@ struct HostHealth {
   // While some host lacks storage: those not heard for long enough to have reported a loss too.
   std::set<HostId> hosts_without_storage_verdict;
 
+  // Only predictions and explanations read the further fields.
+  std::set<HostId> disk_fault_hosts;  // Their state disk accepts no entry.
+  std::size_t unlisted_disk_fault_count = 0;
+  HostId leader;
+  std::int64_t cluster_time_ms = 0;  // The state's time stands still while the log is idle.
+
+  std::int64_t get_time_ms(const ClusterState& state) const {
+    return std::max(cluster_time_ms, state.get_cluster_time_ms());
+  }
   bool operator==(const HostHealth&) const = default;
 };
 
@@ -32,8 +42,9 @@ struct PlanHints {
   // Where capacity was kept for the VMs of hosts that were about to be fenced. The hosts of one
   // failure so recover by one solution, although they are fenced in waves.
   std::unordered_map<VmId, HostId> kept_hosts;
-  std::int64_t next_rebalance_ms = 0;  // Until then, auto_rebalance looks for no move.
-  HostId leader;                       // It gets fewer starts in a recovery.
+  std::int64_t next_rebalance_ms = 0;     // Until then, auto_rebalance looks for no move.
+  HostId leader;                          // It gets fewer starts in a recovery.
+  bool ignores_migration_limits = false;  // Only for a prediction.
 };
 
 struct Plan {

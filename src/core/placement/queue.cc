@@ -173,8 +173,20 @@ std::optional<std::string> explain_blocked_move(const ClusterState& state, const
   if (!must_leave_host(state, vm)) {
     return std::nullopt;
   }
-  const PlanContext context{state, health, state.get_cluster_time_ms()};
-  return explain_move(context, vm, [&](const Host& host) { return context.is_usable(host); });
+  const PlanContext context{state, health, health.get_time_ms(state)};
+  auto reason =
+      explain_move(context, vm, [&](const Host& host) { return context.is_usable(host); });
+  const Host& source = *state.find_host(vm.host);
+  const bool is_voluntary = !source.is_leaving && !has_lost_storage(state, vm, source);
+  if (!reason && is_voluntary && explain_move(context, vm, [&](const Host& host) {
+        return context.is_usable(host) && !host.is_quarantined(context.now_ms);
+      })) {
+    return "every suitable host is quarantined; `qfence host undrain` ends a quarantine";
+  }
+  if (!reason && state.is_disarmed() && !source.is_evacuating() && !vm.is_misplaced) {
+    return "the VM stays there while the cluster is disarmed";
+  }
+  return reason;
 }
 
 std::optional<std::string> explain_blocked_return(const ClusterState& state,
@@ -183,15 +195,18 @@ std::optional<std::string> explain_blocked_return(const ClusterState& state,
   if (home == nullptr || home->is_drained || vm.state != VmState::kRunning) {
     return std::nullopt;
   }
-  const PlanContext context{state, health, state.get_cluster_time_ms()};
+  const PlanContext context{state, health, health.get_time_ms(state)};
   if (!context.is_usable(*home)) {
     return describe_unusable_host(*home);
+  }
+  if (home->is_quarantined(context.now_ms)) {
+    return fmt::format("host {} is quarantined", home->get_name());
   }
   return explain_move(context, vm, [&](const Host& host) { return &host == home; });
 }
 
 std::string explain_vm_state(const ClusterState& state, const HostHealth& health, const Vm& vm) {
-  const PlanContext context{state, health, state.get_cluster_time_ms()};
+  const PlanContext context{state, health, health.get_time_ms(state)};
   switch (vm.state) {
     case VmState::kQueued:
       return explain_queued(context, vm);

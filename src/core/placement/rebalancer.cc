@@ -67,8 +67,9 @@ class Rebalancer {
     bool is_for_rule = false;
   };
 
-  explicit Rebalancer(const Problem& problem)
-      : problem_(problem),
+  Rebalancer(const ClusterState& state, const Problem& problem)
+      : may_use_kept_capacity_(!state.get_settings().admission_control()),
+        problem_(problem),
         packing_(problem),
         demands_(problem.groups.size()),
         is_exhausted_(problem.hosts.size()) {
@@ -95,6 +96,10 @@ class Rebalancer {
         move = find_balancing_move(*source);
         is_exhausted_[*source] = !move;
       }
+    }
+    if (!move && may_use_kept_capacity_ && !std::exchange(uses_kept_capacity_, true)) {
+      is_exhausted_.assign(is_exhausted_.size(), false);
+      return take_move();
     }
     if (move) {
       const GroupIndex group = move->demand->group_index;
@@ -150,7 +155,10 @@ class Rebalancer {
       const double relief = compute_excess(utilizations_[source]) - compute_excess(remaining);
       const int penalty = packing_.get_penalty(group, source);
       const auto is_permitted = [&](HostIndex host) {
-        return (size + problem_.hosts[host].kept).fits_in(packing_.get_host(host).free) &&
+        const bool ignores_kept =
+            uses_kept_capacity_ && demands_[group]->vm->spec->live_migration();
+        return (ignores_kept ? size : size + problem_.hosts[host].kept)
+                   .fits_in(packing_.get_host(host).free) &&
                packing_.get_penalty(group, host) <= penalty && packing_.permits_host(group, host);
       };
       std::size_t count = demands_[group] != nullptr ? 0 : kDestinationCount;
@@ -172,6 +180,9 @@ class Rebalancer {
     return best;
   }
 
+  // The last moves may put migratable VMs into the capacity that is kept for large VMs.
+  bool may_use_kept_capacity_;
+  bool uses_kept_capacity_ = false;
   const Problem& problem_;
   Packing packing_;
   std::vector<const Demand*> demands_;  // By group; null once it has moved.
@@ -228,9 +239,9 @@ bool is_any_vm_in_transition(const ClusterState& state, std::initializer_list<Vm
 
 RebalancePreview preview_rebalancing(const ClusterState& state, const HostHealth& health,
                                      bool allows_restart) {
-  PlanContext context{state, health, state.get_cluster_time_ms()};
+  PlanContext context{state, health, health.get_time_ms(state)};
   const Problem problem = build_resident_problem(context, allows_restart, 0);
-  Rebalancer rebalancer(problem);
+  Rebalancer rebalancer(state, problem);
   RebalancePreview preview{.before = get_range(rebalancer.get_utilizations())};
   while (const auto move = rebalancer.take_move()) {
     move->demand->visit_vms([&](const Vm& vm) {
@@ -268,7 +279,7 @@ void continue_rebalancing(PlanContext& context, Mover& mover) {
   const Problem problem =
       build_resident_problem(context, mode == Rebalance::WITH_RESTARTS,
                              mode == Rebalance::OFF ? state.get_settings().lease_ms() : 0);
-  Rebalancer rebalancer(problem);
+  Rebalancer rebalancer(state, problem);
   std::vector<Resources> arriving(problem.hosts.size());
   std::optional<Rebalancer::Move> move = rebalancer.take_move();
   if (!move && !is_any_vm_in_transition(state, {VmCause::kRebalanced})) {

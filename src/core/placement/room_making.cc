@@ -254,7 +254,10 @@ class RoomMaker {
         return host;
       }
     }
-    const HostIndex host = migrate_residents(demand, hosts);
+    HostIndex host = migrate_residents(demand, hosts);
+    if (host == kNoHost && !is_dry_run_ && demand.kind == DemandKind::kQueued) {
+      host = migrate_own_group(demand);
+    }
     return host == kNoHost && state_.get_settings().preemption() ? preempt_residents(demand, hosts)
                                                                  : host;
   }
@@ -386,22 +389,53 @@ class RoomMaker {
     QFENCE_PROBE("capacity_defragmented");
     has_moved_vm_with_rules_ |= has_rules;
     for (std::size_t index = 0; index < hosts.size(); ++index) {
-      const Demand& demand = moves.demands[index];
-      // Otherwise the migration waits for the VMs that leave its destination.
-      if (demand.size.fits_in(unreserved_[hosts[index]])) {
-        unreserved_[hosts[index]] -= demand.size;
-        if (!is_dry_run_) {
-          mover_.move_vms(demand, *moves.hosts[hosts[index]].record, PlanAction::DEFRAGMENTATION);
-        }
-      }
-      unplanned_[hosts[index]] -= demand.size;
-      released_[hosts[index]] -= demand.size;
-      demand.visit_vms([&](const Vm& vm) {
-        assume_arrival(vm, hosts[index]);
-        taken_vms_.insert(vm.id);
-      });
+      migrate_demand(moves.demands[index], hosts[index]);
     }
     return std::nullopt;
+  }
+
+  // The running members of an affinity group bind a queued one, so they move to where all fit.
+  HostIndex migrate_own_group(const Demand& demand) {
+    const std::optional<Demand> members = find_movable_members(context_, *demand.vm);
+    if (!members || state_.get_settings().max_migrations_per_cluster() == 0 ||
+        taken_vms_.contains(members->vm->id) ||
+        group_hosts_.contains(state_.get_rule_set().get_group_representative(demand.vm->id))) {
+      return kNoHost;
+    }
+    const std::vector<VmId> ids = list_vms_moving_with(state_, *demand.vm);
+    Resources size;
+    for (const VmId id : ids) {
+      size += state_.find_vm(id)->get_size();
+    }
+    const RuleFilter filter(state_, *members->vm, served_assumptions_);
+    for (HostIndex host = 0; host < problem_.hosts.size(); ++host) {
+      const Host& record = *problem_.hosts[host].record;
+      if (size.fits_in(get_componentwise_minimum(unreserved_[host], get_available(host))) &&
+          !record.is_quarantined(context_.now_ms) &&
+          check_destination(state_, ids, record, filter)) {
+        has_moved_vm_with_rules_ = true;
+        migrate_demand(*members, host);
+        released_[host] -= size - members->size - demand.size;  // The other queued members.
+        return host;
+      }
+    }
+    return kNoHost;
+  }
+
+  void migrate_demand(const Demand& demand, HostIndex host) {
+    // Otherwise the migration waits for the VMs that leave its destination.
+    if (demand.size.fits_in(unreserved_[host])) {
+      unreserved_[host] -= demand.size;
+      if (!is_dry_run_) {
+        mover_.move_vms(demand, *problem_.hosts[host].record, PlanAction::DEFRAGMENTATION);
+      }
+    }
+    unplanned_[host] -= demand.size;
+    released_[host] -= demand.size;
+    demand.visit_vms([&](const Vm& vm) {
+      assume_arrival(vm, host);
+      taken_vms_.insert(vm.id);
+    });
   }
 
   // Stops the lowest priorities that suffice, and of those the fewest VMs.

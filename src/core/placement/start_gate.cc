@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/instrumentation.h"
+#include "core/placement/cluster_restart.h"
 #include "core/state/rules/constraints.h"
 
 namespace qfence {
@@ -94,18 +95,27 @@ bool StartGate::is_booting(const Vm& vm) {
 
 // At the limit, `vm` starts at the latest time that still lets the VMs behind it start within P3,
 // one interval apart. That is the interval that the booting VMs sustain, or a shorter one that
-// spreads all starts evenly over the throttle's duration.
+// spreads all starts evenly over the rest of the throttle's duration. For a VM that got its host
+// too late for P3, that duration begins anew.
 bool StartGate::is_throttled(const Vm& vm, const Throttle& throttle) {
   if (throttle.limit == 0 || throttle.booting_count < throttle.limit) {
     return false;
   }
-  const std::int64_t duration_ms = get_throttle_duration_ms(context_.state, vm);
+  const std::int64_t full_duration_ms = get_throttle_duration_ms(context_.state, vm);
+  const std::int64_t placed_ms =
+      vm.state == VmState::kWaiting ? vm.state_since_ms : context_.now_ms;
+  const bool is_late =
+      placed_ms - vm.queued_since_ms >
+      std::max(full_duration_ms, get_rejoin_wait_ms(context_.state) + kUsualLaunchMs);
+  const std::int64_t end_ms = (is_late ? placed_ms : vm.queued_since_ms) + full_duration_ms;
+  const std::int64_t duration_ms =
+      std::clamp<std::int64_t>(end_ms - placed_ms, 0, full_duration_ms);
   const std::int64_t boot_ms =
       std::max(kMinBootDurationMs, get_boot_duration_ms(context_.state, vm));
   const std::int64_t lead_time_ms = std::min(
       throttle.waiting_count * boot_ms / throttle.booting_count,
       throttle.waiting_count * duration_ms / (throttle.booting_count + throttle.waiting_count));
-  return !context_.check_or_await_time(vm.queued_since_ms + duration_ms - lead_time_ms);
+  return !context_.check_or_await_time(end_ms - lead_time_ms);
 }
 
 // An overdue start uses no resource that a throttle protects.

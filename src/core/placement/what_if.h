@@ -51,8 +51,10 @@ struct Headroom {
 };
 
 // Packs the VMs of each host and each rack once. Call it off the node's thread, and cache it for
-// status and metrics.
-Headroom compute_headroom(const ClusterState& state);
+// status and metrics. A silent or revoked host counts as lost already.
+Headroom compute_headroom(const ClusterState& state, const HostHealth& health = {});
+// The part of `health` on which the headroom depends.
+HostHealth get_headroom_inputs(const HostHealth& health);
 
 // For example "the loss of rack r1 would leave 12 VMs queued (memory_mib=..., vcpus=...)".
 // `domain` is "host" or "rack".

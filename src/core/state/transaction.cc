@@ -144,7 +144,9 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   update_reservations(previous, vm);
   update_disk_claims(previous, vm);
   data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
-  if (!vm.is_enabled) {
+  const bool has_returned =
+      state_.has_feature_version(2) && vm.host == vm.drained_from && vm.host != previous.host;
+  if (!vm.is_enabled || has_returned) {
     vm.drained_from = {};
   }
   data_.drained_vm_ids.set_membership(vm.id, vm.drained_from.is_set());

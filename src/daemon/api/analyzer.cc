@@ -68,7 +68,8 @@ bool Analyzer::is_refresh_due(const ClusterState& state) {
           std::ranges::count(state.get_hosts(), HostState::kRevoked, &Host::state) == 0);
 }
 
-void Analyzer::refresh_headroom(const StatePointer& state, Task done) {
+void Analyzer::refresh_headroom(const StatePointer& state, const HostHealth& health, Task done) {
+  inputs_ = get_headroom_inputs(health);
   const bool is_running = !refresh_waiters_.empty();
   if (!is_running && !is_refresh_due(*state)) {
     done();
@@ -78,9 +79,9 @@ void Analyzer::refresh_headroom(const StatePointer& state, Task done) {
   if (is_running) {
     return;
   }
-  run_analysis([this, state, now = scheduler_.get_time()] {
+  run_analysis([this, state, inputs = inputs_, now = scheduler_.get_time()] {
     auto headroom = std::make_shared<const CachedHeadroom>(
-        CachedHeadroom{compute_headroom(*state), state->get_revision(), now});
+        CachedHeadroom{compute_headroom(*state, inputs), state->get_revision(), now, inputs});
     return [this, headroom = std::move(headroom)] {
       headroom_ = headroom;
       for (const Task& waiter : std::exchange(refresh_waiters_, {})) {

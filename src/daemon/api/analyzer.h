@@ -16,6 +16,7 @@ struct CachedHeadroom {
   Headroom headroom;
   LogIndex revision;
   MonotonicTime time;  // When its state was current.
+  HostHealth inputs;
 };
 using HeadroomPointer = std::shared_ptr<const CachedHeadroom>;
 
@@ -38,11 +39,13 @@ class Analyzer {
 
   // Null until the first refresh has ended.
   const HeadroomPointer& get_headroom() const { return headroom_; }
-  // Whether there is a headroom that reflects the latest host failure.
-  bool has_valid_headroom() const { return headroom_ && headroom_->revision >= failure_revision_; }
+  // Whether there is a headroom that reflects the latest host failure and the hosts' health.
+  bool has_valid_headroom() const {
+    return headroom_ && headroom_->revision >= failure_revision_ && headroom_->inputs == inputs_;
+  }
   // Recomputes an invalid headroom once the recovery has ended, and one of an older revision if
   // there is spare time. Calls `done` once no refresh is in progress.
-  void refresh_headroom(const StatePointer& state, Task done);
+  void refresh_headroom(const StatePointer& state, const HostHealth& health, Task done);
 
  private:
   bool is_refresh_due(const ClusterState& state);
@@ -54,6 +57,7 @@ class Analyzer {
   LogIndex failure_revision_;
   MonotonicTime yield_end_time_;
   MonotonicTime launch_end_time_;
+  HostHealth inputs_;  // Of the latest refresh_headroom().
   HeadroomPointer headroom_;
   std::vector<Task> refresh_waiters_;  // Non-empty exactly while a refresh is in progress.
 };

@@ -7,12 +7,25 @@ namespace qfence {
 ClusterView::ClusterView(LocalView local, MonotonicTime now, bool is_stale)
     : local_(std::move(local)), now_(now), is_stale_(is_stale) {
   for (const Host& host : get_state().get_hosts()) {
-    if (get_lease_report(host).is_unreachable) {
+    const LeaseHostReport& report = get_lease_report(host);
+    if (report.lacks_service_link) {
+      health_.hosts_without_service_link.insert(host.id);
+    }
+    if (report.is_service_handover_due) {
+      health_.service_handover_hosts.insert(host.id);
+    }
+    if (report.is_unreachable || (report.lacks_quorum && host.state == HostState::kOnline)) {
       health_.unreachable_hosts.insert(host.id);
     } else if (const std::optional<Duration> min_lease = get_lease_report(host).min_lease) {
       health_.min_leases[host.id] = min_lease;
     }
   }
+  const DiskFaults& faults = local_.node.raft.disk_faults;
+  health_.disk_fault_hosts = {faults.first_voters.begin(), faults.first_voters.end()};
+  health_.unlisted_disk_fault_count =
+      faults.count - std::min(faults.count, faults.first_voters.size());
+  health_.leader = local_.node.raft.leader;
+  health_.cluster_time_ms = get_cluster_time_ms();
 }
 
 std::int64_t ClusterView::get_cluster_time_ms() const {

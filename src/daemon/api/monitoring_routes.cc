@@ -17,7 +17,8 @@ void wait_for_headroom(ApiContext& context, const Task& done) {
       context.analyzer.has_valid_headroom() ? kHeadroomTimeout : kInvalidHeadroomTimeout;
   const auto complete =
       race_with_timeout(context, timeout, [done](bool /*is_success*/) { done(); });
-  context.analyzer.refresh_headroom(context.backend.get_local_state(),
+  const ClusterView view = context.make_view(true);
+  context.analyzer.refresh_headroom(view.get_local().state, view.get_health(),
                                     [complete] { complete(true); });
 }
 

@@ -37,6 +37,24 @@ TEST_F(AdmissionTest, ConcurrentRequestsKeepTheHeadroom) {
   EXPECT_TRUE(compute_headroom(get_state()).rack_shortfalls.empty());
 }
 
+TEST_F(AdmissionTest, RequestThatBecomesValidDuringItsCheckIsNotAppliedUnchecked) {
+  cluster_pb::Command command;
+  command.mutable_disable_vm()->set_vm("vm1");
+  commit_change(find_leader(), command);
+  advance_time(5s);
+  command.mutable_apply_vms()->set_create_only(true);
+  *command.mutable_apply_vms()->add_vms() = make_vm_spec("vm1", 8192);
+  for (int index = 0; index < 8; ++index) {
+    *command.mutable_apply_vms()->add_vms() = make_vm_spec(fmt::format("extra{}", index), 8192);
+  }
+  const RequestId creation = submit_change(find_leader(), command);
+  command.mutable_remove_vm()->set_vm("vm1");
+  commit_change(find_leader(), command);
+  EXPECT_FALSE(wait_for_outcome(creation));
+  advance_time(3s);
+  EXPECT_TRUE(compute_headroom(get_state()).rack_shortfalls.empty());
+}
+
 TEST_F(AdmissionTest, BacklogIsRefusedWithoutAnUnknownOutcomeAndDelaysNoOtherRequest) {
   const std::vector<RequestId> ids = add_vms(300, get_voters());
   advance_time(10ms);

@@ -55,8 +55,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& co
   }
   for (const VmId id : state.get_data().drained_vm_ids.list_ids()) {
     const Vm& current = *state.find_vm(id);
-    if (hosts->contains(current.drained_from) &&
-        (!command.restore() || current.get_final_host() == current.drained_from)) {
+    const bool has_returned =
+        current.get_final_host() == current.drained_from &&
+        (current.host == current.drained_from || !state.has_feature_version(2));
+    if (hosts->contains(current.drained_from) && (!command.restore() || has_returned)) {
       transaction.update_vm(id, [](Vm& vm) { vm.drained_from = {}; });
     }
   }

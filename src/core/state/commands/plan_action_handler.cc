@@ -94,7 +94,8 @@ void apply_action(const ClusterState& state, const PlanAction& action, Vm& vm) {
       vm.drained_from = vm.host;
     }
   }
-  if (destination == vm.drained_from) {
+  // From feature version 2 on, only the arrival ends the return.
+  if (destination == vm.drained_from && !state.has_feature_version(2)) {
     vm.drained_from = {};
   }
   switch (action.kind()) {
@@ -107,6 +108,9 @@ void apply_action(const ClusterState& state, const PlanAction& action, Vm& vm) {
       break;
     case PlanAction::MIGRATE:
       begin_migration(vm, destination, state.get_settings().migration_bandwidth_mib_s());
+      if (state.has_feature_version(2) && action.is_queued()) {
+        vm.migration_phase = MigrationPhase::kQueued;
+      }
       break;
     case PlanAction::BEGIN_MIGRATION:
       vm.migration_phase = MigrationPhase::kPreparing;

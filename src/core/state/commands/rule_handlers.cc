@@ -25,15 +25,43 @@ RulesByName copy_rules(const ClusterState& state) {
   return rules;
 }
 
+// Whether no other host could run `vm`, or none in another rack if a rule separates it by rack.
+bool is_pinned(const ClusterState& state, const Vm& vm) {
+  const RuleSet& rule_set = state.get_rule_set();
+  const auto has_rule = [&](Rule::Kind kind) {
+    return std::ranges::any_of(rule_set.get_rule_indexes(vm.id), [&](std::uint32_t index) {
+      return rule_set.rules[index].definition.kind() == kind;
+    });
+  };
+  const bool is_by_rack = has_rule(Rule::RACK_ANTI_AFFINITY);
+  const Host* current = state.find_host(vm.host);
+  if (current == nullptr ||
+      !(is_by_rack || has_rule(Rule::HOST_ANTI_AFFINITY) || has_rule(Rule::AFFINITY))) {
+    return false;
+  }
+  const HostRequirements requirements = get_host_requirements(state, vm);
+  return std::ranges::none_of(state.get_hosts(), [&](const Host& host) {
+    return (is_by_rack ? host.spec->rack() != current->spec->rack() : host.id != vm.host) &&
+           !find_ineligibility(state, requirements, host);
+  });
+}
+
 // Marks those of `ids` that must move, and releases the reservations that the rules forbid. Of two
-// VMs in conflict, one that has a reservation or must move anyway yields, and otherwise the one of
-// lower priority.
+// VMs in conflict, one that has a reservation or must move anyway yields, then one that is not
+// pinned, and otherwise the one of lower priority.
 void reconcile_placements(Transaction& transaction, std::vector<VmId> ids) {
   const ClusterState& state = transaction.get_state();
+  VmIdSet pinned_vms;
+  for (const VmId id : ids) {
+    pinned_vms.set_membership(id,
+                              state.has_feature_version(2) && is_pinned(state, *state.find_vm(id)));
+  }
   std::ranges::sort(ids, {}, [&](VmId id) {
     const Vm& vm = *state.find_vm(id);
-    return std::tuple(state.has_feature_version(2) && (vm.target_host.is_set() || vm.is_misplaced),
-                      kMaxPriority - vm.spec->priority(), id);
+    const bool can_move = !pinned_vms.contains(id);
+    return std::tuple(
+        state.has_feature_version(2) && (vm.target_host.is_set() || (vm.is_misplaced && can_move)),
+        can_move, kMaxPriority - vm.spec->priority(), id);
   });
   PlacementAssumptions assumptions{.departing_vms = {ids.begin(), ids.end()}};
   for (const VmId id : ids) {
