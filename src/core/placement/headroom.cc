@@ -220,6 +220,21 @@ Headroom compute_headroom(const ClusterState& current_state, const HostHealth& h
       return std::tuple(!shortfall.has_quorum, shortfall.queued_vm_count, shortfall.missing);
     });
   }
+  // The losses in progress come first.
+  if (std::ranges::any_of(failed_hosts, [&](HostId id) {
+        return current_state.find_host(id)->state == HostState::kOnline;
+      })) {
+    Headroom earlier = compute_headroom(current_state);
+    std::erase_if(earlier.host_shortfalls, [&](const HeadroomShortfall& shortfall) {
+      return !failed_hosts.contains(state.find_host(shortfall.name)->id);
+    });
+    std::erase_if(earlier.rack_shortfalls, [&](const HeadroomShortfall& shortfall) {
+      return racks.contains(shortfall.name);
+    });
+    std::ranges::move(headroom.host_shortfalls, std::back_inserter(earlier.host_shortfalls));
+    std::ranges::move(headroom.rack_shortfalls, std::back_inserter(earlier.rack_shortfalls));
+    return earlier;
+  }
   return headroom;
 }
 

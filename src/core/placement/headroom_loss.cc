@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/placement/what_if.h"
+#include "core/state/rules/eligibility.h"
 
 namespace qfence {
 namespace {

@@ -43,8 +43,8 @@ struct HeadroomShortfall {
   bool lacks_capacity = false;  // A VM would be queued that no rule blocks.
 };
 
-// The loss of any one host (or rack) is survivable exactly if its list is empty. The worst loss
-// comes first: by lost quorum, then by queued VMs, then by missing resources.
+// The loss of any one host (or rack) is survivable exactly if its list is empty. A loss in progress
+// comes first, then the worst: by lost quorum, then by queued VMs, then by missing resources.
 struct Headroom {
   std::vector<HeadroomShortfall> host_shortfalls;
   std::vector<HeadroomShortfall> rack_shortfalls;
