@@ -6,4 +6,4 @@
 
 **Fix.** It needs a linearizable read; see [core-13](bug-core-13.md).
 
-**Test.** `StaleViewTest.HostThatIsBehindIsNotReadyAndMarksItsEvents`.
+**Test.** The cold start in `tests/system/test_web_page_views.py`, which failed on 0.5.0.

@@ -101,3 +101,33 @@ def test_summary_does_not_call_a_silent_host_failed(start_model_api):
     api.send_request("POST", "/model/silence/r1")
     with open_dashboard(api.address, api.admin_token) as page:
         page.wait_for_text("#overview", "10 on hosts that r4-h2 cannot reach")
+
+
+def test_restart_names_the_vms_that_preemption_stops(start_model_api):
+    api = start_model_api(vm_count=512)
+    send_change(api, "PATCH", "/v1/settings", {"preemption": True})
+    send_change(api, "POST", "/v1/vms/apply",
+                {"vms": [{"name": "vm-512", "memory_mib": 3072, "vcpus": 1, "priority": 900}]})
+    with open_dashboard(api.address, api.admin_token) as page:
+        select_vm(page, "vm-512")
+        page.click_button("#vms", "Restart")
+        page.wait_for_text("#dialog", "These VMs stop")
+        preview = page.find_element("#dialog").text
+        page.click_button("#dialog", "Restart")
+        page.wait_for_text("#notifications", "in progress")
+    api.send_request("POST", "/model/settle")
+    names = [vm["name"] for vm in api.send_request("GET", "/v1/vms?state=queued")[1]["vms"]]
+    assert f"wait for capacity: {', '.join(names)}." in preview
+
+
+def test_undrain_names_the_affinity_group_of_a_returning_vm(start_model_api):
+    api = start_model_api()
+    host = get_vm(api, "vm-17")["host"]
+    send_change(api, "POST", f"/v1/hosts/{host}/drain")
+    send_change(api, "POST", "/v1/vms", {"name": "partner", "memory_mib": 1, "vcpus": 1,
+                                         "initial_hosts": [get_vm(api, "vm-17")["host"]]})
+    send_change(api, "PUT", "/v1/rules/pair", {"kind": "affinity", "vms": ["vm-17", "partner"]})
+    with open_dashboard(api.address, api.admin_token) as page:
+        page.click_button("#racks", host)
+        page.click_button("#dialog", "Undrain")
+        page.wait_for_text("#dialog", "partner")

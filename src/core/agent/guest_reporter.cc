@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/text.h"
+#include "core/agent/io_drain.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
 #include "formats/domain_xml/guest_attributes.h"
@@ -94,6 +95,10 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
       guest.set_devices(devices);
       guest.set_device_report_count(get_guest_status(vm).device_report_count());
     }
+  }
+  if (is_stopped && vm.state == VmState::kRunning &&
+      get_stop_report_delay(state, *report) > Duration::zero()) {
+    guest.mutable_condition()->set_state("stopped");  // The VM stays running while its I/O drains.
   }
   guest.set_host(host.id.get_value());
   guest.set_vm(vm.id.get_value());

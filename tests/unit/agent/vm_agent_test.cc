@@ -72,6 +72,8 @@ TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItNeverRan) {
     agent = {};
     const Vm& vm = get_vm("guest");
     agent.handle_report({vm.id, vm.epoch, InstancePhase::kStopped, cause, std::string(detail)});
+    commit_reports();  // Only the guest's state.
+    EXPECT_EQ(get_vm("guest").state, VmState::kRunning);
     const AgentOutput output = reconcile_instances();
     EXPECT_THAT(output.reports, IsEmpty());
     const MonotonicTime exit_time = std::exchange(now, output.next_wakeup);
