@@ -1,0 +1,43 @@
+// Each test shows an open bug, and fails once that bug is fixed.
+
+#include <gtest/gtest-spi.h>
+
+#include "core/placement/admission.h"
+#include "unit/state/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+using KnownPlacementBugTest = ClusterFixture;
+
+// Two racks cannot separate the neighbors of an odd cycle.
+TEST_F(KnownPlacementBugTest, ContradictionAmongMoreThan64VmsIsAccepted) {
+  add_vm("vm-0", {16, 1});
+  for (int index = 1; index <= 64; ++index) {
+    add_vm(fmt::format("vm-{}", index), {16, 1});
+    set_rule(fmt::format("name: 'apart-{0}' kind: RACK_ANTI_AFFINITY vms: ['vm-{0}', 'vm-{1}']",
+                         index, index - 1));
+  }
+  const Status status = check_admission(
+      get_state(), {},
+      parse_command(
+          "set_rule { rule { name: 'last' kind: RACK_ANTI_AFFINITY vms: ['vm-0', 'vm-64'] } }"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status), "status");
+}
+
+TEST_F(KnownPlacementBugTest, AutomaticRebalancingEndsTheHeadroomUnderAdmissionControl) {
+  start_vm("large", "r1-h1", 7000);
+  start_vm("a", "r1-h2", 2048);
+  start_vm("b", "r2-h1", 2048);
+  start_vm("web", "r2-h1", 2048, "live_migration: true");
+  set_rule("name: 'home' kind: PREFERRED_LOCATION vms: 'web' hosts: 'r2-h2'");
+  update_settings("admission_control: true auto_rebalance: true");
+  ASSERT_TRUE(compute_headroom(get_state()).host_shortfalls.empty());
+  advance_time(60'000);
+  settle();
+  const bool has_headroom = compute_headroom(get_state()).host_shortfalls.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_headroom), "has_headroom");
+}
+
+}  // namespace
+}  // namespace qfence
