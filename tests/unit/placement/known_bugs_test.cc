@@ -1,8 +1,5 @@
-// Each test shows an open bug, and fails once that bug is fixed.
-
-#include <gtest/gtest-spi.h>
-
 #include "core/placement/admission.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -22,7 +19,7 @@ TEST_F(KnownPlacementBugTest, ContradictionAmongMoreThan64VmsIsAccepted) {
       get_state(), {},
       parse_command(
           "set_rule { rule { name: 'last' kind: RACK_ANTI_AFFINITY vms: ['vm-0', 'vm-64'] } }"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status), "status");
+  CHECK_KNOWN_ISSUE(!status, "contradictory rules were accepted");
 }
 
 TEST_F(KnownPlacementBugTest, AutomaticRebalancingEndsTheHeadroomUnderAdmissionControl) {
@@ -36,7 +33,7 @@ TEST_F(KnownPlacementBugTest, AutomaticRebalancingEndsTheHeadroomUnderAdmissionC
   advance_time(60'000);
   settle();
   const bool has_headroom = compute_headroom(get_state()).host_shortfalls.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_headroom), "has_headroom");
+  CHECK_KNOWN_ISSUE(has_headroom, "auto_rebalance ended the headroom");
 }
 
 }  // namespace
