@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted; it is open. It needs a new report from each host after its thaw.
 
-**Test.** `tests/system/test_pause_events.py` is expected to fail.
+**Test.** `tests/system/known_issues/test_known_issues_events.py` is expected to fail.

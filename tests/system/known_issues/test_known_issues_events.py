@@ -1,12 +1,11 @@
 """A pause that ends without a fence should be recorded."""
 
-import pytest
-
+from known_issue import check_promise, mark_known_issue
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 
 
-@pytest.mark.xfail(reason="hosts do not report a freeze after its end", strict=True)
+@mark_known_issue("hosts do not report a freeze after its end")
 def test_blackout_that_paused_the_vms_leaves_an_event(start_lab):
     lab = start_lab(make_small_fleet(rack_count=3, hosts_per_rack=1, vm_count=3))
 
@@ -18,4 +17,4 @@ def test_blackout_that_paused_the_vms_leaves_an_event(start_lab):
     wait_until(lambda: get_status()["paused"])
     lab.inject("heal")
     wait_until(lambda: not (status := get_status())["paused"] and not status["stale"])
-    assert "paused" in str(lab.get_json(f"/v1/events?after={revision}")["events"])
+    check_promise("paused" in str(lab.get_json(f"/v1/events?after={revision}")["events"]))
