@@ -4,6 +4,6 @@
 
 **Cause.** The leader asked only whether followers answered, and heartbeats are datagrams.
 
-**Fix.** A leader reports no quorum once no answering follower has received anything for 15 s and three election timeouts. The others then elect a successor. No quorum rule changes. Requiring progress on a majority was rejected, since under heavy loss each leader would then give way in turn.
+**Fix.** A leader reports no quorum once no answering follower has received anything for 15 s and three election timeouts. The others then elect a successor. No quorum rule changes. [core3-3](bug-core3-3.md) extends this to a stalled majority.
 
 **Test.** `StalledReplicationTest.LeaderWhoseEntriesReachNobodyIsReplaced` failed before.

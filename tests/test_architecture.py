@@ -27,6 +27,7 @@ PURE_HEADERS = set("""
     optional queue random ranges set span stdexcept string string_view tuple type_traits
     unordered_map unordered_set utility variant vector
     boost/crc.hpp boost/dynamic_bitset/dynamic_bitset.hpp
+    boost/uuid/name_generator_sha1.hpp boost/uuid/uuid_io.hpp
     fmt/format.h fmt/ranges.h pugixml.hpp tl/expected.hpp zstd.h""".split())
 PURE_HEADER_PREFIXES = ("boost/container/", "boost/preprocessor/", "boost/smart_ptr/",
                         "google/protobuf/", "nlohmann/")

@@ -30,9 +30,8 @@ Status open_event_file(const std::filesystem::path& path, FileDescriptor& file) 
 }  // namespace
 
 Status EventLog::open_file(const std::filesystem::path& path) {
-  QFENCE_RETURN_IF_ERROR(open_event_file(path, file_));
   path_ = path;
-  return {};
+  return open_event_file(path, file_);
 }
 
 void EventLog::reopen_file() {
@@ -62,7 +61,7 @@ void EventLog::record_output(const NodeOutput& output) {
     if (output.are_events_from_leader) {
       record_event(event, time, /*is_repeated=*/false);
     }
-    if (file_.is_open()) {
+    if (!path_.empty()) {
       recent_events_.emplace_back(time, event);
       while (recent_events_.size() > kMaxRecentEventCount ||
              recent_events_.front().first < time - kRecentEventPeriod) {

@@ -18,6 +18,7 @@ class EventLog {
  public:
   explicit EventLog(std::string host_name) : host_name_(std::move(host_name)) {}
 
+  // After a failure, rows are lost until reopen_file() succeeds.
   Status open_file(const std::filesystem::path& path);
   // For log rotation. After a failure, the rows still go to the previous file.
   void reopen_file();
@@ -36,7 +37,7 @@ class EventLog {
                Duration time = read_clock(CLOCK_MONOTONIC));
 
   std::string host_name_;
-  std::filesystem::path path_;  // Empty until open_file succeeds.
+  std::filesystem::path path_;  // Empty if there is no event log.
   FileDescriptor file_;         // After open_file, for the writer's thread only.
   std::string rows_;
   // With the times of their apply. A new leader repeats them, because its predecessor's last rows

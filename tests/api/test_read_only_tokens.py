@@ -7,7 +7,9 @@ from contextlib import closing
 SECRET = "hunter22"
 XML = f"""<domain xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'><devices>
 <graphics type='vnc' passwd='{SECRET}'/><!-- <graphics type='spice' passwd='{SECRET}'/> -->
-</devices><qemu:commandline><qemu:arg value='-object'/>
+</devices><!-- Password: {SECRET} -->
+<sysinfo type='smbios'><oemStrings><entry>key={SECRET}</entry></oemStrings></sysinfo>
+<qemu:commandline><qemu:env name='CHAP' value='{SECRET}'/><qemu:arg value='-object'/>
 <qemu:arg value='secret,id=key,data={SECRET}'/></qemu:commandline></domain>"""
 
 
@@ -26,11 +28,11 @@ def test_secrets_are_redacted_and_a_redacted_export_erases_none(start_model_api)
         response = send_read(api, path, api.read_only_token)
         assert response.status == 200 and SECRET.encode() not in response.read(), path
     redacted = json.load(send_read(api, "/v1/vms/db", api.read_only_token))
-    assert redacted["spec"]["libvirt_xml"].count("qfence-redacted-secret") == 3
+    assert redacted["spec"]["libvirt_xml"].count("qfence-redacted-secret") == 7
     status, document = api.send_request("POST", "/v1/vms/apply", {"vms": [redacted["spec"]]})
     assert status == 400 and "admin token" in document["error"]["message"], document
     stored = api.send_request("GET", "/v1/vms/db")[1]
-    assert stored["spec"]["libvirt_xml"].count(SECRET) == 3
+    assert stored["spec"]["libvirt_xml"].count(SECRET) == 6
     assert stored["etag"] != redacted["etag"]
 
 

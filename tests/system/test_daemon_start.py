@@ -74,16 +74,17 @@ def test_removal_that_needs_a_failing_disk_is_refused(start_lab):
     assert lab.run_cli("cluster", "set", "preemption=true").returncode == 0
 
 
-def test_restart_on_failing_disk_stops_no_vm_and_still_restarts_a_crashed_one(start_lab):
+@pytest.mark.parametrize("fault_s", [5, 600])
+def test_restart_on_failing_disk_stops_no_vm_and_still_restarts_a_crashed_one(start_lab, fault_s):
     lab = start_lab(make_small_fleet())
     host = next(host for host in lab.hosts if host != lab.get_leader())
     name, vm = next(item for item in lab.get_vms().items() if item[1]["host"] == host)
-    lab.inject("disk_fault", hosts=[host], mode="failing", for_s=20)
+    lab.inject("disk_fault", hosts=[host], mode="failing", for_s=fault_s)
     lab.inject("crash", hosts=[host], target="daemon")
     lab.inject("restart", hosts=[host])
     lab.inject("kill_vm", vms=[name])
     wait_until(lambda: lab.get_vms()[name]["epoch"] > vm["epoch"])
-    wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
+    wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok == (fault_s == 5))
     evidence = lab.stop()
     assert not evidence.get_fenced_hosts()
     assert evidence.get_interrupted_vms() == {name}

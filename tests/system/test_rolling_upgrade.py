@@ -159,6 +159,8 @@ def test_feature_version_rises_with_the_last_host_and_ends_downgrades(
         assert (b"needs feature_version=1" in response.content if release == "0.4.0"
                 else response.is_ok)
         assert_replicas_agree()
+        assert (lab.get_json("/v1/status", via)["feature_version"]["current"]
+                == list(COMMITS).index(release))
     wait_until(lambda: set(lab.get_json("/v1/status", via)["feature_version"]["outdated_hosts"])
                == {last_host, downgraded_host})
 

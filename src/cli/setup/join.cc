@@ -187,10 +187,13 @@ Result<std::string> join_cluster(const std::string& token, const std::filesystem
   QFENCE_RETURN_IF_ERROR(candidate);
   const Result<std::string> daemon_config = make_daemon_config(candidate->spec, daemon_settings);
   QFENCE_RETURN_IF_ERROR(daemon_config);
-  QFENCE_RETURN_IF_ERROR(
-      commit_membership(client, ticket->secret(), *candidate, directory, *daemon_config));
-  // After a failure the daemon starts with an empty directory, or reports the same error.
-  std::ignore = create_intact_state(directory);
+  const Status status =
+      commit_membership(client, ticket->secret(), *candidate, directory, *daemon_config);
+  if (status || status.error().code == ErrorCode::kUnknownOutcome) {
+    // After a failure the daemon starts with an empty directory, or reports the same error.
+    std::ignore = create_intact_state(directory);
+  }
+  QFENCE_RETURN_IF_ERROR(status);
   return candidate->spec.name();
 }
 

@@ -27,7 +27,12 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
              .supported_feature_version = options.supported_feature_version,
              .retained_entry_count = options.snapshot_entry_count,
              .max_retained_snapshot_bytes = options.snapshot_entry_count * kTypicalEntryBytes,
-             .pacing = options.pacing},
+             .pacing = options.pacing,
+             .has_never_run =
+                 [this](HostId voter) {
+                   const Host* host = get_state().find_host(voter);
+                   return host != nullptr && host->state == HostState::kNew;
+                 }},
             stored, mark, now),
       router_(options.self, raft_, options.random_seed),
       rack_router_(options.self, raft_, options.rack_relays, router_),
@@ -220,7 +225,7 @@ Term Node::find_inherited_term() const {
 }
 
 void Node::run_agent(MonotonicTime now, NodeOutput& output) {
-  if (!is_synchronized()) {
+  if (!can_run_agent()) {
     return;
   }
   HostAgentOutput agent_output =
@@ -328,10 +333,13 @@ void Node::handle_admission_verdict(Term term, Status verdict) {
   }
 }
 
-bool Node::is_synchronized() const {
+// A recovery ends only once it is durable, but a host with a failing disk must still drive its VMs.
+bool Node::can_run_agent() const {
   return synchronization_index_ && applier_.get_position().index >= *synchronization_index_ &&
-         !raft_.is_recovering();
+         (!raft_.is_recovering() || !state_disk_fault_.empty());
 }
+
+bool Node::is_synchronized() const { return can_run_agent() && !raft_.is_recovering(); }
 
 // Without a majority or a leader nothing can be handed over, so the host leaves once none of its
 // VMs runs.
@@ -367,7 +375,7 @@ void Node::update_shutdown(bool has_majority, MonotonicTime now) {
 MonotonicTime Node::get_next_wakeup() const {
   return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
                    rack_router_.get_next_wakeup(), requests_.get_next_wakeup(),
-                   is_synchronized() ? agent_.get_next_wakeup() : MonotonicTime::max(),
+                   can_run_agent() ? agent_.get_next_wakeup() : MonotonicTime::max(),
                    controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
 }
 

@@ -163,6 +163,7 @@ class Node {
   void run_controller(const LeaderTimes& times);
   void transfer_leadership_if_ineligible(MonotonicTime now);
   bool compact_log_if_due();
+  bool can_run_agent() const;
   bool is_synchronized() const;
   bool has_left_cluster(bool has_majority, MonotonicTime now) const;
   void update_shutdown(bool has_majority, MonotonicTime now);

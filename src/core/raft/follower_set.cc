@@ -219,16 +219,16 @@ std::optional<DiskStatus> FollowerSet::find_responsive_disk(HostId voter) const 
 }
 
 bool FollowerSet::is_replication_stalled(Duration timeout) const {
-  bool is_stalled = false;
+  std::size_t responsive_count = 0;
+  std::size_t stalled_count = 0;
   for (const auto& [follower, replicator] : replicators_) {
     if (replicator.is_responsive()) {
-      if (replicator.get_stall_duration() <= timeout) {
-        return false;
-      }
-      is_stalled = true;
+      ++responsive_count;
+      stalled_count += replicator.get_stall_duration() > timeout ? 1 : 0;
     }
   }
-  return is_stalled;
+  return stalled_count > 0 &&
+         (stalled_count == responsive_count || 2 * stalled_count > context_.get_voters().size());
 }
 
 std::vector<HostId> FollowerSet::list_outdated_voters(std::uint32_t feature_version,

@@ -33,7 +33,8 @@ class FollowerSet {
   // Nothing if `voter` is not responsive.
   std::optional<DiskStatus> find_responsive_disk(HostId voter) const;
   DiskFaults count_disk_faults(std::size_t max_listed_count) const;
-  // Whether followers answer, but none has received data for `timeout` although each lacks some.
+  // Whether a majority, or every follower that answers, has received none of the data that it lacks
+  // for `timeout`.
   bool is_replication_stalled(Duration timeout) const;
   // Up to max_count voters that have not reported support for `feature_version` in this term.
   std::vector<HostId> list_outdated_voters(std::uint32_t feature_version,

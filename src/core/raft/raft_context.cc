@@ -16,8 +16,10 @@ raft_pb::Message& queue_message(RaftContext& context, HostId to) {
   message.set_is_disk_copy(disk.is_copy);
   message.set_trusts_intact_disks(disk.trusts_intact_disks);
   message.set_has_disk_fault(context.has_disk_fault);
-  message.set_is_founding_complete(context.log.get_position(context.log.get_commit_index()).term >
-                                   kFoundingTerm);
+  const bool is_late_founder = context.options.has_never_run && context.options.has_never_run(to);
+  message.set_is_founding_complete(!is_late_founder &&
+                                   context.log.get_position(context.log.get_commit_index()).term >
+                                       kFoundingTerm);
   message.set_has_committed_feature_version(
       context.log.get_configuration_at(context.log.get_commit_index())
           .configuration.feature_version > 0);

@@ -2,6 +2,8 @@
 
 // The options, effects and status of a RaftNode.
 
+#include <functional>
+
 #include "base/time.h"
 #include "core/raft/raft.pb.h"
 #include "core/raft/stored_state.h"
@@ -25,6 +27,8 @@ struct RaftOptions {
   // A larger snapshot stays in memory only while followers need it; see RaftNode::needs_snapshot.
   std::size_t max_retained_snapshot_bytes = SIZE_MAX;
   PacingOptions pacing;
+  // If set: whether the application knows that a voter's founding state has lost nothing.
+  std::function<bool(HostId)> has_never_run;
 };
 
 using PayloadPointer = std::shared_ptr<const std::string>;

@@ -11,9 +11,11 @@ std::string redact_secrets(const std::string& xml) {
     return xml.empty() ? "" : kRedactedSecret;
   }
   const pugi::xpath_node_set secrets = document.select_nodes(
-      "//@passwd | //cookies/cookie/text() | //source/@query | "
-      "(//comment() | /domain/*[contains(name(), ':commandline')]/*/@value)"
-      "[contains(., 'passw') or contains(., 'secret')]");
+      "//@passwd | //cookies/cookie/text() | //source/@query | //source/@name[contains(., '?')] | "
+      "/domain/*[contains(name(), ':commandline')]/*/@value | "
+      "/domain/sysinfo/oemStrings/entry/text() | /domain/sysinfo/entry/text() | "
+      "//comment()[contains(translate(., 'PASW', 'pasw'), 'passw') or "
+      "contains(translate(., 'SECRT', 'secrt'), 'secret')]");
   for (const pugi::xpath_node& secret : secrets) {
     secret.attribute().set_value(kRedactedSecret);
     secret.node().set_value(kRedactedSecret);

@@ -7,8 +7,9 @@ namespace qfence {
 // Stands for a secret in a definition that a read-only token has read. None with it is stored.
 inline constexpr const char* kRedactedSecret = "qfence-redacted-secret";
 
-// Replaces console passwords, the cookies and queries of disks' URLs, and QEMU arguments and
-// comments that mention a password or a secret. Returns `xml` unchanged if it has none.
+// Replaces console passwords, the cookies and queries of disks' URLs, QEMU's arguments and
+// environment, OEM and firmware strings, and comments that mention a password or a secret. Returns
+// `xml` unchanged if it has none.
 std::string redact_secrets(const std::string& xml);
 
 }  // namespace qfence

@@ -12,12 +12,14 @@ namespace {
 std::vector<nlohmann::json> write_and_parse_rows(const std::vector<NodeOutput>& outputs) {
   const FileDescriptor file(::memfd_create("events", 0));
   const std::string path = fmt::format("/proc/self/fd/{}", file.get());
-  EventLog log("h1");
-  EXPECT_TRUE(log.open_file(path));
-  for (const NodeOutput& output : outputs) {
-    log.record_output(output);
+  {  // The destructor waits for the writes.
+    EventLog log("h1");
+    EXPECT_TRUE(log.open_file(path));
+    for (const NodeOutput& output : outputs) {
+      log.record_output(output);
+    }
+    log.flush_rows();
   }
-  log.flush_rows();
 
   std::vector<nlohmann::json> rows;
   std::ifstream input(path);
@@ -45,6 +47,19 @@ TEST(EventLogTest, NewLeaderWritesTheEventsThatItAppliedAsAFollower) {
   EXPECT_EQ(rows[1].at("revision"), 7);
   EXPECT_LT(rows[1].at("time_ns"), rows[0].at("time_ns"));
   EXPECT_EQ(rows[2].at("revision"), 8);
+}
+
+TEST(EventLogTest, ReopeningEndsAFailureOfTheFirstOpen) {
+  const std::filesystem::path directory =
+      fmt::format("{}/events-{}", testing::TempDir(), ::getpid());
+  {
+    EventLog log("h1");
+    EXPECT_FALSE(log.open_file(directory / "events"));
+    std::filesystem::create_directory(directory);
+    log.reopen_file();
+  }
+  EXPECT_TRUE(std::filesystem::exists(directory / "events"));
+  std::filesystem::remove_all(directory);
 }
 
 TEST(EventLogTest, WritesEachRowOfALargeOutputOnceAndInOrder) {

@@ -38,6 +38,17 @@ TEST(FeatureGateTest, WithholdsNewerInternalCommandsAndKeepsTheOthers) {
   EXPECT_EQ(entry.ShortDebugString(), "commands { fenced { host: 2 } }");
 }
 
+TEST(FeatureGateTest, ClearsTheFieldsOfVersion2AtVersion1) {
+  StateData data = ClusterState().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  cluster_pb::Entry entry;
+  *entry.add_commands() = parse_command("fenced { host: 2 time_since_renewal_ms: 1 }");
+  *entry.add_commands() = parse_command("report_datastore {}");
+  restrict_to_feature_version(ClusterState(std::move(data)), entry);
+  EXPECT_EQ(entry.ShortDebugString(),
+            "commands { fenced { host: 2 } } commands { report_datastore { } }");
+}
+
 TEST(FeatureGateTest, ReplicaStopsAtAnUnknownCommand) {
   cluster_pb::Entry entry;
   cluster_pb::Command::GetReflection()

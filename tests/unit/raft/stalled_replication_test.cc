@@ -7,17 +7,18 @@ namespace {
 
 constexpr std::size_t kUndeliverableBytes = 100'000;
 
-void drop_large_messages(RaftCluster& cluster, HostId host) {
-  cluster.get_network().filter = [host](HostId from, const RaftMessage& message) {
+void drop_large_messages(RaftCluster& cluster, const HostList& hosts) {
+  cluster.get_network().filter = [hosts](HostId from, const RaftMessage& message) {
     const bool is_large = message.payload && message.payload->size() >= kUndeliverableBytes;
-    return is_large && (from == host || message.to == host) ? std::nullopt
-                                                            : std::optional(Duration());
+    return is_large && std::ranges::count(hosts, from) != std::ranges::count(hosts, message.to)
+               ? std::nullopt
+               : std::optional(Duration());
   };
 }
 
 TEST(StalledReplicationTest, LeaderWhoseEntriesReachNobodyIsReplaced) {
   ElectedCluster cluster({.voter_count = 5});
-  drop_large_messages(cluster, cluster.leader);
+  drop_large_messages(cluster, {cluster.leader});
   ASSERT_TRUE(cluster.propose_entry(cluster.leader, kUndeliverableBytes));
   cluster.crash_hosts({cluster.followers[0]});
   const HostId successor =
@@ -26,9 +27,19 @@ TEST(StalledReplicationTest, LeaderWhoseEntriesReachNobodyIsReplaced) {
   EXPECT_TRUE(cluster.commit_entry(successor));
 }
 
+TEST(StalledReplicationTest, LeaderWhoseEntriesReachOnlyItsRackIsReplaced) {
+  ElectedCluster cluster({.voter_count = 7});
+  const HostList rack{cluster.leader, cluster.followers[0]};
+  drop_large_messages(cluster, rack);
+  ASSERT_TRUE(cluster.propose_entry(cluster.leader, kUndeliverableBytes));
+  const HostId successor = cluster.wait_for_convergence(cluster.list_voters_except(rack), 90s);
+  ASSERT_TRUE(successor.is_set());
+  EXPECT_TRUE(cluster.commit_entry(successor));
+}
+
 TEST(StalledReplicationTest, ConfigurationChangeWaitsForAFollowerThatReceivesNoEntries) {
   ElectedCluster cluster({.voter_count = 5});
-  drop_large_messages(cluster, cluster.followers[0]);
+  drop_large_messages(cluster, {cluster.followers[0]});
   ASSERT_TRUE(cluster.propose_entry(cluster.leader, kUndeliverableBytes));
   cluster.advance_time(30s);
   const HostList remaining_voters = cluster.list_voters_except({cluster.followers[1]});
@@ -40,7 +51,7 @@ TEST(StalledReplicationTest, ConfigurationChangeWaitsForAFollowerThatReceivesNoE
 
 TEST(StalledReplicationTest, FollowerThatReceivesNoEntriesCanBeRemoved) {
   ElectedCluster cluster({.voter_count = 5});
-  drop_large_messages(cluster, cluster.followers[0]);
+  drop_large_messages(cluster, {cluster.followers[0]});
   ASSERT_TRUE(cluster.propose_entry(cluster.leader, kUndeliverableBytes));
   cluster.advance_time(30s);
   EXPECT_TRUE(
