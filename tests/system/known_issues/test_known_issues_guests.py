@@ -1,5 +1,7 @@
 """Open bugs that need a QEMU guest and a virsh command."""
 
+import os
+import signal
 import subprocess
 from contextlib import suppress
 
@@ -105,7 +107,7 @@ def test_refused_copy_keeps_the_tpm_state_of_a_stopped_vm(start_guest_lab):
                                     f"</tpm></devices><uuid>{'1' * 32}</uuid>")
     add_vm(lab, "db", xml, initial_hosts=["r1"], max_restart=0, max_relocate=0)
     wait_for_state(lab, "db", "running")
-    run_virsh(lab, "r1-h1", "destroy", "db")
+    os.kill(*find_pids(lab, "db"), signal.SIGKILL)
     wait_for_state(lab, "db", "error")
     wait_until(lambda: not run_virsh(lab, "r1-h1", "list", "--name"))
     state_path = next(lab.cluster.hypervisor.get_home(lab.hosts["r1-h1"]).rglob("*.permall"))

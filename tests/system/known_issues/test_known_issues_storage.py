@@ -100,7 +100,7 @@ def test_write_that_outlasts_the_drain_time_is_not_applied(start_unchecked_lab):
     wait_until(lambda: (vm := lab.get_vms("r2")["vm-1"])["host"] != "r1-h1"
                and vm["state"] == "running")
     lab.inject("heal")
-    wait_until(lambda: lab.get_hosts("r2")["r1-h1"]["state"] == "online")
+    poll_condition(lambda: lab.get_hosts("r2")["r1-h1"]["state"] == "online", 10)
     check_promise(not lab.stop().summary["promises"]["P1"]["violations"])
 
 
