@@ -7,3 +7,5 @@
 **Fix.** From feature version 2 on, the state keeps the failed message, and the leader repeats it if a new one would omit one of its changes. That costs one log entry for each distinct failed message. Below that version, a `test` message ends the warning. A condition that ends before any attempt includes it is still not reported, except as part of a fence.
 
 **Test.** `NotificationTest.RepeatsAFailedMessageAfterTheHeadroomHasReturned` and `RepeatsAFailedMessageAfterItsVmHasReturned`.
+
+**Still open,** and expected to fail: `ViewKnownIssueTest.WebhookReportsAVmThatReturnedBetweenTwoAttempts`.

@@ -13,3 +13,5 @@
 **Cost.** With several shards, one more connection for each disk at a launch. A new disk cannot be created while a shard is down.
 
 **Tests.** `tests/system/test_block_service_shards.py` and `tests/unit/libvirt/shard_order_test.cc`.
+
+**Still open,** and expected to fail: `test_removal_of_a_shard_creates_no_blank_disk`.

@@ -13,3 +13,5 @@
 | Subtract the watchers from before the launch | Safe, and the likely fix. Each launch would have to wait for that list, and adoptions and later declarations would stay uncovered. |
 
 `ceph osd blocklist rm` undoes it once the host has rejoined.
+
+**Still open,** and expected to fail: `test_ceph_fence_blocklists_only_the_guest`.

@@ -6,3 +6,5 @@
 - **Fix:** An NBD export with a TCP server also claims the block service disk of its name.
 - **Cost:** An export on another server cannot have the name of a block service disk. Needs feature version 2.
 - **Test:** `ExportWithServerConflictsOnlyWithTheBlockService` in tests/unit/state/followed_disks_test.cc.
+
+**Still open,** and expected to fail: `StateKnownIssueTest.StoredVmsThatShareAnExportHaveAProblem`.

@@ -13,3 +13,5 @@
 **Cost.** One read-only open of each image a minute.
 
 **Test.** `FenceIncludesTheClientOfAReopenedImage` in `tests/unit/storage`.
+
+**Still open,** and expected to fail: `test_ceph_fence_covers_a_disk_that_is_attached_again`.

@@ -7,3 +7,5 @@
 **Fix.** The change is refused, with the cause, while a remaining voter has answered for three election timeouts without receiving what it lacks. That voter can still be removed. A change within those 3 s of the first lost entry is still accepted.
 
 **Test.** `StalledReplicationTest.ConfigurationChangeWaitsForAFollowerThatReceivesNoEntries` failed before.
+
+**Still open,** and expected to fail: `QuorumKnownIssueTest.ChangeOfVotersWaitsForAFollowerThatJustMissedAnEntry`.

@@ -14,3 +14,5 @@ a voter that is itself cut off from the majority.
 **Cost.** A refusal takes 2.5 s instead of 1.5 s. So does an acceptance while another voter is down.
 
 **Test.** `ConfirmOffTest`.
+
+**Still open,** and expected to fail: `RecoveryKnownIssueTest.ConfirmOffIsRefusedWhileAnIsolatedVoterHearsTheHost`.

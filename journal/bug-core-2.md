@@ -11,3 +11,5 @@ Rejected: counting it as incomplete, which would stop a cold start that needs on
 **What remains.** If a whole cold-start quorum holds founding states, and hears no other voter, that is the same input as a first founding with some hosts missing. No voter can tell them apart.
 
 **Test.** `RebootTest.CopiesOfTheFoundingStateWaitForTheNewestLog` committed two entries at one index before the fix. `LateFounderCompletesAColdQuorum` covers the ordinary case.
+
+**Still open,** and expected to fail: `test_cold_quorum_of_founding_states_loses_no_change`.

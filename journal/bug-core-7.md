@@ -9,3 +9,5 @@
 This also covers the SIGTERM half of known-C8. After a SIGKILL the kernel still keeps the ports until the write ends, which stays open.
 
 **Test.** `test_blocked_log_blocks_no_request` failed on 0.5.0. The wait for an uninterruptible thread needs a frozen file system, and has no test.
+
+**Still open,** and expected to fail: `test_host_keeps_its_lease_while_a_killed_daemon_holds_its_ports`.

@@ -9,3 +9,5 @@
 **What remains.** If every voter that committed a removal is emptied or replaced by an older copy, and the removed host is started too, no disk knows of the removal. Refusing that input was tried. It equals the ordinary case of two copies among four present voters, or one among two, which existing tests require to start. Simulator seed 502348 likewise had no leader while a present voter with an empty disk counted as absent.
 
 **Test.** `DiskCopyTest.CopyFromBeforeARemovalCompletesNoQuorumWithTheRemovedVoter` failed before.
+
+**Still open,** and expected to fail: `RemovalKnownIssueTest.CopiesOnEveryVoterThatCommittedTheRemovalLoseNoEntry`.

@@ -7,3 +7,5 @@
 **Fix.** In part: a voter with a disk fault no longer counts for a change of the voters. **The relayed path is open.** Raft does not know of relays, and the check needs the direct paths between all remaining hosts, not only the leader's.
 
 **Test.** `test_removal_that_needs_a_failing_disk_is_refused` failed on 0.5.0.
+
+**Still open,** and expected to fail: `RecoveryKnownIssueTest.RemovalOfTheOnlyRelayStopsNoVm`.

@@ -6,3 +6,5 @@
 - **Fix:** Every 100 ms a further thread starts, with the paths that are least like the blocked ones. Only a path that itself hangs on the checking host stays unknown. Refusing the start then would let one file server block the recovery of all VMs.
 - **Cost:** Up to 16 threads of a supervisor wait for hung storage, instead of one.
 - **Test:** `FindsFileBetweenPathsThatHang` in tests/unit/libvirt/definition_changes_test.cc.
+
+**Still open,** and expected to fail: `AliasCheckerKnownIssueTest.RefusesTheAliasOfAPathThatHangs`.

@@ -11,3 +11,5 @@ Comparing `ctime` with a stored time was rejected: `chmod -R`, or a backup tool 
 **No fix is possible** for a rollback of the whole file system, followed by a reboot. The host's whole input then equals that of a host that lost power at the earlier time. Only a peer can know better, and the cold-start quorum already asks enough of them for the documented number of stale disks. Asking all would let one dead host block every cold start. A copy over a crashed daemon's files that is newer than its last checkpoint is not detected either.
 
 **Test.** `StateStoreTest.ReportsAnOlderCopyOverTheExistingFiles` failed before.
+
+**Still open,** and expected to fail: `RemovalKnownIssueTest.UndetectedRollbackOfOneVoterLosesNoEntry`.

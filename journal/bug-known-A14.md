@@ -13,3 +13,5 @@
 **Cost.** One new NBD option, and one record in `epochs`.
 
 **Test.** `test_restore_claims_a_shard_on_which_it_starts_no_vm` in `tests/system/test_datastore_takeover.py`.
+
+**Still open,** and expected to fail: `test_restore_claims_a_shard_of_an_earlier_release`.

@@ -16,3 +16,5 @@ lease without a leader, or a retraction that the network loses. An unbounded wai
 **Cost.** A frozen host that a majority has reported, but that is not revoked, resumes about one renewal interval later.
 
 **Test.** `RevocationRaceTest.LeaderIsSuddenlyDelayed` failed in 7 of 960 runs before the fix, and in none after it.
+
+**Still open,** and expected to fail: `RecoveryKnownIssueTest.HostThatResumesAfterALeaseWithoutALeaderIsNotFenced`.

@@ -9,3 +9,5 @@ Only the host's reset ends such a guest's writes. [storage-fence.md](storage-fen
 **known-B9.** A VM whose disk is outside every datastore is not moved when its host loses that storage.
 
 A move needs evidence that another host reaches the storage; otherwise an outage of all hosts would kill every such VM. Only a declaration tells the hosts what to probe, and type `shared` covers any directory or device. `doctor` reports VMs without one.
+
+**Still open,** and expected to fail: `StorageLossKnownIssueTest.HungGuestOnNfsIsRecoveredBesideAHealthyOne`, `StateKnownIssueTest.VmOnAVolumeLeavesAHostThatLostItsStorage`.

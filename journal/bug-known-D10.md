@@ -5,4 +5,5 @@
 - **Cause:** 38 s before the second fault, its 41 s, one lease of 46 s, and a wait of 20 s for the missing host.
 - **Fix:** None. Without the wait, 125 s remain, and the lease cannot be shortened because no voter has its grant record. The
   leader cannot tell the crashed host from one that boots slowly.
-- **Test:** None.
+
+**Still open,** and expected to fail: `RecoveryKnownIssueTest.ResetOfAllHostsDuringARecoveryKeepsItWithinTwoMinutes`.

@@ -7,3 +7,5 @@
 **Fix.** It retries for 5 s, which blocks its caller. A longer shortage still ends the program with status 2.
 
 **Test.** `ProgramSurvivesTemporaryFailureToCreateThread`, which failed before.
+
+**Still open,** and expected to fail: `test_daemon_outlasts_a_shortage_of_threads`.

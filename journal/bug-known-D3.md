@@ -18,3 +18,5 @@ already assumed timers that only the link's return or an outage everywhere reset
 A restart of that daemon within seconds of an election can still lose the timer with aggregated rounds.
 
 **Tests.** The three `ServiceLinkHandoverTest.TimerSurvives...` cases, and the seed in `test_simulator.py`.
+
+**Still open,** and expected to fail: `RecoveryKnownIssueTest.ServiceLinkTimerSurvivesARestartDuringAnElection`.

@@ -9,3 +9,5 @@
   both pass, and a host with 0.4.0 checks nothing: only the released leader could order them, and refusing `If-Match` would end
   `vm set` during the upgrade.
 - **Test:** `EarlierLeaderTest`.
+
+**Still open,** and expected to fail: `EarlierLeaderKnownIssueTest.SimultaneousChangeFailsTheEntityTag`.

@@ -8,3 +8,5 @@
   release is in progress, and one with `ha = false` on a revoked host. `vm enable` repeats the adoption after a restore.
 - **Cost and limits:** A backup that 0.5.0 wrote lacks this information.
 - **Test:** `BackupTest` and `PersistencePropertyTest`.
+
+**Still open,** and expected to fail: `test_restore_of_an_earlier_backup_starts_no_stopped_vm`.

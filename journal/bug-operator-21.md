@@ -10,3 +10,5 @@
 - **Cost and limits:** With a copy of the backup elsewhere, a clock that was set back, and a VM without a disk record, nothing
   shows the earlier restore.
 - **Test:** `RestoredEpochTest`, `DiskRecordTest.RestoreWithAnEarlierClockStartsNothing` and `test_restore_safety.py`.
+
+**Still open,** and expected to fail: `test_restore_of_a_copied_backup_exceeds_the_earlier_epochs`.

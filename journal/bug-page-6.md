@@ -7,3 +7,5 @@
 **Fix.** A later outage ends a finished incident's display, and the page states what each part covers. The total still falls when an earlier incident finishes.
 
 **Test.** `StaleViewTest.NewOutageIsNotShownOnTheTimelineOfAFinishedOne`.
+
+**Still open,** and expected to fail: `ViewKnownIssueTest.RecoveredCountDoesNotFallDuringAnOutage`.

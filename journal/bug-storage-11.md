@@ -13,3 +13,5 @@
 **Cost.** The host also lacks the working unit until it is drained.
 
 **Tests.** `HungGuestOnTwoUnitsIsFencedOnBoth` and `UnitWithAHealthyGuestIsNotFenced` in `tests/unit/storage`.
+
+**Still open,** and expected to fail: `StorageLossKnownIssueTest.HungGuestThatSharesAWorkingUnitIsRecovered`.

@@ -10,3 +10,5 @@
 - **Cost and limits:** To move such a disk to another machine, remove the VM and add it again. A VM that fails before its
   directory's first listing, which takes up to 10 s, has no record, and neither has a backup from 0.5.0.
 - **Test:** `LocalDiskTest`. Only the tester's script covers the hook.
+
+**Still open,** and expected to fail: `StateKnownIssueTest.VmWhoseHostFailsBeforeListingItsLocalDiskBootsNoOtherCopy`.

@@ -25,6 +25,11 @@ def remove_image_lock(lab, path):
     create_file_guest(lab, path.stem)
 
 
+def poll_for_start(lab, previous_epoch):
+    return poll_condition(lambda: (vm := lab.get_vms()["db"])["state"] == "running"
+                          and vm["epoch"] > previous_epoch, 8)
+
+
 def create_link(path):
     link = path.with_suffix(".link")
     link.symlink_to(path)
@@ -131,8 +136,7 @@ def test_vm_restarts_after_the_hot_plug_of_an_export_with_a_higher_epoch(start_g
         <host name='{ip_address}' port='{port}'/></source><target dev='vdb'/></disk>""")
     wait_until(lambda: "extra" in get_stored_xml(lab))
     assert lab.run_cli("vm", "restart", "db").returncode == 0
-    check_promise(poll_condition(
-        lambda: (vm := lab.get_vms()["db"])["state"] == "running" and vm["epoch"] > epoch, 6))
+    check_promise(poll_for_start(lab, epoch))
 
 
 @mark_known_issue("a repeated `host drain --wait` ignores the VMs that have left the host")
@@ -145,3 +149,36 @@ def test_repeated_drain_waits_for_the_start_of_a_moved_vm(start_guest_lab):
                "--wait-timeout-s", 5]
     assert lab.run_cli(*command).returncode != 0
     check_promise(lab.run_cli(*command).returncode != 0)
+
+
+@mark_known_issue("a VM whose guest ends during a block job waits for an operator")
+def test_vm_restarts_after_its_guest_ends_in_a_block_copy(start_guest_lab):
+    lab = start_guest_lab()
+    _, path = start_guest(lab, max_restart=1, max_relocate=0)
+    run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", path.with_suffix(".copy"), "--wait")
+    wait_until(lambda: "db.copy" in get_stored_xml(lab))
+    epoch = lab.get_vms()["db"]["epoch"]
+    os.kill(*find_pids(lab, "db"), signal.SIGKILL)
+    check_promise(poll_for_start(lab, epoch))
+
+
+@mark_known_issue("`virsh snapshot-revert` fails and reboots the guest")
+def test_revert_to_an_internal_snapshot_keeps_the_guest(start_guest_lab):
+    lab = start_guest_lab()
+    xml, raw_path = create_file_guest(lab, "db")
+    path = raw_path.with_suffix(".qcow2")
+    subprocess.run(["qemu-img", "convert", "-O", "qcow2", raw_path, path], check=True)
+    path.chmod(0o666)
+    add_vm(lab, "db", xml.replace("db.img", path.name).replace("cache=", "type='qcow2' cache="))
+    vm = wait_for_state(lab, "db", "running")
+    run_virsh(lab, vm["host"], "snapshot-create-as", "db", "first")
+    with suppress(subprocess.CalledProcessError):
+        run_virsh(lab, vm["host"], "snapshot-revert", "db", "first")
+    check_promise(not poll_condition(lambda: lab.get_vms()["db"]["epoch"] != vm["epoch"], 6))
+
+
+@mark_known_issue("no start checks libvirt's schema, so a misspelled element is ignored")
+def test_definition_with_a_misspelled_element_does_not_start(start_guest_lab):
+    lab = start_guest_lab()
+    add_vm(lab, "db", create_file_guest(lab, "db")[0].replace("</disk>", "<read-only/></disk>"))
+    check_promise(not poll_for_start(lab, previous_epoch=0))

@@ -3,8 +3,10 @@
 import ctypes
 import os
 import shutil
+import signal
 import socket
 import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -13,9 +15,29 @@ import pytest
 
 from block_service import TIMEOUT_S, split_address
 from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
+from libvirt_guests import find_pids
 from qfence_lab.fleet import make_small_fleet
+from qfence_lab.processes import get_program_path
 
 SYS_PIDFD_GETFD = 438
+
+
+@mark_known_issue("hosts that are installed again from `cluster init` found the cluster anew")
+def test_cold_quorum_of_founding_states_loses_no_change(direct_cluster, tmp_path):
+    cluster = direct_cluster
+    cluster.initialize_hosts(4)
+    shutil.copytree(cluster.directory / "hosts", tmp_path / "founding")
+    cluster.start_hosts(1, 2, 3, 4)
+    cluster.wait_for_hosts(1, 2, 3, 4)
+    cluster.get_json("vm", "add", "db", "--memory-mib", 16, "--vcpus", 1)
+    cluster.stop_hosts(1, 2, 3, 4)
+    for number in (1, 2, 3):
+        shutil.rmtree(cluster.get_host_directory(number))
+        shutil.copytree(tmp_path / f"founding/h{number}", cluster.get_host_directory(number))
+    cluster.start_hosts(1, 2, 3)
+    results = [cluster.run_cli("vm", "list", "--json", "--timeout-s", 10, via=number)
+               for number in (1, 2, 3)]
+    check_promise(all(result.returncode != 0 or '"db"' in result.stdout for result in results))
 
 
 @mark_known_issue("a client sends its token to whoever holds a removed host's key")
@@ -93,3 +115,24 @@ def test_host_keeps_its_lease_while_a_killed_daemon_holds_its_ports(start_unchec
         lab.inject("restart", hosts=["r1"])
         check_promise(not poll_condition(
             lambda: lab.get_hosts("r2")["r1-h1"]["state"] != "online", 15))
+
+
+@mark_known_issue("stopping the watchdog kills its host's VMs without a handover")
+def test_stop_of_the_watchdog_kills_no_vm(start_unchecked_lab):
+    document = make_small_fleet(3, vm_count=1, lease_ms=None)
+    document["vms"][0] |= {"live_migration": True}
+    lab = start_unchecked_lab(document)
+    os.kill(lab.hosts[lab.get_vms()["vm-1"]["host"]].watchdog.pid, signal.SIGTERM)
+    check_promise(not poll_condition(lambda: not find_pids(lab, "vm-1"), 5))
+
+
+@mark_known_issue("a program that cannot create a thread for 5 s exits")
+def test_daemon_outlasts_a_shortage_of_threads(direct_cluster):
+    direct_cluster.initialize_hosts(1)
+    # A thread's stack has the size of RLIMIT_STACK, so no thread fits in RLIMIT_AS.
+    with subprocess.Popen(
+            ["prlimit", f"--stack={2**30}", f"--as={2**30}", get_program_path("qfenced"),
+             "--config", direct_cluster.get_host_directory(1) / "qfenced.toml"]) as daemon:
+        has_exited = poll_condition(lambda: daemon.poll() is not None, 10)
+        daemon.kill()
+    check_promise(not has_exited)

@@ -21,19 +21,6 @@ bool keeps_entries_in_cold_start(RaftCluster& cluster, const HostList& hosts,
   return cluster.get_violation().empty();
 }
 
-TEST(QuorumKnownIssueTest, ColdQuorumOfFoundingStatesLosesNoEntry) {
-  RaftCluster cluster({.voter_count = 4});
-  const StoredState founding_state = cluster.get_host(HostId(1)).disk;
-  const HostId leader = cluster.wait_for_convergence(cluster.list_voters());
-  ASSERT_TRUE(cluster.commit_entry(leader));
-  const HostList hosts = cluster.list_voters_except({leader});
-  CHECK_KNOWN_ISSUE(
-      keeps_entries_in_cold_start(
-          cluster, hosts,
-          {{hosts[0], founding_state}, {hosts[1], founding_state}, {hosts[2], founding_state}}),
-      "hosts that are installed again from the output of `cluster init` found the cluster anew");
-}
-
 // Four voters, of which followers[1] is down while followers[2] is removed.
 class RemovalKnownIssueTest : public testing::Test {
  protected:

@@ -162,5 +162,22 @@ TEST(RecoveryKnownIssueTest, HostThatResumesAfterALeaseWithoutALeaderIsNotFenced
                     "a paused host resumes its VMs, and an earlier revocation then commits");
 }
 
+TEST(RecoveryKnownIssueTest, MigrationSurvivesTheSourcesFailureAfterTheTransfer) {
+  RunningCluster cluster;
+  const HostId host = cluster.find_follower();
+  const std::string name = RunningCluster::get_vm_name(host);
+  cluster.get_environment().vm_faults[name].hangs_transfer = true;
+  cluster.commit_change(host, parse_command("migrate_vm { vm: '" + name + "' }"));
+  cluster.advance_time(2s);
+  const Epoch target_epoch = cluster.get_state().find_vm(name)->highest_epoch;
+  cluster.get_host(host).get_daemon().pause_node_thread(1min);
+  cluster.get_environment().vm_faults.erase(name);
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.list_interrupted_hosts().empty(); }, 5s));
+  cluster.get_host(host).cut_power();
+  cluster.advance_time(1min);
+  CHECK_KNOWN_ISSUE(cluster.get_state().find_vm(name)->epoch == target_epoch,
+                    "the VM restarts, although the migration's target has its whole state");
+}
+
 }  // namespace
 }  // namespace qfence

@@ -1,5 +1,6 @@
 // Open bugs that the state machine and the planner show.
 
+#include "core/placement/what_if.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
 #include "unit/known_issues/known_issue.h"
@@ -85,6 +86,34 @@ TEST_F(StateKnownIssueTest, VmOnAVolumeLeavesAHostThatLostItsStorage) {
   lose_datastore_under_vm("<disk type='volume'><source pool='srv' volume='db'/></disk>");
   CHECK_KNOWN_ISSUE(locate_vm("db") != "r1-h1",
                     "a volume, like any disk outside the declared paths, has no storage health");
+}
+
+TEST_F(StateKnownIssueTest, HeadroomCountsNoHostWhoseListingFailed) {
+  start_vm("db", "r1-h1", 1024,
+           make_definition("<interface type='network'><source network='dmz'/></interface>"));
+  for (const char* host : {"r1-h2", "r2-h1", "r2-h2"}) {
+    submit_for_host("report_hypervisor", host, "is_responsive: true");
+  }
+  CHECK_KNOWN_ISSUE(!compute_headroom(get_state()).host_shortfalls.empty(),
+                    "a host whose networks are unknown counts as having all of them");
+}
+
+TEST_F(StateKnownIssueTest, MigrationFreesHugePagesForAQueuedVm) {
+  const std::string fields =
+      "live_migration: true "
+      "libvirt_xml: '<domain><memoryBacking><hugepages/></memoryBacking></domain>'";
+  for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
+    submit_for_host(
+        "report_hypervisor", host,
+        "is_responsive: true offers: ['page-size 2048', 'capacity huge pages of 2048 KiB 2048']");
+    start_vm(fmt::format("on-{}", host), host, 1024, fields);
+  }
+  execute("apply_vms { vms { name: 'db' memory_mib: 2048 vcpus: 1 " + fields + " } }");
+  for (int step = 0; step < 4; ++step) {
+    advance_time(30'000);
+    settle();
+  }
+  CHECK_KNOWN_ISSUE(locate_vm("db") != "queued", "no VM moves to free huge pages");
 }
 
 }  // namespace
