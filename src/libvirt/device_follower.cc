@@ -4,16 +4,15 @@
 #include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
 #include "libvirt/alias_monitor.h"
+#include "libvirt/disk_verifier.h"
+#include "libvirt/marker_writer.h"
 #include "libvirt/running_disks.h"
 #include "libvirt/status_gate.h"
-#include "libvirt/top_image.h"
 
 namespace qfence {
 namespace {
 
 constexpr Duration kCommitTimeout = 900ms;
-// A commit normally takes a tenth of this, so markers are rarely written.
-constexpr Duration kMarkerDelay = 200ms;
 // By then QEMU's monitor holds the command that pauses the guest.
 constexpr Duration kHotPlugStopTimeout = kCommitTimeout + 200ms;
 constexpr Duration kCallRetryInterval = 500ms;
@@ -29,6 +28,11 @@ class DeviceFollower : public SupervisorModule {
 
   MonotonicTime update(MonotonicTime now) override {
     gate_.admit_write(now);
+    // The definition must not follow a target that has opened other disks than its source.
+    if (domain_.is_standby()) {
+      return MonotonicTime::max();
+    }
+    const MonotonicTime query_time = verifier_.update(now);
     observe_domain(now);
     ControlChannel& control = domain_.get_control();
     // Without a commit, a guest that has got another VM's disk stays paused.
@@ -36,22 +40,22 @@ class DeviceFollower : public SupervisorModule {
         has_sent_devices_ ? aliases_.continue_check(now) : MonotonicTime::max();
     domain_.set_problem("aliases", aliases_.get_problem());
     if (has_sent_devices_ && aliases_.has_passed()) {
-      control.send_attribute(guest_attribute::kDevices, devices_);
+      control.send_attribute(guest_attribute::kDevices, report_);
     }
-    if (!is_committed_ && control.get_attribute(guest_attribute::kDevices) == devices_) {
+    if (!is_committed_ && control.get_attribute(guest_attribute::kDevices) == report_) {
       committed_xml_ = follow_devices(committed_xml_, committed_xml_, devices_);
       is_committed_ = true;
       has_uncommitted_disks_ = false;
-      has_unrecorded_switch_ = false;
+      markers_.handle_commit();
     }
-    return std::min(
-        {check_time, stop_until_recorded(now), pause_until_committed(now), secure_disks(now)});
+    return std::min({check_time, query_time, stop_until_recorded(now), pause_until_committed(now),
+                     secure_disks(now)});
   }
 
  private:
   void observe_domain(MonotonicTime now) {
-    const std::string& live_xml = domain_.get_status().live_xml;
-    const bool has_snapshot_job = domain_.get_status().async_job == "snapshot";
+    const std::string live_xml = verifier_.get_corrected_xml();
+    const bool has_snapshot_job = verifier_.may_have_unknown_image();
     if (const std::size_t hash = std::hash<std::string>()(live_xml) + (has_snapshot_job ? 1 : 0);
         live_xml.empty() || std::exchange(live_xml_hash_, hash) == hash) {
       return;
@@ -63,6 +67,8 @@ class DeviceFollower : public SupervisorModule {
         devices != devices_) {
       devices_ = std::move(devices);
       aliases_.set_devices(devices_);
+      report_ = fmt::format("{}{}\"{}", guest_attribute::kDeviceSequencePrefix, ++sequence_,
+                            devices_.substr(std::string_view("<domain").size()));
       change_time_ = now;
       // An earlier report may be committed, also if this one undoes it.
       has_uncommitted_disks_ |= !list_changed_disks(committed_xml_, devices_).empty();
@@ -70,9 +76,8 @@ class DeviceFollower : public SupervisorModule {
           follow_devices(committed_xml_, committed_xml_, devices_) != committed_xml_;
       is_committed_ = !has_sent_devices_;
       secure_time_ = {};
-      if (has_uncommitted_disks_ && devices_.find("<mirror") != std::string::npos) {
-        has_unrecorded_switch_ = true;
-        marker_time_ = now + kMarkerDelay;
+      if (has_uncommitted_disks_) {
+        markers_.handle_change(committed_xml_, devices_, now);
       }
     }
   }
@@ -85,32 +90,14 @@ class DeviceFollower : public SupervisorModule {
   // Invariant: QEMU cannot switch a disk to another image before the committed definition has a
   // <mirror> for it, or the current image has a marker. Either makes a successor refuse its start.
   MonotonicTime stop_until_recorded(MonotonicTime now) {
-    MonotonicTime wakeup_time = update_markers(now);
-    bool must_stop = has_unrecorded_switch_ && awaits_commit();
-    if (awaits_commit() && marked_devices_.empty() && now < change_time_ + kHotPlugStopTimeout) {
+    MonotonicTime wakeup_time = markers_.update(now);
+    bool must_stop = markers_.has_unrecorded_switch() && awaits_commit();
+    if (awaits_commit() && !markers_.has_marked_switch() &&
+        now < change_time_ + kHotPlugStopTimeout) {
       must_stop |= domain_.get_status().state == "running";
       wakeup_time = std::min(wakeup_time, change_time_ + kHotPlugStopTimeout);
     }
     return std::min(wakeup_time, gate_.continue_qemu(must_stop, now));
-  }
-
-  MonotonicTime update_markers(MonotonicTime now) {
-    if (const std::optional<Status> result = marking_.take_result();
-        result && marker_time_ == MonotonicTime::max()) {
-      has_unrecorded_switch_ &= !*result;
-    }
-    if (marking_.is_pending()) {
-      return MonotonicTime::max();
-    }
-    if (has_unrecorded_switch_ && now >= marker_time_) {
-      marker_time_ = MonotonicTime::max();
-      marked_devices_.insert(devices_);
-      marking_.start(std::bind_front(add_switch_markers, devices_));
-    } else if (!has_uncommitted_disks_ && !marked_devices_.empty()) {
-      marking_.start(std::bind_front(remove_switch_markers,
-                                     marked_devices_.extract(marked_devices_.begin()).value()));
-    }
-    return has_unrecorded_switch_ ? marker_time_ : MonotonicTime::max();
   }
 
   // The guest is paused once, so that the operator can overrule it with `virsh resume`.
@@ -165,23 +152,23 @@ class DeviceFollower : public SupervisorModule {
 
   SupervisedDomain& domain_;
   StatusGate gate_;
+  DiskVerifier verifier_{domain_};
+  MarkerWriter markers_;
   AliasMonitor aliases_;
   std::string committed_xml_;  // The VM's libvirt_xml, as far as its devices are concerned.
   std::size_t live_xml_hash_ = 0;
   std::string devices_;
+  std::uint64_t sequence_ = 0;
+  std::string report_;  // devices_ with sequence_.
   bool has_sent_devices_ = false;
   bool is_committed_ = true;
   bool has_uncommitted_disks_ = false;
   bool has_paused_ = false;
-  bool has_unrecorded_switch_ = false;
   MonotonicTime change_time_;
-  MonotonicTime marker_time_;
-  std::set<std::string> marked_devices_;  // The arguments of add_switch_markers().
   std::optional<MonotonicTime> pause_time_;
   MonotonicTime secure_time_ = MonotonicTime::max();
   LibvirtCall suspension_;
   LibvirtCall securing_;
-  LibvirtCall marking_;
 };
 
 }  // namespace

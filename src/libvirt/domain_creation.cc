@@ -114,14 +114,15 @@ std::string_view classify_start_failure(const Error& error) {
   }
   const bool is_disk_error = contains_any(
       error.message, {"-blockdev", "storage file", "backing file", "unable to set user and group"});
-  if (is_disk_error &&
-      contains_any(error.message,
-                   {"Input/output error", "Stale file handle", "Connection refused", "timed out",
-                    "Connection reset", "No route to host", "Network is unreachable",
-                    "Host is down", "endpoint is not connected", "Unexpected end-of-file"})) {
-    return failure_prefix::kStorageUnavailable;
-  }
-  return {};
+  return is_disk_error && is_storage_outage(error.message) ? failure_prefix::kStorageUnavailable
+                                                           : std::string_view();
+}
+
+bool is_storage_outage(std::string_view message) {
+  return contains_any(
+      message, {"Input/output error", "Stale file handle", "Connection refused", "timed out",
+                "Connection reset", "No route to host", "Network is unreachable", "Host is down",
+                "endpoint is not connected", "Unexpected end-of-file"});
 }
 
 }  // namespace qfence

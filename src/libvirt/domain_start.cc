@@ -33,6 +33,20 @@ Result<LibvirtDomain> find_domain_with_retry(const LibvirtDriverOptions& options
   return domain;
 }
 
+// A check that has found a danger makes the refusal final. One that could not be completed is
+// repeated, and the next host must pass it too.
+Status classify_disk_check(Status status) {
+  return std::move(status).map_error([](Error error) {
+    if (error.code != ErrorCode::kSystem) {
+      error.message.insert(0, failure_prefix::kUnsafeStart);
+    } else if (is_storage_outage(error.message)) {
+      error = {ErrorCode::kConflict,
+               std::string(failure_prefix::kStorageUnavailable) + error.message};
+    }
+    return error;
+  });
+}
+
 struct DomainProcesses {
   Process qemu;
   TpmEmulator tpm;  // Unset unless the domain has a persistent TPM.
@@ -63,7 +77,7 @@ Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
                                           const AliasChecker& alias_checker) {
   const pugi::xml_document document = parse_xml(live_xml);
   QFENCE_RETURN_IF_ERROR(check_devices(document, options.get_context()));
-  QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(live_xml));
+  QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(live_xml)));
   Result<DomainProcesses> processes = find_processes(options, domain, live_xml);
   QFENCE_RETURN_IF_ERROR(processes);
   QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.state_directory));
@@ -78,18 +92,19 @@ Status clear_domain_name(const LibvirtDriverOptions& options) {
   if (!xml) {
     return xml.error().code == ErrorCode::kNotFound ? Status() : tl::unexpected(xml.error());
   }
-  if (virDomainIsPersistent(domain->get()) == 1) {
+  const bool is_persistent = virDomainIsPersistent(domain->get()) != 0;
+  if (is_persistent && virDomainIsActive(domain->get()) == 0) {
     return make_error(
         ErrorCode::kConflict,
         "domain {0} has a persistent definition on host {1}, which could start a "
         "second copy; run there: virsh undefine --managed-save --keep-nvram --keep-tpm {0}",
         options.name, options.owner.host);
   }
-  if (!get_managed_epoch(*xml).is_set()) {
+  if (is_persistent || !get_managed_epoch(*xml).is_set()) {
     return make_error(ErrorCode::kConflict,
-                      "an unmanaged domain {0} runs on host {1}; stop it, or add the VM with "
+                      "{2}an unmanaged domain {0} runs on host {1}; stop it, or add the VM with "
                       "adopt_host = \"{1}\"",
-                      options.name, options.owner.host);
+                      options.name, options.owner.host, failure_prefix::kUnsafeStart);
   }
   virDomainDestroy(domain->get());
   return {};
@@ -126,13 +141,14 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   QFENCE_RETURN_IF_ERROR(foreign_disks);
   const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options.uri));
   // Even a paused QEMU can write an image's metadata.
-  QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(xml));
+  QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(xml)));
   // Until the NFS server has expired a dead host, listing a directory can block (image_locks.cc).
   auto open_images = evict_predecessor_with_timeout(xml, options.owner.epoch);
   QFENCE_RETURN_IF_ERROR(open_images);
-  QFENCE_RETURN_IF_ERROR(check_top_images(stored_xml, *foreign_disks));
-  QFENCE_RETURN_IF_ERROR(check_disk_records(stored_xml, options.name, options.owner.epoch));
-  remove_transient_overlays(xml, options.name);
+  QFENCE_RETURN_IF_ERROR(classify_disk_check(check_top_images(stored_xml, *foreign_disks)));
+  QFENCE_RETURN_IF_ERROR(
+      classify_disk_check(check_disk_records(stored_xml, options.name, options.owner.epoch)));
+  remove_transient_overlays(xml);
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   open_images->clear();
   QFENCE_RETURN_IF_ERROR(domain);
@@ -144,6 +160,7 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
     virDomainDestroy(domain->get());
     return tl::unexpected(processes.error());
   }
+  remove_switch_markers(list_exclusive_images(stored_xml));  // They agree with it.
   return attach_processes(std::move(*processes), control);
 }
 
@@ -201,7 +218,9 @@ Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChann
     if (processes) {
       return attach_processes(std::move(*processes), control);
     }
-    if (is_source_gone) {
+    if (is_source_gone || (processes.error().code == ErrorCode::kNotFound &&
+                           control.get_attribute(guest_attribute::kCancelledMigration) ==
+                               std::to_string(options.owner.epoch.get_value()))) {
       return make_error(ErrorCode::kNotFound, "the migration did not arrive: {}",
                         processes.error().message);
     }

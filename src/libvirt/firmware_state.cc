@@ -1,24 +1,17 @@
 #include "libvirt/firmware_state.h"
 
-#include <fcntl.h>
 #include <linux/gfs2_ondisk.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
 
-#include "base/os/threads.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "libvirt/image_locks.h"
 #include "libvirt/storage_object.h"
 
 namespace qfence {
 namespace {
-
-// O_DIRECT would leave no interval, but OVMF programs its flash with one write for each byte.
-constexpr Duration kWritebackInterval = 250ms;
 
 bool has_shared_file_system_type(const std::filesystem::path& path) {
   constexpr auto kSharedTypes =
@@ -78,15 +71,10 @@ Status check_firmware_state(const std::string& live_xml,
   return {};
 }
 
-void start_variable_writeback(const std::string& live_xml) {
-  for (const std::string& path : list_variable_paths(parse_xml(live_xml))) {
-    start_thread("nvram-writeback", [path](const std::stop_token& stop_token) {
-      const FileDescriptor file = open_image(path, O_RDONLY);
-      while (file.is_open() && sleep_unless_stopped(stop_token, kWritebackInterval)) {
-        ::fdatasync(file.get());
-      }
-    }).detach();
-  }
+std::vector<std::string> list_variable_files(const std::string& live_xml) {
+  std::vector<std::string> paths = list_variable_paths(parse_xml(live_xml));
+  std::erase(paths, "");
+  return paths;
 }
 
 }  // namespace qfence

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
@@ -18,8 +19,7 @@ bool has_persistent_tpm(const std::string& xml);
 Status check_firmware_state(const std::string& live_xml,
                             const std::filesystem::path& tpm_directory);
 
-// QEMU never flushes UEFI variables, so a power loss would discard those of the last 30 s. Starts
-// a thread that writes them back, for as long as this process runs.
-void start_variable_writeback(const std::string& live_xml);
+// Returns the files and block devices that hold UEFI variables.
+std::vector<std::string> list_variable_files(const std::string& live_xml);
 
 }  // namespace qfence

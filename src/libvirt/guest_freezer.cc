@@ -8,10 +8,13 @@
 
 #include "base/os/clock.h"
 #include "base/os/files.h"
+#include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/firmware_state.h"
+#include "libvirt/image_access.h"
 #include "libvirt/image_locks.h"
+#include "libvirt/qemu_disks.h"
 #include "watchdog/transport/storage_transport.h"
 
 namespace qfence {
@@ -23,13 +26,6 @@ constexpr Duration kLockCheckInterval = 2s;
 // The kernel can still hold a write that it has reported as failed, and `cont` clears QEMU's
 // record of it. The write counts as gone once the guest has run this long without another failure.
 constexpr Duration kFailedWriteLifetime = 60s;
-
-Result<nlohmann::json> execute_qmp(const LibvirtDomain& domain, const char* command) {
-  return run_monitor_command(domain, fmt::format(R"({{"execute":"{}"}})", command))
-      .map([](const std::string& reply) {
-        return nlohmann::json::parse(reply, nullptr, false)["return"];
-      });
-}
 
 // QEMU answers `stop` after its requests have ended and its caches are flushed. Neither its STOP
 // event nor libvirt's state "paused" waits for that.
@@ -96,6 +92,16 @@ std::vector<int> list_locked_descriptors(const Process& qemu) {
   return inspect_storage_transport(qemu.get_pid()).value_or(StorageTransport()).locked_descriptors;
 }
 
+// The lock on a shareable file blocks no successor.
+bool has_only_shareable_files(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  return list_variable_files(xml).empty() &&
+         std::ranges::all_of(list_disks(document), [](pugi::xml_node disk) {
+           return !is_writable(disk) || disk.child("shareable") ||
+                  !disk.select_node("source[@file or @volume]");
+         });
+}
+
 class GuestFreezer : public SupervisorModule {
  public:
   explicit GuestFreezer(SupervisedDomain& domain) : domain_(domain) {}
@@ -134,7 +140,8 @@ class GuestFreezer : public SupervisorModule {
     has_shared_locks_ = !list_locked_descriptors(domain_.get_qemu()).empty();
     const std::string& xml = domain_.get_status().live_xml;
     image_paths_ = list_image_files(xml);
-    if (image_paths_.empty() && (has_shared_locks_ || has_persistent_tpm(xml))) {
+    if (image_paths_.empty() &&
+        ((has_shared_locks_ && !has_only_shareable_files(xml)) || has_persistent_tpm(xml))) {
       exit_with_line("error cannot freeze: no successor could ask for the guest's file locks");
     }
   }

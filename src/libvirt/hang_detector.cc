@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kAgentProbeInterval = 2s;
 constexpr int kAgentReplyTimeoutSeconds = 5;
+// A probe that takes longer was delayed by libvirtd, so it says nothing about the guest.
+constexpr Duration kMaxProbeDuration = std::chrono::seconds(kAgentReplyTimeoutSeconds) + 1500ms;
 // QEMU answers `stop` once its I/O has ended, and nothing while its watchdog's pause waits for I/O.
 constexpr Duration kHealthyIoDrainTime = 2s;
 // A guest needs this long after a storage outage to catch up.
@@ -41,6 +43,10 @@ MonotonicTime HangDetector::update(bool is_shutting_down, MonotonicTime now) {
                           status.reason == "ioerror" ||
                           (io_drain_.is_pending() && now > io_drain_time_ + kHealthyIoDrainTime);
   outage_end_ = has_outage ? MonotonicTime::max() : std::min(outage_end_, now + kOutageGracePeriod);
+  if (domain_.take_long_stop()) {
+    outage_end_ = std::max(outage_end_, now + kOutageGracePeriod);
+  }
+  const MonotonicTime action_time = watchdog_action_.update(timeout != 0s, now);
   const bool is_excused = now < outage_end_ || is_shutting_down || domain_.is_held() ||
                           domain_.is_resume_due() || domain_.is_resuming() ||
                           !status.async_job.empty();
@@ -48,15 +54,19 @@ MonotonicTime HangDetector::update(bool is_shutting_down, MonotonicTime now) {
       (status.state != "running" && !io_drain_.is_pending())) {
     answer_time_ = now;
   }
-  is_hung_ = !is_excused && (has_watchdog_expired() || now > answer_time_ + timeout);
+  const bool is_agent_silent = silence_time_ > answer_time_ && now > answer_time_ + timeout;
+  is_hung_ = !is_excused && (has_watchdog_expired() || is_agent_silent);
   if (now < outage_end_ && has_watchdog_expired() && !domain_.is_resuming()) {
     domain_.request_resume();
   }
+  if (is_hung_ && timeout == 0s && watchdog_action_.perform_configured_action()) {
+    is_hung_ = false;
+  }
   restart_unless_io_hangs(is_hung_ && may_restart(now), now);
   if (timeout != 0s) {
-    return start_probe(now);
+    return std::min(action_time, start_probe(now));
   }
-  return is_hung_ ? now + kAgentProbeInterval : MonotonicTime::max();
+  return is_hung_ ? now + kAgentProbeInterval : action_time;
 }
 
 bool HangDetector::may_restart(MonotonicTime now) const {
@@ -73,27 +83,23 @@ bool HangDetector::has_watchdog_expired() const {
 }
 
 void HangDetector::collect_probe(MonotonicTime now) {
-  if (const std::optional<Status> result = probe_.take_result();
-      result && (*result || result->error().code != ErrorCode::kConflict)) {
-    has_agent_answered_ |= result->has_value();
+  if (probe_.is_pending() && now > probe_start_time_ + kMaxProbeDuration) {
     answer_time_ = now;
+  }
+  if (const std::optional<Status> result = probe_.take_result()) {
+    has_agent_answered_ |= result->has_value();
+    (!*result && result->error().code == ErrorCode::kConflict ? silence_time_ : answer_time_) = now;
   }
 }
 
-// QEMU's default action resets the guest, also during a storage outage and at any rate.
 MonotonicTime HangDetector::start_probe(MonotonicTime now) {
   if (now < probe_time_) {
     return probe_time_;
   }
   probe_time_ = now + kAgentProbeInterval;
   if (!probe_.is_pending() && !domain_.is_held() && domain_.get_status().state == "running") {
-    probe_.start(domain_.get_options(), [this](const LibvirtDomain& domain) {
-      has_set_watchdog_action_ =
-          has_set_watchdog_action_ ||
-          run_monitor_command(domain,
-                              R"({"execute":"set-action","arguments":{"watchdog":"pause"}})");
-      return ping_agent(domain);
-    });
+    probe_start_time_ = now;
+    probe_.start(domain_.get_options(), ping_agent);
   }
   return probe_time_;
 }

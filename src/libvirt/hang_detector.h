@@ -1,6 +1,7 @@
 #pragma once
 
 #include "libvirt/supervisor_module.h"
+#include "libvirt/watchdog_action.h"
 
 namespace qfence {
 
@@ -27,12 +28,14 @@ class HangDetector {
   MonotonicTime start_time_ = MonotonicTime::max();
   // Of the agent's last answer, or of the last event that excuses its silence.
   MonotonicTime answer_time_;
+  MonotonicTime silence_time_;  // When libvirtd last reported that the agent does not answer.
   bool has_agent_answered_ = false;
-  MonotonicTime outage_end_;  // Until then, a storage outage explains a hang.
+  MonotonicTime outage_end_;  // Until then, a storage outage or a stop of QEMU explains a hang.
   bool is_hung_ = false;
   MonotonicTime probe_time_;
+  MonotonicTime probe_start_time_;
   MonotonicTime io_drain_time_;
-  std::atomic<bool> has_set_watchdog_action_ = false;
+  WatchdogAction watchdog_action_{domain_};
   LibvirtCall probe_;
   LibvirtCall io_drain_;
 };

@@ -1,8 +1,6 @@
 #include "libvirt/image_locks.h"
 
 #include <fcntl.h>
-#include <sys/fsuid.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -15,6 +13,7 @@
 
 #include "base/os/clock.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "libvirt/image_access.h"
 
 namespace qfence {
 namespace {
@@ -26,6 +25,7 @@ constexpr off_t kQemuLockLength = 200;
 constexpr off_t kAnnouncementOffset = off_t{1} << 40;
 // The locks of a dead host last until the server's lease ends; the start is then retried.
 constexpr Duration kEvictionTimeout = 1500ms;
+constexpr std::string_view kTransientInfix = ".TRANSIENT-";
 constexpr Duration kEvictionPollInterval = 25ms;
 
 // A length of 0 extends to the end.
@@ -44,15 +44,6 @@ int read_first_block(const FileDescriptor& file) {
   return ::pread(file.get(), block.data(), block.size(), 0) >= 0 ? 0 : errno;
 }
 
-// The NFS client requests no delegation for an open with O_DIRECT.
-FileDescriptor open_without_delegation(const std::string& path, int flags) {
-  FileDescriptor file(::open(path.c_str(), flags | O_DIRECT | O_CLOEXEC));
-  if (file.is_open() ? ::fcntl(file.get(), F_SETFL, flags) != 0 : errno == EINVAL) {
-    file.reset(::open(path.c_str(), flags | O_CLOEXEC));
-  }
-  return file;
-}
-
 }  // namespace
 
 std::vector<std::string> list_image_files(const std::string& xml) {
@@ -63,24 +54,24 @@ std::vector<std::string> list_image_files(const std::string& xml) {
            "/domain/os/nvram/source/@file | /domain/os/nvram/text()")) {
     paths.emplace_back(match.attribute() ? match.attribute().value() : match.node().value());
   }
+  for (std::string& path : list_transient_overlays(xml)) {
+    paths.push_back(std::move(path));
+  }
   return paths;
 }
 
-FileDescriptor open_image(const std::string& path, int flags) {
-  // stat() caches the name. An NFS open of an uncached name that waits for a delegation's recall
-  // blocks every listing of its directory on this host.
-  struct stat status{};
-  const bool has_status = ::stat(path.c_str(), &status) == 0;
-  FileDescriptor file = open_without_delegation(path, flags);
-  // With root_squash, root has no access. The file system ids belong to this thread alone.
-  if (!file.is_open() && errno == EACCES && has_status) {
-    const auto group = static_cast<gid_t>(::setfsgid(status.st_gid));
-    const auto user = static_cast<uid_t>(::setfsuid(status.st_uid));
-    file = open_without_delegation(path, flags);
-    ::setfsuid(user);
-    ::setfsgid(group);
+std::vector<std::string> list_transient_overlays(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  const std::string suffix =
+      std::string(kTransientInfix) + document.child("domain").child_value("name");
+  std::vector<std::string> paths;
+  for (const pugi::xpath_node& match :
+       document.select_nodes("/domain/devices/disk[transient]/source/@file")) {
+    // A running domain has the overlay as its source.
+    const std::string path = match.attribute().value();
+    paths.push_back(path.ends_with(suffix) ? path : path + suffix);
   }
-  return file;
+  return paths;
 }
 
 Result<std::vector<FileDescriptor>> evict_predecessor(const std::string& xml, Epoch epoch) {
@@ -124,8 +115,11 @@ Status check_image_locks(const Process& qemu, const std::vector<int>& descriptor
     std::error_code error;
     const std::string path =
         std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", copy.get()), error);
-    if (read_first_block(copy) == EIO &&
-        read_first_block(open_image(path, O_RDONLY | O_DIRECT)) == 0) {
+    const int read_error = read_first_block(copy);
+    if (read_error == ESTALE && path.find(kTransientInfix) != std::string::npos) {
+      return make_error(ErrorCode::kConflict, "the previous host's libvirtd has deleted {}", path);
+    }
+    if (read_error == EIO && read_first_block(open_image(path, O_RDONLY | O_DIRECT)) == 0) {
       return make_error(ErrorCode::kConflict, "the file server has expired QEMU's lock on {}",
                         path);
     }

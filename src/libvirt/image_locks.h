@@ -17,6 +17,8 @@ namespace qfence {
 
 // The files that only this domain writes: its disk images and its UEFI variables.
 std::vector<std::string> list_image_files(const std::string& xml);
+// Those of them that hold the writes to <transient/> disks.
+std::vector<std::string> list_transient_overlays(const std::string& xml);
 
 // Announces `epoch` on each file that another QEMU has locked, and waits briefly for those locks to
 // end. Call it before the domain is created. Fails if a writer remains: QEMU would refuse that
@@ -27,9 +29,6 @@ std::vector<std::string> list_image_files(const std::string& xml);
 // get one as it restores the image's owner, and a lost recall costs the server's whole lease.
 Result<std::vector<FileDescriptor>> evict_predecessor(const std::string& xml, Epoch epoch);
 
-// Returns nothing if `path` cannot be opened, also as its owner. Requests no NFS delegation, which
-// would delay each writer of the file by the server's lease if this host fails.
-FileDescriptor open_image(const std::string& path, int flags);
 bool has_successor(const FileDescriptor& image, Epoch epoch);
 
 // Fails if the NFS server has expired the lock of one of QEMU's `descriptors`. The client then

@@ -2,8 +2,10 @@
 
 #include <sstream>
 
+#include "base/os/clock.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/domain_start.h"
+#include "libvirt/qemu_disks.h"
 
 namespace qfence {
 namespace {
@@ -48,6 +50,12 @@ Status migrate_domain(const LibvirtDriverOptions& options, const std::string& ar
                     "migrate to " + target.host);
 }
 
+// A migration would end with a resume of such a guest.
+bool is_deliberately_stopped(const DomainStatus& status) {
+  return status.state == "crashed" || status.state == "pmsuspended" ||
+         (status.state == "paused" && (status.reason == "user" || status.reason == "panicked"));
+}
+
 class MigrationSender : public SupervisorModule {
  public:
   explicit MigrationSender(SupervisedDomain& domain) : domain_(domain) {}
@@ -56,11 +64,14 @@ class MigrationSender : public SupervisorModule {
     if (line.starts_with("send ")) {
       arguments_ = line.substr(line.find(' '));
       is_sending_ = true;
-    } else if (line == "resume") {
+      order_time_ = read_monotonic_time();
+      std::istringstream(arguments_) >> target_epoch_ >> target_epoch_ >> target_epoch_;
+    } else if (line == "resume" && !domain_.is_standby()) {
       arguments_.clear();
       is_sending_ = false;
       is_cancelled_ = migration_.is_pending();
-      domain_.request_resume(true);
+      is_resume_ordered_ = true;
+      outcome_deadline_.reset();
     } else if (line.starts_with("freeze ") && migration_.is_pending() &&
                !std::exchange(is_cancelled_, true)) {
       ControlChannel::send_line("send_failed the source's lease was not renewed in time");
@@ -68,37 +79,135 @@ class MigrationSender : public SupervisorModule {
   }
 
   MonotonicTime update(MonotonicTime now) override {
-    collect_result(0s);
-    domain_.set_hold(kMigrationHold, false);
-    // Another hold may stand for disks that the target's definition lacks.
-    if (!arguments_.empty() && !migration_.is_pending() && !domain_.is_held() &&
-        !domain_.is_resuming() && !domain_.is_resume_due()) {
-      begin_migration(now);
+    if (is_sending_ && domain_.get_control().get_attribute(guest_attribute::kCancelledMigration) ==
+                           target_epoch_) {
+      arguments_.clear();
+      is_cancelled_ = migration_.is_pending();
     }
+    compare_disks();
+    collect_result(0s);
+    continue_source();
+    domain_.set_hold(kMigrationHold, false);
+    const MonotonicTime begin_time = begin_when_ready(now);
     domain_.set_hold(kMigrationHold,
                      (is_sending_ && arguments_.empty()) || migration_.is_pending());
-    return std::min(sample_progress(now), abort_unordered_migration(now));
+    return std::min(
+        {begin_time, resolve_outcome(now), sample_progress(now), abort_unordered_migration(now)});
   }
 
-  void handle_exit() override { collect_result(kMigrationResultTimeout); }
+  void handle_exit() override {
+    collect_result(kMigrationResultTimeout);
+    // The guest has not run since it was paused for the last step. A target that lacks a part of
+    // its state cannot resume, so the VM then restarts.
+    if (outcome_deadline_ && is_paused_by_migration()) {
+      report_completion();
+    }
+  }
 
  private:
-  void begin_migration(MonotonicTime now) {
+  bool is_paused_by_migration() const {
+    const DomainStatus& status = domain_.get_status();
+    return status.async_job == "migration out" && status.state != "running";
+  }
+
+  MonotonicTime begin_when_ready(MonotonicTime now) {
+    if (arguments_.empty()) {
+      return MonotonicTime::max();
+    }
+    const DomainStatus& status = domain_.get_status();
+    // Another hold may stand for disks that the definition lacks.
+    const bool is_ready = !migration_.is_pending() && !domain_.is_held() &&
+                          !domain_.is_resuming() && !domain_.is_resume_due() &&
+                          status.async_job != "snapshot" &&
+                          domain_.get_disk_view() != DiskView::kUnconfirmed;
+    if (!is_ready && now < order_time_ + kMigrationStallTimeout) {
+      return order_time_ + kMigrationStallTimeout;
+    }
+    const std::string arguments = std::exchange(arguments_, {});
+    if (!is_ready) {
+      ControlChannel::send_line(
+          fmt::format("send_failed the domain was busy for {} s", kMigrationStallTimeout / 1s));
+    } else if (domain_.get_disk_view() == DiskView::kWrong) {
+      ControlChannel::send_line(
+          "send_failed libvirtd names other disks than QEMU uses; run `qfence vm relocate`");
+    } else if (is_deliberately_stopped(status)) {
+      ControlChannel::send_line(
+          fmt::format("send_failed the guest is {} ({}); resume it, or run `qfence vm relocate`",
+                      status.state, status.reason));
+    } else {
+      begin_migration(arguments, now);
+    }
+    return MonotonicTime::max();
+  }
+
+  void begin_migration(const std::string& arguments, MonotonicTime now) {
     owns_job_ = true;
     processed_bytes_ = 0;
     progress_time_ = now;
+    disk_signature_ = get_disk_signature(domain_.get_status().live_xml);
+    target_disks_ = DiskView::kUnconfirmed;
     const LibvirtDriverOptions& options = domain_.get_options();
-    migration_.start(options, std::bind_front(migrate_domain, std::cref(options),
-                                              std::exchange(arguments_, {})));
+    migration_.start(options, std::bind_front(migrate_domain, std::cref(options), arguments));
+  }
+
+  // libvirt accepts any disks in the target's XML, and they can change between its reading and the
+  // start of libvirt's job. QEMU is stopped until this has seen the first status of that job.
+  void compare_disks() {
+    if (!migration_.is_pending() || target_disks_ != DiskView::kUnconfirmed) {
+      return;
+    }
+    const DomainStatus& status = domain_.get_status();
+    if (get_disk_signature(status.live_xml) != disk_signature_ ||
+        domain_.get_disk_view() != DiskView::kCorrect) {
+      target_disks_ = DiskView::kWrong;
+      if (!std::exchange(is_cancelled_, true)) {
+        ControlChannel::send_line(
+            "send_failed its disks changed, or libvirtd restarted, as the migration began");
+      }
+    } else if (status.async_job == "migration out") {
+      target_disks_ = DiskView::kCorrect;
+    }
+  }
+
+  [[noreturn]] void report_completion() const {
+    exit_with_line(target_disks_ == DiskView::kCorrect
+                       ? "migrated"
+                       : "error the migration's target may have opened obsolete disks");
   }
 
   void collect_result(Duration timeout) {
     const std::optional<Status> result = migration_.take_result(timeout);
     if (result && *result) {
-      exit_with_line("migrated");
+      report_completion();
     }
-    if (result && !std::exchange(is_cancelled_, false)) {
+    if (!result || std::exchange(is_cancelled_, false)) {
+      return;
+    }
+    if (result->error().code == ErrorCode::kUnknownOutcome && is_paused_by_migration()) {
+      outcome_deadline_ = read_monotonic_time() + kMigrationResultTimeout;
+    } else {
       ControlChannel::send_line("send_failed " + result->error().message);
+    }
+  }
+
+  // A report of the failure kills the target, which may hold the only copy of the guest. So it
+  // waits until the next libvirtd has kept the source.
+  MonotonicTime resolve_outcome(MonotonicTime now) {
+    if (outcome_deadline_ && (!is_paused_by_migration() || now >= *outcome_deadline_)) {
+      outcome_deadline_.reset();
+      ControlChannel::send_line("send_failed the connection to libvirtd broke");
+    }
+    return outcome_deadline_.value_or(MonotonicTime::max());
+  }
+
+  void continue_source() {
+    if (migration_.is_pending() || !std::exchange(is_resume_ordered_, false)) {
+      return;
+    }
+    if (is_deliberately_stopped(domain_.get_status())) {
+      ControlChannel::send_line("running");
+    } else {
+      domain_.request_resume(true);
     }
   }
 
@@ -143,7 +252,8 @@ class MigrationSender : public SupervisorModule {
       domain_.get_control().send_attribute(guest_attribute::kForeignMigration,
                                            is_foreign ? "1" : "");
     }
-    if (migration_.is_pending() ? !is_cancelled_ : !has_job) {
+    // Until the migration's job has begun, the abort would hit another one, such as a snapshot.
+    if (!has_job || (migration_.is_pending() && !is_cancelled_) || outcome_deadline_) {
       return MonotonicTime::max();
     }
     if (now >= abort_time_) {
@@ -161,7 +271,13 @@ class MigrationSender : public SupervisorModule {
   std::string arguments_;      // Of a migration that has not begun.
   bool is_sending_ = false;    // From `send` until `resume`.
   bool is_cancelled_ = false;  // migration_ is pending, and its failure needs no report.
+  std::string target_epoch_;   // The third argument of the latest `send`.
+  bool is_resume_ordered_ = false;
   bool owns_job_ = false;
+  std::string disk_signature_;  // From before the target's XML was read.
+  DiskView target_disks_ = DiskView::kUnconfirmed;
+  std::optional<MonotonicTime> outcome_deadline_;  // Set while the outcome is unknown.
+  MonotonicTime order_time_;
   virDomainJobInfo job_{};  // Belongs to sampling_ while that is pending.
   std::uint64_t processed_bytes_ = 0;
   MonotonicTime progress_time_;

@@ -6,6 +6,8 @@
 #include <fstream>
 
 #include "formats/domain_xml/disk_elements.h"
+#include "libvirt/native_io.h"
+#include "libvirt/qemu_disks.h"
 
 namespace qfence {
 namespace {
@@ -17,8 +19,8 @@ bool has_foreign_modes(pugi::xml_node disk) {
          get_attribute(disk.child("driver"), "io") != "native";
 }
 
-// A kill ends a thread's wait for a write to a network file system, but not the write. Only on
-// NFSv4 with the server's locks does QEMU's exit still wait for the server, to release its lock.
+// A kill ends a thread's wait for a write to a network file system, but not the write. On NFSv4
+// it also releases the image's lock, so the server then accepts that write at any time.
 bool can_write_outlive_thread(const std::string& path) {
   struct stat status{};
   if (::stat(path.c_str(), &status) != 0) {
@@ -32,52 +34,42 @@ bool can_write_outlive_thread(const std::string& path) {
     };
     if (contains(device)) {
       return contains(" - nfs ") || contains(" - cifs ") || contains(" - smb3 ") ||
-             contains(" - ceph ") || (contains(" - nfs4 ") && !contains("local_lock=none"));
+             contains(" - ceph ") || contains(" - nfs4 ");
     }
   }
   return false;
 }
 
-// An option that is left out returns to its default, so this repeats those that libvirt sets.
-Status enable_direct_io(const LibvirtDomain& domain, pugi::xml_node disk) {
-  const pugi::xml_node source = disk.child("source");
-  std::string path;
-  for (const char character : get_source_path(source)) {
-    path += character == '"' || character == '\\' ? std::string{'\\', character}
-                                                  : std::string{character};
+Status change_disk_modes(const LibvirtDomain& domain, pugi::xml_node disk) {
+  // With cache='unsafe' a reopening would not flush the pages that are already dirty.
+  if (get_attribute(disk.child("driver"), "io") == "io_uring" ||
+      get_attribute(disk.child("driver"), "cache") == "unsafe") {
+    return make_error(ErrorCode::kConflict, "a running QEMU cannot leave that mode");
   }
-  const std::string io = get_attribute(disk.child("driver"), "io");
-  return run_monitor_command(
-             domain,
-             fmt::format(
-                 R"({{"execute":"blockdev-reopen","arguments":{{"options":[{{"driver":"{}","filename":"{}",)"
-                 R"("node-name":"libvirt-{}-storage",{}"auto-read-only":true,"discard":"unmap",)"
-                 R"("cache":{{"direct":true,"no-flush":false}}}}]}}}})",
-                 source.attribute("dev") ? "host_device" : "file", path,
-                 source.attribute("index").as_uint(), io.empty() ? "" : R"("aio":"threads",)"))
-      .map([](const std::string& /*reply*/) {});
+  if (can_write_outlive_thread(get_source_path(disk.child("source")))) {
+    return enable_native_io(std::bind_front(execute_qmp, std::cref(domain)), disk);
+  }
+  if (!has_direct_io(disk)) {
+    QFENCE_RETURN_IF_ERROR(
+        execute_qmp(domain, "blockdev-reopen",
+                    {{"options", nlohmann::json::array({make_storage_node_options(disk)})}}));
+  }
+  return {};
 }
 
 Status secure_disk(const LibvirtDomain& domain, pugi::xml_node disk) {
-  constexpr const char* kRemedy =
-      "set cache='none' and io='native', by a restart or by a live migration with new XML";
+  const Status status = change_disk_modes(domain, disk);
+  if (status) {
+    return {};
+  }
   const pugi::xml_node driver = disk.child("driver");
-  const std::string path = get_source_path(disk.child("source"));
-  // With cache='unsafe' the reopening would not flush the pages that are already dirty.
-  if (get_attribute(driver, "io") == "io_uring" || get_attribute(driver, "cache") == "unsafe" ||
-      can_write_outlive_thread(path)) {
-    return make_disk_error(
-        disk,
-        fmt::format("with cache='{}' and io='{}' on this storage, a write can outlive QEMU; {}",
-                    driver.attribute("cache").as_string("default"),
-                    driver.attribute("io").as_string("threads"), kRemedy));
-  }
-  if (const Status status = has_direct_io(disk) ? Status() : enable_direct_io(domain, disk);
-      !status) {
-    return make_disk_error(disk, fmt::format("the host's page cache outlives a fenced VM; {} ({})",
-                                             kRemedy, status.error().message));
-  }
-  return {};
+  return make_disk_error(
+      disk,
+      fmt::format("with cache='{}' and io='{}' on this storage, a write can outlive QEMU; set "
+                  "cache='none' and io='native', by a restart or by a live migration with new "
+                  "XML ({})",
+                  driver.attribute("cache").as_string("default"),
+                  driver.attribute("io").as_string("threads"), status.error().message));
 }
 
 }  // namespace

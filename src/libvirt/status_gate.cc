@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kWriterPollInterval = 200ms;
 // Applies if nobody held the lock on driver.pid as the write began: libvirtd had just died.
 constexpr Duration kUnknownWriterTimeout = 5s;
+constexpr Duration kLongStopTime = 1s;
 constexpr const char* kTemporarySuffix = ".qfence";
 
 bool is_file_at(const FileDescriptor& file, const std::filesystem::path& path) {
@@ -55,17 +56,29 @@ void StatusGate::admit_write(MonotonicTime now) {
     return;
   }
   if (acquire_lease_unless_written(now)) {
+    if (write_ && write_->status_version == read_status_version()) {
+      domain_.count_lost_status();
+    }
     write_.reset();
     domain_.reload_status();
   } else if (!write_) {
-    begin_write(now);  // This write began before the first lease.
+    begin_write(now);
+    write_->status_version.clear();  // This write began before the first lease, and may have ended.
   }
 }
 
 void StatusGate::begin_write(MonotonicTime now) {
-  stop_qemu();
-  write_ = {.start_time = now, .writer = find_libvirtd(path_.parent_path())};
+  stop_qemu(now);
+  write_ = {.start_time = now,
+            .writer = find_libvirtd(path_.parent_path()),
+            .status_version = read_status_version()};
   lease_ = {};
+}
+
+std::string StatusGate::read_status_version() const {
+  struct stat status{};
+  ::stat((path_.parent_path() / path_.stem()).c_str(), &status);
+  return fmt::format("{} {} {}", status.st_ino, status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
 bool StatusGate::is_writer_alive(MonotonicTime now) const {
@@ -101,8 +114,9 @@ bool StatusGate::acquire_lease_unless_written(MonotonicTime now) {
 }
 
 // A second SIGSTOP could follow the watchdog's SIGCONT, and nobody would then continue QEMU.
-void StatusGate::stop_qemu() {
+void StatusGate::stop_qemu(MonotonicTime now) {
   if (domain_.get_qemu().read_state() != 'T') {
+    stop_time_ = has_stopped_qemu_ ? stop_time_ : now;
     has_stopped_qemu_ = domain_.get_qemu().send_signal(SIGSTOP);
   }
 }
@@ -110,8 +124,11 @@ void StatusGate::stop_qemu() {
 MonotonicTime StatusGate::continue_qemu(bool must_stop, MonotonicTime now) {
   const bool is_writing = is_writer_alive(now);
   if (must_stop || is_writing) {
-    stop_qemu();
+    stop_qemu(now);
   } else if (std::exchange(has_stopped_qemu_, false)) {
+    if (now - stop_time_ >= kLongStopTime) {
+      domain_.record_long_stop();
+    }
     domain_.get_qemu().send_signal(SIGCONT);
   }
   return is_writing ? now + kWriterPollInterval : MonotonicTime::max();

@@ -22,18 +22,21 @@ class StatusGate {
   struct Write {
     MonotonicTime start_time;
     std::optional<pid_t> writer;
+    std::string status_version;  // Of the status that it replaces.
   };
 
   void begin_write(MonotonicTime now);
+  std::string read_status_version() const;
   bool is_writer_alive(MonotonicTime now) const;
   bool acquire_lease_unless_written(MonotonicTime now);
-  void stop_qemu();
+  void stop_qemu(MonotonicTime now);
 
   SupervisedDomain& domain_;
   std::filesystem::path path_;
   FileDescriptor lease_;
   // No lease blocks the write that follows this one, so QEMU stays stopped for as long as it hangs.
   std::optional<Write> write_;
+  MonotonicTime stop_time_;
   bool has_stopped_qemu_ = false;  // False also if the watchdog's SIGSTOP came first.
 };
 

@@ -12,7 +12,8 @@ constexpr Duration kFirstResumeTimeout = 20s;
 Status resume_unless_running(const LibvirtDomain& domain) {
   int state = VIR_DOMAIN_NOSTATE;
   virDomainGetState(domain.get(), &state, nullptr, 0);
-  return state == VIR_DOMAIN_RUNNING
+  // libvirt refuses to resume a guest that has suspended itself.
+  return state == VIR_DOMAIN_RUNNING || state == VIR_DOMAIN_PMSUSPENDED
              ? Status()
              : check_call(virDomainResume(domain.get()), "resume the domain");
 }

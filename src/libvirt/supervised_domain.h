@@ -15,6 +15,9 @@ namespace qfence {
 // not wait for a thread that is blocked in libvirt.
 [[noreturn]] void exit_with_line(const std::string& line);
 
+// Whether libvirt names the disks that QEMU uses.
+enum class DiskView { kCorrect, kUnconfirmed, kWrong };
+
 // A domain that the watchdog has attached. It is the only place that resumes the guest.
 class SupervisedDomain {
  public:
@@ -29,6 +32,17 @@ class SupervisedDomain {
   const DomainStatus& get_status() const { return status_; }
   // False for a launch or a migration target until its first resume has succeeded.
   bool has_run() const { return has_run_; }
+  // True for a migration target until it has become the VM's instance.
+  bool is_standby() const { return is_standby_; }
+  void end_standby() { is_standby_ = false; }
+  DiskView get_disk_view() const { return disk_view_; }
+  void set_disk_view(DiskView view) { disk_view_ = view; }
+  // Counts the writes that libvirtd began and that did not replace the status.
+  std::uint64_t get_lost_status_count() const { return lost_status_count_; }
+  void count_lost_status() { ++lost_status_count_; }
+  // A signal has stopped QEMU for so long that the guest's timers may have expired.
+  void record_long_stop() { had_long_stop_ = true; }
+  bool take_long_stop() { return std::exchange(had_long_stop_, false); }
 
   // Reports one of the texts that are not empty as the VM's problem. `name` identifies the caller.
   void set_problem(const std::string& name, const std::string& text);
@@ -57,6 +71,10 @@ class SupervisedDomain {
   std::set<std::string> holds_;
   std::map<std::string, std::string> problems_;
   bool has_run_ = options_.is_adoption;
+  bool is_standby_ = !options_.standby_uri.empty();
+  DiskView disk_view_ = DiskView::kCorrect;
+  std::uint64_t lost_status_count_ = 0;
+  bool had_long_stop_ = false;
   bool should_resume_ = false;
   bool should_report_ = false;
   MonotonicTime retry_time_;

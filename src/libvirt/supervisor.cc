@@ -15,11 +15,13 @@
 #include "libvirt/domain_creation.h"
 #include "libvirt/domain_releaser.h"
 #include "libvirt/domain_start.h"
-#include "libvirt/firmware_state.h"
+#include "libvirt/firmware_writeback.h"
 #include "libvirt/guest_freezer.h"
 #include "libvirt/guest_monitor.h"
+#include "libvirt/incoming_migration.h"
 #include "libvirt/inspection_gate.h"
 #include "libvirt/outgoing_migration.h"
+#include "libvirt/owner_keeper.h"
 #include "libvirt/status_watch.h"
 
 namespace qfence {
@@ -33,10 +35,13 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
   modules.push_back(make_guest_freezer(domain));
   modules.push_back(make_device_follower(domain));
   modules.push_back(make_migration_sender(domain));
+  modules.push_back(make_migration_receiver(domain));
   modules.push_back(make_inspection_gate(domain));
   modules.push_back(make_guest_monitor(domain));
   modules.push_back(make_domain_releaser(domain));
   modules.push_back(make_disk_recorder(domain));
+  modules.push_back(make_owner_keeper(domain));
+  modules.push_back(make_firmware_writeback(domain));
   return modules;
 }
 
@@ -80,8 +85,6 @@ void wait_for_event(SupervisedDomain& domain, int wakeup_descriptor, StatusWatch
 [[noreturn]] void run_until_exit(SupervisedDomain& domain, int wakeup_descriptor,
                                  StatusWatch& watch) {
   const SupervisorModules modules = make_modules(domain);
-  domain.reload_status();
-  start_variable_writeback(domain.get_status().live_xml);
   while (!domain.get_qemu().has_exited()) {
     domain.reload_status();
     while (const std::optional<std::string> line = domain.get_control().take_line()) {

@@ -7,7 +7,9 @@
 #include "core/agent/io_drain.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/guests/migration_abort.h"
 #include "formats/domain_xml/guest_attributes.h"
+#include "formats/domain_xml/live_devices.h"
 
 namespace qfence {
 namespace {
@@ -29,6 +31,14 @@ cluster_pb::GuestCondition read_condition(const InstanceReport& report) {
   return condition;
 }
 
+// Returns 0 if `devices` has no number, or if the state cannot store it.
+std::uint64_t get_device_sequence(const ClusterState& state, const std::string& devices) {
+  constexpr std::string_view kPrefix = guest_attribute::kDeviceSequencePrefix;
+  return state.has_feature_version(2) && devices.starts_with(kPrefix)
+             ? std::strtoull(&devices[kPrefix.size()], nullptr, 10)
+             : 0;
+}
+
 InstanceAttributes make_guest_attributes(const ClusterState& state, const Host& host,
                                          const Vm& vm) {
   constexpr std::uint32_t kDefaultRestartIntervalMs = 600'000;
@@ -43,6 +53,13 @@ InstanceAttributes make_guest_attributes(const ClusterState& state, const Host& 
   attributes.emplace(guest_attribute::kLostStorage, has_lost_storage(state, vm, host) ? "1" : "0");
   attributes.emplace(guest_attribute::kGuestTimeout, std::to_string(spec.guest_timeout_ms()));
   attributes.emplace(guest_attribute::kMinUptime, std::to_string(was_hung ? interval_ms : 0));
+  if (vm.origin == InstanceOrigin::kMigration) {
+    attributes.emplace(guest_attribute::kSourceDevices, extract_devices(spec.libvirt_xml()));
+  }
+  if (may_complete_during_abort(state, vm)) {
+    attributes.emplace(guest_attribute::kCancelledMigration,
+                       std::to_string(vm.highest_epoch.get_value()));
+  }
   std::string& release = attributes[std::string(guest_attribute::kRelease)];
   if (is_being_released(vm)) {
     release = guest_attribute::kDetach;
@@ -82,17 +99,22 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
   const cluster_pb::GuestCondition& stored_condition = get_guest_status(vm).condition();
   cluster_pb::ReportGuest guest;
   *guest.mutable_condition() = is_stopped ? stored_condition : read_condition(*report);
+  guest.mutable_condition()->set_device_sequence(stored_condition.device_sequence());
   guest.set_has_escaped(is_stopped &&
                         !find_guest_attribute(*report, guest_attribute::kForeignMigration).empty());
   if (const std::string devices = find_guest_attribute(*report, guest_attribute::kDevices);
       !devices.empty()) {
     const Result<std::string> xml = compute_followed_xml(state, vm, devices);
+    // An equal definition is not enough: an earlier report may be in flight, or committed beyond
+    // this host's state. The commit of this one bars and replaces it.
+    const std::uint64_t sequence = get_device_sequence(state, devices);
     if (!xml) {
       guest.mutable_condition()->set_problem(sanitize_text(xml.error().message));
-    } else if (*xml == vm.spec->libvirt_xml()) {
+    } else if (*xml == vm.spec->libvirt_xml() && sequence == stored_condition.device_sequence()) {
       update.attributes.emplace(guest_attribute::kDevices, devices);
     } else {
       guest.set_devices(devices);
+      guest.mutable_condition()->set_device_sequence(sequence);
       guest.set_device_report_count(get_guest_status(vm).device_report_count());
     }
   }

@@ -10,6 +10,7 @@
 #include "core/state/commands.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
+#include "core/state/guests/migration_abort.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/guest_attributes.h"
 
@@ -24,6 +25,8 @@ constexpr Duration kHeldWriteTimeout = 30s;
 constexpr Duration kOverdueKillTimeWithoutStorage = 5s;
 // Limits shutdown_timeout_ms for a guest that has had no network for service_link_timeout_ms.
 constexpr Duration kServiceHandoverShutdownTimeout = 5s;
+// libvirt ends the target when the source aborts. A target that remains for this long is killed.
+constexpr Duration kMigrationAbortTimeout = 10s;
 
 Duration get_shutdown_timeout(const Vm& vm) {
   const Duration timeout = from_milliseconds(vm.get_latest_spec().shutdown_timeout_ms());
@@ -122,7 +125,12 @@ class VmAgent::Reconciliation {
     }
   }
 
-  void send_goal(const Vm& vm, const DesiredInstance& desired, Instance& instance) {
+  void send_goal(const Vm& vm, DesiredInstance desired, Instance& instance) {
+    if (desired.goal == InstanceGoal::kStop && instance.get_phase() == InstancePhase::kStandby &&
+        may_complete_during_abort(state_, vm) &&
+        !check_deadline(instance.goal_time + kMigrationAbortTimeout)) {
+      desired.goal = InstanceGoal::kReceive;
+    }
     instance.progress_time = instance.progress_time.value_or(now_);
     const bool is_new_kill =
         !instance.kill_time && (instance.has_lost_claim || is_kill_due(vm, desired, instance));

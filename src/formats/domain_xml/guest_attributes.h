@@ -23,6 +23,9 @@ inline constexpr std::string_view kForeignMigration = "foreign_migration";
 // Set by both. The supervisor sets the result of extract_devices() when it differs from the VM's
 // definition, and the daemon sets the same value once the committed definition reflects it.
 inline constexpr std::string_view kDevices = "devices";
+// The supervisor starts that value with this text and the number of changes that it has seen, so
+// that no acknowledgement fits a later value. A supervisor of version 0.5.0 does not.
+inline constexpr std::string_view kDeviceSequencePrefix = "<domain sequence=\"";
 
 // The supervisor sets "paused" when QEMU has opened its disks and has not run. The daemon sets "0"
 // until the guest's storage clients are committed, and then "1".
@@ -34,6 +37,13 @@ inline constexpr std::string_view kRelease = "release";
 inline constexpr const char* kDefine = "define";
 inline constexpr const char* kDefined = "defined";
 inline constexpr const char* kDetach = "detach";
+
+// Set by the daemon for a migration's target: extract_devices() of the definition that the source
+// has left.
+inline constexpr std::string_view kSourceDevices = "source_devices";
+
+// Set by the daemon for both sides of a migration that is to be aborted: its target's epoch.
+inline constexpr std::string_view kCancelledMigration = "cancelled_migration";
 
 // Set by the daemon, in milliseconds.
 
@@ -64,5 +74,8 @@ inline constexpr std::string_view kHypervisorUnavailable = "[libvirtd unavailabl
 inline constexpr std::string_view kHostFailure = "its host could not start it: ";
 // It stays in Vm::failure_detail, where it starts VmSpec.guest_restart_interval_ms.
 inline constexpr std::string_view kGuestHung = "the guest hung: ";
+// The start could corrupt a disk. From feature version 2 no other host tries it, because that host
+// might not see the danger.
+inline constexpr std::string_view kUnsafeStart = "unsafe: ";
 
 }  // namespace qfence::failure_prefix

@@ -8,6 +8,7 @@
 #include "base/os/files.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/domain_creation.h"
+#include "libvirt/image_access.h"
 
 namespace qfence {
 namespace {

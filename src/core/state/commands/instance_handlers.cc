@@ -6,9 +6,11 @@
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/guests/migration_abort.h"
 #include "core/state/local_disk_pins.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/vm_lifecycle.h"
+#include "formats/domain_xml/guest_attributes.h"
 
 namespace qfence {
 namespace {
@@ -45,7 +47,8 @@ ReportEffect classify_target_report(const Vm& vm, const InstanceReport& report) 
                                                  : ReportEffect::kNone;
 }
 
-ReportEffect classify_report(const Vm* vm, HostId host, const InstanceReport& report) {
+ReportEffect classify_report(const ClusterState& state, HostId host, const InstanceReport& report) {
+  const Vm* vm = state.find_vm(report.vm);
   if (vm == nullptr) {
     return ReportEffect::kNone;
   }
@@ -68,7 +71,8 @@ ReportEffect classify_report(const Vm* vm, HostId host, const InstanceReport& re
     case InstancePhase::kSendFailed:
       return is_sending ? ReportEffect::kSendFailed : ReportEffect::kNone;
     case InstancePhase::kStopped:
-      if (is_sending && report.stop_cause == StopCause::kMigrated) {
+      if ((is_sending || may_complete_during_abort(state, *vm)) &&
+          report.stop_cause == StopCause::kMigrated) {
         return ReportEffect::kSendCompleted;
       }
       return vm->state == VmState::kStopping ? ReportEffect::kStopConfirmed
@@ -124,6 +128,10 @@ void apply_effect(ReportEffect effect, Vm& vm, const Host& host, const InstanceR
       finish_migration_abort(vm, now_ms);
       break;
     case ReportEffect::kSendCompleted:
+      if (vm.migration_phase == MigrationPhase::kAborting) {
+        set_cause(vm, VmCause::kMigrationAborted,
+                  "the abort came too late, so the guest has moved");
+      }
       complete_migration(vm);
       break;
     case ReportEffect::kSendFailed:
@@ -192,7 +200,7 @@ std::optional<DesiredInstance> ClusterState::get_desired_instance(HostId host, V
 bool ClusterState::is_report_needed(HostId host, const InstanceReport& report) const {
   const Host* record = find_host(host);
   return record != nullptr && record->state == HostState::kOnline &&
-         classify_report(find_vm(report.vm), host, report) != ReportEffect::kNone;
+         classify_report(*this, host, report) != ReportEffect::kNone;
 }
 
 // A revoked host's reports are ignored: its VMs start elsewhere only after its deadline.
@@ -204,7 +212,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
   const InstanceReport report{VmId(command.vm()), Epoch(command.epoch()),
                               static_cast<InstancePhase>(command.phase()),
                               static_cast<StopCause>(command.stop_cause()), command.detail()};
-  const ReportEffect effect = classify_report(state.find_vm(report.vm), host_id, report);
+  const ReportEffect effect = classify_report(state, host_id, report);
   if (effect == ReportEffect::kNone) {
     return make_error(ErrorCode::kConflict, "the report for VM id {} at epoch {} is stale",
                       report.vm, report.epoch);
@@ -238,6 +246,11 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
     pin_local_disk(state, vm);
     if (keeps_host && vm.state == VmState::kQueued) {
       reassign_vm(vm, host_id);
+    }
+    if (effect == ReportEffect::kInstanceFailed && vm.awaits_start() &&
+        report.detail.starts_with(failure_prefix::kUnsafeStart) && state.has_feature_version(2)) {
+      release_target(vm);
+      vm.state = VmState::kError;
     }
     if (effect == ReportEffect::kTargetStopped && vm.cause == VmCause::kMigrationAborted &&
         state.has_feature_version(1)) {

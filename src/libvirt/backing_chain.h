@@ -1,0 +1,24 @@
+#pragma once
+
+// Reads the backing chains that qcow2 headers record. Every function blocks while the storage
+// hangs, and fails with kSystem if a file that it needs cannot be examined.
+
+#include <filesystem>
+#include <pugixml.hpp>
+#include <string>
+#include <unordered_set>
+
+#include "base/result.h"
+
+namespace qfence {
+
+// Returns an overlay of `base` in its directory that is not older than it, or an empty path. An
+// older one was committed or abandoned before the VM's last write. Reads none of skipped_paths.
+Result<std::filesystem::path> find_newer_overlay(
+    const std::filesystem::path& base, const std::unordered_set<std::string>& skipped_paths);
+
+// libvirt follows a <backingStore> without a look at the image. Fails if that element of `disk`
+// omits a backing file that an image needs.
+Status check_backing_stores(pugi::xml_node disk);
+
+}  // namespace qfence

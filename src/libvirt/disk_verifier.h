@@ -1,0 +1,48 @@
+#pragma once
+
+#include "libvirt/qemu_disks.h"
+#include "libvirt/supervised_domain.h"
+
+namespace qfence {
+
+// Compares libvirt's view of the disks with QEMU's after each event that can separate the two: a
+// restart of libvirtd, and a lost status write. Sets SupervisedDomain::get_disk_view().
+class DiskVerifier {
+ public:
+  explicit DiskVerifier(SupervisedDomain& domain);
+
+  // Call it after each change of the domain's status. Returns the latest time for the next call.
+  MonotonicTime update(MonotonicTime now);
+  // The status's live_xml, with the top images that QEMU has reported.
+  std::string get_corrected_xml() const;
+  // Whether a disk may have a top image that get_corrected_xml() does not name.
+  bool may_have_unknown_image() const;
+
+ private:
+  // A reply of QEMU describes the status only if none of this has changed during the query.
+  struct Observation {
+    std::optional<pid_t> libvirtd;
+    std::uint64_t lost_status_count = 0;
+    std::string disk_signature;
+    bool has_snapshot_job = false;
+
+    bool operator==(const Observation&) const = default;
+    bool has_switch() const;
+  };
+
+  Observation observe_domain() const;
+  void handle_reply(const Status& result, MonotonicTime now);
+
+  SupervisedDomain& domain_;
+  Observation observation_;
+  bool is_status_trusted_ = true;  // Otherwise QEMU must confirm each change.
+  bool is_confirmed_ = true;
+  bool may_have_switched_ = false;  // Since QEMU's last confirmation.
+  bool is_query_outdated_ = false;
+  QemuDisks forgotten_disks_;
+  QemuDisks reply_;  // Belongs to query_ while that is pending.
+  MonotonicTime query_time_;
+  LibvirtCall query_;
+};
+
+}  // namespace qfence

@@ -1,0 +1,60 @@
+#include "libvirt/watchdog_action.h"
+
+#include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/guest_attributes.h"
+#include "libvirt/qemu_disks.h"
+
+namespace qfence {
+
+std::string WatchdogAction::get_configured_action() const {
+  const pugi::xml_document document = parse_xml(domain_.get_status().live_xml);
+  return get_attribute(document.select_node("/domain/devices/watchdog").node(), "action");
+}
+
+MonotonicTime WatchdogAction::update(bool has_guest_timeout, MonotonicTime now) {
+  constexpr Duration kActionRetryInterval = 2s;
+  if (const std::optional<Status> result = reset_.take_result(); result && *result) {
+    domain_.request_resume();
+  } else if (result) {
+    retry_time_ = now + kActionRetryInterval;
+  }
+  if (const std::optional<Status> result = replacement_.take_result(); result && *result) {
+    is_replaced_ = !is_replaced_;
+  } else if (result) {
+    retry_time_ = now + kActionRetryInterval;
+  }
+  if (now < retry_time_) {
+    return retry_time_;
+  }
+  retry_time_ = {};
+  // libvirt implements "dump" with QEMU's "pause".
+  const std::string action = get_configured_action();
+  const bool should_replace =
+      !action.empty() && action != "dump" &&
+      (has_guest_timeout || action == "reset" || action == "poweroff") &&
+      domain_.get_control().get_attribute(guest_attribute::kRelease).empty();
+  if (should_replace != is_replaced_ && !replacement_.is_pending() && domain_.has_run() &&
+      !domain_.is_held()) {
+    replacement_.start(domain_.get_options(), [new_action = should_replace ? "pause" : action](
+                                                  const LibvirtDomain& domain) {
+      return execute_qmp(domain, "set-action", {{"watchdog", new_action}})
+          .map([](const nlohmann::json& /*reply*/) {});
+    });
+  }
+  return MonotonicTime::max();
+}
+
+bool WatchdogAction::perform_configured_action() {
+  const std::string action = get_configured_action();
+  if (action == "poweroff") {
+    exit_with_line("error its watchdog device powered the guest off");
+  }
+  if (action == "reset" && !reset_.is_pending() && retry_time_ == MonotonicTime()) {
+    reset_.start(domain_.get_options(), [](const LibvirtDomain& domain) {
+      return check_call(virDomainReset(domain.get(), 0), "reset the guest");
+    });
+  }
+  return action == "reset";
+}
+
+}  // namespace qfence

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "libvirt/supervised_domain.h"
+
+namespace qfence {
+
+// A guest's <watchdog> device also expires during a storage outage, and while QEMU is stopped by a
+// signal. So QEMU is told to only pause the guest, and the supervisor decides what follows.
+class WatchdogAction {
+ public:
+  explicit WatchdogAction(SupervisedDomain& domain) : domain_(domain) {}
+
+  // Replaces the actions "reset" and "poweroff", and with has_guest_timeout every action. Restores
+  // the action for a release. Returns the latest time for the next call.
+  MonotonicTime update(bool has_guest_timeout, MonotonicTime now);
+  // Performs the action that update() has replaced without has_guest_timeout. Returns false if the
+  // device has another action.
+  bool perform_configured_action();
+
+ private:
+  std::string get_configured_action() const;
+
+  SupervisedDomain& domain_;
+  bool is_replaced_ = false;
+  MonotonicTime retry_time_;
+  LibvirtCall replacement_;
+  LibvirtCall reset_;
+};
+
+}  // namespace qfence
