@@ -16,6 +16,7 @@
 #include "base/os/files.h"
 #include "base/os/sockets.h"
 #include "base/os/threads.h"
+#include "watchdog/route_lookup.h"
 #include "watchdog/socket_table.h"
 #include "watchdog/tunnels.h"
 
@@ -35,9 +36,12 @@ constexpr Duration kMinRetransmissionDelay = 1s;
 constexpr Duration kBackOffPollInterval = 500ms;
 constexpr Duration kServerProbeTimeout = 500ms;
 
-bool is_ceph_port(int port) {
-  return port == 3300 || port == 6789 || (port >= 6800 && port <= 7568);
-}
+bool is_ceph_monitor_port(int port) { return port == 3300 || port == 6789; }
+
+// Other services use these ports too, among them qfence's API.
+bool is_ceph_daemon_port(int port) { return port >= 6800 && port <= 7568; }
+
+bool is_ceph_port(int port) { return is_ceph_monitor_port(port) || is_ceph_daemon_port(port); }
 
 bool is_storage_port(int port) {
   constexpr std::array kPorts{445, kNfsPort, 3260, 4420, 10809};  // SMB, NFS, iSCSI, NVMe, NBD.
@@ -189,10 +193,17 @@ Status check_storage_routes() {
   auto sockets = list_tcp_sockets(kClosedStates | 1U << TCP_ESTABLISHED | 1U << TCP_SYN_SENT |
                                   1U << TCP_CLOSE_WAIT);
   QFENCE_RETURN_IF_ERROR(sockets);
-  std::erase_if(
-      *sockets, [&, daemon_id = read_cgroup_id(kDaemonCgroupPath)](const TcpSocketInfo& socket) {
-        return socket.cgroup_id == daemon_id || !tunnels->contains(find_egress_interface(socket));
-      });
+  std::set<std::uint64_t> ceph_client_cgroup_ids;
+  for (const TcpSocketInfo& socket : *sockets) {
+    if (is_ceph_monitor_port(get_peer_address(socket).get_port())) {
+      ceph_client_cgroup_ids.insert(socket.cgroup_id);
+    }
+  }
+  std::erase_if(*sockets,
+                [&, daemon_id = read_cgroup_id(kDaemonCgroupPath)](const TcpSocketInfo& socket) {
+                  return socket.cgroup_id == daemon_id ||
+                         !tunnels->contains(find_egress_interface(make_route_query(socket)));
+                });
   if (sockets->empty()) {
     return {};
   }
@@ -203,8 +214,10 @@ Status check_storage_routes() {
     // A console's viewer has connected to QEMU, and carries no write.
     const int local_port = ntohs(socket.id.idiag_sport);
     const bool is_console = local_port >= kFirstConsolePort && local_port <= kLastConsolePort;
-    if (is_storage_port(peer.get_port()) ||
-        (cgroup_ids.contains(socket.cgroup_id) && !is_console)) {
+    const bool is_storage = is_ceph_daemon_port(peer.get_port())
+                                ? ceph_client_cgroup_ids.contains(socket.cgroup_id)
+                                : is_storage_port(peer.get_port());
+    if (is_storage || (cgroup_ids.contains(socket.cgroup_id) && !is_console)) {
       return make_error(ErrorCode::kConflict, "the connection to {} is routed into a tunnel",
                         format_socket_address(peer));
     }

@@ -1,5 +1,6 @@
 #include "watchdog/netlink.h"
 
+#include <linux/rtnetlink.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -34,6 +35,21 @@ Status send_netlink_request(int protocol, const nlmsghdr& request,
       }
     }
   }
+}
+
+NetlinkAttributes::NetlinkAttributes(const nlmsghdr& message, std::size_t body_size)
+    : bytes_(reinterpret_cast<const char*>(&message) + NLMSG_SPACE(body_size),
+             NLMSG_PAYLOAD(&message, body_size)) {}
+
+std::string_view NetlinkAttributes::get_bytes(int type) const {
+  int byte_count = static_cast<int>(bytes_.size());
+  for (const auto* attribute = reinterpret_cast<const rtattr*>(bytes_.data());
+       RTA_OK(attribute, byte_count); attribute = RTA_NEXT(attribute, byte_count)) {
+    if ((attribute->rta_type & NLA_TYPE_MASK) == type) {
+      return {static_cast<const char*>(RTA_DATA(attribute)), RTA_PAYLOAD(attribute)};
+    }
+  }
+  return {};
 }
 
 }  // namespace qfence

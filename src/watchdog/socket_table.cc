@@ -1,11 +1,8 @@
 #include "watchdog/socket_table.h"
 
-#include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
-
-#include <cstring>
 
 #include "watchdog/netlink.h"
 
@@ -13,16 +10,10 @@ namespace qfence {
 namespace {
 
 TcpSocketInfo parse_socket_info(nlmsghdr* header) {
-  auto* message = static_cast<inet_diag_msg*>(NLMSG_DATA(header));
-  TcpSocketInfo socket{*message};
-  int byte_count = static_cast<int>(NLMSG_PAYLOAD(header, sizeof(*message)));
-  for (auto* attribute = reinterpret_cast<rtattr*>(message + 1); RTA_OK(attribute, byte_count);
-       attribute = RTA_NEXT(attribute, byte_count)) {
-    if (attribute->rta_type == INET_DIAG_CGROUP_ID) {
-      std::memcpy(&socket.cgroup_id, RTA_DATA(attribute), sizeof(socket.cgroup_id));
-    }
-  }
-  return socket;
+  const NetlinkAttributes attributes(*header, sizeof(inet_diag_msg));
+  return {*static_cast<inet_diag_msg*>(NLMSG_DATA(header)),
+          attributes.get_value<std::uint64_t>(INET_DIAG_CGROUP_ID),
+          attributes.get_value<std::uint32_t>(INET_DIAG_MARK)};
 }
 
 // Returns the sockets of the reply.

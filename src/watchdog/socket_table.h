@@ -13,6 +13,7 @@ namespace qfence {
 
 struct TcpSocketInfo : inet_diag_msg {
   std::uint64_t cgroup_id = 0;
+  std::uint32_t mark = 0;
 };
 
 // `states` is a bit mask of TCP states.

@@ -6,16 +6,12 @@
 #include <set>
 
 #include "base/result.h"
-#include "watchdog/socket_table.h"
 
 namespace qfence {
 
-// Returns the indexes of these interfaces. A guest's tap device has no routable address, and is
+// Returns the indexes of these interfaces, and of those that can pass a packet on to one, such as a
+// VXLAN, its bridge and that bridge's VLANs. A guest's tap device has no routable address, and is
 // none.
 Result<std::set<int>> list_tunnel_interfaces();
-
-// Returns the index of the interface to which the packets of `socket` are routed, or 0 without a
-// route.
-int find_egress_interface(const TcpSocketInfo& socket);
 
 }  // namespace qfence
