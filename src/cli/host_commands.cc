@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command_table.h"
+#include "cli/placement_progress.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
@@ -87,8 +88,14 @@ Status set_host(Invocation& invocation) {
                       "specify --rack, --memory-mib, --vcpus or a label option");
   }
   const auto make_probe = [&](const Json& response) {
-    return make_placement_probe(response, [&](const Json& vm) {
-      return vm.at("host") == invocation.get_string("NAME") || !vm.contains("misplaced");
+    return make_placement_probe(response, [&](const Json& vm, const cluster_pb::Rule& rule) {
+      const bool loses_label =
+          has_common_name(rule.labels(), request.remove_labels()) ||
+          (!request.labels().empty() && !has_all_names(request.labels(), rule.labels()));
+      const bool uses_racks =
+          !rule.racks().empty() || rule.kind() == cluster_pb::Rule::RACK_ANTI_AFFINITY;
+      return (loses_label || (request.has_rack() && uses_racks)) &&
+             (vm.at("host") == invocation.get_string("NAME") || !vm.contains("misplaced"));
     });
   };
   return execute_change(invocation, {.method = "PATCH",

@@ -1,4 +1,6 @@
+#include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/text.h"
 #include "cli/command_table.h"
@@ -7,6 +9,7 @@
 #include "cli/inventory/inventory_file.h"
 #include "cli/inventory/proxmox_import.h"
 #include "cli/inventory/toml_inventory.h"
+#include "cli/placement_progress.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
 #include "core/state/validation.h"
@@ -108,6 +111,29 @@ EnabledByName collect_vm_names(const Inventory& inventory) {
   return names;
 }
 
+// The probe refers to `inventory`.
+ProgressProbe make_apply_placement_probe(const Inventory& inventory, const Json& response) {
+  std::map<std::string, const cluster_pb::VmSpec*> specs;
+  for (const cluster_pb::VmSpec& spec : inventory.vms) {
+    specs.emplace(spec.name(), &spec);
+  }
+  std::set<std::string> rule_names;
+  for (const cluster_pb::Rule& rule : inventory.rules) {
+    rule_names.insert(rule.name());
+  }
+  auto is_affected = [&inventory, specs = std::move(specs)](const Json& vm,
+                                                            const cluster_pb::Rule& rule) {
+    const auto lacks_label = [&](const cluster_pb::HostLabels& host) {
+      return (vm.at("host") == host.name() || !vm.contains("misplaced")) &&
+             !has_all_names(host.labels(), rule.labels());
+    };
+    const auto spec = specs.find(vm.at("name").get<std::string>());
+    return (spec != specs.end() && has_common_name(rule.tags(), spec->second->tags())) ||
+           std::ranges::any_of(inventory.hosts, lacks_label);
+  };
+  return make_placement_probe(response, std::move(is_affected), std::move(rule_names));
+}
+
 Status apply_inventory(Invocation& invocation) {
   const Result<Inventory> inventory = load_inventory(invocation);
   QFENCE_RETURN_IF_ERROR(inventory);
@@ -132,9 +158,7 @@ Status apply_inventory(Invocation& invocation) {
     }
     const bool has_rules = !inventory->rules.empty() || !inventory->hosts.empty();
     if (has_rules || response.contains("moved") || response.contains("replayed")) {
-      probes.push_back(make_placement_probe(response, [names, has_rules](const Json& vm) {
-        return has_rules || names.contains(vm.at("name"));
-      }));
+      probes.push_back(make_apply_placement_probe(*inventory, response));
     }
     probes.push_back(make_inventory_probe(names));
     return probes.size() == 1 ? probes.front() : chain_probes(std::move(probes));

@@ -2,9 +2,9 @@
 
 #include "cli/command_table.h"
 #include "cli/inventory/field_text.h"
+#include "cli/placement_progress.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
-#include "cli/vm_progress.h"
 #include "core/state/cluster.pb.h"
 #include "core/state/validation.h"
 #include "formats/json/proto_json.h"
@@ -28,11 +28,7 @@ Status apply_rule_arguments(const Invocation& invocation, cluster_pb::Rule& rule
 }
 
 ProgressProbe make_rule_probe(const cluster_pb::Rule& rule, const Json& response) {
-  return make_placement_probe(response, [rule](const Json& vm) {
-    const std::vector<std::string> tags = vm.value("tags", Json::array());
-    return std::ranges::count(rule.vms(), vm.at("name").get<std::string>()) > 0 ||
-           std::ranges::find_first_of(tags, rule.tags()) != tags.end();
-  });
+  return make_placement_probe(response, {}, {rule.name()});
 }
 
 Status add_rule(Invocation& invocation) {
@@ -40,6 +36,13 @@ Status add_rule(Invocation& invocation) {
   request.set_create_only(true);
   QFENCE_RETURN_IF_ERROR(apply_rule_arguments(invocation, *request.add_rules()));
   QFENCE_RETURN_IF_ERROR(validate_rule(request.rules(0)));
+  const Json given_fields = convert_patch_to_json(invocation, request.rules(0));
+  for (const auto& field : given_fields.items()) {
+    if (field.value().empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--{} is empty; specify a name, or omit the option", field.key());
+    }
+  }
   return execute_change(invocation,
                         {.target = "/v1/vms/apply",
                          .body = format_body(request),

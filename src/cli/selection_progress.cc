@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cli/placement_progress.h"
 #include "cli/vm_progress.h"
 
 namespace qfence::cli {
@@ -16,9 +17,12 @@ ProgressProbe make_selected_vms_probe(const std::string& verb, const cluster_pb:
   const std::vector<std::string> names = response.value("selected", Json::array());
   std::vector<ProgressProbe> probes;
   if (!request.add_tags().empty() || !request.fields().tags().empty()) {
-    probes.push_back(make_placement_probe(
-        response, [selected = std::set(names.begin(), names.end())](const Json& vm) {
-          return selected.contains(vm.at("name"));
+    probes.push_back(
+        make_placement_probe(response, [request, selected = std::set(names.begin(), names.end())](
+                                           const Json& vm, const cluster_pb::Rule& rule) {
+          return selected.contains(vm.at("name")) &&
+                 (has_common_name(rule.tags(), request.add_tags()) ||
+                  has_common_name(rule.tags(), request.fields().tags()));
         }));
   }
   EnabledByName vms;

@@ -5,6 +5,7 @@
 #include "cli/command_table.h"
 #include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_file.h"
+#include "cli/placement_progress.h"
 #include "cli/selection_progress.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
@@ -191,7 +192,9 @@ Status set_vm(Invocation& invocation, const std::string& name) {
   const Json patch = convert_patch_to_json(invocation, fields);
   const auto make_probe = [&](const Json& response) {
     const ProgressProbe probe = make_vm_probe(name, get_expected_enabled("set", fields));
-    const auto is_affected = [&](const Json& vm) { return vm.at("name") == name; };
+    const auto is_affected = [&](const Json& vm, const cluster_pb::Rule& rule) {
+      return vm.at("name") == name && has_common_name(rule.tags(), fields.tags());
+    };
     // A tag can subject the VM to a rule.
     return !fields.tags().empty()
                ? chain_probes({make_placement_probe(response, is_affected), probe})

@@ -11,9 +11,6 @@
 namespace qfence::cli {
 namespace {
 
-// Every VM is queued briefly before it is placed. One that stays queued this long has no capacity.
-constexpr std::int64_t kQueueTimeoutMs = 10'000;
-
 bool has_requested_state(const Json& vm) {
   return vm.at("enabled")
              ? vm.at("state") == "running" && !vm.at("host_failed") && !vm.contains("target_host")
@@ -24,16 +21,6 @@ bool is_blocked(const Json& vm) {
   const Json& state = vm.at("state");
   return state == "error" || (state == "stopped" && vm.at("enabled")) ||
          (state == "queued" && vm.at("waiting_ms") > kQueueTimeoutMs);
-}
-
-std::string describe_vm(const Json& vm) {
-  std::string text =
-      fmt::format("VM {} is {}", format_value(vm.at("name")),
-                  vm.at("state") == "error" ? "in the error state" : format_value(vm.at("state")));
-  if (!vm.at("host").is_null()) {
-    text += " on " + format_value(vm.at("host"));
-  }
-  return text + (vm.at("reason").is_null() ? "" : ": " + format_value(vm.at("reason")));
 }
 
 Result<Json> fetch_vm(Invocation& invocation, const std::string& name) {
@@ -56,6 +43,48 @@ Result<Progress> assess_vm(std::optional<bool> expected_enabled, const Json& vm)
     return make_error(ErrorCode::kConflict, "{}", describe_vm(vm));
   }
   return Progress{has_requested_state(vm), describe_vm(vm)};
+}
+
+// The VM's host just before `revision`, or else the oldest one that `history` retains.
+Json find_source_host(const Json& history, std::uint64_t revision) {
+  Json source = history.empty() ? Json() : history.front().at("host");
+  for (const Json& event : history) {
+    if (event.at("type") == "vm" && event.at("revision") < revision) {
+      source = event.at("host");
+    }
+  }
+  return source;
+}
+
+// Extends `history` back to `revision` with the host's events. Null if these are evicted too.
+Result<Json> fetch_history_since(Invocation& invocation, const std::string& name,
+                                 std::uint64_t revision, const Json& history) {
+  if (history.empty() || history.front().at("revision") < revision) {
+    return history;
+  }
+  const Result<Json> response = invocation.fetch_json(
+      {.target = append_query(fmt::format("/v1/events?after={}", revision - 1), "vm", name)});
+  QFENCE_RETURN_IF_ERROR(response);
+  Json events = Json::array();
+  std::ranges::copy_if(response->at("events"), std::back_inserter(events),
+                       [](const Json& event) { return event.at("type") == "vm"; });
+  if (response->at("has_gap") || events.empty()) {
+    return Json();
+  }
+  events.insert(events.end(), history.begin(), history.end());
+  return events;
+}
+
+}  // namespace
+
+std::string describe_vm(const Json& vm) {
+  std::string text =
+      fmt::format("VM {} is {}", format_value(vm.at("name")),
+                  vm.at("state") == "error" ? "in the error state" : format_value(vm.at("state")));
+  if (!vm.at("host").is_null()) {
+    text += " on " + format_value(vm.at("host"));
+  }
+  return text + (vm.at("reason").is_null() ? "" : ": " + format_value(vm.at("reason")));
 }
 
 Result<Progress> assess_vms(const Json& vms, const EnabledByName& names) {
@@ -92,19 +121,6 @@ Result<Progress> assess_vms(const Json& vms, const EnabledByName& names) {
   return Progress{is_complete, description};
 }
 
-// The VM's host just before `revision`, or else the oldest one that `history` retains.
-Json find_source_host(const Json& history, std::uint64_t revision) {
-  Json source = history.empty() ? Json() : history.front().at("host");
-  for (const Json& event : history) {
-    if (event.at("type") == "vm" && event.at("revision") < revision) {
-      source = event.at("host");
-    }
-  }
-  return source;
-}
-
-}  // namespace
-
 std::string get_vm_target(const std::string& name) {
   return "/v1/vms/" + encode_url_component(name);
 }
@@ -132,62 +148,28 @@ ProgressProbe make_move_probe(std::string name, std::uint64_t revision, std::str
         invocation.fetch_json({.target = get_vm_target(name) + "/explain"});
     QFENCE_RETURN_IF_ERROR(response);
     const Json& vm = response->at("vm");
+    const Result<Json> history =
+        fetch_history_since(invocation, name, revision, response->at("history"));
+    QFENCE_RETURN_IF_ERROR(history);
+    const Json& events = history->is_null() ? response->at("history") : *history;
     if (source.empty()) {
-      source = format_value(find_source_host(response->at("history"), revision));
+      source = format_value(find_source_host(events, revision));
     }
     const auto is_destination = [&](const Json& host) {
       return destination.empty() ? !host.is_null() && host != source : host == destination;
     };
     bool has_moved = is_destination(vm.at("host"));
-    for (const Json& event : response->at("history")) {
+    for (const Json& event : events) {
       has_moved |= event.at("revision") > revision && event.at("event") == "running" &&
                    is_destination(event.at("host"));
     }
     if (has_requested_state(vm) && !has_moved) {
-      return make_error(ErrorCode::kConflict,
-                        "the move did not complete: {}; see `qfence vm explain {}`",
+      return make_error(ErrorCode::kConflict, "{}: {}; see `qfence vm explain {}`",
+                        history->is_null() ? "the outcome of the move is no longer recorded"
+                                           : "the move did not complete",
                         describe_vm(vm), name);
     }
     return assess_vm(std::nullopt, vm);
-  };
-}
-
-ProgressProbe make_placement_probe(const Json& response, VmPredicate is_affected) {
-  EnabledByName names;
-  for (const Json& name : response.value("moved", Json::array())) {
-    names.try_emplace(name.get<std::string>());
-  }
-  // A replayed response lists no VM, and one that has left its host is no longer misplaced.
-  return [names = std::move(names), is_affected = std::move(is_affected),
-          includes_transitions = response.contains("replayed"),
-          progress_time =
-              std::optional<MonotonicTime>()](Invocation& invocation) mutable -> Result<Progress> {
-    const Result<Json> list = invocation.fetch_json({.target = "/v1/vms"});
-    QFENCE_RETURN_IF_ERROR(list);
-    std::vector<std::string> misplaced_vms;
-    bool is_any_moving = false;
-    for (const Json& vm : list->at("vms")) {
-      if ((vm.contains("misplaced") || (includes_transitions && is_in_transition(vm))) &&
-          is_affected(vm)) {
-        names.try_emplace(vm.at("name").get<std::string>());
-      }
-      if (vm.contains("misplaced") && names.contains(vm.at("name"))) {
-        misplaced_vms.push_back(describe_vm(vm));
-      }
-      is_any_moving |= is_in_transition(vm);
-    }
-    includes_transitions = false;
-    if (misplaced_vms.empty()) {
-      return names.empty() ? Progress{true, "no VM has to move"}
-                           : assess_vms(list->at("vms"), names);
-    }
-    const std::string count = format_count(misplaced_vms.size(), "VM");
-    if (is_any_moving || !progress_time) {
-      progress_time = read_monotonic_time();
-    } else if (to_milliseconds(read_monotonic_time() - *progress_time) > kQueueTimeoutMs) {
-      return make_error(ErrorCode::kConflict, "{} cannot move; {}", count, misplaced_vms.front());
-    }
-    return Progress{false, count + " left to move"};
   };
 }
 

@@ -9,11 +9,18 @@
 
 namespace qfence::cli {
 
+// Every VM is queued briefly before it is placed. One that stays queued this long has no capacity.
+constexpr std::int64_t kQueueTimeoutMs = 10'000;
+
 std::string get_vm_target(const std::string& name);
 
 // By VM name, the value that the change gave to `enabled`, if any.
 using EnabledByName = std::unordered_map<std::string, std::optional<bool>>;
 using VmPredicate = std::function<bool(const Json& vm)>;
+
+std::string describe_vm(const Json& vm);
+// One poll of make_inventory_probe, on the list `vms`.
+Result<Progress> assess_vms(const Json& vms, const EnabledByName& names);
 
 // Complete when the VM runs if it is enabled, and is stopped if it is not. Fails once `enabled`
 // differs from expected_enabled.
@@ -23,9 +30,6 @@ ProgressProbe make_inventory_probe(EnabledByName vms);
 // Complete when the VM has run, after `revision`, on `destination`, or if that is empty, on
 // another host than before.
 ProgressProbe make_move_probe(std::string name, std::uint64_t revision, std::string destination);
-// Complete when the VMs that `response` lists as moved, and those of is_affected that must move,
-// run where the rules permit.
-ProgressProbe make_placement_probe(const Json& response, VmPredicate is_affected);
 // Complete when each VM for which is_pending holds at the first poll has ceased to be so.
 ProgressProbe make_pending_vms_probe(VmPredicate is_pending);
 // Whether the VM is on its way to running or to stopped.

@@ -14,6 +14,7 @@ from qfence_lab.fleet import make_small_fleet
 
 STORED = {"revision": 7, "warnings": []}
 REPLAYED = STORED | {"replayed": True}
+PIN_RULE = {"name": "pin", "kind": "required_location", "vms": ["db"], "hosts": ["h2"]}
 
 
 def make_vm(name, state, **fields):
@@ -38,7 +39,7 @@ class ReplyHandler(BaseHTTPRequestHandler):
             self.end_headers()
             self.wfile.write(body)
 
-    do_POST = do_GET
+    do_POST = do_PATCH = do_GET
 
 
 @contextmanager
@@ -91,8 +92,56 @@ def test_wait_for_a_stop_fails_after_a_concurrent_enable(tmp_path, name):
 def test_wait_for_a_rule_lasts_while_a_vm_violates_it(tmp_path):
     line = "rule add required-location pin --vms db --hosts h2 --wait --wait-timeout-s 0"
     result = run_with_replies(tmp_path, line.split(), POST=[STORED],
-                              GET=[{"vms": [make_vm("db", "running", misplaced=True)]}])
+                              GET=[{"vms": [make_vm("db", "running", misplaced=True)],
+                                    "rules": [PIN_RULE]}])
     assert result.returncode == 4 and "1 VM left to move" in result.stderr
+
+
+@pytest.mark.parametrize("line, expected_status", [
+    ("vm apply FILE", 0), ("rule add preferred-location near --vms db --hosts h2", 0),
+    ("host set h1 --add-labels ssd", 0), ("host set h1 --remove-labels gpu", 4),
+    ("vm set db --add-tags prod", 0), ("vm set db --add-tags render", 4)])
+def test_wait_covers_a_misplaced_vm_only_if_the_change_is_a_cause(tmp_path, line, expected_status):
+    path = tmp_path / "vms.toml"
+    path.write_text('vms = [{name = "web", memory_mib = 64, vcpus = 1}]\n[[rules]]\nname = "own"\n'
+                    'kind = "required_location"\nvms = ["web"]\nhosts = ["h1"]\n')
+    state = {"vms": [make_vm("db", "running", misplaced=True, tags=["prod", "render"]),
+                     make_vm("web", "running")],
+             "rules": [PIN_RULE | {"vms": [], "tags": ["render"], "labels": ["gpu"]},
+                       PIN_RULE | {"name": "near", "kind": "preferred_location"},
+                       PIN_RULE | {"name": "own", "vms": ["web"], "hosts": ["h1"]}]}
+    arguments = [*line.replace("FILE", str(path)).split(), "--wait", "--wait-timeout-s", 0]
+    result = run_with_replies(tmp_path, [*arguments, "--json"],
+                              POST=[STORED | {"selected": ["db"]}], PATCH=[STORED], GET=[state])
+    assert result.returncode == expected_status, result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("later_rules", [[], [PIN_RULE | {"hosts": ["h1", "h2"]}]])
+def test_wait_for_a_rule_fails_after_its_reversal(tmp_path, later_rules):
+    line = "rule add required-location pin --vms db --hosts h2 --wait"
+    before = {"vms": [make_vm("db", "running", misplaced=True)], "rules": [PIN_RULE]}
+    after = {"vms": [make_vm("db", "running")], "rules": later_rules}
+    result = run_with_replies(tmp_path, line.split(), POST=[STORED], GET=[before, before, after])
+    assert result.returncode == 4 and "another request" in result.stderr
+
+
+@pytest.mark.parametrize("source, has_gap, expected_status, expected_text", [
+    ("h2", False, 0, "running on h1"), ("h1", False, 4, "did not complete"),
+    ("h2", True, 4, "no longer recorded")])
+def test_repeated_move_is_judged_by_events_after_the_history_is_evicted(
+        tmp_path, source, has_gap, expected_status, expected_text):
+    state = {"vm": make_vm("db", "running"), "has_gap": has_gap,
+             "history": [{"type": "vm", "event": "running", "revision": 50, "host": "h1"}],
+             "events": [{"type": "vm", "event": "stopping", "revision": 7, "host": source}]}
+    result = run_with_replies(tmp_path, ["vm", "relocate", "db", "--wait"], POST=[REPLAYED],
+                              GET=[state])
+    assert result.returncode == expected_status and expected_text in result.stderr
+
+
+def test_new_rule_with_an_empty_list_is_refused(tmp_path):
+    line = "rule add required-location pin --vms db --labels ssd --hosts"
+    result = run_with_replies(tmp_path, [*line.split(), ""], POST=[STORED])
+    assert result.returncode == 2 and "--hosts is empty" in result.stderr
 
 
 def test_refusal_of_a_resent_change_leaves_its_outcome_unknown(tmp_path):
