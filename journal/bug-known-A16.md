@@ -7,3 +7,5 @@
 **Fix.** The watchdog remembers QEMU's peers. After an exit that it did not cause, and before it reports the stop, it destroys each orphaned socket with unsent data to one of them, or to any Ceph port if QEMU used one. Without `CONFIG_INET_DIAG_DESTROY`, only the drain time applies, as before.
 
 **Test.** `CrashDiscardsUnsentWritesOfReconnectedGuest`, which failed before, and `DiscardsUnsentDataOnlyForPeersOfExitedProcess`.
+
+**Later.** A model's reading found that a reconnection to another address of a server was missed. Any address now matches on a storage protocol's standard port; on another port it is still missed. Test: `DiscardsUnsentDataForAnotherAddressOfStorageServer`.

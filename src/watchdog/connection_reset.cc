@@ -164,9 +164,14 @@ Status reset_storage_connections() {
 }
 
 Status discard_unsent_data(const std::set<std::string>& peers) {
-  const bool uses_ceph = std::ranges::any_of(peers, [](const std::string& peer) {
-    return is_ceph_port(parse_socket_address(peer).value_or(SocketAddress()).get_port());
-  });
+  std::set<int> storage_ports;
+  for (const std::string& peer : peers) {
+    const int port = parse_socket_address(peer).value_or(SocketAddress()).get_port();
+    if (is_storage_port(port)) {
+      storage_ports.insert(port);
+    }
+  }
+  const bool uses_ceph = std::ranges::any_of(storage_ports, is_ceph_port);
   // A listing can miss a socket while others change.
   for (int listing_index = 0; listing_index < 2; ++listing_index) {
     const auto sockets = list_tcp_sockets(kClosedStates);
@@ -175,7 +180,7 @@ Status discard_unsent_data(const std::set<std::string>& peers) {
       const SocketAddress peer = get_peer_address(socket);
       // A socket with an inode is half-closed, and belongs to a live process.
       if (socket.idiag_inode == 0 && has_unsent_data(socket) &&
-          (peers.contains(format_socket_address(peer)) ||
+          (peers.contains(format_socket_address(peer)) || storage_ports.contains(peer.get_port()) ||
            (uses_ceph && is_ceph_port(peer.get_port())))) {
         std::ignore = destroy_tcp_socket(socket);
       }

@@ -1,0 +1,9 @@
+# A repeated move was reported as failed after the VM's history was evicted
+
+**Found by** a model tester. `vm relocate --wait` was repeated with its key after four restarts, and reported that the move did not complete.
+
+**Cause.** The oldest retained host, by then the destination, was taken for the source.
+
+**Fix.** If the history does not reach the move's revision, the wait reads the host's events from there. If those are evicted too, or the daemon has restarted, it still exits with 4, and says that the outcome is no longer recorded. Reporting success then could be wrong.
+
+**Test.** `test_repeated_move_is_judged_by_events_after_the_history_is_evicted`.
