@@ -6,7 +6,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
-#include <set>
+#include <map>
 
 #include "base/os/clock.h"
 #include "base/os/files.h"
@@ -24,6 +24,7 @@ namespace {
 
 constexpr Duration kGuardInterval = 2s;
 constexpr Duration kListInterval = 100ms;
+constexpr Duration kReadPollInterval = 20ms;
 // The share of one core that encoding the list may take in a large cluster is the inverse of this.
 constexpr int kListIdleFactor = 100;
 // Until libvirtd's child has become QEMU, which needs far longer to reach the guest's first write.
@@ -43,19 +44,24 @@ class DomainGuard {
     const std::stop_callback wake(stop, [&] { ::eventfd_write(stop_event.get(), 1); });
     const FileDescriptor changes(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
     MonotonicTime check_time;
+    MonotonicTime request_time;
     while (!stop.stop_requested()) {
       std::array<char, 1 << 14> events{};
       const bool has_changes = ::read(changes.get(), events.data(), events.size()) > 0;
       if (const MonotonicTime now = read_monotonic_time(); now >= list_time_) {
         update_list();
+      }
+      if (read_monotonic_time() >= request_time) {
         answer_list_requests();
+        request_time = read_monotonic_time() + (read_outcome_ ? kReadPollInterval : kListInterval);
       }
       if (has_changes || read_monotonic_time() >= check_time) {
         // Repeated, because libvirtd may create the directory later.
         ::inotify_add_watch(changes.get(), options_.libvirt_pid_directory.c_str(), IN_MOVED_TO);
         check_time = read_monotonic_time() + check_domains();
       }
-      wait_until_readable({changes.get(), stop_event.get()}, std::min(check_time, list_time_));
+      wait_until_readable({changes.get(), stop_event.get()},
+                          std::min({check_time, list_time_, request_time}));
     }
   }
 
@@ -94,7 +100,7 @@ class DomainGuard {
       return;
     }
     if (read_outcome_ && *read_outcome_ == ReadOutcome::kSucceeded && update_list() &&
-        is_list_stored_) {
+        is_list_stored_ && are_disks_stored_) {
       for (const std::filesystem::path& request : requests_) {
         std::filesystem::remove(request, error);
       }
@@ -118,28 +124,41 @@ class DomainGuard {
   // Returns the time until the next check.
   Duration check_domains() {
     Duration interval = kGuardInterval;
-    const std::set<pid_t> previous_pids = std::exchange(tolerated_pids_, {});
+    const std::map<std::string, pid_t> previous_pids = std::exchange(tolerated_pids_, {});
     std::error_code error;
     for (std::filesystem::directory_iterator entry(options_.libvirt_pid_directory, error);
          entry != end(entry); entry.increment(error)) {
       const std::string name = entry->path().stem();
       pugi::xml_document status;
-      if (entry->path().extension() != ".xml" || has_supervisor(options_, name) ||
-          !status.load_file(entry->path().c_str())) {
+      if (entry->path().extension() != ".xml") {
+        continue;
+      }
+      // A supervisor also holds the name while it refuses to replace an unmanaged domain.
+      const bool is_supervised = has_supervisor(options_, name);
+      const auto previous = previous_pids.find(name);
+      if ((is_supervised && has_checked_) || !status.load_file(entry->path().c_str())) {
+        if (previous != previous_pids.end()) {
+          tolerated_pids_.insert(*previous);
+        }
         continue;
       }
       const pid_t pid = status.child("domstatus").attribute("pid").as_int();
+      if (is_supervised) {
+        tolerated_pids_.emplace(name, pid);
+        continue;
+      }
       const std::string xml = format_node(status.child("domstatus").child("domain"));
       // Read after has_supervisor(), so that it reflects the release that ended a supervisor.
       const std::shared_ptr<const ClusterState> state = update_list() ? get_state_() : nullptr;
-      const bool is_earlier = !has_checked_ || previous_pids.contains(pid);
+      const bool is_earlier =
+          !has_checked_ || (previous != previous_pids.end() && previous->second == pid);
       const Vm* vm = nullptr;
       if (state) {
         vm = is_earlier ? find_running_original(*state, name, xml)
                         : state->find_vm(find_original_vm(list_, name, xml));
       }
       if (vm == nullptr) {
-        tolerated_pids_.insert(pid);
+        tolerated_pids_.emplace(name, pid);
       } else if (!kill_copy(Process(pid), name, xml, *vm)) {
         interval = is_earlier ? interval : kExecutionPollInterval;
       }
@@ -184,7 +203,7 @@ class DomainGuard {
   std::string disks_;  // For the alias check of a hot-plug.
   bool are_disks_stored_ = false;
   MonotonicTime list_time_;
-  std::set<pid_t> tolerated_pids_;
+  std::map<std::string, pid_t> tolerated_pids_;  // By domain name.
   bool has_checked_ = false;
 };
 

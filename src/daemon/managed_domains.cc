@@ -5,15 +5,16 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <set>
 #include <sstream>
-#include <thread>
 
-#include "base/os/clock.h"
 #include "base/os/file_descriptor.h"
+#include "base/os/file_request.h"
 #include "base/os/files.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/guests/guest_status.h"
+#include "daemon/link_resolver.h"
+#include "formats/domain_xml/active_disks.h"
 
 namespace qfence {
 namespace {
@@ -92,58 +93,56 @@ std::string find_written_datastore(const std::string& managed_domains,
   return {};
 }
 
-// Returns an empty string if `path` does not exist, or has no symbolic link.
-std::string resolve_links(const std::string& path) {
-  std::error_code error;
-  const std::string resolved = std::filesystem::canonical(path, error);
-  return resolved == path ? "" : resolved;
-}
-
-// Lists each block device also under its resolved path. Another path could block the hook.
 std::string read_managed_domains(const std::filesystem::path& path) {
   constexpr std::size_t kMaxManagedDomainsBytes = std::size_t{1} << 30;
-  std::string text = read_file(path, kMaxManagedDomainsBytes).value_or("");
-  for (const DomainRecord& record : parse_domain_records(text)) {
-    if (const std::string device =
-            record.value.starts_with("/dev/") ? resolve_links(record.value) : "";
-        !device.empty()) {
-      text += format_domain_key(record.kind, device) + record.name;
-    }
-  }
-  return text;
+  return read_file(path, kMaxManagedDomainsBytes).value_or("");
 }
 
-std::vector<WritableDisk> list_images_with_aliases(const std::string& xml,
-                                                   const std::string& domain_name) {
+// The list and a domain's images. Both have each path also in its canonical form.
+struct ResolvedClaims {
+  std::string list;
   std::vector<WritableDisk> images;
-  for (WritableDisk& image : list_disk_images(xml, domain_name, false)) {
-    images.push_back(image);
-    image.identity = image.is_path() ? resolve_links(image.identity) : "";
-    if (image.is_path()) {
-      images.push_back(std::move(image));
-    }
-  }
-  return images;
-}
+};
 
-// The timeout covers an election, and the start of qfenced during a boot.
-bool wait_for_current_list(const HostRuntimeOptions& options) {
-  constexpr Duration kListTimeout = 15s;
-  constexpr Duration kListPollInterval = 20ms;
-  const std::filesystem::path directory = options.watchdog_directory / kListRequestDirectoryName;
-  const std::filesystem::path path = directory / std::to_string(::getpid());
-  const MonotonicTime deadline = read_monotonic_time() + kListTimeout;
-  std::error_code error;
-  for (bool is_requested = false; read_monotonic_time() < deadline;
-       std::this_thread::sleep_for(kListPollInterval)) {
-    if (!is_requested) {
-      is_requested = std::ofstream(path).is_open();
-    } else if (!std::filesystem::exists(path, error) && std::filesystem::exists(directory, error)) {
-      return true;
+ResolvedClaims resolve_claims(const std::string& managed_domains, const std::string& domain_name,
+                              const std::string& xml) {
+  constexpr Duration kLinkTimeout = 2s;
+  const std::vector<WritableDisk> images = list_disk_images(xml, domain_name, false);
+  ResolvedClaims claims{managed_domains, images};
+  std::vector<std::string> own_paths;
+  std::set<std::filesystem::path> file_names;
+  for (const WritableDisk& image : images) {
+    if (image.is_path()) {
+      own_paths.push_back(image.identity);
+      file_names.insert(std::filesystem::path(image.identity).filename());
     }
   }
-  std::filesystem::remove(path, error);
-  return false;
+  if (own_paths.empty()) {
+    return claims;
+  }
+  const std::vector<DomainRecord> records = parse_domain_records(managed_domains);
+  std::vector<std::string> devices;
+  std::vector<std::string> similar_paths;
+  std::vector<std::string> other_paths;
+  for (const DomainRecord& record : records) {
+    if (record.value.starts_with("/dev/")) {
+      devices.push_back(record.value);
+    } else if (const std::filesystem::path path = record.value; path.is_absolute()) {
+      (file_names.contains(path.filename()) ? similar_paths : other_paths).push_back(record.value);
+    }
+  }
+  const auto links = resolve_links({own_paths, devices, similar_paths, other_paths}, kLinkTimeout);
+  for (const DomainRecord& record : records) {
+    if (links.contains(record.value)) {
+      claims.list += format_domain_key(record.kind, links.at(record.value)) + record.name;
+    }
+  }
+  for (const WritableDisk& image : images) {
+    if (links.contains(image.identity)) {
+      claims.images.push_back({links.at(image.identity), image.is_shareable, image.role});
+    }
+  }
+  return claims;
 }
 
 }  // namespace
@@ -173,7 +172,13 @@ std::string encode_managed_domains(const ClusterState& state) {
 
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,
                              const std::string& xml) {
-  return find_claiming_vm(managed_domains, domain_name, list_disk_images(xml, domain_name, false));
+  if (std::string name =
+          find_claiming_vm(managed_domains, domain_name, list_disk_images(xml, domain_name, false));
+      !name.empty()) {
+    return name;
+  }
+  const auto [list, images] = resolve_claims(managed_domains, domain_name, xml);
+  return find_claiming_vm(list, domain_name, images);
 }
 
 const Vm* find_running_original(const ClusterState& state, const std::string& domain_name,
@@ -194,7 +199,7 @@ const Vm* find_running_original(const ClusterState& state, const std::string& do
   if (!is_running(vm)) {
     return nullptr;
   }
-  const std::string uuid = get_domain_uuid(vm->spec->libvirt_xml());
+  const std::string uuid = get_start_uuid(vm->spec->libvirt_xml(), domain_name);
   return uuid.empty() || uuid == get_domain_uuid(xml) ? vm : nullptr;
 }
 
@@ -212,19 +217,21 @@ Status check_domain_start(const HostRuntimeOptions& options,
     return {};
   }
   const std::filesystem::path path = state_directory / kManagedDomainsFileName;
-  const std::vector<WritableDisk> images = list_images_with_aliases(xml, domain_name);
-  const std::string list = read_managed_domains(path);
+  // Covers an election, and the start of qfenced during a boot.
+  constexpr Duration kListTimeout = 15s;
+  const auto [list, images] = resolve_claims(read_managed_domains(path), domain_name, xml);
   std::string vm_name = find_claiming_vm(list, domain_name, images);
   if (const std::string datastore = find_written_datastore(list, images);
       vm_name.empty() && !datastore.empty()) {
-    if (!wait_for_current_list(options)) {
+    if (!submit_file_request(options.watchdog_directory / kListRequestDirectoryName,
+                             kListTimeout)) {
       return make_error(ErrorCode::kConflict,
                         "domain {} writes datastore {}, and qfenced on this host cannot confirm "
                         "that no VM has got its disks; start it once `qfence status` works here. "
                         "If this host has left the cluster, delete {}",
                         domain_name, datastore, path.string());
     }
-    vm_name = find_claiming_vm(read_managed_domains(path), domain_name, images);
+    vm_name = find_original_vm(read_managed_domains(path), domain_name, xml);
   }
   if (vm_name.empty()) {
     return {};

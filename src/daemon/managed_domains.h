@@ -12,13 +12,11 @@
 namespace qfence {
 
 inline constexpr const char* kManagedDomainsFileName = "managed-domains";  // In state_directory.
-// In watchdog_directory. The hook creates a file there. qfenced deletes it once the list reflects
-// every change that was committed before.
-inline constexpr const char* kListRequestDirectoryName = "list-requests";
 
 std::string encode_managed_domains(const ClusterState& state);
 
-// Returns the VM whose name or writable disk the domain has, or an empty string.
+// Returns the VM whose name or writable disk the domain has, or an empty string. Resolves symbolic
+// links, for at most 2 s.
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,
                              const std::string& xml);
 

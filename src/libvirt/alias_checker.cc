@@ -117,7 +117,13 @@ Status AliasChecker::check_domain(const std::string& xml) const {
   }
   const AliasChecker obsolete_checker(std::move(obsolete_images), resolve_path_);
   for (const WritableDisk& image : images) {
-    if (image.is_written() && !obsolete_checker.check_images({image})) {
+    const std::string aliased = find_aliased_image(document, image.identity);
+    const bool is_comparable =
+        aliased.empty() ||
+        std::ranges::any_of(obsolete_checker.resolved_disks_, [&](const auto& entry) {
+          return entry.first.disk.identity == aliased;
+        });
+    if (image.is_written() && !(is_comparable && obsolete_checker.check_images({image}))) {
       return make_obsolete_image_error(image.identity);
     }
   }
@@ -125,7 +131,7 @@ Status AliasChecker::check_domain(const std::string& xml) const {
 }
 
 std::optional<StorageObject> AliasChecker::resolve_image(const WritableDisk& image) const {
-  return image.is_path() || image.is_volume() ? resolve_path_(image.identity) : std::nullopt;
+  return image.is_resolvable() ? resolve_path_(image.identity) : std::nullopt;
 }
 
 Status AliasChecker::check_images(const std::vector<WritableDisk>& images) const {

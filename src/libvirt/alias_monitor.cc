@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "base/os/file_request.h"
+#include "formats/domain_xml/disk_elements.h"
 #include "libvirt/alias_checker.h"
 
 namespace qfence {
 namespace {
 
 constexpr Duration kAliasRetryInterval = 2s;
+constexpr Duration kMaxJobReportDelay = 300ms;
+constexpr Duration kDiskListTimeout = 15s;
 
 Status check_new_images(const LibvirtDriverOptions& options,
                         const std::vector<WritableDisk>& images) {
@@ -15,6 +19,11 @@ Status check_new_images(const LibvirtDriverOptions& options,
   // A daemon of version 0.5.0 writes only the list for a start.
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
     path = options.active_disks_path;
+  } else if (!submit_file_request(path.parent_path() / kListRequestDirectoryName,
+                                  kDiskListTimeout)) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "a new disk cannot be compared with other VMs' disks until qfenced on its "
+                      "host reaches the cluster");
   }
   return read_foreign_disks(path, options.name).and_then([&](std::vector<ActiveDisk> disks) {
     return AliasChecker(std::move(disks), make_image_resolver(options.uri)).check_images(images);
@@ -25,26 +34,53 @@ Status check_new_images(const LibvirtDriverOptions& options,
 
 AliasMonitor::AliasMonitor(const LibvirtDriverOptions& options, const std::string& stored_xml)
     : options_(options) {
-  set_devices(stored_xml);
-  passed_images_ = images_;
   // The start has removed each <mirror>.
-  std::erase_if(passed_images_,
-                [](const WritableDisk& image) { return image.role != ImageRole::kSource; });
-  images_ = passed_images_;
-}
-
-void AliasMonitor::set_devices(const std::string& devices) {
-  images_.clear();
-  for (WritableDisk& image : list_disk_images(devices, options_.name, false)) {
-    if (image.is_written() && (image.is_path() || image.is_volume())) {
+  for (WritableDisk& image : list_disk_images(stored_xml, options_.name, false)) {
+    if (image.role == ImageRole::kSource) {
       images_.insert(std::move(image));
     }
+  }
+  passed_images_ = images_;
+}
+
+bool AliasMonitor::can_report_devices(MonotonicTime now) const {
+  return has_passed() || (hot_plugged_images_.empty() && !has_conflict_ && now >= report_time_);
+}
+
+void AliasMonitor::set_devices(const std::string& devices, MonotonicTime now) {
+  const std::set<WritableDisk> previous_images = std::exchange(images_, {});
+  const std::set<std::string> previous_hot_plugs = std::exchange(hot_plugged_images_, {});
+  const auto was_admitted = [&](const WritableDisk& image) {
+    return previous_images.contains({image.identity, image.is_shareable}) &&
+           !previous_hot_plugs.contains(image.identity);
+  };
+  const pugi::xml_document document = parse_xml(devices);
+  for (const pugi::xml_node disk : list_disks(document)) {
+    const std::vector<WritableDisk> chain = list_disk_images(
+        "<domain><devices>" + format_node(disk) + "</devices></domain>", options_.name, false);
+    for (const WritableDisk& image : chain) {
+      if (!image.is_written()) {
+        continue;
+      }
+      // A job's target needs no second check when it becomes the source.
+      const WritableDisk source{image.identity, image.is_shareable};
+      images_.insert(source);
+      if (!source.is_resolvable()) {
+        passed_images_.insert(source);
+      } else if (!passed_images_.contains(source) && std::ranges::none_of(chain, was_admitted)) {
+        hot_plugged_images_.insert(source.identity);
+      }
+    }
+  }
+  if (images_ != previous_images) {
+    report_time_ = now + kMaxJobReportDelay;
   }
   std::erase_if(passed_images_,
                 [&](const WritableDisk& image) { return !images_.contains(image); });
   retry_time_ = {};
   if (has_passed()) {
     problem_.clear();
+    has_conflict_ = false;
   }
 }
 
@@ -55,19 +91,22 @@ MonotonicTime AliasMonitor::continue_check(MonotonicTime now) {
     retry_time_ = now + kAliasRetryInterval;
     if (*result) {
       passed_images_ = images_;
+      hot_plugged_images_.clear();
     }
+    has_conflict_ = !*result && (has_conflict_ || result->error().code == ErrorCode::kConflict);
   }
+  const MonotonicTime wakeup_time = now < report_time_ ? report_time_ : MonotonicTime::max();
   if (has_passed() || check_.is_pending()) {
-    return MonotonicTime::max();
+    return wakeup_time;
   }
   if (now < retry_time_) {
-    return retry_time_;
+    return std::min(retry_time_, wakeup_time);
   }
   checked_images_ = images_;
   std::vector<WritableDisk> new_images;
   std::ranges::set_difference(images_, passed_images_, std::back_inserter(new_images));
   check_.start([this, new_images] { return check_new_images(options_, new_images); });
-  return MonotonicTime::max();
+  return wakeup_time;
 }
 
 }  // namespace qfence

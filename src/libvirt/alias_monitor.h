@@ -15,18 +15,26 @@ class AliasMonitor {
   AliasMonitor(const LibvirtDriverOptions& options, const std::string& stored_xml);
 
   // `devices` is a result of extract_devices().
-  void set_devices(const std::string& devices);
+  void set_devices(const std::string& devices, MonotonicTime now);
   // Repeats a failed check. Returns the latest time for the next call.
   MonotonicTime continue_check(MonotonicTime now);
-  bool has_passed() const { return images_ == passed_images_; }
+  // A hot-plugged disk must have passed. The check of a snapshot's or block job's image continues
+  // in the background after a short delay, so that another VM's hung path stalls no backup.
+  bool can_report_devices(MonotonicTime now) const;
+  bool has_conflict() const { return has_conflict_; }
   // Empty unless the latest check has failed.
   const std::string& get_problem() const { return problem_; }
 
  private:
+  bool has_passed() const { return images_ == passed_images_; }
+
   const LibvirtDriverOptions& options_;
   std::set<WritableDisk> images_;
-  std::set<WritableDisk> passed_images_;   // A subset of images_.
-  std::set<WritableDisk> checked_images_;  // The value of images_ when check_ began.
+  std::set<WritableDisk> passed_images_;      // A subset of images_.
+  std::set<WritableDisk> checked_images_;     // The value of images_ when check_ began.
+  std::set<std::string> hot_plugged_images_;  // The identities of those that have not passed.
+  bool has_conflict_ = false;
+  MonotonicTime report_time_;
   std::string problem_;
   MonotonicTime retry_time_;
   LibvirtCall check_;

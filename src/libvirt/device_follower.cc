@@ -39,11 +39,12 @@ class DeviceFollower : public SupervisorModule {
     const MonotonicTime check_time =
         has_sent_devices_ ? aliases_.continue_check(now) : MonotonicTime::max();
     domain_.set_problem("aliases", aliases_.get_problem());
-    if (has_sent_devices_ && aliases_.has_passed()) {
+    if (has_sent_devices_ && aliases_.can_report_devices(now)) {
       control.send_attribute(guest_attribute::kDevices, report_);
     }
     if (!is_committed_ && control.get_attribute(guest_attribute::kDevices) == report_) {
       committed_xml_ = follow_devices(committed_xml_, committed_xml_, devices_);
+      domain_.set_committed_xml(committed_xml_);
       is_committed_ = true;
       has_uncommitted_disks_ = false;
       markers_.handle_commit();
@@ -66,7 +67,7 @@ class DeviceFollower : public SupervisorModule {
     if (std::string devices = extract_devices(live_xml, has_snapshot_job, devices_);
         devices != devices_) {
       devices_ = std::move(devices);
-      aliases_.set_devices(devices_);
+      aliases_.set_devices(devices_, now);
       report_ = fmt::format("{}{}\"{}", guest_attribute::kDeviceSequencePrefix, ++sequence_,
                             devices_.substr(std::string_view("<domain").size()));
       change_time_ = now;
@@ -102,7 +103,7 @@ class DeviceFollower : public SupervisorModule {
 
   // The guest is paused once, so that the operator can overrule it with `virsh resume`.
   MonotonicTime pause_until_committed(MonotonicTime now) {
-    const bool must_commit = awaits_commit();
+    const bool must_commit = awaits_commit() || aliases_.has_conflict();
     domain_.set_hold("devices", must_commit);
     if (const std::optional<Status> result = suspension_.take_result(); result && *result) {
       pause_time_ = MonotonicTime::max();

@@ -1,5 +1,6 @@
 #include "libvirt/domain_releaser.h"
 
+#include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/guest_attributes.h"
 
 namespace qfence {
@@ -7,7 +8,14 @@ namespace {
 
 constexpr Duration kDefinitionRetryInterval = 2s;
 
-Status define_unmanaged_domain(const LibvirtDomain& domain) {
+Status define_unmanaged_domain(const std::string& committed_xml, const LibvirtDomain& domain) {
+  // After an import, these still tell an inventory that predates a change of the disks.
+  if (const std::string revisions = format_revisions(committed_xml); !revisions.empty()) {
+    QFENCE_RETURN_IF_ERROR(check_call(
+        virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, revisions.c_str(),
+                             kHistoryPrefix, kHistoryNamespace, VIR_DOMAIN_AFFECT_LIVE),
+        "record the revision of the domain's devices"));
+  }
   QFENCE_RETURN_IF_ERROR(
       check_call(virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, nullptr, nullptr,
                                       kMetadataNamespace, VIR_DOMAIN_AFFECT_LIVE),
@@ -44,7 +52,9 @@ class DomainReleaser : public SupervisorModule {
     if (std::exchange(is_defining_, !step.empty()) == step.empty() || now >= call_time_) {
       call_time_ = MonotonicTime::max();
       call_.start(domain_.get_options(),
-                  is_defining_ ? define_unmanaged_domain : remove_definition);
+                  is_defining_ ? LibvirtCall::DomainFunction(std::bind_front(
+                                     define_unmanaged_domain, domain_.get_committed_xml()))
+                               : remove_definition);
     }
     return call_time_;
   }

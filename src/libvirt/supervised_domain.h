@@ -29,6 +29,9 @@ class SupervisedDomain {
   const Process& get_qemu() const { return qemu_; }
   // The VM's libvirt_xml when this instance was admitted.
   const std::string& get_stored_xml() const { return stored_xml_; }
+  // The same after the device changes that the cluster has stored.
+  const std::string& get_committed_xml() const { return committed_xml_; }
+  void set_committed_xml(const std::string& xml) { committed_xml_ = xml; }
   const DomainStatus& get_status() const { return status_; }
   // False for a launch or a migration target until its first resume has succeeded.
   bool has_run() const { return has_run_; }
@@ -67,6 +70,7 @@ class SupervisedDomain {
   ControlChannel& control_;
   Process qemu_;
   std::string stored_xml_;
+  std::string committed_xml_ = stored_xml_;
   DomainStatus status_;
   std::set<std::string> holds_;
   std::map<std::string, std::string> problems_;

@@ -6,6 +6,7 @@
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/validation.h"
 #include "core/state/vm_selection.h"
 #include "formats/json/proto_json.h"
@@ -45,6 +46,9 @@ InventoryDifference compare_inventory(const ClusterState& state,
       stored = vm->get_latest_spec();
       stored.set_enabled(vm->is_enabled);
       applied.set_enabled(spec.has_enabled() ? spec.enabled() : vm->is_enabled);
+      if (state.has_feature_version(2)) {
+        std::ignore = keep_device_revision(*vm, applied);
+      }
     }
     compare_definition("vm", vm != nullptr ? &stored : nullptr, applied, difference.vms,
                        difference.fields);

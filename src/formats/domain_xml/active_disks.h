@@ -14,6 +14,9 @@ namespace qfence {
 
 // In the watchdog's directory. Unlike the list for a start, it follows each change of the state.
 inline constexpr const char* kCurrentDisksFileName = "current-disks";
+// In the same directory, for submit_file_request(). qfenced acknowledges a request once its lists
+// reflect every change that was committed before.
+inline constexpr const char* kListRequestDirectoryName = "list-requests";
 
 struct ActiveDisk {
   std::string vm_name;

@@ -12,6 +12,7 @@
 #include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/device_repairs.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
 namespace {
@@ -148,8 +149,13 @@ Status check_distinct_exports(const pugi::xml_document& document,
 Status check_obsolete_images(const pugi::xml_document& document) {
   const std::vector<std::string> identities = list_obsolete_images(document);
   for (const pugi::xml_node disk : list_disks(document)) {
-    if (const std::string identity = identify_source(disk.child("source"));
-        is_writable(disk) && std::ranges::count(identities, identity) != 0) {
+    const std::string identity = identify_source(disk.child("source"));
+    const WritableDisk aliased{find_aliased_image(document, identity)};
+    const bool is_indistinguishable =
+        !aliased.identity.empty() &&
+        !(aliased.is_resolvable() && WritableDisk{identity}.is_resolvable());
+    if (is_writable(disk) &&
+        (is_indistinguishable || std::ranges::count(identities, identity) != 0)) {
       return make_obsolete_image_error(identity);
     }
   }

@@ -10,6 +10,7 @@ namespace {
 
 constexpr const char* kHistoryElement = "qfence-devices:followed";
 constexpr const char* kObsoleteImageElement = "qfence-devices:obsolete";
+constexpr const char* kPossibleAliasElement = "qfence-devices:possible-alias";
 
 pugi::xml_node find_history(const pugi::xml_document& document) {
   return document.child("domain").child("metadata").child(kHistoryElement);
@@ -17,6 +18,14 @@ pugi::xml_node find_history(const pugi::xml_document& document) {
 
 pugi::xml_node ensure_history(pugi::xml_document& document) {
   return ensure_child(ensure_child(document.child("domain"), "metadata"), kHistoryElement);
+}
+
+pugi::xml_node find_possible_alias(const pugi::xml_document& document,
+                                   const std::string& identity) {
+  return find_history(document).find_node([&](pugi::xml_node node) {
+    return std::string_view(node.name()) == kPossibleAliasElement &&
+           get_attribute(node, "image") == identity;
+  });
 }
 
 unsigned int get_revision(const pugi::xml_document& document) {
@@ -30,7 +39,7 @@ unsigned int get_hot_plug_revision(const pugi::xml_document& document) {
 
 void set_revision(pugi::xml_document& document, unsigned int revision) {
   const pugi::xml_node element = ensure_history(document);
-  set_attribute(element, "xmlns:qfence-devices", "urn:qfence:devices:1");
+  set_attribute(element, "xmlns:qfence-devices", kHistoryNamespace);
   set_attribute(element, "revision", std::to_string(revision));
 }
 
@@ -116,19 +125,47 @@ std::string inherit_revision(const std::string& stored_xml, const std::string& n
     return new_xml;
   }
   set_revisions(document, get_revision(stored), get_hot_plug_revision(stored));
-  for (const std::string& identity : list_obsolete_images(stored)) {
-    add_obsolete_image(document, identity);
+  for (const pugi::xml_node element : find_history(stored).children(kObsoleteImageElement)) {
+    remove_obsolete_image(document, get_attribute(element, "image"));
+    find_history(document).append_copy(element);
   }
   return format_node(document.child("domain"));
 }
 
-void add_obsolete_image(pugi::xml_document& document, const std::string& identity) {
+std::string format_revisions(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  return get_revision(document) == 0
+             ? ""
+             : fmt::format("<followed revision='{}' hot-plug='{}'/>", get_revision(document),
+                           get_hot_plug_revision(document));
+}
+
+void add_obsolete_image(pugi::xml_document& document, const std::string& identity,
+                        const std::vector<std::string>& possible_aliases) {
   remove_obsolete_image(document, identity);
   // Each backup adds an overlay. The pending definition is older than all but the first images.
   constexpr std::size_t kMaxObsoleteImageCount = 64;
-  if (list_obsolete_images(document).size() < kMaxObsoleteImageCount) {
-    set_attribute(ensure_history(document).append_child(kObsoleteImageElement), "image", identity);
+  std::vector<std::string> new_aliases = possible_aliases;
+  std::erase_if(new_aliases, [&](const std::string& alias) {
+    return !find_possible_alias(document, alias).empty();
+  });
+  if (new_aliases.empty() && list_obsolete_images(document).size() >= kMaxObsoleteImageCount) {
+    return;
   }
+  pugi::xml_node element = ensure_history(document).append_child(kObsoleteImageElement);
+  set_attribute(element, "image", identity);
+  for (const std::string& alias : new_aliases) {
+    set_attribute(element.append_child(kPossibleAliasElement), "image", alias);
+  }
+}
+
+std::string find_aliased_image(const pugi::xml_document& document, const std::string& identity) {
+  return get_attribute(find_possible_alias(document, identity).parent(), "image");
+}
+
+bool remove_possible_alias(pugi::xml_document& document, const std::string& identity) {
+  const pugi::xml_node alias = find_possible_alias(document, identity);
+  return alias.parent().remove_child(alias);
 }
 
 void remove_obsolete_image(pugi::xml_document& document, const std::string& identity) {
@@ -147,7 +184,8 @@ std::vector<std::string> list_obsolete_images(const pugi::xml_document& document
 
 tl::unexpected<Error> make_obsolete_image_error(const std::string& identity) {
   return make_error(ErrorCode::kInvalidArgument,
-                    "disk {} lacks the VM's writes since a snapshot or block job; name the new "
+                    "disk {} lacks the VM's writes since a snapshot or block job, or cannot be "
+                    "told from an image that does; name the new "
                     "image in libvirt_xml, or remove its <{}> to discard them",
                     identity, kObsoleteImageElement);
 }

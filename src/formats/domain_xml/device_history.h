@@ -11,6 +11,9 @@
 
 namespace qfence {
 
+inline constexpr const char* kHistoryPrefix = "qfence-devices";
+inline constexpr const char* kHistoryNamespace = "urn:qfence:devices:1";
+
 // Gives `document` a revision above its own and that of `stored`. With has_hot_plug, an XML of an
 // earlier revision must have the same disks and interfaces, and not only the current images.
 void raise_revision(pugi::xml_document& document, const pugi::xml_document& stored,
@@ -19,9 +22,19 @@ void raise_revision(pugi::xml_document& document, const pugi::xml_document& stor
 // Returns new_xml with the revision of stored_xml, which it replaces, unless its own is as high.
 std::string inherit_revision(const std::string& stored_xml, const std::string& new_xml);
 
+// Returns the revisions of `xml` as an element without a namespace, or an empty string.
+std::string format_revisions(const std::string& xml);
+
 // An image is obsolete if the running domain left it while the pending definition did not name it.
 // Only a host can tell whether that definition names another image, or this one by another path.
-void add_obsolete_image(pugi::xml_document& document, const std::string& identity);
+// Each of possible_aliases starts only if a host shows that it is another image. It is recorded for
+// one obsolete image, the first, because the definition predates the later ones.
+void add_obsolete_image(pugi::xml_document& document, const std::string& identity,
+                        const std::vector<std::string>& possible_aliases = {});
+// Returns the obsolete image of which `identity` is a possible alias, or an empty string.
+std::string find_aliased_image(const pugi::xml_document& document, const std::string& identity);
+// Returns whether `identity` was a possible alias.
+bool remove_possible_alias(pugi::xml_document& document, const std::string& identity);
 void remove_obsolete_image(pugi::xml_document& document, const std::string& identity);
 std::vector<std::string> list_obsolete_images(const pugi::xml_document& document);
 tl::unexpected<Error> make_obsolete_image_error(const std::string& identity);

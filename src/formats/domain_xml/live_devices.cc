@@ -83,10 +83,13 @@ bool has_same_address(pugi::xml_node first, pugi::xml_node second) {
   };
   const std::string type = get_attribute(first.child("address"), "type");
   return type == get_attribute(second.child("address"), "type") &&
+         (type != "usb" || get_attribute(first.child("address"), "port") ==
+                               get_attribute(second.child("address"), "port")) &&
          (type != "drive" || get_attribute(first.child("target"), "bus") ==
                                  get_attribute(second.child("target"), "bus")) &&
          std::ranges::all_of(
-             std::array{"controller", "bus", "slot", "function", "target", "unit", "port"},
+             std::array{"controller", "bus", "slot", "function", "target", "unit", "port", "devno",
+                        "reg"},
              [&](const char* name) { return get_number(first, name) == get_number(second, name); });
 }
 
@@ -94,8 +97,12 @@ bool has_same_address(pugi::xml_node first, pugi::xml_node second) {
 // operator has renamed, replaced, added or removed devices.
 class DefinitionUpdater {
  public:
-  DefinitionUpdater(pugi::xml_document& document, std::string vm_name, bool is_pending)
-      : document_(document), vm_name_(std::move(vm_name)), is_pending_(is_pending) {}
+  DefinitionUpdater(pugi::xml_document& document, const pugi::xml_document& stored,
+                    std::string vm_name, bool is_pending)
+      : document_(document),
+        stored_devices_(index_devices(stored)),
+        vm_name_(std::move(vm_name)),
+        is_pending_(is_pending) {}
 
   // Returns whether more has changed than the images of the definition's writable disks.
   bool apply_changes(const std::vector<DeviceChange>& changes) {
@@ -161,11 +168,43 @@ class DefinitionUpdater {
       pugi::xml_node target = find_disk_by_source(index_devices(document_), job, vm_name_);
       target.remove_child("mirror");
       target.append_copy(mirror);
+      if (target && !mirror && !has_same_source(target, change.live, vm_name_)) {
+        add_obsolete_image(document_, identify_source(target.child("source")));
+      }
     }
     if (is_writable(change.stored) &&
         (change.live.child("mirror") || !has_same_source(change.stored, change.live, vm_name_))) {
-      add_obsolete_image(document_, identify_source(change.stored.child("source")));
+      add_obsolete_image(document_, identify_source(change.stored.child("source")),
+                         list_possible_aliases(change.key));
     }
+  }
+
+  bool has_new_source(pugi::xml_node disk) const {
+    return disk && !find_disk_by_source(stored_devices_, disk, vm_name_);
+  }
+
+  // Returns the sources by which the definition may name the running domain's disk `key`.
+  std::vector<std::string> list_possible_aliases(const std::string& key) const {
+    const pugi::xml_node same_target = find_device(index_devices(document_), key);
+    std::vector<std::string> identities;
+    for (const pugi::xml_node disk :
+         has_new_source(same_target) ? std::vector{same_target} : list_disks(document_)) {
+      if (std::string identity = identify_source(disk.child("source"));
+          !identity.empty() && is_writable(disk) && has_new_source(disk)) {
+        identities.push_back(std::move(identity));
+      }
+    }
+    return identities;
+  }
+
+  // False if the disk `key` of `devices` may be one of the running domain under another target.
+  bool is_added_disk(const DeviceMap& devices, const std::string& key) const {
+    return has_new_source(find_device(devices, key)) &&
+           std::ranges::all_of(stored_devices_, [&](const auto& entry) {
+             return !entry.first.starts_with("disk") ||
+                    find_disk_by_source(devices, entry.second, vm_name_) ||
+                    has_new_source(find_device(devices, entry.first));
+           });
   }
 
   void add_device(const DeviceChange& change) {
@@ -180,34 +219,53 @@ class DefinitionUpdater {
     }
     pugi::xml_node copy =
         ensure_child(document_.child("domain"), "devices").append_copy(change.live);
-    if (devices.contains(change.key)) {
+    if (is_disk && is_added_disk(devices, change.key)) {
+      // The two may be one image, which a domain cannot open twice. The hot-plug is the later
+      // change.
+      devices.at(change.key).parent().remove_child(devices.at(change.key));
+    } else if (devices.contains(change.key)) {
       const pugi::xml_node target = copy.child("target");
       set_attribute(target, "dev",
                     find_free_target(devices, get_attribute(target, "dev").substr(0, 2)));
       copy.remove_child("address");
     }
-    if (is_pending_) {
-      remove_conflicts(copy);
-    }
+    remove_conflicts(copy);
   }
 
   void remove_conflicts(pugi::xml_node device) {
     for (const pugi::xpath_node& match : document_.select_nodes("/domain/devices/*")) {
       const pugi::xml_node other = match.node();
+      // Unless the definition is pending, `other` was unplugged, and is of a kind that is not
+      // followed.
+      pugi::xml_node reassigned = is_pending_ ? device : other;
       if (other != device && has_same_address(device, other)) {
-        device.remove_child("address");
+        reassigned.remove_child("address");
       }
       if (other != device && get_attribute(device.child("boot"), "order") ==
                                  get_attribute(other.child("boot"), "order")) {
-        device.remove_child("boot");
+        reassigned.remove_child("boot");
       }
     }
   }
 
   pugi::xml_document& document_;
+  DeviceMap stored_devices_;
   std::string vm_name_;
   bool is_pending_;
 };
+
+// An image that the domain writes is current. Returns whether `document` has changed.
+bool confirm_live_images(pugi::xml_document& document, const pugi::xml_document& live) {
+  bool has_changed = false;
+  for (const pugi::xml_node disk : list_obsolete_images(document).empty()
+                                       ? std::vector<pugi::xml_node>()
+                                       : list_disks(document)) {
+    if (find_disk_by_source(index_devices(live), disk, live.child("domain").child_value("name"))) {
+      has_changed |= remove_possible_alias(document, identify_source(disk.child("source")));
+    }
+  }
+  return has_changed;
+}
 
 // The rule of DeviceRules::kFeatureVersion1.
 void apply_changes_by_target(pugi::xml_document& document, const std::vector<DeviceChange>& changes,
@@ -290,12 +348,16 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
   }
   const std::vector<DeviceChange> changes = compare_devices(stored, live, rules);
   if (changes.empty()) {
-    return xml;
+    return rules == DeviceRules::kCurrent && confirm_live_images(document, live)
+               ? format_node(document.child("domain"))
+               : xml;
   }
   const std::string vm_name = live.child("domain").child_value("name");
   bool has_hot_plug = true;
   if (rules == DeviceRules::kCurrent) {
-    has_hot_plug = DefinitionUpdater(document, vm_name, xml != stored_xml).apply_changes(changes);
+    has_hot_plug =
+        DefinitionUpdater(document, stored, vm_name, xml != stored_xml).apply_changes(changes);
+    confirm_live_images(document, live);
     repair_devices(document);
   } else {
     apply_changes_by_target(document, changes, vm_name);

@@ -20,6 +20,8 @@ struct WritableDisk {
 
   bool is_path() const { return identity.starts_with('/'); }
   bool is_volume() const { return identity.starts_with("volume:"); }
+  // Whether a host can compare it with another identity.
+  bool is_resolvable() const { return is_path() || is_volume(); }
   bool is_written() const { return role == ImageRole::kSource || role == ImageRole::kAuxiliary; }
   bool is_top_image() const { return role == ImageRole::kSource || role == ImageRole::kTransient; }
   // Whether two VMs must not use one image as this disk and as `other`.

@@ -71,18 +71,6 @@ def test_simultaneous_hot_plugs_give_a_disk_one_writer(start_guest_lab):
         for name, host, source in guests), 8))
 
 
-@mark_known_issue("qfenced compares an unmanaged domain's paths as text")
-def test_daemon_kills_a_copy_that_names_the_disk_by_a_link(start_guest_lab):
-    lab = start_guest_lab()
-    xml, path = start_guest(lab)
-    wait_for_list_entry(lab, "managed-domains", path)
-    remove_image_lock(lab, path)
-    with suppress(subprocess.CalledProcessError):  # The lab's libvirtd runs no hook.
-        run_virsh(lab, "r2-h1", "create", "/dev/stdin",
-                  xml=xml.replace(str(path), str(create_link(path))).replace(">db<", ">copy<"))
-    check_promise(poll_condition(lambda: not find_pids(lab, "copy"), 6))
-
-
 @mark_known_issue("the hook admits every domain if it cannot read its files")
 @pytest.mark.parametrize("file_name", ["state/managed-domains", "qfenced.toml"])
 def test_hook_refuses_a_copy_although_a_file_is_damaged(start_guest_lab, file_name):

@@ -2,6 +2,7 @@
 
 #include "cluster_model/cluster_model.h"
 #include "daemon/managed_domains.h"
+#include "formats/domain_xml/definition.h"
 
 namespace qfence {
 namespace {
@@ -24,6 +25,18 @@ TEST(RunningOriginalTest, EarlierDomainIsACopyOnlyWithTheUuidOrACurrentDisk) {
   EXPECT_NE(find_running_original(state, "db", make_xml('1', "/other")), nullptr);
   EXPECT_EQ(find_running_original(state, "other", make_xml('2', "/pending")), nullptr);
   EXPECT_EQ(find_running_original(state, "db", make_xml('2', "/other")), nullptr);
+}
+
+TEST(RunningOriginalTest, VmWithoutUuidIsComparedByItsDerivedUuid) {
+  ClusterModel model(make_uniform_hosts(3, 1, {1024, 1}));
+  model.execute("apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 libvirt_xml: '<domain/>' } }");
+  model.settle();
+  const auto find_original = [&](const std::string& uuid) {
+    return find_running_original(model.get_state(), "db",
+                                 "<domain><uuid>" + uuid + "</uuid></domain>");
+  };
+  EXPECT_NE(find_original(derive_uuid("db")), nullptr);
+  EXPECT_EQ(find_original(std::string(32, '2')), nullptr);
 }
 
 TEST(ManagedDomainsTest, ListsEnabledVmInError) {

@@ -119,6 +119,65 @@ TEST(PendingDefinitionTest, TargetOfACopyIsUncertainUntilThePivot) {
   EXPECT_THAT(vm.pending_xml, Not(HasSubstr("<mirror")));
 }
 
+TEST(PendingDefinitionTest, OtherServerAddressDoesNotStartAfterBlockCopy) {
+  const auto format_export = [](const std::string& server) {
+    return "<disk><source protocol='nbd' name='db'><host name='" + server +
+           "'/></source><target dev='vda'/></disk>";
+  };
+  FollowedVm vm(format_export("127.0.0.1"), format_export("localhost"));
+  vm.report_devices(format_disk("vda", "/copy"));
+  EXPECT_THAT(prepare_start(vm.pending_xml), HasSubstr("lacks the VM's writes"));
+  vm.report_devices(format_export("127.0.0.1"));
+  EXPECT_THAT(list_sources(prepare_start(vm.pending_xml)),
+              ElementsAre("vda nbd:db@localhost:10809"));
+}
+
+TEST(PendingDefinitionTest, OtherPathNeedsComparisonWithAbandonedImageUntilItHasRun) {
+  const AliasChecker checker({}, [](const std::filesystem::path& path) {
+    return path == "/a" || path == "/overlay" ? std::nullopt : resolve_by_suffix(path);
+  });
+  for (const char* target : {"vda", "sda"}) {
+    FollowedVm vm(format_disk("vda", "/a"), format_disk(target, "/b"));
+    vm.report_devices(format_disk("vda", "/overlay", format_backing("/a")));
+    vm.report_devices(format_disk("vda", "/a"));
+    EXPECT_TRUE(checker.check_domain(vm.pending_xml));
+    vm.report_devices(format_disk("vda", "/copy"));
+    EXPECT_FALSE(checker.check_domain(vm.pending_xml));
+    vm.xml = vm.pending_xml;
+    vm.report_devices(format_disk(target, "/b"));
+    EXPECT_TRUE(checker.check_domain(vm.xml));
+  }
+}
+
+TEST(PendingDefinitionTest, TargetOfAnAbortedCopyDoesNotStart) {
+  FollowedVm vm(format_disk("vda", "/a"), format_disk("vda", "/b"));
+  const std::string copying_disk = format_disk("vda", "/a", "<mirror><source file='/b'/></mirror>");
+  vm.report_devices(copying_disk);
+  vm.report_devices(format_disk("vda", "/a"));
+  EXPECT_THAT(prepare_start(vm.pending_xml), HasSubstr("lacks the VM's writes"));
+  vm.report_devices(copying_disk);
+  vm.report_devices(format_disk("vda", "/b"));
+  EXPECT_THAT(list_sources(prepare_start(vm.pending_xml)), ElementsAre("vda /b"));
+}
+
+TEST(PendingDefinitionTest, HotPlugReplacesTheAddedDiskOfItsTarget) {
+  const std::string disk = format_disk("vda", "/a");
+  FollowedVm vm(disk, disk + format_disk("vdb", "/link/b"));
+  vm.report_devices(disk + format_disk("vdb", "/b"));
+  EXPECT_THAT(list_sources(vm.pending_xml), ElementsAre("vda /a", "vdb /b"));
+}
+
+TEST(FollowedDefinitionTest, HotPlugTakesTheAddressOfAnUnpluggedDevice) {
+  const std::string address = "<address type='usb' bus='0' port='1'/>";
+  FollowedVm vm("<input>" + address +
+                "</input><sound><address type='usb' bus='0' port='1.2'/></sound>");
+  vm.report_devices(format_disk("sda", "/a", address));
+  EXPECT_EQ(
+      query_xml(vm.xml,
+                "concat(count(//input/address), count(//sound/address), count(//disk/address))"),
+      "011");
+}
+
 TEST(StaleDefinitionTest, RefusesXmlThatPredatesPullUnplugOrHotPlug) {
   const std::string disk = format_disk("vda", "/a");
   for (const auto& [before, after] : std::vector<std::pair<std::string, std::string>>{
