@@ -1,0 +1,8 @@
+# domains-9: A release and an import reset the devices' revision
+
+- **Found by** a model tester of the fixes of definitions. 0.5.0 has it too.
+- **Symptom.** An inventory from before a block copy was accepted after them, and the VM booted the old image.
+- **Cause.** The running domain's metadata had the revision of its start.
+- **Fix.** A release writes the current revision into the domain's metadata.
+- **Cost.** One more libvirt call in a release. Changes made while the domain is unmanaged get no revision.
+- **Test.** `tests/system/test_device_revisions.py`: test_stale_inventory_is_refused_after_release_and_import.
