@@ -13,10 +13,10 @@ from test_datastores import root as storage_root
 root = storage_root
 
 
-def restore_backup(lab, output_directory):
+def restore_backup(lab, output_directory, *options):
     run_checked(lab, "cluster", "restore", lab.cluster.work_directory / "cluster.toml",
                 "--backup", output_directory.with_name("backup"), "--output", output_directory,
-                "--old-hosts-are-stopped")
+                "--old-hosts-are-stopped", *options)
     lab.inject("crash", hosts=["all"])
     for host in lab.hosts.values():
         shutil.rmtree(host.state_directory)

@@ -116,5 +116,20 @@ TEST_F(StateKnownIssueTest, MigrationFreesHugePagesForAQueuedVm) {
   CHECK_KNOWN_ISSUE(locate_vm("db") != "queued", "no VM moves to free huge pages");
 }
 
+TEST_F(StateKnownIssueTest, HostThatHasNotProbedADirectoryGetsNoVmWithALocalDisk) {
+  start_vm("db", "r2-h1", 1024,
+           make_definition("<disk type='file'><source file='/images/db'/></disk>"));
+  submit_for_host("report_hypervisor", "r2-h1",
+                  "is_responsive: true offers: ['local directory /images', 'boot-id old']");
+  fence_host("r2-h1");
+  advance_time(60'000);
+  settle();
+  ASSERT_EQ(locate_vm("db"), "queued");
+  submit_for_host("report_hypervisor", "r1-h1", "is_responsive: true offers: 'boot-id new'");
+  settle();
+  CHECK_KNOWN_ISSUE(locate_vm("db") == "queued",
+                    "a new host's first listing makes every directory count as shared");
+}
+
 }  // namespace
 }  // namespace qfence
