@@ -11,6 +11,7 @@ from known_issue import check_promise, mark_known_issue, poll_condition
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
+from qfence_lab.processes import read_proc_file, send_signal
 from test_disk_aliases import wait_for_list_entry
 from test_running_domain import get_stored_xml, run_hook, start_guest
 
@@ -170,3 +171,18 @@ def test_definition_with_a_misspelled_element_does_not_start(start_guest_lab):
     lab = start_guest_lab()
     add_vm(lab, "db", create_file_guest(lab, "db")[0].replace("</disk>", "<read-only/></disk>"))
     check_promise(not poll_for_start(lab, previous_epoch=0))
+
+
+@mark_known_issue("virsh commands for the domain of a hung supervisor hang for 45 s")
+def test_virsh_answers_while_the_supervisor_hangs(start_guest_lab):
+    lab = start_guest_lab()
+    start_guest(lab)
+    host = lab.hosts["r1-h1"]
+    (pid,) = (pid for pid in host.watchdog.list_children()
+              if "qfence-libvirt" in read_proc_file(pid, "cmdline"))
+    os.kill(pid, signal.SIGSTOP)
+    with subprocess.Popen(["virsh", "-c", lab.cluster.hypervisor.get_uri(host),
+                           "suspend", "db"]) as virsh:
+        has_answered = poll_condition(lambda: virsh.poll() is not None, 6)
+        send_signal(pid, signal.SIGCONT)
+    check_promise(has_answered)
