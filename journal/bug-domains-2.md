@@ -6,3 +6,5 @@
 - **Fix.** A hot-plug replaces the disk that the pending definition adds at its target. A running disk that was only renamed is still kept.
 - **Cost.** If the two were different images, the pending one must be added again. Two paths at two targets are still stored as two disks.
 - **Test.** `tests/unit/libvirt/definition_changes_test.cc`: HotPlugReplacesTheAddedDiskOfItsTarget.
+
+**Still open,** and expected to fail: `test_vm_restarts_after_the_hot_plug_of_its_pending_disk`.

@@ -6,3 +6,5 @@
 - **Fix.** A release writes the current revision into the domain's metadata.
 - **Cost.** One more libvirt call in a release. Changes made while the domain is unmanaged get no revision.
 - **Test.** `tests/system/test_device_revisions.py`: test_stale_inventory_is_refused_after_release_and_import.
+
+**Still open,** and expected to fail: `test_inventory_from_before_an_unmanaged_block_copy_is_refused`.

@@ -186,3 +186,31 @@ def test_virsh_answers_while_the_supervisor_hangs(start_guest_lab):
         has_answered = poll_condition(lambda: virsh.poll() is not None, 6)
         send_signal(pid, signal.SIGCONT)
     check_promise(has_answered)
+
+
+def apply_definition(lab, xml):
+    return lab.send_request("POST", "/v1/vms/apply", {"vms": [
+        {"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]})
+
+
+@mark_known_issue("a block copy of an unmanaged domain does not outdate an earlier inventory")
+def test_inventory_from_before_an_unmanaged_block_copy_is_refused(start_guest_lab):
+    lab = start_guest_lab()
+    xml, path = create_file_guest(lab, "db")
+    run_virsh(lab, "r1-h1", "create", "/dev/stdin", xml=xml)
+    run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", f"{path}.copy", "--wait", "--pivot")
+    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+    check_promise(not apply_definition(lab, xml).is_ok)
+
+
+@mark_known_issue("a pending disk that is hot-plugged by another path and target is stored twice")
+def test_vm_restarts_after_the_hot_plug_of_its_pending_disk(start_guest_lab):
+    lab = start_guest_lab()
+    xml, _ = start_guest(lab)
+    epoch, path = lab.get_vms()["db"]["epoch"], create_file_guest(lab, "data")[1]
+    assert apply_definition(lab, xml.replace("</devices>", f"""<disk type='file'>
+        <source file='{create_link(path)}'/><target dev='vdb'/></disk></devices>""")).is_ok
+    run_virsh(lab, "r1-h1", "attach-disk", "db", path, "vdc")
+    wait_until(lambda: str(path) in get_stored_xml(lab))
+    os.kill(*find_pids(lab, "db"), signal.SIGKILL)
+    check_promise(poll_for_start(lab, epoch))

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
-from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
+from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from test_datastore_takeover import restore_backup
