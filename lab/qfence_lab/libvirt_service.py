@@ -1,6 +1,6 @@
 """The init process of one lab host's libvirtd: python -m qfence_lab.libvirt_service HOME.
 
-It restarts libvirtd when that is killed, and reaps the QEMU processes, which detach from libvirtd.
+It restarts a killed or crashed libvirtd, and reaps the QEMU processes, which detach from libvirtd.
 """
 
 import ctypes
@@ -17,6 +17,7 @@ from .processes import adopt_orphans, get_program_path, read_proc_file, send_sig
 LIBVIRTD = "/usr/sbin/libvirtd"
 _PR_SET_PDEATHSIG = 1
 _NOBODY_ID = 65534
+_RESTART_SIGNALS = (signal.SIGKILL, signal.SIGSEGV, signal.SIGABRT, signal.SIGBUS)
 
 
 def assign_to_libvirtd(directory: Path) -> None:
@@ -52,7 +53,7 @@ def run_service(home: Path) -> None:
     with adopt_orphans():
         try:
             status = int(signal.SIGKILL)
-            while status == signal.SIGKILL:
+            while os.WIFSIGNALED(status) and os.WTERMSIG(status) in _RESTART_SIGNALS:
                 libvirtd = _start_libvirtd(home)
                 while (result := os.wait())[0] != libvirtd.pid:
                     pass
