@@ -17,6 +17,7 @@ import pytest
 
 from journal_guests import (JournalGuest, create_nbd_overlay, make_nbd_snapshot_xml,
                             make_snapshot_command, serve_nbd_export)
+from known_issue import mark_slow
 from libvirt_guests import add_vm, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -164,6 +165,7 @@ def wait_for_outcome(guest):
     return vm["state"] == "running"
 
 
+@mark_slow
 @pytest.mark.long
 def test_random_disk_operations_lose_no_confirmed_write(start_lab):
     lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500,

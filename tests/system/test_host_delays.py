@@ -1,0 +1,59 @@
+"""A delay of libvirtd or of the cluster does not count as a hang of the guest."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from journal_guests import (JournalGuest, create_nbd_overlay, make_nbd_snapshot_xml,
+                            make_snapshot_command, serve_nbd_export)
+from libvirt_guests import add_vm, run_virsh, wait_for_state
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.live import wait_until
+from test_guest_health import GUEST_TIMEOUT_S, start_guest_with_agent
+
+
+@pytest.fixture
+def lab(start_lab):
+    return start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500,
+                                      lease_ms=60000))
+
+
+def test_pause_of_libvirtd_is_not_silence_of_the_guest_agent(lab):
+    epoch, agent = start_guest_with_agent(lab)
+    libvirtd_pid = lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"])
+    time.sleep(0.2)  # libvirtd forwards the agent's reply.
+    os.kill(libvirtd_pid, signal.SIGSTOP)
+    try:
+        deadline_s = time.monotonic() + GUEST_TIMEOUT_S + 4
+        while time.monotonic() < deadline_s:
+            assert lab.get_vms()["db"].get("guest_state") != "unresponsive"
+            time.sleep(0.1)
+    finally:
+        os.kill(libvirtd_pid, signal.SIGCONT)
+    ping_count = agent.ping_count
+    wait_until(lambda: agent.ping_count > ping_count + 1)
+    assert wait_for_state(lab, "db", "running")["epoch"] == epoch
+
+
+def test_wait_for_a_commit_triggers_no_action_of_the_watchdog_device(lab):
+    guest = JournalGuest(lab, "db")
+    with (ThreadPoolExecutor() as executor, serve_nbd_export(guest.image) as (_, base_port),
+          serve_nbd_export(create_nbd_overlay(guest.create_path("overlay"), base_port))
+          as (_, overlay_port)):
+        xml = guest.make_xml(base_port, "<watchdog model='ib700' action='poweroff'/>")
+        add_vm(lab, "db", xml, initial_hosts=["r1"])
+        epoch = wait_for_state(lab, "db", "running")["epoch"]
+        guest.wait_for_writes()
+        lab.inject("crash", hosts=["r1"], target="daemon")
+        # The value 11 arms the device with a timeout of 8 s.
+        command = f"qemu-monitor-command --hmp db 'o /b 0x443 11'; {make_snapshot_command('db')}"
+        snapshot = executor.submit(run_virsh, lab, "r1-h1", command,
+                                   xml=make_nbd_snapshot_xml(overlay_port))
+        time.sleep(10)
+        lab.inject("restart", hosts=["r1"])
+        snapshot.result()
+        guest.wait_for_writes()
+        assert wait_for_state(lab, "db", "running")["epoch"] == epoch
