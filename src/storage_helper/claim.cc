@@ -39,6 +39,12 @@ bool may_take_over(const ClaimContent& claim, const storage_pb::Request& request
           std::ranges::count(claim.predecessors, predecessor) != 0);
 }
 
+// False for a claim from before this cluster's restore, which a file backup can bring back.
+bool is_successor_claim(const ClaimContent& claim, const storage_pb::Request& request) {
+  return std::ranges::count(claim.predecessors, request.cluster_id()) != 0 ||
+         claim.restore_epoch >= request.probe().restore_epoch();
+}
+
 // The token stays, so that concurrent hosts write the same claim.
 std::string format_successor_claim(ClaimContent claim, const storage_pb::Request& request) {
   claim.predecessors.insert(claim.predecessors.begin(), claim.owner);
@@ -63,7 +69,11 @@ Status check_claim(const ClaimRecord& record, const storage_pb::Request& request
   // A claim in an empty mount point would use up the permission to take the real one over.
   if (content && !*content && expected_token.empty() &&
       (request.spec().take_over_from().empty() || record.is_mounted())) {
-    const std::string text = fmt::format("{} host-{}\n", request.cluster_id(), request.host());
+    const ClaimContent previous{.owner = request.spec().take_over_from(),
+                                .token = fmt::format("host-{}", request.host())};
+    const std::string text = previous.owner.empty()
+                                 ? fmt::format("{} {}\n", request.cluster_id(), previous.token)
+                                 : format_successor_claim(previous, request);
     content = record.write(text, false).and_then(record.read);
   }
   QFENCE_RETURN_IF_ERROR(content);
@@ -81,7 +91,7 @@ Status check_claim(const ClaimRecord& record, const storage_pb::Request& request
   }
   if (claim->owner != request.cluster_id()) {
     if (!may_take_over(*claim, request)) {
-      reply.set_is_claim_lost(!expected_token.empty());
+      reply.set_is_claim_lost(!expected_token.empty() && is_successor_claim(*claim, request));
       return make_foreign_claim_error("cluster " + sanitize_text(claim->owner, 64));
     }
     QFENCE_RETURN_IF_ERROR(record.write(format_successor_claim(*claim, request), true));

@@ -64,8 +64,6 @@ void set_unit_permissions(const ClusterState& state, const Datastore& datastore,
 
 void set_takeover_fields(const ClusterState& state, const Datastore& datastore,
                          storage_pb::Request::Probe& probe) {
-  const std::uint64_t epoch_floor = state.get_data().epoch_floor.get_value();
-  probe.set_restore_epoch(nbd::get_generation(epoch_floor) != 0 ? epoch_floor : 0);
   for (const Vm& vm : state.get_vms()) {
     if (probe.sample_disks_size() < kSampleDiskCount &&
         std::ranges::binary_search(get_required_datastores(state, vm), datastore.id)) {
@@ -238,6 +236,8 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
     storage_pb::Request::Probe& probe = *request->mutable_probe();
     probe.set_claim_token(datastore.claim_token);
     probe.set_may_register(may_register);
+    const std::uint64_t epoch_floor = round.state.get_data().epoch_floor.get_value();
+    probe.set_restore_epoch(nbd::get_generation(epoch_floor) != 0 ? epoch_floor : 0);
     if (is_scsi) {
       set_unit_permissions(round.state, datastore, round.host.id, probe);
     }

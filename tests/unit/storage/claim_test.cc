@@ -52,6 +52,30 @@ TEST_F(ClaimTest, RestoreReplacesOnlyEarlierRestoresOfItsCluster) {
   EXPECT_TRUE(probe_claim("fourth", "first", 40));
 }
 
+TEST_F(ClaimTest, CopyOfAnEarlierClaimIsNoTakeover) {
+  ASSERT_TRUE(probe_claim("old"));
+  const auto original_claim = content;
+  ASSERT_TRUE(probe_claim("first", "old", 10));
+  const auto first_claim = content;
+  ASSERT_TRUE(probe_claim("second", "first", 20));
+  for (const auto& copy : {first_claim, original_claim}) {
+    content = copy;
+    EXPECT_FALSE(probe_claim("second", "", 20));
+    EXPECT_FALSE(reply.is_claim_lost());
+  }
+  ASSERT_TRUE(probe_claim("third", "old", 30));
+  EXPECT_FALSE(probe_claim("second", "", 20));
+  EXPECT_TRUE(reply.is_claim_lost());
+}
+
+TEST_F(ClaimTest, TakeoverOfADeletedClaimNamesThePreviousOwner) {
+  ASSERT_TRUE(probe_claim("old"));
+  content.reset();
+  ASSERT_TRUE(probe_claim("new", "old"));
+  EXPECT_FALSE(probe_claim("old"));
+  EXPECT_TRUE(reply.is_claim_lost());
+}
+
 TEST_F(ClaimTest, TakeoverCreatesNoClaimInAnEmptyMountPoint) {
   record.is_mounted = [] { return false; };
   EXPECT_FALSE(probe_claim("new", "old", 10));
