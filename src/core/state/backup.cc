@@ -95,7 +95,8 @@ std::string encode_backup(const ClusterState& state,
   for (const Datastore& datastore : state.get_data().datastore_table.datastores) {
     *backup.add_datastores() = datastore.spec;
   }
-  backup.set_format_version(select_format_version(backup));
+  // Below feature version 2, a host may still run an earlier release or return to it.
+  backup.set_format_version(state.has_feature_version(2) ? select_format_version(backup) : 1);
   backup.set_checksum(compute_checksum(backup));
   return backup.SerializeAsString();
 }

@@ -75,6 +75,10 @@ TEST_F(BackupTest, EarlierReleasesRefuseABackupWithADatastore) {
   EXPECT_EQ(get_format_version(), 1U);
   execute("apply_vms { datastores { name: 'vms' type: SHARED path: '/vms' } }");
   EXPECT_EQ(get_format_version(), 2U);
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  EXPECT_EQ(decode_backup(encode_backup(ClusterState(std::move(data)))).value().format_version(),
+            1U);
 }
 
 TEST_F(BackupTest, DatastoreThatLostAllItsHostsGetsNoOthers) {
