@@ -63,7 +63,8 @@ Status check_backing_times(pugi::xml_node disk) {
   return {};
 }
 
-// Its file has the epoch on the first line, and an image on each further one.
+// Its file has the epoch on the first line, and an image on each further one. A record without
+// images is obsolete: the disks have changed, and its replacement failed.
 struct DiskRecord {
   std::uint64_t epoch = 0;
   std::set<std::string> images;
@@ -89,12 +90,37 @@ Result<DiskRecord> read_disk_record(const std::filesystem::path& path) {
 
 Status write_disk_record(const std::filesystem::path& path, const std::set<std::string>& images,
                          Epoch epoch) {
-  if (const Result<DiskRecord> record = read_disk_record(path);
-      record && record->has_generation_of(epoch) && record->images == images) {
+  const Result<DiskRecord> record = read_disk_record(path);
+  const bool is_own_record = record && record->has_generation_of(epoch);
+  if (is_own_record && record->images == images) {
     return {};
   }
   QFENCE_RETURN_IF_ERROR(create_durable_directory(path.parent_path()));
-  return write_file_atomically(path, fmt::format("{}\n{}", epoch, fmt::join(images, "\n")), 0644);
+  Status status =
+      write_file_atomically(path, fmt::format("{}\n{}", epoch, fmt::join(images, "\n")), 0644);
+  if (!status && is_own_record) {
+    std::error_code error;  // A truncation also works on a full file system.
+    std::filesystem::resize_file(path, fmt::formatted_size("{}\n", record->epoch), error);
+  }
+  return status;
+}
+
+// Fails if a record in record_directory lists the image of `disk`.
+Status check_other_records(pugi::xml_node disk, const std::filesystem::path& record_directory,
+                           Epoch epoch) {
+  const std::string image = identify_source(disk.child("source"));
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(record_directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (const Result<DiskRecord> record = read_disk_record(entry->path());
+        record && !record->has_generation_of(epoch) && record->images.contains(image)) {
+      return make_disk_error(
+          disk, fmt::format("its owner is uncertain: before the restore, VM {} last wrote {}; "
+                            "remove the disk from this VM, or delete {}",
+                            entry->path().filename().string(), image, entry->path().string()));
+    }
+  }
+  return {};
 }
 
 Status check_record(pugi::xml_node disk, const std::filesystem::path& path,
@@ -106,6 +132,17 @@ Status check_record(pugi::xml_node disk, const std::filesystem::path& path,
   QFENCE_RETURN_IF_ERROR(record);
   if (record->has_generation_of(epoch)) {
     return {};  // This cluster wrote it, so its definition is at least as new.
+  }
+  if (record->images.empty()) {
+    return make_disk_error(
+        disk,
+        fmt::format(
+            "its top image is uncertain: before the restore, the VM's disks were all detached, or "
+            "their change could not be recorded; correct its disks, and delete {}",
+            path.string()));
+  }
+  if (!disk.child("shareable") && !record->images.contains(identify_source(disk.child("source")))) {
+    QFENCE_RETURN_IF_ERROR(check_other_records(disk, path.parent_path(), epoch));
   }
   for (const std::string& image : record->images) {
     if (!stored_images.contains(image)) {

@@ -1,6 +1,9 @@
 #include "libvirt/disk_record.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "base/os/files.h"
 #include "formats/nbd/epoch_generation.h"
@@ -51,6 +54,33 @@ TEST_F(DiskRecordTest, RestoredVmNeedsEachHotPluggedDiskAndMayHaveMore) {
   ASSERT_TRUE(write_disk_records(make_xml({"a", "b"}), make_xml({"a"}), "db", kOriginalEpoch));
   EXPECT_NE(get_refusal(make_xml({"a"})), "");
   EXPECT_EQ(get_refusal(make_xml({"b", "a", "c"})), "");
+}
+
+TEST_F(DiskRecordTest, RestoredVmRefusesADiskThatMovedToAnotherVm) {
+  ASSERT_TRUE(write_disk_records(make_xml({"a"}), make_xml({"a", "b"}), "db", kOriginalEpoch));
+  ASSERT_TRUE(write_disk_records(make_xml({"b"}), make_xml({"b"}), "web", kOriginalEpoch));
+  EXPECT_THAT(get_refusal(make_xml({"a", "b"})), testing::HasSubstr("VM web last wrote"));
+  EXPECT_EQ(get_refusal(make_xml({"a", "b"}, "<shareable/>")), "");
+  EXPECT_EQ(get_refusal(make_xml({"a", "c"})), "");
+}
+
+TEST_F(DiskRecordTest, FailedWriteInvalidatesTheObsoleteRecord) {
+  const std::string previous = make_xml({"base"});
+  const std::string current = make_xml({"copy"});
+  for (const Epoch epoch : {kRestoredEpoch, kOriginalEpoch}) {
+    ASSERT_TRUE(write_disk_records(previous, previous, "db", epoch));
+    rlimit limit{};
+    ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &limit), 0);
+    const rlimit zero_limit{.rlim_cur = 0, .rlim_max = limit.rlim_max};
+    const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+    ::setrlimit(RLIMIT_FSIZE, &zero_limit);
+    const Status status = write_disk_records(current, previous, "db", epoch);
+    ::setrlimit(RLIMIT_FSIZE, &limit);
+    std::ignore = std::signal(SIGXFSZ, handler);
+    ASSERT_FALSE(status);
+    EXPECT_EQ(get_refusal(current, epoch.get_next()), "");
+  }
+  EXPECT_THAT(get_refusal(previous), testing::HasSubstr("could not be recorded"));
 }
 
 TEST_F(DiskRecordTest, ClusterThatWroteTheRecordMayChooseAnyImage) {
