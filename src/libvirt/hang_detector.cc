@@ -59,9 +59,6 @@ MonotonicTime HangDetector::update(bool is_shutting_down, MonotonicTime now) {
   if (now < outage_end_ && has_watchdog_expired() && !domain_.is_resuming()) {
     domain_.request_resume();
   }
-  if (is_hung_ && timeout == 0s && watchdog_action_.perform_configured_action()) {
-    is_hung_ = false;
-  }
   restart_unless_io_hangs(is_hung_ && may_restart(now), now);
   if (timeout != 0s) {
     return std::min(action_time, start_probe(now));

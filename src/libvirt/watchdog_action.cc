@@ -13,11 +13,6 @@ std::string WatchdogAction::get_configured_action() const {
 
 MonotonicTime WatchdogAction::update(bool has_guest_timeout, MonotonicTime now) {
   constexpr Duration kActionRetryInterval = 2s;
-  if (const std::optional<Status> result = reset_.take_result(); result && *result) {
-    domain_.request_resume();
-  } else if (result) {
-    retry_time_ = now + kActionRetryInterval;
-  }
   if (const std::optional<Status> result = replacement_.take_result(); result && *result) {
     is_replaced_ = !is_replaced_;
   } else if (result) {
@@ -30,8 +25,7 @@ MonotonicTime WatchdogAction::update(bool has_guest_timeout, MonotonicTime now) 
   // libvirt implements "dump" with QEMU's "pause".
   const std::string action = get_configured_action();
   const bool should_replace =
-      !action.empty() && action != "dump" &&
-      (has_guest_timeout || action == "reset" || action == "poweroff") &&
+      !action.empty() && action != "dump" && has_guest_timeout &&
       domain_.get_control().get_attribute(guest_attribute::kRelease).empty();
   if (should_replace != is_replaced_ && !replacement_.is_pending() && domain_.has_run() &&
       !domain_.is_held()) {
@@ -42,19 +36,6 @@ MonotonicTime WatchdogAction::update(bool has_guest_timeout, MonotonicTime now) 
     });
   }
   return MonotonicTime::max();
-}
-
-bool WatchdogAction::perform_configured_action() {
-  const std::string action = get_configured_action();
-  if (action == "poweroff") {
-    exit_with_line("error its watchdog device powered the guest off");
-  }
-  if (action == "reset" && !reset_.is_pending() && retry_time_ == MonotonicTime()) {
-    reset_.start(domain_.get_options(), [](const LibvirtDomain& domain) {
-      return check_call(virDomainReset(domain.get(), 0), "reset the guest");
-    });
-  }
-  return action == "reset";
 }
 
 }  // namespace qfence

@@ -10,12 +10,9 @@ class WatchdogAction {
  public:
   explicit WatchdogAction(SupervisedDomain& domain) : domain_(domain) {}
 
-  // Replaces the actions "reset" and "poweroff", and with has_guest_timeout every action. Restores
-  // the action for a release. Returns the latest time for the next call.
+  // Replaces the action only with has_guest_timeout, and restores it for a release. Returns the
+  // latest time for the next call.
   MonotonicTime update(bool has_guest_timeout, MonotonicTime now);
-  // Performs the action that update() has replaced without has_guest_timeout. Returns false if the
-  // device has another action.
-  bool perform_configured_action();
 
  private:
   std::string get_configured_action() const;
@@ -24,7 +21,6 @@ class WatchdogAction {
   bool is_replaced_ = false;
   MonotonicTime retry_time_;
   LibvirtCall replacement_;
-  LibvirtCall reset_;
 };
 
 }  // namespace qfence

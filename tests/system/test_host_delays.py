@@ -12,7 +12,8 @@ from journal_guests import (JournalGuest, create_nbd_overlay, make_nbd_snapshot_
 from libvirt_guests import add_vm, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
-from test_guest_health import GUEST_TIMEOUT_S, start_guest_with_agent
+from test_guest_health import (GUEST_TIMEOUT_S, run_monitor_command, start_guest,
+                               start_guest_with_agent, wait_for_restart)
 
 
 @pytest.fixture
@@ -38,13 +39,15 @@ def test_pause_of_libvirtd_is_not_silence_of_the_guest_agent(lab):
     assert wait_for_state(lab, "db", "running")["epoch"] == epoch
 
 
-def test_wait_for_a_commit_triggers_no_action_of_the_watchdog_device(lab):
+@pytest.mark.parametrize("guest_timeout_ms", [GUEST_TIMEOUT_S * 1000, pytest.param(
+    0, marks=pytest.mark.xfail(reason="without guest_timeout_ms, QEMU performs the action"))])
+def test_wait_for_a_commit_triggers_no_action_of_the_watchdog_device(lab, guest_timeout_ms):
     guest = JournalGuest(lab, "db")
     with (ThreadPoolExecutor() as executor, serve_nbd_export(guest.image) as (_, base_port),
           serve_nbd_export(create_nbd_overlay(guest.create_path("overlay"), base_port))
           as (_, overlay_port)):
         xml = guest.make_xml(base_port, "<watchdog model='ib700' action='poweroff'/>")
-        add_vm(lab, "db", xml, initial_hosts=["r1"])
+        add_vm(lab, "db", xml, initial_hosts=["r1"], guest_timeout_ms=guest_timeout_ms)
         epoch = wait_for_state(lab, "db", "running")["epoch"]
         guest.wait_for_writes()
         lab.inject("crash", hosts=["r1"], target="daemon")
@@ -57,3 +60,14 @@ def test_wait_for_a_commit_triggers_no_action_of_the_watchdog_device(lab):
         snapshot.result()
         guest.wait_for_writes()
         assert wait_for_state(lab, "db", "running")["epoch"] == epoch
+
+
+def test_watchdog_device_acts_during_a_backup(lab):
+    epoch = start_guest(lab, "<watchdog model='ib700' action='poweroff'/>")
+    home = lab.cluster.hypervisor.get_home(lab.hosts["r1-h1"])
+    run_virsh(lab, "r1-h1", "backup-begin db /dev/stdin", xml=f"""<domainbackup mode='pull'>
+        <server transport='unix' socket='{home}/backup.sock'/><disks>
+        <disk name='vda' type='file'><scratch file='{home}/scratch'/></disk></disks>
+        </domainbackup>""")
+    run_monitor_command(lab, "o /b 0x443 14")  # Arms the device with a timeout of 2 s.
+    wait_for_restart(lab, epoch)
