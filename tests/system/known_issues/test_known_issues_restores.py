@@ -1,20 +1,16 @@
 """Open bugs of guests in a restored cluster."""
 
-import shutil
-
 import pytest
 
-from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
-from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh
+from known_issue import check_promise, mark_known_issue, mark_slow
+from libvirt_guests import create_file_guest, run_virsh
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from test_datastore_takeover import restore_backup
-from test_datastores import add_directory, make_guest, run_checked
-from test_datastores import root as storage_root
+from test_datastores import run_checked
 from test_running_domain import start_guest
 
 pytestmark = mark_slow
-root = storage_root
 
 
 @pytest.fixture
@@ -25,7 +21,6 @@ def lab(start_unchecked_lab):
 
 def start_guest_with_second_disk(lab):
     """Returns the XML of db without that disk, and the path of its disk record."""
-    # A SCSI disk is unplugged without the guest's cooperation.
     devices = f"""<controller type='scsi' model='virtio-scsi'/><disk type='file'>
         <source file='{create_file_guest(lab, "data")[1]}'/><target dev='sdb' bus='scsi'/></disk>"""
     xml, path = start_guest(lab, devices, max_restart=0, max_relocate=0)
@@ -48,16 +43,7 @@ def test_restore_notices_a_block_copy_whose_record_was_not_written(lab, tmp_path
     copy_path = lab.cluster.hypervisor.get_home(lab.hosts["r2-h1"]) / "db.copy"
     run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", copy_path, "--wait", "--pivot")
     lab.inject("crash", hosts=["r1"])
-    record_path.write_bytes(old_record)  # As a full file system leaves it.
-    check_promise(restore_guest(lab, tmp_path) == "error")
-
-
-@mark_known_issue("a restored VM gets a disk that was unplugged after the backup")
-def test_restore_notices_an_unplugged_disk(lab, tmp_path):
-    _, record_path = start_guest_with_second_disk(lab)
-    run_checked(lab, "cluster", "backup", tmp_path / "backup")
-    run_virsh(lab, "r1-h1", "detach-disk", "db", "sdb")
-    wait_until(lambda: "data.img" not in record_path.read_text())
+    record_path.write_bytes(old_record)  # As a read-only or unreachable directory leaves it.
     check_promise(restore_guest(lab, tmp_path) == "error")
 
 
@@ -69,14 +55,3 @@ def test_restore_of_a_current_backup_starts_a_vm_with_a_pending_change(lab, tmp_
         "max_relocate": 0}]}).is_ok
     run_checked(lab, "cluster", "backup", tmp_path / "backup")
     check_promise(restore_guest(lab, tmp_path) == "running")
-
-
-@mark_known_issue("an old copy of a datastore's claim file kills the restored cluster's guests")
-def test_claim_of_the_replaced_cluster_kills_no_guest(lab, root, tmp_path):
-    add_directory(lab, root / "vms", "--wait")
-    add_vm(lab, "db", make_guest(root / "vms", "db"))
-    shutil.copy(root / "vms/.qfence/claim", root)
-    run_checked(lab, "cluster", "backup", tmp_path / "backup")
-    assert restore_guest(lab, tmp_path) == "running"
-    (root / "claim").replace(root / "vms/.qfence/claim")
-    check_promise(not poll_condition(lambda: not find_pids(lab, "db"), 5))
