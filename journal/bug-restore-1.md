@@ -5,4 +5,5 @@
 - **Cause:** From reading: a first listing has a boot id but no probed directories, and a pin names its host by name.
 - **Fix:** None, for lack of time.
 - **Cost and limits:** Open.
-- **Test:** None.
+
+**Still open,** and expected to fail: `StateKnownIssueTest.HostThatHasNotProbedADirectoryGetsNoVmWithALocalDisk`.

@@ -6,3 +6,5 @@
 - **Fix:** A failed write truncates the record to its epoch, and a restore refuses such a record.
 - **Cost and limits:** Open for volumes, and where the truncation fails too.
 - **Test:** `DiskRecordTest.FailedWriteInvalidatesTheObsoleteRecord`.
+
+**Still open,** and expected to fail: `test_restore_notices_a_block_copy_whose_record_was_not_written`.

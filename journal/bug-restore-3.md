@@ -7,3 +7,5 @@
 - **Cost and limits:** A cluster that was never restored still kills at any foreign claim, which 0.5.0 may have written in a takeover.
   A restored cluster does not kill at a takeover by 0.5.0.
 - **Test:** `ClaimTest.CopyOfAnEarlierClaimIsNoTakeover`.
+
+**Still open,** and expected to fail: `test_copied_claim_file_kills_no_guest`.

@@ -5,4 +5,5 @@
 - **Cause:** A start cannot tell these from changes that the backup lacks.
 - **Fix:** None, for lack of time. The backup must carry the running definition's disks to the supervisor.
 - **Cost and limits:** Open. The check stays, because operator-3 lost data, and both errors name a remedy.
-- **Test:** None.
+
+**Still open,** and expected to fail: `test_restore_of_a_current_backup_starts_a_vm_with_a_pending_change`.
