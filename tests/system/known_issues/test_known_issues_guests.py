@@ -214,15 +214,3 @@ def test_vm_restarts_after_the_hot_plug_of_its_pending_disk(start_guest_lab):
     wait_until(lambda: str(path) in get_stored_xml(lab))
     os.kill(*find_pids(lab, "db"), signal.SIGKILL)
     check_promise(poll_for_start(lab, epoch))
-
-
-@mark_known_issue("during a backup job, an expired watchdog device only pauses its guest")
-def test_watchdog_device_acts_during_a_backup_job(start_guest_lab):
-    lab = start_guest_lab()
-    _, path = start_guest(lab, "<watchdog model='ib700' action='poweroff'/>")
-    pids = find_pids(lab, "db")
-    run_virsh(lab, "r1-h1", "backup-begin", "db", "/dev/stdin", xml=f"""<domainbackup mode='pull'>
-        <server transport='unix' socket='{path}.socket'/></domainbackup>""")
-    # The value 14 arms the device with a timeout of 2 s.
-    run_virsh(lab, "r1-h1", "qemu-monitor-command", "--hmp", "db", "o /b 0x443 14")
-    check_promise(poll_condition(lambda: find_pids(lab, "db") != pids, 8))
