@@ -1,9 +1,8 @@
-# planning-1: admission control refuses a disable that only frees capacity
+# planning-1: admission control refused a disable that only frees capacity
 
-**Found by** a model tester of the fixes, one of which caused it. A queued VM would take the capacity of a dependency whose dependents are disabled.
-
-**Cause.** `is_dependency` ignores whether a dependent stays enabled.
-
-**Fix.** None was attempted yet. It is open.
-
-**Test.** `PlanningKnownIssueTest.DependencyOfDisabledVmsCanBeDisabled` is expected to fail.
+- **Found by:** A model tester, as a regression of an earlier fix.
+- **How it showed:** Disabling a dependency with or after its dependents was refused if a queued VM would take the capacity.
+- **Cause:** The check ignored whether a dependent stays active.
+- **Fix:** A disable is checked only if an active HA VM starts after the disabled one.
+- **Cost:** None.
+- **Test:** `DependencyWithoutActiveDependentsCanBeDisabled`.

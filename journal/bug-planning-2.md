@@ -1,9 +1,8 @@
-# planning-2: the webhook says that no VM is down while a host is dead
+# planning-2: the webhook reported that no VM is down while a host was dead
 
-**Found by** a model tester of the fixes, one of which caused it. A second host crashed before the first one's recovery had ended.
-
-**Cause.** The count omits the VMs of a host that awaits its fence.
-
-**Fix.** None was attempted yet. It is open.
-
-**Test.** `NotificationKnownIssueTest.ReportsNoEndOfARecoveryWhileAnotherHostFails` is expected to fail.
+- **Found by:** A model tester, as a regression of an earlier fix.
+- **How it showed:** A second host crashed during a recovery, and `vms_recovered` with `down_count: 0` arrived before its fence.
+- **Cause:** The end of a recovery was read from the recovery summary, which omits the VMs of failing hosts.
+- **Fix:** That message waits while a failing host has VMs or a displaced VM is starting, also after `vms_unrecovered`.
+- **Cost:** A silent host with VMs that is never fenced, as in a disarmed cluster, delays the message until it returns.
+- **Test:** `RecoveryEndsOnlyAfterThatOfALaterFailure`.

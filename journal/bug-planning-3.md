@@ -1,9 +1,8 @@
-# planning-3: `plan` omits preemptions while a host is silent
+# planning-3: `plan` omitted preemptions while a host was silent
 
-**Found by** a model tester of the fixes, one of which caused it. It left a VM queued that later preempted another.
-
-**Cause.** A preemption waits for the revocation of silent hosts, which the prediction never makes.
-
-**Fix.** None was attempted yet. It is open.
-
-**Test.** `PlanningKnownIssueTest.PredictionIncludesPreemptionsWhileAHostIsSilent` is expected to fail.
+- **Found by:** A model tester, as a regression of an earlier fix.
+- **How it showed:** `plan` left a VM queued that preempted another in the real failure.
+- **Cause:** The planner defers preemptions until a silent host is revoked, and the prediction never revoked it.
+- **Fix:** The prediction fences silent and revoked hosts together with the selected ones. It does not list their VMs.
+- **Cost:** The listed preemptions include those for the VMs of the silent hosts.
+- **Test:** `PlanIncludesPreemptionsWhileAnotherHostIsSilent`.

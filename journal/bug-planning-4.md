@@ -1,9 +1,8 @@
-# planning-4: admission control refuses `preemption=true` in an outage
+# planning-4: admission control refused a setting that starts a queued VM
 
-**Found by** a model tester of the fixes, one of which caused it. The setting would have started a queued VM.
-
-**Cause.** A VM that is queued already counts as a new shortfall.
-
-**Fix.** None was attempted yet. It is open.
-
-**Test.** `PlanningKnownIssueTest.PreemptionCanBeEnabledForAQueuedVm` is expected to fail.
+- **Found by:** A model tester, as a regression of an earlier fix.
+- **How it showed:** `cluster set preemption=true` was refused in an outage.
+- **Cause:** A queued VM needs no headroom, so its start counted as a new shortfall.
+- **Fix:** A setting, `max_migrations_per_cluster` too, is admitted if it gives a queued VM a host, now or after the pending fences.
+- **Cost:** Such a setting can create a shortfall, and then only gets a warning.
+- **Test:** `SettingThatStartsAQueuedVmIsAdmitted`.

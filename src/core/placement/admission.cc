@@ -44,18 +44,29 @@ std::optional<Outcome> predict_outcome(const ClusterState& state, const HostHeal
     without_return.mutable_undrain_host()->clear_restore();
     outcome.before.apply_speculatively(std::move(without_return), health.get_time_ms(state));
   }
-  const bool only_stops_vms = is_bulk_disable(command);
+  const bool only_stops_vms = command.has_disable_vm() || is_bulk_disable(command);
   ApplyResult result =
       outcome.after.apply_speculatively(std::move(command), health.get_time_ms(state));
   if ((result.events.empty() && result.changed_vms.empty()) ||
-      (only_stops_vms && std::ranges::none_of(result.changed_vms,
-                                              [&](VmId id) { return is_dependency(state, id); }))) {
+      (only_stops_vms && !has_lost_dependency(state, outcome.after))) {
     return std::nullopt;
   }
   outcome.changed_vms = std::exchange(result, {}).changed_vms;  // Also frees the events.
   settle_placements(outcome.before, health);
   settle_placements(outcome.after, health);
   return outcome;
+}
+
+// Whether a VM gets a host only with the command, once the failing hosts are fenced.
+bool places_queued_vm(Outcome outcome, const HostHealth& health) {
+  for (ClusterState* state : {&outcome.before, &outcome.after}) {
+    *state = fence_hosts(*state, collect_failing_hosts(*state, health), health.get_time_ms(*state));
+    settle_placements(*state, health);
+  }
+  return std::ranges::any_of(outcome.before.list_vm_ids(VmState::kQueued), [&](VmId id) {
+    const Vm* vm = outcome.after.find_vm(id);
+    return vm != nullptr && vm->get_final_host().is_set();
+  });
 }
 
 // A VM that is stopped, or runs with its previous size, would fail only at its next start.
@@ -273,8 +284,10 @@ Status check_admission(const ClusterState& state, const HostHealth& health,
     return {};
   }
   const std::optional<Outcome> outcome = predict_outcome(state, health, command);
-  if (const auto text = outcome ? describe_lost_headroom(outcome->before, outcome->after, health)
-                                : std::nullopt) {
+  if (!outcome || (command.has_update_settings() && places_queued_vm(*outcome, health))) {
+    return {};
+  }
+  if (const auto text = describe_lost_headroom(outcome->before, outcome->after, health)) {
     return make_error(
         ErrorCode::kNoCapacity,
         "refused by admission control: {}; add capacity or set admission_control=false", *text);

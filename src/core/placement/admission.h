@@ -30,7 +30,8 @@ Status predict_status(ClusterState state, const HostHealth& health, cluster_pb::
 Warnings list_request_warnings(const ClusterState& state, const HostHealth& health,
                                const cluster_pb::Command& command);
 // Returns kConflict for rules that contradict each other in combination. With admission control,
-// returns kNoCapacity if the command would create or enlarge a shortfall.
+// returns kNoCapacity if the command would create or enlarge a shortfall, unless it is a setting
+// that gives a queued VM a host.
 Status check_admission(const ClusterState& state, const HostHealth& health,
                        const cluster_pb::Command& command);
 

@@ -26,7 +26,10 @@ Result<FailurePrediction> predict_failure(const ClusterState& state, const HostH
                                           const std::vector<std::string>& selectors) {
   const auto failed_hosts = resolve_selectors(state, {selectors.begin(), selectors.end()});
   QFENCE_RETURN_IF_ERROR(failed_hosts);
-  ClusterState outcome = fence_hosts(state, *failed_hosts, health.get_time_ms(state));
+  // The planner defers preemptions while a host is only silent.
+  std::set<HostId> lost_hosts = collect_failing_hosts(state, health);
+  lost_hosts.insert(failed_hosts->begin(), failed_hosts->end());
+  ClusterState outcome = fence_hosts(state, lost_hosts, health.get_time_ms(state));
   settle_placements(outcome, health);
 
   FailurePrediction prediction{.failed_hosts = {failed_hosts->begin(), failed_hosts->end()},

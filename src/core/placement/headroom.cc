@@ -189,13 +189,7 @@ HostHealth get_headroom_inputs(const HostHealth& health) {
 Headroom compute_headroom(const ClusterState& current_state, const HostHealth& health) {
   const HostHealth inputs = get_headroom_inputs(health);
   // The queued VMs and those of failed hosts take their capacity before any further loss.
-  std::set<HostId> failed_hosts;
-  for (const Host& host : current_state.get_hosts()) {
-    if (host.state == HostState::kRevoked ||
-        (host.state == HostState::kOnline && inputs.unreachable_hosts.contains(host.id))) {
-      failed_hosts.insert(host.id);
-    }
-  }
+  const std::set<HostId> failed_hosts = collect_failing_hosts(current_state, inputs);
   ClusterState state =
       fence_hosts(current_state, failed_hosts, current_state.get_cluster_time_ms());
   if (state.count_vms(VmState::kQueued) > 0) {

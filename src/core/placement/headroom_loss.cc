@@ -46,13 +46,6 @@ bool has_lost_eligible_host(const ClusterState& before, const ClusterState& afte
   });
 }
 
-bool has_lost_dependency(const ClusterState& before, const ClusterState& after) {
-  return std::ranges::any_of(after.get_rule_set().inherited_priorities, [&](const auto& entry) {
-    const Vm* previous = before.find_vm(entry.first);
-    return previous != nullptr && previous->is_active() && !after.find_vm(entry.first)->is_active();
-  });
-}
-
 // If not, as after a move, a shortfall only shifts between domains or varies with the packing.
 bool is_more_constrained(const ClusterState& before, const ClusterState& after) {
   const ResourceTotals previous = sum_resources(before);
@@ -106,6 +99,21 @@ std::optional<std::string> compare_headroom(const ClusterState& before, const Cl
 }
 
 }  // namespace
+
+bool has_lost_dependency(const ClusterState& before, const ClusterState& after) {
+  const auto is_deactivated = [&](VmId id) {
+    const Vm* previous = before.find_vm(id);
+    return previous != nullptr && previous->is_active() && !after.find_vm(id)->is_active();
+  };
+  const auto needs_headroom = [&](VmId id) {
+    const Vm& vm = *after.find_vm(id);
+    return vm.is_active() && vm.spec->ha();
+  };
+  return std::ranges::any_of(after.get_rule_set().rules, [&](const ResolvedRule& rule) {
+    return std::ranges::any_of(rule.after, is_deactivated) &&
+           std::ranges::any_of(rule.vms, needs_headroom);
+  });
+}
 
 std::optional<std::string> describe_lost_headroom(const ClusterState& before,
                                                   const ClusterState& after,

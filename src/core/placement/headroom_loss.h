@@ -7,6 +7,9 @@
 
 namespace qfence {
 
+// Whether an active HA VM of `after` starts after a VM that is active only in `before`.
+bool has_lost_dependency(const ClusterState& before, const ClusterState& after);
+
 // Describes the first host or rack whose loss is survivable only in `before`, or whose shortfall is
 // larger in `after` because of more demand, less capacity or a rule. A silent host may return or
 // not, so both cases count. Calls compute_headroom() up to twice for each.

@@ -58,6 +58,17 @@ InstanceReport make_successful_report(VmId vm, const DesiredInstance& desired) {
   }
 }
 
+std::set<HostId> collect_failing_hosts(const ClusterState& state, const HostHealth& health) {
+  std::set<HostId> ids;
+  for (const Host& host : state.get_hosts()) {
+    if (host.state == HostState::kRevoked ||
+        (host.state == HostState::kOnline && health.unreachable_hosts.contains(host.id))) {
+      ids.insert(host.id);
+    }
+  }
+  return ids;
+}
+
 ClusterState fence_hosts(const ClusterState& state, const std::set<HostId>& ids,
                          std::int64_t now_ms) {
   ClusterState outcome = state;

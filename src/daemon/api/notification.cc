@@ -102,15 +102,24 @@ std::set<std::uint64_t> collect_unrecovered_vms(const ClusterView& view,
   return ids;
 }
 
+// The recovery summary omits the VMs of a failing host.
+bool has_vm_awaiting_restart(const ClusterView& view) {
+  return summarize_recovery(view).starting_count > 0 ||
+         std::ranges::any_of(view.get_state().get_hosts(), [&](const Host& host) {
+           return view.is_failing(host) && !host.vm_ids->empty();
+         });
+}
+
 // `events` has those of the new fences.
 void add_vm_event(const ClusterView& view, NotifiedConditions& conditions, Json& events) {
   const std::set<std::uint64_t> ids = collect_unrecovered_vms(view, conditions);
   const bool was_pending = conditions.is_recovery_pending();
+  const bool is_recovering = has_vm_awaiting_restart(view);
   conditions.set_is_recovery_pending((was_pending || !events.empty()) &&
-                                     view.get_state().has_feature_version(2) &&
-                                     summarize_recovery(view).starting_count > 0);
+                                     view.get_state().has_feature_version(2) && is_recovering);
   const bool has_recovery_ended = was_pending && !conditions.is_recovery_pending();
-  if (!has_recovery_ended && std::ranges::equal(ids, conditions.unrecovered_vms())) {
+  if ((is_recovering && ids.empty()) ||
+      (!has_recovery_ended && std::ranges::equal(ids, conditions.unrecovered_vms()))) {
     return;
   }
   const bool has_new_vm = !std::ranges::includes(conditions.unrecovered_vms(), ids);
