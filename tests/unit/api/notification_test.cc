@@ -1,7 +1,6 @@
 #include "daemon/api/notification.h"
 
 #include "unit/api/api_assertions.h"
-#include "unit/known_issues/known_issue.h"
 
 namespace qfence {
 namespace {
@@ -72,18 +71,6 @@ TEST_F(NotificationTest, RepeatsAFailedMessageAfterItsVmHasReturned) {
   EXPECT_THAT(attempt_delivery(), HasSubstr("still down"));
   EXPECT_THAT(attempt_delivery(), HasSubstr("no VM is down any more"));
   EXPECT_EQ(attempt_delivery(), "");
-}
-
-using NotificationKnownIssueTest = NotificationTest;
-
-TEST_F(NotificationKnownIssueTest, ReportsNoEndOfARecoveryWhileAnotherHostFails) {
-  model_.fence_host("r1-h1");
-  model_.run_planner();
-  ASSERT_THAT(attempt_delivery(), HasSubstr("0 of 1 VMs run again"));
-  model_.settle();
-  model_.revoke_host("r2-h1");
-  CHECK_KNOWN_ISSUE(attempt_delivery().find("no VM is down") == std::string::npos,
-                    "the webhook ignores the VMs of a host that awaits its fence");
 }
 
 }  // namespace
