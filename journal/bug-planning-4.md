@@ -1,8 +1,7 @@
-# planning-4: admission control refused a setting that starts a queued VM
+# planning-4: admission control refuses a setting that starts a queued VM (refuted)
 
-- **Found by:** A model tester, as a regression of an earlier fix.
+- **Found by:** A model tester, as a change from 0.5.0.
 - **How it showed:** `cluster set preemption=true` was refused in an outage.
-- **Cause:** A queued VM needs no headroom, so its start counted as a new shortfall.
-- **Fix:** A setting, `max_migrations_per_cluster` too, is admitted if it gives a queued VM a host, now or after the pending fences.
-- **Cost:** Such a setting can create a shortfall, and then only gets a warning.
-- **Test:** `SettingThatStartsAQueuedVmIsAdmitted`.
+- **Cause:** The start of the queued VM enlarges a shortfall, which admission control promises to refuse for every request.
+- **Failed attempt:** Such settings were exempted. That weakened the promise, and was undone. The refusal names its remedy, `admission_control=false`.
+- **Test:** `SettingThatEnlargesAShortfallNeedsAdmissionControlOff`.

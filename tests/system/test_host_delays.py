@@ -9,6 +9,7 @@ import pytest
 
 from journal_guests import (JournalGuest, create_nbd_overlay, make_nbd_snapshot_xml,
                             make_snapshot_command, serve_nbd_export)
+from known_issue import check_promise, mark_known_issue
 from libvirt_guests import add_vm, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -40,7 +41,7 @@ def test_pause_of_libvirtd_is_not_silence_of_the_guest_agent(lab):
 
 
 @pytest.mark.parametrize("guest_timeout_ms", [GUEST_TIMEOUT_S * 1000, pytest.param(
-    0, marks=pytest.mark.xfail(reason="without guest_timeout_ms, QEMU performs the action"))])
+    0, marks=mark_known_issue("without guest_timeout_ms, QEMU performs the action"))])
 def test_wait_for_a_commit_triggers_no_action_of_the_watchdog_device(lab, guest_timeout_ms):
     guest = JournalGuest(lab, "db")
     with (ThreadPoolExecutor() as executor, serve_nbd_export(guest.image) as (_, base_port),
@@ -57,9 +58,9 @@ def test_wait_for_a_commit_triggers_no_action_of_the_watchdog_device(lab, guest_
                                    xml=make_nbd_snapshot_xml(overlay_port))
         time.sleep(10)
         lab.inject("restart", hosts=["r1"])
-        snapshot.result()
+        check_promise(snapshot.exception() is None)
         guest.wait_for_writes()
-        assert wait_for_state(lab, "db", "running")["epoch"] == epoch
+        check_promise(wait_for_state(lab, "db", "running")["epoch"] == epoch)
 
 
 def test_watchdog_device_acts_during_a_backup(lab):

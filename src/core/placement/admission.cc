@@ -57,18 +57,6 @@ std::optional<Outcome> predict_outcome(const ClusterState& state, const HostHeal
   return outcome;
 }
 
-// Whether a VM gets a host only with the command, once the failing hosts are fenced.
-bool places_queued_vm(Outcome outcome, const HostHealth& health) {
-  for (ClusterState* state : {&outcome.before, &outcome.after}) {
-    *state = fence_hosts(*state, collect_failing_hosts(*state, health), health.get_time_ms(*state));
-    settle_placements(*state, health);
-  }
-  return std::ranges::any_of(outcome.before.list_vm_ids(VmState::kQueued), [&](VmId id) {
-    const Vm* vm = outcome.after.find_vm(id);
-    return vm != nullptr && vm->get_final_host().is_set();
-  });
-}
-
 // A VM that is stopped, or runs with its previous size, would fail only at its next start.
 bool exceeds_every_host(const ClusterState& state, const Vm& vm) {
   return std::ranges::none_of(state.get_hosts(), [size = vm.get_latest_size()](const Host& host) {
@@ -284,7 +272,7 @@ Status check_admission(const ClusterState& state, const HostHealth& health,
     return {};
   }
   const std::optional<Outcome> outcome = predict_outcome(state, health, command);
-  if (!outcome || (command.has_update_settings() && places_queued_vm(*outcome, health))) {
+  if (!outcome) {
     return {};
   }
   if (const auto text = describe_lost_headroom(outcome->before, outcome->after, health)) {

@@ -31,17 +31,12 @@ TEST_F(OutageRequestsTest, DependencyWithoutActiveDependentsCanBeDisabled) {
   EXPECT_TRUE(is_admitted("disable_vm { vm: 'on-r2-h1' }"));
 }
 
-TEST_F(OutageRequestsTest, SettingThatStartsAQueuedVmIsAdmitted) {
-  mark_host_unreachable("r1-h1");
-  for (const bool is_fenced : {false, true}) {
-    SCOPED_TRACE(is_fenced);
-    if (is_fenced) {
-      fence_host("r1-h1");
-      settle();
-    }
-    EXPECT_TRUE(is_admitted("update_settings { settings { preemption: true } }"));
-    EXPECT_TRUE(is_admitted("update_settings { settings { max_migrations_per_cluster: 4 } }"));
-  }
+TEST_F(OutageRequestsTest, SettingThatEnlargesAShortfallNeedsAdmissionControlOff) {
+  fence_host("r1-h1");
+  settle();
+  EXPECT_FALSE(is_admitted("update_settings { settings { preemption: true } }"));
+  update_settings("admission_control: false");
+  EXPECT_TRUE(is_admitted("update_settings { settings { preemption: true } }"));
 }
 
 TEST_F(OutageRequestsTest, PlanIncludesPreemptionsWhileAnotherHostIsSilent) {
