@@ -1,0 +1,17 @@
+# What the fixes of 0.6.0 cost
+
+`./run bench --hosts 80 --seed 1 recovery` and `requests` ran on a virtual machine with 32 EPYC cores and one disk, which ran nothing else.
+The versions alternated. Each cell lists the three runs in order.
+
+| | cbfa4e4 (0.5.0) | c6d0b79 (recovery), d3055de (requests) |
+|---|---|---|
+| A rack's recovery, overhead, p99 | 246, 421, 432 ms | 156, 533, 218 ms |
+| The same from the last renewal | 598, 588, 599 ms | 597, 662, 608 ms |
+| 500 requests/s, p50 | 25.8, 17.5, 10.2 ms | 58.2, 16.6, 16.6 ms |
+| 500 requests/s, p99 | 68.7, 55.2, 17.6 ms | 118.8, 29.0, 39.3 ms |
+| 5,000 requests/s, p99 | 1,600, 268, 59 ms | 2,170, 97, 65 ms |
+| Wait for the physical processors during the requests | 257, 116, 1 s | 311, 1, 1 s |
+
+The recovery is unchanged within the spread. Other tenants disturbed three of the six request runs, so only one run of 0.5.0 compares with
+two of 0.6.0: the median grew by about 6 ms, and the p99 by 11 to 22 ms. The second `fdatasync` of [core-3](bug-core-3.md) is the likely
+cause, since 80 hosts share the disk, but it was not measured alone.
