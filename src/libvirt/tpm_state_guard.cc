@@ -6,7 +6,7 @@
 
 #include "base/os/files.h"
 #include "base/os/threads.h"
-#include "libvirt/image_locks.h"
+#include "libvirt/image_access.h"
 
 namespace qfence {
 
