@@ -49,6 +49,9 @@ class DeviceFollower : public SupervisorModule {
       has_uncommitted_disks_ = false;
       markers_.handle_commit();
     }
+    if (!awaits_commit()) {
+      verifier_.report_problem();
+    }
     return std::min({check_time, query_time, stop_until_recorded(now), pause_until_committed(now),
                      secure_disks(now)});
   }

@@ -53,7 +53,6 @@ MonotonicTime DiskVerifier::update(MonotonicTime now) {
 
 void DiskVerifier::handle_reply(const Status& result, MonotonicTime now) {
   constexpr Duration kQueryRetryInterval = 1s;
-  constexpr const char* kRemedy = "; run `qfence vm restart` before any other change of its disks";
   if (!result) {
     if (result.error().code == ErrorCode::kNotFound && !domain_.get_qemu().has_exited()) {
       domain_.set_problem("libvirt", fmt::format("libvirtd has lost its domain{}", kRemedy));
@@ -66,6 +65,13 @@ void DiskVerifier::handle_reply(const Status& result, MonotonicTime now) {
   may_have_switched_ = false;
   // libvirt can also misjudge the end of a job that its predecessor began.
   is_status_trusted_ = forgotten_disks_.empty() && !observation_.has_switch();
+  is_report_due_ = true;
+}
+
+void DiskVerifier::report_problem() {
+  if (!std::exchange(is_report_due_, false)) {
+    return;
+  }
   domain_.set_problem("libvirt", forgotten_disks_.empty()
                                      ? ""
                                      : fmt::format("libvirtd does not know that QEMU uses {}{}",

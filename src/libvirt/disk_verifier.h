@@ -18,7 +18,14 @@ class DiskVerifier {
   // Whether a disk may have a top image that get_corrected_xml() does not name.
   bool may_have_unknown_image() const;
 
+  // Sets the VM's problem after a comparison. Its remedy is a restart, so call this only once the
+  // cluster has stored the disks of get_corrected_xml().
+  void report_problem();
+
  private:
+  static constexpr const char* kRemedy =
+      "; run `qfence vm restart` before any other change of its disks";
+
   // A reply of QEMU describes the status only if none of this has changed during the query.
   struct Observation {
     std::optional<pid_t> libvirtd;
@@ -38,6 +45,7 @@ class DiskVerifier {
   bool is_status_trusted_ = true;  // Otherwise QEMU must confirm each change.
   bool is_confirmed_ = true;
   bool may_have_switched_ = false;  // Since QEMU's last confirmation.
+  bool is_report_due_ = false;
   bool is_query_outdated_ = false;
   QemuDisks forgotten_disks_;
   QemuDisks reply_;  // Belongs to query_ while that is pending.
