@@ -147,7 +147,7 @@ def test_daemon_restarts_in_bare_majority_fence_nobody(run_lab):
 def test_faulty_disks_of_leader_and_follower_fence_no_other_host(run_lab, mode):
     evidence = run_lab(make_loaded_fleet() | {"hosts": make_small_fleet(7)["hosts"]}, events=[
         make_load(17), make_event(1, "disk_fault", hosts=["leader", "r1", "r2"], mode=mode)])
-    assert evidence.get_fenced_hosts() <= set(evidence.get_faults("disk_fault")[0]["hosts"])
+    assert not evidence.get_fenced_hosts()
     for first_s in range(1, 16, 2):
         assert count_acknowledgements(evidence, first_s, first_s + 2) > 0
     assert_enabled_vms_run(evidence)
