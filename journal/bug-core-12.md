@@ -4,8 +4,8 @@
 
 **Cause.** It must ignore grants that name an unknown configuration, and the leader did not ask whether it was receiving the log.
 
-**Fix.** The change is refused, with the cause, while a remaining voter has answered for three election timeouts without receiving what it lacks. That voter can still be removed. A change within those 3 s of the first lost entry is still accepted.
+**Fix.** The change is refused, with the cause, while a remaining voter has answered for three election timeouts without receiving what it lacks. That voter can still be removed. A change first waits until each voter that answers has received the earlier entries, makes progress, or reaches that limit.
 
-**Test.** `StalledReplicationTest.ConfigurationChangeWaitsForAFollowerThatReceivesNoEntries` failed before.
+**What remains.** A fault can begin with the change's own entry, which no earlier check can see. The host must then lose its lease: it cannot count a majority of a configuration that it lacks (`spec/membership.pml`).
 
-**Still open,** and expected to fail: `QuorumKnownIssueTest.ChangeOfVotersWaitsForAFollowerThatJustMissedAnEntry`.
+**Tests.** `StalledReplicationTest.ConfigurationChangeWaitsForAFollowerThatReceivesNoEntries` and `VoterChangeTest.ChangeIsRefusedIfAFollowerHasJustMissedAnEntry` failed before.

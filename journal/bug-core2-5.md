@@ -4,8 +4,10 @@
 
 **Cause.** The check counted every verified voter that answered.
 
-**Fix.** In part: a voter with a disk fault no longer counts for a change of the voters. **The relayed path is open.** Raft does not know of relays, and the check needs the direct paths between all remaining hosts, not only the leader's.
+**Fix.** A voter with a disk fault no longer counts for a change of the voters. Raft does not know of relays, so the leader also asks each
+voter how many others it reaches directly. It refuses a removal or an addition after which a host that has a majority would have none. Only an
+odd number of voters needs that poll. Voters of 0.5.0 do not answer it. With aggregated rounds, a follower counts those that it reaches through a collector.
 
-**Test.** `test_removal_that_needs_a_failing_disk_is_refused` failed on 0.5.0.
+**Cost.** One round trip. A refusal takes 2.5 s, and so does a change during an upgrade.
 
-**Still open,** and expected to fail: `RecoveryKnownIssueTest.RemovalOfTheOnlyRelayStopsNoVm`.
+**Tests.** `test_removal_that_needs_a_failing_disk_is_refused` failed on 0.5.0, and `VoterChangeTest` before the poll.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/leader/voter_change.h"
 #include "core/state/commands.h"
 #include "core/state/preconditions.h"
 #include "core/state/request_log.h"
@@ -93,10 +94,16 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
     const Configuration configuration = log.predict_configuration(entry, times);
     needs_other_leader_ |= !configuration.has_voter(self_);
     if (!raft_.can_change_configuration() || !configuration.has_voter(self_)) {
+      request.silence_poll.reset();  // Its answers would predate the change in progress.
       return false;
     }
     if (!is_retry) {
-      status = prepare_request(log.get_state(), health, *entry.mutable_commands(0));
+      const auto verdict = verify_configuration(request, configuration, log.get_state(), times.now);
+      if (!verdict) {
+        return false;
+      }
+      status = verdict->and_then(
+          [&] { return prepare_request(log.get_state(), health, *entry.mutable_commands(0)); });
     }
     if (!status && times.cluster_time_ms < request.arrival_cluster_time_ms + kHealthWaitMs) {
       return false;
@@ -166,6 +173,35 @@ void RequestQueue::handle_admission_verdict(Status verdict) {
   }
 }
 
+const SilencePoll& RequestQueue::continue_poll(Request& request, HostId host, MonotonicTime now) {
+  if (!request.silence_poll) {
+    request.silence_poll.emplace(host, silence_query_count_ + 1);
+  }
+  SilencePoll& poll = *request.silence_poll;
+  if (poll.start_round_if_due(raft_.get_round_trip(), now)) {
+    node_pb::SilenceQuery& query = silence_queries_.emplace_back();
+    query.set_term(raft_.get_term().get_value());
+    query.set_sequence(++silence_query_count_);
+    query.set_host(host.get_value());
+    query.set_is_for_voter_change(is_configuration_command(request.proposal.entry().commands(0)));
+  }
+  return poll;
+}
+
+std::optional<Status> RequestQueue::verify_configuration(Request& request,
+                                                         const Configuration& next,
+                                                         const ClusterState& state,
+                                                         MonotonicTime now) {
+  request.first_check_time = std::min(request.first_check_time, now);
+  std::optional<Status> verdict = Status();
+  if (const HostId voter =
+          find_critical_voter(raft_.get_latest_configuration().configuration, next);
+      voter.is_set()) {
+    verdict = check_voter_change(continue_poll(request, voter, now), next, state, raft_, now);
+  }
+  return raft_.is_replication_undecided_since(request.first_check_time) ? std::nullopt : verdict;
+}
+
 // A refusal waits for the end of the poll, because the voters list a host as silent at different
 // times.
 std::optional<Status> RequestQueue::verify_host_silent(Request& request, const ClusterState& state,
@@ -176,16 +212,7 @@ std::optional<Status> RequestQueue::verify_host_silent(Request& request, const C
   if (host == nullptr || host->state == HostState::kFenced) {
     return Status();
   }
-  if (!request.silence_poll) {
-    request.silence_poll.emplace(host->id, silence_query_count_ + 1);
-  }
-  SilencePoll& poll = *request.silence_poll;
-  if (poll.start_round_if_due(raft_.get_round_trip(), now)) {
-    node_pb::SilenceQuery& query = silence_queries_.emplace_back();
-    query.set_term(raft_.get_term().get_value());
-    query.set_sequence(++silence_query_count_);
-    query.set_host(host->id.get_value());
-  }
+  const SilencePoll& poll = continue_poll(request, host->id, now);
   Status status = prepare_request(state, health, command);
   if (const Host* voter = state.find_host(poll.find_hearing_voter()); status && voter != nullptr) {
     status = make_error(ErrorCode::kConflict,

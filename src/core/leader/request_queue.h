@@ -57,6 +57,7 @@ class RequestQueue {
     std::shared_ptr<const AdmissionCheck> check;
     std::optional<Status> verdict;
     std::optional<SilencePoll> silence_poll;
+    MonotonicTime first_check_time = MonotonicTime::max();  // Of a configuration command.
   };
 
   void remove_expired_requests(std::int64_t cluster_time_ms);
@@ -66,7 +67,10 @@ class RequestQueue {
   // Empty while the request must wait for its check, or for that of another request.
   std::optional<Status> obtain_verdict(Request& request, const ClusterState& state,
                                        const HostHealth& health, std::int64_t cluster_time_ms);
-  // Empty while the voters' answers are outstanding.
+  const SilencePoll& continue_poll(Request& request, HostId host, MonotonicTime now);
+  // Both are empty while the voters' answers are outstanding.
+  std::optional<Status> verify_configuration(Request& request, const Configuration& next,
+                                             const ClusterState& state, MonotonicTime now);
   std::optional<Status> verify_host_silent(Request& request, const ClusterState& state,
                                            const HostHealth& health, MonotonicTime now);
   void refuse_request(const Request& request, const Error& error);

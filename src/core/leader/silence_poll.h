@@ -25,6 +25,7 @@ class SilencePoll {
   // A voter whose latest answer says that it hears the host; unset if there is none.
   HostId find_hearing_voter() const;
   bool have_all_answered(const std::vector<HostId>& voters) const;
+  const std::map<HostId, node_pb::SilenceQuery>& get_answers() const { return answers_; }
   // Counts rounds and not time, so that a stall of the leader cannot end the poll.
   bool has_timed_out() const { return round_count_ > kRoundCount; }
   MonotonicTime get_next_round_time() const { return next_round_time_; }

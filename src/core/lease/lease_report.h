@@ -11,6 +11,7 @@ namespace qfence {
 
 struct LeaseHostReport {
   bool is_unreachable = false;  // Not heard here for LeaseTimers::silence_timeout.
+  bool is_reached = false;      // It is one of LeaseReport::reached_voter_count, if it is a voter.
   // Not heard; it counts as not silent only because this daemon just started or resumed, or it just
   // joined.
   bool is_presumed_alive = false;

@@ -52,6 +52,7 @@ class PeerHealth {
   Duration get_leader_delay() const { return leader_delay_; }
   // Increases whenever a silent host is heard again or joins.
   std::uint64_t get_return_count() const { return return_count_; }
+  MonotonicTime get_contact_time(HostId host) const { return peers_.get_value(host).contact_time; }
   std::size_t count_contacts_since(MonotonicTime time) const;
   // The same without the voters that only a health reply has reported.
   std::size_t count_direct_contacts_since(MonotonicTime time) const;

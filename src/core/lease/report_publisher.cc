@@ -106,9 +106,13 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicT
       .revocable = revocable_,
       .fenceable = fenceable_,
   });
+  const MonotonicTime oldest_time = now - get_contact_timeout() + 1ns;
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
     LeaseHostReport& host_report = report->hosts[host.get_value()];
     host_report = peers_.build_host_report(host, now);
+    host_report.is_reached = contact_.has_answered_since(host, oldest_time) ||
+                             (has_quorum_ && report->uses_aggregated_rounds &&
+                              peers_.get_contact_time(host) >= oldest_time);
     const IncarnationState state = view.get_host(host).state;
     if (state == IncarnationState::kRevoked ||
         (state == IncarnationState::kActive && host_report.is_unreachable)) {

@@ -31,9 +31,8 @@ std::optional<MonotonicTime> VoterContact::update_majority(MonotonicTime now) {
 }
 
 std::size_t VoterContact::count_answers_since(MonotonicTime time) const {
-  return std::ranges::count_if(context_.view->committed.voters, [&](HostId voter) {
-    return voter == context_.options.self || receive_times_.get_value(voter) >= time;
-  });
+  return std::ranges::count_if(context_.view->committed.voters,
+                               [&](HostId voter) { return has_answered_since(voter, time); });
 }
 
 std::optional<MonotonicTime> VoterContact::get_contact_start(MonotonicTime now) const {

@@ -17,6 +17,9 @@ class VoterContact {
   // renewal, returns its send time.
   std::optional<MonotonicTime> update_majority(MonotonicTime now);
 
+  bool has_answered_since(HostId voter, MonotonicTime time) const {
+    return voter == context_.options.self || receive_times_.get_value(voter) >= time;
+  }
   std::size_t count_answers_since(MonotonicTime time) const;
   // When a majority last completed its answer to a newer renewal.
   MonotonicTime get_progress_time() const { return progress_time_; }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/instrumentation.h"
+#include "core/leader/voter_change.h"
 #include "core/log/feature_gate.h"
 #include "core/routing/entry_check.h"
 
@@ -72,7 +73,12 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
     controller_->handle_proposal(origin, std::move(*envelope.mutable_proposal()),
                                  clock_.get_time_ms(now));
   } else if (envelope.has_silence_query()) {
-    if (auto answer = answer_silence_query(envelope.silence_query(), *report_, now)) {
+    const node_pb::SilenceQuery& query = envelope.silence_query();
+    if (auto answer =
+            query.is_for_voter_change()
+                ? answer_voter_change_query(query, raft_.get_latest_configuration().configuration,
+                                            *report_, router_)
+                : answer_silence_query(query, *report_, now)) {
       node_pb::Envelope response;
       *response.mutable_silence_answer() = std::move(*answer);
       send_envelope(origin, std::move(response), now);

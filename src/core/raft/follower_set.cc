@@ -63,8 +63,7 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
   }
   // A voter can use no quorum of a configuration that it lacks.
   for (const auto& [follower, replicator] : replicators_) {
-    if (configuration.has_voter(follower) && replicator.is_responsive() &&
-        replicator.get_stall_duration() > 3 * context_.get_election_timeout()) {
+    if (configuration.has_voter(follower) && replicator.is_stalled()) {
       return make_error(
           ErrorCode::kConflict,
           "cannot change the configuration: voter {} answers, but has received no entry for {} ms, "

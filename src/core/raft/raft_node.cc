@@ -210,6 +210,14 @@ bool RaftNode::can_change_configuration() const {
          get_latest_configuration().position.index <= get_commit_index();
 }
 
+bool RaftNode::is_replication_undecided_since(MonotonicTime time) const {
+  const std::optional<Leader>& leader = components_->roles.get_leader_role();
+  return leader &&
+         std::ranges::any_of(leader->get_followers().get_replicators(), [&](const auto& element) {
+           return element.second.lacks_progress_since(time) && !element.second.is_stalled();
+         });
+}
+
 bool RaftNode::can_raise_feature_version() const {
   const RaftContext& context = components_->context;
   return context.get_configuration().feature_version < context.options.supported_feature_version &&

@@ -65,6 +65,9 @@ class RaftNode {
   bool can_propose() const;
   // can_propose(), an entry of this term is committed, and so is the latest configuration.
   bool can_change_configuration() const;
+  // A responsive follower has received none of the data that it lacks since `time`, but not yet for
+  // so long that propose_configuration() refuses.
+  bool is_replication_undecided_since(MonotonicTime time) const;
   // can_change_configuration(), and every voter supports a version above the configuration's.
   bool can_raise_feature_version() const;
   // Unset if no leader with a quorum sent a request within the election timeout.

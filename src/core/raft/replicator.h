@@ -52,6 +52,13 @@ class Replicator {
   }
   // How long the follower has answered without receiving any of the data that it lacks.
   Duration get_stall_duration() const { return contact_time_ - progress_time_; }
+  bool is_stalled() const {
+    return is_responsive() && get_stall_duration() > 3 * context_.get_election_timeout();
+  }
+  bool lacks_progress_since(MonotonicTime time) const {
+    return has_responded() && is_responsive() && progress_time_ < time &&
+           received_index_ < context_.log.get_last_index();
+  }
   bool has_responded() const { return boot_id_.has_value(); }
   MonotonicTime get_contact_time() const { return contact_time_; }
   // When the follower's current boot first responded.

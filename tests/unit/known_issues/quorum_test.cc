@@ -57,20 +57,5 @@ TEST(QuorumKnownIssueTest, MajorityElectsALeaderAfterAPowerLoss) {
                     "a bare majority of rebooted voters waits for `accept-bare-majority`");
 }
 
-TEST(QuorumKnownIssueTest, ChangeOfVotersWaitsForAFollowerThatJustMissedAnEntry) {
-  constexpr std::size_t kUndeliverableBytes = 100'000;
-  RaftCluster cluster({.voter_count = 5});
-  const HostId leader = cluster.wait_for_convergence(cluster.list_voters());
-  const HostList followers = cluster.list_voters_except({leader});
-  cluster.get_network().filter = [&](HostId, const RaftMessage& message) {
-    const bool is_large = message.payload && message.payload->size() >= kUndeliverableBytes;
-    return is_large && message.to == followers[0] ? std::nullopt : std::optional(Duration());
-  };
-  ASSERT_TRUE(cluster.propose_entry(leader, kUndeliverableBytes));
-  cluster.advance_time(1s);
-  CHECK_KNOWN_ISSUE(!cluster.propose_voters(leader, cluster.list_voters_except({followers[1]})),
-                    "a host that cannot receive the new configuration loses its lease");
-}
-
 }  // namespace
 }  // namespace qfence

@@ -32,25 +32,6 @@ void interrupt_power(RunningCluster& cluster, HostId failed_host, Duration durat
   }
 }
 
-TEST(RecoveryKnownIssueTest, RemovalOfTheOnlyRelayStopsNoVm) {
-  RunningCluster cluster({.host_count = 3});
-  const HostId leader = cluster.find_leader();
-  const HostId relay = cluster.find_follower(0);
-  cluster.get_environment().network.add_fault(
-      {.hosts = make_host_set({leader}), .peers = make_host_set({cluster.find_follower(1)})});
-  cluster.advance_time(12s);
-  ASSERT_TRUE(submit_host_command(cluster, "drain_host", relay));
-  cluster.advance_time(20s);
-  if (submit_host_command(cluster, "retire_host", relay)) {
-    cluster.advance_time(20s);
-    ASSERT_EQ(cluster.list_interrupted_hosts(), std::vector{relay});
-    std::ignore = submit_host_command(cluster, "remove_host", relay);
-  }
-  cluster.advance_time(30s);
-  CHECK_KNOWN_ISSUE(cluster.list_interrupted_hosts().size() == 1,
-                    "a host is removed although the others reach each other only through it");
-}
-
 TEST(RecoveryKnownIssueTest, ConfirmOffIsRefusedWhileAnIsolatedVoterHearsTheHost) {
   RunningCluster cluster;
   const HostId host = cluster.find_follower(0);

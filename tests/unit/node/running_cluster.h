@@ -68,11 +68,21 @@ class RunningCluster : public SimulatedCluster {
     const HostId leader = find_leader();
     const std::vector<HostId> stale_hosts = {find_follower(0), find_follower(1)};
     // The first keeps the configuration of three voters, in which the two are a majority.
-    get_host(stale_hosts[0]).get_daemon().pause_node_thread(1h);
+    // It stalls just after it has answered the leader's check of the first change.
+    get_environment().observe_message = [&](HostId from, const PeerMessage& message) {
+      if (node_pb::Envelope envelope; from == stale_hosts[0] &&
+                                      envelope.ParseFromString(message.bytes) &&
+                                      envelope.has_silence_answer()) {
+        get_host(from).get_daemon().pause_node_thread(1h);
+      }
+    };
     for (const HostId host : make_host_range(4, 5)) {
       add_host(leader, host);
       advance_time(3s);
     }
+    get_environment().observe_message = nullptr;
+    const RaftNode& stale_voter = get_host(stale_hosts[0]).get_daemon().find_node()->get_raft();
+    EXPECT_EQ(stale_voter.get_latest_configuration().configuration.voters.size(), 3U);
     partition_hosts(stale_hosts);
     return stale_hosts;
   }
