@@ -7,6 +7,7 @@
 #include "libvirt/disk_verifier.h"
 #include "libvirt/marker_writer.h"
 #include "libvirt/running_disks.h"
+#include "libvirt/snapshot_probe.h"
 #include "libvirt/status_gate.h"
 
 namespace qfence {
@@ -33,6 +34,7 @@ class DeviceFollower : public SupervisorModule {
       return MonotonicTime::max();
     }
     const MonotonicTime query_time = verifier_.update(now);
+    const MonotonicTime probe_time = snapshot_.update(gate_.get_write_count(), now);
     observe_domain(now);
     ControlChannel& control = domain_.get_control();
     // Without a commit, a guest that has got another VM's disk stays paused.
@@ -52,14 +54,25 @@ class DeviceFollower : public SupervisorModule {
     if (!awaits_commit()) {
       verifier_.report_problem();
     }
-    return std::min({check_time, query_time, stop_until_recorded(now), pause_until_committed(now),
-                     secure_disks(now)});
+    return std::min({check_time, query_time, probe_time, stop_until_recorded(now),
+                     pause_until_committed(now), secure_disks(now)});
   }
 
  private:
+  // Whether a job's next phase would be recorded before the guest can write the job's image.
+  bool can_record_job_phase() const {
+    return gate_.is_effective() && !domain_.get_status().has_ready_job &&
+           verifier_.is_status_trusted() && !snapshot_.can_write_overlay() &&
+           domain_.get_control().get_attribute(guest_attribute::kFollowsJobPhases) == "1";
+  }
+
   void observe_domain(MonotonicTime now) {
-    const std::string live_xml = verifier_.get_corrected_xml();
+    std::string live_xml = verifier_.get_corrected_xml();
     const bool has_snapshot_job = verifier_.may_have_unknown_image();
+    if (can_record_job_phase()) {
+      live_xml =
+          mark_unready_mirrors(live_xml, has_snapshot_job, domain_.get_options().owner.epoch);
+    }
     if (const std::size_t hash = std::hash<std::string>()(live_xml) + (has_snapshot_job ? 1 : 0);
         live_xml.empty() || std::exchange(live_xml_hash_, hash) == hash) {
       return;
@@ -91,8 +104,8 @@ class DeviceFollower : public SupervisorModule {
            domain_.get_control().get_attribute(guest_attribute::kFollowsDevices) == "1";
   }
 
-  // Invariant: QEMU cannot switch a disk to another image before the committed definition has a
-  // <mirror> for it, or the current image has a marker. Either makes a successor refuse its start.
+  // Invariant: the guest cannot write another image of a disk before the committed definition, or a
+  // marker of the current image, names it or has a <mirror> without kUnreadyEpochAttribute.
   MonotonicTime stop_until_recorded(MonotonicTime now) {
     MonotonicTime wakeup_time = markers_.update(now);
     bool must_stop = markers_.has_unrecorded_switch() && awaits_commit();
@@ -157,6 +170,7 @@ class DeviceFollower : public SupervisorModule {
   SupervisedDomain& domain_;
   StatusGate gate_;
   DiskVerifier verifier_{domain_};
+  SnapshotProbe snapshot_{domain_};
   MarkerWriter markers_;
   AliasMonitor aliases_;
   std::string committed_xml_;  // The VM's libvirt_xml, as far as its devices are concerned.

@@ -17,6 +17,8 @@ class DiskVerifier {
   std::string get_corrected_xml() const;
   // Whether a disk may have a top image that get_corrected_xml() does not name.
   bool may_have_unknown_image() const;
+  // False if the status can lack a change, such as that a block job has become ready.
+  bool is_status_trusted() const { return is_status_trusted_; }
 
   // Sets the VM's problem after a comparison. Its remedy is a restart, so call this only once the
   // cluster has stored the disks of get_corrected_xml().

@@ -145,7 +145,8 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   // Until the NFS server has expired a dead host, listing a directory can block (image_locks.cc).
   auto open_images = evict_predecessor_with_timeout(xml, options.owner.epoch);
   QFENCE_RETURN_IF_ERROR(open_images);
-  QFENCE_RETURN_IF_ERROR(classify_disk_check(check_top_images(stored_xml, *foreign_disks)));
+  QFENCE_RETURN_IF_ERROR(
+      classify_disk_check(check_top_images(stored_xml, *foreign_disks, options.owner.epoch)));
   QFENCE_RETURN_IF_ERROR(
       classify_disk_check(check_disk_records(stored_xml, options.name, options.owner.epoch)));
   remove_transient_overlays(xml);

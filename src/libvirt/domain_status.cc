@@ -15,10 +15,14 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
   }
   const pugi::xml_node root = document.child("domstatus");
   const std::string async_job = get_attribute(root.child("job"), "async");
-  return DomainStatus{.state = get_attribute(root, "state"),
-                      .reason = get_attribute(root, "reason"),
-                      .async_job = async_job == "none" ? "" : async_job,
-                      .live_xml = format_node(root.child("domain"))};
+  return DomainStatus{
+      .state = get_attribute(root, "state"),
+      .reason = get_attribute(root, "reason"),
+      .async_job = async_job == "none" ? "" : async_job,
+      .live_xml = format_node(root.child("domain")),
+      .has_ready_job =
+          !root.select_nodes("blockjobs/blockjob[disk/@mirror='yes' and @state!='running']")
+               .empty()};
 }
 
 std::optional<pid_t> find_libvirtd(const std::filesystem::path& pid_directory) {

@@ -17,6 +17,7 @@ struct DomainStatus {
   std::string reason;     // Such as "user", "ioerror" or "panicked".
   std::string async_job;  // Such as "migration out", "backup" or "dump". Empty if there is none.
   std::string live_xml;   // The <domain> element.
+  bool has_ready_job = false;  // A block copy or active commit is ready to pivot, or is ending.
 
   bool operator==(const DomainStatus&) const = default;
 };

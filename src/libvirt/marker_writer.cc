@@ -35,6 +35,9 @@ void MarkerWriter::handle_change(const std::string& committed_xml, const std::st
   if (has_mirror(devices) || has_mirror(devices_)) {
     images_.merge(list_exclusive_images(devices));
   }
+  // A paused guest's snapshot can switch and end within one stop of QEMU, and a successor would
+  // still trust the previous devices.
+  has_unrecorded_switch_ |= devices_.find(kUnreadyEpochAttribute) != std::string::npos;
   devices_ = devices;
   is_cleanup_due_ = false;
   has_unrecorded_switch_ |= has_mirror(devices);

@@ -69,6 +69,7 @@ void StatusGate::admit_write(MonotonicTime now) {
 
 void StatusGate::begin_write(MonotonicTime now) {
   stop_qemu(now);
+  ++write_count_;
   write_ = {.start_time = now,
             .writer = find_libvirtd(path_.parent_path()),
             .status_version = read_status_version()};

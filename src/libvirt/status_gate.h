@@ -17,6 +17,10 @@ class StatusGate {
   void admit_write(MonotonicTime now);
   // Continues QEMU, unless must_stop or libvirtd still writes. Returns the time of the next call.
   MonotonicTime continue_qemu(bool must_stop, MonotonicTime now);
+  // Several writes count as one if QEMU stays stopped between them.
+  std::uint64_t get_write_count() const { return write_count_; }
+  // False while libvirtd can write the status under an executing QEMU.
+  bool is_effective() const { return lease_.is_open() || write_; }
 
  private:
   struct Write {
@@ -36,6 +40,7 @@ class StatusGate {
   FileDescriptor lease_;
   // No lease blocks the write that follows this one, so QEMU stays stopped for as long as it hangs.
   std::optional<Write> write_;
+  std::uint64_t write_count_ = 0;
   MonotonicTime stop_time_;
   bool has_stopped_qemu_ = false;  // False also if the watchdog's SIGSTOP came first.
 };

@@ -49,7 +49,7 @@ void remove_switch_markers(const ImagePaths& images) {
   }
 }
 
-Status check_switch_markers(const std::string& stored_xml) {
+Status check_switch_markers(const std::string& stored_xml, Epoch epoch) {
   constexpr std::size_t kMaxMarkerBytes = std::size_t{1} << 20U;
   for (const std::string& image : list_exclusive_images(stored_xml)) {
     const std::string path = image + kSwitchMarkerSuffix;
@@ -58,7 +58,8 @@ Status check_switch_markers(const std::string& stored_xml) {
     if (!*status) {
       continue;
     }
-    const std::string devices = read_file(path, kMaxMarkerBytes).value_or("");
+    const std::string devices =
+        remove_unready_mirrors(read_file(path, kMaxMarkerBytes).value_or(""), epoch);
     if (const std::vector<std::string> disks = list_changed_disks(stored_xml, devices);
         !disks.empty() || devices.empty()) {
       return make_error(ErrorCode::kConflict,

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "base/ids.h"
 #include "base/result.h"
 
 namespace qfence {
@@ -21,7 +22,7 @@ Status write_switch_markers(const ImagePaths& images, const std::string& devices
 void remove_switch_markers(const ImagePaths& images);
 
 // Fails if a marker beside an image of stored_xml has other disks than stored_xml, and with kSystem
-// if that cannot be determined.
-Status check_switch_markers(const std::string& stored_xml);
+// if that cannot be determined. stored_xml is a result of remove_unready_mirrors() for `epoch`.
+Status check_switch_markers(const std::string& stored_xml, Epoch epoch);
 
 }  // namespace qfence

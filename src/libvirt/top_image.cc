@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "formats/domain_xml/device_comparison.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/live_devices.h"
 #include "libvirt/backing_chain.h"
 #include "libvirt/image_access.h"
 #include "libvirt/image_locks.h"
@@ -58,13 +59,14 @@ Status check_overlays(pugi::xml_node disk, const std::unordered_set<std::string>
 
 }  // namespace
 
-Status check_top_images(const std::string& stored_xml,
-                        const std::vector<ActiveDisk>& active_disks) {
+Status check_top_images(const std::string& stored_xml, const std::vector<ActiveDisk>& active_disks,
+                        Epoch epoch) {
   std::unordered_set<std::string> active_paths;
   for (const ActiveDisk& active : active_disks) {
     active_paths.insert(active.disk.identity);
   }
-  const pugi::xml_document document = parse_xml(stored_xml);
+  const std::string xml = remove_unready_mirrors(stored_xml, epoch);
+  const pugi::xml_document document = parse_xml(xml);
   for (const pugi::xml_node disk : list_disks(document)) {
     if (is_writable(disk) && !disk.child("transient")) {
       QFENCE_RETURN_IF_ERROR(check_mirror(disk));
@@ -72,7 +74,7 @@ Status check_top_images(const std::string& stored_xml,
       QFENCE_RETURN_IF_ERROR(check_backing_stores(disk));
     }
   }
-  return check_switch_markers(stored_xml);
+  return check_switch_markers(xml, epoch);
 }
 
 void touch_top_images(const ImagePaths& images) {

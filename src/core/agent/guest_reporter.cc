@@ -49,6 +49,7 @@ InstanceAttributes make_guest_attributes(const ClusterState& state, const Host& 
   const bool was_hung = vm.failure_detail->starts_with(failure_prefix::kGuestHung);
   InstanceAttributes attributes;
   attributes.emplace(guest_attribute::kFollowsDevices, "1");
+  attributes.emplace(guest_attribute::kFollowsJobPhases, state.has_feature_version(2) ? "1" : "0");
   attributes.emplace(guest_attribute::kRestartsGuest, spec.ha() ? "1" : "0");
   attributes.emplace(guest_attribute::kLostStorage, has_lost_storage(state, vm, host) ? "1" : "0");
   attributes.emplace(guest_attribute::kGuestTimeout, std::to_string(spec.guest_timeout_ms()));

@@ -59,6 +59,7 @@ bool has_disk_changed(const DeviceChange& change, pugi::xml_node live_domain, De
   }
   return !stored.child("transient") &&
          ((stored.child("backingStore") && !has_same_backing_chain(stored, live, vm_name, rules)) ||
+          (is_current && get_unready_epoch(stored) != get_unready_epoch(live)) ||
           (is_expected_mirror(stored) ? "" : identify_mirror(stored)) != identify_mirror(live));
 }
 
@@ -154,6 +155,10 @@ bool is_expected_mirror(pugi::xml_node disk) {
 
 std::string identify_mirror(pugi::xml_node disk) {
   return identify_source(disk.child("mirror").child("source"));
+}
+
+std::uint64_t get_unready_epoch(pugi::xml_node disk) {
+  return disk.child("mirror").attribute(kUnreadyEpochAttribute).as_ullong();
 }
 
 std::vector<DeviceChange> compare_devices(const pugi::xml_document& stored,

@@ -2,6 +2,7 @@
 
 // Compares the devices of two domains. Performs no I/O.
 
+#include <cstdint>
 #include <map>
 #include <pugixml.hpp>
 #include <string>
@@ -35,6 +36,8 @@ pugi::xml_node find_disk_by_source(const DeviceMap& devices, pugi::xml_node disk
 inline constexpr const char* kExpectedJob = "expected";
 bool is_expected_mirror(pugi::xml_node disk);
 std::string identify_mirror(pugi::xml_node disk);
+// Returns the kUnreadyEpochAttribute of the disk's <mirror>, or 0.
+std::uint64_t get_unready_epoch(pugi::xml_node disk);
 
 // A child of the <domain> of extract_devices(). Its attribute `key` names a disk with a
 // startupPolicy whose source the running domain has had and has lost.

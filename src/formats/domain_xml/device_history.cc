@@ -71,6 +71,7 @@ Status check_same_images(const pugi::xml_document& stored, const DeviceMap& new_
     const bool is_same = new_disk && has_same_source(new_disk, disk, vm_name, rules) &&
                          identify_mirror(new_disk) == identify_mirror(disk) &&
                          (!is_current || (has_same_format(new_disk, disk) &&
+                                          get_unready_epoch(new_disk) == get_unready_epoch(disk) &&
                                           !contradicts_backing_chain(new_disk, disk, vm_name)));
     if (is_writable(disk) && !is_same) {
       return make_disk_error(

@@ -14,6 +14,9 @@ namespace qfence {
 
 // The source of a <mirror> during a snapshot.
 inline constexpr const char* kUnknownOverlay = "an unknown snapshot overlay";
+// Of a <mirror>: the instance with this epoch cannot write that image in place of the disk's source
+// until a commit or a marker has removed the attribute.
+inline constexpr const char* kUnreadyEpochAttribute = "unready-epoch";
 
 // After a syntax error, the result holds the nodes that precede it.
 pugi::xml_document parse_xml(const std::string& xml);

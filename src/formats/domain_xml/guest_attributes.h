@@ -58,6 +58,8 @@ inline constexpr std::string_view kMinUptime = "min_uptime_ms";
 inline constexpr std::string_view kLostStorage = "lost_storage";
 // The daemon acknowledges kDevices.
 inline constexpr std::string_view kFollowsDevices = "follows_devices";
+// The cluster stores a change of a <mirror>'s kUnreadyEpochAttribute before it acknowledges it.
+inline constexpr std::string_view kFollowsJobPhases = "follows_job_phases";
 // VmSpec.ha.
 inline constexpr std::string_view kRestartsGuest = "restarts_guest";
 

@@ -7,6 +7,7 @@
 #include "formats/domain_xml/definition.h"
 #include "formats/domain_xml/device_repairs.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/nbd/epoch_generation.h"
 
 namespace qfence {
 namespace {
@@ -301,7 +302,48 @@ void add_removed_sources(pugi::xml_document& extract, const pugi::xml_document& 
   }
 }
 
+void add_snapshot_mirrors(const pugi::xml_document& document) {
+  for (pugi::xml_node disk : list_disks(document)) {
+    if (is_writable(disk) && !disk.child("mirror")) {
+      set_attribute(disk.append_child("mirror").append_child("source"), "file", kUnknownOverlay);
+    }
+  }
+}
+
 }  // namespace
+
+std::string mark_unready_mirrors(const std::string& live_xml, bool has_snapshot_job, Epoch epoch) {
+  const pugi::xml_document document = parse_xml(live_xml);
+  if (has_snapshot_job) {
+    add_snapshot_mirrors(document);
+  }
+  for (const pugi::xml_node disk : list_disks(document)) {
+    // After a pivot, libvirtd saves the old source once more, and a <mirror> with neither
+    // attribute.
+    if (const pugi::xml_node mirror = disk.child("mirror");
+        (mirror.attribute("job") && !mirror.attribute("ready")) ||
+        identify_mirror(disk) == kUnknownOverlay) {
+      set_attribute(mirror, kUnreadyEpochAttribute, std::to_string(epoch.get_value()));
+    }
+  }
+  return format_node(document.child("domain"));
+}
+
+std::string remove_unready_mirrors(const std::string& xml, Epoch epoch) {
+  const pugi::xml_document document = parse_xml(xml);
+  for (pugi::xml_node disk : list_disks(document)) {
+    const pugi::xml_node mirror = disk.child("mirror");
+    // A job can have continued after a backup, and a pending definition can name its target. An
+    // export without a name counts as that target.
+    if (const std::uint64_t job_epoch = get_unready_epoch(disk);
+        job_epoch != 0 &&
+        nbd::get_generation(job_epoch) == nbd::get_generation(epoch.get_value()) &&
+        !has_same_source(disk, mirror, get_nbd_disk_name(mirror, ""))) {
+      disk.remove_child(mirror);
+    }
+  }
+  return format_node(document.child("domain"));
+}
 
 std::string extract_devices(const std::string& live_xml, bool has_snapshot_job,
                             const std::string& previous_devices) {
@@ -311,10 +353,10 @@ std::string extract_devices(const std::string& live_xml, bool has_snapshot_job,
   domain.append_copy(live.child("domain").child("name"));
   pugi::xml_node devices = domain.append_child("devices");
   for (const auto& [key, device] : index_devices(live)) {
-    pugi::xml_node copy = devices.append_copy(device);
-    if (has_snapshot_job && key.starts_with("disk") && is_writable(copy) && !copy.child("mirror")) {
-      set_attribute(copy.append_child("mirror").append_child("source"), "file", kUnknownOverlay);
-    }
+    devices.append_copy(device);
+  }
+  if (has_snapshot_job) {
+    add_snapshot_mirrors(extract);
   }
   // In reverse document order, so that a node is removed after its descendants.
   pugi::xpath_node_set runtime_values = devices.select_nodes(

@@ -9,10 +9,17 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "formats/domain_xml/device_history.h"
 
 namespace qfence {
+
+// Sets kUnreadyEpochAttribute for each block job that is not ready, and so cannot pivot. With
+// has_snapshot_job, which must be unable to switch a running guest, each other disk gets it too.
+std::string mark_unready_mirrors(const std::string& live_xml, bool has_snapshot_job, Epoch epoch);
+// Removes each <mirror> that proves to a start at `epoch` that its disk's source has every write.
+std::string remove_unready_mirrors(const std::string& xml, Epoch epoch);
 
 // Returns the name, disks, interfaces and SCSI controllers of a running domain, without the
 // values that belong to one QEMU process. With has_snapshot_job each writable disk gets a <mirror>,

@@ -140,7 +140,7 @@ def test_repeated_drain_waits_for_the_start_of_a_moved_vm(start_guest_lab):
     check_promise(lab.run_cli(*command).returncode != 0)
 
 
-@mark_known_issue("a VM whose guest ends during a block job waits for an operator")
+@mark_known_issue("a VM whose guest ends while a block job is ready waits for an operator")
 def test_vm_restarts_after_its_guest_ends_in_a_block_copy(start_guest_lab):
     lab = start_guest_lab()
     _, path = start_guest(lab, max_restart=1, max_relocate=0)

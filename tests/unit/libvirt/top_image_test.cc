@@ -1,6 +1,9 @@
 #include "libvirt/top_image.h"
 
+#include "formats/domain_xml/live_devices.h"
+#include "formats/nbd/epoch_generation.h"
 #include "libvirt/incoming_migration.h"
+#include "libvirt/marker_writer.h"
 #include "unit/libvirt/image_fixture.h"
 
 namespace qfence {
@@ -40,6 +43,45 @@ TEST_F(TopImageTest, OnlyAnAnnouncedImageMayBeMissing) {
   EXPECT_THAT(check_disk(base, "<mirror job='copy'>" + source + "</mirror>"),
               testing::HasSubstr("uncertain"));
   EXPECT_EQ(check_disk(base, "<mirror job='expected'>" + source + "</mirror>"), "");
+}
+
+TEST_F(TopImageTest, SourceIsCurrentUntilItsJobIsReady) {
+  const std::string base = create_image("base");
+  const auto make_devices = [&](const std::string& attributes) {
+    return extract_devices(mark_unready_mirrors(
+        make_xml(base, "<mirror job='copy' " + attributes + "><source file='/copy'/></mirror>"),
+        false, Epoch(3)));
+  };
+  const std::string unready = follow_devices(make_xml(base), make_xml(base), make_devices(""));
+  const std::string ready = follow_devices(unready, unready, make_devices("ready='yes'"));
+  EXPECT_TRUE(check_top_images(unready, {}, Epoch(4)));
+  EXPECT_FALSE(check_top_images(ready, {}, Epoch(4)));
+  EXPECT_FALSE(check_replacement(ready, unready, "db"))
+      << "an export from before the job was ready";
+  EXPECT_FALSE(check_top_images(unready, {}, Epoch(nbd::kFirstRestoredEpoch)))
+      << "a restored backup";
+  EXPECT_FALSE(check_top_images(follow_devices(make_xml("/copy"), make_xml(base), make_devices("")),
+                                {}, Epoch(4)))
+      << "a pending definition with the incomplete copy";
+
+  ASSERT_TRUE(write_switch_markers({base}, make_devices("")));
+  EXPECT_TRUE(check_top_images(make_xml(base), {}, Epoch(4)));
+  ASSERT_TRUE(write_switch_markers({base}, make_devices("ready='yes'")));
+  EXPECT_FALSE(check_top_images(unready, {}, Epoch(4)));
+}
+
+TEST_F(TopImageTest, ConcludedJobMayHavePivoted) {
+  const std::string xml = make_xml(create_image("base"), "<mirror><source file='/copy'/></mirror>");
+  EXPECT_FALSE(check_top_images(mark_unready_mirrors(xml, false, Epoch(3)), {}, Epoch(4)));
+}
+
+TEST_F(TopImageTest, SwitchAfterAnUnreadyMirrorMustBeRecorded) {
+  const std::string unready = mark_unready_mirrors(make_xml("/base"), true, Epoch(3));
+  MarkerWriter writer;
+  writer.handle_change(make_xml("/base"), unready, {});
+  writer.handle_commit();
+  writer.handle_change(unready, make_xml("/overlay"), {});
+  EXPECT_TRUE(writer.has_unrecorded_switch());
 }
 
 TEST_F(TopImageTest, FailedLookupOfAMarkerIsNotItsAbsence) {

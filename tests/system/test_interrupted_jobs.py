@@ -1,0 +1,91 @@
+"""A VM restarts by itself after a snapshot or block job that cannot have switched its disk."""
+
+import os
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from journal_guests import JournalGuest
+from known_issue import poll_condition
+from libvirt_guests import add_vm, find_pids, run_virsh, wait_for_state
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.live import wait_until
+from test_disk_switches import start_journal_guest
+from test_running_domain import get_stored_xml, take_snapshot, wait_for_failover
+
+
+@pytest.fixture
+def lab(start_lab):
+    return start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
+
+
+def kill_guest(lab):
+    """Returns the epoch of the killed instance."""
+    epoch = lab.get_vms(via="r2")["db"]["epoch"]
+    os.kill(*find_pids(lab, "db"), signal.SIGKILL)
+    return epoch
+
+
+def wait_for_start(lab, epoch):
+    """Returns the VM once a start after `epoch` has succeeded or has been refused."""
+    return wait_until(lambda: (vm := lab.get_vms()["db"])["epoch"] > epoch
+                      and vm["state"] in ("running", "error") and vm)
+
+
+def assert_recovery(guest, vm):
+    assert vm["state"] == "running", vm["reason"]
+    guest.wait_for_writes()
+    guest.assert_increasing_numbers()
+
+
+@pytest.mark.parametrize("job", ["copy", "commit", "copy_without_daemon"])
+def test_fails_over_during_a_block_job_that_is_not_ready(lab, job):
+    guest = JournalGuest(lab, "db")
+    with guest.image.open("ab") as image:
+        image.write(b"d" * (40 << 20))  # More than a job copies before its bandwidth limit applies.
+    start_journal_guest(guest)
+    if job == "copy_without_daemon":
+        lab.inject("crash", hosts=["r1"], target="daemon")
+    if job == "commit":
+        take_snapshot(lab, guest.create_path("overlay"))
+        run_virsh(lab, "r1-h1", "qemu-monitor-command", "--hmp", "db", "qemu-io -d "
+                  '/machine/peripheral/virtio-disk0/virtio-backend "write 8M 40M"')
+        run_virsh(lab, "r1-h1", "blockcommit db vda --active --bandwidth 1 --bytes")
+    else:
+        run_virsh(lab, "r1-h1",
+                  f"blockcopy db vda {guest.create_path('copy')} --bandwidth 1 --bytes")
+    if job == "copy_without_daemon":
+        wait_until(guest.image.with_suffix(".qfence-switch").exists)
+    else:
+        wait_until(lambda: "<mirror" in get_stored_xml(lab))
+        with pytest.raises(subprocess.CalledProcessError):
+            run_virsh(lab, "r1-h1", "blockjob db vda --pivot")
+        guest.wait_for_writes()
+    assert_recovery(guest, wait_for_failover(lab))
+
+
+@pytest.mark.parametrize("option", ["--live", "--atomic"])
+def test_restarts_after_its_guest_ends_in_a_memory_snapshot(lab, option):
+    guest = JournalGuest(lab, "db")
+    (pages := guest.create_path("pages")).write_bytes(os.urandom(12 << 20))
+    add_vm(lab, "db", initial_hosts=["r1"], xml=guest.make_xml().replace("</domain>", f"""
+        <q:commandline xmlns:q='http://libvirt.org/schemas/domain/qemu/1.0'><q:arg value='-device'/>
+        <q:arg value='loader,file={pages},addr=0x200000,force-raw=on'/>
+        </q:commandline></domain>"""))
+    wait_for_state(lab, "db", "running")
+    guest.wait_for_writes()
+    # Nobody reads this pipe, so the transfer of the memory does not end.
+    os.mkfifo(memory := guest.create_path("memory"))
+    memory.chmod(0o666)
+    with ThreadPoolExecutor() as executor, open(memory, "rb+", buffering=0):
+        executor.submit(run_virsh, lab, "r1-h1", "snapshot-create-as", "db", option,
+                        "--no-metadata", "--memspec", memory, "--diskspec",
+                        f"vda,file={guest.create_path('overlay')}")
+        wait_until(lambda: "<mirror" in get_stored_xml(lab))
+        poll_condition(lambda: "unready-epoch" in get_stored_xml(lab), 20)
+        assert "<mirror" in get_stored_xml(lab)
+        epoch = kill_guest(lab)
+    assert_recovery(guest, wait_for_start(lab, epoch))
+    wait_until(lambda: "<mirror" not in get_stored_xml(lab))
