@@ -15,6 +15,7 @@
 #include "libvirt/image_access.h"
 #include "libvirt/image_locks.h"
 #include "libvirt/qemu_disks.h"
+#include "libvirt/write_failures.h"
 #include "watchdog/transport/storage_transport.h"
 
 namespace qfence {
@@ -23,13 +24,12 @@ namespace {
 constexpr const char* kFreezeHold = "freeze";
 constexpr Duration kSuccessorPollInterval = 100ms;
 constexpr Duration kLockCheckInterval = 2s;
-// The kernel can still hold a write that it has reported as failed, and `cont` clears QEMU's
-// record of it. The write counts as gone once the guest has run this long without another failure.
-constexpr Duration kFailedWriteLifetime = 60s;
 
 // QEMU answers `stop` after its requests have ended and its caches are flushed. Neither its STOP
 // event nor libvirt's state "paused" waits for that.
-Status drain_domain_io(const LibvirtDomain& domain, const std::atomic<bool>& is_frozen) {
+Status drain_domain_io(const LibvirtDomain& domain, const ExpiredFailures& expired_failures,
+                       const std::atomic<bool>& is_frozen) {
+  IoErrorListener listener(domain);
   QFENCE_RETURN_IF_ERROR(execute_qmp(domain, "stop"));
   // On hung storage the answer follows the thaw, and each query would delay the resume.
   if (!is_frozen) {
@@ -42,22 +42,7 @@ Status drain_domain_io(const LibvirtDomain& domain, const std::atomic<bool>& is_
       return make_error(ErrorCode::kConflict, "a block job or a backup is running");
     }
   }
-  const Result<nlohmann::json> disks = execute_qmp(domain, "query-block");
-  QFENCE_RETURN_IF_ERROR(disks);
-  const Result<nlohmann::json> statistics = execute_qmp(domain, "query-blockstats");
-  QFENCE_RETURN_IF_ERROR(statistics);
-  for (const nlohmann::json& disk : *disks) {
-    // A disk whose error_policy never pauses the guest has only the count of all its failures.
-    const auto has_counted_failure = [&](const nlohmann::json& entry) {
-      return entry.value("qdev", "") == disk.value("qdev", "") &&
-             entry.value("/stats/failed_wr_operations"_json_pointer, 0) != 0;
-    };
-    if (disk.contains("io-status") ? disk["io-status"] == "failed"
-                                   : std::ranges::any_of(*statistics, has_counted_failure)) {
-      return make_error(ErrorCode::kConflict, "a write has failed");
-    }
-  }
-  return {};
+  return check_failed_writes(domain, expired_failures, listener);
 }
 
 // swtpm closes its state file, which flushes it, before it waits for the next command.
@@ -119,15 +104,13 @@ class GuestFreezer : public SupervisorModule {
   }
 
   MonotonicTime update(MonotonicTime now) override {
-    const bool has_io_error = domain_.get_status().reason == "ioerror";
-    if (has_io_error || std::exchange(had_io_error_, false)) {
-      had_io_error_ = has_io_error;
-      failed_write_expiry_ = now + kFailedWriteLifetime;
-    }
+    const DomainStatus& status = domain_.get_status();
+    is_pause_observed_ &= is_frozen_ || io_drain_.is_pending() || status.state != "running";
+    const MonotonicTime sample_time = write_failures_.update(is_pause_observed_, now);
     continue_io_drain(now);
     continue_thaw();
     watch_for_successor();
-    return check_locks(has_io_error, now);
+    return std::min(sample_time, check_locks(status.reason == "ioerror", now));
   }
 
  private:
@@ -149,8 +132,13 @@ class GuestFreezer : public SupervisorModule {
   // `stop` follows the answer to every earlier `cont`.
   void continue_io_drain(MonotonicTime now) {
     const DomainStatus& status = domain_.get_status();
-    if (const auto result = io_drain_.take_result(); result && is_frozen_ && !is_io_drain_due_) {
-      finish_io_drain(now < failed_write_expiry_
+    const std::optional<Status> result = io_drain_.take_result();
+    if (result && !*result) {
+      is_pause_observed_ = false;
+      write_failures_.update(is_pause_observed_, now);
+    }
+    if (result && is_frozen_ && !is_io_drain_due_) {
+      finish_io_drain(write_failures_.has_recent_failure(now)
                           ? make_error(ErrorCode::kConflict, "a write has failed")
                           : *result);
     }
@@ -168,10 +156,12 @@ class GuestFreezer : public SupervisorModule {
       return;
     }
     should_resume_ |= status.state == "running";
+    is_pause_observed_ |= status.state == "running";
     const LibvirtDriverOptions& options = domain_.get_options();
-    io_drain_.start(options, [this, &options, has_tpm = has_persistent_tpm(status.live_xml)](
+    io_drain_.start(options, [this, &options, has_tpm = has_persistent_tpm(status.live_xml),
+                              expired_failures = write_failures_.get_expired_failures(now)](
                                  const LibvirtDomain& domain) {
-      return drain_domain_io(domain, is_frozen_).and_then([&] {
+      return drain_domain_io(domain, expired_failures, is_frozen_).and_then([&] {
         return has_tpm ? check_tpm_idle(options, domain) : Status();
       });
     });
@@ -249,9 +239,9 @@ class GuestFreezer : public SupervisorModule {
   bool has_shared_locks_ = false;
   bool should_resume_ = false;  // The freeze has paused a running guest.
   bool is_clock_due_ = false;
-  bool had_io_error_ = false;
+  bool is_pause_observed_ = false;  // See WriteFailureTracker::update().
   std::vector<std::string> image_paths_;
-  MonotonicTime failed_write_expiry_;
+  WriteFailureTracker write_failures_{domain_};
   MonotonicTime lock_check_time_ = MonotonicTime::max();
   LibvirtCall io_drain_;
   LibvirtCall successor_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 #include <sstream>
+#include <tuple>
 
 #include "base/text.h"
 
@@ -12,6 +13,7 @@ namespace qfence {
 namespace {
 
 constexpr std::size_t kMaxPredecessorCount = 32;
+constexpr char kMarkSeparator = '@';
 
 struct ClaimContent {
   std::string owner;
@@ -19,6 +21,16 @@ struct ClaimContent {
   std::uint64_t restore_epoch = 0;
   std::vector<std::string> predecessors;  // The latest first.
 };
+
+std::string remove_mark(const std::string& token) {
+  return token.substr(0, token.find(kMarkSeparator));
+}
+
+// Returns `token` as the requesting cluster writes it.
+std::string mark_token(const std::string& token, const storage_pb::Request& request) {
+  return request.probe().marks_token() ? remove_mark(token) + kMarkSeparator + request.cluster_id()
+                                       : token;
+}
 
 std::optional<ClaimContent> parse_claim(const std::string& text) {
   ClaimContent claim;
@@ -28,6 +40,12 @@ std::optional<ClaimContent> parse_claim(const std::string& text) {
   }
   words >> claim.restore_epoch;
   claim.predecessors.assign(std::istream_iterator<std::string>(words), {});
+  if (const std::size_t index = claim.token.find(kMarkSeparator); index != std::string::npos) {
+    if (const std::string mark = claim.token.substr(index + 1);
+        mark != claim.owner && claim.predecessors.empty()) {
+      claim.predecessors.push_back(mark);
+    }
+  }
   return claim;
 }
 
@@ -39,18 +57,33 @@ bool may_take_over(const ClaimContent& claim, const storage_pb::Request& request
           std::ranges::count(claim.predecessors, predecessor) != 0);
 }
 
-// False for a claim from before this cluster's restore, which a file backup can bring back.
+// False for a copy of an earlier or unrelated cluster's claim, which a file backup can bring.
 bool is_successor_claim(const ClaimContent& claim, const storage_pb::Request& request) {
-  return std::ranges::count(claim.predecessors, request.cluster_id()) != 0 ||
-         claim.restore_epoch >= request.probe().restore_epoch();
+  const storage_pb::Request::Probe& probe = request.probe();
+  if (std::ranges::count(claim.predecessors, request.cluster_id()) != 0) {
+    return true;
+  }
+  // A later restore that found no claim names only the cluster of its backup.
+  if (probe.restore_epoch() != 0) {
+    return claim.restore_epoch >= probe.restore_epoch();
+  }
+  // Without a mark, the token is all that a takeover by version 0.5.0 keeps.
+  return !probe.marks_token() && remove_mark(claim.token) == remove_mark(probe.claim_token());
+}
+
+std::string format_claim(const ClaimContent& claim, const storage_pb::Request& request) {
+  const std::string text = request.cluster_id() + " " + mark_token(claim.token, request);
+  return claim.predecessors.empty() ? text + "\n"
+                                    : fmt::format("{} {} {}\n", text, claim.restore_epoch,
+                                                  fmt::join(claim.predecessors, " "));
 }
 
 // The token stays, so that concurrent hosts write the same claim.
 std::string format_successor_claim(ClaimContent claim, const storage_pb::Request& request) {
   claim.predecessors.insert(claim.predecessors.begin(), claim.owner);
   claim.predecessors.resize(std::min(claim.predecessors.size(), kMaxPredecessorCount));
-  return fmt::format("{} {} {} {}\n", request.cluster_id(), claim.token,
-                     request.probe().restore_epoch(), fmt::join(claim.predecessors, " "));
+  claim.restore_epoch = request.probe().restore_epoch();
+  return format_claim(claim, request);
 }
 
 }  // namespace
@@ -71,9 +104,8 @@ Status check_claim(const ClaimRecord& record, const storage_pb::Request& request
       (request.spec().take_over_from().empty() || record.is_mounted())) {
     const ClaimContent previous{.owner = request.spec().take_over_from(),
                                 .token = fmt::format("host-{}", request.host())};
-    const std::string text = previous.owner.empty()
-                                 ? fmt::format("{} {}\n", request.cluster_id(), previous.token)
-                                 : format_successor_claim(previous, request);
+    const std::string text = previous.owner.empty() ? format_claim(previous, request)
+                                                    : format_successor_claim(previous, request);
     content = record.write(text, false).and_then(record.read);
   }
   QFENCE_RETURN_IF_ERROR(content);
@@ -86,7 +118,7 @@ Status check_claim(const ClaimRecord& record, const storage_pb::Request& request
     return make_error(ErrorCode::kCorruptData, "{} is not a qfence claim", record.location);
   }
   if (!expected_token.empty() && claim->owner == request.cluster_id() &&
-      claim->token != expected_token) {
+      remove_mark(claim->token) != remove_mark(expected_token)) {
     return make_error(ErrorCode::kConflict, "it is not the storage that the other hosts reach");
   }
   if (claim->owner != request.cluster_id()) {
@@ -95,8 +127,12 @@ Status check_claim(const ClaimRecord& record, const storage_pb::Request& request
       return make_foreign_claim_error("cluster " + sanitize_text(claim->owner, 64));
     }
     QFENCE_RETURN_IF_ERROR(record.write(format_successor_claim(*claim, request), true));
+  } else if (mark_token(claim->token, request) != claim->token) {
+    // A full or read-only directory keeps its valid claim, and the next probe tries again.
+    std::ignore = record.write(format_claim(*claim, request), true);
   }
-  reply.set_claim_token(claim->token);
+  reply.set_claim_token(expected_token.empty() ? mark_token(claim->token, request)
+                                               : expected_token);
   return {};
 }
 

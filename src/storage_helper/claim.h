@@ -4,6 +4,9 @@
 // " RESTORE_EPOCH PREVIOUS_CLUSTER_ID...". A cluster that was replaced by a restore finds a foreign
 // id, and so kills its guests and starts none. The token tells apart two file systems that are
 // mounted at the same path.
+//
+// The token ends with the mark "@CLUSTER_ID". A takeover by version 0.5.0 keeps only the token, so
+// the mark tells it from a copy of another cluster's claim.
 
 #include <functional>
 #include <optional>

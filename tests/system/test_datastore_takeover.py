@@ -1,6 +1,7 @@
 """A takeover of a datastore, while the previous owner runs or the storage is not mounted yet."""
 
 import shutil
+import time
 import socket
 
 from block_service import OPTION_INFO, REPLY_ACK, REPLY_POLICY, TIMEOUT_S, NbdClient, split_address
@@ -39,6 +40,22 @@ def test_cluster_that_loses_its_claim_kills_only_the_guests_of_that_datastore(st
     wait_until(lambda: not find_pids(lab, "taken"), description="the exit of the guest")
     assert "datastore taken" in wait_for_state(lab, "taken", "queued")["reason"]
     assert find_pids(lab, "kept") == kept_pids
+
+
+def test_copied_claim_file_kills_no_guest(start_lab, root):
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
+    add_directory(lab, root / "vms", "--wait")
+    add_vm(lab, "db", make_guest(root / "vms", "db"))
+    wait_for_state(lab, "db", "running")
+    pids, claim_path = find_pids(lab, "db"), root / "vms/.qfence/claim"
+    # The other cluster's first host had the same number as this one's.
+    token = claim_path.read_text().split()[1].partition("@")[0]
+    (root / "claim").write_text(f"predecessor {token}\n")
+    (root / "claim").replace(claim_path)
+    wait_until(lambda: all(host["health"] == "unusable"
+                           for host in lab.get_json("/v1/datastores/vms")["hosts"]))
+    time.sleep(2)
+    assert find_pids(lab, "db") == pids
 
 
 def test_second_restore_takes_over_storage_that_is_mounted_late(start_lab, root, tmp_path):

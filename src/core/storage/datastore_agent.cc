@@ -235,6 +235,7 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
   if (storage_pb::Request* request = start_request(round, datastore, task, kProbeInterval)) {
     storage_pb::Request::Probe& probe = *request->mutable_probe();
     probe.set_claim_token(datastore.claim_token);
+    probe.set_marks_token(round.state.has_feature_version(2));
     probe.set_may_register(may_register);
     const std::uint64_t epoch_floor = round.state.get_data().epoch_floor.get_value();
     probe.set_restore_epoch(nbd::get_generation(epoch_floor) != 0 ? epoch_floor : 0);

@@ -15,15 +15,11 @@ import rbd
 from block_service import split_address
 from ceph_cluster import POOL, start_ceph_cluster
 from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
-from libvirt_guests import add_vm, find_pids, run_virsh, wait_for_state
+from libvirt_guests import add_vm, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
-from test_datastores import add_directory, make_guest
-from test_datastores import root as storage_root
 from test_rbd_fencing import declare_datastore
-
-root = storage_root
 
 
 def set_storage_addresses(lab, host, addresses):
@@ -106,18 +102,6 @@ def test_write_that_outlasts_the_drain_time_is_not_applied(start_unchecked_lab):
     lab.inject("heal")
     poll_condition(lambda: lab.get_hosts("r2")["r1-h1"]["state"] == "online", 10)
     check_promise(not lab.stop().summary["promises"]["P1"]["violations"])
-
-
-@mark_known_issue("a claim file that is copied from another cluster kills the datastore's guests")
-def test_copied_claim_file_kills_no_guest(start_guest_lab, root):
-    lab = start_guest_lab()
-    add_directory(lab, root / "vms", "--wait")
-    add_vm(lab, "db", make_guest(root / "vms", "db"))
-    wait_for_state(lab, "db", "running")
-    claim_path = root / "vms/.qfence/claim"
-    (root / "claim").write_text(f"predecessor {claim_path.read_text().split()[1]}\n")
-    (root / "claim").replace(claim_path)
-    check_promise(not poll_condition(lambda: not find_pids(lab, "db"), 5))
 
 
 @pytest.fixture

@@ -14,6 +14,7 @@ class ClaimTest : public testing::Test {
     request.mutable_spec()->set_take_over_from(predecessor);
     request.mutable_probe()->set_restore_epoch(restore_epoch);
     request.mutable_probe()->set_claim_token(tokens[cluster_id]);
+    request.mutable_probe()->set_marks_token(marks_token);
     reply.Clear();
     const bool has_claim = check_claim(record, request, reply).has_value();
     if (has_claim) {
@@ -22,6 +23,12 @@ class ClaimTest : public testing::Test {
     return has_claim;
   }
 
+  void take_over_as_previous_release(const std::string& cluster_id) {
+    const std::string token = content.value_or("").substr(content.value_or("").find(' ') + 1);
+    content = cluster_id + " " + token.substr(0, token.find_first_of(" \n")) + "\n";
+  }
+
+  bool marks_token = true;
   std::optional<std::string> content;
   std::map<std::string, std::string> tokens;  // By cluster id.
   storage_pb::Reply reply;
@@ -66,6 +73,43 @@ TEST_F(ClaimTest, CopyOfAnEarlierClaimIsNoTakeover) {
   ASSERT_TRUE(probe_claim("third", "old", 30));
   EXPECT_FALSE(probe_claim("second", "", 20));
   EXPECT_TRUE(reply.is_claim_lost());
+}
+
+TEST_F(ClaimTest, CopyIsNoTakeoverOfAClusterThatWasNeverRestored) {
+  ASSERT_TRUE(probe_claim("old"));
+  const std::string old_claim = content.value_or("");
+  ASSERT_TRUE(probe_claim("new", "old"));
+  for (const char* copy : {old_claim.c_str(), "old host-0\n", "other host-0@other 10 another\n"}) {
+    content = copy;
+    EXPECT_FALSE(probe_claim("new"));
+    EXPECT_FALSE(reply.is_claim_lost()) << copy;
+  }
+}
+
+TEST_F(ClaimTest, TakeoverByThePreviousReleaseIsRecognized) {
+  ASSERT_TRUE(probe_claim("restored", "old", 10));
+  take_over_as_previous_release("previous");
+  EXPECT_FALSE(probe_claim("restored", "", 10));
+  EXPECT_TRUE(reply.is_claim_lost());
+  ASSERT_TRUE(probe_claim("previous"));  // It has been upgraded.
+  EXPECT_FALSE(probe_claim("restored", "", 10));
+  EXPECT_TRUE(reply.is_claim_lost());
+}
+
+TEST_F(ClaimTest, UpgradeMarksTheClaimAndKeepsTheReportedToken) {
+  marks_token = false;
+  ASSERT_TRUE(probe_claim("old"));
+  EXPECT_EQ(content, "old host-0\n");
+  take_over_as_previous_release("new");
+  EXPECT_FALSE(probe_claim("old"));
+  EXPECT_TRUE(reply.is_claim_lost());
+  content = "old host-0\n";
+  marks_token = true;
+  for (int probe_index = 0; probe_index < 2; ++probe_index) {
+    ASSERT_TRUE(probe_claim("old"));
+    EXPECT_EQ(content, "old host-0@old\n");
+    EXPECT_EQ(reply.claim_token(), "host-0");
+  }
 }
 
 TEST_F(ClaimTest, TakeoverOfADeletedClaimNamesThePreviousOwner) {
