@@ -69,8 +69,8 @@ class StreamMonitor : public std::enable_shared_from_this<StreamMonitor> {
     if (now >= next_probe_time_) {
       next_probe_time_ = now + kStreamProbeInterval;
       unconfirmed_since_ = unconfirmed_since_.value_or(now);
-      probe_->request_read([self = shared_from_this()](bool is_confirmed) {
-        if (is_confirmed) {
+      probe_->request_read([weak_self = weak_from_this()](bool is_confirmed) {
+        if (const auto self = weak_self.lock(); self && is_confirmed) {
           self->record_confirmation();
         }
       });
