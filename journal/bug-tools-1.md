@@ -7,8 +7,5 @@
 - **Fix:** At feature version 2, a running VM stores the host and directory of its local disk, and the backup keeps them. A failed
   listing keeps a host's local directories, and a host that never listed any does not start such a VM. A host with a hook reports
   local directories too.
-- **Cost and limits:** To move such a disk to another machine, remove the VM and add it again. A VM that fails before its
-  directory's first listing, which takes up to 10 s, has no record, and neither has a backup from 0.5.0.
+- **Cost and limits:** To move such a disk to another machine, remove the VM and add it again. [restore-1](bug-restore-1.md) covers a directory that has not been listed.
 - **Test:** `LocalDiskTest`. Only the tester's script covers the hook.
-
-**Still open,** and expected to fail: `StateKnownIssueTest.VmWhoseHostFailsBeforeListingItsLocalDiskBootsNoOtherCopy`.

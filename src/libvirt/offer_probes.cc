@@ -51,6 +51,46 @@ bool is_on_local_mount(const MountTypes& mounts, std::filesystem::path path) {
   return mounts.contains(path) && local_types.contains(mounts.at(path));
 }
 
+bool contains_path(const std::filesystem::path& directory, const std::filesystem::path& path) {
+  return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+// Whether no local file system holds `directory` or is mounted below it. Performs no I/O.
+bool is_shared_tree(const MountTypes& mounts, const std::filesystem::path& directory) {
+  for (auto mount = mounts.lower_bound(directory);
+       mount != mounts.end() && contains_path(directory, mount->first); ++mount) {
+    if (is_on_local_mount(mounts, mount->first)) {
+      return false;
+    }
+  }
+  return directory.has_relative_path() && !is_on_local_mount(mounts, directory);
+}
+
+// Needs no query, so it also covers the directories of VMs that are added later.
+std::set<std::filesystem::path> list_shared_mounts(const MountTypes& mounts) {
+  static const std::set<std::filesystem::path> system_directories = {"dev", "proc", "run", "sys"};
+  std::set<std::filesystem::path> paths;
+  for (const auto& [path, type] : mounts) {
+    if (is_shared_tree(mounts, path) &&
+        !system_directories.contains(*path.relative_path().begin())) {
+      paths.insert(path);
+    }
+  }
+  return paths;
+}
+
+// The highest ancestor of the shared `directory` that is shared as a whole, or else `directory`.
+std::filesystem::path find_shared_root(const MountTypes& mounts, std::filesystem::path directory) {
+  const auto resolve_path = [&](const std::filesystem::path& path) {
+    std::error_code error;
+    return is_on_local_mount(mounts, path) ? std::filesystem::weakly_canonical(path, error) : path;
+  };
+  while (is_shared_tree(mounts, resolve_path(directory.parent_path()))) {
+    directory = directory.parent_path();
+  }
+  return directory;
+}
+
 bool is_path_absent(const std::filesystem::path& path) {
   std::error_code error;
   return !std::filesystem::exists(path, error) && !error;
@@ -148,10 +188,12 @@ void print_memory_pools(std::uint64_t reserved_memory_mib) {
 
 void print_probed_offers(virConnect* connection, const std::vector<std::string>& queries,
                          bool has_hook) {
-  constexpr std::size_t kMaxAnswerCount = 1024;  // Bounds the replicated state.
+  constexpr std::size_t kMaxAnswerCount = 1024;      // Bounds the replicated state.
+  constexpr std::size_t kMaxSharedRootCount = 8192;  // A hook may mount one for each VM.
   fmt::print("{0}\n{0} {1}\n", offer_kind::kBootId,
              read_first_value<std::string>("/proc/sys/kernel/random/boot_id"));
   const MountTypes mounts = read_mount_types();
+  std::set<std::filesystem::path> shared_roots = list_shared_mounts(mounts);
   std::size_t answer_count = 0;
   for (const std::string& query : queries) {
     const std::string_view kind = get_offer_kind(query);
@@ -165,6 +207,9 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
       prefix = probe_directory(mounts, name);
       // A hook may mount a missing directory.
       prefix = has_hook && prefix == kLackedOfferPrefix ? std::string_view() : prefix;
+      if (prefix.empty() && shared_roots.size() < kMaxSharedRootCount) {
+        shared_roots.insert(find_shared_root(mounts, name));
+      }
     } else if ((kind == offer_kind::kCpuModel && lacks_cpu_model(connection, name)) ||
                (kind == offer_kind::kDevice && is_path_absent(name)) ||
                (kind == offer_kind::kUsbDevice && lacks_usb_device(name))) {
@@ -173,6 +218,9 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
     if (!prefix.empty() && ++answer_count <= kMaxAnswerCount) {
       fmt::print("{}{}\n", prefix, query);
     }
+  }
+  for (const std::filesystem::path& root : shared_roots) {
+    fmt::print("{}{} {}\n", kSharedOfferPrefix, offer_kind::kDirectory, root.native());
   }
 }
 

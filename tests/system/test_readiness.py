@@ -18,6 +18,18 @@ def test_listing_has_the_networks_and_pools_of_the_libvirt_test_driver(tmp_path)
             "storage-pool default-pool"} <= set(offers.splitlines())
 
 
+def test_listing_reports_one_shared_root_for_the_directories_below_a_link(tmp_path):
+    (tmp_path / "link").symlink_to("/proc/tty")  # procfs stands for a file server.
+    queries = [f"directory {tmp_path}", *(f"directory {tmp_path}/link/{n}" for n in range(3200))]
+    (tmp_path / "queries").write_text("\n".join(queries))
+    offers = subprocess.run(
+        [get_program_path("qfence-libvirt"), "--uri", "test:///default", "--lock-directory",
+         tmp_path, "list-offers", f"--queries={tmp_path}/queries"],
+        check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    assert [offer for offer in offers if f"{tmp_path}/" in offer] == [
+        f"shared directory {tmp_path}/link"]
+
+
 def test_vm_check_names_the_hosts_that_lack_a_machine_type(start_lab):
     lab = start_lab(make_small_fleet(3, vm_count=1, hypervisor="libvirt"))
     xml = create_file_guest(lab, "new")[0].replace("machine='pc'", "machine='pc-q35-99.0'")

@@ -5,6 +5,7 @@
 #include "core/state/checksum.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/local_disk_pins.h"
 #include "core/state/stored_message.h"
 
 namespace qfence {
@@ -52,6 +53,13 @@ void record_inactive_vm(const ClusterState& state, const Vm& vm, cluster_pb::Bac
   }
 }
 
+cluster_pb::LocalDisk select_local_disk(const ClusterState& state, const Vm& vm) {
+  const HostId host = vm.host.is_set() ? vm.host : vm.previous_host;
+  return !state.has_feature_version(2) && host.is_set()
+             ? make_local_disk_pin(state, vm, state.find_host(host))
+             : find_local_disk(state, vm).value_or(cluster_pb::LocalDisk());
+}
+
 }  // namespace
 
 std::string encode_backup(const ClusterState& state,
@@ -82,7 +90,7 @@ std::string encode_backup(const ClusterState& state,
       cluster_pb::VmSpec& spec = *backup.add_vms() = vm.get_latest_spec();
       spec.set_enabled(vm.is_enabled);
       record_inactive_vm(state, vm, backup);
-      *backup.add_local_disks() = *vm.local_disk;
+      *backup.add_local_disks() = select_local_disk(state, vm);
       const Host* host =
           state.find_host(vm.get_final_host().is_set() ? vm.get_final_host() : vm.previous_host);
       backup.add_last_hosts(host != nullptr ? host->get_name() : "");

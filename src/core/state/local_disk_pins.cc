@@ -1,15 +1,77 @@
 #include "core/state/local_disk_pins.h"
 
-#include "core/state/rules/eligibility.h"
+#include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
+namespace {
+
+bool is_reported_as_local(const cluster_pb::LocalDisk& disk) {
+  return !disk.directory().empty() && !disk.is_presumed();
+}
+
+bool uses_pinned_directory(const ClusterState& state, const Vm& vm) {
+  return !vm.local_disk->directory().empty() &&
+         std::ranges::binary_search(state.get_data().definition_index.get_required_offers(vm.id),
+                                    vm.local_disk->directory());
+}
+
+}  // namespace
+
+bool may_be_local_directory(const Host& host, std::string_view offer) {
+  if (get_offer_kind(offer) != offer_kind::kDirectory || lacks_offer(*host.offers, offer)) {
+    return false;
+  }
+  for (; offer.find('/') != std::string_view::npos; offer = offer.substr(0, offer.rfind('/'))) {
+    if (has_offer_entry(*host.offers, kSharedOfferPrefix, offer)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& vm,
+                                          const Host* host) {
+  cluster_pb::LocalDisk disk;
+  for (const std::string& offer : state.get_data().definition_index.get_required_offers(vm.id)) {
+    if (host != nullptr ? !may_be_local_directory(*host, offer)
+                        : get_offer_kind(offer) != offer_kind::kDirectory) {
+      continue;
+    }
+    const bool is_local =
+        host != nullptr && has_offer_entry(*host->offers, kLocalOfferPrefix, offer);
+    if (is_local || !is_reported_as_local(disk)) {
+      disk.set_directory(offer);
+      disk.set_is_presumed(!is_local);
+    }
+  }
+  if (host != nullptr && !disk.directory().empty()) {
+    disk.set_host_id(host->id.get_value());
+    disk.set_boot_id(find_offer_name(*host->offers, offer_kind::kBootId));
+  }
+  return disk;
+}
+
+std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, const Vm& vm) {
+  if (uses_pinned_directory(state, vm)) {
+    return *vm.local_disk;
+  }
+  // Nothing is presumed here, because the VM may never have run on that host.
+  cluster_pb::LocalDisk disk = make_local_disk_pin(
+      state, vm, state.find_host(vm.host.is_set() ? vm.host : vm.previous_host));
+  return is_reported_as_local(disk) ? std::optional(std::move(disk)) : std::nullopt;
+}
 
 void pin_local_disk(const ClusterState& state, Vm& vm) {
   if (!state.has_feature_version(2) || vm.state != VmState::kRunning) {
     return;
   }
-  if (const auto disk = find_local_disk(state, vm, *state.find_host(vm.host))) {
-    vm.local_disk.get_mutable() = *disk;
+  cluster_pb::LocalDisk disk = make_local_disk_pin(state, vm, state.find_host(vm.host));
+  // Only the pinned host can refute a presumption: another one may mount its local directory.
+  const bool is_refuted =
+      vm.local_disk->is_presumed() && HostId(vm.local_disk->host_id()) == vm.host;
+  if (is_reported_as_local(disk) || is_refuted ||
+      (disk.is_presumed() && !uses_pinned_directory(state, vm))) {
+    vm.local_disk.get_mutable() = std::move(disk);
   }
 }
 
@@ -27,7 +89,8 @@ std::vector<std::string> merge_local_offers(const ClusterState& state, HostId ho
   if (state.has_feature_version(2) && std::ranges::none_of(offers, is_boot_id)) {
     std::ranges::copy_if(*state.find_host(host)->offers, std::back_inserter(offers),
                          [&](const std::string& offer) {
-                           return is_boot_id(offer) || offer.starts_with(kLocalOfferPrefix);
+                           return is_boot_id(offer) || offer.starts_with(kLocalOfferPrefix) ||
+                                  offer.starts_with(kSharedOfferPrefix);
                          });
   }
   return normalize_offers(std::move(offers));

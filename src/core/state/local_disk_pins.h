@@ -1,19 +1,27 @@
 #pragma once
 
 // A VM keeps the machine that holds its local disk, because that host's offers can change or be
-// lost with it. Below feature version 2, these functions do nothing.
+// lost with it. Below feature version 2, nothing is stored.
 
 #include "core/state/transaction.h"
 
 namespace qfence {
 
-// Updates vm.local_disk if the VM runs on a host that reports a directory of its disks as local.
+// Whether `offer` is a directory that `host` reports neither as shared nor as missing.
+bool may_be_local_directory(const Host& host, std::string_view offer);
+// The VM's pin if its definition still has that directory, or else what its latest host reports.
+std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, const Vm& vm);
+// The pin of a VM that last ran on `host`, which is null if it has left the cluster.
+cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& vm,
+                                          const Host* host);
+
+// Updates vm.local_disk if the VM runs.
 void pin_local_disk(const ClusterState& state, Vm& vm);
 // Likewise for each VM of `host`.
 void pin_local_disks(Transaction& transaction, HostId host);
 
 // Returns the normalized `offers`. If the host's listing has failed, they include the boot id and
-// the local directories of the previous one.
+// the local and shared directories of the previous one.
 std::vector<std::string> merge_local_offers(const ClusterState& state, HostId host,
                                             std::vector<std::string> offers);
 

@@ -8,6 +8,7 @@
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/founding.h"
+#include "core/state/local_disk_pins.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/nbd/epoch_generation.h"
@@ -157,6 +158,23 @@ void warn_of_inactive_vms(const ClusterState& state, const WarningSink& report_w
   }
 }
 
+cluster_pb::LocalDisk restore_local_disk(const ClusterState& state,
+                                         const cluster_pb::Backup& backup, int vm_index) {
+  if (vm_index >= backup.local_disks_size()) {  // 0.5.0 records only the last host.
+    return vm_index < backup.last_hosts_size() && !backup.last_hosts(vm_index).empty()
+               ? make_local_disk_pin(state, *state.find_vm(backup.vms(vm_index).name()),
+                                     state.find_host(backup.last_hosts(vm_index)))
+               : cluster_pb::LocalDisk();
+  }
+  cluster_pb::LocalDisk disk = backup.local_disks(vm_index);
+  const int host_index = static_cast<int>(std::ranges::find(backup.host_ids(), disk.host_id()) -
+                                          backup.host_ids().begin());
+  const Host* host =
+      host_index < backup.hosts_size() ? state.find_host(backup.hosts(host_index).name()) : nullptr;
+  disk.set_host_id(host != nullptr ? host->id.get_value() : 0);
+  return disk;
+}
+
 // Hosts are matched by name.
 ClusterState restore_placement(const ClusterState& state, const cluster_pb::Backup& backup,
                                const WarningSink& report_warning) {
@@ -167,9 +185,10 @@ ClusterState restore_placement(const ClusterState& state, const cluster_pb::Back
       data.vms.get_mutable(id.get_value()).previous_host = host->id;
     }
   }
-  for (int index = 0; index < std::min(backup.vms_size(), backup.local_disks_size()); ++index) {
+  for (int index = 0; index < backup.vms_size(); ++index) {
     const VmId id = state.find_vm(backup.vms(index).name())->id;
-    data.vms.get_mutable(id.get_value()).local_disk.get_mutable() = backup.local_disks(index);
+    data.vms.get_mutable(id.get_value()).local_disk.get_mutable() =
+        restore_local_disk(state, backup, index);
   }
   for (const std::string& name : backup.drained_hosts()) {
     if (const Host* host = state.find_host(name); host != nullptr && !host->spec->is_witness()) {

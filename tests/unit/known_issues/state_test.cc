@@ -40,21 +40,6 @@ class StateKnownIssueTest : public ClusterFixture {
   }
 };
 
-TEST_F(StateKnownIssueTest, VmWhoseHostFailsBeforeListingItsLocalDiskBootsNoOtherCopy) {
-  start_vm("db", "r2-h1", 1024,
-           make_definition("<disk type='file'><source file='/images/db'/></disk>"));
-  for (const char* host : {"r1-h1", "r1-h2", "r2-h2"}) {
-    submit_for_host(
-        "report_hypervisor", host,
-        fmt::format("is_responsive: true offers: ['local directory /images', 'boot-id {}']", host));
-  }
-  fence_host("r2-h1");
-  advance_time(60'000);
-  settle();
-  CHECK_KNOWN_ISSUE(locate_vm("db") == "queued",
-                    "a disk counts as local only once its host has listed the directory");
-}
-
 TEST_F(StateKnownIssueTest, StoredVmsThatShareAnExportHaveAProblem) {
   StateData data = get_state().get_data();
   data.metadata.get_mutable().feature_version = 1;
@@ -114,21 +99,6 @@ TEST_F(StateKnownIssueTest, MigrationFreesHugePagesForAQueuedVm) {
     settle();
   }
   CHECK_KNOWN_ISSUE(locate_vm("db") != "queued", "no VM moves to free huge pages");
-}
-
-TEST_F(StateKnownIssueTest, HostThatHasNotProbedADirectoryGetsNoVmWithALocalDisk) {
-  start_vm("db", "r2-h1", 1024,
-           make_definition("<disk type='file'><source file='/images/db'/></disk>"));
-  submit_for_host("report_hypervisor", "r2-h1",
-                  "is_responsive: true offers: ['local directory /images', 'boot-id old']");
-  fence_host("r2-h1");
-  advance_time(60'000);
-  settle();
-  ASSERT_EQ(locate_vm("db"), "queued");
-  submit_for_host("report_hypervisor", "r1-h1", "is_responsive: true offers: 'boot-id new'");
-  settle();
-  CHECK_KNOWN_ISSUE(locate_vm("db") == "queued",
-                    "a new host's first listing makes every directory count as shared");
 }
 
 }  // namespace

@@ -67,10 +67,90 @@ TEST_F(LocalDiskTest, ClusterIsRestored) {
 }
 
 TEST_F(LocalDiskTest, HostThatMountsTheDirectoryRemotelyMayStartTheVm) {
-  submit_for_host("report_hypervisor", "r1-h2", "is_responsive: true offers: 'boot-id r1-h2'");
+  submit_for_host("report_hypervisor", "r1-h2",
+                  "is_responsive: true offers: ['shared directory /images', 'boot-id r1-h2']");
   execute("relocate_vm { vm: 'db' }");
   settle();
   EXPECT_EQ(locate_vm("db"), "r1-h2");
+}
+
+TEST_F(LocalDiskTest, HostHasNotProbedTheDirectory) {
+  fence_host("r2-h1");
+  submit_for_host("report_hypervisor", "r1-h1",
+                  "is_responsive: true offers: ['shared directory /image', 'boot-id new']");
+  expect_queued_vm();
+}
+
+TEST_F(LocalDiskTest, OtherMachineJoinsUnderTheNameOfTheRemovedHost) {
+  const cluster_pb::HostSpec spec = *get_host("r2-h1").spec;
+  fence_host("r2-h1");
+  execute("remove_host { host: 'r2-h1' }");
+  execute(fmt::format("add_host {{ host {{ {} }} }}", spec.ShortDebugString()));
+  join_host("r2-h1");
+  ClusterModel restored(restore_on_same_hosts(encode_backup(get_state())).value());
+  for (ClusterModel* cluster : {static_cast<ClusterModel*>(this), &restored}) {
+    cluster->submit_for_host(
+        "report_hypervisor", "r2-h1",
+        "is_responsive: true offers: ['local directory /images', 'boot-id new']");
+    cluster->advance_time(60'000);
+    cluster->settle();
+    EXPECT_EQ(cluster->locate_vm("db"), "queued");
+  }
+}
+
+// db runs on r2-h1, which has not probed the directory of its image.
+class UnprobedDirectoryTest : public ClusterFixture {
+ protected:
+  UnprobedDirectoryTest() {
+    start_vm("db", "r2-h1", 1024,
+             "libvirt_xml: \"<domain><devices><disk type='file'><source "
+             "file='/images/db/root'/></disk></devices></domain>\"");
+  }
+
+  static void report_offer(ClusterModel& cluster, const std::string& host, std::string_view offer) {
+    cluster.submit_for_host(
+        "report_hypervisor", host,
+        fmt::format("is_responsive: true offers: ['{}', 'boot-id {}']", offer, host));
+  }
+
+  // Returns whether db recovers from the failure of r2-h1, if each other host reports `offer`.
+  static bool recovers_with_offer(ClusterModel& cluster, std::string_view offer) {
+    for (const char* host : {"r1-h1", "r1-h2", "r2-h2"}) {
+      report_offer(cluster, host, offer);
+    }
+    cluster.fence_host("r2-h1");
+    cluster.advance_time(60'000);
+    cluster.settle();
+    return cluster.locate_vm("db") != "queued";
+  }
+};
+
+TEST_F(UnprobedDirectoryTest, VmWaitsForItsHostInsteadOfBootingAnotherCopy) {
+  EXPECT_FALSE(recovers_with_offer(*this, "local directory /images/db"));
+  join_host("r2-h1");
+  report_offer(*this, "r2-h1", "local directory /images/db");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r2-h1");
+}
+
+TEST_F(UnprobedDirectoryTest, VmRecoversOnAHostThatSharesAParentDirectory) {
+  EXPECT_TRUE(recovers_with_offer(*this, "shared directory /images"));
+}
+
+TEST_F(UnprobedDirectoryTest, VmOnASharedMountRecoversOnItsFileServer) {
+  report_offer(*this, "r2-h1", "shared directory /images");
+  EXPECT_TRUE(recovers_with_offer(*this, "local directory /images/db"));
+}
+
+TEST_F(UnprobedDirectoryTest, BackupOfAnEarlierReleaseBootsNoOtherCopy) {
+  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  backup.clear_local_disks();
+  backup.clear_host_ids();
+  const ClusterState state = restore_on_same_hosts(backup).value();
+  ClusterModel local_cluster(state);
+  EXPECT_FALSE(recovers_with_offer(local_cluster, "local directory /images/db"));
+  ClusterModel shared_cluster(state);
+  EXPECT_TRUE(recovers_with_offer(shared_cluster, "shared directory /images"));
 }
 
 }  // namespace

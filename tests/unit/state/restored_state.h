@@ -5,14 +5,17 @@
 
 namespace qfence {
 
-// Restores an encoded backup on the hosts that it lists.
+// Restores a backup on the hosts that it lists.
+inline Result<ClusterState> restore_on_same_hosts(const cluster_pb::Backup& backup) {
+  cluster_pb::Founding founding;
+  founding.set_cluster_id(backup.cluster_id() + "-restored");
+  *founding.mutable_hosts() = backup.hosts();
+  return make_restored_state(founding, backup, backup.wall_time_ms(), [](std::string_view) {});
+}
+
 inline Result<ClusterState> restore_on_same_hosts(std::string_view bytes) {
-  return decode_backup(bytes).and_then([](const cluster_pb::Backup& backup) {
-    cluster_pb::Founding founding;
-    founding.set_cluster_id(backup.cluster_id() + "-restored");
-    *founding.mutable_hosts() = backup.hosts();
-    return make_restored_state(founding, backup, backup.wall_time_ms(), [](std::string_view) {});
-  });
+  return decode_backup(bytes).and_then(
+      [](const cluster_pb::Backup& backup) { return restore_on_same_hosts(backup); });
 }
 
 }  // namespace qfence

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/local_disk_pins.h"
 #include "core/state/rules/resource_pools.h"
 #include "formats/domain_xml/host_offers.h"
 
@@ -13,15 +14,9 @@ namespace {
 constexpr std::string_view kLacksPredicate = "lacks";
 
 void add_local_disk(const ClusterState& state, const Vm& vm, HostRequirements& requirements) {
-  std::optional<cluster_pb::LocalDisk> disk;
-  if (std::ranges::binary_search(requirements.offers, vm.local_disk->directory())) {
-    disk = *vm.local_disk;
-  } else if (const Host* host = state.find_host(vm.host.is_set() ? vm.host : vm.previous_host)) {
-    disk = find_local_disk(state, vm, *host);
-  }
-  if (disk) {
+  if (const std::optional<cluster_pb::LocalDisk> disk = find_local_disk(state, vm)) {
     // The machine may have rebooted.
-    const Host* host = state.find_host(disk->host());
+    const Host* host = state.find_host(HostId(disk->host_id()));
     const std::string boot_id =
         host != nullptr ? find_offer_name(*host->offers, offer_kind::kBootId) : "";
     requirements.local_directory = disk->directory();
@@ -29,13 +24,18 @@ void add_local_disk(const ClusterState& state, const Vm& vm, HostRequirements& r
   }
 }
 
-// A host that has listed nothing yet may have a local copy too.
 bool may_have_other_copy(const ClusterState& state, const HostRequirements& requirements,
                          const Host& host) {
-  const std::string boot_id = find_offer_name(*host.offers, offer_kind::kBootId);
-  return boot_id != requirements.boot_id &&
-         ((boot_id.empty() && state.has_feature_version(2)) ||
-          has_offer_entry(*host.offers, kLocalOfferPrefix, requirements.local_directory));
+  if (find_offer_name(*host.offers, offer_kind::kBootId) == requirements.boot_id) {
+    return false;
+  }
+  if (!state.has_feature_version(2)) {
+    return !requirements.boot_id.empty() &&
+           has_offer_entry(*host.offers, kLocalOfferPrefix, requirements.local_directory);
+  }
+  return std::ranges::any_of(requirements.offers, [&](const std::string& offer) {
+    return may_be_local_directory(host, offer);
+  });
 }
 
 }  // namespace
@@ -63,20 +63,6 @@ std::string_view describe_unavailability(const Host& host) {
 }
 
 bool Host::accepts_vms() const { return describe_unavailability(*this).empty(); }
-
-std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, const Vm& vm,
-                                                     const Host& host) {
-  std::optional<cluster_pb::LocalDisk> disk;
-  for (const std::string& offer : state.get_data().definition_index.get_required_offers(vm.id)) {
-    if (get_offer_kind(offer) == offer_kind::kDirectory &&
-        has_offer_entry(*host.offers, kLocalOfferPrefix, offer)) {
-      disk.emplace().set_directory(offer);
-      disk->set_host(host.get_name());
-      disk->set_boot_id(find_offer_name(*host.offers, offer_kind::kBootId));
-    }
-  }
-  return disk;
-}
 
 HostRequirements get_host_requirements(const ClusterState& state, const Vm& vm) {
   HostRequirements requirements{.datastores = get_required_datastores(state, vm)};
@@ -135,7 +121,7 @@ std::optional<Ineligibility> find_ineligibility(const ClusterState& state,
       return Ineligibility{kLacksPredicate, fmt::format("{} MiB in {}", amount, pool)};
     }
   }
-  if (!requirements.boot_id.empty() && may_have_other_copy(state, requirements, host)) {
+  if (!requirements.local_directory.empty() && may_have_other_copy(state, requirements, host)) {
     return Ineligibility{kLacksPredicate,
                          fmt::format("the disk: {} is not shared", requirements.local_directory)};
   }

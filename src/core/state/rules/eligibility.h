@@ -32,10 +32,6 @@ struct HostRequirements {
   auto operator<=>(const HostRequirements&) const = default;
 };
 
-// Empty unless `host` reports a directory of the VM's disks as local.
-std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, const Vm& vm,
-                                                     const Host& host);
-
 HostRequirements get_host_requirements(const ClusterState& state, const Vm& vm);
 
 // Completes "the host ...", as in {"is excluded by rule", "db-in-r1"}.
