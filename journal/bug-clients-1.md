@@ -12,6 +12,9 @@ mark while it applies the inherited entries.
 **Rejected.** A faster apply only moves the limit, which depends on the machine's load. An apply on another thread would have to hold back
 revocations and fences, and the followers would still stall.
 
-**Cost.** One more commit for a change of over 1,000 VMs or 1 MiB of XML. If the leader fails during one, the election takes 10 s longer.
+**Cost.** One more commit for a change of over 1,000 VMs or 1 MiB of XML.
+
+**Second fix.** That mark also delayed the replacement of a dead leader by 10 s. The leader's lease thread now sends a heartbeat every 150 ms while the mark
+is set, and a follower counts its usual timeout from the last one. Only a successor that fails between its election and its first message still costs 10 s.
 
 **Test.** `BulkChangeTest`.

@@ -6,7 +6,7 @@
 
 namespace qfence {
 
-// Added to each voter's election timeout while its leader expects a stall.
+// At most this is added to each voter's election timeout while its leader expects a stall.
 inline constexpr Duration kExpectedStall = 10s;
 
 // Whether applying `command` may take a noticeable part of the election timeout.

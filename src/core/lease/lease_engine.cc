@@ -97,6 +97,7 @@ class LeaseEngine::Implementation {
       has_sent_renewal |= send_due_renewal(now);
       aggregation_.run_timers(now);
       reporter_.run_timers(now);
+      send_due_stall_heartbeat(now);
     } while (!context_.loopback.empty());
     output.has_record_changed =
         std::exchange(context_.has_record_changed, false) || has_sent_renewal;
@@ -110,8 +111,10 @@ class LeaseEngine::Implementation {
     if (!has_voters()) {
       return MonotonicTime::max();
     }
-    return std::min({sender_.get_next_wakeup(), aggregation_.get_next_wakeup(),
-                     reporter_.get_next_wakeup(), publisher_.get_next_wakeup()});
+    return std::min(
+        {sender_.get_next_wakeup(), aggregation_.get_next_wakeup(), reporter_.get_next_wakeup(),
+         publisher_.get_next_wakeup(),
+         context_.view->sends_stall_heartbeats ? stall_heartbeat_time_ : kDistantFuture});
   }
 
  private:
@@ -137,6 +140,19 @@ class LeaseEngine::Implementation {
       peers_.send_query(recipients, now);
     }
     return !recipients.empty();
+  }
+
+  void send_due_stall_heartbeat(MonotonicTime now) {
+    // A quarter of the shortest time for which a follower waits.
+    constexpr Duration kInterval = 150ms;
+    if (context_.view->sends_stall_heartbeats && now >= stall_heartbeat_time_) {
+      stall_heartbeat_time_ = now + kInterval;
+      std::vector<HostId> followers = context_.all_voters;
+      std::erase(followers, context_.options.self);
+      lease_pb::Datagram datagram;
+      datagram.set_stall_heartbeat(true);
+      context_.send_datagram(followers, std::move(datagram));
+    }
   }
 
   void dispatch_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now) {
@@ -165,6 +181,8 @@ class LeaseEngine::Implementation {
       case lease_pb::Datagram::kHandoverTimers:
         return sender_.get_service_link_monitor().record_leader_timers(datagram.handover_timers(),
                                                                        now);
+      case lease_pb::Datagram::kStallHeartbeat:
+        return publisher_.handle_stall_heartbeat(from, now);
       case lease_pb::Datagram::BODY_NOT_SET:
         return;
     }
@@ -249,6 +267,7 @@ class LeaseEngine::Implementation {
 
   std::vector<char> arena_block_ = std::vector<char>(16 * kMaxLeaseDatagramBytes);
   MonotonicTime schedule_step_time_ = kDistantPast;
+  MonotonicTime stall_heartbeat_time_ = kDistantPast;
   LeaseContext context_;
   PeerHealth peers_{context_};
   VoterContact contact_{context_, peers_};

@@ -55,6 +55,11 @@ struct FenceableIncarnation {
   bool operator==(const FenceableIncarnation&) const = default;
 };
 
+struct StallHeartbeat {
+  HostId leader;
+  MonotonicTime receive_time;
+};
+
 // The lease engine's observations. Level-triggered: each report replaces the previous one.
 struct LeaseReport {
   MonotonicTime time;
@@ -67,6 +72,7 @@ struct LeaseReport {
   // Every lease of a configuration before the one of this generation has expired; or 0.
   std::uint64_t sole_lease_generation = 0;
   std::vector<LeaseHostReport> hosts;  // Indexed by HostId; may lack a host that was just added.
+  StallHeartbeat stall_heartbeat;      // The latest one.
 
   // Set on the leader only. An entry stays until the view shows the incarnation revoked or fenced.
   std::vector<RevocableIncarnation> revocable;  // A majority knows of no usable lease.

@@ -72,7 +72,8 @@ struct LeaseView {
   Duration service_link_timeout{};
   // The feature version that excludes version 0.4.0 from this cluster is committed and stored.
   bool are_all_voters_upgraded = false;
-  Term term;  // Raft's current term.
+  Term term;                            // Raft's current term.
+  bool sends_stall_heartbeats = false;  // This host leads, and its StallNotice is active.
 
   LeaseHostView get_host(HostId host) const {
     return host.get_value() < hosts.size() ? hosts[host.get_value()] : LeaseHostView{};

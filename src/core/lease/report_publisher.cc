@@ -64,8 +64,8 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::take_report(bool has_se
   const bool have_decisions_changed = update_decisions(now);
   const bool had_quorum =
       std::exchange(has_quorum_, now < contact_.get_progress_time() + get_contact_timeout());
-  if (!is_periodic && !have_decisions_changed && had_quorum == has_quorum_ &&
-      now < get_return_report_time()) {
+  if (!std::exchange(is_stall_heartbeat_new_, false) && !is_periodic && !have_decisions_changed &&
+      had_quorum == has_quorum_ && now < get_return_report_time()) {
     return nullptr;
   }
   report_time_ = now;
@@ -103,6 +103,7 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicT
       .sole_lease_generation =
           prover_.get_older_lease_expiry() + kFenceMargin < now ? view.committed.generation : 0,
       .hosts = std::vector<LeaseHostReport>(view.hosts.size()),
+      .stall_heartbeat = stall_heartbeat_,
       .revocable = revocable_,
       .fenceable = fenceable_,
   });

@@ -18,6 +18,10 @@ class LeaseReportPublisher {
 
   void handle_view(MonotonicTime now);
   void handle_voter_report(HostId voter, const lease_pb::VoterReport& report, MonotonicTime now);
+  void handle_stall_heartbeat(HostId leader, MonotonicTime now) {
+    stall_heartbeat_ = {leader, now};
+    is_stall_heartbeat_new_ = true;
+  }
   // Null if no report is due. Periodic reports accompany a renewal, so they need no extra wakeup.
   std::shared_ptr<const LeaseReport> take_report(bool has_sent_renewal, MonotonicTime now);
   MonotonicTime get_next_wakeup() const;
@@ -43,6 +47,8 @@ class LeaseReportPublisher {
 
   std::vector<RevocableIncarnation> revocable_;
   std::vector<FenceableIncarnation> fenceable_;
+  StallHeartbeat stall_heartbeat_;
+  bool is_stall_heartbeat_new_ = false;
   bool has_quorum_ = false;
   std::uint64_t reported_return_count_ = 0;
   MonotonicTime report_time_ = kDistantPast;

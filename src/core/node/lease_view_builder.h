@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <utility>
 
 #include "core/lease/lease_view.h"
 #include "core/raft/raft_node.h"
@@ -15,6 +16,9 @@ class LeaseViewBuilder {
   LeaseViewBuilder(HostId self, const RaftNode& raft);
 
   void handle_host_change() { is_outdated_ = true; }
+  void set_sends_stall_heartbeats(bool sends_heartbeats) {
+    is_outdated_ |= std::exchange(sends_stall_heartbeats_, sends_heartbeats) != sends_heartbeats;
+  }
   // Returns null if the view is unchanged.
   std::shared_ptr<const LeaseView> take_view(const ClusterState& state,
                                              const WatchdogStatus& watchdog);
@@ -40,6 +44,7 @@ class LeaseViewBuilder {
   LogIndex stored_last_index_;                // Unset once the applied index has passed it.
   std::optional<LogIndex> upgrade_revision_;  // A revision that has feature version 1.
   bool is_outdated_ = true;
+  bool sends_stall_heartbeats_ = false;
   bool awaits_durability_ = false;
   LogIndex durable_commit_index_;
   LogIndex applied_index_;

@@ -7,6 +7,7 @@
 #include "base/instrumentation.h"
 #include "core/leader/voter_change.h"
 #include "core/log/feature_gate.h"
+#include "core/raft/raft_codec.h"
 #include "core/routing/entry_check.h"
 
 namespace qfence {
@@ -60,6 +61,9 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
     if (Term(envelope.leader_time().term()) >= raft_.get_term() &&
         !envelope.raft().has_vote_response()) {
       record_stall_notice(envelope.leader_time().expects_stall(), now);
+      if (expects_response(envelope.raft())) {
+        last_leader_request_ = {Term(envelope.leader_time().term()), now};
+      }
     }
   }
   if (envelope.raft().has_append_response() && controller_) {
@@ -101,9 +105,25 @@ void Node::record_stall_notice(bool expects_stall, MonotonicTime now) {
   stall_notice_expiry_ = expects_stall ? now + 3 * kExpectedStall : now;
 }
 
+// A follower waits for as long as its leader's lease thread shows that the daemon lives. A leader
+// that has just been elected can stall before it sends anything.
+Duration Node::get_expected_stall(MonotonicTime now) const {
+  if (now >= stall_notice_expiry_) {
+    return 0s;
+  }
+  const auto& [term, request_time] = last_leader_request_;
+  if (term != raft_.get_term()) {
+    return kExpectedStall;
+  }
+  const StallHeartbeat& heartbeat = report_->stall_heartbeat;
+  return heartbeat.leader == raft_.get_last_known_leader()
+             ? std::clamp<Duration>(heartbeat.receive_time - request_time, 0s, kExpectedStall)
+             : 0s;
+}
+
 NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   NodeOutput output;
-  raft_.set_expected_stall(now < stall_notice_expiry_ ? kExpectedStall : 0s);
+  raft_.set_expected_stall(get_expected_stall(now));
   process_raft_output(now, output);
   run_agent(now, output);
   const VoterCounts voters{report_->reached_voter_count, report_->needed_voter_count,
@@ -123,6 +143,8 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
   update_shutdown(voters.has_majority(), now);
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
+  view_builder_.set_sends_stall_heartbeats(
+      controller_ && controller_->get_request_queue().get_stall_notice().is_active());
   output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
   output.messages = rack_router_.take_messages(now);
   return output;
@@ -328,6 +350,7 @@ bool Node::compact_log_if_due() {
 
 void Node::handle_lease_report(std::shared_ptr<const LeaseReport> report) {
   report_ = std::move(report);
+  raft_.set_expected_stall(get_expected_stall(report_->time));
   if (report_->reached_voter_count >= report_->needed_voter_count || !controller_) {
     majority_time_ = report_->time;
   }

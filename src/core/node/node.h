@@ -150,6 +150,7 @@ class Node {
   // `to` may be this host.
   void send_envelope(HostId to, node_pb::Envelope envelope, MonotonicTime now);
   void record_stall_notice(bool expects_stall, MonotonicTime now);
+  Duration get_expected_stall(MonotonicTime now) const;
   void process_raft_output(MonotonicTime now, NodeOutput& output);
   void install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output);
   void handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
@@ -182,6 +183,7 @@ class Node {
   HostAgent agent_;
   std::uint32_t agent_run_id_ = static_cast<std::uint32_t>(options_.random_seed);
   MonotonicTime stall_notice_expiry_ = MonotonicTime::min();
+  std::pair<Term, MonotonicTime> last_leader_request_;  // Its term, and when it arrived.
   LeaseViewBuilder view_builder_;
   std::shared_ptr<const LeaseReport> report_ = std::make_shared<LeaseReport>();
   std::pair<Term, HostId> leadership_;

@@ -3,14 +3,18 @@
 namespace qfence {
 namespace {
 
-TEST(BulkChangeTest, StallDeposesNoLeaderAndTheElectionTimeoutReturnsAfterwards) {
-  RunningCluster cluster;
+cluster_pb::Command make_bulk_change() {
   cluster_pb::Command command;
   for (int index = 0; index < 1100; ++index) {
     cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
         make_vm_spec(fmt::format("guest-{}", index), 64);
     spec.set_enabled(false);
   }
+  return command;
+}
+
+TEST(BulkChangeTest, StallDeposesNoLeaderAndTheElectionTimeoutReturnsAfterwards) {
+  RunningCluster cluster;
   const HostId leader = cluster.find_leader();
   SimulatedDaemon& daemon = cluster.get_host(leader).get_daemon();
   const RaftNode& follower =
@@ -22,7 +26,7 @@ TEST(BulkChangeTest, StallDeposesNoLeaderAndTheElectionTimeoutReturnsAfterwards)
       daemon.pause_node_thread(4s);
     }
   };
-  cluster.commit_change(leader, command);
+  cluster.commit_change(leader, make_bulk_change());
   EXPECT_TRUE(has_stalled);
   EXPECT_EQ(follower.get_term(), term);
 
@@ -30,6 +34,30 @@ TEST(BulkChangeTest, StallDeposesNoLeaderAndTheElectionTimeoutReturnsAfterwards)
   daemon.kill_process();
   cluster.advance_time(1500ms);
   EXPECT_GT(follower.get_term(), term);
+}
+
+TEST(BulkChangeTest, LeaderThatDiesDuringItsStallIsReplacedWithoutADelay) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    RunningCluster cluster({.seed = seed, .lease = 45s});
+    const HostId leader = cluster.find_leader();
+    SimulatedDaemon& daemon = cluster.get_host(leader).get_daemon();
+    const RaftNode& follower =
+        cluster.get_host(cluster.find_follower()).get_daemon().find_node()->get_raft();
+    bool has_stalled = false;
+    cluster.get_environment().observe_message = [&](HostId from, const PeerMessage& message) {
+      if (from == leader && message.bytes.size() > 500 && !std::exchange(has_stalled, true)) {
+        daemon.pause_node_thread(9s);
+      }
+    };
+    cluster.submit_change(leader, make_bulk_change());
+    ASSERT_TRUE(cluster.run_until([&] { return has_stalled; }, 1s));
+    cluster.advance_time(seed * 730ms);
+    ASSERT_EQ(follower.get_leader(), leader);
+    daemon.kill_process();
+    cluster.advance_time(1s);
+    EXPECT_TRUE(follower.get_leader().is_set() && follower.get_leader() != leader)
+        << "seed=" << seed;
+  }
 }
 
 }  // namespace
