@@ -3,6 +3,8 @@
 #include <stdexcept>
 
 #include "base/check.h"
+#include "core/placement/admission.h"
+#include "core/placement/rebalancer.h"
 #include "core/placement/speculation.h"
 #include "core/state/commands.h"
 #include "core/state/founding.h"
@@ -122,6 +124,16 @@ ApplyResult ClusterModel::report_instance(std::string_view host, std::string_vie
   const VmId id = get_vm(vm).id;
   const Epoch epoch = state_.get_desired_instance(record.id, id).value().epoch;
   return submit(make_report_command(record.id, record.incarnation, {id, epoch, phase, cause}));
+}
+
+Plan ClusterModel::compute_plan() const {
+  Plan plan = qfence::compute_plan(state_, health_, now_ms_, hints_);
+  if (!plan.unchecked_move) {
+    return plan;
+  }
+  const Status verdict = check_admission(state_, health_, *plan.unchecked_move);
+  record_move_verdict(*plan.unchecked_move, verdict, now_ms_, plan.hints);
+  return qfence::compute_plan(state_, health_, now_ms_, plan.hints);
 }
 
 void ClusterModel::apply_plan(const Plan& decisions) {

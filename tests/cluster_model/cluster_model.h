@@ -43,7 +43,8 @@ class ClusterModel {
   ApplyResult report_instance(std::string_view host, std::string_view vm, InstancePhase phase,
                               StopCause cause = StopCause::kNone);
 
-  Plan compute_plan() const { return qfence::compute_plan(state_, health_, now_ms_, hints_); }
+  // Includes the admission check of an automatic move.
+  Plan compute_plan() const;
   void apply_plan(const Plan& decisions);
   // Computes and applies one plan, and returns it.
   Plan run_planner();

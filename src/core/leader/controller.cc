@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "core/leader/revocation_policy.h"
+#include "core/placement/rebalancer.h"
 #include "core/state/commands.h"
 #include "core/state/guests/guest_status.h"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr Duration kMaxReportAge = 1s;
 // Bounds the leader's share of time in the planner under a stream of requests.
 constexpr Duration kPlanIntervalPerItem = 25us;
+constexpr Duration kMoveCheckRetryInterval = 1s;
 constexpr std::size_t kOversizedVmsPerItem = 16;
 constexpr std::int64_t kTimeRecordIntervalMs = 10'000;
 
@@ -95,6 +97,10 @@ void Controller::append_entries(const ClusterState& applied,
   }
   if (!reports_.empty()) {
     log_.append_commands(std::exchange(reports_, {}), times);
+  }
+  if (const auto verdict = requests_.take_move_verdict()) {
+    record_move_verdict(verdict->first, verdict->second, times.cluster_time_ms, plan_hints_);
+    append_plan(times);
   }
   requests_.append_requests(log_, health_.get_health(), times);
   CommandList commands;
@@ -187,6 +193,10 @@ void Controller::append_plan(const LeaderTimes& times) {
     plan_time_ =
         std::max(earliest_plan_time_,
                  times.now + from_milliseconds(*result.replan_time_ms - times.cluster_time_ms));
+  }
+  if (result.unchecked_move) {
+    requests_.check_move_if_idle(state, health_.get_health(), *result.unchecked_move);
+    plan_time_ = std::min(plan_time_, times.now + kMoveCheckRetryInterval);
   }
 }
 

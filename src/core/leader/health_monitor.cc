@@ -67,7 +67,20 @@ void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& 
       health_.lagging_hosts.insert(host);
     }
   }
+  update_absent_hosts(report);
   update_storage_verdicts(state, report.time);
+}
+
+void HealthMonitor::update_absent_hosts(const LeaseReport& report) {
+  for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
+    const LeaseHostReport& host_report = report.hosts[host.get_value()];
+    if (!host_report.is_unreachable && !host_report.is_presumed_alive) {
+      silence_start_times_.erase(host);
+    } else if (report.time >= silence_start_times_.try_emplace(host, report.time).first->second +
+                                  kAbsenceTimeout) {
+      health_.absent_hosts.insert(host);
+    }
+  }
 }
 
 // A daemon that starts or resumes keeps its committed storage health until it has missed its

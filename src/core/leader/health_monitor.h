@@ -23,9 +23,11 @@ class HealthMonitor {
  private:
   // The revision that every healthy host has applied at report.time.
   LogIndex update_due_revision(const ClusterState& state, const LeaseReport& report);
+  void update_absent_hosts(const LeaseReport& report);
   void update_storage_verdicts(const ClusterState& state, MonotonicTime now);
 
   HostHealth health_;
+  std::map<HostId, MonotonicTime> silence_start_times_;
   std::map<HostId, MonotonicTime> storage_verdict_times_;
   bool has_cluster_wide_fault_ = false;
   std::deque<std::pair<MonotonicTime, LogIndex>> revisions_;  // Recent samples, oldest first.

@@ -164,8 +164,20 @@ std::optional<Status> RequestQueue::obtain_verdict(Request& request, const Clust
   return std::nullopt;
 }
 
+void RequestQueue::check_move_if_idle(const ClusterState& state, const HostHealth& health,
+                                      const cluster_pb::Command& move) {
+  if (queue_.empty() && !std::exchange(is_check_running_, true)) {
+    due_check_ = move_check_ =
+        std::make_shared<AdmissionCheck>(AdmissionCheck{raft_.get_term(), state, health, move});
+  }
+}
+
 void RequestQueue::handle_admission_verdict(Status verdict) {
   is_check_running_ = false;
+  if (const auto check = std::exchange(move_check_, {})) {
+    move_verdict_.emplace(check->command, verdict ? check->predicted_status : verdict);
+    return;
+  }
   // The request may have expired. Otherwise it precedes every other request that needs a check.
   if (const auto request = std::ranges::find_if(queue_, &Request::has_check_started);
       request != queue_.end()) {

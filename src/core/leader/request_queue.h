@@ -36,6 +36,13 @@ class RequestQueue {
     return std::exchange(due_check_, {});
   }
   void handle_admission_verdict(Status verdict);
+  // Starts the admission check of a Plan::unchecked_move, unless a request or a check is pending.
+  void check_move_if_idle(const ClusterState& state, const HostHealth& health,
+                          const cluster_pb::Command& move);
+  // Call it, and append the move, before append_requests().
+  std::optional<std::pair<cluster_pb::Command, Status>> take_move_verdict() {
+    return std::exchange(move_verdict_, {});
+  }
   // Each one is for every voter, including this host.
   std::vector<node_pb::SilenceQuery> take_silence_queries() {
     return std::exchange(silence_queries_, {});
@@ -83,6 +90,8 @@ class RequestQueue {
   std::deque<std::pair<std::int64_t, RequestKey>> expiries_;
   std::vector<std::pair<HostId, node_pb::Refusal>> refusals_;
   std::shared_ptr<const AdmissionCheck> due_check_;
+  std::shared_ptr<const AdmissionCheck> move_check_;
+  std::optional<std::pair<cluster_pb::Command, Status>> move_verdict_;
   std::vector<node_pb::SilenceQuery> silence_queries_;
   std::uint64_t silence_query_count_ = 0;
   StallNotice stall_notice_{raft_};

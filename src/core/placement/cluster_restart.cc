@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/storage_access.h"
 #include "core/state/rules/eligibility.h"
 
 namespace qfence {
@@ -14,6 +16,14 @@ constexpr std::int64_t kMaxLeaseAndWaitMs = 90'000;
 bool is_missing(const PlanContext& context, const Host& host) {
   return !context.is_usable(host) && !host.is_drained && !host.is_retired &&
          !host.spec->is_witness();
+}
+
+bool has_unreported_datastore(const ClusterState& state, const Host& host) {
+  return host.accepts_vms() &&
+         std::ranges::any_of(get_datastores(state).datastores, [&](const Datastore& datastore) {
+           return includes_host(datastore.spec, *host.spec) &&
+                  datastore.get_attachment(host.id).health() == cluster_pb::Attachment::UNKNOWN;
+         });
 }
 
 }  // namespace
@@ -47,6 +57,10 @@ ClusterRestart::ClusterRestart(const PlanContext& context) : context_(context) {
                : has_stopped_host(host) &&
                      context.now_ms < host.state_since_ms + get_rejoin_wait_ms(context.state);
   });
+  is_any_host_joining_ = std::ranges::any_of(context.state.get_hosts(), [&](const Host& host) {
+    return has_stopped_host(host) && !context.health.absent_hosts.contains(host.id) &&
+           (is_missing(context, host) || has_unreported_datastore(context.state, host));
+  });
 }
 
 bool ClusterRestart::has_stopped_host(const Host& host) const {
@@ -71,6 +85,10 @@ bool ClusterRestart::is_last_host_missing(const Vm& vm) const {
     return false;
   }
   const Host& host = *state.find_host(vm.previous_host);
+  // The VMs of an absent host wait for the others, so that the first one does not take them all.
+  if (context_.health.absent_hosts.contains(host.id)) {
+    return is_any_host_joining_;
+  }
   return is_missing(context_, host) ||
          (host.accepts_vms() && find_ineligibility(state, get_host_requirements(state, vm), host));
 }

@@ -34,6 +34,7 @@ class ClusterRestart {
   // Half of the hosts have been online since this revision; unset if fewer are online.
   LogIndex quorum_revision_;
   bool is_any_host_missing_ = false;
+  bool is_any_host_joining_ = false;  // The same without HostHealth::absent_hosts.
   mutable std::optional<std::uint32_t> highest_missing_priority_;
 };
 

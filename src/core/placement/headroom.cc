@@ -44,6 +44,17 @@ void add_queued_vm(const Resources& size, std::set<std::string> blocking_rules,
   }
 }
 
+bool exceeds_free_resources(const Problem& problem) {
+  Resources free;
+  for (const ProblemHost& host : problem.hosts) {
+    free += host.free;
+  }
+  for (const Demand& demand : problem.demands) {
+    free -= demand.kind == DemandKind::kExpected ? demand.size : Resources();
+  }
+  return !Resources().fits_in(free);
+}
+
 // Evaluates losses against the placement that results once the moves in progress have ended.
 class LossEvaluator {
  public:
@@ -80,9 +91,29 @@ class LossEvaluator {
     }
   }
 
- private:
-  void place_lost_vms(const std::set<HostId>& failed_hosts, HeadroomShortfall& shortfall) {
+  std::optional<KeptHosts> solve_loss(const std::set<HostId>& failed_hosts) {
     PlacementAssumptions assumptions;
+    HeadroomShortfall shortfall;
+    const Problem problem = build_loss_problem(failed_hosts, assumptions, shortfall);
+    if (shortfall.queued_vm_count > 0 || exceeds_free_resources(problem)) {
+      return std::nullopt;
+    }
+    const Solution solution = solve_problem(problem);
+    KeptHosts destinations;
+    for (std::size_t index = 0; index < solution.size(); ++index) {
+      const Demand& demand = problem.demands[index];
+      if (solution[index] != kNoHost) {
+        destinations[demand.vm->id] = problem.hosts[solution[index]].record->id;
+      } else if (demand.kind == DemandKind::kExpected) {
+        return std::nullopt;
+      }
+    }
+    return destinations;
+  }
+
+ private:
+  Problem build_loss_problem(const std::set<HostId>& failed_hosts,
+                             PlacementAssumptions& assumptions, HeadroomShortfall& shortfall) {
     std::vector<Demand> demands = collect_demands(failed_hosts, assumptions, shortfall);
     std::vector<ProblemHost> hosts = hosts_;
     std::erase_if(hosts,
@@ -90,6 +121,12 @@ class LossEvaluator {
     Problem problem = builder_.build_problem(std::move(hosts), std::move(demands), assumptions);
     problem.is_recovery =
         failed_hosts.size() > 1;  // Balancing one host's starts changes no verdict.
+    return problem;
+  }
+
+  void place_lost_vms(const std::set<HostId>& failed_hosts, HeadroomShortfall& shortfall) {
+    PlacementAssumptions assumptions;
+    Problem problem = build_loss_problem(failed_hosts, assumptions, shortfall);
     const Solution solution = solve_problem(problem);
     for (std::size_t index = 0; index < solution.size(); ++index) {
       if (const Demand& demand = problem.demands[index]; solution[index] != kNoHost) {
@@ -184,6 +221,13 @@ HostHealth get_headroom_inputs(const HostHealth& health) {
   return {.unreachable_hosts = health.unreachable_hosts,
           .disk_fault_hosts = health.disk_fault_hosts,
           .unlisted_disk_fault_count = health.unlisted_disk_fault_count};
+}
+
+std::optional<KeptHosts> solve_loss(const ClusterState& state, const HostHealth& health,
+                                    const std::set<HostId>& failed_hosts) {
+  const HostHealth inputs = get_headroom_inputs(health);
+  const PlanContext context{state, inputs, state.get_cluster_time_ms()};
+  return LossEvaluator(context).solve_loss(failed_hosts);
 }
 
 Headroom compute_headroom(const ClusterState& current_state, const HostHealth& health) {

@@ -5,6 +5,7 @@
 #include "base/instrumentation.h"
 #include "core/placement/demands.h"
 #include "core/placement/dependencies.h"
+#include "core/placement/rack_recovery.h"
 #include "core/placement/rebalancer.h"
 #include "core/placement/room_making.h"
 #include "core/placement/service_order.h"
@@ -16,8 +17,6 @@ namespace qfence {
 namespace {
 
 using cluster_pb::PlanAction;
-
-using KeptHosts = decltype(PlanHints::kept_hosts);
 
 struct StartCandidate {
   ServiceOrder order;
@@ -242,6 +241,13 @@ Plan compute_plan(const ClusterState& state, const HostHealth& health, std::int6
     return compute_plan(state, without_handover, cluster_time_ms, hints);
   }
   Plan result = plan_placements(state, health, cluster_time_ms, hints);
+  if (std::optional<KeptHosts> solution =
+          find_needed_rack_solution(state, health, cluster_time_ms, result)) {
+    QFENCE_PROBE("rack_solution_followed");
+    PlanHints rack_hints = hints;
+    rack_hints.kept_hosts = std::move(*solution);
+    result = plan_placements(state, health, cluster_time_ms, rack_hints);
+  }
   if (!health.hosts_without_service_link.empty() && result.commands.empty() &&
       !result.has_evacuation_claim &&
       state.count_vms(VmState::kQueued) + state.count_vms(VmState::kWaiting) > 0) {

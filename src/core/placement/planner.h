@@ -12,6 +12,9 @@
 
 namespace qfence {
 
+// Shorter than the default lease, which a cold start may have to wait for first.
+inline constexpr Duration kAbsenceTimeout = 40s;
+
 // What the lease layer knows beyond the committed state. A silent or lagging host gets no VM.
 struct HostHealth {
   std::set<HostId> unreachable_hosts;  // Capacity is kept for their VMs, by priority.
@@ -20,6 +23,8 @@ struct HostHealth {
   std::set<HostId> hosts_without_service_link;
   std::set<HostId> service_handover_hosts;  // Their VMs must leave.
   std::set<HostId> live_hosts;              // Some voter hears them, whatever their state.
+  // Silent for kAbsenceTimeout, so no VM waits for them after a restart of the cluster.
+  std::set<HostId> absent_hosts;
   // The shortest lease that each live or online host's watchdog device permits; empty if unknown.
   std::map<HostId, std::optional<Duration>> min_leases;
   // While some host lacks storage: those not heard for long enough to have reported a loss too.
@@ -37,14 +42,20 @@ struct HostHealth {
   bool operator==(const HostHealth&) const = default;
 };
 
+using KeptHosts = std::unordered_map<VmId, HostId>;
+
 // What one plan passes to the next. Any value is safe, so a new leader starts with the default.
 struct PlanHints {
   // Where capacity was kept for the VMs of hosts that were about to be fenced. The hosts of one
   // failure so recover by one solution, although they are fenced in waves.
-  std::unordered_map<VmId, HostId> kept_hosts;
+  KeptHosts kept_hosts;
   std::int64_t next_rebalance_ms = 0;     // Until then, auto_rebalance looks for no move.
   HostId leader;                          // It gets fewer starts in a recovery.
   bool ignores_migration_limits = false;  // Only for a prediction.
+  // The verdicts on Plan::unchecked_move. An admission holds for one plan, and a refusal until
+  // auto_rebalance has no other move left.
+  cluster_pb::MigrateVm admitted_move;
+  std::set<std::string> refused_vm_names;
 };
 
 struct Plan {
@@ -56,6 +67,8 @@ struct Plan {
   PlanHints hints;
   std::vector<VmId> blocked_vms;      // They should leave their host, and have no destination.
   bool has_evacuation_claim = false;  // Room is being made for one of blocked_vms.
+  // The next move of auto_rebalance, as a request. It is made only if admission control accepts it.
+  std::optional<cluster_pb::Command> unchecked_move;
 };
 
 // A deterministic, level-triggered function. Call it when the state or `health` has changed and at

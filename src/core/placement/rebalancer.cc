@@ -16,6 +16,7 @@ namespace {
 using cluster_pb::Rebalance;
 
 constexpr std::int64_t kAutomaticIntervalMs = 10'000;
+constexpr std::int64_t kRefusalIntervalMs = 1000;
 constexpr std::size_t kDestinationCount = 8;  // The emptiest permitted hosts that a VM compares.
 constexpr double kMinGain = 0.0005;           // Of one move, in utilization.
 
@@ -42,7 +43,8 @@ Problem build_resident_problem(PlanContext& context, bool allows_restart,
       const Vm& vm = *context.state.find_vm(id);
       if (vm.get_final_host() != host.record->id) {
         host.free += vm.get_size();
-      } else if (const auto resident = find_movable_resident(context, vm, allows_restart)) {
+      } else if (const auto resident = find_movable_resident(context, vm, allows_restart);
+                 resident && !context.result.hints.refused_vm_names.contains(vm.get_name())) {
         host.free += resident->size;
         for (const VmId member : list_vms_moving_with(context.state, vm)) {
           demands.push_back({.vm = context.state.find_vm(member),
@@ -235,6 +237,19 @@ bool is_any_vm_in_transition(const ClusterState& state, std::initializer_list<Vm
       });
 }
 
+// Precondition: the plan's only commands move `demand`.
+void withdraw_unless_admitted(PlanContext& context, const Demand& demand, const Host& destination,
+                              const cluster_pb::MigrateVm& admitted_move) {
+  const Vm* first_vm = demand.vm;  // As for a Resident, the lowest id represents the group.
+  demand.visit_vms([&](const Vm& vm) { first_vm = vm.id < first_vm->id ? &vm : first_vm; });
+  if (admitted_move.vm() != first_vm->get_name() || admitted_move.to() != destination.get_name()) {
+    context.result.commands.clear();
+    cluster_pb::MigrateVm& move = *context.result.unchecked_move.emplace().mutable_migrate_vm();
+    move.set_vm(first_vm->get_name());
+    move.set_to(destination.get_name());
+  }
+}
+
 }  // namespace
 
 RebalancePreview preview_rebalancing(const ClusterState& state, const HostHealth& health,
@@ -261,6 +276,12 @@ void continue_rebalancing(PlanContext& context, Mover& mover) {
   const ClusterState& state = context.state;
   const Rebalance::Mode mode = state.get_data().metadata->rebalance_mode;
   std::int64_t& next_rebalance_ms = context.result.hints.next_rebalance_ms;
+  const cluster_pb::MigrateVm admitted_move = std::exchange(context.result.hints.admitted_move, {});
+  // A requested rebalancing has been checked as a whole.
+  const bool checks_moves = mode == Rebalance::OFF && state.get_settings().admission_control();
+  if (!checks_moves) {
+    context.result.hints.refused_vm_names.clear();
+  }
   if (mode == Rebalance::OFF &&
       !(state.get_settings().auto_rebalance() && context.check_or_await_time(next_rebalance_ms))) {
     return;
@@ -284,6 +305,7 @@ void continue_rebalancing(PlanContext& context, Mover& mover) {
   std::optional<Rebalancer::Move> move = rebalancer.take_move();
   if (!move && !is_any_vm_in_transition(state, {VmCause::kRebalanced})) {
     next_rebalance_ms = context.now_ms + kAutomaticIntervalMs;
+    context.result.hints.refused_vm_names.clear();
     if (mode != Rebalance::OFF) {
       context.result.commands.emplace_back().mutable_finish_rebalance();
     } else {
@@ -302,6 +324,19 @@ void continue_rebalancing(PlanContext& context, Mover& mover) {
       return;
     }
     QFENCE_PROBE("vm_rebalanced");
+    if (checks_moves) {
+      return withdraw_unless_admitted(context, *move->demand, destination, admitted_move);
+    }
+  }
+}
+
+void record_move_verdict(const cluster_pb::Command& move, const Status& verdict,
+                         std::int64_t cluster_time_ms, PlanHints& hints) {
+  if (verdict) {
+    hints.admitted_move = move.migrate_vm();
+  } else {
+    hints.refused_vm_names.insert(move.migrate_vm().vm());
+    hints.next_rebalance_ms = cluster_time_ms + kRefusalIntervalMs;
   }
 }
 

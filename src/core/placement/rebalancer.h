@@ -39,4 +39,8 @@ RebalancePreview preview_rebalancing(const ClusterState& state, const HostHealth
 // a recovery is in progress.
 void continue_rebalancing(PlanContext& context, Mover& mover);
 
+// `move` is a Plan::unchecked_move. Compute the next plan before any request is admitted.
+void record_move_verdict(const cluster_pb::Command& move, const Status& verdict,
+                         std::int64_t cluster_time_ms, PlanHints& hints);
+
 }  // namespace qfence

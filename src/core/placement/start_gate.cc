@@ -17,12 +17,17 @@ constexpr std::int64_t kUsualLaunchMs = 5000;
 constexpr std::int64_t kMinBootDurationMs = 1000;  // The launch alone.
 
 // How long after its queueing a throttle may hold `vm` without breaking P3. Up to a lease has
-// passed when a VM is queued.
+// passed when a VM is queued, or more if its destination has failed too.
 std::int64_t get_throttle_duration_ms(const ClusterState& state, const Vm& vm) {
   const std::int64_t allowance_ms =
       std::max(kBootAllowanceMs, vm.spec->boot_ms() + kLaunchAllowanceMs);
+  const std::int64_t lease_ms = state.get_settings().lease_ms();
+  const std::int64_t downtime_ms =
+      vm.queued_since_ms -
+      state.get_data().incidents.find_fault_time_ms(vm).value_or(vm.queued_since_ms);
+  const bool counts_downtime = downtime_ms > lease_ms * 3 / 2 && downtime_ms < kRecoveryDeadlineMs;
   return std::max<std::int64_t>(
-      0, kRecoveryDeadlineMs - state.get_settings().lease_ms() - allowance_ms);
+      0, kRecoveryDeadlineMs - (counts_downtime ? downtime_ms : lease_ms) - allowance_ms);
 }
 
 std::int64_t get_boot_duration_ms(const ClusterState& state, const Vm& vm) {

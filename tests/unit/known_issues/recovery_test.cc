@@ -46,17 +46,6 @@ TEST(RecoveryKnownIssueTest, ConfirmOffIsRefusedWhileAnIsolatedVoterHearsTheHost
                     "`host confirm-off` accepts a running host that only cut-off voters hear");
 }
 
-TEST(RecoveryKnownIssueTest, ResetOfAllHostsDuringARecoveryKeepsItWithinTwoMinutes) {
-  RunningCluster cluster({.lease = 45s});
-  const HostId host = cluster.find_follower();
-  const TrueTime deadline = cluster.get_time() + 2min;
-  cluster.get_host(host).cut_power();
-  cluster.advance_time(38s);
-  interrupt_power(cluster, host, 30s);
-  CHECK_KNOWN_ISSUE(wait_for_successor(cluster, host, deadline),
-                    "after a cold start, a VM waits for a new lease and then for its failed host");
-}
-
 TEST(RecoveryKnownIssueTest, FailureOfTheDestinationKeepsARecoveryWithinTwoMinutes) {
   RunningCluster cluster({.lease = 45s});
   const HostId host = cluster.find_follower();

@@ -1,3 +1,4 @@
+#include "cluster_model/command_builders.h"
 #include "unit/node/running_cluster.h"
 
 namespace qfence {
@@ -71,6 +72,30 @@ TEST_F(AdmissionTest, BacklogIsRefusedWithoutAnUnknownOutcomeAndDelaysNoOtherReq
     }
   }
   EXPECT_EQ(codes, (std::set{ErrorCode::kNoCapacity, ErrorCode::kOverloaded}));
+}
+
+TEST_F(AdmissionTest, AutomaticRebalancingMakesOnlyTheMovesThatKeepTheHeadroom) {
+  // Only h4 has room for "large".
+  for (const auto& [name, host, memory_mib] : {std::tuple{"web", 2, 4096},
+                                               {"small", 2, 512},
+                                               {"a", 1, 4096},
+                                               {"b", 5, 4096},
+                                               {"large", 3, 12288}}) {
+    commit_change(find_leader(),
+                  parse_command(fmt::format("apply_vms {{ vms {{ name: '{}' initial_hosts: 'h{}' "
+                                            "memory_mib: {} vcpus: 1 live_migration: {} }} }}",
+                                            name, host, memory_mib, host == 2)));
+  }
+  for (const char* command : {"set_rule { rule { name: 'home' kind: PREFERRED_LOCATION vms: "
+                              "['web', 'small'] hosts: 'h4' } }",
+                              "update_settings { settings { auto_rebalance: true } }"}) {
+    commit_change(find_leader(), parse_command(command));
+  }
+  for (int step = 0; step < 60; ++step) {
+    advance_time(1s);
+    ASSERT_TRUE(compute_headroom(get_state()).host_shortfalls.empty());
+  }
+  EXPECT_EQ(get_state().find_vm("small")->host, HostId(4));
 }
 
 }  // namespace

@@ -22,19 +22,5 @@ TEST_F(KnownPlacementBugTest, ContradictionAmongMoreThan64VmsIsAccepted) {
   CHECK_KNOWN_ISSUE(!status, "contradictory rules were accepted");
 }
 
-TEST_F(KnownPlacementBugTest, AutomaticRebalancingEndsTheHeadroomUnderAdmissionControl) {
-  start_vm("large", "r1-h1", 7000);
-  start_vm("a", "r1-h2", 2048);
-  start_vm("b", "r2-h1", 2048);
-  start_vm("web", "r2-h1", 2048, "live_migration: true");
-  set_rule("name: 'home' kind: PREFERRED_LOCATION vms: 'web' hosts: 'r2-h2'");
-  update_settings("admission_control: true auto_rebalance: true");
-  ASSERT_TRUE(compute_headroom(get_state()).host_shortfalls.empty());
-  advance_time(60'000);
-  settle();
-  const bool has_headroom = compute_headroom(get_state()).host_shortfalls.empty();
-  CHECK_KNOWN_ISSUE(has_headroom, "auto_rebalance ended the headroom");
-}
-
 }  // namespace
 }  // namespace qfence

@@ -153,5 +153,30 @@ TEST(PredictionTest, GivesTheLeaderAsFewStartsAsTheRecovery) {
   }
 }
 
+using AutomaticRebalancingTest = ClusterFixture;
+
+TEST_F(AutomaticRebalancingTest, AdmissionControlChecksEachMove) {
+  start_vm("large", "r1-h1", 7000);
+  start_vm("a", "r1-h2", 2048);
+  start_vm("b", "r2-h1", 2048);
+  start_vm("web", "r2-h1", 2048, "live_migration: true");
+  start_vm("small", "r2-h1", 256, "live_migration: true");
+  set_rule("name: 'home' kind: PREFERRED_LOCATION vms: ['web', 'small'] hosts: 'r2-h2'");
+  update_settings("admission_control: true auto_rebalance: true");
+  ASSERT_TRUE(compute_headroom(get_state()).host_shortfalls.empty());
+  const auto run_rebalancing = [&] {
+    for (int step = 0; step < 4; ++step) {
+      advance_time(10'000);
+      settle();
+    }
+  };
+  run_rebalancing();
+  EXPECT_TRUE(compute_headroom(get_state()).host_shortfalls.empty());
+  EXPECT_EQ(locate_vm("small"), "r2-h2");
+  execute("disable_vm { vm: 'large' }");
+  run_rebalancing();
+  EXPECT_EQ(locate_vm("web"), "r2-h2");
+}
+
 }  // namespace
 }  // namespace qfence

@@ -328,5 +328,39 @@ TEST_F(ClusterRestartTest, VmThatIsEnabledAgainReturnsToItsLastHost) {
   EXPECT_EQ(locate_vm("low-1"), "h4");
 }
 
+// Each wave has a new leader, which has no hints.
+TEST(RecoveryTest, SurvivableRackRecoversInDistantWavesAndAcrossElections) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    std::mt19937_64 random(seed);
+    SizedCluster full_cluster(std::vector<Resources>(12, {256, 96}), 3);
+    for (int index = 0, refusal_count = 0; refusal_count < 25; ++index) {
+      SizedCluster larger = full_cluster;
+      larger.start_vms(fmt::format("vm{}", index), 1,
+                       {std::array{6, 8, 12, 16, 24, 32, 48, 64}[random() % 8],
+                        std::array{2, 4, 6, 8, 12, 16, 20}[random() % 7]},
+                       "");
+      if (larger.count_queued() == 0 && larger.is_rack_survivable("r1")) {
+        full_cluster = larger;
+      } else {
+        ++refusal_count;
+      }
+    }
+    for (const bool fail_together : {false, true}) {
+      SizedCluster cluster = full_cluster;
+      const std::vector<std::string> names = {"h1", "h2", "h3"};
+      for (const std::string& name : fail_together ? names : std::vector<std::string>()) {
+        cluster.mark_host_unreachable(name);
+      }
+      for (const std::string& name : names) {
+        cluster.advance_time(fail_together ? 500 : 600'000);
+        cluster.apply_plan({});
+        cluster.lose_host(name);
+      }
+      EXPECT_EQ(cluster.count_queued(), 0U)
+          << "seed=" << seed << " fail_together=" << fail_together;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace qfence

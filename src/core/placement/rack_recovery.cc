@@ -1,0 +1,119 @@
+#include "core/placement/rack_recovery.h"
+
+#include <algorithm>
+#include <functional>
+#include <map>
+
+#include "core/placement/quorum.h"
+#include "core/placement/speculation.h"
+#include "core/placement/what_if.h"
+
+namespace qfence {
+namespace {
+
+// The leader sends no heartbeat while it plans. It packs about 100 VMs in a millisecond.
+constexpr std::size_t kMaxRackVmCount = 4000;
+constexpr std::size_t kMaxPackedVmCount = 20'000;
+
+bool is_queued_by_fence(const Vm& vm) {
+  return vm.state == VmState::kQueued && vm.cause == VmCause::kHostFenced;
+}
+
+// The hosts of the only rack whose queued VMs get a host in `plan`; otherwise none.
+std::set<HostId> find_recovering_rack(const ClusterState& state, const Plan& plan) {
+  std::set<std::string_view> racks;
+  for (const cluster_pb::Command& command : plan.commands) {
+    const Vm* vm = state.find_vm(VmId(command.plan_action().vm()));
+    if (const Host* host = vm != nullptr ? state.find_host(vm->previous_host) : nullptr;
+        host != nullptr && is_queued_by_fence(*vm)) {
+      racks.insert(host->spec->rack());
+    }
+  }
+  std::set<HostId> ids;
+  if (racks.size() == 1 && !racks.contains("")) {
+    for (const Host& host : state.get_hosts()) {
+      if (racks.contains(host.spec->rack())) {
+        ids.insert(host.id);
+      }
+    }
+  }
+  return ids;
+}
+
+// The VMs that lost a host of `rack`, by the revision of that fence, latest first. The queued ones
+// form the first wave.
+using Waves = std::map<LogIndex, std::vector<VmId>, std::greater<>>;
+constexpr LogIndex kQueuedWave{UINT64_MAX};
+
+Waves collect_waves(const ClusterState& state, const std::set<HostId>& rack) {
+  Waves waves;
+  for (const Vm& vm : state.get_vms()) {
+    if (vm.cause != VmCause::kHostFenced || !vm.is_active() || !rack.contains(vm.previous_host)) {
+      continue;
+    }
+    if (const Host& host = *state.find_host(vm.previous_host); !host.fences->empty()) {
+      waves[is_queued_by_fence(vm) ? kQueuedWave : host.fences->back().fenced_revision].push_back(
+          vm.id);
+    }
+  }
+  return waves;
+}
+
+bool keeps_rack_survivable(ClusterState state, const HostHealth& health,
+                           std::int64_t cluster_time_ms, const Plan& plan,
+                           const std::set<HostId>& rack) {
+  cluster_pb::Entry entry;
+  entry.set_cluster_time_ms(cluster_time_ms);
+  entry.mutable_commands()->Assign(plan.commands.begin(), plan.commands.end());
+  state.apply(state.get_revision().get_next(), entry);
+  return !collect_waves(state, rack).contains(kQueuedWave) && solve_loss(state, health, rack);
+}
+
+}  // namespace
+
+// Invariant: each wave either leaves a state for which solve_loss() succeeds, or follows the result
+// for an earlier such state. That function is deterministic, so undoing the waves one by one finds
+// this result again.
+std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
+                                                   const HostHealth& health,
+                                                   std::int64_t cluster_time_ms, const Plan& plan) {
+  const std::set<HostId> rack = find_recovering_rack(state, plan);
+  const auto is_other_loss = [&](HostId id) {
+    return !rack.contains(id) && !state.get_vm_ids(id).empty();
+  };
+  std::size_t vm_count = 0;
+  for (const HostId id : rack) {
+    vm_count += state.get_vm_ids(id).size();
+  }
+  if (rack.empty() || vm_count > kMaxRackVmCount || !has_quorum_without(state, health, rack) ||
+      std::ranges::any_of(collect_failing_hosts(state, health), is_other_loss) ||
+      keeps_rack_survivable(state, health, cluster_time_ms, plan, rack)) {
+    return std::nullopt;
+  }
+  const auto agrees_with_state = [&](const KeptHosts::value_type& destination) {
+    const HostId host = state.find_vm(destination.first)->get_final_host();
+    return !host.is_set() || rack.contains(host) || host == destination.second;
+  };
+  StateData earlier = state.get_data();  // solve_loss() reads the placement from the VMs alone.
+  std::size_t packed_count = 0;
+  for (const auto& [revision, ids] : collect_waves(state, rack)) {
+    vm_count += ids.size();
+    packed_count += vm_count;
+    if (packed_count > kMaxPackedVmCount) {
+      break;
+    }
+    for (const VmId id : ids) {
+      Vm& vm = earlier.vms.get_mutable(id.get_value());
+      vm.state = VmState::kRunning;
+      vm.host = vm.previous_host;
+      vm.target_host = {};
+    }
+    if (std::optional<KeptHosts> solution = solve_loss(ClusterState(earlier), health, rack);
+        solution && std::ranges::all_of(*solution, agrees_with_state)) {
+      return solution;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace qfence

@@ -1,0 +1,19 @@
+#pragma once
+
+// A rack's loss that is reported as survivable must remain so if its hosts fail one after another,
+// also under different leaders.
+
+#include <optional>
+
+#include "core/placement/planner.h"
+
+namespace qfence {
+
+// Empty unless `plan` recovers VMs of one rack, and either leaves some of them queued or makes the
+// loss of that rack's other hosts unsurvivable. Then it returns destinations for the whole rack
+// that agree with the earlier waves, if it finds any.
+std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
+                                                   const HostHealth& health,
+                                                   std::int64_t cluster_time_ms, const Plan& plan);
+
+}  // namespace qfence
