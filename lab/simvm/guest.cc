@@ -26,6 +26,34 @@ std::string generate_instance_id() {
   return {digits.begin(), end};
 }
 
+Reply open_until_answered(NbdClient& client, const SocketAddress& server,
+                          const nbd::ExportName& name) {
+  while (true) {
+    if (Reply reply = client.open_export(server, nbd::format_export_name(name));
+        reply.outcome != Outcome::kDisconnected) {
+      return reply;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+// Sets options.server to the shard that has the image, and tries that address first.
+Reply open_existing_disk(NbdClient& client, Options& options) {
+  nbd::ExportName name = options.export_name;
+  name.must_exist = true;
+  Reply reply = open_until_answered(client, options.server, name);
+  if (reply.is_name_unknown) {  // The shard runs release 0.5.0 or an earlier one.
+    return open_until_answered(client, options.server, options.export_name);
+  }
+  for (const SocketAddress& shard : options.shards) {
+    if (reply.is_name_unknown || reply.payload == nbd::describe_missing_image(name.disk)) {
+      options.server = shard;
+      reply = open_until_answered(client, shard, name);
+    }
+  }
+  return reply;
+}
+
 }  // namespace
 
 Guest::Guest(Options options) : options_(std::move(options)) {
@@ -49,16 +77,11 @@ void Guest::run_until_exit() {
 }
 
 void Guest::open_disk() {
-  while (true) {
-    const Reply reply = client_.open_export(options_.server, export_name_);
-    if (reply.outcome == Outcome::kAccepted) {
-      return;
-    }
-    if (reply.outcome == Outcome::kRefused) {
-      exit_with_error(ExitStatus::kOpenRefused,
-                      "cannot open " + export_name_ + ": " + reply.payload);
-    }
-    std::this_thread::sleep_for(kRetryInterval);
+  const Reply reply = options_.shards.empty()
+                          ? open_until_answered(client_, options_.server, options_.export_name)
+                          : open_existing_disk(client_, options_);
+  if (reply.outcome == Outcome::kRefused) {
+    exit_with_error(ExitStatus::kOpenRefused, "cannot open " + export_name_ + ": " + reply.payload);
   }
 }
 

@@ -13,7 +13,8 @@ enum class Outcome { kAccepted, kRefused, kDisconnected };
 
 struct Reply {
   Outcome outcome = Outcome::kDisconnected;
-  std::string payload;  // The data of a read, or the server's reason for a refused open.
+  std::string payload;           // The data of a read, or the server's reason for a refused open.
+  bool is_name_unknown = false;  // The server cannot parse the export name.
 };
 
 // A blocking NBD client with one request in flight and no timeouts. libnbd is not used because its

@@ -13,7 +13,8 @@ namespace {
 
 constexpr const char* kUsage =
     "Usage: qfence-simvm --server IP:PORT --disk NAME --epoch N --host NAME\n"
-    "         [--boot-ms N] [--write-interval-ms N] [--standby IP] [--fua]";
+    "         [--boot-ms N] [--write-interval-ms N] [--standby IP] [--fua]\n"
+    "         [--existing-on IP:PORT]...";
 
 [[noreturn]] void reject_value(const std::string& option, const std::string& value,
                                const std::string& expected) {
@@ -48,6 +49,8 @@ SocketAddress require_address(const std::string& option, const std::string& valu
 void set_option(Options& options, const std::string& option, const std::string& value) {
   if (option == "--server") {
     options.server = require_address(option, value, parse_socket_address(value));
+  } else if (option == "--existing-on") {
+    options.shards.push_back(require_address(option, value, parse_socket_address(value)));
   } else if (option == "--disk") {
     options.export_name.disk = parse_identifier(option, value);
   } else if (option == "--host") {

@@ -2,6 +2,7 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/os/socket_address.h"
 #include "base/time.h"
@@ -11,6 +12,7 @@ namespace qfence::simvm {
 
 struct Options {
   SocketAddress server;
+  std::vector<SocketAddress> shards;  // If not empty, one of them must have the disk already.
   nbd::ExportName export_name;
   Duration boot_time{};
   Duration write_interval = 250ms;

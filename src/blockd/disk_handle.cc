@@ -19,7 +19,10 @@ Result<std::uint64_t> DiskHandle::query_export(const nbd::ExportName& name) {
 void DiskHandle::open_export(const nbd::ExportName& name, OpenCompletion completion) {
   name_ = name;
   const Status status = attach_disk();
-  log_.append_row("open", name_, status.has_value());
+  // A client that searches the shards for its image is no rejected writer.
+  if (status || status.error().code != ErrorCode::kNotFound) {
+    log_.append_row("open", name_, status.has_value());
+  }
   if (!status) {
     completion(tl::unexpected(status.error()));
     return;
@@ -85,6 +88,9 @@ Result<Disk*> DiskHandle::admit_client(const nbd::ExportName& name) {
     return make_error(ErrorCode::kConflict,
                       "epoch={} is stale: a restored cluster has claimed this block service",
                       name.epoch);
+  }
+  if (name.must_exist && !store_.has_image(name.disk)) {
+    return make_error(ErrorCode::kNotFound, "{}", nbd::describe_missing_image(name.disk));
   }
   Result<Disk*> disk = store_.get_disk(name.disk);
   if (!disk || mode_ == Mode::kAudit || name.is_read_only) {

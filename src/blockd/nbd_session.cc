@@ -134,7 +134,11 @@ void NbdSession::execute_option(std::uint32_t option, std::string_view data) {
   } else if (option == nbd::kOptionExportName) {
     open_by_export_name(data);
   } else if (requires_tls_ && !is_tls_started_) {
-    append_option_reply(option, nbd::kReplyErrorTlsRequired, "this server requires TLS");
+    // The other reply tells a client without a certificate that it can use ExportName::must_exist.
+    append_option_reply(
+        option,
+        option == nbd::kOptionFindDisk ? nbd::kReplyErrorPolicy : nbd::kReplyErrorTlsRequired,
+        "this server requires TLS");
   } else if (option == nbd::kOptionGo || option == nbd::kOptionInfo) {
     select_export(option, data);
   } else if (option == nbd::kOptionClaim && data.size() == sizeof(std::uint64_t)) {

@@ -48,23 +48,35 @@ Status assign_export(pugi::xml_node disk, const std::string& vm_name, const Doma
                      bool is_read_only) {
   const pugi::xml_node source = disk.child("source");
   const std::string disk_name = get_nbd_disk_name(disk, vm_name);
+  if (!is_read_only && std::ranges::count(owner.contested_exports, disk_name) != 0) {
+    return make_disk_error(
+        disk, fmt::format("another VM has the block service disk {}; rename one of the exports",
+                          disk_name));
+  }
+  bool must_exist = false;
   if (!source.child("host")) {
     const std::vector<std::string>& shards = owner.storage_addresses;
     if (shards.empty()) {
       return make_disk_error(disk,
                              "add a <host> element, or set storage addresses in qfenced.toml");
     }
-    const Result<std::size_t> index = owner.locate_shard
-                                          ? owner.locate_shard(disk_name)
-                                          : nbd::choose_shard(disk_name, shards.size());
-    QFENCE_RETURN_IF_ERROR(index);
-    set_server_address(source, shards[*index]);
+    const Result<DiskLocation> location =
+        owner.locate_shard ? owner.locate_shard(disk_name)
+                           : DiskLocation{nbd::choose_shard(disk_name, shards.size())};
+    QFENCE_RETURN_IF_ERROR(location);
+    const bool was_opened = std::ranges::count(owner.opened_exports, disk_name) != 0;
+    if (was_opened && location->is_missing) {
+      return make_disk_error(disk, nbd::describe_missing_image(disk_name));
+    }
+    must_exist = was_opened && location->is_checked_at_open;
+    set_server_address(source, shards[location->shard_index]);
   }
   set_attribute(source, "name",
                 nbd::format_export_name({.disk = disk_name,
                                          .epoch = owner.epoch.get_value(),
                                          .host = owner.host,
-                                         .is_read_only = is_read_only}));
+                                         .is_read_only = is_read_only,
+                                         .must_exist = must_exist}));
   return {};
 }
 
@@ -135,7 +147,8 @@ void assign_standby_export(pugi::xml_node image, const DomainOwner& source,
                                          .epoch = target.epoch.get_value(),
                                          .host = target.host,
                                          .is_standby = true,
-                                         .is_read_only = name->is_read_only}));
+                                         .is_read_only = name->is_read_only,
+                                         .must_exist = name->must_exist}));
   const std::vector<std::string>& shards = source.storage_addresses;
   const std::size_t index = std::ranges::find(shards, get_server_address(element)) - shards.begin();
   // An address that both hosts have is one shard, wherever each lists it.

@@ -15,12 +15,21 @@ namespace qfence {
 // The namespace of the metadata element that marks a domain as managed.
 constexpr const char* kMetadataNamespace = "urn:qfence:instance:1";
 
+struct DiskLocation {
+  std::size_t shard_index = 0;
+  bool is_missing = false;  // No shard is known to have the image, and this one lacks it.
+  // The shard answers no query without TLS, but knows ExportName::must_exist.
+  bool is_checked_at_open = false;
+};
+
 struct DomainOwner {
   std::string host;
   Epoch epoch;
   std::vector<std::string> storage_addresses;  // The block service's shards, as seen from `host`.
-  // Returns a disk's index in storage_addresses. If it is empty, nbd::choose_shard() applies.
-  std::function<Result<std::size_t>(const std::string& disk)> locate_shard;
+  // Finds a disk in storage_addresses. If it is empty, nbd::choose_shard() applies.
+  std::function<Result<DiskLocation>(const std::string& disk)> locate_shard;
+  std::vector<std::string> opened_exports;     // The disks that a shard must not create.
+  std::vector<std::string> contested_exports;  // The disks of other VMs.
 };
 
 // Returns the result of check_definition() with the VM's name, the managed marker, the owner in

@@ -25,6 +25,8 @@ void define_run_options(CLI::App& command, LibvirtDriverOptions& options) {
   command.add_option("--active-disks", options.active_disks_path);
   command.add_option("--shutdown-timeout-ms", "Ignored: qfenced forces the stop");
   command.add_option("--storage-address", options.owner.storage_addresses);
+  command.add_option("--opened-export", options.owner.opened_exports);
+  command.add_option("--contested-export", options.owner.contested_exports);
   command.add_flag("--storage-enforces-epochs", options.storage_enforces_epochs);
   command.add_flag("--await-inspection", options.awaits_inspection);
   command.add_flag("--adopt", options.is_adoption);

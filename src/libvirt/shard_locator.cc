@@ -36,22 +36,25 @@ Result<std::uint32_t> query_shard(const std::string& address_text, const std::st
 
 }  // namespace
 
-Result<std::size_t> locate_shard(const std::vector<std::string>& addresses,
-                                 const std::string& disk) {
+Result<DiskLocation> locate_shard(const std::vector<std::string>& addresses,
+                                  const std::string& disk) {
   const std::size_t hashed_index = nbd::choose_shard(disk, addresses.size());
-  Result<std::size_t> result = hashed_index;
-  for (std::size_t offset = 0; addresses.size() > 1 && offset < addresses.size(); ++offset) {
+  Result<DiskLocation> result = DiskLocation{.shard_index = hashed_index, .is_missing = true};
+  for (std::size_t offset = 0; offset < addresses.size(); ++offset) {
     const std::size_t index = (hashed_index + offset) % addresses.size();
     const Result<std::uint32_t> reply = query_shard(addresses[index], disk);
     if (reply == nbd::kReplyAck) {
-      return index;
+      return DiskLocation{index};
     }
     if (!reply) {
       result = tl::unexpected(reply.error());
     }
     // Another shard's image may be an old copy, unless the hashed one certainly has none.
     if (offset == 0 && reply != nbd::kReplyErrorUnknownExport) {
-      break;
+      return reply.map([&](std::uint32_t type) {
+        return DiskLocation{.shard_index = index,
+                            .is_checked_at_open = type == nbd::kReplyErrorPolicy};
+      });
     }
   }
   return result;

@@ -31,6 +31,9 @@ struct InstanceCommand {
   std::uint32_t migration_bandwidth_mib_s = 0;  // 0 is unlimited.
   // kRun of a libvirt VM on storage without epochs: the result of list_active_disks().
   std::vector<ActiveDisk> active_disks;
+  // kRun; see block_service_disks.h.
+  std::vector<std::string> opened_exports;
+  std::vector<std::string> contested_exports;
   InstanceAttributes attributes;  // For the driver; see WatchdogStatus::forwards_attributes.
 };
 

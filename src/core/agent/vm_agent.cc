@@ -10,6 +10,7 @@
 #include "core/state/commands.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
+#include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/migration_abort.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/guest_attributes.h"
@@ -48,7 +49,9 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .target_host_name = peer != nullptr ? peer->get_name() : "",
           .target_epoch = desired.migration_epoch,
           .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
-          .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>()};
+          .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>(),
+          .opened_exports = *vm.opened_exports,
+          .contested_exports = list_contested_exports(state, vm)};
 }
 
 InstanceAttributes make_attributes(const ClusterState& state, const Vm& vm) {

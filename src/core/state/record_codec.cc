@@ -82,6 +82,7 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   if (!vm.local_disk->directory().empty()) {
     *stored.mutable_local_disk() = *vm.local_disk;
   }
+  stored.mutable_opened_exports()->Assign(vm.opened_exports->begin(), vm.opened_exports->end());
   *stored.mutable_spec() = *vm.spec;
   if (vm.pending_spec) {
     *stored.mutable_pending_spec() = *vm.pending_spec;
@@ -101,6 +102,9 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   }
   if (stored.has_local_disk()) {
     vm.local_disk.get_mutable() = stored.local_disk();
+  }
+  for (const std::string& name : stored.opened_exports()) {
+    vm.opened_exports.get_mutable().push_back(name);
   }
   if (stored.has_guest_status()) {
     vm.guest_status.get_mutable() = stored.guest_status();

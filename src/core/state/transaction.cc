@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "core/state/guests/block_service_disks.h"
 #include "core/state/rules/resource_pools.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -138,6 +139,9 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   }
   if (state_.has_feature_version(2)) {
     fit_target_to_latest_spec(previous, vm);
+    if (vm.state == VmState::kRunning && (previous.state != vm.state || vm.spec != previous.spec)) {
+      record_opened_exports(vm);
+    }
   }
   check_vm_transition(previous.host, previous.epoch, vm);
   result_.changed_vms.push_back(vm.id);

@@ -129,8 +129,9 @@ struct Vm {
   std::uint32_t relocate_count = 0;
   std::uint32_t migration_bandwidth_mib_s = 0;
 
-  CopyOnWrite<std::vector<HostId>> failed_hosts;  // Those that relocate_count counts.
-  CopyOnWrite<cluster_pb::LocalDisk> local_disk;  // See local_disk_pins.h.
+  CopyOnWrite<std::vector<HostId>> failed_hosts;         // Those that relocate_count counts.
+  CopyOnWrite<cluster_pb::LocalDisk> local_disk;         // See local_disk_pins.h.
+  CopyOnWrite<std::vector<std::string>> opened_exports;  // See block_service_disks.h.
   CopyOnWrite<std::string> migration_address;
   CopyOnWrite<std::string> failure_detail;  // The hypervisor's latest error text.
   // Why the start or stop on get_blocking_host() is late; empty if it is not.

@@ -1,5 +1,7 @@
 #include "daemon/host/drivers.h"
 
+#include <algorithm>
+
 #include "core/state/records.pb.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "formats/nbd/export_name.h"
@@ -18,6 +20,11 @@ LaunchSpec make_stand_in_launch(const HostRuntimeOptions& options, const Instanc
   LaunchSpec launch{.arguments = {get_driver_program(options)}};
   if (!shards.empty()) {
     append_option(launch, "--server", shards[nbd::choose_shard(spec.name(), shards.size())]);
+  }
+  if (std::ranges::count(command.opened_exports, spec.name()) != 0) {
+    for (const std::string& address : shards) {
+      append_option(launch, "--existing-on", address);
+    }
   }
   append_option(launch, "--disk", spec.name());
   append_option(launch, "--boot-ms", spec.boot_ms());
@@ -57,6 +64,13 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
   }
   if (!command.active_disks.empty()) {
     append_option(launch, "--active-disks", get_active_disks_path(options).string());
+  }
+  // With "=", a name that starts with "-" is no option.
+  for (const std::string& name : command.opened_exports) {
+    launch.arguments.push_back("--opened-export=" + name);
+  }
+  for (const std::string& name : command.contested_exports) {
+    launch.arguments.push_back("--contested-export=" + name);
   }
   if (spec.storage_enforces_epochs()) {
     launch.arguments.emplace_back("--storage-enforces-epochs");

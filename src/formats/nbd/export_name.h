@@ -1,7 +1,7 @@
 #pragma once
 
 // NBD has no field for an owner, so the export name carries it:
-//   DISK/epoch=N/host=HOST[/instance=ID][/standby=1][/readonly=1]
+//   DISK/epoch=N/host=HOST[/instance=ID][/standby=1][/readonly=1][/existing=1]
 
 #include <algorithm>
 #include <cstdint>
@@ -25,6 +25,7 @@ struct ExportName {
   bool is_standby = false;
   // A reader: it is admitted at any epoch, never owns the disk, and cannot write.
   bool is_read_only = false;
+  bool must_exist = false;  // The open creates no image.
 
   bool operator==(const ExportName&) const = default;
 };
@@ -43,7 +44,14 @@ inline bool is_valid_identifier(std::string_view text) {
 inline std::string format_export_name(const ExportName& name) {
   return name.disk + "/epoch=" + std::to_string(name.epoch) + "/host=" + name.host +
          (name.instance.empty() ? "" : "/instance=" + name.instance) +
-         (name.is_standby ? "/standby=1" : "") + (name.is_read_only ? "/readonly=1" : "");
+         (name.is_standby ? "/standby=1" : "") + (name.is_read_only ? "/readonly=1" : "") +
+         (name.must_exist ? "/existing=1" : "");
+}
+
+inline std::string describe_missing_image(const std::string& disk) {
+  return "the used image disks/" + disk +
+         ".img is missing; list its shard in `storage`, move it, or create an empty file for a "
+         "blank disk";
 }
 
 // Stores one KEY=VALUE component in `name`. Returns false if it is unknown, invalid or repeated.
@@ -67,6 +75,10 @@ inline bool parse_export_attribute(std::string_view attribute, ExportName& name)
   }
   if (attribute == "readonly=1" && !name.is_read_only) {
     name.is_read_only = true;
+    return true;
+  }
+  if (attribute == "existing=1" && !name.must_exist) {
+    name.must_exist = true;
     return true;
   }
   return false;

@@ -1,6 +1,5 @@
 """Open bugs of the block service, of claims and of Ceph fences."""
 
-import json
 import re
 import select
 import socket
@@ -19,22 +18,8 @@ from libvirt_guests import add_vm, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
+from test_block_service_shards import find_follower, set_storage_addresses
 from test_rbd_fencing import declare_datastore
-
-
-def set_storage_addresses(lab, host, addresses):
-    path = next(lab.hosts[host].directory.rglob("qfenced.toml"))
-    text, match_count = re.subn(r'(?m)^"?storage"? = .*$', f"storage = {json.dumps(addresses)}",
-                                path.read_text())
-    assert match_count == 1
-    path.write_text(text)
-    lab.inject("crash", hosts=[host], target="daemon")
-    lab.inject("restart", hosts=[host])
-    wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
-
-
-def find_follower(lab):
-    return next(host for host in lab.hosts if host != lab.get_leader())
 
 
 @contextmanager
@@ -57,19 +42,6 @@ def open_proxy(address):
         finally:
             is_closed.set()
             server.shutdown()
-
-
-@mark_known_issue("removing a shard from `storage` gives its VMs blank disks")
-def test_removal_of_a_shard_creates_no_blank_disk(start_guest_lab):
-    lab = start_guest_lab(shard_count=2)
-    service, host = lab.cluster.block_service, find_follower(lab)
-    write_guest_image(path := service.get_image_path("db"))
-    add_vm(lab, "db", make_domain_xml("db"), storage_enforces_epochs=True, initial_hosts=[host],
-           shutdown_timeout_ms=0)
-    wait_for_state(lab, "db", "running")
-    set_storage_addresses(lab, host, [service.addresses[1 - service.get_shard_index("db")]])
-    assert lab.run_cli("vm", "restart", "db").returncode == 0
-    check_promise(not poll_condition(lambda: len(list(path.parents[2].glob("*/*/db.img"))) > 1, 8))
 
 
 @mark_slow

@@ -2,7 +2,6 @@
 
 #include "core/placement/what_if.h"
 #include "core/state/datastores/storage_access.h"
-#include "core/state/guests/guest_status.h"
 #include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 
@@ -39,26 +38,6 @@ class StateKnownIssueTest : public ClusterFixture {
     }
   }
 };
-
-TEST_F(StateKnownIssueTest, StoredVmsThatShareAnExportHaveAProblem) {
-  StateData data = get_state().get_data();
-  data.metadata.get_mutable().feature_version = 1;
-  ClusterState state(std::move(data));
-  for (const auto& [name, host] : {std::pair{"db", ""}, {"web", "<host name='127.0.0.1'/>"}}) {
-    cluster_pb::Entry entry;  // As a leader of 0.5.0 appends it.
-    *entry.add_commands() = parse_command(fmt::format(
-        "apply_vms {{ vms {{ name: '{}' memory_mib: 1 vcpus: 1 {} }} }}", name,
-        make_definition(fmt::format("<disk type='network'><driver cache='none'/><source "
-                                    "protocol='nbd' name='data'>{}</source></disk>",
-                                    host))));
-    ASSERT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
-  }
-  data = state.get_data();
-  data.metadata.get_mutable().feature_version = 2;
-  const auto upgraded = ClusterState::decode_snapshot(ClusterState(data).encode_snapshot());
-  CHECK_KNOWN_ISSUE(!list_vms_with_problem(upgraded.value()).empty(),
-                    "two VMs that 0.5.0 stored with one export are not reported");
-}
 
 TEST_F(StateKnownIssueTest, MoveForLostStorageLeavesAnIncident) {
   lose_datastore_under_vm("<disk><source file='/srv/db'/></disk>");

@@ -13,5 +13,30 @@ TEST(ShardOrderTest, MigrationKeepsTheShardThatTheTargetListsAtAnotherIndex) {
   EXPECT_THAT(xml.value_or(""), testing::HasSubstr("10.0.0.1"));
 }
 
+Result<std::string> prepare_export(const std::string& host_element, const DomainOwner& owner) {
+  return prepare_launch_xml(
+      "<domain><devices><disk type='network'><source protocol='nbd' name='data'>" + host_element +
+          "</source><target dev='vda'/></disk></devices></domain>",
+      {"db", 16, 1}, owner);
+}
+
+TEST(ShardOrderTest, ShardWithTlsIsToldToCreateOnlyANewDisk) {
+  DomainOwner owner{"a", Epoch(1), {"10.0.0.1:1"}, [](const std::string&) {
+                      return DiskLocation{.is_checked_at_open = true};
+                    }};
+  EXPECT_THAT(prepare_export("", owner).value(), testing::Not(testing::HasSubstr("existing")));
+  owner.opened_exports = {"data"};
+  EXPECT_THAT(prepare_export("", owner).value(), testing::HasSubstr("host=a/existing=1"));
+}
+
+TEST(ShardOrderTest, ContestedExportIsRefusedOnlyOnAShard) {
+  const DomainOwner owner{.host = "a",
+                          .epoch = Epoch(1),
+                          .storage_addresses = {"10.0.0.1:1"},
+                          .contested_exports = {"data"}};
+  EXPECT_FALSE(prepare_export("<host name='10.0.0.1' port='1'/>", owner));
+  EXPECT_TRUE(prepare_export("<host name='10.0.0.2' port='1'/>", owner));
+}
+
 }  // namespace
 }  // namespace qfence

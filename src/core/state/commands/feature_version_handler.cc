@@ -1,4 +1,5 @@
 #include "core/state/commands/handlers.h"
+#include "core/state/guests/block_service_disks.h"
 #include "core/state/local_disk_pins.h"
 #include "core/state/validation.h"
 
@@ -19,6 +20,15 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   metadata.settings = std::move(settings);
   for (const Host& host : transaction.get_state().get_hosts()) {
     pin_local_disks(transaction, host.id);
+  }
+  std::vector<VmId> started_ids;
+  for (const Vm& vm : transaction.get_state().get_vms()) {
+    if (command.version() == 2 && (vm.is_movable() || vm.previous_host.is_set())) {
+      started_ids.push_back(vm.id);
+    }
+  }
+  for (const VmId id : started_ids) {
+    record_opened_exports(transaction.get_data().vms.get_mutable(id.get_value()));
   }
   transaction.get_result().have_settings_changed = true;
   transaction.emit_event(ClusterEventKind::kSettingsChanged,

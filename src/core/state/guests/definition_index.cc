@@ -1,6 +1,7 @@
 #include "core/state/guests/definition_index.h"
 
 #include "base/text.h"
+#include "core/state/guests/block_service_disks.h"
 #include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
@@ -18,6 +19,7 @@ void DefinitionIndex::index_vm(const Vm& vm) {
                 checked ? "" : sanitize_text(checked.error().message),
                 list_required_offers(spec.libvirt_xml()),
                 list_pool_needs(vm.spec->libvirt_xml(), vm.spec->memory_mib())};
+  definition.server_exports = list_server_exports(spec);
   if (vm.pending_spec) {
     definition.pending_pool_needs = list_pool_needs(spec.libvirt_xml(), spec.memory_mib());
   }
@@ -55,6 +57,11 @@ VmId DefinitionIndex::find_other_vm(const std::string& uuid, VmId vm) const {
 std::vector<std::string> DefinitionIndex::get_required_offers(VmId id) const {
   const Definition* definition = definitions_.find(id.get_value());
   return definition != nullptr ? definition->required_offers : std::vector<std::string>();
+}
+
+std::vector<std::string> DefinitionIndex::get_server_exports(VmId id) const {
+  const Definition* definition = definitions_.find(id.get_value());
+  return definition != nullptr ? definition->server_exports : std::vector<std::string>();
 }
 
 const PoolAmounts& DefinitionIndex::get_pool_needs(VmId id, bool is_latest) const {

@@ -30,6 +30,8 @@ class DefinitionIndex {
   // The result of list_required_offers() for the VM's definition.
   std::vector<std::string> get_required_offers(VmId id) const;
   std::set<std::string> collect_required_offers() const;  // Of all VMs.
+  // The result of list_server_exports() for the VM's definition.
+  std::vector<std::string> get_server_exports(VmId id) const;
   // The result of list_pool_needs() for the VM's latest definition, or else for Vm::spec.
   const PoolAmounts& get_pool_needs(VmId id, bool is_latest) const;
 
@@ -40,6 +42,7 @@ class DefinitionIndex {
     std::vector<std::string> required_offers;
     PoolAmounts pool_needs;
     std::optional<PoolAmounts> pending_pool_needs;
+    std::vector<std::string> server_exports;
   };
 
   ChunkedTable<Definition> definitions_;  // By VM id. Omits a VM without libvirt_xml.

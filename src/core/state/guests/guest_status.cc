@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "core/state/active_disk_list.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/guests/block_service_disks.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -119,6 +120,12 @@ std::string describe_problem(const ClusterState& state, const Vm& vm) {
   }
   if (vm.spec->libvirt_xml().empty() && !vm.spec->adopt_host().empty()) {
     return "adopt_host has no effect on a VM that already runs; its next start launches the domain";
+  }
+  if (const auto names = list_contested_exports(state, vm); !names.empty()) {
+    return fmt::format(
+        "another VM has the block service disk {}, so this VM cannot start if its server is a "
+        "shard; rename one of the exports",
+        sanitize_text(names.front()));
   }
   const std::string refusal = state.get_data().definition_index.describe_refusal(vm.id);
   return refusal.empty() ? describe_missing_offer(state, vm) : refusal;

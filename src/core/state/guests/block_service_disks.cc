@@ -1,0 +1,54 @@
+#include "core/state/guests/block_service_disks.h"
+
+#include <algorithm>
+
+#include "core/state/cluster_state.h"
+#include "core/state/disk_claims.h"
+
+namespace qfence {
+namespace {
+
+constexpr std::string_view kExportPrefix = "nbd:";
+
+// collect_disk_images() adds a shareable claim without the server for each export on a named one.
+std::vector<std::string> list_claimed_exports(const cluster_pb::VmSpec& spec, bool has_server) {
+  std::vector<std::string> names;
+  if (spec.libvirt_xml().find("nbd") == std::string::npos) {
+    return names;
+  }
+  for (const WritableDisk& disk : collect_disk_images(spec)) {
+    if (disk.is_shareable == has_server && disk.identity.starts_with(kExportPrefix) &&
+        disk.identity.find('@') == std::string::npos) {
+      names.push_back(disk.identity.substr(kExportPrefix.size()));
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+void record_opened_exports(Vm& vm) {
+  // A stand-in VM has one disk, with the VM's name.
+  std::vector<std::string> names = vm.spec->libvirt_xml().empty()
+                                       ? std::vector{vm.get_name()}
+                                       : list_claimed_exports(*vm.spec, false);
+  if (names != *vm.opened_exports) {
+    vm.opened_exports.get_mutable() = std::move(names);
+  }
+}
+
+std::vector<std::string> list_server_exports(const cluster_pb::VmSpec& spec) {
+  return list_claimed_exports(spec, true);
+}
+
+std::vector<std::string> list_contested_exports(const ClusterState& state, const Vm& vm) {
+  std::vector<std::string> names = state.get_data().definition_index.get_server_exports(vm.id);
+  std::erase_if(names, [&](const std::string& name) {
+    return std::ranges::none_of(
+        state.get_data().disk_claims.list_claims(std::string(kExportPrefix) + name),
+        [&](const auto& claim) { return claim.first != vm.id && !claim.second.is_shareable; });
+  });
+  return names;
+}
+
+}  // namespace qfence
