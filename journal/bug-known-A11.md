@@ -7,4 +7,7 @@
 - **Cost:** Up to 16 threads of a supervisor wait for hung storage, instead of one.
 - **Test:** `FindsFileBetweenPathsThatHang` in tests/unit/libvirt/definition_changes_test.cc.
 
+A file's [owner record](bug-tools2-1.md) now stands in for the hung path: a start is repeated elsewhere if the file's last writer is a VM with such a path (`OwnerRecordRevealsTheAliasOfAPathThatHangs`).
+A block device behind a link on a hung file system has no record, and nothing on that host can tell it from another device.
+
 **Still open,** and expected to fail: `AliasCheckerKnownIssueTest.RefusesTheAliasOfAPathThatHangs`.

@@ -13,7 +13,7 @@ PURE_LIBRARIES = """
     core/agent core/log core/routing
     core/leader core/node""".split()
 ADAPTERS = """
-    base/os security watchdog/protocol watchdog/transport daemon/host daemon/storage config
+    base/os images security watchdog/protocol watchdog/transport daemon/host daemon/storage config
     daemon/transport daemon/raft_store daemon/api storage_helper cli/client cli/inventory
     cli/setup""".split()
 # Nothing includes a program.

@@ -33,9 +33,7 @@ HostRuntimeOptions read_runtime_options(TomlReader& reader) {
 
 std::filesystem::path read_state_directory(TomlReader& reader) {
   const std::filesystem::path path = reader.get_path("state_directory", kFoundingStateName);
-  const bool is_installed = path.lexically_normal().parent_path() ==
-                            std::filesystem::path(kDefaultDaemonConfigPath).parent_path();
-  return is_installed && !reader.has_key("state_directory") ? "/var/lib/qfence" : path;
+  return reader.has_key("state_directory") ? path : get_default_state_directory(path.parent_path());
 }
 
 // Founders that all start without the founding state would wait for a leader forever.
@@ -102,6 +100,13 @@ Result<DaemonConfig> read_daemon_config(TomlReader reader) {
     config.runtime = std::move(runtime);
   }
   return config;
+}
+
+std::filesystem::path get_default_state_directory(const std::filesystem::path& config_directory) {
+  const std::filesystem::path path = config_directory / kFoundingStateName;
+  const bool is_installed = path.lexically_normal().parent_path() ==
+                            std::filesystem::path(kDefaultDaemonConfigPath).parent_path();
+  return is_installed ? "/var/lib/qfence" : path;
 }
 
 Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path,

@@ -32,6 +32,8 @@ struct DaemonConfig {
   std::optional<HostRuntimeOptions> runtime;
 };
 
+std::filesystem::path get_default_state_directory(const std::filesystem::path& config_directory);
+
 // Each element of `overrides` is a TOML assignment that replaces the file's value of that key.
 Result<DaemonConfig> load_daemon_config(const std::filesystem::path& path,
                                         const std::vector<std::string>& overrides = {});

@@ -74,7 +74,8 @@ class DomainGuard {
     std::shared_ptr<const ClusterState> state = get_state_();
     const bool is_current = state != nullptr;
     if (is_current && std::exchange(revision_, state->get_revision()) != state->get_revision()) {
-      const std::string previous = std::exchange(list_, encode_managed_domains(*state));
+      const std::string previous =
+          std::exchange(list_, encode_managed_domains(*state, options_.watchdog_directory));
       is_list_stored_ &= previous == list_;
       const std::string previous_disks =
           std::exchange(disks_, encode_active_disks(list_active_disks(*state)));
@@ -98,6 +99,9 @@ class DomainGuard {
     std::error_code error;
     if (read_outcome_ && *read_outcome_ == ReadOutcome::kPending) {
       return;
+    }
+    if (read_outcome_) {
+      is_list_stored_ &= read_file(list_path_, kMaxManagedDomainsBytes) == list_;
     }
     if (read_outcome_ && *read_outcome_ == ReadOutcome::kSucceeded && update_list() &&
         is_list_stored_ && are_disks_stored_) {

@@ -13,10 +13,26 @@
 namespace qfence {
 namespace {
 
+// An error in qfenced.toml must not disable the hook, so it falls back to the default
+// state_directory.
+Result<DaemonConfig> load_hook_config(const DaemonCommandLine& command_line) {
+  Result<DaemonConfig> loaded =
+      load_daemon_config(command_line.config_path, command_line.overrides);
+  if (std::error_code error; loaded || !std::filesystem::exists(command_line.config_path, error)) {
+    return loaded;
+  }
+  DaemonConfig config{.state_directory = get_default_state_directory(
+                          std::filesystem::path(command_line.config_path).parent_path())};
+  if (const auto directory = read_listed_watchdog_directory(config.state_directory);
+      !directory.empty()) {
+    config.runtime = HostRuntimeOptions{.watchdog_directory = directory};
+  }
+  return config;
+}
+
 int run_libvirt_hook(const DaemonCommandLine& command_line) {
   const std::string xml(std::istreambuf_iterator<char>(std::cin), {});
-  const Result<DaemonConfig> config =
-      load_daemon_config(command_line.config_path, command_line.overrides);
+  const Result<DaemonConfig> config = load_hook_config(command_line);
   if (!config || !config->runtime) {
     return EXIT_SUCCESS;
   }

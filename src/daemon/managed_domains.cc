@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/integer_parser.h"
 #include "base/os/file_descriptor.h"
 #include "base/os/file_request.h"
 #include "base/os/files.h"
@@ -15,6 +16,7 @@
 #include "core/state/guests/guest_status.h"
 #include "daemon/link_resolver.h"
 #include "formats/domain_xml/active_disks.h"
+#include "images/image_owner.h"
 
 namespace qfence {
 namespace {
@@ -36,6 +38,9 @@ bool is_exclusively_managed(const Vm& vm) {
 }
 
 constexpr std::string_view kDatastoreKind = "datastore";
+constexpr std::string_view kInactiveVmKind = "inactive";
+constexpr std::string_view kEpochFloorKind = "epoch-floor";  // Each later VM has a higher epoch.
+constexpr std::string_view kWatchdogKind = "watchdog";
 
 struct DomainRecord {
   std::string kind;
@@ -77,25 +82,52 @@ std::string find_claiming_vm(const std::string& managed_domains, const std::stri
   return {};
 }
 
-// Returns the name of a datastore that holds one of the written `images`, or an empty string.
-std::string find_written_datastore(const std::string& managed_domains,
-                                   const std::vector<WritableDisk>& images) {
-  for (const DomainRecord& record : parse_domain_records(managed_domains)) {
-    cluster_pb::DatastoreSpec spec;
-    if (record.kind == kDatastoreKind &&
+std::string find_record_value(const std::vector<DomainRecord>& records, std::string_view kind) {
+  const auto record = std::ranges::find(records, kind, &DomainRecord::kind);
+  return record == records.end() ? "" : record->value;
+}
+
+// Returns why a VM may have got `image` since the list was stored, or an empty string.
+std::string describe_possible_claim(const std::vector<DomainRecord>& records,
+                                    const WritableDisk& image) {
+  if (std::error_code error;
+      image.is_path() && std::filesystem::is_regular_file(image.identity, error)) {
+    // QEMU's image lock covers a file whose VM could write no record.
+    const std::optional<ImageOwner> owner = read_image_owner(image.identity);
+    const Epoch epoch_floor(
+        parse_unsigned(find_record_value(records, kEpochFloorKind)).value_or(0));
+    const bool may_exist =
+        owner && (owner->epoch > epoch_floor ||
+                  std::ranges::any_of(records, [&](const DomainRecord& record) {
+                    return record.kind != kDatastoreKind && record.name == owner->vm_name;
+                  }));
+    return may_exist ? "an image that was last written by VM " + owner->vm_name : "";
+  }
+  for (const DomainRecord& record : records) {
+    if (cluster_pb::DatastoreSpec spec;
+        record.kind == kDatastoreKind &&
         google::protobuf::TextFormat::ParseFromString(record.value, &spec) &&
-        std::ranges::any_of(images, [&](const WritableDisk& image) {
-          return image.is_written() && contains_disk(spec, image.identity);
-        })) {
-      return record.name;
+        contains_disk(spec, image.identity)) {
+      return "datastore " + record.name;
     }
   }
   return {};
 }
 
-std::string read_managed_domains(const std::filesystem::path& path) {
-  constexpr std::size_t kMaxManagedDomainsBytes = std::size_t{1} << 30;
-  return read_file(path, kMaxManagedDomainsBytes).value_or("");
+// A host that has never joined a cluster, or has left it, has an empty list.
+Result<std::string> read_managed_domains(const std::filesystem::path& path) {
+  if (std::error_code error; !std::filesystem::exists(path, error)) {
+    return "";
+  }
+  Result<std::string> list = read_file(path, kMaxManagedDomainsBytes);
+  if (!list || !(list->empty() || list->starts_with('\x1e'))) {
+    return make_error(
+        ErrorCode::kCorruptData,
+        "cannot tell whether the domain is a second copy of a VM, because {} is damaged; start "
+        "qfenced, which replaces that file. If this host has left the cluster, delete it",
+        path.string());
+  }
+  return list;
 }
 
 // The list and a domain's images. Both have each path also in its canonical form.
@@ -147,12 +179,15 @@ ResolvedClaims resolve_claims(const std::string& managed_domains, const std::str
 
 }  // namespace
 
-std::string encode_managed_domains(const ClusterState& state) {
-  std::string text;
+std::string encode_managed_domains(const ClusterState& state,
+                                   const std::filesystem::path& watchdog_directory) {
+  std::string text =
+      format_domain_key(kWatchdogKind, watchdog_directory.native()) +
+      format_domain_key(kEpochFloorKind, std::to_string(state.get_data().epoch_floor.get_value()));
   for (const Vm& vm : state.get_vms()) {
-    if (is_exclusively_managed(vm)) {
-      text += format_domain_key("name", vm.get_name()) + vm.get_name();
-    }
+    text +=
+        format_domain_key(is_exclusively_managed(vm) ? "name" : kInactiveVmKind, vm.get_name()) +
+        vm.get_name();
   }
   for (const auto& [id, disk] : state.get_data().disk_claims.list_claims()) {
     if (const Vm& vm = *state.find_vm(id); is_exclusively_managed(vm)) {
@@ -210,6 +245,13 @@ bool has_supervisor(const HostRuntimeOptions& options, const std::string& domain
   return lock.is_open() && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
+std::filesystem::path read_listed_watchdog_directory(const std::filesystem::path& state_directory) {
+  return find_record_value(
+      parse_domain_records(
+          read_managed_domains(state_directory / kManagedDomainsFileName).value_or("")),
+      kWatchdogKind);
+}
+
 Status check_domain_start(const HostRuntimeOptions& options,
                           const std::filesystem::path& state_directory,
                           const std::string& domain_name, const std::string& xml) {
@@ -219,19 +261,33 @@ Status check_domain_start(const HostRuntimeOptions& options,
   const std::filesystem::path path = state_directory / kManagedDomainsFileName;
   // Covers an election, and the start of qfenced during a boot.
   constexpr Duration kListTimeout = 15s;
-  const auto [list, images] = resolve_claims(read_managed_domains(path), domain_name, xml);
+  const auto refresh_list = [&] {
+    return submit_file_request(options.watchdog_directory / kListRequestDirectoryName,
+                               kListTimeout);
+  };
+  Result<std::string> stored_list = read_managed_domains(path);
+  if (!stored_list && refresh_list()) {
+    stored_list = read_managed_domains(path);
+  }
+  QFENCE_RETURN_IF_ERROR(stored_list);
+  const auto [list, images] = resolve_claims(*stored_list, domain_name, xml);
   std::string vm_name = find_claiming_vm(list, domain_name, images);
-  if (const std::string datastore = find_written_datastore(list, images);
-      vm_name.empty() && !datastore.empty()) {
-    if (!submit_file_request(options.watchdog_directory / kListRequestDirectoryName,
-                             kListTimeout)) {
+  const std::vector<DomainRecord> records = parse_domain_records(list);
+  std::string claim;
+  for (const WritableDisk& image : images) {
+    if (vm_name.empty() && claim.empty() && image.is_written()) {
+      claim = describe_possible_claim(records, image);
+    }
+  }
+  if (!claim.empty()) {
+    if (!refresh_list()) {
       return make_error(ErrorCode::kConflict,
-                        "domain {} writes datastore {}, and qfenced on this host cannot confirm "
+                        "domain {} writes {}, and qfenced on this host cannot confirm "
                         "that no VM has got its disks; start it once `qfence status` works here. "
                         "If this host has left the cluster, delete {}",
-                        domain_name, datastore, path.string());
+                        domain_name, claim, path.string());
     }
-    vm_name = find_original_vm(read_managed_domains(path), domain_name, xml);
+    vm_name = find_original_vm(read_managed_domains(path).value_or(""), domain_name, xml);
   }
   if (vm_name.empty()) {
     return {};

@@ -12,8 +12,12 @@
 namespace qfence {
 
 inline constexpr const char* kManagedDomainsFileName = "managed-domains";  // In state_directory.
+inline constexpr std::size_t kMaxManagedDomainsBytes = std::size_t{1} << 30;
 
-std::string encode_managed_domains(const ClusterState& state);
+std::string encode_managed_domains(const ClusterState& state,
+                                   const std::filesystem::path& watchdog_directory = {});
+// For a hook that cannot load qfenced.toml. Returns an empty path if the list does not tell.
+std::filesystem::path read_listed_watchdog_directory(const std::filesystem::path& state_directory);
 
 // Returns the VM whose name or writable disk the domain has, or an empty string. Resolves symbolic
 // links, for at most 2 s.
@@ -27,8 +31,8 @@ const Vm* find_running_original(const ClusterState& state, const std::string& do
 
 bool has_supervisor(const HostRuntimeOptions& options, const std::string& domain_name);
 
-// Fails if the domain would be a second copy, or if it writes a datastore and qfenced does not
-// confirm the list within a timeout.
+// Fails if the domain would be a second copy, or if a VM that the list lacks may have its disks
+// and qfenced does not confirm the list within a timeout.
 Status check_domain_start(const HostRuntimeOptions& options,
                           const std::filesystem::path& state_directory,
                           const std::string& domain_name, const std::string& xml);

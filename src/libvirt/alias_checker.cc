@@ -5,10 +5,12 @@
 #include <mutex>
 
 #include "base/os/clock.h"
+#include "base/os/file_request.h"
 #include "base/os/files.h"
 #include "base/os/threads.h"
 #include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "images/image_owner.h"
 #include "libvirt/storage_prediction.h"
 
 namespace qfence {
@@ -52,6 +54,13 @@ struct ResolutionQueue {
   }
 };
 
+// A daemon of version 0.5.0 writes only the list for a start.
+std::filesystem::path find_disk_list(const LibvirtDriverOptions& options) {
+  const std::filesystem::path path = options.lock_directory.parent_path() / kCurrentDisksFileName;
+  std::error_code error;
+  return std::filesystem::exists(path, error) || error ? path : options.active_disks_path;
+}
+
 }  // namespace
 
 AliasChecker::AliasChecker(std::vector<ActiveDisk> foreign_disks, PathResolver resolve_path)
@@ -64,15 +73,15 @@ AliasChecker::AliasChecker(std::vector<ActiveDisk> foreign_disks, PathResolver r
       resolved_disks_.emplace_back(std::move(foreign), *object);
     }
   }
-  resolve_with_timeout(std::move(files));
+  resolve_with_timeout(files);
 }
 
-void AliasChecker::resolve_with_timeout(std::vector<ActiveDisk> foreign_disks) {
+void AliasChecker::resolve_with_timeout(const std::vector<ActiveDisk>& foreign_disks) {
   constexpr Duration kResolutionTimeout = 5s;
   constexpr Duration kThreadInterval = 100ms;
   constexpr int kMaxThreadCount = 16;
   const auto queue = std::make_shared<ResolutionQueue>();
-  queue->waiting_disks = std::move(foreign_disks);
+  queue->waiting_disks = foreign_disks;
   const auto is_complete = [&] {
     return queue->waiting_disks.empty() && queue->active_paths.empty();
   };
@@ -88,7 +97,14 @@ void AliasChecker::resolve_with_timeout(std::vector<ActiveDisk> foreign_disks) {
     }
     queue->progress.wait_for(lock, kThreadInterval, is_complete);
   }
-  queue->waiting_disks.clear();
+  for (const ActiveDisk& foreign : std::exchange(queue->waiting_disks, {})) {
+    unanswered_vms_.insert(foreign.vm_name);
+  }
+  for (const ActiveDisk& foreign : foreign_disks) {
+    if (queue->active_paths.contains(foreign.disk.identity)) {
+      unanswered_vms_.insert(foreign.vm_name);
+    }
+  }
   resolved_disks_.insert(resolved_disks_.end(), queue->resolved_disks.begin(),
                          queue->resolved_disks.end());
 }
@@ -136,6 +152,16 @@ std::optional<StorageObject> AliasChecker::resolve_image(const WritableDisk& ima
 
 Status AliasChecker::check_images(const std::vector<WritableDisk>& images) const {
   for (const WritableDisk& image : images) {
+    if (!unanswered_vms_.empty() && image.is_path() && image.is_written() && !image.is_shareable) {
+      if (const auto owner = read_image_owner(image.identity);
+          owner && unanswered_vms_.contains(owner->vm_name)) {
+        return make_error(ErrorCode::kSystem,
+                          "VM {} last wrote {}, and one of its paths does not answer on this host; "
+                          "if it no longer has that disk, delete {}",
+                          owner->vm_name, image.identity,
+                          get_owner_record_path(image.identity).string());
+      }
+    }
     const std::optional<StorageObject> object = resolve_image(image);
     for (const auto& [foreign, foreign_object] : resolved_disks_) {
       if (object && object->overlaps(foreign_object) && image.excludes(foreign.disk)) {
@@ -173,6 +199,27 @@ Result<std::vector<ActiveDisk>> read_foreign_disks(const std::filesystem::path& 
       .map([&](std::vector<ActiveDisk> disks) {
         std::erase_if(disks, [&](const ActiveDisk& disk) { return disk.vm_name == vm_name; });
         return disks;
+      });
+}
+
+Status refresh_disk_list(const LibvirtDriverOptions& options) {
+  constexpr Duration kDiskListTimeout = 15s;
+  if (const std::filesystem::path path = find_disk_list(options);
+      path != options.active_disks_path &&
+      !submit_file_request(path.parent_path() / kListRequestDirectoryName, kDiskListTimeout)) {
+    return make_error(ErrorCode::kUnknownOutcome,
+                      "a new disk cannot be compared with other VMs' disks until qfenced on its "
+                      "host reaches the cluster");
+  }
+  return {};
+}
+
+Status check_against_listed_disks(const LibvirtDriverOptions& options,
+                                  const std::vector<WritableDisk>& images) {
+  return read_foreign_disks(find_disk_list(options), options.name)
+      .and_then([&](std::vector<ActiveDisk> disks) {
+        return AliasChecker(std::move(disks), make_image_resolver(options.uri))
+            .check_images(images);
       });
 }
 

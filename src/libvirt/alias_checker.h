@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "formats/domain_xml/active_disks.h"
+#include "libvirt/options.h"
 #include "libvirt/storage_object.h"
 
 namespace qfence {
@@ -18,7 +20,7 @@ class AliasChecker {
 
   // Resolves every path below /dev, and each other one that answers within a timeout, so that a
   // hung file system does not block the recovery of VMs on other storage. A path that hangs delays
-  // no other.
+  // no other, and counts as an alias of each file whose owner record names its VM.
   explicit AliasChecker(std::vector<ActiveDisk> foreign_disks,
                         PathResolver resolve_path = find_storage_object);
 
@@ -29,11 +31,12 @@ class AliasChecker {
  private:
   using ResolvedDisks = std::vector<std::pair<ActiveDisk, StorageObject>>;
 
-  void resolve_with_timeout(std::vector<ActiveDisk> foreign_disks);
+  void resolve_with_timeout(const std::vector<ActiveDisk>& foreign_disks);
   std::optional<StorageObject> resolve_image(const WritableDisk& image) const;
 
   PathResolver resolve_path_;
   ResolvedDisks resolved_disks_;
+  std::set<std::string> unanswered_vms_;  // Each has a path that exceeded the timeout.
 };
 
 // Like find_storage_object(), but also resolves the identity of a volume, through libvirtd.
@@ -42,5 +45,11 @@ AliasChecker::PathResolver make_image_resolver(const std::string& uri);
 // Returns the disks of the list at `path` that are not those of vm_name. `path` may be empty.
 Result<std::vector<ActiveDisk>> read_foreign_disks(const std::filesystem::path& path,
                                                    const std::string& vm_name);
+
+// Waits until this host's list of disks reflects every earlier commit.
+Status refresh_disk_list(const LibvirtDriverOptions& options);
+// Runs an AliasChecker with that list, for a domain that runs.
+Status check_against_listed_disks(const LibvirtDriverOptions& options,
+                                  const std::vector<WritableDisk>& images);
 
 }  // namespace qfence

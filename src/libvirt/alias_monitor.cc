@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/os/file_request.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "libvirt/alias_checker.h"
 
@@ -11,23 +10,11 @@ namespace {
 
 constexpr Duration kAliasRetryInterval = 2s;
 constexpr Duration kMaxJobReportDelay = 300ms;
-constexpr Duration kDiskListTimeout = 15s;
 
 Status check_new_images(const LibvirtDriverOptions& options,
                         const std::vector<WritableDisk>& images) {
-  std::filesystem::path path = options.lock_directory.parent_path() / kCurrentDisksFileName;
-  // A daemon of version 0.5.0 writes only the list for a start.
-  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
-    path = options.active_disks_path;
-  } else if (!submit_file_request(path.parent_path() / kListRequestDirectoryName,
-                                  kDiskListTimeout)) {
-    return make_error(ErrorCode::kUnknownOutcome,
-                      "a new disk cannot be compared with other VMs' disks until qfenced on its "
-                      "host reaches the cluster");
-  }
-  return read_foreign_disks(path, options.name).and_then([&](std::vector<ActiveDisk> disks) {
-    return AliasChecker(std::move(disks), make_image_resolver(options.uri)).check_images(images);
-  });
+  QFENCE_RETURN_IF_ERROR(refresh_disk_list(options));
+  return check_against_listed_disks(options, images);
 }
 
 }  // namespace
@@ -69,6 +56,7 @@ void AliasMonitor::set_devices(const std::string& devices, MonotonicTime now) {
         passed_images_.insert(source);
       } else if (!passed_images_.contains(source) && std::ranges::none_of(chain, was_admitted)) {
         hot_plugged_images_.insert(source.identity);
+        unstored_hot_plugs_.insert(source.identity);
       }
     }
   }
@@ -82,6 +70,18 @@ void AliasMonitor::set_devices(const std::string& devices, MonotonicTime now) {
     problem_.clear();
     has_conflict_ = false;
   }
+}
+
+void AliasMonitor::handle_commit() {
+  for (const WritableDisk& image : images_) {
+    if (unstored_hot_plugs_.contains(image.identity)) {
+      passed_images_.erase(image);
+      hot_plugged_images_.insert(image.identity);
+      checked_images_.clear();  // A pending check has begun too early.
+      retry_time_ = {};
+    }
+  }
+  unstored_hot_plugs_.clear();
 }
 
 MonotonicTime AliasMonitor::continue_check(MonotonicTime now) {

@@ -16,6 +16,10 @@ class AliasMonitor {
 
   // `devices` is a result of extract_devices().
   void set_devices(const std::string& devices, MonotonicTime now);
+  // The cluster has stored those devices. Checks each hot-plugged image again: of two VMs that get
+  // one disk at the same time, only a check after the commit is certain to see the other.
+  void handle_commit();
+  bool has_unchecked_hot_plug() const { return !hot_plugged_images_.empty(); }
   // Repeats a failed check. Returns the latest time for the next call.
   MonotonicTime continue_check(MonotonicTime now);
   // A hot-plugged disk must have passed. The check of a snapshot's or block job's image continues
@@ -33,6 +37,7 @@ class AliasMonitor {
   std::set<WritableDisk> passed_images_;      // A subset of images_.
   std::set<WritableDisk> checked_images_;     // The value of images_ when check_ began.
   std::set<std::string> hot_plugged_images_;  // The identities of those that have not passed.
+  std::set<std::string> unstored_hot_plugs_;  // Those that handle_commit() will check again.
   bool has_conflict_ = false;
   MonotonicTime report_time_;
   std::string problem_;

@@ -5,6 +5,7 @@
 #include "formats/domain_xml/live_devices.h"
 #include "libvirt/alias_monitor.h"
 #include "libvirt/disk_verifier.h"
+#include "libvirt/job_target_guard.h"
 #include "libvirt/marker_writer.h"
 #include "libvirt/running_disks.h"
 #include "libvirt/snapshot_probe.h"
@@ -38,13 +39,17 @@ class DeviceFollower : public SupervisorModule {
     observe_domain(now);
     ControlChannel& control = domain_.get_control();
     // Without a commit, a guest that has got another VM's disk stays paused.
+    const bool is_stored = control.get_attribute(guest_attribute::kDevices) == report_;
+    if (is_stored) {
+      aliases_.handle_commit();
+    }
     const MonotonicTime check_time =
         has_sent_devices_ ? aliases_.continue_check(now) : MonotonicTime::max();
     domain_.set_problem("aliases", aliases_.get_problem());
     if (has_sent_devices_ && aliases_.can_report_devices(now)) {
       control.send_attribute(guest_attribute::kDevices, report_);
     }
-    if (!is_committed_ && control.get_attribute(guest_attribute::kDevices) == report_) {
+    if (!is_committed_ && is_stored && !aliases_.has_unchecked_hot_plug()) {
       committed_xml_ = follow_devices(committed_xml_, committed_xml_, devices_);
       domain_.set_committed_xml(committed_xml_);
       is_committed_ = true;
@@ -107,8 +112,9 @@ class DeviceFollower : public SupervisorModule {
   // Invariant: the guest cannot write another image of a disk before the committed definition, or a
   // marker of the current image, names it or has a <mirror> without kUnreadyEpochAttribute.
   MonotonicTime stop_until_recorded(MonotonicTime now) {
-    MonotonicTime wakeup_time = markers_.update(now);
-    bool must_stop = markers_.has_unrecorded_switch() && awaits_commit();
+    MonotonicTime wakeup_time = std::min(markers_.update(now), job_guard_.update(now));
+    bool must_stop =
+        job_guard_.must_stop_qemu() || (markers_.has_unrecorded_switch() && awaits_commit());
     if (awaits_commit() && !markers_.has_marked_switch() &&
         now < change_time_ + kHotPlugStopTimeout) {
       must_stop |= domain_.get_status().state == "running";
@@ -171,6 +177,7 @@ class DeviceFollower : public SupervisorModule {
   StatusGate gate_;
   DiskVerifier verifier_{domain_};
   SnapshotProbe snapshot_{domain_};
+  JobTargetGuard job_guard_{domain_};
   MarkerWriter markers_;
   AliasMonitor aliases_;
   std::string committed_xml_;  // The VM's libvirt_xml, as far as its devices are concerned.

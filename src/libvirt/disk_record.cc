@@ -2,17 +2,24 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <set>
 #include <sstream>
 
 #include "base/integer_parser.h"
 #include "base/os/files.h"
+#include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/guest_attributes.h"
 #include "formats/nbd/epoch_generation.h"
+#include "images/image_owner.h"
+#include "libvirt/switch_markers.h"
 
 namespace qfence {
 namespace {
+
+constexpr std::string_view kPendingPrefix = "pending definition ";
 
 std::vector<pugi::xml_node> list_recorded_disks(const pugi::xml_document& document) {
   std::vector<pugi::xml_node> disks = list_disks(document);
@@ -64,10 +71,12 @@ Status check_backing_times(pugi::xml_node disk) {
 }
 
 // Its file has the epoch on the first line, and an image on each further one. A record without
-// images is obsolete: the disks have changed, and its replacement failed.
+// images is obsolete: the disks have changed, and its replacement failed. A last line with
+// kPendingPrefix has pending_digest.
 struct DiskRecord {
   std::uint64_t epoch = 0;
   std::set<std::string> images;
+  std::string pending_digest;  // The value of guest_attribute::kPendingImages.
 
   bool has_generation_of(Epoch other) const {
     return nbd::get_generation(epoch) == nbd::get_generation(other.get_value());
@@ -82,22 +91,30 @@ Result<DiskRecord> read_disk_record(const std::filesystem::path& path) {
     std::getline(lines, line);
     DiskRecord record{.epoch = parse_unsigned(line).value_or(0)};
     while (std::getline(lines, line)) {
-      record.images.insert(line);
+      if (line.starts_with(kPendingPrefix)) {
+        record.pending_digest = line.substr(kPendingPrefix.size());
+      } else {
+        record.images.insert(line);
+      }
     }
     return record;
   });
 }
 
 Status write_disk_record(const std::filesystem::path& path, const std::set<std::string>& images,
-                         Epoch epoch) {
+                         Epoch epoch, const std::string& pending_digest) {
   const Result<DiskRecord> record = read_disk_record(path);
   const bool is_own_record = record && record->has_generation_of(epoch);
-  if (is_own_record && record->images == images) {
+  if (is_own_record && record->images == images && record->pending_digest == pending_digest) {
     return {};
   }
   QFENCE_RETURN_IF_ERROR(create_durable_directory(path.parent_path()));
+  std::vector<std::string> lines(images.begin(), images.end());
+  if (!pending_digest.empty()) {
+    lines.push_back(std::string(kPendingPrefix) + pending_digest);
+  }
   Status status =
-      write_file_atomically(path, fmt::format("{}\n{}", epoch, fmt::join(images, "\n")), 0644);
+      write_file_atomically(path, fmt::format("{}\n{}", epoch, fmt::join(lines, "\n")), 0644);
   if (!status && is_own_record) {
     std::error_code error;  // A truncation also works on a full file system.
     std::filesystem::resize_file(path, fmt::formatted_size("{}\n", record->epoch), error);
@@ -105,26 +122,57 @@ Status write_disk_record(const std::filesystem::path& path, const std::set<std::
   return status;
 }
 
-// Fails if a record in record_directory lists the image of `disk`.
-Status check_other_records(pugi::xml_node disk, const std::filesystem::path& record_directory,
-                           Epoch epoch) {
-  const std::string image = identify_source(disk.child("source"));
+// An adoption replaces its own record too, because the hook takes an old epoch for a removed VM's.
+Status update_image_owners(const std::string& xml, const std::string& previous_xml,
+                           const ImageOwner& owner, bool is_adoption) {
+  const std::vector<WritableDisk> images = list_disk_images(xml, owner.vm_name, false);
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(record_directory, error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (const Result<DiskRecord> record = read_disk_record(entry->path());
-        record && !record->has_generation_of(epoch) && record->images.contains(image)) {
-      return make_disk_error(
-          disk, fmt::format("its owner is uncertain: before the restore, VM {} last wrote {}; "
-                            "remove the disk from this VM, or delete {}",
-                            entry->path().filename().string(), image, entry->path().string()));
+  for (const std::string& image : list_exclusive_images(previous_xml)) {
+    if (std::ranges::count(images, image, &WritableDisk::identity) == 0 &&
+        read_image_owner(image).value_or(ImageOwner()).vm_name == owner.vm_name) {
+      std::filesystem::remove(get_owner_record_path(image), error);
     }
+  }
+  Status result;
+  for (const WritableDisk& image : images) {
+    const bool is_backing = image.role == ImageRole::kBacking;
+    if (!(is_backing || image.is_top_image()) || image.is_shareable || !image.is_path() ||
+        !std::filesystem::is_regular_file(image.identity, error)) {
+      continue;
+    }
+    const ImageOwner recorded =
+        read_image_owner(image.identity).value_or(ImageOwner{.is_backing = true});
+    const bool is_own_record =
+        recorded.vm_name == owner.vm_name &&
+        (is_adoption ? recorded.epoch == owner.epoch
+                     : DiskRecord{recorded.epoch.get_value()}.has_generation_of(owner.epoch));
+    // Of a template's clones, only the first one replaces its writer's record.
+    if (recorded.is_backing != is_backing || !(is_backing || is_own_record)) {
+      const Status status =
+          write_image_owner(image.identity, {owner.vm_name, owner.epoch, is_backing});
+      result = status ? result : status;
+    }
+  }
+  return result;
+}
+
+Status check_image_owner(pugi::xml_node disk, const std::string& vm_name, Epoch epoch) {
+  const std::string image = identify_source(disk.child("source"));
+  if (const std::optional<ImageOwner> owner = read_image_owner(image);
+      owner && owner->vm_name != vm_name &&
+      !DiskRecord{owner->epoch.get_value()}.has_generation_of(epoch)) {
+    return make_disk_error(
+        disk, fmt::format("its owner is uncertain: before the restore, VM {} {} {}; "
+                          "remove the disk from this VM, or delete {}",
+                          owner->vm_name, owner->is_backing ? "had an overlay on" : "last wrote",
+                          image, get_owner_record_path(image).string()));
   }
   return {};
 }
 
 Status check_record(pugi::xml_node disk, const std::filesystem::path& path,
-                    const std::set<std::string>& stored_images, Epoch epoch) {
+                    const std::set<std::string>& stored_images, const std::string& stored_digest,
+                    Epoch epoch) {
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
     return check_backing_times(disk);  // Releases up to 0.5.0 wrote no record.
   }
@@ -141,11 +189,12 @@ Status check_record(pugi::xml_node disk, const std::filesystem::path& path,
             "their change could not be recorded; correct its disks, and delete {}",
             path.string()));
   }
-  if (!disk.child("shareable") && !record->images.contains(identify_source(disk.child("source")))) {
-    QFENCE_RETURN_IF_ERROR(check_other_records(disk, path.parent_path(), epoch));
+  if (!disk.child("shareable")) {
+    QFENCE_RETURN_IF_ERROR(check_image_owner(disk, path.filename(), epoch));
   }
   for (const std::string& image : record->images) {
-    if (!stored_images.contains(image)) {
+    // The replaced cluster would have started its pending definition too.
+    if (!stored_images.contains(image) && stored_digest != record->pending_digest) {
       return make_disk_error(
           disk, fmt::format("its top image is uncertain: before the restore, the VM last wrote {}, "
                             "which the backup lacks; give it the disks that {} lists, or delete "
@@ -180,6 +229,11 @@ class DiskRecorder : public SupervisorModule {
     if (writing_.is_pending() || status.state != "running" || status.live_xml.empty()) {
       return MonotonicTime::max();
     }
+    if (const std::string digest =
+            domain_.get_control().get_attribute(guest_attribute::kPendingImages);
+        std::exchange(pending_digest_, digest) != digest) {
+      retry_time_ = now;
+    }
     if (status.live_xml != observed_xml_ || now >= retry_time_) {
       observed_xml_ = status.live_xml;
       const LibvirtDriverOptions& options = domain_.get_options();
@@ -189,7 +243,8 @@ class DiskRecorder : public SupervisorModule {
         images_ = std::move(images);
         retry_time_ = MonotonicTime::max();
         writing_.start(std::bind_front(write_disk_records, observed_xml_, recorded_xml_,
-                                       options.name, options.owner.epoch));
+                                       options.name, options.owner.epoch,
+                                       DiskRecordOptions{pending_digest_, options.is_adoption}));
       }
     }
     return retry_time_;
@@ -200,6 +255,7 @@ class DiskRecorder : public SupervisorModule {
   std::string recorded_xml_;  // Of the latest successful write.
   std::string observed_xml_;
   std::set<std::string> images_;  // Of observed_xml_.
+  std::string pending_digest_;
   MonotonicTime retry_time_ = MonotonicTime::max();
   int failure_count_ = 0;
   LibvirtCall writing_;
@@ -208,7 +264,8 @@ class DiskRecorder : public SupervisorModule {
 }  // namespace
 
 Status write_disk_records(const std::string& xml, const std::string& previous_xml,
-                          const std::string& vm_name, Epoch epoch) {
+                          const std::string& vm_name, Epoch epoch,
+                          const DiskRecordOptions& options) {
   const pugi::xml_document current = parse_xml(xml);
   const pugi::xml_document previous = parse_xml(previous_xml);
   const std::set<std::string> images = collect_top_images(current, vm_name);
@@ -219,12 +276,14 @@ Status write_disk_records(const std::string& xml, const std::string& previous_xm
     for (const pugi::xml_node disk : list_recorded_disks(*document)) {
       if (const auto path = get_record_path(disk, vm_name);
           !path.empty() && written_paths.insert(path).second) {
-        const Status status = write_disk_record(path, images, epoch);
+        const Status status = write_disk_record(path, images, epoch, options.pending_digest);
         result = status ? result : status;
       }
     }
   }
-  return result;
+  const Status status =
+      update_image_owners(xml, previous_xml, {vm_name, epoch}, options.is_adoption);
+  return status ? result : status;
 }
 
 Status check_disk_records(const std::string& stored_xml, const std::string& vm_name, Epoch epoch) {
@@ -235,7 +294,8 @@ Status check_disk_records(const std::string& stored_xml, const std::string& vm_n
   const std::set<std::string> images = collect_top_images(document, vm_name);
   for (const pugi::xml_node disk : list_recorded_disks(document)) {
     if (const auto path = get_record_path(disk, vm_name); !path.empty()) {
-      QFENCE_RETURN_IF_ERROR(check_record(disk, path, images, epoch));
+      QFENCE_RETURN_IF_ERROR(
+          check_record(disk, path, images, compute_image_digest(stored_xml, vm_name), epoch));
     }
   }
   return {};

@@ -12,10 +12,17 @@
 
 namespace qfence {
 
+struct DiskRecordOptions {
+  std::string pending_digest;  // The value of guest_attribute::kPendingImages.
+  bool is_adoption = false;
+};
+
 // Records the disks of `xml` in each directory that holds a writable image of `xml` or
-// previous_xml. Blocks for as long as the file system does.
+// previous_xml, and updates those images' owner records. Blocks for as long as the file system
+// does.
 Status write_disk_records(const std::string& xml, const std::string& previous_xml,
-                          const std::string& vm_name, Epoch epoch);
+                          const std::string& vm_name, Epoch epoch,
+                          const DiskRecordOptions& options = {});
 
 // Fails if `epoch` belongs to a restored cluster, and a replaced cluster ran the VM on a disk that
 // stored_xml lacks, or under a higher epoch. Blocks for as long as the file system does.

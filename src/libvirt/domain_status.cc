@@ -6,6 +6,22 @@
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
+namespace {
+
+// Returns the path of the block device that has the QEMU node node_name, or an empty string.
+std::string find_block_device(pugi::xml_node root, const std::string& node_name) {
+  for (const pugi::xpath_node& source : root.select_nodes("domain/devices/disk//source[@dev]")) {
+    if (source.node()
+            .child("privateData")
+            .child("nodenames")
+            .find_child_by_attribute("name", node_name.c_str())) {
+      return identify_source(source.node());
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_directory,
                                                const std::string& name) {
@@ -15,6 +31,7 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
   }
   const pugi::xml_node root = document.child("domstatus");
   const std::string async_job = get_attribute(root.child("job"), "async");
+  const pugi::xml_node new_job = root.select_node("blockjobs/blockjob[@state='new']").node();
   return DomainStatus{
       .state = get_attribute(root, "state"),
       .reason = get_attribute(root, "reason"),
@@ -22,7 +39,9 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
       .live_xml = format_node(root.child("domain")),
       .has_ready_job =
           !root.select_nodes("blockjobs/blockjob[disk/@mirror='yes' and @state!='running']")
-               .empty()};
+               .empty(),
+      .new_job = get_attribute(new_job, "name"),
+      .new_job_base = find_block_device(root, get_attribute(new_job.child("base"), "node"))};
 }
 
 std::optional<pid_t> find_libvirtd(const std::filesystem::path& pid_directory) {

@@ -75,9 +75,7 @@ std::vector<std::string> list_transient_overlays(const std::string& xml) {
 }
 
 Result<std::vector<FileDescriptor>> evict_predecessor(const std::string& xml, Epoch epoch) {
-  const auto is_free = [](const FileDescriptor& image) {
-    return !is_range_locked(image, kQemuLockOffset, kQemuLockLength);
-  };
+  const auto is_free = std::not_fn(has_qemu_lock);
   std::map<std::string, FileDescriptor> images;
   for (const std::string& path : list_image_files(xml)) {
     // Opening it for writing recalls a delegation, under which its holder would not ask the server.
@@ -102,6 +100,10 @@ Result<std::vector<FileDescriptor>> evict_predecessor(const std::string& xml, Ep
     open_images.push_back(std::move(image));
   }
   return open_images;
+}
+
+bool has_qemu_lock(const FileDescriptor& image) {
+  return is_range_locked(image, kQemuLockOffset, kQemuLockLength);
 }
 
 bool has_successor(const FileDescriptor& image, Epoch epoch) {

@@ -29,6 +29,7 @@ std::vector<std::string> list_transient_overlays(const std::string& xml);
 // get one as it restores the image's owner, and a lost recall costs the server's whole lease.
 Result<std::vector<FileDescriptor>> evict_predecessor(const std::string& xml, Epoch epoch);
 
+bool has_qemu_lock(const FileDescriptor& image);
 bool has_successor(const FileDescriptor& image, Epoch epoch);
 
 // Fails if the NFS server has expired the lock of one of QEMU's `descriptors`. The client then

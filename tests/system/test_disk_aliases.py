@@ -1,12 +1,18 @@
 """No hot-plug, and no start through virsh, gives a VM's disk a second writer."""
 
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
 import pytest
 
+from known_issue import poll_condition
 from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
-from test_running_domain import get_stored_xml, run_hook
+from test_running_domain import get_stored_xml, run_hook, start_guest
 
 
 @pytest.fixture
@@ -17,6 +23,26 @@ def lab(start_lab):
 def wait_for_list_entry(lab, file_name, text):
     wait_until(lambda: any(str(text).encode() in path.read_bytes()
                            for path in lab.hosts["r2-h1"].directory.rglob(file_name)))
+
+
+def wait_for_owner_record(path):
+    wait_until((path.parent / ".qfence-disks/.owners" / path.name).exists)
+
+
+def enable_hot_plug(xml):
+    return xml.replace("<os>", "<features><acpi/></features><os>")
+
+
+def remove_image_lock(lab, path):
+    """A new file at `path` has no image lock, like a block device that another host writes."""
+    path.unlink()
+    create_file_guest(lab, path.stem)
+
+
+def create_link(path):
+    link = path.with_suffix(".link")
+    link.symlink_to(path)
+    return link
 
 
 def test_guest_is_paused_while_its_hot_plugged_disk_is_an_alias(lab):
@@ -54,8 +80,15 @@ def test_hook_admits_writer_of_datastore_only_with_a_current_list(lab):
     lab.inject("crash", hosts=["r2"], target="daemon")
     assert lab.send_request("POST", "/v1/vms", {
         "name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}, via="r1").is_ok
-    refusal = run_hook(lab, "r2-h1", "copy", xml)
-    assert refusal.returncode and "writes datastore san" in refusal.stderr
+    wait_for_owner_record(path)
+    os.mkfifo(device := path.with_name("device"))  # Like a block device, it has no owner record.
+    with ThreadPoolExecutor() as executor:
+        refusal, device_refusal = executor.map(
+            lambda source: run_hook(lab, "r2-h1", "copy", xml.replace(str(path), str(source))),
+            [path, device])
+    assert refusal.returncode and "last written by VM db" in refusal.stderr
+    assert device_refusal.returncode and "writes datastore san" in device_refusal.stderr
+    assert run_hook(lab, "r2-h1", "autostart", create_file_guest(lab, "other")[0]).returncode == 0
     assert run_hook(lab, "r2-h1", "local", xml.replace(str(path), "/local.img")).returncode == 0
 
 
@@ -74,3 +107,71 @@ def test_remedy_for_a_persistent_definition_keeps_the_tpm_state(lab):
         run_virsh(lab, host, "define", "/dev/stdin", xml=xml)
     add_vm(lab, "db", xml, max_restart=0, max_relocate=0)
     assert "--keep-tpm db" in wait_for_state(lab, "db", "error")["reason"]
+
+
+@pytest.mark.parametrize("has_lock", [False, True])
+def test_block_copy_does_not_overwrite_the_disk_of_another_vm(lab, has_lock):
+    _, path = start_guest(lab)
+    add_vm(lab, "web", create_file_guest(lab, "web")[0], initial_hosts=["r2"])
+    epoch = wait_for_state(lab, "web", "running")["epoch"]
+    wait_for_list_entry(lab, "managed-domains", path)
+    run_virsh(lab, "r1-h1", "suspend", "db")
+    if not has_lock:
+        remove_image_lock(lab, path)
+    path.write_bytes(content := b"d" * path.stat().st_size)
+    with suppress(subprocess.CalledProcessError):
+        run_virsh(lab, "r2-h1", "blockcopy", "web", "vda", create_link(path), "--reuse-external",
+                  "--format", "raw")
+    assert not poll_condition(lambda: path.read_bytes() != content, 3)
+    wait_until(lambda: (vm := lab.get_vms()["web"])["state"] == "running"
+               and (vm["epoch"] == epoch) == has_lock)
+
+
+def test_simultaneous_hot_plugs_give_a_disk_one_writer(start_lab):
+    lab = start_lab(make_small_fleet(5, vm_count=0, hypervisor="libvirt", lease_ms=45000))
+    _, path = create_file_guest(lab, "data")
+    guests = [("db", "r1-h1", path), ("web", "r2-h1", create_link(path))]
+    for name, host, _ in guests:
+        add_vm(lab, name, enable_hot_plug(make_domain_xml(name, "")), initial_hosts=[host])
+        wait_for_state(lab, name, "running")
+    for name, host, source in guests:
+        lab.inject("crash", hosts=[host], target="daemon")
+        remove_image_lock(lab, path)
+        run_virsh(lab, host, "attach-disk", name, source, "vda")
+        wait_until(lambda: run_virsh(lab, host, "domstate", name) == ["paused"])
+        # The acknowledgement of a daemon that dies before it reports the disk.
+        requests = lab.hosts[host].runtime_directory / "list-requests"
+        wait_until(lambda: next(requests.iterdir(), None)).unlink()
+    lab.inject("restart", hosts=["r1", "r2"])
+    wait_until(lambda: any(
+        "the same storage" in lab.get_vms(via="r3")[name].get("problem", "")
+        and run_virsh(lab, host, "domstate", name) == ["paused"] for name, host, _ in guests))
+
+
+@pytest.mark.parametrize("file_name", ["state/managed-domains", "qfenced.toml"])
+def test_hook_refuses_a_copy_although_a_file_is_damaged(lab, file_name):
+    xml, path = start_guest(lab)
+    wait_for_list_entry(lab, "managed-domains", path)
+    for host in ("r1-h1", "r2-h1"):
+        (lab.hosts[host].state_directory.parent / file_name).write_text("damaged")
+    assert "VM db, so it would be a second copy" in run_hook(lab, "r2-h1", "copy", xml).stderr
+    assert run_hook(lab, "r2-h1", "other", create_file_guest(lab, "other")[0]).returncode == 0
+    assert run_hook(lab, "r1-h1", "db", xml).returncode == 0, "its supervisor may start it"
+
+
+def test_hook_without_daemon_refuses_a_new_vm_and_admits_a_removed_one(lab):
+    removed_xml, removed_path = create_file_guest(lab, "removed")
+    add_vm(lab, "removed", removed_xml, initial_hosts=["r1"], shutdown_timeout_ms=0)
+    wait_for_owner_record(removed_path)
+    wait_for_state(lab, "removed", "running")
+    assert lab.run_cli("vm", "release", "removed", "--wait").returncode == 0
+    add_vm(lab, "latest", make_domain_xml("latest", ""), enabled=False)
+    wait_for_list_entry(lab, "managed-domains", "latest")
+    lab.inject("crash", hosts=["r2"], target="daemon")
+    xml, path = create_file_guest(lab, "db")
+    assert lab.send_request("POST", "/v1/vms", {
+        "name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml, "initial_hosts": ["r1"]},
+        via="r1").is_ok
+    wait_for_owner_record(path)
+    assert run_hook(lab, "r2-h1", "removed", removed_xml).returncode == 0
+    assert "last written by VM db" in run_hook(lab, "r2-h1", "copy", xml).stderr

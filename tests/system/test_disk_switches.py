@@ -11,6 +11,7 @@ import pytest
 
 from journal_guests import (JournalGuest, create_nbd_overlay, make_nbd_snapshot_xml,
                             make_snapshot_command, serve_nbd_export)
+from known_issue import poll_condition
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -61,21 +62,53 @@ def test_migration_that_overlaps_a_snapshot_keeps_the_overlay(lab, order):
         guest.assert_no_lost_write()
 
 
-def test_definition_follows_a_switch_that_libvirtd_has_forgotten(lab):
-    start_journal_guest(guest := JournalGuest(lab, "db"))
+def create_overlay(guest):
     overlay = guest.create_path("overlay")
     subprocess.run(["qemu-img", "create", "-qu", "-fqcow2", "-Fraw", "-b", guest.image, overlay,
                     "8M"], check=True)
     overlay.chmod(0o666)
-    # The commands of a libvirtd that dies before it saves the result of its snapshot.
-    execute_qmp(lab, "blockdev-add", {
-        "driver": "qcow2", "node-name": "libvirt-2-format", "backing": None,
-        "file": {"driver": "file", "node-name": "libvirt-2-storage", "filename": str(overlay)}})
-    execute_qmp(lab, "blockdev-snapshot",
-                {"node": "libvirt-1-format", "overlay": "libvirt-2-format"})
+    return overlay
+
+
+def list_snapshot_commands(overlay):
+    """The commands of a libvirtd that dies before it saves the result of its snapshot."""
+    return [
+        ("blockdev-add", {
+            "driver": "qcow2", "node-name": "libvirt-2-format", "backing": None,
+            "file": {"driver": "file", "node-name": "libvirt-2-storage",
+                     "filename": str(overlay)}}),
+        ("blockdev-snapshot", {"node": "libvirt-1-format", "overlay": "libvirt-2-format"})]
+
+
+def forget_snapshot(guest, overlay):
+    lab = guest.lab
+    for command in list_snapshot_commands(overlay):
+        execute_qmp(lab, *command)
     guest.wait_for_writes()
     os.kill(lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"]), signal.SIGKILL)
+
+
+def test_definition_follows_a_switch_that_libvirtd_has_forgotten(lab):
+    start_journal_guest(guest := JournalGuest(lab, "db"))
+    forget_snapshot(guest, overlay := create_overlay(guest))
     wait_until(lambda: str(overlay) in (lab.get_vms()["db"].get("problem") or ""))
+    guest.assert_no_lost_write()
+
+
+def test_problem_advises_no_restart_until_a_forgotten_switch_is_stored(lab):
+    start_journal_guest(guest := JournalGuest(lab, "db"))
+    # The alias check cannot submit its request, and so withholds the overlay from the definition.
+    requests = lab.hosts["r1-h1"].runtime_directory / "list-requests"
+    wait_until(lambda: requests.rmdir() or requests.touch() or requests.is_file())
+    forget_snapshot(guest, overlay := create_overlay(guest))
+    wait_until(guest.image.with_suffix(".qfence-switch").exists)
+
+    def advises_restart():
+        return "vm restart" in lab.get_vms()["db"].get("problem", "")
+
+    assert not poll_condition(advises_restart, 2) and str(overlay) not in get_stored_xml(lab)
+    requests.unlink()
+    wait_until(advises_restart)
     guest.assert_no_lost_write()
 
 

@@ -1,24 +1,32 @@
-"""A VM restarts by itself after a snapshot or block job that cannot have switched its disk."""
+"""A VM restarts by itself after a snapshot or block job unless that may have switched its disk."""
 
+import json
 import os
 import signal
+import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from journal_guests import JournalGuest
+from journal_guests import JournalGuest, make_nbd_snapshot_xml, make_snapshot_command
 from known_issue import poll_condition
 from libvirt_guests import add_vm, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
-from test_disk_switches import start_journal_guest
+from test_disk_switches import create_overlay, list_snapshot_commands, start_journal_guest
 from test_running_domain import get_stored_xml, take_snapshot, wait_for_failover
 
 
 @pytest.fixture
 def lab(start_lab):
     return start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
+
+
+def add_qemu_option(xml, option, value):
+    return xml.replace("</domain>", f"""
+        <q:commandline xmlns:q='http://libvirt.org/schemas/domain/qemu/1.0'>
+        <q:arg value='{option}'/><q:arg value='{value}'/></q:commandline></domain>""")
 
 
 def kill_guest(lab):
@@ -70,10 +78,8 @@ def test_fails_over_during_a_block_job_that_is_not_ready(lab, job):
 def test_restarts_after_its_guest_ends_in_a_memory_snapshot(lab, option):
     guest = JournalGuest(lab, "db")
     (pages := guest.create_path("pages")).write_bytes(os.urandom(12 << 20))
-    add_vm(lab, "db", initial_hosts=["r1"], xml=guest.make_xml().replace("</domain>", f"""
-        <q:commandline xmlns:q='http://libvirt.org/schemas/domain/qemu/1.0'><q:arg value='-device'/>
-        <q:arg value='loader,file={pages},addr=0x200000,force-raw=on'/>
-        </q:commandline></domain>"""))
+    add_vm(lab, "db", initial_hosts=["r1"], xml=add_qemu_option(
+        guest.make_xml(), "-device", f"loader,file={pages},addr=0x200000,force-raw=on"))
     wait_for_state(lab, "db", "running")
     guest.wait_for_writes()
     # Nobody reads this pipe, so the transfer of the memory does not end.
@@ -89,3 +95,37 @@ def test_restarts_after_its_guest_ends_in_a_memory_snapshot(lab, option):
         epoch = kill_guest(lab)
     assert_recovery(guest, wait_for_start(lab, epoch))
     wait_until(lambda: "<mirror" not in get_stored_xml(lab))
+
+
+def send_qmp_commands(path, commands):
+    with socket.socket(socket.AF_UNIX) as monitor:
+        monitor.connect(str(path))
+        replies = map(json.loads, monitor.makefile())
+        for command, arguments in [("qmp_capabilities", {}), *commands]:
+            monitor.sendall(json.dumps({"execute": command, "arguments": arguments}).encode())
+            assert "return" in next(reply for reply in replies if {"return", "error"} & set(reply))
+
+
+def test_guest_that_ends_before_a_forgotten_switch_is_found_does_not_boot_its_old_image(lab):
+    guest = JournalGuest(lab, "db")
+    monitor = guest.create_path("qmp")
+    add_vm(lab, "db", initial_hosts=["r1"], xml=add_qemu_option(
+        guest.make_xml(), "-qmp", f"unix:{monitor},server=on,wait=off"))
+    wait_for_state(lab, "db", "running")
+    libvirtd_pid = lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"])
+    with ThreadPoolExecutor() as executor:
+        # libvirtd stops within a snapshot, and the test sends the rest of its commands.
+        with socket.create_server(("127.0.0.1", 0)) as server:
+            server.settimeout(60)
+            executor.submit(run_virsh, lab, "r1-h1", make_snapshot_command("db"),
+                            xml=make_nbd_snapshot_xml(server.getsockname()[1]))
+            with server.accept()[0]:
+                os.kill(libvirtd_pid, signal.SIGSTOP)
+        try:
+            send_qmp_commands(monitor, list_snapshot_commands(create_overlay(guest)))
+            guest.wait_for_writes()
+            epoch = kill_guest(lab)
+        finally:
+            os.kill(libvirtd_pid, signal.SIGKILL)
+    vm = wait_for_start(lab, epoch)
+    assert vm["state"] == "error" and "top image is uncertain" in vm["reason"]

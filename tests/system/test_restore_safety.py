@@ -13,6 +13,17 @@ from qfence_lab.live import wait_until
 pytestmark = pytest.mark.xdist_group("restore")
 
 
+def start_guest_with_pending_removal(lab):
+    xml, image = create_file_guest(lab, "pending")
+    add_vm(lab, "pending", xml.replace("</devices>", f"""<disk type='file'><target dev='vdb'/>
+        <source file='{create_file_guest(lab, "data")[1]}'/></disk></devices>"""))
+    wait_for_state(lab, "pending", "running")
+    assert lab.send_request("POST", "/v1/vms/apply", {"vms": [{
+        "name": "pending", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]}).is_ok
+    record = image.parent / ".qfence-disks/pending"
+    wait_until(lambda: record.exists() and "pending definition" in record.read_text())
+
+
 @pytest.fixture(scope="module")
 def restored_lab(start_module_lab, tmp_path_factory):
     """After the backup, db was copied, diskless got a disk, and web was left as it was."""
@@ -25,6 +36,7 @@ def restored_lab(start_module_lab, tmp_path_factory):
         xml, image = create_file_guest(lab, name)
         add_vm(lab, name, xml, initial_hosts=["r1"], max_restart=0, max_relocate=0)
         wait_for_state(lab, name, "running")
+    start_guest_with_pending_removal(lab)
     assert lab.run_cli("cluster", "backup", tmp_path / "backup").returncode == 0
     copy, record = image.with_suffix(".copy"), image.parent / ".qfence-disks/db"
     run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", copy, "--wait", "--pivot")
@@ -50,6 +62,10 @@ def test_restore_starts_only_the_vm_whose_disks_the_backup_knows(restored_lab):
     wait_for_state(restored_lab, "web", "running")
     reason = wait_for_state(restored_lab, "db", "error")["reason"]
     assert "last wrote" in reason and "db.copy" in reason
+
+
+def test_restore_of_a_current_backup_starts_a_vm_with_a_pending_change(restored_lab):
+    wait_for_state(restored_lab, "pending", "running")
 
 
 @mark_known_issue("a VM without an image file has no disk record")

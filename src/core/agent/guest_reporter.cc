@@ -8,6 +8,7 @@
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/guests/migration_abort.h"
+#include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
 
@@ -54,6 +55,10 @@ InstanceAttributes make_guest_attributes(const ClusterState& state, const Host& 
   attributes.emplace(guest_attribute::kLostStorage, has_lost_storage(state, vm, host) ? "1" : "0");
   attributes.emplace(guest_attribute::kGuestTimeout, std::to_string(spec.guest_timeout_ms()));
   attributes.emplace(guest_attribute::kMinUptime, std::to_string(was_hung ? interval_ms : 0));
+  const std::string& latest_xml = vm.get_latest_spec().libvirt_xml();
+  attributes.emplace(
+      guest_attribute::kPendingImages,
+      latest_xml == spec.libvirt_xml() ? "" : compute_image_digest(latest_xml, vm.get_name()));
   if (vm.origin == InstanceOrigin::kMigration) {
     attributes.emplace(guest_attribute::kSourceDevices, extract_devices(spec.libvirt_xml()));
   }

@@ -4,6 +4,7 @@
 
 #include "formats/domain_xml/definition.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
 namespace {
@@ -189,6 +190,17 @@ tl::unexpected<Error> make_obsolete_image_error(const std::string& identity) {
                     "told from an image that does; name the new "
                     "image in libvirt_xml, or remove its <{}> to discard them",
                     identity, kObsoleteImageElement);
+}
+
+std::string compute_image_digest(const std::string& xml, const std::string& vm_name) {
+  std::string text;
+  for (const WritableDisk& disk : list_writable_disks(xml, vm_name, false)) {
+    text += "top " + disk.identity + "\n";
+  }
+  for (const std::string& identity : list_obsolete_images(parse_xml(xml))) {
+    text += "obsolete " + identity + "\n";
+  }
+  return derive_uuid(text);
 }
 
 Status check_replacement(const std::string& stored_xml, const std::string& new_xml,

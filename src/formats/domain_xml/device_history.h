@@ -39,6 +39,9 @@ void remove_obsolete_image(pugi::xml_document& document, const std::string& iden
 std::vector<std::string> list_obsolete_images(const pugi::xml_document& document);
 tl::unexpected<Error> make_obsolete_image_error(const std::string& identity);
 
+// Returns a text that is equal for two definitions with the same top images and obsolete images.
+std::string compute_image_digest(const std::string& xml, const std::string& vm_name);
+
 // Fails if new_xml was written before a change of stored_xml's devices, and would undo it.
 Status check_replacement(const std::string& stored_xml, const std::string& new_xml,
                          const std::string& vm_name = "",

@@ -42,6 +42,9 @@ inline constexpr const char* kDetach = "detach";
 // has left.
 inline constexpr std::string_view kSourceDevices = "source_devices";
 
+// Set by the daemon: compute_image_digest() of the VM's pending libvirt_xml, or empty.
+inline constexpr std::string_view kPendingImages = "pending_images";
+
 // Set by the daemon for both sides of a migration that is to be aborted: its target's epoch.
 inline constexpr std::string_view kCancelledMigration = "cancelled_migration";
 

@@ -7,23 +7,14 @@ from contextlib import suppress
 
 import pytest
 
+from journal_guests import JournalGuest, make_nbd_source, serve_nbd_export
 from known_issue import check_promise, mark_known_issue, poll_condition
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
 from qfence_lab.processes import read_proc_file, send_signal
-from test_disk_aliases import wait_for_list_entry
+from test_disk_aliases import create_link, enable_hot_plug
 from test_running_domain import get_stored_xml, run_hook, start_guest
-
-
-def enable_hot_plug(xml):
-    return xml.replace("<os>", "<features><acpi/></features><os>")
-
-
-def remove_image_lock(lab, path):
-    """A new file at `path` has no image lock, like a block device that another host writes."""
-    path.unlink()
-    create_file_guest(lab, path.stem)
 
 
 def poll_for_start(lab, previous_epoch):
@@ -31,66 +22,32 @@ def poll_for_start(lab, previous_epoch):
                           and vm["epoch"] > previous_epoch, 8)
 
 
-def create_link(path):
-    link = path.with_suffix(".link")
-    link.symlink_to(path)
-    return link
-
-
-@mark_known_issue("a block job onto another VM's disk keeps writing it")
-def test_block_copy_does_not_overwrite_the_disk_of_another_vm(start_guest_lab):
+@mark_known_issue("a block job onto another VM's network disk keeps writing it")
+def test_block_copy_does_not_overwrite_the_network_disk_of_another_vm(start_guest_lab):
     lab = start_guest_lab()
-    _, path = start_guest(lab)
-    add_vm(lab, "web", create_file_guest(lab, "web")[0], initial_hosts=["r2"])
-    wait_for_state(lab, "web", "running")
-    wait_for_list_entry(lab, "managed-domains", path)
-    remove_image_lock(lab, path)
-    path.write_bytes(content := b"d" * path.stat().st_size)
-    with suppress(subprocess.CalledProcessError):
-        run_virsh(lab, "r2-h1", "blockcopy", "web", "vda", path, "--reuse-external",
-                  "--format", "raw")
-    check_promise(not poll_condition(lambda: path.read_bytes() != content, 5))
+    _, source = start_guest(lab)
+    path = source.with_name("unit")
+    path.write_bytes(content := b"d" * source.stat().st_size)
+    with serve_nbd_export(path) as (_, port):
+        disk = f"""<disk type='network'><driver type='raw'/>{make_nbd_source(port)}
+            <target dev='vda'/></disk>"""
+        add_vm(lab, "web", make_domain_xml("web", disk), initial_hosts=["r2"])
+        wait_for_state(lab, "web", "running")
+        with suppress(subprocess.CalledProcessError):
+            run_virsh(lab, "r1-h1", "blockcopy db vda --xml /dev/stdin --reuse-external", xml=disk)
+        check_promise(not poll_condition(lambda: path.read_bytes() != content, 5))
 
 
-@mark_known_issue("two hot-plugs of one disk are not compared until one of them is stored")
-def test_simultaneous_hot_plugs_give_a_disk_one_writer(start_guest_lab):
-    lab = start_guest_lab(5)
-    _, path = create_file_guest(lab, "data")
-    guests = [("db", "r1-h1", path), ("web", "r2-h1", create_link(path))]
-    for name, host, _ in guests:
-        add_vm(lab, name, enable_hot_plug(make_domain_xml(name, "")), initial_hosts=[host])
-        wait_for_state(lab, name, "running")
-    for name, host, source in guests:
-        lab.inject("crash", hosts=[host], target="daemon")
-        remove_image_lock(lab, path)
-        run_virsh(lab, host, "attach-disk", name, source, "vda")
-    poll_condition(lambda: run_virsh(lab, "r2-h1", "domstate", "web") == ["paused"], 2)
-    lab.inject("restart", hosts=["r1", "r2"])
-    check_promise(not poll_condition(lambda: all(
-        str(source) in lab.get_json(f"/v1/vms/{name}", via="r3")["spec"]["libvirt_xml"]
-        and run_virsh(lab, host, "domstate", name) == ["running"]
-        for name, host, source in guests), 8))
-
-
-@mark_known_issue("the hook admits every domain if it cannot read its files")
-@pytest.mark.parametrize("file_name", ["state/managed-domains", "qfenced.toml"])
-def test_hook_refuses_a_copy_although_a_file_is_damaged(start_guest_lab, file_name):
-    lab = start_guest_lab()
-    xml, path = start_guest(lab)
-    wait_for_list_entry(lab, "managed-domains", path)
-    lab.inject("crash", hosts=["r2"], target="daemon")
-    assert run_hook(lab, "r2-h1", "copy", xml).returncode
-    (lab.hosts["r2-h1"].state_directory.parent / file_name).write_text("damaged")
-    check_promise(run_hook(lab, "r2-h1", "copy", xml).returncode)
-
-
-@mark_known_issue("outside a datastore, the hook admits a copy of a VM that its host has not seen")
+@mark_known_issue("on an undeclared SAN, the hook admits a copy of a VM that its host has not seen")
 def test_hook_refuses_a_copy_of_a_vm_that_was_added_while_its_daemon_was_down(start_guest_lab):
     lab = start_guest_lab()
     host = next(host for host in ("r2-h1", "r3-h1") if host != lab.get_leader())
     lab.inject("crash", hosts=[host], target="daemon")
-    xml, _ = start_guest(lab)
-    check_promise(run_hook(lab, host, "copy", xml).returncode)
+    guest = JournalGuest(lab, "db")
+    with serve_nbd_export(guest.image) as (_, port):
+        add_vm(lab, "db", guest.make_xml(port), initial_hosts=["r1"])
+        wait_for_state(lab, "db", "running")
+        check_promise(run_hook(lab, host, "copy", guest.make_xml(port)).returncode)
 
 
 @mark_known_issue("a refused copy deletes the TPM state of a VM that is not running")

@@ -45,13 +45,3 @@ def test_restore_notices_a_block_copy_whose_record_was_not_written(lab, tmp_path
     lab.inject("crash", hosts=["r1"])
     record_path.write_bytes(old_record)  # As a read-only or unreachable directory leaves it.
     check_promise(restore_guest(lab, tmp_path) == "error")
-
-
-@mark_known_issue("a restore takes the pending removal of a disk for a lost change")
-def test_restore_of_a_current_backup_starts_a_vm_with_a_pending_change(lab, tmp_path):
-    xml, _ = start_guest_with_second_disk(lab)
-    assert lab.send_request("POST", "/v1/vms/apply", {"vms": [{
-        "name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml, "max_restart": 0,
-        "max_relocate": 0}]}).is_ok
-    run_checked(lab, "cluster", "backup", tmp_path / "backup")
-    check_promise(restore_guest(lab, tmp_path) == "running")

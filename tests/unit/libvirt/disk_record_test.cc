@@ -6,7 +6,9 @@
 #include <csignal>
 
 #include "base/os/files.h"
+#include "formats/domain_xml/device_history.h"
 #include "formats/nbd/epoch_generation.h"
+#include "libvirt/alias_checker.h"
 
 namespace qfence {
 namespace {
@@ -62,6 +64,48 @@ TEST_F(DiskRecordTest, RestoredVmRefusesADiskThatMovedToAnotherVm) {
   EXPECT_THAT(get_refusal(make_xml({"a", "b"})), testing::HasSubstr("VM web last wrote"));
   EXPECT_EQ(get_refusal(make_xml({"a", "b"}, "<shareable/>")), "");
   EXPECT_EQ(get_refusal(make_xml({"a", "c"})), "");
+}
+
+TEST_F(DiskRecordTest, RestoredVmRefusesADiskThatAnotherVmGotAfterItsLastRun) {
+  const std::string xml = make_xml({"a"});
+  ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch));
+  ASSERT_TRUE(write_disk_records(xml, xml, "web", kOriginalEpoch));
+  EXPECT_THAT(get_refusal(xml), testing::HasSubstr("VM web last wrote"));
+  EXPECT_TRUE(check_disk_records(xml, "web", kRestoredEpoch));
+}
+
+TEST_F(DiskRecordTest, RestoredVmRefusesTheBaseOfAnotherVmsOverlay) {
+  const std::string xml = make_xml({"a/base"});
+  const std::string clone =
+      make_xml({"b/overlay"}, "<backingStore>" + create_source("a/base") + "</backingStore>");
+  ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch));
+  ASSERT_TRUE(write_disk_records(clone, clone, "web", kOriginalEpoch));
+  EXPECT_THAT(get_refusal(xml), testing::HasSubstr("VM web had an overlay on"));
+}
+
+TEST_F(DiskRecordTest, RestoredVmMayLackOnlyTheDisksThatItsPendingDefinitionLacked) {
+  const std::string xml = make_xml({"a", "b"});
+  ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch,
+                                 {.pending_digest = compute_image_digest(make_xml({"a"}), "db")}));
+  EXPECT_EQ(get_refusal(make_xml({"a"})), "");
+  EXPECT_NE(get_refusal(make_xml({"a", "former-b"})), "");
+  ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch));
+  EXPECT_NE(get_refusal(make_xml({"a"})), "") << "the pending change was withdrawn";
+}
+
+TEST_F(DiskRecordTest, OwnerRecordRevealsTheAliasOfAPathThatHangs) {
+  const std::string xml = make_xml({"a"});
+  ASSERT_TRUE(write_disk_records(xml, xml, "web", kOriginalEpoch));
+  std::promise<void> recovery;
+  const AliasChecker checker({{"web", {"/hung/a"}}}, [future = recovery.get_future().share()](
+                                                         const std::filesystem::path& path) {
+    if (path == "/hung/a") {
+      future.wait();
+    }
+    return find_storage_object(path);
+  });
+  EXPECT_FALSE(checker.check_domain(xml));
+  EXPECT_TRUE(checker.check_domain(make_xml({"b"})));
 }
 
 TEST_F(DiskRecordTest, FailedWriteInvalidatesTheObsoleteRecord) {

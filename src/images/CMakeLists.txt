@@ -1,0 +1,1 @@
+qfence_add_library(images qfence_os)
