@@ -84,7 +84,6 @@ Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
   return processes;
 }
 
-// Destroys a domain that an interrupted launch left, and refuses to replace any other.
 Status clear_domain_name(const LibvirtDriverOptions& options) {
   const Result<LibvirtDomain> domain = find_domain_with_retry(options);
   const Result<std::string> xml =
@@ -92,22 +91,7 @@ Status clear_domain_name(const LibvirtDriverOptions& options) {
   if (!xml) {
     return xml.error().code == ErrorCode::kNotFound ? Status() : tl::unexpected(xml.error());
   }
-  const bool is_persistent = virDomainIsPersistent(domain->get()) != 0;
-  if (is_persistent && virDomainIsActive(domain->get()) == 0) {
-    return make_error(
-        ErrorCode::kConflict,
-        "domain {0} has a persistent definition on host {1}, which could start a "
-        "second copy; run there: virsh undefine --managed-save --keep-nvram --keep-tpm {0}",
-        options.name, options.owner.host);
-  }
-  if (is_persistent || !get_managed_epoch(*xml).is_set()) {
-    return make_error(ErrorCode::kConflict,
-                      "{2}an unmanaged domain {0} runs on host {1}; stop it, or add the VM with "
-                      "adopt_host = \"{1}\"",
-                      options.name, options.owner.host, failure_prefix::kUnsafeStart);
-  }
-  virDomainDestroy(domain->get());
-  return {};
+  return destroy_leftover_domain(options, *domain, *xml);
 }
 
 // Opening an image blocks while a dead host has an NFS delegation on it. That is a lock like
@@ -130,6 +114,31 @@ Result<std::vector<FileDescriptor>> evict_predecessor_with_timeout(const std::st
 }
 
 }  // namespace
+
+Status destroy_leftover_domain(const LibvirtDriverOptions& options, const LibvirtDomain& domain,
+                               const std::string& xml) {
+  const int persistence = virDomainIsPersistent(domain.get());
+  // libvirtd removes the previous instance's domain some time after its QEMU has exited.
+  if (const Status status = check_call(persistence, "examine the domain"); !status) {
+    return status.error().code == ErrorCode::kNotFound ? Status() : status;
+  }
+  const bool is_persistent = persistence != 0;
+  if (is_persistent && virDomainIsActive(domain.get()) == 0) {
+    return make_error(
+        ErrorCode::kConflict,
+        "domain {0} has a persistent definition on host {1}, which could start a "
+        "second copy; run there: virsh undefine --managed-save --keep-nvram --keep-tpm {0}",
+        options.name, options.owner.host);
+  }
+  if (is_persistent || !get_managed_epoch(xml).is_set()) {
+    return make_error(ErrorCode::kConflict,
+                      "{2}an unmanaged domain {0} runs on host {1}; stop it, or add the VM with "
+                      "adopt_host = \"{1}\"",
+                      options.name, options.owner.host, failure_prefix::kUnsafeStart);
+  }
+  virDomainDestroy(domain.get());
+  return {};
+}
 
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                               const std::string& stored_xml, const std::string& xml) {

@@ -5,10 +5,16 @@
 // is interrupted at any point cannot leave a writer behind.
 
 #include "base/os/process.h"
+#include "libvirt/connection.h"
 #include "libvirt/control_channel.h"
 #include "libvirt/options.h"
 
 namespace qfence {
+
+// Destroys a domain that an interrupted launch left, and refuses to replace any other. `domain` may
+// have ended since `xml` was read.
+Status destroy_leftover_domain(const LibvirtDriverOptions& options, const LibvirtDomain& domain,
+                               const std::string& xml);
 
 // Creates a paused transient domain from `xml`, the result of prepare_launch_xml(stored_xml).
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
