@@ -12,6 +12,7 @@
 #include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
+#include "formats/domain_xml/writable_disks.h"
 #include "formats/nbd/epoch_generation.h"
 #include "images/image_owner.h"
 #include "libvirt/switch_markers.h"
