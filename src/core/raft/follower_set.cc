@@ -113,6 +113,10 @@ void FollowerSet::clear_joining_voter_if_recovered(HostId follower) {
 }
 
 DiskTrust FollowerSet::get_responsive_trust(HostId voter) const {
+  if (const auto found = replicators_.find(voter);
+      found != replicators_.end() && !found->second.has_recent_contact()) {
+    return DiskTrust::kIncomplete;
+  }
   return find_responsive_disk(voter).value_or(DiskStatus()).trust;
 }
 

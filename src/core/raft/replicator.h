@@ -50,13 +50,15 @@ class Replicator {
   bool is_responsive() const {
     return context_.now < contact_time_ + context_.get_election_timeout();
   }
+  // During an expected stall, a responsive follower may have failed long ago.
+  bool has_recent_contact() const { return context_.now < contact_time_ + get_unstalled_timeout(); }
   // How long the follower has answered without receiving any of the data that it lacks.
   Duration get_stall_duration() const { return contact_time_ - progress_time_; }
   bool is_stalled() const {
-    return is_responsive() && get_stall_duration() > 3 * context_.get_election_timeout();
+    return has_recent_contact() && get_stall_duration() > 3 * get_unstalled_timeout();
   }
   bool lacks_progress_since(MonotonicTime time) const {
-    return has_responded() && is_responsive() && progress_time_ < time &&
+    return has_responded() && has_recent_contact() && progress_time_ < time &&
            received_index_ < context_.log.get_last_index();
   }
   bool has_responded() const { return boot_id_.has_value(); }
@@ -84,6 +86,9 @@ class Replicator {
     bool awaits_response = false;
   };
 
+  Duration get_unstalled_timeout() const {
+    return context_.get_election_timeout() - context_.expected_stall;
+  }
   void handle_new_boot(std::uint64_t boot_id);
   void update_send_position(const raft_pb::AppendResponse& response);
   bool needs_snapshot() const { return next_index_ <= context_.log.get_base_index(); }

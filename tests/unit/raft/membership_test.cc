@@ -102,5 +102,15 @@ TEST(MembershipTest, AbsentJoinerDoesNotCompleteColdQuorumWithStaleDisk) {
   EXPECT_LT(cluster.get_host(cluster.leader).applied_index, index);
 }
 
+TEST(MembershipTest, ExpectedStallDoesNotMakeADeadVoterCountForAChange) {
+  RaftCluster cluster({.voter_count = 3});
+  const HostId leader = cluster.wait_for_convergence(cluster.list_voters());
+  const HostList followers = cluster.list_voters_except({leader});
+  cluster.crash_hosts({followers[0]});
+  cluster.advance_time(5s);
+  cluster.get_node(leader).set_expected_stall(10s);
+  EXPECT_FALSE(cluster.propose_voters(leader, cluster.list_voters_except({followers[1]})));
+}
+
 }  // namespace
 }  // namespace qfence
