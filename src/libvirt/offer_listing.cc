@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <pugixml.hpp>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -26,7 +27,12 @@ OfferNames list_object_names(virConnect* connection,
   Object** objects = nullptr;
   const int count = list_all(connection, &objects, flags);
   if (count < 0) {
-    return std::nullopt;
+    // A domain's start needs the same driver, so a host without it has none of these objects.
+    const int code = virGetLastErrorCode();
+    const bool lacks_driver = (code == VIR_ERR_NO_SUPPORT || code == VIR_ERR_NO_CONNECT ||
+                               code == VIR_ERR_SYSTEM_ERROR) &&
+                              virConnectIsAlive(connection) == 1;
+    return lacks_driver ? OfferNames(std::in_place) : std::nullopt;
   }
   const std::unique_ptr<void, decltype(&std::free)> array(static_cast<void*>(objects), std::free);
   std::set<std::string> names;
@@ -37,7 +43,24 @@ OfferNames list_object_names(virConnect* connection,
   return names;
 }
 
+// libvirt does not tell that of a private secret, and would log each attempt.
+bool lacks_value(virSecret* secret) {
+  const std::unique_ptr<char, decltype(&std::free)> xml(virSecretGetXMLDesc(secret, 0), std::free);
+  pugi::xml_document document;
+  if (!xml || !document.load_string(xml.get()) ||
+      document.child("secret").attribute("private").as_bool()) {
+    return false;
+  }
+  std::size_t size = 0;
+  const std::unique_ptr<void, decltype(&std::free)> value(virSecretGetValue(secret, &size, 0),
+                                                          std::free);
+  return !value && virGetLastErrorCode() == VIR_ERR_NO_SECRET;
+}
+
 std::set<std::string> get_secret_names(virSecret* secret) {
+  if (lacks_value(secret)) {
+    return {};
+  }
   std::array<char, VIR_UUID_STRING_BUFLEN> uuid{};
   virSecretGetUUIDString(secret, uuid.data());
   const char* usage = virSecretGetUsageID(secret);
@@ -80,12 +103,21 @@ bool has_qemu_hook() {
   return std::filesystem::exists("/etc/libvirt/hooks/qemu", error);
 }
 
-void print_offer_kind(std::string_view kind, const OfferNames& names) {
+void print_offer_kind(const std::vector<std::string>& queries, std::string_view kind,
+                      const OfferNames& names) {
   constexpr std::size_t kMaxNameCount = 512;  // Bounds the replicated state.
   if (names && names->size() <= kMaxNameCount) {
     fmt::print("{}\n", kind);
     for (const std::string& name : *names) {
       fmt::print("{} {}\n", kind, name);
+    }
+  } else if (names) {
+    const auto is_lacked = [&](const std::string& query) {
+      return get_offer_kind(query) == kind && !names->contains(query.substr(query.find(' ') + 1));
+    };
+    for (const std::string& query :
+         queries | std::views::filter(is_lacked) | std::views::take(kMaxNameCount)) {
+      fmt::print("{}{}\n", kLackedOfferPrefix, query);
     }
   }
 }
@@ -96,33 +128,35 @@ Status print_offers(const LibvirtDriverOptions& options) {
   const Result<LibvirtConnection> owner = open_connection(options.uri);
   virConnect* connection = owner ? owner->get() : nullptr;
   constexpr std::size_t kMaxQueryBytes = 64 << 20;
-  print_probed_offers(connection,
-                      parse_offers(read_file(options.queries_path, kMaxQueryBytes).value_or("")),
-                      has_qemu_hook());
+  const std::vector<std::string> queries =
+      parse_offers(read_file(options.queries_path, kMaxQueryBytes).value_or(""));
+  print_probed_offers(connection, queries, has_qemu_hook());
   if (!has_qemu_hook()) {  // A hook may allocate a domain's huge pages when the domain starts.
     print_memory_pools(options.reserved_memory_mib);
   }
   if (connection == nullptr) {
     return {};  // A directory stays local while libvirtd is down.
   }
-  print_offer_kind(offer_kind::kMachine, list_capabilities(connection, "/*/guest//machine"));
-  print_offer_kind(offer_kind::kDomainType,
+  print_offer_kind(queries, offer_kind::kMachine,
+                   list_capabilities(connection, "/*/guest//machine"));
+  print_offer_kind(queries, offer_kind::kDomainType,
                    list_capabilities(connection, "/*/guest//domain/@type"));
-  print_offer_kind(offer_kind::kSecret, list_object_names(connection, virConnectListAllSecrets, 0,
-                                                          virSecretFree, get_secret_names));
   print_offer_kind(
-      offer_kind::kNetwork,
+      queries, offer_kind::kSecret,
+      list_object_names(connection, virConnectListAllSecrets, 0, virSecretFree, get_secret_names));
+  print_offer_kind(
+      queries, offer_kind::kNetwork,
       list_object_names(
           connection, virConnectListAllNetworks, VIR_CONNECT_LIST_NETWORKS_ACTIVE, virNetworkFree,
           [](virNetwork* network) { return std::set<std::string>{virNetworkGetName(network)}; }));
-  print_offer_kind(offer_kind::kPool,
+  print_offer_kind(queries, offer_kind::kPool,
                    list_object_names(connection, virConnectListAllStoragePools,
                                      VIR_CONNECT_LIST_STORAGE_POOLS_ACTIVE, virStoragePoolFree,
                                      [](virStoragePool* pool) {
                                        return std::set<std::string>{virStoragePoolGetName(pool)};
                                      }));
   // A hook may create a domain's bridge when the domain starts.
-  print_offer_kind(offer_kind::kBridge, has_qemu_hook() ? OfferNames() : list_bridges());
+  print_offer_kind(queries, offer_kind::kBridge, has_qemu_hook() ? OfferNames() : list_bridges());
   return {};
 }
 

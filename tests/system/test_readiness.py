@@ -18,6 +18,19 @@ def test_listing_has_the_networks_and_pools_of_the_libvirt_test_driver(tmp_path)
             "storage-pool default-pool"} <= set(offers.splitlines())
 
 
+def test_listing_reports_needed_objects_of_kinds_that_cannot_be_listed(tmp_path):
+    # The test driver has no secret driver, and these are too many networks to list.
+    (tmp_path / "node.xml").write_text("<node>" + "".join(
+        f"<network><name>net-{index}</name></network>" for index in range(600)) + "</node>")
+    (tmp_path / "queries").write_text("network net-7\nnetwork absent")
+    offers = subprocess.run(
+        [get_program_path("qfence-libvirt"), "--uri", f"test://{tmp_path}/node.xml",
+         "--lock-directory", tmp_path, "list-offers", f"--queries={tmp_path}/queries"],
+        check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    assert {offer for offer in offers if offer.startswith(("no ", "secret"))} == {
+        "no network absent", "secret"}
+
+
 def test_listing_reports_one_shared_root_for_the_directories_below_a_link(tmp_path):
     (tmp_path / "link").symlink_to("/proc/tty")  # procfs stands for a file server.
     queries = [f"directory {tmp_path}", *(f"directory {tmp_path}/link/{n}" for n in range(3200))]
