@@ -4,7 +4,8 @@
 - **How it showed:** At 99% of both resources, 662 VMs were placed of a bound of 673. An odd cycle of 65 rack anti-affinity rules
   is accepted in two racks.
 - **Cause:** Bin packing and graph coloring are NP-hard, so a search that ends in bounded time misses some instances.
-- **Fix:** None, and none was tried in this round; placement-solver.md has the earlier attempts. Refusing every undecided rule set
-  would refuse valid large ones.
-- **Test:** `KnownPlacementBugTest.ContradictionAmongMoreThan64VmsIsAccepted`, an expected failure. The packing benchmark measures
+- **Fix:** For rules, in part. The search covers 1,000 connected VMs instead of 64, omits those with more domains than peers, and takes the others
+  breadth-first, which decides two racks without backtracking. Refusing every undecided rule set would refuse valid ones. The packing is unchanged;
+  placement-solver.md has the earlier attempts.
+- **Test:** `LargeRuleSetTest` failed before. `KnownPlacementBugTest.ContradictionBeyondTheSearchBudgetIsRefused` is expected to fail. The packing benchmark measures
   the other gap.

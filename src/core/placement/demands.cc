@@ -22,6 +22,18 @@ void add_expected_demands(const ClusterState& state, const Host& host,
   }
 }
 
+// A VM that the planner has stopped without a destination is queued once that stop ends.
+void add_stopping_demands(const PlanContext& context, std::vector<Demand>& demands) {
+  for (const VmId id : context.state.list_vm_ids(VmState::kStopping)) {
+    const Vm& vm = *context.state.find_vm(id);
+    const Host& host = *context.state.find_host(vm.host);
+    if ((host.is_leaving || vm.cause == VmCause::kPreempted) && context.is_reachable(host) &&
+        vm.is_active() && !vm.target_host.is_set() && !vm.is_overdue()) {
+      demands.push_back({&vm, DemandKind::kExpected});
+    }
+  }
+}
+
 // A voluntary move does not stop a VM that could not start again.
 bool needs_dependencies(const Demand& demand) {
   return demand.vm->awaits_start() ||
@@ -130,6 +142,9 @@ std::vector<Demand> collect_demands(PlanContext& context,
     }
   }
   remove_blocked_demands(context, queued_vms, demands);
+  if (!demands.empty()) {
+    add_stopping_demands(context, demands);
+  }
   for (const Host& host : state.get_hosts()) {
     if (!demands.empty() && context.is_fence_expected(host) && !restart.is_host_awaited(host)) {
       add_expected_demands(state, host, demands);

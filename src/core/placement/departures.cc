@@ -37,7 +37,9 @@ bool is_kept_by_migration_failure(const Vm& vm) {
 bool awaits_unusable_host(const PlanContext& context, const Vm& vm) {
   const ClusterState& state = context.state;
   const bool is_any_host_awaited = std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+    // A disarmed cluster never revokes a silent host.
     return host.id != vm.host && host.state == HostState::kOnline &&
+           !context.health.absent_hosts.contains(host.id) &&
            (!context.is_reachable(host) || context.health.lagging_hosts.contains(host.id));
   });
   return is_any_host_awaited &&

@@ -63,6 +63,19 @@ KeptHosts collect_kept_hosts(const Placement& placement) {
   return kept_hosts;
 }
 
+KeptHosts collect_claimed_hosts(const Placement& placement) {
+  KeptHosts claimed_hosts;
+  for (std::size_t index = 0; index < placement.solution.size(); ++index) {
+    const Demand& demand = placement.problem.demands[index];
+    if (const HostIndex host = placement.claims[index]; host != kNoHost &&
+                                                        placement.solution[index] == kNoHost &&
+                                                        demand.kind != DemandKind::kExpected) {
+      claimed_hosts[demand.vm->id] = placement.problem.hosts[host].record->id;
+    }
+  }
+  return claimed_hosts;
+}
+
 // A VM whose dependency gets no host must hold no capacity, so the problem is solved again.
 Placement place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mover,
                         std::vector<Demand> demands, const KeptHosts& kept_hosts) {
@@ -181,11 +194,13 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
   mover.continue_group_migrations();
   VmIdSet placed_vms;
   VmIdSet claiming_vms;
+  KeptHosts claimed_hosts;
   std::vector<StartCandidate> candidates;
   if (!demands.empty()) {
     ProblemBuilder builder(context);
     Placement placement = place_demands(context, builder, mover, std::move(demands), kept_hosts);
     kept_hosts = collect_kept_hosts(placement);
+    claimed_hosts = collect_claimed_hosts(placement);
     if (!kept_hosts.empty()) {
       defer_lower_priority_demands(placement);
     }
@@ -195,6 +210,7 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
   } else if (!context.is_any_fence_expected()) {
     kept_hosts.clear();
   }
+  context.result.hints.claimed_hosts = std::move(claimed_hosts);
   if (!departures.empty()) {
     for (const Departure& departure : departures) {
       if (departure.vm->host.is_set() && !placed_vms.contains(departure.vm->id)) {

@@ -23,7 +23,7 @@ struct HostHealth {
   std::set<HostId> hosts_without_service_link;
   std::set<HostId> service_handover_hosts;  // Their VMs must leave.
   std::set<HostId> live_hosts;              // Some voter hears them, whatever their state.
-  // Silent for kAbsenceTimeout, so no VM waits for them after a restart of the cluster.
+  // Silent for kAbsenceTimeout, so no VM waits for their return.
   std::set<HostId> absent_hosts;
   // The shortest lease that each live or online host's watchdog device permits; empty if unknown.
   std::map<HostId, std::optional<Duration>> min_leases;
@@ -49,6 +49,7 @@ struct PlanHints {
   // Where capacity was kept for the VMs of hosts that were about to be fenced. The hosts of one
   // failure so recover by one solution, although they are fenced in waves.
   KeptHosts kept_hosts;
+  KeptHosts claimed_hosts;                // Where room is being made for a VM.
   std::int64_t next_rebalance_ms = 0;     // Until then, auto_rebalance looks for no move.
   HostId leader;                          // It gets fewer starts in a recovery.
   bool ignores_migration_limits = false;  // Only for a prediction.

@@ -87,12 +87,16 @@ class RoomMaker {
         solution_(solution),
         packing_(problem),
         released_(problem.hosts.size()),
-        unplanned_(problem.hosts.size()) {
+        unplanned_(problem.hosts.size()),
+        claimed_(problem.hosts.size()) {
     std::ranges::transform(problem.hosts, unplanned_.begin(), &ProblemHost::free);
     unreserved_ = unplanned_;
     for (std::size_t index = 0; index < solution.size(); ++index) {
       problem.demands[index].visit_vms([&](const Vm& vm) { taken_vms_.insert(vm.id); });
       plan_demand(index, solution[index], kNoHost);
+      if (const HostIndex host = find_earlier_claim(problem.demands[index]); host != kNoHost) {
+        claimed_[host] += problem.demands[index].size;
+      }
       if (const auto members =
               state_.get_rule_set().get_affinity_group(problem.demands[index].vm->id);
           !members.empty() && problem.demands[index].is_for_stopped_vm()) {
@@ -128,10 +132,17 @@ class RoomMaker {
       const HostIndex lost_host = std::exchange(host, find_unclaimed_host(demand));
       plan_demand(index, host, lost_host);
     }
+    // Capacity that was freed for a later demand would have to be freed for it again.
+    const HostIndex claim = renew_claim(demand);
+    if (claim != kNoHost &&
+        (host == kNoHost || !demand.size.fits_in(get_available(host) - claimed_[host]))) {
+      const HostIndex lost_host = std::exchange(host, can_place(demand, claim) ? claim : kNoHost);
+      plan_demand(index, host, lost_host);
+    }
     if (host != kNoHost) {
       unreserved_[host] -= demand.size;
     } else if (needs_room(context_, demand)) {
-      host = claim_host(demand);
+      host = claim != kNoHost ? claim : claim_host(demand);
     }
     if (host != kNoHost) {
       packing_.move_group(demand.group_index, kNoHost);
@@ -148,6 +159,29 @@ class RoomMaker {
   // What the host has for the current demand, once the stops and migrations have ended.
   Resources get_available(HostIndex host) const {
     return packing_.get_host(host).free + released_[host];
+  }
+
+  // Without preemption, an exchange of two claims stops no VM.
+  HostIndex find_earlier_claim(const Demand& demand) const {
+    const KeptHosts& hosts = context_.result.hints.claimed_hosts;
+    const auto entry = hosts.find(demand.vm->id);
+    return entry != hosts.end() && state_.get_settings().preemption()
+               ? problem_.find_host(entry->second)
+               : kNoHost;
+  }
+
+  // The host of the previous plan's claim, if it will still have room and no stop hangs there.
+  HostIndex renew_claim(const Demand& demand) {
+    const HostIndex host = find_earlier_claim(demand);
+    if (host == kNoHost) {
+      return kNoHost;
+    }
+    claimed_[host] -= demand.size;
+    const auto is_overdue = [&](VmId id) { return state_.find_vm(id)->is_overdue(); };
+    return demand.size.fits_in(get_available(host)) && permits_host(demand, host) &&
+                   std::ranges::none_of(*problem_.hosts[host].record->vm_ids, is_overdue)
+               ? host
+               : kNoHost;
   }
 
   void assume_arrival(const Vm& vm, HostIndex host) {
@@ -486,6 +520,7 @@ class RoomMaker {
   Packing packing_;                   // The demands served so far, placed or with a claim.
   std::vector<Resources> released_;   // For each host: what leaves it, less what migrates to it.
   std::vector<Resources> unplanned_;  // For each host: what stays free after this plan.
+  std::vector<Resources> claimed_;    // For each host: the earlier claims of unserved demands.
   // For each host: what is free now, less the placements and migrations of the served demands.
   std::vector<Resources> unreserved_;
   PlacementAssumptions assumptions_;

@@ -11,7 +11,7 @@ namespace {
 
 using cluster_pb::Rule;
 
-constexpr std::size_t kMaxConnectedVmCount = 64;
+constexpr std::size_t kMaxConnectedVmCount = 1000;
 constexpr std::size_t kMaxCliquePairCount = 100'000;
 constexpr std::int64_t kRuleSearchSteps = 10'000'000;
 
@@ -37,6 +37,54 @@ RuleIndexes collect_connected_rules(const RuleSet& rule_set, const RuleAnalyzer&
   return rules;
 }
 
+// A group with more permitted domains than peers can be placed last, so it is part of no
+// contradiction. The search would try all of its hosts before each refutation.
+void remove_unconstrained_groups(const std::vector<Separation>& separations, RuleAnalyzer& analyzer,
+                                 std::map<VmId, Group>& groups) {
+  std::vector<std::size_t> member_counts(separations.size());
+  std::map<VmId, std::size_t> domain_counts;
+  for (const auto& [vm, group] : groups) {
+    bool is_by_rack = false;
+    for (const std::uint32_t index : group.separation_indexes) {
+      ++member_counts[index];
+      is_by_rack |= separations[index].is_by_rack;
+    }
+    std::set<std::string_view> domains;
+    for (const Host* host : analyzer.get_permitted_hosts(vm)) {
+      domains.insert(is_by_rack ? host->spec->rack() : host->get_name());
+    }
+    domain_counts[vm] = domains.size();
+  }
+  const auto release_if_unconstrained = [&](const auto& element) {
+    std::size_t peer_count = 0;
+    for (const std::uint32_t index : element.second.separation_indexes) {
+      peer_count += member_counts[index] - 1;
+    }
+    if (peer_count >= domain_counts.at(element.first)) {
+      return false;
+    }
+    for (const std::uint32_t index : element.second.separation_indexes) {
+      --member_counts[index];
+    }
+    return true;
+  };
+  while (std::erase_if(groups, release_if_unconstrained) > 0) {
+  }
+}
+
+// Each group follows one that it is separated from. With two domains, the search then has no choice
+// after the first group.
+std::vector<Group> sort_breadth_first(std::vector<Group> groups) {
+  auto end = groups.begin();
+  for (auto current = groups.begin(); current != groups.end(); ++current) {
+    end = std::stable_partition(std::max(end, current + 1), groups.end(), [&](const Group& other) {
+      return std::ranges::find_first_of(other.separation_indexes, current->separation_indexes) !=
+             other.separation_indexes.end();
+    });
+  }
+  return groups;
+}
+
 // Whether the search proves that the VMs of `rules` cannot be separated within their locations.
 bool is_unsatisfiable(const ClusterState& state, RuleAnalyzer& analyzer, const RuleIndexes& rules,
                       std::int64_t& step_budget) {
@@ -55,6 +103,8 @@ bool is_unsatisfiable(const ClusterState& state, RuleAnalyzer& analyzer, const R
     problem.separations.push_back(
         {rule.definition.kind() == Rule::RACK_ANTI_AFFINITY, true, std::vector<int>(id_count)});
   }
+  step_budget -= std::ssize(groups) * (std::ssize(groups) + static_cast<std::int64_t>(id_count));
+  remove_unconstrained_groups(problem.separations, analyzer, groups);
   for (auto& [vm, group] : groups) {
     HostPenalties penalties(id_count, kForbidden);
     for (const Host* host : analyzer.get_permitted_hosts(vm)) {
@@ -63,6 +113,7 @@ bool is_unsatisfiable(const ClusterState& state, RuleAnalyzer& analyzer, const R
     group.penalties = std::make_shared<const HostPenalties>(std::move(penalties));
     problem.groups.push_back(std::move(group));
   }
+  problem.groups = sort_breadth_first(std::move(problem.groups));
   // If only racks are separated, one of the like hosts of a rack stands for all.
   const bool is_by_rack = std::ranges::all_of(problem.separations, &Separation::is_by_rack);
   std::map<std::string, std::uint32_t> racks;

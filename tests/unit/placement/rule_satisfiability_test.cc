@@ -147,5 +147,48 @@ TEST(RuleSatisfiabilityTest, AgreesWithAnExhaustiveSearch) {
   EXPECT_GT(refused_count, 100);
 }
 
+using LargeRuleSetTest = ClusterFixture;
+
+TEST_F(LargeRuleSetTest, OddCycleOf65VmsIsRefusedInTwoRacks) {
+  add_vm("vm-0", {16, 1});
+  for (int index = 1; index <= 64; ++index) {
+    add_vm(fmt::format("vm-{}", index), {16, 1});
+    set_rule(fmt::format("name: 'apart-{0}' kind: RACK_ANTI_AFFINITY vms: ['vm-{0}', 'vm-{1}']",
+                         index, index - 1));
+  }
+  const Status status = check_admission(
+      get_state(), {},
+      parse_command(
+          "set_rule { rule { name: 'last' kind: RACK_ANTI_AFFINITY vms: ['vm-0', 'vm-64'] } }"));
+  EXPECT_FALSE(status);
+  EXPECT_TRUE(check_admission(
+      get_state(), {},
+      parse_command(
+          "set_rule { rule { name: 'last' kind: RACK_ANTI_AFFINITY vms: ['vm-1', 'vm-64'] } }")));
+}
+
+// Four hosts cannot separate an odd cycle from two VMs that are separated from all others.
+TEST_F(LargeRuleSetTest, UnconstrainedVmsHideNoContradiction) {
+  for (int index = 0; index < 47; ++index) {
+    add_vm(fmt::format("vm-{}", index), {16, 1});
+  }
+  const auto format_rule = [](int first, int second) {
+    return fmt::format("name: 'apart-{0}-{1}' kind: HOST_ANTI_AFFINITY vms: ['vm-{0}', 'vm-{1}']",
+                       first, second);
+  };
+  for (int index = 1; index < 47; ++index) {
+    set_rule(format_rule(0, index));
+  }
+  for (int index = 2; index < 47; ++index) {
+    set_rule(format_rule(1, index));
+  }
+  for (int index = 42; index < 46; ++index) {
+    set_rule(format_rule(index, index + 1));
+  }
+  const Status status = check_admission(
+      get_state(), {}, parse_command("set_rule { rule { " + format_rule(42, 46) + " } }"));
+  EXPECT_FALSE(status);
+}
+
 }  // namespace
 }  // namespace qfence

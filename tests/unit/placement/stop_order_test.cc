@@ -1,0 +1,119 @@
+// The result of a plan does not depend on the order in which its stops end.
+
+#include "core/placement/speculation.h"
+#include "core/state/commands.h"
+#include "unit/state/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+class StopOrderTest : public ClusterFixture {
+ protected:
+  explicit StopOrderTest(int rack_count = 3)
+      : ClusterFixture(rack_count, /*hosts_per_rack=*/1, {16384, 16}) {}
+
+  void start_sized_vm(const std::string& name, const std::string& host, int memory_gib,
+                      int priority, bool is_live = false) {
+    start_vm(name, host, 1024 * memory_gib,
+             fmt::format("priority: {} live_migration: {}", priority, is_live));
+  }
+
+  // Like settle(), but the VM `name` does not finish its stop.
+  void settle_without_stop_of(const std::string& name) {
+    for (int round = 0; round < 10; ++round) {
+      run_planner();
+      const ClusterState state = get_state();
+      for (const Host& host : state.get_hosts()) {
+        for (const VmId id : *host.vm_ids) {
+          if (const auto desired = state.get_desired_instance(host.id, id);
+              desired && id != get_vm(name).id) {
+            submit(make_report_command(host.id, host.incarnation,
+                                       make_successful_report(id, *desired)));
+          }
+        }
+      }
+    }
+    ASSERT_EQ(locate_vm(name), "stopping");
+  }
+};
+
+TEST_F(StopOrderTest, VmKeepsItsClaimWhileItsHostShutsDown) {
+  start_sized_vm("db", "r1-h1", 8, 900);
+  start_sized_vm("dev", "r1-h1", 4, 100);
+  start_sized_vm("fixed-a", "r2-h1", 8, 500);
+  start_sized_vm("movable", "r2-h1", 2, 500, true);
+  start_sized_vm("fixed-b", "r3-h1", 14, 500);
+  submit_for_host("leave", "r1-h1");
+  settle_without_stop_of("db");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r2-h1");
+}
+
+TEST_F(StopOrderTest, VictimDoesNotRestartInTheCapacityThatItHasFreed) {
+  update_settings("preemption: true");
+  start_sized_vm("db", "r1-h1", 8, 900);
+  start_sized_vm("batch", "r2-h1", 16, 300);
+  start_sized_vm("fixed", "r3-h1", 16, 950);
+  submit_for_host("leave", "r1-h1");
+  settle_without_stop_of("db");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r2-h1");
+  EXPECT_EQ(get_vm("batch").epoch, Epoch(1));
+}
+
+TEST_F(StopOrderTest, LaterPlansPreemptNoFurtherVm) {
+  update_settings("preemption: true");
+  start_sized_vm("small", "r1-h1", 6, 900);
+  start_sized_vm("large", "r1-h1", 10, 900);
+  start_sized_vm("victim-a", "r2-h1", 10, 700);
+  start_sized_vm("app", "r2-h1", 6, 500);
+  start_sized_vm("victim-b", "r3-h1", 6, 100);
+  start_sized_vm("fixed", "r3-h1", 10, 950);
+  fence_host("r1-h1");
+  run_planner();
+  settle_without_stop_of("victim-b");
+  settle();
+  EXPECT_EQ(locate_vm("small"), "r3-h1");
+  EXPECT_EQ(locate_vm("large"), "r2-h1");
+  EXPECT_EQ(locate_vm("app"), "r2-h1");
+  EXPECT_EQ(get_vm("app").epoch, Epoch(1));
+}
+
+TEST_F(StopOrderTest, ShutdownWaitsForNoHostThatADisarmedClusterCannotFence) {
+  start_sized_vm("db", "r1-h1", 12, 500, true);
+  start_sized_vm("web", "r2-h1", 12, 500, true);
+  execute("disarm {}");
+  mark_host_unreachable("r3-h1");
+  submit_for_host("leave", "r1-h1");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
+  get_health().absent_hosts.insert(get_host("r3-h1").id);
+  settle();
+  EXPECT_EQ(locate_vm("db"), "queued");
+}
+
+class FourHostStopOrderTest : public StopOrderTest {
+ protected:
+  FourHostStopOrderTest() : StopOrderTest(4) {}
+};
+
+TEST_F(FourHostStopOrderTest, VictimKeepsItsClaimAgainstLowerPriorities) {
+  update_settings("preemption: true");
+  start_sized_vm("db", "r1-h1", 10, 900);
+  start_sized_vm("web", "r1-h1", 6, 300);
+  start_sized_vm("dev", "r4-h1", 4, 100);
+  start_sized_vm("fixed-a", "r2-h1", 2, 950);
+  start_sized_vm("app", "r2-h1", 8, 700);
+  start_sized_vm("fixed-b", "r3-h1", 8, 950);
+  start_sized_vm("movable", "r3-h1", 2, 950, true);
+  start_sized_vm("batch", "r3-h1", 6, 100);
+  fence_host("r1-h1");
+  fence_host("r4-h1");
+  settle_without_stop_of("app");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r2-h1");
+  EXPECT_EQ(locate_vm("app"), "r3-h1");
+}
+
+}  // namespace
+}  // namespace qfence
