@@ -11,6 +11,7 @@ RECORD        equ 0x8000
 INSTANCE      equ RECORD + 24
 SEQUENCE      equ RECORD + 32
 ERROR_COUNT   equ RECORD + 36
+FAILED_READ_FLAG equ 1 << 31
 
     xor ax, ax
     mov ds, ax
@@ -72,7 +73,7 @@ write_record:
     jmp write_record
 
 retry_read:
-    inc dword [ERROR_COUNT]
+    or dword [ERROR_COUNT], FAILED_READ_FLAG
     hlt
     jmp read_ring
 

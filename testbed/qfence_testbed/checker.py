@@ -2,14 +2,17 @@
 
 import csv
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
 from qfence_lab.evidence import NS_PER_MS, NS_PER_S, Evidence
+from qfence_lab.json_lines import parse_rows
 from qfence_lab.schema import Table
+
+from .records import FAILED_READ_FLAG
 
 RECOVERY_LIMIT_S = 120
 # A guest writes four times a second; a longer gap than this is an interruption.
@@ -86,12 +89,16 @@ class Run:
     def find_late_recoveries(self) -> Iterator[str]:
         for row in self.interruptions:
             if row["next_write_s"] > RECOVERY_LIMIT_S:
+                is_lock_cause = row["next_write_s"] - row.get("lock_wait_s", 0) <= RECOVERY_LIMIT_S
                 yield (f"{row['vm']}: next_write_s={row['next_write_s']}, counted from "
-                       f"{row['counted_from']}")
+                       f"{row['counted_from']}"
+                       + "; late only through the NFS server's lease" * is_lock_cause)
         for name in self.evidence.vms:
             writes = self.writes.get(name)
             if not writes or writes[-1].time_ns < self.evidence.end_ns - _GAP_NS:
                 yield f"{name} does not write at the end of the run"
+            if any(write.error_count & FAILED_READ_FLAG for write in writes or ()):
+                yield f"{name}: an instance's first read failed, which ends a real guest's boot"
 
     def find_collateral_damage(self) -> Iterator[str]:
         yield from self._find_unexplained_stops()
@@ -105,9 +112,12 @@ class Run:
         for row in self.interruptions:
             if row["is_restart"] and row["instance"] not in inventory["restartable_instances"]:
                 yield f"{row['vm']} was restarted, but its host {row['old_host']} had not failed"
+        nfs_reset_counts = Counter[str](inventory.get("nfs_reset_hosts", ()))
         for row in self.evidence.get_host_events("reset"):
-            if row["host"] not in inventory["resettable_hosts"]:
-                yield f"{row['host']} was reset at {self.evidence.format_time(row['time_ns'])}"
+            if (host := row["host"]) not in inventory["resettable_hosts"]:
+                nfs_reset_counts[host] -= 1
+                yield (f"{host} was reset at {self.evidence.format_time(row['time_ns'])}"
+                       + ", with unsent NFS writes" * (nfs_reset_counts[host] >= 0))
 
     def _find_fault_end_ns(self, fault: Table, host: str) -> int:
         return min((int(row["begin_ns"]) for row in self.evidence.get_faults(*_FAULT_ENDS)
@@ -122,7 +132,22 @@ class Run:
                 instances.add(write.instance)
                 if write.time_ns > self.evidence.start_ns and (
                         is_restart or write.time_ns - previous.time_ns > _GAP_NS):
-                    yield self._describe_interruption(disk, previous, write, is_restart)
+                    row = self._describe_interruption(disk, previous, write, is_restart)
+                    if is_restart and (wait_s := self._measure_lock_wait_s(disk, previous, write)):
+                        row["lock_wait_s"] = wait_s
+                    yield row
+
+    def _measure_lock_wait_s(self, vm: str, previous: Write, write: Write) -> float:
+        """Returns for how long starts found the image locked, within one lease of the NFS server
+        after `previous`. Only the hosts' event logs have the reasons."""
+        lease_s = self.evidence.inventory.get("options", {}).get("nfs_lease_s", 0)
+        end_ns = min(write.time_ns, previous.time_ns + lease_s * NS_PER_S)
+        times_ns = [int(row["time_ns"])
+                    for path in self.evidence.directory.glob("work/*-events.jsonl")
+                    for row in parse_rows(path.read_bytes())
+                    if row.get("vm") == vm and previous.time_ns < row["time_ns"] < end_ns
+                    and row.get("reason", "").startswith("another process holds the lock")]
+        return round((max(times_ns, default=0) - min(times_ns, default=0)) / NS_PER_S, 1)
 
     def _describe_interruption(self, disk: str, previous: Write, write: Write,
                                is_restart: bool) -> Table:

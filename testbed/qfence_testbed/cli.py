@@ -57,6 +57,8 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
     run.add_argument("--stall-s", type=int, default=90, help="the length of a stall; default 90")
     run.add_argument("--previous-package", default="", metavar="DEB",
                      help="the package that the upgrade scenario starts from")
+    run.add_argument("--control-launch", dest="has_control_launch", action="store_true",
+                     help="after the checks, time a restarted VM's launch without the cluster")
     up = commands.add_parser("up", help="deploy a cluster, and keep it until `down` or a signal")
     up.add_argument("--duration-s", type=int, default=3600, help="then it stops by itself")
     up.set_defaults(scenarios=[])
@@ -132,7 +134,7 @@ def _run_suite(arguments: argparse.Namespace) -> int:
     if arguments.previous_package:
         command += ["--previous-package", arguments.previous_package]
         cases = [*cases, "ceph upgrade"]
-    return 0 if run_suite(cases, command, directory) else 1
+    return 0 if run_suite(cases, command, directory, arguments.name == "full") else 1
 
 
 def _load_testbed(directory: Path) -> Testbed:

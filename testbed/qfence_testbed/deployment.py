@@ -21,8 +21,7 @@ from .testbed import CLUSTER_DIRECTORY, PROGRAM_DIRECTORY, Testbed
 def deploy_cluster(testbed: Testbed) -> None:
     """Returns once every VM writes."""
     image_directory = Path(testbed.options.image_directory)
-    package_path = Path(testbed.options.previous_package if (
-        testbed.options.starts_with_previous_package) else testbed.options.package)
+    package_path = Path(testbed.options.get_initial_package())
     disk_directory = RUNTIME_DIRECTORY / "disks"
     disk_directory.mkdir()
     for name in testbed.storage.disk_names:
@@ -184,6 +183,7 @@ def _add_vms(testbed: Testbed) -> None:
         for name, host in zip(testbed.vm_names, itertools.cycle(testbed.hosts))))
     testbed.run_qfence("vm", "apply", path)
     begin_s = time.monotonic()
-    testbed.wait_for_vms()
     if testbed.options.guest != "boot-sector":
+        testbed.wait_for_writes(timeout_s=600)  # The first boot precedes every fault and check.
         testbed.boot_ms = round(1000 * (time.monotonic() - begin_s))
+    testbed.wait_for_vms()

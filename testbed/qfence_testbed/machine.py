@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from qfence_lab.schema import Table
@@ -79,6 +80,14 @@ class Machine:
 
     def wait_for_boot(self) -> None:
         self.wait_for_script("echo booted", 600)
+
+    @contextmanager
+    def expect_reboot(self) -> Iterator[None]:
+        """After the `with` block, waits until the machine has booted again."""
+        path = "/proc/sys/kernel/random/boot_id"
+        boot_id = self.run_script(f"cat {path}").strip()
+        yield
+        self.wait_for_script(f"grep -vx {boot_id} {path}")
 
     def wait_for_script(self, script: str, timeout_s: float = 300) -> None:
         """Repeats `script` until it succeeds with output. Precondition: the machine has power."""

@@ -23,6 +23,7 @@ class Options:
     nfs_lease_s: int = 90
     guest: str = "boot-sector"
     has_spare_disk: bool = False
+    has_control_launch: bool = False
     seed: int = 1
     round_count: int = 4
     stall_s: int = 90
@@ -30,3 +31,6 @@ class Options:
     package: str = ""
     previous_package: str = ""
     image_directory: str = ""
+
+    def get_initial_package(self) -> str:
+        return self.previous_package if self.starts_with_previous_package else self.package

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 SECTOR_SIZE = 512
 RING_END = 72 * SECTOR_SIZE
+FAILED_READ_FLAG = 1 << 31
 _MAGIC = b"QFWRITE!"
 _LAYOUT = struct.Struct("<8s16sQII")
 
@@ -16,7 +17,7 @@ class Record(NamedTuple):
     disk: str
     instance: int  # Random, and drawn at each boot of the guest.
     sequence: int
-    error_count: int  # The reads and writes of this instance that failed before.
+    error_count: int  # This instance's failed writes, plus FAILED_READ_FLAG after a failed read.
 
 
 class RecordLog:

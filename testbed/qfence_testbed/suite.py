@@ -6,6 +6,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .known_issues import find_known_issues
 from .machine import WATCHDOG_DEVICES
 from .storage import STORAGE_TYPES
 from .system import log_progress
@@ -21,7 +22,7 @@ SUITES = {
     "full": [
         "nfs uefi-guest", "nfs virsh --nfs-lease-s 45",
         "iscsi linux-guest", "iscsi guest-clock", "nfs nfs-lock-expiry", "nfs nfs-delegation",
-        *(f"{storage} random --seed {seed} --vcpus 2 --nfs-lease-s 45"
+        *(f"{storage} random --seed {seed} --vcpus 2"
           for seed, storage in enumerate(STORAGE_TYPES, 1)),
         *(f"{storage} {scenarios}" for storage in STORAGE_TYPES for scenarios in (
             "cluster-stall full-stall uneven-stall held-stall storage-stall",
@@ -32,20 +33,22 @@ SUITES = {
             "partition storage-loss isolation", "power-cycle reboot held-writes")),
         *(f"{storage} {scenarios}" for storage in ("iscsi", "ceph") for scenarios in (
             "service-link-loss power-loss --profile fast", "storage-fence-alone",
-            "partition --no-datastores")),
+            "cluster-stall full-stall --profile fast", "partition --no-datastores")),
         *(f"ceph watchdog-hang --watchdog {device}" for device in WATCHDOG_DEVICES),
         "iscsi datastore-test registration-with-path-down fence-without-answer",
         "iscsi scsi-claim-takeover datastore-loss", "iscsi volume-group", "iscsi restore",
         "iscsi write-held-in-target", "iscsi trusted-abort", "nfs nfs-lost-recall nfs-lock-release",
         "nfs datastore-test nfs-lock-alone", "nfs partition --no-datastores",
+        "nfs power-loss", "nfs hung-writes", "ceph random-reads-after-stall --stall-s 50",
         "iscsi path-failover", "nfs boot-without-storage", "nfs snapshot", "ceph restarts",
         "ceph blocklisted-guest total-power-loss", "iscsi negative-control"],
 }
 
 
-def run_suite(cases: list[str], command: list[str], output_directory: Path) -> bool:
+def run_suite(cases: list[str], command: list[str], output_directory: Path,
+              expects_known_issues: bool) -> bool:
     """`command` runs one scenario. Returns whether every case had its expected result."""
-    def run_case(case: str) -> bool:
+    def run_case(case: str) -> str:
         storage, *words = case.split()
         directory = output_directory / "-".join(word.lstrip("-") for word in case.split())
         log_path = directory.with_suffix(".log")
@@ -54,15 +57,21 @@ def run_suite(cases: list[str], command: list[str], output_directory: Path) -> b
                 ["setpriv", "--pdeathsig=TERM", "timeout", str(_RUN_TIMEOUT_S), *command,
                  "--storage", storage, "--scenario", *words, "--output", directory],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        summary_path = directory / "summary.json"
+        violations = (json.loads(summary_path.read_text())["violations"]
+                      if status == 1 and summary_path.exists() else {})
         is_expected = status == 0
         if "negative-control" in words:
-            is_expected = status == 1 and bool(
-                json.loads((directory / "summary.json").read_text())["violations"]["P1"])
+            is_expected = bool(violations.get("P1"))
+        elif expects_known_issues and (names := find_known_issues(violations)):
+            log_progress(f"{case}: failed as expected, for {', '.join(names)}")
+            return "failed as expected"
         log_progress(f"{case}: passed" if is_expected else
                      f"{case}: FAILED with exit status {status}\n{log_path.read_text()[-6000:]}")
-        return is_expected
+        return "passed" if is_expected else "failed"
 
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // _CORES_PER_RUN)) as executor:
         results = list(executor.map(run_case, cases))
-    print(f"testbed: {sum(results)} passed, {results.count(False)} failed")
-    return all(results)
+    print(f"testbed: {results.count('passed')} passed, {results.count('failed')} failed, "
+          f"{results.count('failed as expected')} expected failures")
+    return "failed" not in results

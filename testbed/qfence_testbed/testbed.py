@@ -34,6 +34,9 @@ class Testbed:
         self.boot_ms = 0  # The guests' first boot, if it is long enough to matter.
         self.restartable_instances: list[int] = []
         self.resettable_hosts: set[str] = set()
+        # One entry for each fault that left a revoked host with unsent NFS writes.
+        self.nfs_reset_hosts: list[str] = []
+        self.failures: list[str] = []
         self._unavailable_hosts: set[str] = set()
         self._event_count = 0
 
@@ -62,7 +65,7 @@ class Testbed:
     def get_last_records(self) -> dict[str, Record]:
         return {record.disk: record for record in read_records(self.work_directory / "records.csv")}
 
-    def wait_for_writes(self, timeout_s: float = 600) -> None:
+    def wait_for_writes(self, timeout_s: float = 300) -> None:
         """Waits until every VM has written again."""
         begin_ns = time.monotonic_ns()
         wait_until(lambda: sum(record.time_ns > begin_ns for record in
@@ -105,10 +108,15 @@ class Testbed:
         self.restartable_instances += [self.get_last_records()[name].instance for name in names]
         return names
 
-    def allow_nfs_reset(self, host: Machine) -> None:
-        """Only a reset discards the NFS writes of a revoked host."""
+    def record_unsent_nfs_writes(self, host: Machine) -> None:
+        """Names the cause of one reset of `host`, which fails the run nevertheless."""
         if self.options.storage == "nfs":
-            self.resettable_hosts.add(host.name)
+            self.nfs_reset_hosts.append(host.name)
+
+    def record_failure(self, message: str) -> None:
+        """Fails the run without ending its scenario."""
+        log_progress(f"failed: {message}")
+        self.failures.append(message)
 
     @contextmanager
     def expect_failover(self, *hosts: Machine) -> Iterator[None]:

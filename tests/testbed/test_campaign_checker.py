@@ -6,6 +6,7 @@ import pytest
 
 from qfence_testbed.campaign.checker import CampaignRun
 from qfence_testbed.evidence import write_evidence
+from qfence_testbed.known_issues import find_known_issues
 
 NS_PER_S = 10**9
 HOSTS = ["h1", "h2", "h3"]
@@ -33,8 +34,7 @@ def find_damage(directory, daemon_action, daemon_end_s, is_restarted):
         (directory / name).write_text("".join(json.dumps(row) + "\n" for row in rows))
     write_evidence(directory, {
         "lease_ms": 45000, "start_ns": 5 * NS_PER_S, "end_ns": 200 * NS_PER_S, "witness": False,
-        "hosts": [{"name": name} for name in HOSTS], "vms": [{"name": "vm1"}],
-        "options": {"starts_with_previous_package": False}})
+        "hosts": [{"name": name} for name in HOSTS], "vms": [{"name": "vm1"}]})
     return list(CampaignRun(directory).find_collateral_damage())
 
 
@@ -46,3 +46,46 @@ def find_damage(directory, daemon_action, daemon_end_s, is_restarted):
 def test_daemon_crash_during_stall_excuses_nothing(tmp_path, daemon_action, daemon_end_s,
                                                    is_restarted, expected_messages):
     assert find_damage(tmp_path, daemon_action, daemon_end_s, is_restarted) == expected_messages
+
+
+def make_run(directory, write_times_s, faults, events=(), reads=(), initial_version="0.6.0"):
+    """One instance of vm1 runs on h1, and the run ends at 200 s."""
+    (directory / "work").mkdir()
+    (directory / "work/records.csv").write_text("".join(
+        f"{time_s * NS_PER_S},vm1,1,{time_s},0\n" for time_s in write_times_s))
+    start = {"time_ns": 0, "type": "vm", "revision": 1, "vm": "vm1", "host": "h1",
+             "state": "starting", "epoch": 1}
+    for name, rows in (("work/h2-events.jsonl", [start, *events]), ("faults.jsonl", faults),
+                       ("work/load-polls.jsonl", reads)):
+        (directory / name).write_text("".join(json.dumps(row) + "\n" for row in rows))
+    write_evidence(directory, {
+        "lease_ms": 45000, "start_ns": 0, "end_ns": 200 * NS_PER_S, "witness": False,
+        "hosts": [{"name": name} for name in HOSTS], "vms": [{"name": "vm1"}],
+        "scenario_failures": [], "initial_version": initial_version})
+    return CampaignRun(directory)
+
+
+@pytest.mark.parametrize("initial_version, reboot_s, is_pause_excused", [
+    ("0.4.0", 10, True), ("0.4.0", 50, False), ("0.5.0", 10, False)])
+def test_only_watchdog_of_0_4_may_pause_in_28_s_blackout(tmp_path, initial_version, reboot_s,
+                                                         is_pause_excused):
+    run = make_run(tmp_path, (*range(60, 131), *range(158, 200)), [
+        *make_fault(0, reboot_s, reboot_s + 5, action="crash", hosts=["h1"], target="host"),
+        *make_fault(1, 30, 31, action="upgrade", hosts=["h1"], target="daemon"),
+        *make_fault(2, 128, 156, action="blackout", hosts=["h1"], cuts_majority=True)],
+        initial_version=initial_version)
+    assert len(list(run.find_collateral_damage())) == (0 if is_pause_excused else 1)
+
+
+@pytest.mark.parametrize("read_times_s, expected_issues", [([71], ["known-B1"]), ([71, 73], [])])
+def test_false_report_just_after_election_is_a_violation(tmp_path, read_times_s, expected_issues):
+    run = make_run(
+        tmp_path, (*range(1, 11), *range(120, 200)),
+        make_fault(0, 10, 69, action="blackout", hosts=HOSTS, cuts_majority=True),
+        [{"time_ns": 70 * NS_PER_S, "type": "host", "host": "h2", "event": "elected"}],
+        [{"invoke_ns": time_s * NS_PER_S, "complete_ns": time_s * NS_PER_S, "via": "h2",
+          "revision": 1, "stale": False, "vm": {"name": "vm1", "state": "running"}}
+         for time_s in read_times_s])
+    messages = run.find_violations()["true_reports"]
+    assert len(messages) == len(read_times_s)
+    assert find_known_issues({"true_reports": messages}) == expected_issues

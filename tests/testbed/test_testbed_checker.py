@@ -7,7 +7,8 @@ import pytest
 
 from qfence_testbed.checker import check_run
 from qfence_testbed.evidence import write_evidence
-from qfence_testbed.records import RecordLog, read_records
+from qfence_testbed.known_issues import find_known_issues
+from qfence_testbed.records import FAILED_READ_FLAG, RecordLog, read_records
 
 NS_PER_S = 10**9
 OLD, NEW = 11, 22
@@ -18,7 +19,8 @@ def make_writes(instance, begin_s, end_s, first_sequence, error_count=0):
             for time_s in range(begin_s, end_s)]
 
 
-def check_writes(directory, writes, restartable_instances=(OLD,), host_events=()):
+def check_writes(directory, writes, restartable_instances=(OLD,), host_events=(),
+                 nfs_reset_hosts=()):
     """h1 loses the majority at 10 s, h2 starts the VM at 56 s, and the run ends at 200 s."""
     (directory / "work").mkdir()
     (directory / "work/records.csv").write_text("".join(
@@ -35,7 +37,8 @@ def check_writes(directory, writes, restartable_instances=(OLD,), host_events=()
     write_evidence(directory, {
         "lease_ms": 45000, "start_ns": 5 * NS_PER_S, "end_ns": 200 * NS_PER_S,
         "vms": [{"name": "vm1", "boot_ms": 0}], "scenario_failures": [],
-        "restartable_instances": restartable_instances, "resettable_hosts": []})
+        "restartable_instances": restartable_instances, "resettable_hosts": [],
+        "nfs_reset_hosts": nfs_reset_hosts, "options": {"nfs_lease_s": 90}})
     return check_run(directory)
 
 
@@ -60,6 +63,7 @@ def test_recovery_passes_and_is_timed_from_its_fault(tmp_path):
     (BEFORE + make_writes(NEW, 131, 200, 40), {"P3"}),
     (BEFORE + make_writes(NEW, 70, 190, 40), {"P3"}),
     (BEFORE, {"P3"}),
+    (BEFORE + make_writes(NEW, 70, 200, 40, FAILED_READ_FLAG), {"P3", "no_collateral_damage"}),
     (BEFORE + make_writes(NEW, 70, 200, 39), {"no_lost_write"}),
     (BEFORE + make_writes(NEW, 70, 200, 40, error_count=1), {"no_collateral_damage"})])
 def test_each_violation_is_found(tmp_path, writes, expected_checks):
@@ -75,6 +79,34 @@ def test_unexpected_reset_is_a_violation(tmp_path):
     reset = {"time_ns": 50 * NS_PER_S, "type": "host", "host": "h3", "event": "reset"}
     summary = check_writes(tmp_path, BEFORE + AFTER, host_events=[reset])
     assert get_violated_checks(summary) == {"no_collateral_damage"}
+
+
+@pytest.mark.parametrize("writes, reset_hosts, expected_issues", [
+    (BEFORE + AFTER, ["h1"], ["known-C5"]),
+    (BEFORE + AFTER, ["h1", "h1"], []),
+    (BEFORE + AFTER, ["h1", "h3"], []),
+    (BEFORE, ["h1"], [])])
+def test_nfs_reset_fails_the_run_and_excuses_no_other_violation(tmp_path, writes, reset_hosts,
+                                                                expected_issues):
+    summary = check_writes(tmp_path, writes, nfs_reset_hosts=["h1"], host_events=[
+        {"time_ns": time_s * NS_PER_S, "type": "host", "host": host, "event": "reset"}
+        for time_s, host in zip((80, 150), reset_hosts)])
+    assert not summary["passed"]
+    assert find_known_issues(summary["violations"]) == expected_issues
+
+
+@pytest.mark.parametrize("last_refusal_s, first_write_s, expected_issues", [
+    (99, 135, ["known-D6"]), (58, 135, []), (99, 180, []), (170, 180, [])])
+def test_nfs_lease_explains_only_the_wait_within_it(tmp_path, last_refusal_s, first_write_s,
+                                                    expected_issues):
+    summary = check_writes(
+        tmp_path, make_writes(OLD, 1, 11, 1) + make_writes(NEW, first_write_s, 200, 11),
+        host_events=[{"time_ns": time_s * NS_PER_S, "type": "vm", "revision": time_s, "vm": "vm1",
+                      "host": "h2", "state": "waiting", "epoch": 2,
+                      "reason": "another process holds the lock on its disk"}
+                     for time_s in range(57, last_refusal_s + 1)])
+    assert get_violated_checks(summary) == {"P3"}
+    assert find_known_issues(summary["violations"]) == expected_issues
 
 
 def test_log_skips_a_copied_record_but_not_one_that_replaces_a_newer(tmp_path):

@@ -59,11 +59,15 @@ class CampaignRun(Run):
             "P5": self._find_minority_changes(),
             "true_reports": [*self._find_false_states(), *self._find_false_incidents()]}
 
-    @property
-    def _tolerated_blackout_s(self) -> int:
-        """2 s below the documented value, for an emulated host to answer again. An upgraded host
-        still runs the watchdog of 0.4.0."""
-        return 24 if self.evidence.inventory["options"]["starts_with_previous_package"] else 33
+    def _get_tolerated_blackout_s(self, host: str, time_ns: int) -> int:
+        """2 s below the documented value, for an emulated host to answer again. A host that began
+        with 0.4.0 runs that watchdog until its first boot after the upgrade."""
+        upgrade_ns = min((row["applied_ns"] for row in self.evidence.get_faults("upgrade")
+                          if host in row["hosts"]), default=time_ns)
+        has_rebooted = any(item.stops_host and item.outer.start > upgrade_ns
+                           for item in self._select_conditions(host, upgrade_ns, time_ns))
+        began_with_0_4 = self.evidence.inventory.get("initial_version", "").startswith("0.4.")
+        return 24 if began_with_0_4 and not has_rebooted else 33
 
     @cached_property
     def _history(self) -> History:
@@ -116,7 +120,7 @@ class CampaignRun(Run):
         return bool(own) and (
             any(item.stops_host for item in own)
             or sum(self._may_lack_majority(host, time_ns)
-                   for time_ns in seconds) >= self._tolerated_blackout_s
+                   for time_ns in seconds) >= self._get_tolerated_blackout_s(host, begin_ns)
             or sum(host in self._list_hosts(time_ns, lambda item: item.cuts_storage)
                    for time_ns in seconds) >= _TOLERATED_STORAGE_LOSS_S)
 
@@ -167,7 +171,7 @@ class CampaignRun(Run):
         lease_seconds = range(begin_ns - self._history.longest_lease_ns, write.time_ns, NS_PER_S)
         needs_majority = migration_ends_ns or sum(
             self._may_lack_majority(host, time_ns) for time_ns in lease_seconds
-        ) >= self._tolerated_blackout_s or any(
+        ) >= self._get_tolerated_blackout_s(host, begin_ns) or any(
             row["vm"] == vm and row["op"] in ("snapshot", "hot-plug")
             and row["invoke_ns"] < write.time_ns and begin_ns < row["complete_ns"] + 5 * NS_PER_S
             for row in self.evidence.operations)
@@ -268,17 +272,22 @@ class CampaignRun(Run):
             for row, end_ns in self._list_states(vm, 0, self.evidence.end_ns):
                 if row.state == "stopped" and self._count_writes(vm, row.time_ns, end_ns):
                     yield f"{vm} wrote after its stop at {self.evidence.format_time(row.time_ns)}"
-            times_ns = [
-                read["invoke_ns"] for read in self._history.reads_by_vm[vm]
+            reads = [
+                read for read in self._history.reads_by_vm[vm]
                 if read["vm"]["state"] == "running"
                 and not any(map(read["vm"].get, ("host_failed", "guest_state", "problem")))
                 and not self._count_writes(vm, read["invoke_ns"] - _REPORT_DELAY_NS,
-                                           read["complete_ns"] + _REPORT_DELAY_NS)
-                and not self._precedes_first_commit(read["complete_ns"])]
-            for previous_ns, time_ns in pairwise([0, *times_ns]):
-                if time_ns > previous_ns + _REPORT_DELAY_NS:
-                    yield (f"{vm} was reported as running at {self.evidence.format_time(time_ns)}, "
-                           f"but did not write within {_REPORT_DELAY_NS // NS_PER_S} s of that")
+                                           read["complete_ns"] + _REPORT_DELAY_NS)]
+            # Separately, so that the known issue's reads hide no later one.
+            for is_early in (True, False):
+                times_ns = [read["invoke_ns"] for read in reads
+                            if self._precedes_first_commit(read["complete_ns"]) == is_early]
+                for previous_ns, time_ns in pairwise([0, *times_ns]):
+                    if time_ns > previous_ns + _REPORT_DELAY_NS:
+                        yield (f"{vm} was reported as running at "
+                               f"{self.evidence.format_time(time_ns)}, but did not write within "
+                               f"{_REPORT_DELAY_NS // NS_PER_S} s of that"
+                               + "; a majority had just returned" * is_early)
 
     def _find_false_incidents(self) -> Iterator[str]:
         """Each revocation is in an incident, and each recovery there is one at the storage."""

@@ -45,8 +45,8 @@ class FaultInjector:
         for_s = round(generator.uniform(*generator.choice(_DURATION_RANGES_S)), 1)
         return {
             "power": partial(self._cut_power, host, for_s),
-            "blackout": partial(self._black_out_hosts, [host], networks, for_s),
-            "stall": partial(self._black_out_hosts, self._testbed.hosts, networks, for_s),
+            "blackout": partial(self.black_out_hosts, [host], networks, for_s),
+            "stall": partial(self.black_out_hosts, self._testbed.hosts, networks, for_s),
             "hold": partial(self._hold_frames, host, networks, for_s),
             "daemon-crash": partial(self._crash_service, host, "qfenced", "daemon"),
             "libvirtd-crash": partial(self._crash_service, host, "libvirtd", "libvirtd"),
@@ -69,7 +69,7 @@ class FaultInjector:
         self._inject_fault("crash", [host], {"target": "host", "for_s": for_s},
                            host.cut_power, boot_host)
 
-    def _black_out_hosts(self, hosts: list[Machine], networks: Sequence[str], for_s: float) -> None:
+    def black_out_hosts(self, hosts: list[Machine], networks: Sequence[str], for_s: float) -> None:
         def add_cuts(increment: int) -> None:
             with self._network_lock:
                 for name in networks:

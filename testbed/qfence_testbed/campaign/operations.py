@@ -37,14 +37,16 @@ class Operator:
         return partial(self._run_operation, kind, name, generator.choice(self._testbed.hosts))
 
     def reattach_fenced_hosts(self) -> None:
-        """Drains each host whose datastore asks for that, until every host has every datastore."""
+        """Drains each host whose datastore asks for that, until every host has every datastore.
+        Each drain fails the run, and lets its later rounds be checked."""
         testbed = self._testbed
 
         def reattach_next_host() -> bool:
             datastores = testbed.query_qfence("status")["datastores"]
             for problem in (problem for row in datastores for problem in row["problems"]):
                 if match := re.match(r"\w+ on (h\d).*drain the host", problem):
-                    log_progress(f"drain {match[1]}: {problem}")
+                    testbed.record_failure(
+                        f"{match[1]} needed a drain to regain a fenced logical unit")
                     self._drain_until_rejoined(match[1])
                     return False
             return all(row["host_counts"]["available"] == len(testbed.hosts) for row in datastores)
@@ -54,10 +56,12 @@ class Operator:
 
     def cancel_interrupted_snapshots(self) -> None:
         """Follows docs/backups.md for each VM that stopped during a snapshot, and is refused for
-        that. If the guest had written to the removed overlay, the checker finds a lost write."""
+        that. This fails the run, and lets its later rounds be checked. If the guest had written to
+        the removed overlay, the checker also finds a lost write."""
         for name, vm in self._testbed.get_vms().items():
             if name in self._failed_snapshots and "top image is uncertain" in (vm["reason"] or ""):
-                log_progress(f"cancel the interrupted snapshot of {name}")
+                self._testbed.record_failure(
+                    f"{name} needed an operator after an interrupted disk-only snapshot")
                 self._testbed.hosts[0].run_script(
                     f"rm -f /srv/vms/{name}.{self._failed_snapshots[name]} "
                     f"/srv/vms/{name}*.qfence-switch")

@@ -4,7 +4,7 @@ import time
 
 from ..machine import Machine
 from ..network import DATA_NETWORKS
-from ..system import wait_until
+from ..system import map_concurrently, wait_until
 from ..testbed import Testbed
 from .runner import define_scenario
 
@@ -22,6 +22,7 @@ def _cycle_power(testbed: Testbed) -> None:
     with testbed.expect_failover(host := testbed.choose_host()):
         testbed.cut_power([host])
     testbed.restore_power([host])
+    host.wait_for_script("echo booted")
     testbed.wait_for_hosts()
     testbed.migrate_vm("vm1", host)
 
@@ -33,6 +34,7 @@ def _lose_all_power(testbed: Testbed) -> None:
         testbed.cut_power(testbed.hosts)
         time.sleep(testbed.options.stall_s)
         testbed.restore_power(testbed.hosts)
+        map_concurrently(lambda host: host.wait_for_script("echo booted"), testbed.hosts)
 
 
 @define_scenario("partition")
@@ -48,7 +50,7 @@ def _partition_host(testbed: Testbed) -> None:
 def _isolate_host(testbed: Testbed) -> None:
     """a host loses every network, and returns with its unsent writes"""
     with testbed.expect_failover(host := testbed.choose_host()):
-        testbed.allow_nfs_reset(host)
+        testbed.record_unsent_nfs_writes(host)
         testbed.partition_hosts([host], DATA_NETWORKS)
     testbed.heal_hosts([host])
     testbed.wait_for_hosts()
@@ -77,7 +79,7 @@ def _hang_watchdog(testbed: Testbed) -> None:
     """the watchdog program stops, so the device resets the host"""
     with testbed.expect_failover(host := testbed.choose_host()):
         testbed.resettable_hosts.add(host.name)
-        with testbed.record_fault("pause", [host], target="watchdog"):
+        with host.expect_reboot(), testbed.record_fault("pause", [host], target="watchdog"):
             host.run_script("systemctl kill --kill-whom=main --signal=STOP qfence-watchdog")
     testbed.wait_for_hosts()
 

@@ -44,11 +44,8 @@ def _reboot_host(testbed: Testbed) -> None:
     """a host reboots, and first migrates its VMs away"""
     host = testbed.choose_host()
     testbed.resettable_hosts.add(host.name)
-    boot_id = host.run_script("cat /proc/sys/kernel/random/boot_id")
-    with testbed.record_fault("shutdown", [host]):
+    with host.expect_reboot(), testbed.record_fault("shutdown", [host]):
         host.run_script("systemd-run sh -c 'sleep 1; systemctl reboot'")
-    wait_until(lambda: host.run_script("cat /proc/sys/kernel/random/boot_id") != boot_id,
-               f"{host.name} has rebooted")
     testbed.wait_for_daemon(host)
     testbed.wait_for_hosts()
 

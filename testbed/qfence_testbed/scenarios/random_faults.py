@@ -14,6 +14,7 @@ from ..campaign.faults import FAULT_WEIGHTS, HOST_FAULT_WEIGHTS, FaultInjector, 
 from ..campaign.load import OVERSIZED_VM_NAMES, OperatorLoad
 from ..campaign.operations import Operator
 from ..deployment import add_datastores, install_cli
+from ..network import STORAGE_NETWORKS
 from ..system import CommandError, log_progress, map_concurrently, wait_until
 from ..testbed import Testbed
 from .runner import define_scenario
@@ -44,6 +45,17 @@ def _upgrade_during_faults(testbed: Testbed) -> None:
         add_datastores(testbed)
         for _ in range(testbed.options.round_count - 3):
             campaign.run_round(HOST_FAULT_WEIGHTS, 2, [], ["migrate", "relocate"])
+
+
+@define_scenario("random-reads-after-stall", CampaignRun)
+def _read_after_stall(testbed: Testbed) -> None:
+    """the operator's load alone, while the cluster links return from a stall before the storage"""
+    injector = FaultInjector(testbed)
+    with _Campaign(testbed).record_clients():
+        map_concurrently(lambda cut: injector.black_out_hosts(testbed.hosts, *cut), [
+            (testbed.link_networks, testbed.options.stall_s),
+            (STORAGE_NETWORKS, testbed.options.stall_s + 30)])
+        testbed.wait_for_vms()
 
 
 class _Campaign:

@@ -1,8 +1,10 @@
 """Defines and runs scenarios."""
 
 import dataclasses
+import os
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,8 +13,10 @@ from qfence_lab.errors import LabError
 from .. import guests
 from ..checker import Run, check_run
 from ..evidence import write_evidence
+from ..launch_control import measure_control_launch
+from ..machine import Machine
 from ..options import Options
-from ..system import log_progress
+from ..system import CommandError, log_progress, map_concurrently, run_command
 from ..testbed import Testbed
 
 Function = Callable[[Testbed], None]
@@ -42,21 +46,39 @@ def define_scenario(name: str, run_type: type[Run] = Run,
     return register_function
 
 
+def _save_diagnostics(testbed: Testbed) -> None:
+    """The registers tell a hang of the emulator from one of a program. The rest tells a paused
+    guest from one that has halted or waits for I/O, which the event log does not."""
+    def save_host_state(host: Machine) -> None:
+        (testbed.work_directory / f"{host.name}-registers.log").write_text(host.read_registers())
+        with suppress(CommandError):
+            (testbed.work_directory / f"{host.name}-guests.log").write_text(host.run_script("""
+                set +e -x; exec 2>&1
+                timeout 3 ls -l /srv/vms
+                for name in $(timeout 5 virsh list --name); do
+                  timeout 8 virsh "domstate --reason $name; domblkerror $name; domblkstat $name
+                    qemu-monitor-command --hmp $name info registers"
+                done; true""", timeout_s=30))
+
+    map_concurrently(save_host_state, testbed.hosts)
+    with suppress(CommandError):
+        (testbed.work_directory / "vms.json").write_text(
+            testbed.run_qfence("--json", "--timeout-s", 5, "vm", "list"))
+
+
 def run_scenarios(testbed: Testbed, names: list[str]) -> bool:
     """Returns whether every check passed."""
     hosts = testbed.query_qfence("host", "list")["hosts"]
     lease_ms = testbed.get_lease_ms()
-    start_ns, failures = time.monotonic_ns(), []
+    start_ns = time.monotonic_ns()
     try:
         for name in names:
             log_progress(f"scenario {name}")
             SCENARIOS[name].function(testbed)
             testbed.wait_for_vms()
     except LabError as error:
-        failures.append(str(error))
-        for host in testbed.hosts:  # They tell a hang of the emulator from one of a program.
-            (testbed.work_directory / f"{host.name}-registers.log").write_text(
-                host.read_registers())
+        testbed.record_failure(str(error))
+        _save_diagnostics(testbed)
     time.sleep(_OBSERVATION_S)
     write_evidence(testbed.output_directory, {
         "lease_ms": lease_ms, "start_ns": start_ns, "end_ns": time.monotonic_ns(), "witness": False,
@@ -65,13 +87,19 @@ def run_scenarios(testbed: Testbed, names: list[str]) -> bool:
         "vms": [{"name": name, "memory_mib": guests.MEMORY_MIB[testbed.options.guest], "vcpus": 1,
                  "priority": 500, "boot_ms": testbed.boot_ms, "write_interval_ms": 275}
                 for name in testbed.vm_names],
-        "options": dataclasses.asdict(testbed.options), "scenario_failures": failures,
+        "options": dataclasses.asdict(testbed.options), "scenario_failures": testbed.failures,
         "restartable_instances": testbed.restartable_instances,
+        "initial_version": run_command("dpkg-deb", "--field", testbed.options.get_initial_package(),
+                                       "Version").strip(),
+        "nfs_reset_hosts": testbed.nfs_reset_hosts,
         "resettable_hosts": sorted(testbed.resettable_hosts)})
     summary = check_run(testbed.output_directory, SCENARIOS[names[0]].run_type)
     for row in summary["interruptions"]:
         log_progress(" ".join(f"{key}={value}" for key, value in row.items()))
     for name, violations in summary["violations"].items():
         log_progress(f"{name}: " + ("VIOLATED: " + "; ".join(violations) if violations else "held"))
-    log_progress(f"the evidence is in {testbed.output_directory}")
+    log_progress(f"the evidence is in {testbed.output_directory}; the five-minute load average is "
+                 f"{os.getloadavg()[1]:.0f} on {os.cpu_count()} cores")
+    if testbed.options.has_control_launch:
+        measure_control_launch(testbed, summary["interruptions"])
     return bool(summary["passed"])

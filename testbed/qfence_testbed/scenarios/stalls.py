@@ -142,7 +142,7 @@ def _split_evenly(testbed: Testbed) -> None:
 def _lose_minority(testbed: Testbed) -> None:
     """after a stall of every network, one host returns only once its VMs run elsewhere"""
     with testbed.expect_failover(host := testbed.choose_host()):
-        testbed.allow_nfs_reset(host)
+        testbed.record_unsent_nfs_writes(host)
         testbed.black_out_hosts(testbed.hosts, DATA_NETWORKS)
         time.sleep(testbed.options.stall_s)
         testbed.heal_hosts([other for other in testbed.hosts if other != host])
@@ -157,7 +157,7 @@ def _race_with_revocation(testbed: Testbed) -> None:
     host = testbed.choose_host()
     testbed.allow_restarts([host])
     if "storage" in testbed.link_networks:
-        testbed.allow_nfs_reset(host)
+        testbed.record_unsent_nfs_writes(host)
     testbed.black_out_hosts(testbed.hosts, testbed.link_networks)
     time.sleep(testbed.options.stall_s)
     testbed.heal_hosts([other for other in testbed.hosts if other != host])

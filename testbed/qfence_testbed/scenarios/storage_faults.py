@@ -15,7 +15,7 @@ from .runner import SCENARIOS, define_scenario
 def _lose_storage(testbed: Testbed) -> None:
     """a host loses its storage, and regains it after the recovery"""
     with testbed.expect_failover(host := testbed.choose_host()):
-        testbed.allow_nfs_reset(host)
+        testbed.record_unsent_nfs_writes(host)
         testbed.partition_hosts([host], STORAGE_NETWORKS)
     testbed.heal_hosts([host])
     testbed.wait_for_hosts()
@@ -40,7 +40,7 @@ def _boot_without_storage(testbed: Testbed) -> None:
         testbed.cut_power([host])
         testbed.partition_hosts([host], STORAGE_NETWORKS)
         testbed.restore_power([host])
-        wait_until(lambda: host.run_script("systemctl is-active qfenced"), "qfenced starts")
+        host.wait_for_script("systemctl is-active qfenced")
         wait_until(lambda: testbed.query_qfence("status")["quorum"]["reached"] == len(
             testbed.hosts), f"{host.name} votes")
         if "remote-fs.target" not in host.run_script("systemctl list-jobs"):
@@ -87,6 +87,19 @@ def _measure_lock_release(testbed: Testbed) -> None:
         testbed.cut_power([host])
         SERVER.run_script(f"while grep -qs 'status: confirmed' {path}; do sleep 0.05; done")
         log_progress(f"lock_released_s={time.monotonic() - begin_s:.1f}")
+
+
+@define_scenario("hung-writes", storage="nfs")
+def _hang_writes(testbed: Testbed) -> None:
+    """the NFS server answers reads but no write for 45 s, which each VM's report must show"""
+    with testbed.record_fault("hold", testbed.hosts, networks=[], datastore="vms"):
+        SERVER.run_script("fsfreeze --freeze /srv/vms")
+    time.sleep(45)
+    for name, vm in testbed.get_vms().items():
+        if vm["state"] == "running" and not any(map(vm.get, ("guest_state", "problem"))):
+            testbed.record_failure(f"{name} is reported as plainly running after 45 s of hung I/O")
+    with testbed.record_fault("heal", testbed.hosts):
+        SERVER.run_script("fsfreeze --unfreeze /srv/vms")
 
 
 @define_scenario("blocklisted-guest", storage="ceph")
