@@ -45,9 +45,12 @@ MonotonicTime DiskVerifier::update(MonotonicTime now) {
     return query_time_;
   }
   is_query_outdated_ = false;
-  query_.start(domain_.get_options(), [this](const LibvirtDomain& domain) {
-    return query_qemu_disks(domain).map([this](QemuDisks disks) { reply_ = std::move(disks); });
-  });
+  query_.start(domain_.get_options(),
+               [this, live_xml = domain_.get_status().live_xml](const LibvirtDomain& domain) {
+                 return query_qemu_disks(domain, live_xml).map([this](QemuDisks disks) {
+                   reply_ = std::move(disks);
+                 });
+               });
   return MonotonicTime::max();
 }
 

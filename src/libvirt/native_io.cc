@@ -61,7 +61,7 @@ Status enable_native_io(const QmpFunction& execute, pugi::xml_node disk) {
   const auto reopen_node = [&](const nlohmann::json& options) {
     return execute("blockdev-reopen", {{"options", nlohmann::json::array({options})}});
   };
-  const Result<nlohmann::json> node_list = execute("query-named-block-nodes", {{"flat", true}});
+  const Result<nlohmann::json> node_list = query_block_nodes(execute);
   QFENCE_RETURN_IF_ERROR(node_list);
   BlockNodes nodes;
   for (const nlohmann::json& node : *node_list) {

@@ -1,17 +1,13 @@
 #pragma once
 
-#include <functional>
 #include <nlohmann/json.hpp>
 #include <pugixml.hpp>
 #include <string>
 
 #include "base/result.h"
+#include "libvirt/qemu_disks.h"
 
 namespace qfence {
-
-// Executes one QMP command, and returns the value of its reply.
-using QmpFunction = std::function<Result<nlohmann::json>(const std::string& command,
-                                                         const nlohmann::json& arguments)>;
 
 // Returns the options with which libvirt opens the file or block device of `disk`, with O_DIRECT.
 // An option that a reopening leaves out returns to its default.

@@ -72,16 +72,32 @@ Result<nlohmann::json> execute_qmp(const LibvirtDomain& domain, const std::strin
   return reply["return"];
 }
 
-Result<QemuDisks> query_qemu_disks(const LibvirtDomain& domain) {
+Result<nlohmann::json> query_block_nodes(const QmpFunction& execute) {
+  const Result<nlohmann::json> jobs = execute("query-jobs", nlohmann::json::object());
+  QFENCE_RETURN_IF_ERROR(jobs);
+  for (const nlohmann::json& job : *jobs) {
+    if (job.value("type", "") == "stream") {
+      return make_error(ErrorCode::kConflict, "the pull job {} has not ended", job.value("id", ""));
+    }
+  }
+  return execute("query-named-block-nodes", {{"flat", true}});
+}
+
+Result<QemuDisks> query_qemu_disks(const LibvirtDomain& domain, const std::string& live_xml) {
   const Result<nlohmann::json> devices = execute_qmp(domain, "query-blockstats");
   QFENCE_RETURN_IF_ERROR(devices);
-  const Result<nlohmann::json> nodes =
-      execute_qmp(domain, "query-named-block-nodes", {{"flat", true}});
-  QFENCE_RETURN_IF_ERROR(nodes);
   QemuDisks disks;
   for (const nlohmann::json& device : *devices) {
     if (const unsigned int index = find_top_index(device); index != 0 && device.contains("qdev")) {
-      disks[device.value("qdev", "")] = describe_image(index, *nodes);
+      disks[device.value("qdev", "")].index = index;
+    }
+  }
+  if (!find_forgotten_disks(live_xml, disks).empty()) {
+    const Result<nlohmann::json> nodes =
+        query_block_nodes(std::bind_front(execute_qmp, std::cref(domain)));
+    QFENCE_RETURN_IF_ERROR(nodes);
+    for (auto& [name, disk] : disks) {
+      disk = describe_image(disk.index, *nodes);
     }
   }
   return disks;

@@ -3,6 +3,7 @@
 // libvirt's view of the disks can be wrong. It forgets a switch or a hot-plug that QEMU completes
 // while libvirtd dies, and it does not repeat a status write that has failed.
 
+#include <functional>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -15,6 +16,14 @@ namespace qfence {
 Result<nlohmann::json> execute_qmp(const LibvirtDomain& domain, const std::string& command,
                                    const nlohmann::json& arguments = nlohmann::json::object());
 
+// Executes one QMP command, and returns the value of its reply.
+using QmpFunction = std::function<Result<nlohmann::json>(const std::string& command,
+                                                         const nlohmann::json& arguments)>;
+
+// Returns the reply to query-named-block-nodes. Fails while a pull job exists, because that command
+// crashes QEMU between the job's end and its dismissal (QEMU issue 3149).
+Result<nlohmann::json> query_block_nodes(const QmpFunction& execute);
+
 // The top image of a device, as QEMU reports it.
 struct QemuDisk {
   unsigned int index = 0;  // The `index` that libvirt gave to the image's <source>.
@@ -26,7 +35,8 @@ struct QemuDisk {
 // The key is the device's QOM name.
 using QemuDisks = std::map<std::string, QemuDisk>;
 
-Result<QemuDisks> query_qemu_disks(const LibvirtDomain& domain);
+// Sets only each `index`, unless find_forgotten_disks finds a disk for live_xml.
+Result<QemuDisks> query_qemu_disks(const LibvirtDomain& domain, const std::string& live_xml);
 
 // Returns those of `disks` that live_xml, from the status file, lacks or gives another top image.
 // A disk with a <mirror> may have either image.

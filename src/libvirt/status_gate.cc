@@ -15,6 +15,7 @@ constexpr Duration kWriterPollInterval = 200ms;
 // Applies if nobody held the lock on driver.pid as the write began: libvirtd had just died.
 constexpr Duration kUnknownWriterTimeout = 5s;
 constexpr Duration kLongStopTime = 1s;
+constexpr Duration kCleanupTimeout = 1s;
 constexpr const char* kTemporarySuffix = ".qfence";
 
 bool is_file_at(const FileDescriptor& file, const std::filesystem::path& path) {
@@ -48,15 +49,21 @@ StatusGate::StatusGate(SupervisedDomain& domain)
 
 // The kernel raises kWakeupSignal when libvirtd's open() begins to wait.
 void StatusGate::admit_write(MonotonicTime now) {
-  if (lease_.is_open() &&
-      (::fcntl(lease_.get(), F_GETLEASE) != F_RDLCK || !is_file_at(lease_, path_))) {
+  bool is_cleanup = false;
+  if (lease_.is_open() && ::fcntl(lease_.get(), F_GETLEASE) != F_RDLCK) {
     begin_write(now);
+  } else if (lease_.is_open() && !is_file_at(lease_, path_)) {
+    begin_write(now);
+    // libvirtd unlinks path_ once after each write, also after a successful rename().
+    is_cleanup = now < std::exchange(cleanup_deadline_, {});
   }
   if (lease_.is_open() || !(domain_.has_run() || domain_.is_resume_due() || write_)) {
     return;
   }
   if (acquire_lease_unless_written(now)) {
-    if (write_ && write_->status_version == read_status_version()) {
+    if (!write_ || write_->status_version != read_status_version()) {
+      cleanup_deadline_ = now + kCleanupTimeout;
+    } else if (!is_cleanup) {
       domain_.count_lost_status();
     }
     write_.reset();

@@ -41,6 +41,7 @@ class StatusGate {
   // No lease blocks the write that follows this one, so QEMU stays stopped for as long as it hangs.
   std::optional<Write> write_;
   std::uint64_t write_count_ = 0;
+  MonotonicTime cleanup_deadline_;  // Until then, one unlink() belongs to the completed write.
   MonotonicTime stop_time_;
   bool has_stopped_qemu_ = false;  // False also if the watchdog's SIGSTOP came first.
 };

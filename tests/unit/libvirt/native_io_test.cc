@@ -65,7 +65,10 @@ class NativeIoTest : public ImageFixture, public testing::WithParamInterface<con
                                          const nlohmann::json& arguments) const {
     QFENCE_RETURN_IF_ERROR(write_all(
         monitor_.get(), nlohmann::json{{"execute", name}, {"arguments", arguments}}.dump()));
-    const nlohmann::json reply = read_message();
+    nlohmann::json reply = read_message();
+    while (reply.contains("event")) {
+      reply = read_message();
+    }
     if (!reply.contains("return")) {
       return make_error(ErrorCode::kSystem, "{}: {}", name, reply.dump());
     }
@@ -125,6 +128,22 @@ TEST_P(NativeIoTest, CompletesAnInterruptedConversion) {
     ASSERT_LT(command_limit, 10);
   }
   expect_converted_disk();
+}
+
+// A job that awaits its dismissal has a detached filter node, whose listing crashes QEMU.
+TEST_P(NativeIoTest, WaitsUntilAPullJobIsDismissed) {
+  ASSERT_TRUE(execute_command(
+      "block-stream",
+      {{"job-id", "pull"}, {"device", "libvirt-1-format"}, {"auto-dismiss", false}}));
+  while (execute_command("query-jobs", nlohmann::json::object()).value().at(0)["status"] !=
+         "concluded") {
+    ::usleep(1000);
+  }
+  ASSERT_EQ(get_message(convert_disk()), "the pull job pull has not ended");
+  ASSERT_TRUE(execute_command("job-dismiss", {{"id", "pull"}}));
+  EXPECT_TRUE(query_block_nodes([&](const std::string& name, const nlohmann::json& arguments) {
+    return execute_command(name, arguments);
+  }));
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, NativeIoTest,
