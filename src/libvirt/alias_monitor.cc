@@ -30,7 +30,7 @@ AliasMonitor::AliasMonitor(const LibvirtDriverOptions& options, const std::strin
   passed_images_ = images_;
 }
 
-bool AliasMonitor::can_report_devices(MonotonicTime now) const {
+bool AliasMonitor::can_continue_guest(MonotonicTime now) const {
   return has_passed() || (hot_plugged_images_.empty() && !has_conflict_ && now >= report_time_);
 }
 

@@ -24,7 +24,7 @@ class AliasMonitor {
   MonotonicTime continue_check(MonotonicTime now);
   // A hot-plugged disk must have passed. The check of a snapshot's or block job's image continues
   // in the background after a short delay, so that another VM's hung path stalls no backup.
-  bool can_report_devices(MonotonicTime now) const;
+  bool can_continue_guest(MonotonicTime now) const;
   bool has_conflict() const { return has_conflict_; }
   // Empty unless the latest check has failed.
   const std::string& get_problem() const { return problem_; }

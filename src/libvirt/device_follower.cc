@@ -46,10 +46,11 @@ class DeviceFollower : public SupervisorModule {
     const MonotonicTime check_time =
         has_sent_devices_ ? aliases_.continue_check(now) : MonotonicTime::max();
     domain_.set_problem("aliases", aliases_.get_problem());
-    if (has_sent_devices_ && aliases_.can_report_devices(now)) {
+    // A switch is reported during its check, because a stop can follow it at once.
+    if (has_sent_devices_ && !aliases_.has_unchecked_hot_plug() && !aliases_.has_conflict()) {
       control.send_attribute(guest_attribute::kDevices, report_);
     }
-    if (!is_committed_ && is_stored && !aliases_.has_unchecked_hot_plug()) {
+    if (!is_committed_ && is_stored && aliases_.can_continue_guest(now)) {
       committed_xml_ = follow_devices(committed_xml_, committed_xml_, devices_);
       domain_.set_committed_xml(committed_xml_);
       is_committed_ = true;

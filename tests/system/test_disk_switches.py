@@ -95,11 +95,16 @@ def test_definition_follows_a_switch_that_libvirtd_has_forgotten(lab):
     guest.assert_no_lost_write()
 
 
-def test_problem_advises_no_restart_until_a_forgotten_switch_is_stored(lab):
-    start_journal_guest(guest := JournalGuest(lab, "db"))
-    # The alias check cannot submit its request, and so withholds the overlay from the definition.
+def block_list_requests(lab):
+    """Delays each alias check on r1-h1 until the returned file is deleted."""
     requests = lab.hosts["r1-h1"].runtime_directory / "list-requests"
     wait_until(lambda: requests.rmdir() or requests.touch() or requests.is_file())
+    return requests
+
+
+def test_problem_advises_no_restart_until_a_forgotten_switch_is_stored(lab):
+    start_journal_guest(guest := JournalGuest(lab, "db"))
+    requests = block_list_requests(lab)  # This withholds the overlay from the definition.
     forget_snapshot(guest, overlay := create_overlay(guest))
     wait_until(guest.image.with_suffix(".qfence-switch").exists)
 

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -14,7 +15,8 @@ from known_issue import poll_condition
 from libvirt_guests import add_vm, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
-from test_disk_switches import create_overlay, list_snapshot_commands, start_journal_guest
+from test_disk_switches import (block_list_requests, create_overlay, list_snapshot_commands,
+                                start_journal_guest)
 from test_running_domain import get_stored_xml, take_snapshot, wait_for_failover
 
 
@@ -129,3 +131,22 @@ def test_guest_that_ends_before_a_forgotten_switch_is_found_does_not_boot_its_ol
             os.kill(libvirtd_pid, signal.SIGKILL)
     vm = wait_for_start(lab, epoch)
     assert vm["state"] == "error" and "top image is uncertain" in vm["reason"]
+
+
+def test_restarts_after_a_snapshot_whose_alias_check_is_pending(lab):
+    start_journal_guest(guest := JournalGuest(lab, "db"))
+    block_list_requests(lab)
+    epoch, pids = lab.get_vms()["db"]["epoch"], find_pids(lab, "db")
+    take_snapshot(lab, overlay := guest.create_path("overlay"))
+    # Either shows that the supervisor has read the snapshot's end.
+    marker = overlay.with_suffix(".qfence-switch")
+
+    def has_recorded_switch():
+        with suppress(FileNotFoundError):
+            if "<mirror" not in marker.read_text():
+                return True
+        return str(overlay) in (xml := get_stored_xml(lab)) and "<mirror" not in xml
+
+    wait_until(has_recorded_switch)
+    os.kill(*pids, signal.SIGKILL)
+    assert_recovery(guest, wait_for_start(lab, epoch))

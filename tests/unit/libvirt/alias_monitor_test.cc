@@ -34,8 +34,8 @@ TEST(AliasMonitorTest, PendingCheckWithholdsOnlyAHotPlugAndStillFindsAConflict) 
                       is_snapshot ? "<backingStore><source file='/base'/></backingStore>" : ""),
         start_time);
     monitor.continue_check(start_time);
-    EXPECT_FALSE(monitor.can_report_devices(start_time));
-    EXPECT_EQ(monitor.can_report_devices(start_time + 500ms), is_snapshot);
+    EXPECT_FALSE(monitor.can_continue_guest(start_time));
+    EXPECT_EQ(monitor.can_continue_guest(start_time + 500ms), is_snapshot);
 
     ASSERT_TRUE(write_file_atomically(directory / kCurrentDisksFileName,
                                       encode_active_disks({{"web", {image}}})));
@@ -48,7 +48,7 @@ TEST(AliasMonitorTest, PendingCheckWithholdsOnlyAHotPlugAndStillFindsAConflict) 
       monitor.continue_check(read_monotonic_time());
     }
     EXPECT_TRUE(monitor.has_conflict());
-    EXPECT_FALSE(monitor.can_report_devices(start_time + 60s));
+    EXPECT_FALSE(monitor.can_continue_guest(start_time + 60s));
   }
   std::filesystem::remove_all(directory);
 }
