@@ -1,5 +1,7 @@
 #include "libvirt/offer_listing.h"
 
+#include <libvirt/virterror.h>
+
 #include <array>
 #include <cstdlib>
 #include <filesystem>
