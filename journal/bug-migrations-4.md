@@ -11,6 +11,6 @@
 
 **Cost.** After libvirtd has forgotten a switch, the correction waits for a running pull.
 
-**Lead.** From that unlink until the supervisor runs again, no lease holds libvirt's next write. Nobody has reproduced a loss through it.
+**Related.** That unlink woke no supervisor, so no lease held libvirt's next write. The gate now watches for it. A window remains until the supervisor is scheduled; nobody has reproduced a loss through either.
 
-**Tests.** `test_repeated_pulls_restart_no_guest` and `NativeIoTest.WaitsUntilAPullJobIsDismissed` failed before the fix.
+**Tests.** `test_repeated_pulls_restart_no_guest`, `NativeIoTest.WaitsUntilAPullJobIsDismissed` and `StatusGateTest.UnlinkAfterCompletedWriteWakesSupervisorAndLosesNoStatus` failed before the fix.

@@ -38,6 +38,13 @@ Status create_owned_file(const std::string& path, const struct stat& owner) {
   return status;
 }
 
+// The next unlink() in `directory` raises kWakeupSignal, unless the result is closed before.
+FileDescriptor watch_next_unlink(const std::filesystem::path& directory) {
+  FileDescriptor watch(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  ::fcntl(watch.get(), F_NOTIFY, DN_DELETE);
+  return watch;
+}
+
 }  // namespace
 
 StatusGate::StatusGate(SupervisedDomain& domain)
@@ -49,6 +56,9 @@ StatusGate::StatusGate(SupervisedDomain& domain)
 
 // The kernel raises kWakeupSignal when libvirtd's open() begins to wait.
 void StatusGate::admit_write(MonotonicTime now) {
+  if (now < cleanup_deadline_) {
+    unlink_watch_ = watch_next_unlink(path_.parent_path());  // Another file may have ended it.
+  }
   bool is_cleanup = false;
   if (lease_.is_open() && ::fcntl(lease_.get(), F_GETLEASE) != F_RDLCK) {
     begin_write(now);
@@ -101,7 +111,9 @@ bool StatusGate::acquire_lease_unless_written(MonotonicTime now) {
   if (::stat((path_.parent_path() / path_.stem()).c_str(), &owner) != 0) {
     return true;  // The domain has ended, so no write follows.
   }
+  unlink_watch_ = {};
   const Status creation = create_owned_file(path_, owner);
+  unlink_watch_ = watch_next_unlink(path_.parent_path());
   FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
   if (!file.is_open() || ::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) {
     if (errno == EAGAIN || (errno == ENOENT && creation)) {

@@ -38,6 +38,7 @@ class StatusGate {
   SupervisedDomain& domain_;
   std::filesystem::path path_;
   FileDescriptor lease_;
+  FileDescriptor unlink_watch_;
   // No lease blocks the write that follows this one, so QEMU stays stopped for as long as it hangs.
   std::optional<Write> write_;
   std::uint64_t write_count_ = 0;

@@ -143,6 +143,26 @@ TEST_F(StatusGateTest, QemuStaysStoppedWhileLibvirtdHangsInItsWrite) {
   EXPECT_TRUE(is_write_blocked());
 }
 
+TEST_F(StatusGateTest, UnlinkAfterCompletedWriteWakesSupervisorAndLosesNoStatus) {
+  static volatile std::sig_atomic_t has_wakeup = 0;
+  ASSERT_EQ(::write(begin_write().get(), "<domstatus/>", 12), 12);
+  std::filesystem::rename(new_path_, directory_ / "db.xml");
+  update_gate();
+  has_wakeup = 0;
+  std::signal(kWakeupSignal, [](int) { has_wakeup = 1; });
+  ASSERT_TRUE(std::filesystem::remove(new_path_));
+  EXPECT_EQ(has_wakeup, 1);
+  std::signal(kWakeupSignal, SIG_IGN);
+  update_gate();
+  EXPECT_EQ(domain_->get_lost_status_count(), 0);
+
+  // A second unlink() follows a write whose open() has failed.
+  ASSERT_TRUE(std::filesystem::remove(new_path_));
+  update_gate();
+  EXPECT_EQ(domain_->get_lost_status_count(), 1);
+  EXPECT_TRUE(is_write_blocked());
+}
+
 TEST_F(StatusGateTest, ContinuesQemuAndBlocksNextWriterAfterLibvirtdDiesInItsWrite) {
   ASSERT_EQ(::write(begin_write().get(), "<dom", 4), 4);
   kill_child(libvirtd_);
