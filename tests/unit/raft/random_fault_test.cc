@@ -179,10 +179,7 @@ void run_seeds(bool has_clean_shutdowns) {
   const char* variable = std::getenv("QFENCE_RAFT_SEED_COUNT");
   const std::uint64_t seed_count = variable != nullptr ? std::stoull(variable) : 300;
   std::uint64_t quorum_count = 0;
-  // Hosts that shut down have less time to refill a replaced disk, so fewer runs end with a quorum.
-  // Further seeds give the same number of progress checks.
-  const std::uint64_t last_seed = has_clean_shutdowns ? seed_count * 4 / 3 : seed_count;
-  for (std::uint64_t seed = 1; seed <= last_seed; ++seed) {
+  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     quorum_count += RandomFaultRun(seed, has_clean_shutdowns).run_and_check() ? 1 : 0;
   }
