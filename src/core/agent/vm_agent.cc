@@ -14,6 +14,7 @@
 #include "core/state/guests/migration_abort.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/guest_attributes.h"
+#include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
 namespace {
@@ -33,6 +34,16 @@ Duration get_shutdown_timeout(const Vm& vm) {
   const Duration timeout = from_milliseconds(vm.get_latest_spec().shutdown_timeout_ms());
   return vm.cause == VmCause::kServiceLinkLost ? std::min(timeout, kServiceHandoverShutdownTimeout)
                                                : timeout;
+}
+
+// A watchdog of version 0.4.0 forwards no progress, so each attempt of a slow launch would be
+// killed. Below feature version 1 no VM has that cause, and the leader would revoke a host that
+// waits longer.
+Duration get_launch_timeout(const Host& host, const Vm& vm) {
+  return vm.cause == VmCause::kStartTimedOut &&
+                 has_offer_entry(*host.offers, "", kLackedAttributesOffer)
+             ? 4 * kLaunchTimeout
+             : kLaunchTimeout;
 }
 
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
@@ -135,6 +146,7 @@ class VmAgent::Reconciliation {
       desired.goal = InstanceGoal::kReceive;
     }
     instance.progress_time = instance.progress_time.value_or(now_);
+    instance.launch_timeout = get_launch_timeout(host_, vm);
     const bool is_new_kill =
         !instance.kill_time && (instance.has_lost_claim || is_kill_due(vm, desired, instance));
     if (is_new_kill) {
@@ -202,7 +214,7 @@ class VmAgent::Reconciliation {
              check_deadline(instance.goal_time + get_shutdown_timeout(vm));
     }
     if (desired.is_confirmation_pending && instance.get_phase() == InstancePhase::kStarting &&
-        check_deadline(*instance.progress_time + kLaunchTimeout)) {
+        check_deadline(*instance.progress_time + instance.launch_timeout)) {
       QFENCE_PROBE("node_launch_timed_out");
       return true;
     }
@@ -230,7 +242,7 @@ class VmAgent::Reconciliation {
       return fmt::format(
           "its launch made no progress for {} ms and its exit is not verified, so it is pinned to "
           "host {} until it exits or the host is reset",
-          to_milliseconds(kLaunchTimeout), host_.get_name());
+          to_milliseconds(instance.launch_timeout), host_.get_name());
     }
     return fmt::format("its start on host {} has taken more than {} ms; {}", host_.get_name(),
                        to_milliseconds(kOverdueStartTime),
@@ -268,8 +280,8 @@ void VmAgent::handle_report(const InstanceReport& report) {
   instance->report = report;
   if (report.phase == InstancePhase::kStopped) {
     instance->report->stop_cause = StopCause::kStartTimedOut;
-    instance->report->detail =
-        fmt::format("the launch made no progress for {} ms", to_milliseconds(kLaunchTimeout));
+    instance->report->detail = fmt::format("the launch made no progress for {} ms",
+                                           to_milliseconds(instance->launch_timeout));
   } else {
     instance->report->phase = InstancePhase::kStarting;
   }

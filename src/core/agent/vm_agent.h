@@ -63,6 +63,7 @@ class VmAgent {
     InstanceAttributes sent_attributes;
     // Of the first command or the latest progress report; unset until the next reconciliation.
     std::optional<MonotonicTime> progress_time;
+    Duration launch_timeout = kLaunchTimeout;
     std::optional<MonotonicTime> kill_time;
     bool has_launch_timed_out = false;
     bool has_lost_claim = false;

@@ -57,5 +57,20 @@ TEST(QuorumKnownIssueTest, MajorityElectsALeaderAfterAPowerLoss) {
                     "a bare majority of rebooted voters waits for `accept-bare-majority`");
 }
 
+TEST(QuorumKnownIssueTest, AllVotersElectALeaderAfterAPowerLossDuringARemoval) {
+  RaftCluster cluster({.voter_count = 3});
+  const HostId leader = cluster.wait_for_convergence(cluster.list_voters());
+  const HostList followers = cluster.list_voters_except({leader});
+  cluster.get_network().filter = [&](HostId from, const RaftMessage&) {
+    return from == leader ? std::optional(Duration()) : std::nullopt;
+  };
+  ASSERT_TRUE(cluster.propose_voters(leader, cluster.list_voters_except({followers[1]})));
+  cluster.advance_time(100ms);
+  cluster.heal_network();
+  ASSERT_TRUE(keeps_entries_in_cold_start(cluster, cluster.list_voters(), {}));
+  CHECK_KNOWN_ISSUE(cluster.find_leader(cluster.list_voters()).is_set(),
+                    "a voter whose removal is uncommitted counts toward no cold start");
+}
+
 }  // namespace
 }  // namespace qfence
