@@ -142,11 +142,12 @@ class Run:
         after `previous`. Only the hosts' event logs have the reasons."""
         lease_s = self.evidence.inventory.get("options", {}).get("nfs_lease_s", 0)
         end_ns = min(write.time_ns, previous.time_ns + lease_s * NS_PER_S)
-        times_ns = [int(row["time_ns"])
-                    for path in self.evidence.directory.glob("work/*-events.jsonl")
-                    for row in parse_rows(path.read_bytes())
-                    if row.get("vm") == vm and previous.time_ns < row["time_ns"] < end_ns
-                    and row.get("reason", "").startswith("another process holds the lock")]
+        revisions = {row["revision"] for path in self.evidence.directory.glob("work/*-events.jsonl")
+                     for row in parse_rows(path.read_bytes()) if row.get("vm") == vm
+                     and row.get("reason", "").startswith("another process holds the lock")}
+        # A new leader logs earlier changes again; placements.csv has the first time of each.
+        times_ns = [row.time_ns for row in self.evidence.placements if row.vm == vm
+                    and row.revision in revisions and previous.time_ns < row.time_ns < end_ns]
         return round((max(times_ns, default=0) - min(times_ns, default=0)) / NS_PER_S, 1)
 
     def _describe_interruption(self, disk: str, previous: Write, write: Write,

@@ -58,7 +58,7 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
     run.add_argument("--previous-package", default="", metavar="DEB",
                      help="the package that the upgrade scenario starts from")
     run.add_argument("--control-launch", dest="has_control_launch", action="store_true",
-                     help="after the checks, time a restarted VM's launch without the cluster")
+                     help="after the checks, time a launch with and without the cluster")
     up = commands.add_parser("up", help="deploy a cluster, and keep it until `down` or a signal")
     up.add_argument("--duration-s", type=int, default=3600, help="then it stops by itself")
     up.set_defaults(scenarios=[])

@@ -13,7 +13,7 @@ from qfence_lab.errors import LabError
 from .. import guests
 from ..checker import Run, check_run
 from ..evidence import write_evidence
-from ..launch_control import measure_control_launch
+from ..launch_control import compare_launches
 from ..machine import Machine
 from ..options import Options
 from ..system import CommandError, log_progress, map_concurrently, run_command
@@ -101,5 +101,5 @@ def run_scenarios(testbed: Testbed, names: list[str]) -> bool:
     log_progress(f"the evidence is in {testbed.output_directory}; the five-minute load average is "
                  f"{os.getloadavg()[1]:.0f} on {os.cpu_count()} cores")
     if testbed.options.has_control_launch:
-        measure_control_launch(testbed, summary["interruptions"])
+        compare_launches(testbed)
     return bool(summary["passed"])
