@@ -7,3 +7,5 @@
 **Fix.** It reports the guest state `stopped` at once. That costs one commit before the drain starts. The campaign's other sighting, of 0.5 s, was not traced.
 
 **Test.** `ExitedGuestTest.IsNotPlainlyRunningWhileItsIoDrains` failed before. The campaign was not repeated.
+
+**Still open.** The testbed's `random-reads-after-stall` showed two VMs without storage as plainly running just after the cluster links returned, in its only run.

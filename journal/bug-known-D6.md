@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** None; it needs the testbed and several minutes.
+**Test.** The full testbed suite expects a late recovery only if it would be in time without its wait for the lock. Three of five such recoveries were late, with 122 to 125 s, at load averages of 42 and over 60 on 32 cores.

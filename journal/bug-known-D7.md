@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** None; it was not reproduced.
+**Test.** None. In one run of `nfs random`, an image's open got no answer for about 90 s after its old host's blackout. That fits, but the server's state was not read.

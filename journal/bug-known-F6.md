@@ -2,8 +2,8 @@
 
 **Found by** a model's fault test. 47 of 55 scenarios and 3 of 8 random runs passed ([review-campaigns-0.5.md](review-campaigns-0.5.md)).
 
-**Cause.** Unknown.
+**Cause.** Several: known-D4, D6, D9 and F1, and a reset host that hung in its boot, where the wait lacked the [remedy for QEMU's stale translations](testbed.md#one-vcpu-in-ci).
 
-**Fix.** None was attempted yet. It is open.
+**Fix.** Partial. Each scenario that boots a host on purpose now waits with that remedy. In one run of `watchdog-hang` with IPMI, on NFS, the host returned; the hang was not provoked.
 
-**Test.** None besides that suite.
+**Test.** That suite. [Some cases](loosened-testbed-tests.md) were run again.

@@ -7,3 +7,5 @@
 **Fix.** None was attempted yet. It is open.
 
 **Test.** None; it was not reproduced.
+
+**Attempts.** No Ceph recovery was repeated. See [known-D9](bug-known-D9.md) for a launch.

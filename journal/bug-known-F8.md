@@ -7,3 +7,5 @@
 **Fix.** None was attempted yet. It is open.
 
 **Test.** None; it was not reproduced.
+
+**Attempts.** No host was reset in two runs with the fast profile, on iSCSI and Ceph, at load averages of 44 and 55 on 32 cores. NFS and the migration were not repeated.
