@@ -127,7 +127,7 @@ Status check_claim(const ClaimRecord& record, const storage_pb::Request& request
       return make_foreign_claim_error("cluster " + sanitize_text(claim->owner, 64));
     }
     QFENCE_RETURN_IF_ERROR(record.write(format_successor_claim(*claim, request), true));
-  } else if (mark_token(claim->token, request) != claim->token) {
+  } else if (!request.probe().is_read_only() && mark_token(claim->token, request) != claim->token) {
     // A full or read-only directory keeps its valid claim, and the next probe tries again.
     std::ignore = record.write(format_claim(*claim, request), true);
   }

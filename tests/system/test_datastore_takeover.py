@@ -42,6 +42,25 @@ def test_cluster_that_loses_its_claim_kills_only_the_guests_of_that_datastore(st
     assert find_pids(lab, "kept") == kept_pids
 
 
+def test_disarmed_host_that_restarted_without_a_majority_notices_a_takeover(start_lab, root):
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
+    for name in ("taken", "kept"):
+        add_directory(lab, root / name, "--wait")
+        add_vm(lab, name, make_guest(root / name, name), initial_hosts=["r1-h1"])
+        wait_for_state(lab, name, "running")
+    kept_pids = find_pids(lab, "kept")
+    run_checked(lab, "cluster", "disarm", "--wait")
+    lab.inject("crash", hosts=["all"], target="daemon")
+    lab.inject("restart", hosts=["r1-h1"])
+    claim_path = root / "taken/.qfence/claim"
+    (root / "claim").write_text(f"successor {claim_path.read_text().split()[1]}\n")
+    (root / "claim").replace(claim_path)
+    wait_until(lambda: not find_pids(lab, "taken"), 20, "the exit of the guest")
+    lab.inject("restart", hosts=["all"])
+    wait_for_state(lab, "taken", "queued")
+    assert find_pids(lab, "kept") == kept_pids
+
+
 def test_copied_claim_file_kills_no_guest(start_lab, root):
     lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
     add_directory(lab, root / "vms", "--wait")

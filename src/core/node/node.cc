@@ -254,13 +254,23 @@ Term Node::find_inherited_term() const {
 
 void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   if (!can_run_agent()) {
+    if (!has_run_agent_) {
+      HostAgentOutput guard_output =
+          claim_guard_.take_output([this] { return compute_uncommitted_state().state; },
+                                   options_.self, agent_.get_watchdog_status(), now);
+      output.instance_commands = std::move(guard_output.instance_commands);
+      output.storage_requests = std::move(guard_output.storage_requests);
+    }
     return;
+  }
+  if (!std::exchange(has_run_agent_, true)) {
+    output.storage_requests = claim_guard_.end_probes();
   }
   HostAgentOutput agent_output =
       agent_.take_output(get_state(), raft_.get_leader(), raft_.get_round_trip(), now);
   output.watchdog_policy = std::move(agent_output.watchdog_policy);
   output.instance_commands = std::move(agent_output.instance_commands);
-  output.storage_requests = std::move(agent_output.storage_requests);
+  std::ranges::move(agent_output.storage_requests, std::back_inserter(output.storage_requests));
   // A host that can take no lease must not count as capacity.
   if (agent_.get_watchdog_status().min_lease >
       from_milliseconds(get_state().get_settings().lease_ms())) {
@@ -404,7 +414,7 @@ void Node::update_shutdown(bool has_majority, MonotonicTime now) {
 MonotonicTime Node::get_next_wakeup() const {
   return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
                    rack_router_.get_next_wakeup(), requests_.get_next_wakeup(),
-                   can_run_agent() ? agent_.get_next_wakeup() : MonotonicTime::max(),
+                   can_run_agent() ? agent_.get_next_wakeup() : claim_guard_.get_next_wakeup(),
                    controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
 }
 

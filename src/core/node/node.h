@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/agent/claim_guard.h"
 #include "core/agent/host_agent.h"
 #include "core/leader/controller.h"
 #include "core/lease/lease_engine.h"
@@ -106,6 +107,7 @@ class Node {
   }
   void handle_storage_health(bool is_reachable) { agent_.handle_storage_health(is_reachable); }
   void handle_storage_reply(storage_pb::Reply reply) {
+    claim_guard_.handle_storage_reply(reply);
     agent_.handle_storage_reply(std::move(reply));
   }
   // Call before the first watchdog status, if the hypervisor detects a capacity.
@@ -181,6 +183,8 @@ class Node {
   RackRouter rack_router_;
   RequestTracker requests_;
   HostAgent agent_;
+  ClaimGuard claim_guard_;  // Runs until agent_ first does.
+  bool has_run_agent_ = false;
   std::uint32_t agent_run_id_ = static_cast<std::uint32_t>(options_.random_seed);
   MonotonicTime stall_notice_expiry_ = MonotonicTime::min();
   std::pair<Term, MonotonicTime> last_leader_request_;  // Its term, and when it arrived.

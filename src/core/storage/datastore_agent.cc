@@ -120,6 +120,25 @@ bool is_fencer(const ClusterState& state, const Datastore& datastore, HostId hos
 
 }  // namespace
 
+storage_pb::Request make_storage_request(const ClusterState& state, const Host& host,
+                                         const Datastore& datastore) {
+  storage_pb::Request request;
+  request.set_datastore(datastore.id.get_value());
+  *request.mutable_spec() = datastore.spec;
+  request.set_cluster_id(state.get_cluster_id());
+  request.set_host(host.id.get_value());
+  request.set_incarnation(host.incarnation.get_value());
+  return request;
+}
+
+void set_claim_fields(const ClusterState& state, const Datastore& datastore,
+                      storage_pb::Request::Probe& probe) {
+  probe.set_claim_token(datastore.claim_token);
+  probe.set_marks_token(state.has_feature_version(2));
+  const std::uint64_t epoch_floor = state.get_data().epoch_floor.get_value();
+  probe.set_restore_epoch(nbd::get_generation(epoch_floor) != 0 ? epoch_floor : 0);
+}
+
 cluster_pb::ReportDatastore& DatastoreAgent::Round::add_report(const Datastore& datastore) {
   cluster_pb::ReportDatastore& report = *output.reports.emplace_back().mutable_report_datastore();
   report.set_host(host.id.get_value());
@@ -205,13 +224,9 @@ storage_pb::Request* DatastoreAgent::start_request(Round& round, const Datastore
     return nullptr;
   }
   task.request_id = ++last_request_id_;
-  storage_pb::Request& request = round.output.requests.emplace_back();
+  storage_pb::Request& request =
+      round.output.requests.emplace_back(make_storage_request(round.state, round.host, datastore));
   request.set_id(task.request_id);
-  request.set_datastore(datastore.id.get_value());
-  *request.mutable_spec() = datastore.spec;
-  request.set_cluster_id(round.state.get_cluster_id());
-  request.set_host(round.host.id.get_value());
-  request.set_incarnation(round.host.incarnation.get_value());
   return &request;
 }
 
@@ -234,11 +249,8 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
                             committed.version() > *task.registration_version;
   if (storage_pb::Request* request = start_request(round, datastore, task, kProbeInterval)) {
     storage_pb::Request::Probe& probe = *request->mutable_probe();
-    probe.set_claim_token(datastore.claim_token);
-    probe.set_marks_token(round.state.has_feature_version(2));
+    set_claim_fields(round.state, datastore, probe);
     probe.set_may_register(may_register);
-    const std::uint64_t epoch_floor = round.state.get_data().epoch_floor.get_value();
-    probe.set_restore_epoch(nbd::get_generation(epoch_floor) != 0 ? epoch_floor : 0);
     if (is_scsi) {
       set_unit_permissions(round.state, datastore, round.host.id, probe);
     }

@@ -18,6 +18,13 @@ struct [[nodiscard]] DatastoreAgentOutput {
   MonotonicTime next_wakeup = MonotonicTime::max();
 };
 
+// Returns a request without an id or a kind.
+storage_pb::Request make_storage_request(const ClusterState& state, const Host& host,
+                                         const Datastore& datastore);
+// Sets the fields by which a probe recognizes this cluster's claim, and its loss.
+void set_claim_fields(const ClusterState& state, const Datastore& datastore,
+                      storage_pb::Request::Probe& probe);
+
 // One host's work on datastores: probes them, inspects its instances, and carries out the storage
 // fences of revoked hosts. Performs no I/O and reads no clock. Not thread-safe.
 class DatastoreAgent {

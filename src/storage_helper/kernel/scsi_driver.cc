@@ -195,6 +195,9 @@ class ScsiDriver : public StorageDriver {
                               }));
       return status;
     }
+    if (request.probe().is_read_only()) {
+      return {};
+    }
     if (std::cmp_less(std::ranges::count(*keys, get_own_key(request)), registered_paths_.size())) {
       registered_paths_.clear();
     }
