@@ -30,7 +30,20 @@ class MigrationReceiver : public SupervisorModule {
     domain_.request_resume(true);
   }
 
-  MonotonicTime update(MonotonicTime /*now*/) override { return MonotonicTime::max(); }
+  // A source of version 0.5.0 or earlier, whose marker has no name, ignores a cancellation. It
+  // keeps the guest if the target ends before its job does.
+  MonotonicTime update(MonotonicTime /*now*/) override {
+    const DomainStatus& status = domain_.get_status();
+    if (domain_.is_standby() && status.async_job == "migration in" &&
+        domain_.get_control().get_attribute(guest_attribute::kCancelledMigration) ==
+            std::to_string(domain_.get_options().owner.epoch.get_value()) &&
+        parse_xml(status.live_xml)
+            .select_nodes("/domain/metadata/qfence:instance[@name]")
+            .empty()) {
+      exit_with_line("error the migration was cancelled");
+    }
+    return MonotonicTime::max();
+  }
 
  private:
   SupervisedDomain& domain_;

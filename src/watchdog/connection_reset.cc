@@ -166,10 +166,7 @@ Status reset_storage_connections() {
 Status discard_unsent_data(const std::set<std::string>& peers) {
   std::set<int> storage_ports;
   for (const std::string& peer : peers) {
-    const int port = parse_socket_address(peer).value_or(SocketAddress()).get_port();
-    if (is_storage_port(port)) {
-      storage_ports.insert(port);
-    }
+    storage_ports.insert(parse_socket_address(peer).value_or(SocketAddress()).get_port());
   }
   const bool uses_ceph = std::ranges::any_of(storage_ports, is_ceph_port);
   // A listing can miss a socket while others change.

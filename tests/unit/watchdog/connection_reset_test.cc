@@ -105,16 +105,18 @@ TEST(ConnectionResetTest, DiscardsUnsentDataOnlyForPeersOfExitedProcess) {
 }
 
 TEST(ConnectionResetTest, DiscardsUnsentDataForAnotherAddressOfStorageServer) {
-  expect_success_in_child([] {
-    enter_network_namespace();
-    enable_loopback();
-    TcpConnection connection = open_tcp_connection("127.0.0.2:10809");
-    const std::string data(65536, 'x');
-    while (::send(connection.client.get(), data.data(), data.size(), MSG_DONTWAIT) > 0) {
-    }
-    connection.client.reset();
-    return discard_unsent_data({"127.0.0.1:10809"}) && read_until_end(connection.server) == -1;
-  });
+  for (const std::string port : {"10809", "20000"}) {
+    expect_success_in_child([&] {
+      enter_network_namespace();
+      enable_loopback();
+      TcpConnection connection = open_tcp_connection("127.0.0.2:" + port);
+      const std::string data(65536, 'x');
+      while (::send(connection.client.get(), data.data(), data.size(), MSG_DONTWAIT) > 0) {
+      }
+      connection.client.reset();
+      return discard_unsent_data({"127.0.0.1:" + port}) && read_until_end(connection.server) == -1;
+    });
+  }
 }
 
 TEST(ConnectionResetTest, OnlyStorageConnectionInTunnelFailsRouteCheck) {
