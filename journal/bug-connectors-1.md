@@ -8,10 +8,12 @@
 
 **Fix.** A launch asks the hashed shard for the image, and then the others. It creates one only if each has answered. A migration keeps an address that both hosts list.
 
-**What remains.** The supervisor has no client certificate, so shards with TLS cannot be asked. A shard that is no longer listed is not asked either, and hosts with different addresses for one shard still need one order.
+**Second fix** (also tools2-2, from a model tester). A removed shard, a host with the old list and every stand-in VM still gave blank disks. The state now records the exports that each VM has used,
+and a start creates none of them. A shard with TLS enforces that through `existing=1`, which has a unit test but has not run with a guest.
 
-**Cost.** With several shards, one more connection for each disk at a launch. A new disk cannot be created while a shard is down.
+**What remains.** A shard of 0.5.0 cannot be asked, and a backup lacks the record. A host whose list lacks the shard cannot start the VM.
+A start also waits for the hashed shard (tools2-4), because another shard's image may be an old copy.
 
-**Tests.** `tests/system/test_block_service_shards.py` and `tests/unit/libvirt/shard_order_test.cc`.
+**Cost.** One more connection for each disk at a launch. A new disk cannot be created while a shard is down. Needs feature version 2.
 
-**Still open,** and expected to fail: `test_removal_of_a_shard_creates_no_blank_disk`.
+**Tests.** `tests/system/test_block_service_shards.py`, `ShardOrderTest` and `BlockServiceDisksTest`.

@@ -7,4 +7,5 @@
 - **Cost:** An export on another server cannot have the name of a block service disk. Needs feature version 2.
 - **Test:** `ExportWithServerConflictsOnlyWithTheBlockService` in tests/unit/state/followed_disks_test.cc.
 
-**Still open,** and expected to fail: `StateKnownIssueTest.StoredVmsThatShareAnExportHaveAProblem`.
+Of two such VMs that 0.5.0 stored, the one that names the shard has a `problem`, and does not start again. A running one is not stopped.
+Tests: `StoredVmsThatShareAnExportHaveAProblem` and `ContestedExportIsRefusedOnlyOnAShard`.

@@ -8,4 +8,4 @@
 
 **Test.** `CrashDiscardsUnsentWritesOfReconnectedGuest`, which failed before, and `DiscardsUnsentDataOnlyForPeersOfExitedProcess`.
 
-**Later.** A model's reading found that a reconnection to another address of a server was missed. Any address now matches on a storage protocol's standard port; on another port it is still missed. Test: `DiscardsUnsentDataForAnotherAddressOfStorageServer`.
+**Later.** A model's reading found that a reconnection to another address of a server was missed. Any address now matches on a port that QEMU has used, which also discards other programs' orphaned data for that port. Test: `DiscardsUnsentDataForAnotherAddressOfStorageServer`.
