@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <numeric>
 #include <span>
 
 namespace qfence {
@@ -46,6 +47,20 @@ std::string format_names(const std::vector<std::string>& names, std::size_t max_
   return fmt::format(
       "{}{}", fmt::join(listed, ", "),
       names.size() > max_count ? fmt::format(" and {} more", names.size() - max_count) : "");
+}
+
+std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
+  std::vector<std::size_t> distances(right.size() + 1);
+  std::iota(distances.begin(), distances.end(), 0);
+  for (const char character : left) {
+    std::size_t diagonal = distances[0]++;
+    for (std::size_t index = 1; index < distances.size(); ++index) {
+      const std::size_t substitution = diagonal + (character == right[index - 1] ? 0 : 1);
+      diagonal = distances[index];
+      distances[index] = std::min({substitution, distances[index] + 1, distances[index - 1] + 1});
+    }
+  }
+  return distances.back();
 }
 
 }  // namespace qfence

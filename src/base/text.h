@@ -15,4 +15,7 @@ bool is_valid_utf8(std::string_view text);
 // Lists the first max_count names: "a, b and 3 more".
 std::string format_names(const std::vector<std::string>& names, std::size_t max_count = 5);
 
+// The Levenshtein distance.
+std::size_t compute_edit_distance(std::string_view left, std::string_view right);
+
 }  // namespace qfence

@@ -2,8 +2,11 @@
 
 #include <sys/file.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "formats/domain_xml/device_history.h"
+#include "formats/domain_xml/disk_elements.h"
 #include "libvirt/connection.h"
 
 namespace qfence {
@@ -12,6 +15,32 @@ namespace {
 // A managed domain is transient, so a persistent one has only copied the marker.
 bool is_managed_domain(const LibvirtDomain& domain, const std::string& xml) {
   return get_managed_epoch(xml).is_set() && virDomainIsPersistent(domain.get()) != 1;
+}
+
+// A start numbers the images without gaps, and each chain from the top down. If a snapshot or block
+// job has changed that, the result has a revision that outdates each earlier XML of the domain.
+std::string record_unmanaged_switches(const std::string& xml, const std::string& live_xml) {
+  const pugi::xml_document live = parse_xml(live_xml);
+  unsigned int image_count = 0;
+  unsigned int max_index = 0;
+  bool has_new_overlay = false;
+  for (const pugi::xml_node disk : list_disks(live)) {
+    const unsigned int top_index = disk.child("source").attribute("index").as_uint();
+    image_count += list_chain_images(disk).size();
+    if (is_writable(disk) && !disk.child("transient")) {
+      max_index = std::max(max_index, top_index);
+      has_new_overlay |=
+          disk.child("backingStore").attribute("index").as_uint(top_index) < top_index;
+    }
+  }
+  pugi::xml_document document;
+  if ((max_index <= image_count && !has_new_overlay) || !parse_domain(xml, document)) {
+    return xml;
+  }
+  for (unsigned int index = 0; index < max_index; ++index) {
+    raise_revision(document, document, false, DeviceRules::kCurrent);
+  }
+  return format_node(document.child("domain"));
 }
 
 }  // namespace
@@ -55,10 +84,12 @@ Status list_unmanaged_domains(const LibvirtDriverOptions& options) {
     }
     QFENCE_RETURN_IF_ERROR(xml);
     const DomainSize size = get_domain_size(*xml);
-    const nlohmann::json spec{{"name", virDomainGetName(domain.get())},
-                              {"memory_mib", (size.memory_kib + 1023) / 1024},
-                              {"vcpus", size.vcpus},
-                              {"libvirt_xml", prepare_persistent_xml(*xml)}};
+    const nlohmann::json spec{
+        {"name", virDomainGetName(domain.get())},
+        {"memory_mib", (size.memory_kib + 1023) / 1024},
+        {"vcpus", size.vcpus},
+        {"libvirt_xml", record_unmanaged_switches(prepare_persistent_xml(*xml),
+                                                  read_domain_xml(domain).value_or(""))}};
     response["domains"].push_back(
         {{"active", virDomainIsActive(domain.get()) == 1}, {"spec", spec}});
   }

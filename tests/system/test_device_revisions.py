@@ -2,7 +2,7 @@
 
 import pytest
 
-from libvirt_guests import run_virsh
+from libvirt_guests import create_file_guest, run_virsh
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from test_running_domain import get_stored_xml, start_guest, take_snapshot
@@ -35,3 +35,23 @@ def test_stale_inventory_is_refused_after_release_and_import(lab):
     lab.run_cli("vm", "release", "db", "--wait")
     lab.run_cli("import", "libvirt", "--wait")
     assert "writes would be lost" in apply_definition(lab, xml)["error"]["message"]
+
+
+@pytest.mark.parametrize("operation", ["copy", "snapshot", "none"])
+def test_import_outdates_an_inventory_only_after_an_unmanaged_switch(lab, operation):
+    xml, path = create_file_guest(lab, "db")
+    xml = xml.replace("</devices>", """<controller type='scsi' model='virtio-scsi'/>
+        <disk device='cdrom'><target dev='sda' bus='scsi'/></disk></devices>""")
+    run_virsh(lab, "r1-h1", "create", "/dev/stdin", xml=xml)
+    if operation == "copy":
+        run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", f"{path}.new", "--wait", "--pivot")
+    elif operation == "snapshot":
+        take_snapshot(lab, f"{path}.new")
+    else:
+        xml = xml.replace(str(path), f"{path}.new")
+    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+    outcome = apply_definition(lab, xml)
+    if operation == "none":
+        assert outcome["updated"] == ["db"]
+    else:
+        assert "writes would be lost" in outcome["error"]["message"]

@@ -357,6 +357,7 @@ def test_definition_that_cannot_start_is_refused_or_corrected_when_stored(lab):
     for xml, cause in [("hello", "libvirt_xml line 1"), ("", "has no libvirt_xml"),
                        (twin_xml, "VM twin already has the UUID"),
                        (make_domain_xml("a").replace(">16<", ">17<"), "memory_mib=16"),
+                       (make_domain_xml("a", "<disk><read-only/></disk>"), "write 'readonly'"),
                        (make_domain_xml("a", "<filesystem/>"), "add <readonly/>")]:
         for query in ("", "?dry_run=true"):
             assert cause in post_vm("refused", xml, query)["error"]["message"]

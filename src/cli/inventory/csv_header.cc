@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <map>
-#include <numeric>
 
+#include "base/text.h"
 #include "cli/inventory/field_text.h"
 
 namespace qfence {
@@ -83,20 +83,6 @@ CsvHeader parse_header(char delimiter, const CsvRow& row) {
     }
   }
   return header;
-}
-
-std::size_t compute_edit_distance(std::string_view left, std::string_view right) {
-  std::vector<std::size_t> distances(right.size() + 1);
-  std::iota(distances.begin(), distances.end(), 0);
-  for (const char character : left) {
-    std::size_t diagonal = distances[0]++;
-    for (std::size_t index = 1; index < distances.size(); ++index) {
-      const std::size_t substitution = diagonal + (character == right[index - 1] ? 0 : 1);
-      diagonal = distances[index];
-      distances[index] = std::min({substitution, distances[index] + 1, distances[index - 1] + 1});
-    }
-  }
-  return distances.back();
 }
 
 // Ignoring a misspelled optional column would silently give every VM the default.

@@ -7,6 +7,7 @@
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/guests/definition_index.h"
 #include "core/state/validation.h"
+#include "formats/domain_xml/spelling.h"
 
 namespace qfence {
 namespace {
@@ -45,8 +46,9 @@ Status InventoryBuilder::check_libvirt_xml(std::size_t line, const cluster_pb::V
   if (vm.libvirt_xml().empty()) {
     return {};
   }
-  Result<CheckedDefinition> checked =
-      check_definition(vm.libvirt_xml(), get_definition_context(vm));
+  Result<CheckedDefinition> checked = check_name_spelling(vm.libvirt_xml()).and_then([&] {
+    return check_definition(vm.libvirt_xml(), get_definition_context(vm));
+  });
   if (const std::string uuid = get_domain_uuid(vm.libvirt_xml()); checked && !uuid.empty()) {
     if (const auto [owner, is_new] = names_by_uuid_.emplace(uuid, vm.name()); !is_new) {
       checked = make_uuid_conflict(uuid, owner->second);

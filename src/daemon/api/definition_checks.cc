@@ -5,6 +5,7 @@
 #include "core/state/guests/uuid_checker.h"
 #include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/live_devices.h"
+#include "formats/domain_xml/spelling.h"
 
 namespace qfence {
 namespace {
@@ -21,6 +22,9 @@ Result<CheckedDefinition> check_vm_definition(const Vm* vm, const cluster_pb::Vm
   Result<CheckedDefinition> checked =
       check_definition(spec.libvirt_xml(), get_definition_context(spec));
   QFENCE_RETURN_IF_ERROR(checked);
+  if (vm == nullptr || vm->get_latest_spec().libvirt_xml() != spec.libvirt_xml()) {
+    QFENCE_RETURN_IF_ERROR(check_name_spelling(spec.libvirt_xml()));
+  }
   if (vm != nullptr) {
     QFENCE_RETURN_IF_ERROR(
         check_replacement(vm->get_latest_spec().libvirt_xml(), checked->xml, spec.name()));
