@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "core/state/datastores/storage_fence.h"
+#include "core/state/local_disk_pins.h"
+#include "formats/domain_xml/secrets.h"
 
 namespace qfence {
 namespace {
@@ -15,6 +17,17 @@ Message& identify_host(Message* message, const Host& host) {
   message->set_host(host.id.get_value());
   message->set_incarnation(host.incarnation.get_value());
   return *message;
+}
+
+// QEMU's errors quote its arguments, and a read-only token can read a failure's text.
+void redact_failure(const ClusterState& state, cluster_pb::Command& command) {
+  const cluster_pb::ReportInstance& report = command.report_instance();
+  const auto phase = static_cast<InstancePhase>(report.phase());
+  if (const Vm* vm = state.find_vm(VmId(report.vm()));
+      vm != nullptr && (phase == InstancePhase::kStopped || phase == InstancePhase::kSendFailed)) {
+    command.mutable_report_instance()->set_detail(
+        redact_quoted_secrets(report.detail(), vm->spec->libvirt_xml()));
+  }
 }
 
 }  // namespace
@@ -114,6 +127,9 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
         command.attributes.clear();  // The supervisor would wait for them in vain.
       }
     }
+    for (cluster_pb::Command& command : agent_output.reports) {
+      redact_failure(state, command);
+    }
     std::ranges::move(agent_output.reports, std::back_inserter(output.leader_commands));
     DatastoreAgentOutput storage_output = datastore_agent_.take_output(
         state, *host, leader, vm_agent_.list_opened_vms(state, self_), now);
@@ -176,7 +192,8 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
   }
   if (is_online && state.has_feature_version(1) &&
       (host.is_hypervisor_unresponsive == hypervisor_.is_responsive ||
-       *host.offers != hypervisor_.offers)) {
+       (*host.offers != hypervisor_.offers &&
+        *host.offers != merge_local_offers(state, host.id, hypervisor_.offers)))) {
     auto& report = identify_host(commands.emplace_back().mutable_report_hypervisor(), host);
     report.set_is_responsive(hypervisor_.is_responsive);
     report.mutable_offers()->Assign(hypervisor_.offers.begin(), hypervisor_.offers.end());

@@ -12,4 +12,7 @@ inline constexpr const char* kRedactedSecret = "qfence-redacted-secret";
 // `xml` unchanged if it has none.
 std::string redact_secrets(const std::string& xml);
 
+// Replaces what `message` quotes of those secrets, also in part, after its first colon.
+std::string redact_quoted_secrets(const std::string& message, const std::string& xml);
+
 }  // namespace qfence

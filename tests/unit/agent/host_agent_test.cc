@@ -43,5 +43,15 @@ TEST_F(HostAgentTest, ShutdownTimeoutExcludesFreeze) {
   EXPECT_TRUE(is_killed_after(1s, WatchdogPhase::kLeased, host_id));
 }
 
+TEST_F(HostAgentTest, FailedListingIsReportedOnlyOnce) {
+  submit_for_host("report_hypervisor", "r1-h1", "is_responsive: true offers: 'boot-id first'");
+  agent.handle_hypervisor_status({.is_responsive = true});
+  is_killed_after(0s, WatchdogPhase::kLeased, host_id);
+  for (const auto& command :
+       agent.take_output(get_state(), host_id, 1ms, now + 1min).leader_commands) {
+    EXPECT_FALSE(command.has_report_hypervisor());
+  }
+}
+
 }  // namespace
 }  // namespace qfence
