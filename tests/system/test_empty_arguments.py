@@ -31,12 +31,11 @@ def test_empty_value_is_refused_unless_the_field_is_empty(lab, tmp_path):
     add_datastore = ["datastore", "add", "images", "--type", "shared", "--path", tmp_path]
     for arguments in (["host", "set", "r1-h1", "--vcpus", 200, "--labels", ""],
                       ["host", "set", "r1-h1", "--labels", "gpu"],
-                      [*add_datastore, "--hosts", "r1"], ["cluster", "set", "service_links=0"]):
+                      [*add_datastore, "--hosts", "r1"]):
         assert lab.run_cli(*arguments).returncode == 0, arguments
     for arguments in (["host", "set", "r1-h1", "--vcpus", 200, "--labels", ""],
                       ["vm", "set", "vm-*", "--priority", 600, "--tags", ""],
-                      ["datastore", "set", "images", "--hosts", ""],
-                      ["cluster", "set", "service_links="]):
+                      ["datastore", "set", "images", "--hosts", ""]):
         result = lab.run_cli(*arguments)
         assert result.returncode == 2 and "cannot replace" in result.stderr, arguments
     assert lab.send_request("PATCH", "/v1/hosts/r1-h1", {"labels": []}).status == 400

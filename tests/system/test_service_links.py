@@ -65,6 +65,8 @@ def test_service_links_are_validated_and_replaced(start_lab):
     assert "from 0 to 1" in lab.run_cli("cluster", "set", "service_links=2").stderr
     assert lab.run_cli("cluster", "set", "service_links=1,0").returncode == 0
     assert lab.get_json("/v1/settings")["settings"]["service_links"] == [1, 0]
+    assert lab.run_cli("cluster", "set", "service_links=").returncode == 0
+    assert not lab.get_json("/v1/settings")["settings"].get("service_links")
 
 
 def test_founding_with_two_links_requires_service_links(direct_cluster):

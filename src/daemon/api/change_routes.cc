@@ -1,5 +1,7 @@
 // The routes that turn a request into an operator command.
 
+#include <nlohmann/json.hpp>
+
 #include "core/lease/timers.h"
 #include "core/state/validation.h"
 #include "daemon/api/change_submitter.h"
@@ -103,6 +105,9 @@ Status parse_settings(const RouteCall& call, Command& command) {
     return validate_lease_ms(settings.lease_ms());
   }
   *command.mutable_update_settings()->mutable_settings() = settings;
+  command.mutable_update_settings()->set_unset_service_links(
+      parse_json(call.request.body).value_or(Json::object()).value("service_links", Json()) ==
+      Json::array());
   return {};
 }
 

@@ -67,12 +67,12 @@ Status check_empty_fields(const ClusterState& state, const cluster_pb::Command& 
     }
     return {};
   }
-  cluster_pb::Settings settings = command.update_settings().settings();
-  if (command.has_set_lease()) {
-    settings.set_lease_ms(command.set_lease().lease_ms());
+  if (!command.has_set_lease()) {
+    return {};
   }
-  return check_patch(patch, settings, state.get_settings(),
-                     "list every link, so that the loss of one moves no VM");
+  cluster_pb::Settings settings;
+  settings.set_lease_ms(command.set_lease().lease_ms());
+  return check_patch(patch, settings, state.get_settings(), "set lease_ms in a request of its own");
 }
 
 }  // namespace qfence

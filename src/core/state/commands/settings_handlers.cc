@@ -9,17 +9,19 @@
 namespace qfence {
 namespace {
 
-Status merge_settings(Transaction& transaction, const cluster_pb::Settings& changes) {
+Status merge_settings(Transaction& transaction, const cluster_pb::Settings& changes,
+                      bool unsets_service_links = false) {
   QFENCE_RETURN_IF_ERROR(validate_settings(changes));
   ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
-  if (!changes.service_links().empty()) {
+  if (unsets_service_links || !changes.service_links().empty()) {
     metadata.settings.clear_service_links();
   }
   metadata.settings.MergeFrom(changes);
   metadata.longest_lease_ms = std::max(metadata.longest_lease_ms, metadata.settings.lease_ms());
   transaction.get_result().have_settings_changed = true;
   transaction.emit_event(ClusterEventKind::kSettingsChanged,
-                         sanitize_text(changes.ShortDebugString()));
+                         sanitize_text((unsets_service_links ? "service_links: [] " : "") +
+                                       changes.ShortDebugString()));
   return {};
 }
 
@@ -68,7 +70,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::UpdateSettings&
   if (!state.get_hosts().empty()) {
     QFENCE_RETURN_IF_ERROR(validate_service_links(changes, count_links(state)));
   }
-  return merge_settings(transaction, changes);
+  return merge_settings(transaction, changes, command.unset_service_links());
 }
 
 }  // namespace qfence
