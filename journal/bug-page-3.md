@@ -4,8 +4,10 @@
 
 **Cause.** The serving host's own silence counted as the cluster's verdict.
 
-**Fix.** The summary says who cannot reach those hosts. A countdown that passes without a revocation is replaced by a warning. The hosts still count as silent there, and in that host's `qfence_vms_awaiting_fence`: a follower cannot tell this from a revocation that is late.
+**Fix.** The summary says who cannot reach those hosts. A countdown that passes without a revocation is replaced by a warning. While a leader is known, their VMs then no longer count as awaiting a fence. They keep `host_failed`: a follower cannot tell this from a revocation that is late, and `--wait` must not succeed on a dead host.
 
 **Test.** `tests/system/test_web_page_views.py`, and `StaleViewTest.CountdownEndsForAHostThatTheClusterDoesNotRevoke`.
 
-**Still open,** and expected to fail: `ViewKnownIssueTest.HostsThatOnlyThisHostCannotReachAwaitNoFence`.
+`StaleViewTest.HostsThatOnlyThisHostCannotReachAwaitNoFence` covers the counts.
+
+**Still open,** and expected to fail: `ViewKnownIssueTest.HostThatOnlyThisHostCannotReachHasNotFailed`.

@@ -4,8 +4,6 @@
 
 **Cause.** A finished incident stayed current for 10 minutes. The counts cover every unfinished incident, and the timeline only the latest.
 
-**Fix.** A later outage ends a finished incident's display, and the page states what each part covers. The total still falls when an earlier incident finishes.
+**Fix.** A later outage ends a finished incident's display, and the page states what each part covers. A finished incident stays in the counts for as long as a later one that overlaps it.
 
-**Test.** `StaleViewTest.NewOutageIsNotShownOnTheTimelineOfAFinishedOne`.
-
-**Still open,** and expected to fail: `ViewKnownIssueTest.RecoveredCountDoesNotFallDuringAnOutage`.
+**Test.** `StaleViewTest.NewOutageIsNotShownOnTheTimelineOfAFinishedOne` and `RecoveredCountDoesNotFallDuringAnOutage`.

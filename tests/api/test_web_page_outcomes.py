@@ -13,6 +13,17 @@ REFUSING_FETCH_SCRIPT = """
         return Response.json({error: {code: 'no_quorum', outcome: 'refused', message: 'minority'}});
     };"""
 
+# Each read of the drains shows another moved VM.
+MOVING_DRAIN_SCRIPT = """
+    const originalFetch = window.fetch;
+    window.fetch = async (url, options) => {
+        const response = await originalFetch(url, options);
+        if (!String(url).includes('/drains')) return response;
+        const body = await response.json();
+        body.drains.forEach((drain) => drain.moved.push(crypto.randomUUID()));
+        return Response.json(body);
+    };"""
+
 
 def test_refused_change_is_not_repeated(start_model_api):
     api = start_model_api()
@@ -51,6 +62,19 @@ def test_outdated_preview_must_be_confirmed_again(start_model_api):
         page.wait_for_text("#notifications", "in progress")
         api.send_request("POST", "/model/settle")
         page.wait_for_text("#notifications .good", f"running on {host}")
+
+
+def test_undrain_ends_a_drain_that_moves_vms_during_the_confirmation(start_model_api):
+    api = start_model_api()
+    host = get_vm(api, "vm-17")["host"]
+    api.send_request("POST", f"/v1/hosts/{host}/drain")
+    with open_dashboard(api.address, api.admin_token) as page:
+        page.click_button("#racks", host)
+        page.click_button("#dialog", "Undrain")
+        page.find_element("#dialog button.primary:enabled")
+        page.driver.execute_script(MOVING_DRAIN_SCRIPT)
+        page.click_button("#dialog", "Undrain")
+        page.wait_for_text("#notifications", "it accepts VMs")
 
 
 def test_undrain_of_a_fenced_host_says_that_it_is_fenced(start_model_api):

@@ -1,6 +1,7 @@
 #include "daemon/api/recovery_summary.h"
 
 #include <algorithm>
+#include <ranges>
 #include <unordered_set>
 
 namespace qfence {
@@ -43,13 +44,16 @@ void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
   const ClusterState& state = view.get_state();
   const std::vector<Incident> incidents = state.get_data().incidents.list_incidents();
   std::unordered_set<VmId> recovered_ids;
-  for (const Incident& incident : incidents) {
+  // A finished incident counts for as long as a later one that overlaps it does.
+  std::int64_t start_time_ms = INT64_MAX;
+  for (const Incident& incident : incidents | std::views::reverse) {
     const bool is_latest = &incident == &incidents.back();
-    if (!has_down_vm(incident) &&
+    if (!has_down_vm(incident) && get_last_change_ms(incident) < start_time_ms &&
         !(is_latest && !has_later_outage(view, incident) &&
           view.get_cluster_time_ms() < get_last_change_ms(incident) + kCurrentIncidentMs)) {
       continue;
     }
+    start_time_ms = incident.front()->revoked_time_ms();
     if (is_latest) {
       summary.current_incident = incident;
     }

@@ -56,16 +56,16 @@ export async function confirmDrain(kind, name) {
     [describeVms('Stops, then starts on another host', false), describeVms('Migrates, and keeps running', true)], basis);
 }
 
-export async function confirmUndrain(kind, name) {
+export async function confirmUndrain(kind, name, restores = false) {
   const hostNames = listHosts(kind, name).map((host) => host.name);
   const listMovedVms = ({ drains }) => drains.filter(({ host }) => hostNames.includes(host)).flatMap((drain) => drain.moved);
-  const basis = await readBasis(() => sendRequest('GET', 'drains'), listMovedVms, () => confirmUndrain(kind, name));
+  const basis = await readBasis(() => sendRequest('GET', 'drains'), listMovedVms, () => confirmUndrain(kind, name, true));
   const vmNames = listMovedVms(basis.value);
-  const checkbox = createElement('input', { type: 'checkbox' });
+  const checkbox = createElement('input', { type: 'checkbox', checked: restores && vmNames.length > 0 });
   confirmChange(() => makeDrainChange('Undrain', kind, name, { restore: checkbox.checked }), [
     createElement('p', {}, `${name} accepts VMs again while it is online.`),
     vmNames.length > 0 && createElement('label', {}, checkbox, ` Bring its VMs back, by a restart unless they have live_migration: ${vmNames.join(', ')}.`),
-  ], basis);
+  ], { reopen: basis.reopen, checkUnchanged: () => !checkbox.checked || basis.checkUnchanged() });
 }
 
 // Sends the difference, so that a concurrent change of another label is kept.

@@ -40,10 +40,10 @@ function createStatistics(status) {
   const runningCount = Math.max(0, vms.running + vms.migrating - recovery.waiting - status.guests_not_executing);
   const vmSeverity = recovery.waiting + status.guests_not_executing + status.down_vms.length + vms.queued + vms.error > 0 ? 'warning' : 'good';
   // Only a revocation shows that a host has failed: the serving host may be the only one that cannot reach it.
-  const unreachedVmCount = fences.reduce((sum, fence) => sum + (fence.state === 'silent' ? fence.vm_count : 0), 0);
+  const countVms = (state) => fences.reduce((sum, fence) => sum + (fence.state === state ? fence.vm_count : 0), 0);
   const impairedCounts = {
-    'on failed hosts': recovery.waiting - unreachedVmCount,
-    [`on hosts that ${status.host} cannot reach`]: unreachedVmCount,
+    'on failed hosts': countVms('revoked'),
+    [`on hosts that ${status.host} cannot reach`]: countVms('silent'),
     'paused, blocked or unconfirmed': status.guests_not_executing,
   };
   const vmDetail = describeCounts({ ...vms, ...impairedCounts },

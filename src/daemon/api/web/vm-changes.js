@@ -96,14 +96,15 @@ export async function confirmDisable(name) {
 }
 
 // `verb` is Relocate or Migrate.
-export async function confirmMove(verb, name) {
+export async function confirmMove(verb, name, destination = '') {
+  const select = createElement('select', {}, new Option('any other host', ''));
   const basis = await readBasis(async () => listMovingVms([(await sendRequest('GET', `vms/${name}`)).vm]),
-    listPlacements, () => confirmMove(verb, name));
+    listPlacements, () => confirmMove(verb, name, select.value));
   const vms = basis.value;
   const sumField = (field) => vms.reduce((sum, vm) => sum + vm[field], 0);
   const candidates = view.hosts.filter((host) => host.name !== vms[0].host && host.state === 'online' && !host.silent && !host.draining
     && host.memory_mib - host.used_memory_mib >= sumField('memory_mib') && host.vcpus - host.used_vcpus >= sumField('vcpus'));
-  const select = createElement('select', {}, new Option('any other host', ''), ...candidates.map((host) => new Option(host.name)));
+  select.append(...candidates.map((host) => new Option(host.name, host.name, false, host.name === destination)));
   const effect = verb === 'Migrate' ? 'Keeps running, and moves to the destination' : 'Stops, then starts on the destination';
   confirmChange(() => {
     const to = select.value;
