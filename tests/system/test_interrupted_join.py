@@ -1,5 +1,7 @@
 """The leader fails between `host join` and the first start of the new host."""
 
+import shutil
+
 import pytest
 
 
@@ -16,3 +18,17 @@ def test_new_host_completes_the_quorum(direct_cluster, founder_count):
     direct_cluster.wait_for_hosts(*direct_cluster.daemons)
     direct_cluster.get_json("vm", "add", "db", "--memory-mib", 1024, "--vcpus", 1)
     assert direct_cluster.list_names("vm", via=new_number) == ["db"]
+
+
+def test_second_join_refuses_the_state_of_the_first(direct_cluster, tmp_path):
+    cluster = direct_cluster
+    cluster.start_new_cluster(3)
+    options = ["--set", f'state_directory="{tmp_path}/external"']
+    assert cluster.join_host(4, cluster.invite_host(4), *options).returncode == 0
+    cluster.get_json("host", "remove", "h4")
+    shutil.rmtree(cluster.get_host_directory(4))
+    token = cluster.invite_host(4)
+    assert "empty it first" in cluster.join_host(4, token, *options).stderr
+    assert cluster.list_names("host") == ["h1", "h2", "h3"]
+    shutil.rmtree(tmp_path / "external")
+    assert cluster.join_host(4, token, *options).returncode == 0

@@ -97,11 +97,34 @@ Status check_unused_directory(const std::filesystem::path& directory) {
   return {};
 }
 
+// The configured state directory may lie outside `directory`, and hold files of other programs.
+Status check_unused_state_directory(const std::filesystem::path& directory) {
+  const Result<DaemonConfig> config = load_daemon_config(directory / kDaemonConfigName, {});
+  if (std::error_code error;
+      config && std::filesystem::exists(config->state_directory / "raft.db", error)) {
+    return make_error(
+        ErrorCode::kConflict,
+        "{} holds a host's state; if this host was removed from its cluster, empty it first",
+        config->state_directory.string());
+  }
+  return {};
+}
+
+Status discard_host_files(const std::filesystem::path& directory, const Error& cause) {
+  std::error_code error;
+  std::filesystem::remove_all(directory / "keys", error);
+  std::filesystem::remove(directory / kDaemonConfigName, error);
+  return tl::unexpected(cause);
+}
+
 // The files are written first: a voter without its key could never vote.
 Status commit_membership(ApiClient& client, const std::string& secret, const Candidate& candidate,
                          const std::filesystem::path& directory, const std::string& daemon_config) {
   QFENCE_RETURN_IF_ERROR(
       write_host_directory(directory, daemon_config, candidate.members, candidate.key));
+  if (const Status status = check_unused_state_directory(directory); !status) {
+    return discard_host_files(directory, status.error());
+  }
   security_pb::JoinRequest request;
   request.set_proof(hash_token(secret));
   request.set_commit(true);
@@ -122,10 +145,7 @@ Status commit_membership(ApiClient& client, const std::string& secret, const Can
                       "`qfence host list`",
                       response.error().message);
   }
-  std::error_code error;
-  std::filesystem::remove_all(directory / "keys", error);
-  std::filesystem::remove(directory / kDaemonConfigName, error);
-  return tl::unexpected(response.error());
+  return discard_host_files(directory, response.error());
 }
 
 // An empty directory may have lost entries, so its voter counts toward no quorum. This one has
