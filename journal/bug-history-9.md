@@ -8,6 +8,6 @@
 - **Fix:** Each voter's report has the time since it last heard the host hold a lease. At feature version 2, `Fenced` carries the
   latest of them, so each kind of revocation is dated, including the time without a leader. If no voter knows it, or cluster time
   stops before the recovery, the incident has `is_estimate`, which the CLI and the page show.
-- **Cost and limits:** About 4 bytes for each observation. CSV output keeps its columns, and lacks the mark. The rest of known-B10
+- **Cost and limits:** About 4 bytes for each observation. CSV output has the mark in a further column. The rest of known-B10
   stays open: moves for lost storage, stalls, and failures at feature version 0 are no incidents.
 - **Test:** `IncidentTimeTest`.

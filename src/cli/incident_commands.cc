@@ -90,7 +90,14 @@ Status print_incident_resource(Invocation& invocation, const std::string& target
     return make_error(ErrorCode::kInvalidArgument, "specify either --csv or --json");
   }
   return print_resource(invocation, target, [&](const Json& response) {
-    return is_csv ? format_csv(response.at(list_key), csv_keys) : format(response);
+    if (!is_csv) {
+      return format(response);
+    }
+    Json rows = response.at(list_key);
+    for (Json& row : rows) {
+      row["is_estimate"] = response.value("incident", row).value("is_estimate", Json());
+    }
+    return format_csv(rows, csv_keys);
   });
 }
 
@@ -99,14 +106,14 @@ Status list_incidents(Invocation& invocation) {
       invocation, "/v1/incidents",
       [](const Json& response) { return format_incidents(response.at("incidents")); }, "incidents",
       {"id", "fault_time_ms", "host_count", "racks", "vm_count", "recovered_count", "down_count",
-       "withdrawn_count", "max_downtime_ms", "first_host", "reason"});
+       "withdrawn_count", "max_downtime_ms", "first_host", "reason", "is_estimate"});
 }
 
 Status show_incident(Invocation& invocation) {
   const std::string id = invocation.has_argument("ID") ? invocation.get_string("ID") : "latest";
   return print_incident_resource(
       invocation, "/v1/incidents/" + encode_url_component(id), format_incident, "vms",
-      {"vm", "host", "recovery_host", "outcome", "downtime_ms", "reason"});
+      {"vm", "host", "recovery_host", "outcome", "downtime_ms", "reason", "is_estimate"});
 }
 
 }  // namespace

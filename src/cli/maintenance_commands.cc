@@ -34,17 +34,38 @@ Change make_drain_change(const Invocation& invocation, const std::string& verb, 
           .description = fmt::format("{} host {}", verb, fmt::join(names, ", "))};
 }
 
+// 0.4.0 lacks /v1/drains, and lists neither blocked nor moved VMs.
+Result<Json> fetch_drains(Invocation& invocation) {
+  const Result<Json> response = read_resource(invocation, "/v1/drains");
+  if (response || response.error().code != ErrorCode::kNotFound) {
+    return response.map([](const Json& body) { return body.at("drains"); });
+  }
+  const Result<Json> hosts = read_resource(invocation, "/v1/hosts");
+  QFENCE_RETURN_IF_ERROR(hosts);
+  Json drains = Json::array();
+  for (const Json& host : hosts->at("hosts")) {
+    if (host.at("draining")) {
+      drains.push_back({{"host", host.at("name")},
+                        {"rack", host.at("rack")},
+                        {"draining", true},
+                        {"remaining_vm_count", host.at("vm_count")},
+                        {"blocked", Json::array()}});
+    }
+  }
+  return drains;
+}
+
 // Complete when no VM has yet to leave, or to return to, the selected hosts. It fails once only
 // blocked VMs remain, or fewer than host_count of them are drained.
 ProgressProbe make_drain_probe(bool is_draining, std::size_t host_count = 0) {
   return [=, progress_time =
                  read_monotonic_time()](Invocation& invocation) mutable -> Result<Progress> {
-    const Result<Json> response = read_resource(invocation, "/v1/drains");
-    QFENCE_RETURN_IF_ERROR(response);
+    const Result<Json> drains = fetch_drains(invocation);
+    QFENCE_RETURN_IF_ERROR(drains);
     std::size_t draining_count = 0;
     std::size_t remaining_count = 0;
     std::vector<std::string> reasons;
-    for (const Json& drain : response->at("drains")) {
+    for (const Json& drain : *drains) {
       if (is_selected_host(invocation, drain.at("host"), drain.at("rack"))) {
         draining_count += drain.at("draining") ? 1 : 0;
         remaining_count += drain.at("remaining_vm_count").get<std::size_t>();
@@ -86,6 +107,16 @@ Result<DrainSubjects> fetch_drain_subjects(Invocation& invocation) {
       QFENCE_RETURN_IF_ERROR(vms);
       for (const Json& vm : vms->at("vms")) {
         subjects.vms.try_emplace(vm.at("name").get<std::string>());
+      }
+    }
+  }
+  // A repeated drain also covers the VMs that have left.
+  const Result<Json> drains = fetch_drains(invocation);
+  QFENCE_RETURN_IF_ERROR(drains);
+  for (const Json& drain : *drains) {
+    if (is_selected_host(invocation, drain.at("host"), drain.at("rack")) && drain.at("draining")) {
+      for (const Json& name : drain.value("moved", Json::array())) {
+        subjects.vms.try_emplace(name.get<std::string>());
       }
     }
   }

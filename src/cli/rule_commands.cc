@@ -27,8 +27,41 @@ Status apply_rule_arguments(const Invocation& invocation, cluster_pb::Rule& rule
   return set_fields_from_options(invocation, rule);
 }
 
+bool have_equal_content(const cluster_pb::Rule& left, const cluster_pb::Rule& right) {
+  const auto contains_rule = [](const cluster_pb::Rule& rule, const cluster_pb::Rule& other) {
+    return has_all_names(rule.vms(), other.vms()) && has_all_names(rule.tags(), other.tags()) &&
+           has_all_names(rule.hosts(), other.hosts()) &&
+           has_all_names(rule.racks(), other.racks()) &&
+           has_all_names(rule.labels(), other.labels());
+  };
+  return left.kind() == right.kind() && contains_rule(left, right) && contains_rule(right, left);
+}
+
+Status check_rule_unchanged(Invocation& invocation, const cluster_pb::Rule& rule) {
+  const Result<Json> response = invocation.fetch_json({.target = "/v1/rules"});
+  QFENCE_RETURN_IF_ERROR(response);
+  for (const Json& element : response->at("rules")) {
+    if (cluster_pb::Rule stored; element.at("name") == rule.name() &&
+                                 convert_from_json(element, stored) &&
+                                 !have_equal_content(stored, rule)) {
+      return make_error(ErrorCode::kConflict, "another request has changed rule {}", rule.name());
+    }
+  }
+  return {};
+}
+
+// The placement probe notices only the edits that follow its first poll.
 ProgressProbe make_rule_probe(const cluster_pb::Rule& rule, const Json& response) {
-  return make_placement_probe(response, {}, {rule.name()});
+  return [rule, probe = make_placement_probe(response, {}, {rule.name()}),
+          is_checked =
+              response.contains("replayed")](Invocation& invocation) mutable -> Result<Progress> {
+    Result<Progress> progress = probe(invocation);
+    if (progress && !is_checked) {
+      QFENCE_RETURN_IF_ERROR(check_rule_unchanged(invocation, rule));
+      is_checked = true;
+    }
+    return progress;
+  };
 }
 
 Status add_rule(Invocation& invocation) {

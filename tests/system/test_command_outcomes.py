@@ -125,6 +125,13 @@ def test_wait_for_a_rule_fails_after_its_reversal(tmp_path, later_rules):
     assert result.returncode == 4 and "another request" in result.stderr
 
 
+def test_wait_for_a_rule_fails_after_an_edit_before_the_first_poll(tmp_path):
+    line = "rule add required-location pin --vms db --hosts h2 --wait"
+    state = {"vms": [make_vm("db", "running")], "rules": [PIN_RULE | {"hosts": ["h1", "h2"]}]}
+    result = run_with_replies(tmp_path, line.split(), POST=[STORED], GET=[state])
+    assert result.returncode == 4 and "another request has changed rule pin" in result.stderr
+
+
 @pytest.mark.parametrize("source, has_gap, expected_status, expected_text", [
     ("h2", False, 0, "running on h1"), ("h1", False, 4, "did not complete"),
     ("h2", True, 4, "no longer recorded")])

@@ -31,6 +31,9 @@ def test_incident_names_the_vm_that_is_not_back(start_lab):
     assert int(rows["web-1"]["downtime_ms"]) > lab.get_json("/v1/status")["lease_ms"]
     assert "r1-h1" in lab.run_cli("incident", "show", "1").stdout
     assert "r1-h1" in lab.run_cli("incident", "list", "--csv").stdout
+    for verb in ("list", "show"):
+        lines = lab.run_cli("incident", verb, "--csv").stdout.splitlines()
+        assert {row["is_estimate"] for row in csv.DictReader(lines)} == {"no"}
     assert "does not exist" in lab.run_cli("incident", "show", "2").stderr
 
     assert lab.run_cli("vm", "disable", "manual-1").returncode == 0

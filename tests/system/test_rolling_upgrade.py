@@ -193,6 +193,14 @@ def test_files_of_a_cluster_that_lost_power_open_whole(start_lab, monkeypatch, p
                == {"vm-2"})
 
 
+def test_upgraded_cli_waits_for_a_drain(start_lab, monkeypatch, previous):
+    lab = start_lab(make_small_fleet(3, vm_count=3, lease_ms=None))
+    monkeypatch.setenv("QFENCE_BIN_DIRECTORY", CURRENT)
+    result = lab.run_cli("host", "drain", "r1-h1", "--wait")
+    assert result.returncode == 0, result.stderr
+    assert lab.get_hosts()["r1-h1"]["vm_count"] == 0
+
+
 def test_backup_is_restored(previous, direct_cluster, monkeypatch, tmp_path):
     direct_cluster.start_new_cluster(1)
     direct_cluster.get_json("vm", "add", "db", "--memory-mib", 1024, "--vcpus", 1)

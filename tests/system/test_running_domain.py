@@ -280,6 +280,26 @@ def test_drain_leaves_guest_running_if_its_migration_fails(lab):
     assert wait_for_state(lab, "db", "running")["host"] == "r1-h1" and find_pids(lab, "db") == pids
 
 
+def test_repeated_drain_waits_for_the_start_of_a_moved_vm(lab):
+    _, path = start_guest(lab, live_migration=False, shutdown_timeout_ms=0, max_restart=0,
+                          max_relocate=0)
+    path.unlink()
+    for _ in range(2):
+        result = lab.run_cli("host", "drain", "r1-h1", "--idempotency-key", "drain", "--wait")
+        assert result.returncode == 4 and "1 VM cannot start" in result.stderr
+
+
+def test_reason_of_a_failed_start_quotes_no_secret_argument(lab):
+    xml = make_domain_xml("db", "").replace("</domain>", """
+        <qemu:commandline xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+        <qemu:arg value='-object'/><qemu:arg value='secret,id=key,data=hunter2,unknown=1'/>
+        </qemu:commandline></domain>""")
+    add_vm(lab, "db", xml, max_restart=0, max_relocate=0)
+    reason = wait_for_state(lab, "db", "error")["reason"]
+    assert "hunter2" not in reason + str(lab.get_json("/v1/events"))
+    assert "qfence-redacted-secret" in reason
+
+
 def test_migration_shows_progress_and_can_be_cancelled(start_lab):
     lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
     image_path = create_file_guest(lab, "firmware")[1]

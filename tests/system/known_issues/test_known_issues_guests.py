@@ -85,18 +85,6 @@ def test_vm_restarts_after_the_hot_plug_of_an_export_with_a_higher_epoch(start_g
     check_promise(poll_for_start(lab, epoch))
 
 
-@mark_known_issue("a repeated `host drain --wait` ignores the VMs that have left the host")
-def test_repeated_drain_waits_for_the_start_of_a_moved_vm(start_guest_lab):
-    lab = start_guest_lab()
-    _, path = start_guest(lab, live_migration=False, shutdown_timeout_ms=0, max_restart=0,
-                          max_relocate=0)
-    path.unlink()
-    command = ["host", "drain", "r1-h1", "--idempotency-key", "drain", "--wait",
-               "--wait-timeout-s", 5]
-    assert lab.run_cli(*command).returncode != 0
-    check_promise(lab.run_cli(*command).returncode != 0)
-
-
 @mark_known_issue("a VM whose guest ends while a block job is ready waits for an operator")
 def test_vm_restarts_after_its_guest_ends_in_a_block_copy(start_guest_lab):
     lab = start_guest_lab()
