@@ -37,6 +37,18 @@ static_assert(std::is_trivially_copyable_v<GrantFileHeader> &&
 static_assert(sizeof(GrantFileHeader) == 160 && sizeof(HostGrants) == 80,
               "increase kGrantRecordVersion");
 
+// Follows the hosts. Version 0.5.0 neither reads nor writes it, so both versions share the rest.
+struct GrantFileTrailer {
+  std::uint64_t checksum = 0;  // Of GrantFileHeader::checksum and of `handover`.
+  HandoverRecord handover;
+
+  std::string_view get_bytes() const {
+    return {reinterpret_cast<const char*>(this), sizeof(*this)};
+  }
+};
+static_assert(std::is_trivially_copyable_v<GrantFileTrailer> && sizeof(GrantFileTrailer) == 40,
+              "increase kGrantRecordVersion");
+
 GrantFileHeader::Configuration summarize_configuration(const LeaseConfiguration& configuration) {
   return {configuration.generation, configuration.term, configuration.lease,
           configuration.voters.size()};
@@ -122,6 +134,12 @@ GrantRecord GrantRecordFile::read_record() const {
                      .committed = read_configuration(position, header.committed),
                      .latest = read_configuration(position, header.latest)};
   record.hosts.get_values() = read_values<HostGrants>(position, header.host_count);
+  if (GrantFileTrailer trailer; header.get_file_size() + sizeof(trailer) <= mapping_.size()) {
+    std::memcpy(&trailer, position, sizeof(trailer));
+    if (trailer.checksum == (header.checksum ^ compute_checksum(trailer.get_bytes()))) {
+      record.handover = trailer.handover;
+    }
+  }
   return record;
 }
 
@@ -131,7 +149,8 @@ void GrantRecordFile::write_record(const GrantRecord& record) {
                          .host_count = record.hosts.get_values().size(),
                          .scalars = record.scalars};
   const std::size_t size = header.get_file_size();
-  if (size > mapping_.size() && !map_file(size)) {
+  GrantFileTrailer trailer{.handover = record.handover};
+  if (size + sizeof(trailer) > mapping_.size() && !map_file(size + sizeof(trailer))) {
     std::ranges::fill(mapping_, 0);
     return;
   }
@@ -142,6 +161,8 @@ void GrantRecordFile::write_record(const GrantRecord& record) {
   write_values(position, record.hosts.get_values());
   header.checksum = compute_checksum({mapping_.data(), size});
   std::memcpy(mapping_.data(), &header.checksum, sizeof(header.checksum));
+  trailer.checksum = header.checksum ^ compute_checksum(trailer.get_bytes());
+  std::memcpy(position, &trailer, sizeof(trailer));
 }
 
 }  // namespace qfence

@@ -19,6 +19,7 @@ struct Arguments {
   unsigned job_count = std::thread::hardware_concurrency();
   std::uint64_t max_failure_count = 20;
   std::string mutant;
+  RunSelection selection = RunSelection::kAll;
   bool is_tracing = false;
 };
 
@@ -37,8 +38,8 @@ Totals run_seeds(const Arguments& arguments) {
   const auto run_worker = [&] {
     set_enabled_mutant(arguments.mutant);
     for (std::uint64_t index = next_index++; index < arguments.count; index = next_index++) {
-      const RunResult result =
-          run_seed(arguments.seed + index, arguments.host_count, arguments.is_tracing);
+      const RunResult result = run_seed(arguments.seed + index, arguments.host_count,
+                                        arguments.selection, arguments.is_tracing);
       const std::scoped_lock lock(mutex);
       totals.fingerprint ^= result.fingerprint;
       ++totals.seed_counts_by_size[result.host_count];
@@ -91,6 +92,13 @@ int main(int argc, char** argv) try {
   app.add_option("--max-failures", arguments.max_failure_count,
                  "Stop after this many failed seeds");
   app.add_option("--mutant", arguments.mutant, "Enable the deliberate bug of this name");
+  const std::map<std::string, qfence::RunSelection> selections{
+      {"snapshots", qfence::RunSelection::kSnapshots},
+      {"service-links", qfence::RunSelection::kServiceLinks}};
+  app.add_option_function<std::string>(
+         "--only", [&](const std::string& name) { arguments.selection = selections.at(name); },
+         "Give every seed this run, and no other")
+      ->check(CLI::IsMember(selections));
   app.add_flag("--trace", arguments.is_tracing, "Print each fault, request and committed change");
   CLI11_PARSE(app, argc, argv);
   const qfence::Totals totals = qfence::run_seeds(arguments);

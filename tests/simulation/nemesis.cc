@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "core/agent/vm_agent.h"
 #include "core/raft/quorum.h"
 
 namespace qfence {
@@ -46,6 +47,11 @@ Nemesis::Nemesis(SimulatedCluster& cluster)
   for (const HostId host : cluster.get_voters()) {
     old_disks_[host] = cluster.get_host(host).get_daemon().get_disk();
   }
+}
+
+void Nemesis::prefer_delays() {
+  kinds_.insert(kinds_.end(), 1 + kinds_.size() / 2, {"degrade", &Nemesis::degrade_links});
+  kinds_.push_back({"delay launch", &Nemesis::delay_launch});
 }
 
 void Nemesis::inject_fault() {
@@ -253,6 +259,28 @@ void Nemesis::crash_vms(const std::vector<HostId>& hosts, Duration) {
 
 void Nemesis::hang_vm_operations(const std::vector<HostId>&, Duration) {
   environment_.hung_operation_percent = random_.draw_element<std::size_t>({0, 10, 50});
+}
+
+// A guest runs after its launch has timed out, and switches its disk before the kill takes effect.
+void Nemesis::delay_launch(const std::vector<HostId>& hosts, Duration) {
+  const ClusterState& state = cluster_.get_state();
+  const std::vector<VmId>& vms = state.get_vm_ids(hosts.front());
+  if (vms.empty()) {
+    return;
+  }
+  const VmId vm = random_.draw_element(vms);
+  VmFault& fault = environment_.vm_faults[state.find_vm(vm)->get_name()];
+  SimulatedWatchdog& watchdog = cluster_.get_host(hosts.front()).get_watchdog();
+  fault = {.hangs_launch = true, .survives_kill = true};
+  watchdog.crash_vm(vm);
+  const Duration delay = kLaunchTimeout + random_.draw_duration(0s, 12s);
+  Scheduler& scheduler = environment_.scheduler;
+  scheduler.schedule_task(delay, [&fault] { fault.hangs_launch = false; });
+  scheduler.schedule_task(delay + 1s, [&fault, &watchdog] {
+    watchdog.snapshot_guest();
+    fault.survives_kill = false;
+  });
+  end_time_ = std::max(end_time_, environment_.get_time() + delay + 1s);
 }
 
 void Nemesis::shut_down_host(const std::vector<HostId>& hosts, Duration duration) {

@@ -14,6 +14,8 @@ class Nemesis {
  public:
   explicit Nemesis(SimulatedCluster& cluster);
 
+  // Makes delayed packets and launches frequent.
+  void prefer_delays();
   void inject_fault();
   // Ends the faults that do not end by themselves.
   void stop_faults();
@@ -43,6 +45,7 @@ class Nemesis {
   void cut_storage(const std::vector<HostId>& hosts, Duration duration);
   void crash_vms(const std::vector<HostId>& hosts, Duration duration);
   void hang_vm_operations(const std::vector<HostId>& hosts, Duration duration);
+  void delay_launch(const std::vector<HostId>& hosts, Duration duration);
   void shut_down_host(const std::vector<HostId>& hosts, Duration duration);
   void add_hosts(const std::vector<HostId>& hosts, Duration duration);
   void remove_host(const std::vector<HostId>& hosts, Duration duration);

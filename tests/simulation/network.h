@@ -9,7 +9,7 @@
 
 namespace qfence {
 
-using HostSet = std::bitset<128>;
+using HostSet = std::bitset<1024>;
 using LinkSet = std::bitset<4>;
 inline constexpr LinkSet kEveryLink = 0b1111;
 

@@ -6,7 +6,7 @@
 namespace qfence {
 namespace {
 
-// For one move of a rebalancing: a transfer of 3 s, and the drain time of 10 s if it fails.
+// For one move of a series: a transfer of 3 s, and the drain time of 10 s if it fails.
 constexpr Duration kMoveLimit = 20s;
 
 bool fits_on_some_host(const ClusterState& state, const Vm& vm) {
@@ -116,30 +116,54 @@ bool is_settled(const ClusterState& state, const Vm& vm, const WriteChecker& wri
          (is_unplaced && is_named_by_rule(state, vm));
 }
 
-// Tells a rebalancing, which moves one VM after the other, from a VM that does not settle.
-class RebalancingTracker {
+// Tells a rebalancing or a queue of migrations, which move one VM after the other, from a VM that
+// does not settle.
+class MoveTracker {
  public:
-  // True if each unsettled VM was settled within kMoveLimit, and is moved by a rebalancing.
-  bool is_only_rebalancing(SimulatedCluster& cluster) {
+  // True if each unsettled VM began such a move within kMoveLimit, or writes while it waits in a
+  // queue that has become shorter within kMoveLimit.
+  bool has_only_serial_moves(SimulatedCluster& cluster) {
     const ClusterState& state = cluster.get_state();
     const Environment& environment = cluster.get_environment();
+    const TrueTime now = environment.get_time();
+    const bool is_rebalancing =
+        state.get_settings().auto_rebalance() ||
+        state.get_data().metadata->rebalance_mode != cluster_pb::Rebalance::OFF;
+    const auto is_queued = [](const Vm& vm) {
+      return vm.migration_phase == MigrationPhase::kQueued;
+    };
+    const std::ptrdiff_t queued_count = std::ranges::count_if(state.get_vms(), is_queued);
+    if (queued_count < std::exchange(queued_count_, queued_count)) {
+      queue_deadline_ = now + kMoveLimit;
+    }
     bool has_other_cause = false;
     for (const Vm& vm : state.get_vms()) {
-      if (is_settled(state, vm, environment.writes)) {
-        deadlines_[vm.id] = environment.get_time() + kMoveLimit;
+      Move& move = moves_[vm.id];
+      if (is_queued(vm)) {
+        move = {now + kMoveLimit, true};
+        has_other_cause |= now > queue_deadline_ ||
+                           environment.writes.find_active_writer(vm.get_name()) == nullptr;
+      } else if (is_settled(state, vm, environment.writes)) {
+        move = {now + kMoveLimit, false};
       } else {
-        has_other_cause |=
-            environment.get_time() > deadlines_[vm.id] ||
-            (vm.cause != VmCause::kRebalanced && vm.cause != VmCause::kMigrationAborted);
+        const bool is_aborted = vm.cause == VmCause::kMigrationAborted;
+        has_other_cause |= now > move.deadline ||
+                           !((is_rebalancing && (is_aborted || vm.cause == VmCause::kRebalanced)) ||
+                             (move.was_queued && (is_aborted || vm.cause == VmCause::kMigrated)));
       }
     }
-    return !has_other_cause &&
-           (state.get_settings().auto_rebalance() ||
-            state.get_data().metadata->rebalance_mode != cluster_pb::Rebalance::OFF);
+    return !has_other_cause;
   }
 
  private:
-  std::map<VmId, TrueTime> deadlines_;
+  struct Move {
+    TrueTime deadline{};
+    bool was_queued = false;
+  };
+
+  std::map<VmId, Move> moves_;
+  std::ptrdiff_t queued_count_ = 0;
+  TrueTime queue_deadline_{};
 };
 
 }  // namespace
@@ -159,11 +183,11 @@ std::string find_unsettled_vm(SimulatedCluster& cluster) {
 void settle_cluster(SimulatedCluster& cluster, const HostSet& lost_hosts, std::string_view cause) {
   const Duration rebalancing_limit =
       kP3Limit + kMoveLimit * static_cast<int>(cluster.get_state().get_vms().size());
-  RebalancingTracker tracker;
+  MoveTracker tracker;
   std::string problem;
   for (Duration elapsed{}; elapsed <= rebalancing_limit; elapsed += 1s) {
     problem = repair_hosts(cluster, lost_hosts);
-    const bool may_continue = tracker.is_only_rebalancing(cluster) && problem.empty();
+    const bool may_continue = tracker.has_only_serial_moves(cluster) && problem.empty();
     if (problem.empty()) {
       problem = find_unsettled_vm(cluster);
     }

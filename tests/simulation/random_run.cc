@@ -65,10 +65,11 @@ SimulationOptions add_upgrade_or_links(SimulationOptions options) {
 
 class RandomRun {
  public:
-  explicit RandomRun(const SimulationOptions& options, bool has_fleet_commands = false)
+  explicit RandomRun(const SimulationOptions& options, WorkloadKind kind = WorkloadKind::kVms)
       : cluster_(options),
         environment_(cluster_.get_environment()),
-        workload_(cluster_, has_fleet_commands) {}
+        kind_(kind),
+        workload_(cluster_, kind) {}
 
   void run_phases() {
     settle_cluster(cluster_, {}, "the start");
@@ -80,6 +81,10 @@ class RandomRun {
       require_change({}, command);
     }
     Nemesis nemesis(cluster_);
+    if (kind_ == WorkloadKind::kSnapshots) {
+      nemesis.prefer_delays();
+      environment_.numbers_device_reports = environment_.random.draw_percent(75);
+    }
     inject_faults(nemesis);
     if (heal_faults(nemesis)) {
       lose_minority();
@@ -227,12 +232,20 @@ class RandomRun {
 
   SimulatedCluster cluster_;
   Environment& environment_;
+  WorkloadKind kind_;
   Workload workload_;
 };
 
+std::uint64_t run_snapshots(const SimulationOptions& options) {
+  RandomRun run(options, WorkloadKind::kSnapshots);
+  run.run_phases();
+  return run.get_fingerprint();
+}
+
 }  // namespace
 
-RunResult run_seed(std::uint64_t seed, std::size_t host_count, bool is_tracing) {
+RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection selection,
+                   bool is_tracing) {
   SimulationOptions options = draw_options(seed);
   options.host_count = host_count == 0 ? options.host_count : host_count;
   options.is_tracing = is_tracing;
@@ -243,10 +256,18 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, bool is_tracing) 
                to_milliseconds(options.daemon.max_fsync_time));
   }
   try {
+    if (selection != RunSelection::kAll) {
+      return {options.host_count, "",
+              selection == RunSelection::kSnapshots ? run_snapshots(options)
+                                                    : run_service_link_faults(options)};
+    }
     RandomRun run(add_upgrade_or_links(options));
     run.run_phases();
     if (seed % kLocalFaultSeedInterval == 1) {
-      RandomRun(options, /*has_fleet_commands=*/true).run_phases();
+      RandomRun(options, WorkloadKind::kFleet).run_phases();
+    }
+    if (seed % kServiceLinkSeedInterval == 7) {
+      run_snapshots(options);
     }
     const bool has_local_faults = seed % kLocalFaultSeedInterval == 0;
     const bool has_datastores = seed % kLocalFaultSeedInterval == 2;

@@ -11,9 +11,12 @@ struct RunResult {
   std::uint64_t fingerprint = 0;  // Equal for two runs of one seed.
 };
 
+enum class RunSelection { kAll, kSnapshots, kServiceLinks };
+
 // Runs one seed: random faults under load, a heal after which the cluster must settle, and the
 // permanent loss of a minority, from which it must recover with no other host fenced.
 // A host_count of 0 draws the size from the seed.
-RunResult run_seed(std::uint64_t seed, std::size_t host_count, bool is_tracing);
+RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection selection,
+                   bool is_tracing);
 
 }  // namespace qfence

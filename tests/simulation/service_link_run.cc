@@ -90,13 +90,19 @@ class ServiceLinkRun {
     settle_cluster(cluster_, {}, "a handover");
   }
 
-  // Two losses that together exceed the timeout. The link returns for longer than a daemon is down.
+  // Two losses that together exceed the timeout, 10 s apart. A daemon that is down for most of that
+  // gap misses the link's return, which is a known issue. Only then is the gap longer.
   void interrupt_service_links(StabilityChecker& /*checker*/) {
     schedule_second_fault(kServiceLinkTimeout);
     for (int count = 0; count < 2; ++count) {
       const Duration duration = random_.draw_duration(30s, kToleratedLoss);
       cut_links(rack_hosts_, service_links_, duration);
-      cluster_.advance_time(duration + 10s + cluster_.get_options().lease / 4);
+      const TrueTime return_time = environment_.get_time() + duration;
+      cluster_.advance_time(duration + 10s);
+      if (downtime_start_ < return_time + 2s && downtime_end_ > return_time + 7s) {
+        QFENCE_PROBE("service_link_return_missed");
+        cluster_.advance_time(downtime_end_ - return_time);
+      }
     }
   }
 
@@ -147,6 +153,10 @@ class ServiceLinkRun {
       const Duration duration = random_.draw_duration(1ms, cluster_.get_options().lease / 4);
       const std::size_t kind = random_.draw_index(4);
       environment_.trace_event("FAULT kind {} on host {}", kind, id);
+      if (kind != 0 && std::ranges::count(rack_hosts_, id) > 0) {
+        downtime_start_ = environment_.get_time();
+        downtime_end_ = downtime_start_ + duration;
+      }
       if (kind == 0) {
         environment_.network.add_fault({.hosts = make_host_set({id}),
                                         .loss_percent = 10,
@@ -169,6 +179,8 @@ class ServiceLinkRun {
   const std::vector<HostId> voters_ = cluster_.get_voters();
   std::vector<HostId> rack_hosts_;
   std::vector<HostId> other_hosts_;
+  TrueTime downtime_start_{};  // Of a daemon of rack_hosts_.
+  TrueTime downtime_end_{};
 };
 
 }  // namespace

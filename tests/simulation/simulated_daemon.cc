@@ -144,6 +144,7 @@ void SimulatedDaemon::run_node_step() {
     lease_engine_->set_applied_index(node_->get_state().get_revision());
     environment_.requests.record_commits(node_->get_raft(), checked_index_);
     environment_.requests.record_state(host_, node_->get_state());
+    environment_.images.record_state(node_->get_state());
     checked_index_ = node_->get_raft().get_commit_index();
   }
   record_events(output);

@@ -103,12 +103,22 @@ void SimulatedWatchdog::snapshot_guest() {
   for (auto& [key, process] : processes_) {
     if (process.follows_devices && process.is_writing && environment_.random.draw_percent(70)) {
       QFENCE_PROBE("guest_devices_reported");
-      const std::string path =
-          environment_.images.record_snapshot(key.first, host_, process.incarnation);
+      std::vector<std::string>& chain = process.overlay_paths;
+      const bool is_numbered = environment_.numbers_device_reports;
+      if (is_numbered && chain.size() > 1 && environment_.random.draw_percent(40)) {
+        chain.pop_back();  // A block commit.
+      } else {
+        chain.push_back(environment_.images.make_overlay_path());
+      }
+      const std::string& path = chain.back();
+      environment_.images.record_switch(key.first, path, host_, process.incarnation);
       environment_.trace_event("host {} {} switches to {}", host_, process.spec->name(), path);
       process.report.attributes[std::string(guest_attribute::kDevices)] = fmt::format(
-          "<domain><devices><disk type='file'><source file='{}'/><target dev='vda'/></disk>"
+          "{}><devices><disk type='file'><source file='{}'/><target dev='vda'/></disk>"
           "</devices></domain>",
+          is_numbered ? fmt::format("{}{}\"", guest_attribute::kDeviceSequencePrefix,
+                                    ++process.device_sequence)
+                      : "<domain",
           path);
       return send_report(process.report);
     }
@@ -329,6 +339,13 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
       }
       return;
     case InstanceOperation::kUpdate:
+      if (const auto devices =
+              process.report.attributes.find(std::string(guest_attribute::kDevices));
+          devices != process.report.attributes.end() &&
+          std::ranges::count(action.request.attributes, *devices) > 0) {
+        QFENCE_PROBE("guest_devices_acknowledged");
+        environment_.images.record_acknowledgement(key.first, process.overlay_paths.back());
+      }
       return continue_release(key, action.request.attributes);
     case InstanceOperation::kThaw:
       ++process.freeze_count;
@@ -382,7 +399,6 @@ void SimulatedWatchdog::start_transfer(ProcessKey key) {
                            return;
                          }
                          if (environment_.random.draw_percent(70)) {
-                           environment_.images.record_migration(key.first);
                            return end_process(key, StopCause::kMigrated);
                          }
                          process.is_executing = environment_.random.draw_percent(50);

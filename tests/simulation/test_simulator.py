@@ -39,8 +39,12 @@ REPORTS_BY_MUTANT = {
     "transport_ignores_key_mismatch": "P3: two minutes after the heal",
     "upgrade_gate_admits_newer_request": "would skip a part of",
 }
+# Each lost an overlay in an earlier version.
+SNAPSHOT_MUTANTS = ["guest_devices_acknowledged_by_value", "guest_devices_dropped_after_timeout",
+                    "guest_devices_reordered"]
 HARMLESS_MUTANT = "leader_fences_disarmed_host"
-SAFETY_MUTANTS = set(MUTANTS) - {*RARELY_CAUGHT_MUTANTS, *REPORTS_BY_MUTANT, HARMLESS_MUTANT}
+SAFETY_MUTANTS = set(MUTANTS) - {*RARELY_CAUGHT_MUTANTS, *REPORTS_BY_MUTANT, *SNAPSHOT_MUTANTS,
+                                 HARMLESS_MUTANT}
 
 
 def run_simulator(*arguments):
@@ -90,6 +94,13 @@ def test_deliberate_bug_causes_its_report(mutant):
     result = run_simulator("--mutant", mutant, "--hosts", 3,
                            "--count", 2000, "--jobs", 4, "--max-failures", 1)
     assert REPORTS_BY_MUTANT[mutant] in result.stdout
+
+
+@pytest.mark.parametrize("mutant", SNAPSHOT_MUTANTS)
+def test_snapshot_runs_detect_the_loss_of_an_overlay(mutant):
+    result = run_simulator("--mutant", mutant, "--only", "snapshots", "--hosts", 3,
+                           "--count", 2000, "--jobs", 4, "--max-failures", 1)
+    assert "without its overlay" in result.stdout
 
 
 def test_state_machine_alone_refuses_the_fence_of_a_disarmed_host():

@@ -6,10 +6,8 @@
 
 namespace qfence {
 
-Workload::Workload(SimulatedCluster& cluster, bool has_fleet_commands)
-    : cluster_(cluster),
-      random_(cluster.get_environment().random),
-      has_fleet_commands_(has_fleet_commands) {
+Workload::Workload(SimulatedCluster& cluster, WorkloadKind kind)
+    : cluster_(cluster), random_(cluster.get_environment().random), kind_(kind) {
   const std::size_t vm_count = cluster.get_options().host_count * (1 + random_.draw_index(4));
   for (std::size_t index = 1; index <= vm_count; ++index) {
     cluster_pb::VmSpec& spec = specs_.emplace_back(
@@ -18,11 +16,11 @@ Workload::Workload(SimulatedCluster& cluster, bool has_fleet_commands)
     spec.set_priority(random_.draw_element<std::uint32_t>({100, 500, 900}));
     spec.set_storage_enforces_epochs(random_.draw_percent(70));
     spec.set_live_migration(random_.draw_percent(50));
-    if (random_.draw_percent(15)) {
+    if (kind == WorkloadKind::kSnapshots || random_.draw_percent(15)) {
       spec.set_libvirt_xml("<domain/>");
       spec.set_shutdown_timeout_ms(1000);
     }
-    if (has_fleet_commands) {
+    if (kind == WorkloadKind::kFleet) {
       spec.add_tags(fmt::format("tag{}", random_.draw_index(3)));
       if (!spec.libvirt_xml().empty()) {
         spec.set_libvirt_xml(
@@ -48,10 +46,13 @@ cluster_pb::Command Workload::make_inventory_command() const {
 void Workload::submit_random_request() {
   const HostId via = random_.draw_element(cluster_.get_voters());
   // During an upgrade, the feature gate must withhold most of them.
-  const bool is_fleet_step =
-      has_fleet_commands_ || (cluster_.get_options().is_upgrade && random_.draw_percent(30));
+  const bool is_fleet_step = kind_ == WorkloadKind::kFleet ||
+                             (cluster_.get_options().is_upgrade && random_.draw_percent(30));
   if (random_.draw_percent(15)) {
     cluster_.get_host(random_.draw_element(cluster_.get_voters())).get_watchdog().snapshot_guest();
+  }
+  if (kind_ == WorkloadKind::kSnapshots) {
+    schedule_snapshots(via);
   }
   if (is_fleet_step && random_.draw_percent(5)) {
     HypervisorStatus status{
@@ -70,6 +71,21 @@ void Workload::submit_random_request() {
       keyed_command_ = make_vm_command();
     }
     cluster_.submit_change(via, keyed_command_, fmt::format("key{}", key_count_));
+  }
+}
+
+// Several reports of a guest's disks are in transit at once, and the guest may then crash.
+void Workload::schedule_snapshots(HostId host) {
+  Scheduler& scheduler = cluster_.get_environment().scheduler;
+  SimulatedWatchdog& watchdog = cluster_.get_host(host).get_watchdog();
+  const auto max_interval = random_.draw_element<Duration>({1ms, 20ms, 500ms});
+  Duration delay{};
+  for (std::size_t count = random_.draw_index(4); count > 0; --count) {
+    scheduler.schedule_task(delay, [&watchdog] { watchdog.snapshot_guest(); });
+    delay += random_.draw_duration(0s, max_interval);
+  }
+  if (random_.draw_percent(10)) {
+    scheduler.schedule_task(delay, [&watchdog] { watchdog.crash_vm(); });
   }
 }
 

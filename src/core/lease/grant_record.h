@@ -39,6 +39,14 @@ struct StallHistory {
   Duration contact_duration{};                // The total time in contact.
 };
 
+// The leader's latest timers for this host's service link; see ServiceLinkTimers.
+struct HandoverRecord {
+  MonotonicTime receive_time = kDistantPast;
+  Duration continuous{};
+  Duration total{};
+  MonotonicTime up_time = kDistantPast;  // When a service link was last known to work.
+};
+
 // The lease state that outlives a daemon, but not its kernel: the times are readings of one boot's
 // clock. With it, a restarted daemon renews before it has read the log, and postpones no fence.
 //
@@ -66,6 +74,7 @@ struct GrantRecord {
   LeaseConfiguration committed;
   LeaseConfiguration latest;
   HostTable<HostGrants> hosts;
+  HandoverRecord handover;
 };
 
 }  // namespace qfence

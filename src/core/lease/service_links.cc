@@ -10,6 +10,15 @@ constexpr Duration kLeaderTimersLifetime = 10s;
 
 }  // namespace
 
+// The timers pause while the daemon is down, so that time does not count toward their age.
+ServiceLinkMonitor::ServiceLinkMonitor(LeaseContext& context)
+    : context_(context), record_(context.record.handover) {
+  const Duration downtime = context.start_time - context.record.scalars.update_time;
+  if (downtime < context.timers.get_usable_lease()) {
+    record_.receive_time += downtime;
+  }
+}
+
 void ServiceLinkMonitor::record_datagram(HostId from, const lease_pb::Datagram& datagram,
                                          MonotonicTime now) {
   // Only these always have one recipient, and therefore a down_link_mask.
@@ -23,9 +32,9 @@ void ServiceLinkMonitor::record_datagram(HostId from, const lease_pb::Datagram& 
 
 void ServiceLinkMonitor::record_leader_timers(const lease_pb::HandoverTimers& timers,
                                               MonotonicTime now) {
-  leader_timers_ = timers;
-  leader_timers_.DiscardUnknownFields();
-  leader_timers_time_ = now;
+  record_.receive_time = now;
+  record_.continuous = from_milliseconds(timers.continuous_ms());
+  record_.total = from_milliseconds(timers.total_ms());
 }
 
 void ServiceLinkMonitor::fill_health(lease_pb::HostHealth& health, MonotonicTime now) {
@@ -36,18 +45,18 @@ void ServiceLinkMonitor::fill_health(lease_pb::HostHealth& health, MonotonicTime
   }
   state = view.is_from_record ? LinkState::kUnknown : state;
   if (state == LinkState::kUp) {
-    up_time_ = now;
+    record_ = {.up_time = now};
     loss_time_.reset();
-    leader_timers_time_ = kDistantPast;
     return;
   }
   loss_time_ = loss_time_.value_or(now);
   health.set_lacks_service_link(state == LinkState::kDown);
   health.set_is_service_link_unknown(state == LinkState::kUnknown);
-  // Timers that began before up_time_ belong to an earlier loss.
-  if (now - leader_timers_time_ < kLeaderTimersLifetime &&
-      from_milliseconds(leader_timers_.total_ms()) <= now - up_time_ + kAnswerLifetime) {
-    *health.mutable_handover_timers() = leader_timers_;
+  // Timers that began before up_time belong to an earlier loss.
+  if (now - record_.receive_time < kLeaderTimersLifetime &&
+      record_.total <= now - record_.up_time + kAnswerLifetime) {
+    health.mutable_handover_timers()->set_continuous_ms(to_milliseconds(record_.continuous));
+    health.mutable_handover_timers()->set_total_ms(to_milliseconds(record_.total));
   }
 }
 
@@ -61,19 +70,27 @@ bool ServiceLinkMonitor::can_prove_link(const Answer& answer) const {
 ServiceLinkMonitor::LinkState ServiceLinkMonitor::assess_link(std::uint32_t link,
                                                               MonotonicTime now) const {
   const LeaseView& view = *context_.view;
+  if (view.committed.get_majority() == 1) {
+    return LinkState::kUp;
+  }
+  // After a start, every link counts as working until it has been silent for some seconds, and the
+  // first answers may all be from hosts that lack the link.
+  if (now - context_.start_time < kAnswerLifetime) {
+    return LinkState::kUnknown;
+  }
   const auto own_rack_index = view.get_host(context_.options.self).rack_index;
   std::size_t answer_count = 0;
   std::size_t reached_count = 0;
+  std::size_t uncertain_count = 0;  // Such as a reached voter whose daemon is restarting.
   bool reaches_other_rack = false;
   for (const HostId voter : view.committed.voters) {
     const Answer& answer = answers_.get_value(voter);
-    if (now - answer.time > kAnswerLifetime) {
-      continue;
-    }
+    const Duration age = now - answer.time;
     const std::uint32_t down_link_mask =
         answer.outbound_down_link_mask | context_.down_link_masks.get_value(voter);
     const bool is_reached = (down_link_mask >> link & 1) == 0;
-    if (is_reached && !can_prove_link(answer)) {
+    if (age > kAnswerLifetime || (is_reached && !can_prove_link(answer))) {
+      uncertain_count += is_reached && age < context_.timers.get_usable_lease() ? 1 : 0;
       continue;
     }
     ++answer_count;
@@ -82,22 +99,19 @@ ServiceLinkMonitor::LinkState ServiceLinkMonitor::assess_link(std::uint32_t link
       reaches_other_rack |= view.get_host(voter).rack_index != own_rack_index;
     }
   }
-  if (view.committed.get_majority() == 1) {
+  if (reached_count + 1 >= view.committed.get_majority()) {
     return LinkState::kUp;
   }
-  // After a start, every link counts as working until it has been silent for some seconds.
-  const LinkState working_state = answer_count == 0 || now - context_.start_time < kAnswerLifetime
-                                      ? LinkState::kUnknown
-                                      : LinkState::kUp;
-  if (answer_count == 0 || reached_count + 1 >= view.committed.get_majority()) {
-    return working_state;
+  if (answer_count == 0 || (!context_.uses_aggregated_rounds() &&
+                            reached_count + uncertain_count + 1 >= view.committed.get_majority())) {
+    return LinkState::kUnknown;
   }
   // With aggregated rounds only the collectors answer, which are a sample of all racks. One rack
   // can hold half of a small sample; that tie must count for the hosts outside it, and only for
   // them.
   const bool is_down = !context_.uses_aggregated_rounds() ||
                        2 * reached_count + (reaches_other_rack ? 1 : 0) <= answer_count;
-  return is_down ? LinkState::kDown : working_state;
+  return is_down ? LinkState::kDown : LinkState::kUp;
 }
 
 void ServiceLinkTimers::update_timers(LeaseReport& report) {
@@ -114,14 +128,15 @@ void ServiceLinkTimers::update_timers(LeaseReport& report) {
         return health != nullptr && !health->lacks_service_link();
       });
   const bool is_outage_everywhere = connected_count < view.committed.get_majority();
+  const std::size_t silent_count = std::ranges::count_if(view.committed.voters, [&](HostId host) {
+    return peers_.find_health(host, report.time) == nullptr;
+  });
   // A new leader has this until the health of the other hosts arrives.
   const bool may_lack_health =
-      is_outage_everywhere && std::ranges::count_if(
-                                  view.committed.voters,
-                                  [&](HostId host) {
-                                    return peers_.find_health(host, report.time) == nullptr;
-                                  }) + connected_count >=
-                                  view.committed.get_majority();
+      is_outage_everywhere && silent_count + connected_count >= view.committed.get_majority();
+  // A daemon's restart is no outage, even if the majority with the link needs its host.
+  const bool awaits_minority = may_lack_health && view.committed.voters.size() - silent_count >=
+                                                      view.committed.get_majority();
   for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
     Timers& timers = timers_[host];
     const lease_pb::HostHealth* health = peers_.find_health(host, report.time);
@@ -133,7 +148,9 @@ void ServiceLinkTimers::update_timers(LeaseReport& report) {
     if (health != nullptr && !health->lacks_service_link() && !health->is_service_link_unknown()) {
       timers = {};
     } else if (is_outage_everywhere) {
-      timers.continuous = {};
+      if (!awaits_minority) {
+        timers.continuous = {};
+      }
     } else if (health != nullptr && health->lacks_service_link()) {
       timers.continuous += elapsed;
       timers.total += elapsed;

@@ -7,7 +7,7 @@ namespace qfence {
 // Judges this host's links by the voters' answers. A link counts only if it works both ways.
 class ServiceLinkMonitor {
  public:
-  explicit ServiceLinkMonitor(const LeaseContext& context) : context_(context) {}
+  explicit ServiceLinkMonitor(LeaseContext& context);
 
   void record_datagram(HostId from, const lease_pb::Datagram& datagram, MonotonicTime now);
   void record_leader_timers(const lease_pb::HandoverTimers& timers, MonotonicTime now);
@@ -29,10 +29,8 @@ class ServiceLinkMonitor {
 
   const LeaseContext& context_;
   HostTable<Answer> answers_;
-  MonotonicTime up_time_ = kDistantPast;  // When a service link was last known to work.
-  std::optional<MonotonicTime> loss_time_ = context_.start_time;  // The assessment after up_time_.
-  lease_pb::HandoverTimers leader_timers_;
-  MonotonicTime leader_timers_time_ = kDistantPast;
+  HandoverRecord& record_;
+  std::optional<MonotonicTime> loss_time_ = context_.start_time;  // The assessment after up_time.
 };
 
 // Decides when a host without a service link must hand its VMs over; spec/service_link.pml checks

@@ -15,6 +15,7 @@ class GrantRecordFileTest : public testing::Test {
     const std::unique_ptr<GrantRecordFile> file = GrantRecordFile::open_file(path, "a/1").value();
     file->write_record(record);
     record.hosts[HostId(500)].grant_expiry = MonotonicTime(7s);
+    record.handover.total = 9s;
     file->write_record(record);
   }
   ~GrantRecordFileTest() override { std::filesystem::remove(path); }
@@ -33,6 +34,16 @@ TEST_F(GrantRecordFileTest, ReturnsTheLastRecordToItsOwnerOnly) {
   EXPECT_EQ(record.committed, LeaseConfiguration(3, Term(2), {HostId(1), HostId(4)}, 8s));
   EXPECT_EQ(record.hosts.get_value(HostId(500)).grant_expiry, MonotonicTime(7s));
   EXPECT_FALSE(read_record("b/1").scalars.is_complete);
+}
+
+// Version 0.5.0 writes no trailer.
+TEST_F(GrantRecordFileTest, KeepsTheGrantsIfTheTrailerIsDamagedOrMissing) {
+  EXPECT_EQ(read_record("a/1").handover.total, 9s);
+  std::fstream(path, std::ios::in | std::ios::out).seekp(-7, std::ios::end) << "partial";
+  EXPECT_EQ(read_record("a/1").handover.total, 0s);
+  EXPECT_TRUE(read_record("a/1").scalars.is_complete);
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 40);
+  EXPECT_EQ(read_record("a/1").hosts.get_value(HostId(500)).grant_expiry, MonotonicTime(7s));
 }
 
 TEST_F(GrantRecordFileTest, IgnoresAPartlyWrittenOrTruncatedRecord) {

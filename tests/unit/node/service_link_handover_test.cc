@@ -87,6 +87,59 @@ TEST(ServiceLinkHandoverTest, TimerSurvivesASlowRestartOfTheAffectedDaemon) {
   EXPECT_EQ(cluster.list_interrupted_hosts(), std::vector{host});
 }
 
+TEST(ServiceLinkHandoverTest, TimerSurvivesARestartDuringAnElection) {
+  for (const Duration downtime : {0s, 15s}) {
+    RunningCluster cluster({.host_count = 30,
+                            .lease = 45s,
+                            .uses_aggregated_rounds = true,
+                            .link_count = 2,
+                            .service_links = 0b01});
+    const HostId host = cluster.find_follower();
+    SimulatedHost& leader = cluster.get_host(cluster.find_leader());
+    cut_service_link(cluster, {host});
+    cluster.advance_time(40s);
+    leader.get_daemon().kill_process();
+    leader.start_processes();
+    cluster.get_host(host).get_daemon().kill_process();
+    cluster.advance_time(downtime);
+    cluster.get_host(host).start_processes();
+    cluster.advance_time(27s);
+    EXPECT_EQ(cluster.get_writers(host).size(), 2) << "downtime_s=" << downtime / 1s;
+  }
+}
+
+// Without that daemon's health, no majority is known to have the link.
+TEST(ServiceLinkHandoverTest, TimerSurvivesARestartOfAnotherDaemon) {
+  for (const std::size_t host_count : {3, 4}) {
+    for (const auto& [lease, downtime] : {std::pair(8s, 3s), {45s, 1s}, {45s, 15s}}) {
+      RunningCluster cluster(
+          {.host_count = host_count, .lease = lease, .link_count = 2, .service_links = 0b01});
+      const HostId host = cluster.find_follower();
+      SimulatedHost& other_host = cluster.get_host(cluster.find_follower(1));
+      cut_service_link(cluster, {host});
+      cluster.advance_time(35s);
+      other_host.get_daemon().kill_process();
+      cluster.advance_time(downtime);
+      other_host.start_processes();
+      cluster.advance_time(25s);
+      EXPECT_EQ(cluster.list_interrupted_hosts(), std::vector{host})
+          << "host_count=" << host_count << " downtime_s=" << downtime.count();
+    }
+  }
+}
+
+TEST(ServiceLinkHandoverTest, RestartDoesNotRestoreTheTimerOfAnEarlierLoss) {
+  RunningCluster cluster({.lease = 45s, .link_count = 2, .service_links = 0b01});
+  const HostId host = cluster.find_follower();
+  cut_service_link(cluster, {host}, 40s);
+  cluster.advance_time(43s);
+  cluster.get_host(host).get_daemon().kill_process();
+  cluster.get_host(host).start_processes();
+  cut_service_link(cluster, {host}, 40s);
+  cluster.advance_time(50s);
+  EXPECT_EQ(cluster.list_interrupted_hosts(), std::vector<HostId>());
+}
+
 TEST(ServiceLinkHandoverTest, TimerSurvivesShortBlackoutsThatDeposeTheAffectedLeader) {
   RunningCluster cluster({.host_count = 20,
                           .pauses_on_lease_loss = true,
