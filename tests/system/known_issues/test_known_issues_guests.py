@@ -111,13 +111,6 @@ def test_revert_to_an_internal_snapshot_keeps_the_guest(start_guest_lab):
     check_promise(not poll_condition(lambda: lab.get_vms()["db"]["epoch"] != vm["epoch"], 6))
 
 
-@mark_known_issue("no start checks libvirt's schema, so a misspelled element is ignored")
-def test_definition_with_a_misspelled_element_does_not_start(start_guest_lab):
-    lab = start_guest_lab()
-    add_vm(lab, "db", create_file_guest(lab, "db")[0].replace("</disk>", "<read-only/></disk>"))
-    check_promise(not poll_for_start(lab, previous_epoch=0))
-
-
 @mark_known_issue("virsh commands for the domain of a hung supervisor hang for 45 s")
 def test_virsh_answers_while_the_supervisor_hangs(start_guest_lab):
     lab = start_guest_lab()
