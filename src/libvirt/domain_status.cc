@@ -32,6 +32,8 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
   const pugi::xml_node root = document.child("domstatus");
   const std::string async_job = get_attribute(root.child("job"), "async");
   const pugi::xml_node new_job = root.select_node("blockjobs/blockjob[@state='new']").node();
+  // A commit writes its base, but a pull does not.
+  const pugi::xml_node written_base = new_job.select_node("self::*[@type!='pull']/base").node();
   return DomainStatus{
       .state = get_attribute(root, "state"),
       .reason = get_attribute(root, "reason"),
@@ -41,7 +43,7 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
           !root.select_nodes("blockjobs/blockjob[disk/@mirror='yes' and @state!='running']")
                .empty(),
       .new_job = get_attribute(new_job, "name"),
-      .new_job_base = find_block_device(root, get_attribute(new_job.child("base"), "node"))};
+      .new_job_base = find_block_device(root, get_attribute(written_base, "node"))};
 }
 
 std::optional<pid_t> find_libvirtd(const std::filesystem::path& pid_directory) {
