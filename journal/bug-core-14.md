@@ -11,6 +11,9 @@ answer that they do not hear the host, or after ten rounds in which no latest an
 leader's lease thread also sends its health query to all voters while a host that may be disarmed is silent. Nothing can be learned from
 a voter that is itself cut off from the majority.
 
+**No fix is possible** for the rest. The majority receives the same messages whether two silent hosts are off, or run together behind a partition. Refusing while any
+other voter is silent would leave the VMs of a rack that lost power down for good, because neither host could be confirmed first. Only the operator knows the power state.
+
 **Cost.** A refusal takes 2.5 s instead of 1.5 s. So does an acceptance while another voter is down.
 
 **Test.** `ConfirmOffTest`.

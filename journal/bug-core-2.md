@@ -13,3 +13,5 @@ Rejected: counting it as incomplete, which would stop a cold start that needs on
 **Test.** `RebootTest.CopiesOfTheFoundingStateWaitForTheNewestLog` committed two entries at one index before the fix. `LateFounderCompletesAColdQuorum` covers the ordinary case.
 
 **Still open,** and expected to fail: `test_cold_quorum_of_founding_states_loses_no_change`.
+
+**Rejected attempt.** A founding state over an hour old waited for every founder. That changed a quorum without a model, and let one dead host block a slow restore.

@@ -15,8 +15,15 @@ leader sends its timers to the affected host, which repeats them in its health f
 already assumed timers that only the link's return or an outage everywhere resets.
 
 **Cost.** Each restart of the affected daemon pauses the timer for about 5 s. The leader sends one more datagram a second to each such host.
-A restart of that daemon within seconds of an election can still lose the timer with aggregated rounds.
 
 **Tests.** The three `ServiceLinkHandoverTest.TimerSurvives...` cases, and the seed in `test_simulator.py`.
 
-**Still open,** and expected to fail: `RecoveryKnownIssueTest.ServiceLinkTimerSurvivesARestartDuringAnElection`.
+## Restarts of a daemon
+
+**The affected daemon, during an election.** Both copies of the timers were in memory. The host now keeps its copy in a trailer of its
+grant record, which 0.5.0 ignores. The test is `TimerSurvivesARestartDuringAnElection`.
+
+**Another daemon, at three or four hosts.** The simulator found it (`--only service-links --hosts 4`, seeds 2283, 3397 and 3845): the handover began
+after about 95 s, and missed P3. Three things passed for an outage of the link everywhere: that daemon's missing health, its first answers, which
+could all be from the affected host, and the other hosts' lack of its answers. Each now pauses the timer instead.
+Fixing only the first left all three seeds failing. The test is `TimerSurvivesARestartOfAnotherDaemon`.

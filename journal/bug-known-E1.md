@@ -7,3 +7,5 @@
 **Fix.** None was attempted yet. It is open.
 
 **Test.** `test_client_sends_no_token_to_a_removed_host` is expected to fail.
+
+**Attempt.** The CLI that removes a host recorded its identity beside `ca.pem`, and refused it afterwards. That protects no other client, and two tests that query a removed host then failed, so it was not merged.

@@ -4,6 +4,7 @@
 
 **Cause.** The checker takes an operator's queued migrations for a stuck VM.
 
-**Fix.** None was attempted yet. It is open.
+**Fix.** A queue may outlast two minutes while every queued VM writes, the queue becomes shorter every 20 s, and each move ends within 20 s.
+The product did not change.
 
-**Test.** `qfence-simulate` with that seed showed it in 0.5.0. It is in no test.
+**Test.** `ProgressCheckerTest` has a queue that advances, and one that stalls. The seed failed before the change, and passed after it.

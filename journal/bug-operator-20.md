@@ -6,4 +6,6 @@
 - **Fix:** A backup has version 2 if it holds a datastore, an inactive VM, a drained host or a rule that 0.4.0 lacks. Earlier
   releases refuse it.
 - **Cost and limits:** The CLI of 0.5.0 refuses such a backup too, also when it takes one, so it must be upgraded with the hosts.
+- **What remains:** A backup of 0.5.0 and the released CLIs are fixed inputs, so no change here affects them. A backup during the upgrade keeps version 1,
+  because the cluster may still return to 0.5.0, and would then have no backup that it can restore.
 - **Test:** `BackupTest.EarlierReleasesRefuseABackupWithADatastore`.

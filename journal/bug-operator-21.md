@@ -8,7 +8,8 @@
   the next one starts a generation above it. If that file was lost, a disk record with a higher epoch refuses the start, as the
   block service does. Waiting for the next generation was rejected, because it does not help with a wrong clock.
 - **Cost and limits:** With a copy of the backup elsewhere, a clock that was set back, and a VM without a disk record, nothing
-  shows the earlier restore.
+  shows the earlier restore. No fix is possible: the two restores then share only the backup, and each could be the earlier one.
+  No storage compares the epochs of such a VM, so no write depends on them.
 - **Test:** `RestoredEpochTest`, `DiskRecordTest.RestoreWithAnEarlierClockStartsNothing` and `test_restore_safety.py`.
 
 **Still open,** and expected to fail: `test_restore_of_a_copied_backup_exceeds_the_earlier_epochs`.
