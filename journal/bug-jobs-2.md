@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** None yet.
+**Test.** `test_block_copy_does_not_overwrite_the_disk_of_a_disabled_vm` is expected to fail.

@@ -38,6 +38,18 @@ def test_block_copy_does_not_overwrite_the_network_disk_of_another_vm(start_gues
         check_promise(not poll_condition(lambda: path.read_bytes() != content, 5))
 
 
+@mark_known_issue("a block copy overwrites the disk of a VM that has no host")
+def test_block_copy_does_not_overwrite_the_disk_of_a_disabled_vm(start_guest_lab):
+    lab = start_guest_lab()
+    start_guest(lab)
+    xml, path = create_file_guest(lab, "web")
+    path.write_bytes(content := b"d" * path.stat().st_size)
+    add_vm(lab, "web", xml, enabled=False)
+    with suppress(subprocess.CalledProcessError):
+        run_virsh(lab, "r1-h1", f"blockcopy db vda {path} --reuse-external --format raw")
+    check_promise(not poll_condition(lambda: path.read_bytes() != content, 5))
+
+
 @mark_known_issue("on an undeclared SAN, the hook admits a copy of a VM that its host has not seen")
 def test_hook_refuses_a_copy_of_a_vm_that_was_added_while_its_daemon_was_down(start_guest_lab):
     lab = start_guest_lab()
