@@ -70,7 +70,7 @@ void EventLog::record_output(const NodeOutput& output) {
     }
   }
   for (const InstanceCommand& command : output.instance_commands) {
-    if (command.goal == InstanceGoal::kRun) {
+    if (command.goal == InstanceGoal::kRun && !command.is_repeated) {
       add_row("stage", {{"stage", "launch_requested"},
                         {"vm", command.spec->name()},
                         {"epoch", command.epoch.get_value()}});

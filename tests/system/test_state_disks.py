@@ -95,6 +95,20 @@ def test_cluster_recovers_automatically_after_power_loss(run_lab, restarted_host
             assert sum(later > priority for later in priorities[index:]) < max(8, os.cpu_count())
 
 
+def test_slow_launch_and_daemon_restart_repeat_no_launch_row(start_lab):
+    lab = start_lab(make_small_fleet(3, vm_count=3, lease_ms=None))
+    assert lab.run_cli("vm", "disable", "vm-1", "--wait").returncode == 0
+    lab.inject("crash_storage", for_s=4)  # The agent repeats its command every 2 s.
+    assert lab.run_cli("vm", "enable", "vm-1", "--wait").returncode == 0
+    host = lab.get_vms()["vm-1"]["host"]
+    lab.inject("crash", hosts=[host], target="daemon")
+    lab.inject("restart", hosts=[host])
+    wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
+    launches = [(row["vm"], row["epoch"]) for row in lab.stop().stages
+                if row["stage"] == "launch_requested"]
+    assert sorted(launches) == [("vm-1", 1), ("vm-1", 2), ("vm-2", 1), ("vm-3", 1)]
+
+
 def test_cold_start_keeps_requests_although_most_disks_are_stale(run_lab):
     evidence = run_lab(make_loaded_fleet(), duration_s=18, events=[
         make_load(1),

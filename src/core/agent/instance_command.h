@@ -35,6 +35,8 @@ struct InstanceCommand {
   std::vector<std::string> opened_exports;
   std::vector<std::string> contested_exports;
   InstanceAttributes attributes;  // For the driver; see WatchdogStatus::forwards_attributes.
+  // For the event log: the agent has sent this goal before, or the watchdog has the instance.
+  bool is_repeated = false;
 };
 
 }  // namespace qfence

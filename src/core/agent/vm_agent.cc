@@ -161,6 +161,7 @@ class VmAgent::Reconciliation {
         attributes != instance.sent_attributes) {
       InstanceCommand command = make_command(state_, host_, vm, desired);
       command.attributes = instance.sent_attributes = attributes;
+      command.is_repeated = instance.is_commanded || instance.report;
       // Writes that the network holds look like lost storage at first, and may still arrive.
       command.has_lost_storage =
           has_lost_storage(state_, vm, host_) &&
