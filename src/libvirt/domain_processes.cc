@@ -3,6 +3,7 @@
 #include <array>
 #include <sstream>
 
+#include "base/os/clock.h"
 #include "base/os/files.h"
 
 namespace qfence {
@@ -66,15 +67,13 @@ Duration measure_domain_cpu_time(const std::string& uuid, std::set<pid_t>& unrel
       continue;
     }
     const std::string command_line = read_command_line(pid);
-    clockid_t clock = 0;
-    timespec time{};
     if (command_line.find(uuid) == std::string::npos &&
         command_line.find("/qmp.monitor") == std::string::npos) {
       if (pid < ::getpid()) {
         unrelated_pids.insert(pid);
       }
-    } else if (::clock_getcpuclockid(pid, &clock) == 0 && ::clock_gettime(clock, &time) == 0) {
-      total += std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+    } else {
+      total += read_process_cpu_time(pid);
     }
   }
   return total;

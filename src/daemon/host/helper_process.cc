@@ -6,6 +6,7 @@
 
 #include <mutex>
 
+#include "base/os/clock.h"
 #include "base/os/files.h"
 
 namespace qfence {
@@ -43,9 +44,14 @@ HelperProcess::~HelperProcess() {
   std::erase_if(killed_pids, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
 }
 
+Duration HelperProcess::get_cpu_time() const {
+  return result_ ? final_cpu_time_ : read_process_cpu_time(process_.get_pid());
+}
+
 std::optional<Result<std::string>> HelperProcess::wait_for_output(Duration timeout) {
   constexpr std::size_t kMaxOutputBytes = 1 << 20;
   if (!result_ && process_.wait_for_exit(timeout)) {
+    final_cpu_time_ = get_cpu_time();
     int status = -1;
     ::waitpid(process_.get_pid(), &status, 0);
     std::string text =

@@ -16,6 +16,7 @@ class HelperProcess {
   ~HelperProcess();
 
   const Process& get_process() const { return process_; }
+  Duration get_cpu_time() const;
 
   // Returns nullopt if the program still runs after `timeout`. Otherwise returns its output, which
   // is the error message unless its exit status is 0.
@@ -25,6 +26,7 @@ class HelperProcess {
   FileDescriptor output_;
   Process process_;
   std::optional<Result<std::string>> result_;
+  Duration final_cpu_time_{};
 };
 
 }  // namespace qfence

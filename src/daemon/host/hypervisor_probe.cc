@@ -10,30 +10,24 @@
 namespace qfence {
 
 void HypervisorProbe::run_round(MonotonicTime now) {
-  constexpr Duration kProbeInterval = 10s;  // Also the timeout of a probe.
   if (options_.hypervisor != HypervisorKind::kLibvirt) {
     return;
   }
-  const auto output = probe_ ? probe_->wait_for_output(0s) : std::nullopt;
-  if (output && output->has_value()) {
-    probe_.reset();
-    failure_count_ = 0;
+  if (const auto output = probe_.take_result(now)) {
+    has_probe_failed_ = !output->has_value();
+    failure_count_ = has_probe_failed_ ? failure_count_ : 0;
+  }
+  if (probe_.is_due(now)) {
+    failure_count_ += has_probe_failed_ ? 1 : 0;
+    probe_.start_run(now, make_libvirt_arguments(options_, "list-defined"));
   }
   // The first report tells the cluster at once that it has a libvirt host.
   bool has_result = migration_probe_.run_round(now) || offers_.empty();
-  if (const auto listing = offer_probe_ ? offer_probe_->wait_for_output(0s) : std::nullopt) {
+  if (const auto listing = offer_probe_.take_result(now)) {
     listed_offers_ = parse_offers(listing->value_or(""));
     has_result = true;
-    offer_probe_.reset();
   }
-  if (now >= next_probe_time_) {
-    failure_count_ += probe_ ? 1 : 0;
-    next_probe_time_ = now + kProbeInterval;
-    probe_.emplace(make_libvirt_arguments(options_, "list-defined"));
-    if (offer_probe_) {
-      listed_offers_.clear();
-      has_result = true;
-    }
+  if (offer_probe_.is_due(now)) {
     const OfferQueries queries = get_queries_();
     migration_probe_.set_uris(queries.migration_uris);
     const FileDescriptor input(::memfd_create("qfence-offer-queries", MFD_CLOEXEC));
@@ -41,7 +35,7 @@ void HypervisorProbe::run_round(MonotonicTime now) {
     std::vector<std::string> arguments = make_libvirt_arguments(options_, "list-offers");
     arguments.emplace_back("--queries=/proc/self/fd/0");
     arguments.push_back(fmt::format("--reserved-memory-mib={}", options_.reserved_memory_mib));
-    offer_probe_.emplace(std::move(arguments), input.get());
+    offer_probe_.start_run(now, std::move(arguments), input.get());
   }
   if (has_result) {
     offers_ = migration_probe_.list_offers();

@@ -1,13 +1,12 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "daemon/host/helper_process.h"
 #include "daemon/host/host_runtime_options.h"
 #include "daemon/host/migration_probe.h"
+#include "daemon/host/periodic_probe.h"
 #include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
@@ -28,16 +27,16 @@ class HypervisorProbe {
 
  private:
   const HostRuntimeOptions& options_;
-  std::optional<HelperProcess> probe_;
+  PeriodicProbe probe_;
   // Separate from probe_, because libvirtd may first start each emulator to learn its machine
   // types.
-  std::optional<HelperProcess> offer_probe_;
+  PeriodicProbe offer_probe_;
   std::vector<std::string> listed_offers_;
   std::vector<std::string> offers_;  // Also has those of migration_probe_.
   std::function<OfferQueries()> get_queries_ = [] { return OfferQueries(); };
   MigrationProbe migration_probe_{options_};
-  MonotonicTime next_probe_time_;
-  int failure_count_ = 0;  // Consecutive.
+  bool has_probe_failed_ = false;  // Counts as a failure when the next probe is due.
+  int failure_count_ = 0;          // Consecutive.
 };
 
 }  // namespace qfence

@@ -17,17 +17,11 @@ void MigrationProbe::set_uris(const std::vector<std::string>& uris) {
 }
 
 bool MigrationProbe::run_round(MonotonicTime now) {
-  constexpr Duration kPeerProbeInterval = 10s;  // Also the timeout of a probe.
-  const auto output = probe_ ? probe_->wait_for_output(0s) : std::nullopt;
-  const bool has_ended = probe_ && (output || now >= next_probe_time_);
-  if (has_ended) {
-    probe_.reset();
-    if (const auto peer = peers_.find(probed_uri_); peer != peers_.end()) {
-      peer->second.is_reachable = output && output->has_value();
-    }
+  const auto output = probe_.take_result(now);
+  if (const auto peer = peers_.find(probed_uri_); output && peer != peers_.end()) {
+    peer->second.is_reachable = output->has_value();
   }
-  if (now >= next_probe_time_ && !peers_.empty()) {
-    next_probe_time_ = now + kPeerProbeInterval;
+  if (probe_.is_due(now) && !peers_.empty()) {
     prefers_unreachable_ = !prefers_unreachable_;
     // Each host begins with its successor, so the first round of the cluster covers every host.
     const std::string own_uri = get_migration_uri(options_);
@@ -38,9 +32,9 @@ bool MigrationProbe::run_round(MonotonicTime now) {
     peer.probe_time = now;
     HostRuntimeOptions options = options_;
     options.libvirt_uri = probed_uri_ = uri;
-    probe_.emplace(make_libvirt_arguments(options, "list-defined"));
+    probe_.start_run(now, make_libvirt_arguments(options, "list-defined"));
   }
-  return has_ended;
+  return output.has_value();
 }
 
 std::vector<std::string> MigrationProbe::list_offers() const {

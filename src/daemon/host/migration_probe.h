@@ -1,12 +1,11 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "daemon/host/helper_process.h"
 #include "daemon/host/host_runtime_options.h"
+#include "daemon/host/periodic_probe.h"
 
 namespace qfence {
 
@@ -32,9 +31,8 @@ class MigrationProbe {
 
   const HostRuntimeOptions& options_;
   std::map<std::string, Peer> peers_;  // By URI.
-  std::optional<HelperProcess> probe_;
+  PeriodicProbe probe_;
   std::string probed_uri_;
-  MonotonicTime next_probe_time_;
   bool prefers_unreachable_ = false;  // Alternates, so that a repair shows soon in a large cluster.
 };
 

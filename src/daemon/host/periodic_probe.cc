@@ -1,0 +1,32 @@
+#include "daemon/host/periodic_probe.h"
+
+#include <algorithm>
+
+namespace qfence {
+
+void PeriodicProbe::start_run(MonotonicTime now, std::vector<std::string> arguments,
+                              int input_descriptor) {
+  start_time_ = now;
+  process_.emplace(std::move(arguments), input_descriptor);
+}
+
+std::optional<Result<std::string>> PeriodicProbe::take_result(MonotonicTime now) {
+  constexpr Duration kMinInterval = 10s;
+  constexpr Duration kMaxInterval = 60s;
+  constexpr int kIntervalPerCpuTime = 50;  // A probe uses 2% of one CPU.
+  if (!process_) {
+    return std::nullopt;
+  }
+  std::optional<Result<std::string>> result = process_->wait_for_output(0s);
+  if (!result && now >= start_time_ + kMinInterval) {
+    result = make_error(ErrorCode::kSystem, "the probe timed out");
+  }
+  if (result) {
+    next_start_time_ = start_time_ + std::clamp(kIntervalPerCpuTime * process_->get_cpu_time(),
+                                                kMinInterval, kMaxInterval);
+    process_.reset();
+  }
+  return result;
+}
+
+}  // namespace qfence
