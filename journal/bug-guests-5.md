@@ -10,10 +10,17 @@
 ## A job onto a claimed disk
 
 Pausing the guest does not stop its job, and an abort follows the first writes. But libvirtd saves a job as `new` after QEMU has opened its target, and before it starts it.
-`JobTargetGuard` keeps QEMU stopped there, and compares its newly opened paths, and a commit's block device, with the other VMs' disks. On a conflict the supervisor exits, because the job's command is already queued.
+`JobTargetGuard` keeps QEMU stopped there, and compares its newly opened paths, and a commit's base, with the other VMs' disks. On a conflict the supervisor exits, because the job's command is already queued.
 
 - **Cost:** That guest restarts. A job onto a block device or an existing unlocked file stops QEMU for up to 1 s more. A new file needs no check, and QEMU refuses a locked one without harm.
 - **Test:** `test_block_copy_does_not_overwrite_the_disk_of_another_vm`.
-- **Remaining:** A network target has no path, and libvirt names it only after the start. QEMU's own lock on a qcow2 target or a base file hides that no other host's lock is visible. A hung path can outlast the 1 s.
 
-**Still open,** and expected to fail: `test_block_copy_does_not_overwrite_the_network_disk_of_another_vm`.
+[jobs-2](bug-jobs-2.md) added stopped VMs, qcow2 targets and base files. Equal paths are compared without I/O, and the others get 1 s, so a third VM's hung path no longer ends the check.
+
+## What remains
+
+A network target has no path in `/proc`. libvirtd names it only in the status that follows the job's start, and QEMU cannot be asked earlier: libvirtd holds the domain's job, and QEMU must stay stopped.
+The new socket shows only the server, which other disks share. So the guest is killed at that next status, when the job has sent its first requests. That can be all of a small disk.
+`test_block_copy_does_not_overwrite_the_network_disk_of_another_vm` is still expected to fail.
+
+A commit's base is compared with another VM's writable file only by its path, so that a backup stops no guest for long. A clone whose XML has no `<backingStore>` has no claim on its template.

@@ -6,4 +6,4 @@
 
 **Fix.** A pull's base does not count. That costs nothing.
 
-**Test.** Only the tester's script, which needs a block device.
+**Test.** `test_jobs_beside_a_shared_template_keep_their_guest` in tests/system/test_job_targets.py. Its template is a file, because the guard now checks those too.

@@ -78,7 +78,7 @@ class DomainGuard {
           std::exchange(list_, encode_managed_domains(*state, options_.watchdog_directory));
       is_list_stored_ &= previous == list_;
       const std::string previous_disks =
-          std::exchange(disks_, encode_active_disks(list_active_disks(*state)));
+          std::exchange(disks_, encode_active_disks(list_claimed_disks(*state)));
       are_disks_stored_ &= previous_disks == disks_;
     }
     state.reset();
@@ -204,7 +204,7 @@ class DomainGuard {
   std::string list_;  // The result of encode_managed_domains() at revision_.
   LogIndex revision_;
   bool is_list_stored_ = false;
-  std::string disks_;  // For the alias check of a hot-plug.
+  std::string disks_;  // For the alias check of a hot-plug or a block job.
   bool are_disks_stored_ = false;
   MonotonicTime list_time_;
   std::map<std::string, pid_t> tolerated_pids_;  // By domain name.

@@ -63,7 +63,8 @@ std::filesystem::path find_disk_list(const LibvirtDriverOptions& options) {
 
 }  // namespace
 
-AliasChecker::AliasChecker(std::vector<ActiveDisk> foreign_disks, PathResolver resolve_path)
+AliasChecker::AliasChecker(std::vector<ActiveDisk> foreign_disks, PathResolver resolve_path,
+                           Duration timeout)
     : resolve_path_(std::move(resolve_path)) {
   std::vector<ActiveDisk> files;
   for (ActiveDisk& foreign : foreign_disks) {
@@ -73,11 +74,11 @@ AliasChecker::AliasChecker(std::vector<ActiveDisk> foreign_disks, PathResolver r
       resolved_disks_.emplace_back(std::move(foreign), *object);
     }
   }
-  resolve_with_timeout(files);
+  resolve_with_timeout(files, timeout);
 }
 
-void AliasChecker::resolve_with_timeout(const std::vector<ActiveDisk>& foreign_disks) {
-  constexpr Duration kResolutionTimeout = 5s;
+void AliasChecker::resolve_with_timeout(const std::vector<ActiveDisk>& foreign_disks,
+                                        Duration timeout) {
   constexpr Duration kThreadInterval = 100ms;
   constexpr int kMaxThreadCount = 16;
   const auto queue = std::make_shared<ResolutionQueue>();
@@ -85,7 +86,7 @@ void AliasChecker::resolve_with_timeout(const std::vector<ActiveDisk>& foreign_d
   const auto is_complete = [&] {
     return queue->waiting_disks.empty() && queue->active_paths.empty();
   };
-  const MonotonicTime deadline = read_monotonic_time() + kResolutionTimeout;
+  const MonotonicTime deadline = read_monotonic_time() + timeout;
   std::unique_lock lock(queue->mutex);
   for (int thread_count = 0; !is_complete() && read_monotonic_time() < deadline;) {
     if (!queue->waiting_disks.empty() && thread_count < kMaxThreadCount) {
@@ -165,10 +166,7 @@ Status AliasChecker::check_images(const std::vector<WritableDisk>& images) const
     const std::optional<StorageObject> object = resolve_image(image);
     for (const auto& [foreign, foreign_object] : resolved_disks_) {
       if (object && object->overlaps(foreign_object) && image.excludes(foreign.disk)) {
-        return make_error(
-            ErrorCode::kConflict, "VM {} {} the same storage; use another disk: {} overlaps {}",
-            foreign.vm_name, foreign.disk.is_written() ? "writes" : "has a backing image on",
-            image.identity, foreign.disk.identity);
+        return make_overlap_error(image, foreign);
       }
     }
   }
@@ -214,13 +212,15 @@ Status refresh_disk_list(const LibvirtDriverOptions& options) {
   return {};
 }
 
-Status check_against_listed_disks(const LibvirtDriverOptions& options,
-                                  const std::vector<WritableDisk>& images) {
-  return read_foreign_disks(find_disk_list(options), options.name)
-      .and_then([&](std::vector<ActiveDisk> disks) {
-        return AliasChecker(std::move(disks), make_image_resolver(options.uri))
-            .check_images(images);
-      });
+Result<std::vector<ActiveDisk>> read_listed_disks(const LibvirtDriverOptions& options) {
+  return read_foreign_disks(find_disk_list(options), options.name);
+}
+
+tl::unexpected<Error> make_overlap_error(const WritableDisk& image, const ActiveDisk& foreign) {
+  return make_error(ErrorCode::kConflict,
+                    "VM {} {} the same storage; use another disk: {} overlaps {}", foreign.vm_name,
+                    foreign.disk.is_written() ? "writes" : "has a backing image on", image.identity,
+                    foreign.disk.identity);
 }
 
 }  // namespace qfence

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/time.h"
 #include "formats/domain_xml/active_disks.h"
 #include "libvirt/options.h"
 #include "libvirt/storage_object.h"
@@ -18,11 +19,11 @@ class AliasChecker {
  public:
   using PathResolver = std::function<std::optional<StorageObject>(const std::filesystem::path&)>;
 
-  // Resolves every path below /dev, and each other one that answers within a timeout, so that a
+  // Resolves every path below /dev, and each other one that answers within `timeout`, so that a
   // hung file system does not block the recovery of VMs on other storage. A path that hangs delays
   // no other, and counts as an alias of each file whose owner record names its VM.
   explicit AliasChecker(std::vector<ActiveDisk> foreign_disks,
-                        PathResolver resolve_path = find_storage_object);
+                        PathResolver resolve_path = find_storage_object, Duration timeout = 5s);
 
   // Checks every image that `xml` can write, also against its own obsolete images.
   Status check_domain(const std::string& xml) const;
@@ -31,7 +32,7 @@ class AliasChecker {
  private:
   using ResolvedDisks = std::vector<std::pair<ActiveDisk, StorageObject>>;
 
-  void resolve_with_timeout(const std::vector<ActiveDisk>& foreign_disks);
+  void resolve_with_timeout(const std::vector<ActiveDisk>& foreign_disks, Duration timeout);
   std::optional<StorageObject> resolve_image(const WritableDisk& image) const;
 
   PathResolver resolve_path_;
@@ -48,8 +49,9 @@ Result<std::vector<ActiveDisk>> read_foreign_disks(const std::filesystem::path& 
 
 // Waits until this host's list of disks reflects every earlier commit.
 Status refresh_disk_list(const LibvirtDriverOptions& options);
-// Runs an AliasChecker with that list, for a domain that runs.
-Status check_against_listed_disks(const LibvirtDriverOptions& options,
-                                  const std::vector<WritableDisk>& images);
+// Returns the other VMs' disks in that list, for a domain that runs.
+Result<std::vector<ActiveDisk>> read_listed_disks(const LibvirtDriverOptions& options);
+
+tl::unexpected<Error> make_overlap_error(const WritableDisk& image, const ActiveDisk& foreign);
 
 }  // namespace qfence

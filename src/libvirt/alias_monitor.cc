@@ -14,7 +14,10 @@ constexpr Duration kMaxJobReportDelay = 300ms;
 Status check_new_images(const LibvirtDriverOptions& options,
                         const std::vector<WritableDisk>& images) {
   QFENCE_RETURN_IF_ERROR(refresh_disk_list(options));
-  return check_against_listed_disks(options, images);
+  return read_listed_disks(options).and_then([&](std::vector<ActiveDisk> disks) {
+    std::erase_if(disks, std::not_fn(&ActiveDisk::is_active));
+    return AliasChecker(std::move(disks), make_image_resolver(options.uri)).check_images(images);
+  });
 }
 
 }  // namespace

@@ -113,7 +113,8 @@ class DeviceFollower : public SupervisorModule {
   // Invariant: the guest cannot write another image of a disk before the committed definition, or a
   // marker of the current image, names it or has a <mirror> without kUnreadyEpochAttribute.
   MonotonicTime stop_until_recorded(MonotonicTime now) {
-    MonotonicTime wakeup_time = std::min(markers_.update(now), job_guard_.update(now));
+    MonotonicTime wakeup_time =
+        std::min(markers_.update(now), job_guard_.update(gate_.get_write_count(), now));
     bool must_stop =
         job_guard_.must_stop_qemu() || (markers_.has_unrecorded_switch() && awaits_commit());
     if (awaits_commit() && !markers_.has_marked_switch() &&

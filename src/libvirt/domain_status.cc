@@ -8,9 +8,9 @@
 namespace qfence {
 namespace {
 
-// Returns the path of the block device that has the QEMU node node_name, or an empty string.
-std::string find_block_device(pugi::xml_node root, const std::string& node_name) {
-  for (const pugi::xpath_node& source : root.select_nodes("domain/devices/disk//source[@dev]")) {
+// Returns the identity of the image that has the QEMU node node_name, or an empty string.
+std::string find_image(pugi::xml_node root, const std::string& node_name) {
+  for (const pugi::xpath_node& source : root.select_nodes("domain/devices/disk//source")) {
     if (source.node()
             .child("privateData")
             .child("nodenames")
@@ -43,7 +43,7 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
           !root.select_nodes("blockjobs/blockjob[disk/@mirror='yes' and @state!='running']")
                .empty(),
       .new_job = get_attribute(new_job, "name"),
-      .new_job_base = find_block_device(root, get_attribute(written_base, "node"))};
+      .new_job_base = find_image(root, get_attribute(written_base, "node"))};
 }
 
 std::optional<pid_t> find_libvirtd(const std::filesystem::path& pid_directory) {

@@ -19,7 +19,7 @@ struct DomainStatus {
   std::string live_xml;   // The <domain> element.
   bool has_ready_job = false;  // A block copy or active commit is ready to pivot, or is ending.
   std::string new_job;         // The name of a block job that QEMU is about to start, or empty.
-  std::string new_job_base;    // The block device that it will write, if it is a commit.
+  std::string new_job_base;    // The image that it will write, if it is a commit.
 
   bool operator==(const DomainStatus&) const = default;
 };

@@ -145,3 +145,13 @@ def test_restarts_after_the_backup_of_an_idle_disk(lab):
     run_virsh(lab, "r1-h1", "blockcommit", "db", "vda", "--active", "--pivot", "--wait")
     wait_until(lambda: base.stat().st_mtime_ns > overlay.stat().st_mtime_ns)
     assert lab.run_cli("vm", "restart", "db", "--wait").returncode == 0
+
+
+def test_inventory_from_before_an_unmanaged_block_copy_is_refused(lab):
+    xml, path = create_file_guest(lab, "db")
+    run_virsh(lab, "r1-h1", "create", "/dev/stdin", xml=xml)
+    run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", f"{path}.copy", "--wait", "--pivot")
+    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+    refusal = lab.send_request("POST", "/v1/vms/apply", {
+        "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]})
+    assert "writes would be lost" in refusal.parse_body()["error"]["message"]

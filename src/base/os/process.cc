@@ -47,6 +47,10 @@ char Process::read_state() const {
   return read_stat_field(fmt::format("/proc/{}", pid_), kStateField)[0];
 }
 
+FileDescriptor Process::copy_descriptor(int number) const {
+  return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_getfd, pidfd_.get(), number, 0)));
+}
+
 std::vector<std::string> Process::enable_reset_on_exit() const {
   std::vector<std::string> peers;
   std::error_code error;
@@ -55,8 +59,7 @@ std::vector<std::string> Process::enable_reset_on_exit() const {
     // Only sockets are copied: closing a file on lost storage could block.
     if (std::filesystem::read_symlink(link->path(), error).native().starts_with("socket:")) {
       const int number = std::atoi(link->path().filename().c_str());
-      const FileDescriptor socket(
-          static_cast<int>(::syscall(SYS_pidfd_getfd, pidfd_.get(), number, 0)));
+      const FileDescriptor socket = copy_descriptor(number);
       enable_reset_on_close(socket.get());
       SocketAddress peer;
       socklen_t length = sizeof(peer);

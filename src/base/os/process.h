@@ -29,6 +29,8 @@ class Process {
   bool has_exited() const { return wait_for_exit(0s); }
   // The state of the main thread: 'S' while it waits for input, 'T' after SIGSTOP; 0 if unknown.
   char read_state() const;
+  // Returns a descriptor of the open file `number` of the process, which shares its locks.
+  FileDescriptor copy_descriptor(int number) const;
   // Makes the exit of the process drop the unsent data of its current sockets. Skips sockets to
   // which the caller has no access. Returns the addresses of their IP peers, with ports.
   std::vector<std::string> enable_reset_on_exit() const;

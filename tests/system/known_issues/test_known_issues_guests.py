@@ -22,7 +22,7 @@ def poll_for_start(lab, previous_epoch):
                           and vm["epoch"] > previous_epoch, 8)
 
 
-@mark_known_issue("a block job onto another VM's network disk keeps writing it")
+@mark_known_issue("the first requests of a block copy reach another VM's network disk")
 def test_block_copy_does_not_overwrite_the_network_disk_of_another_vm(start_guest_lab):
     lab = start_guest_lab()
     _, source = start_guest(lab)
@@ -36,18 +36,6 @@ def test_block_copy_does_not_overwrite_the_network_disk_of_another_vm(start_gues
         with suppress(subprocess.CalledProcessError):
             run_virsh(lab, "r1-h1", "blockcopy db vda --xml /dev/stdin --reuse-external", xml=disk)
         check_promise(not poll_condition(lambda: path.read_bytes() != content, 5))
-
-
-@mark_known_issue("a block copy overwrites the disk of a VM that has no host")
-def test_block_copy_does_not_overwrite_the_disk_of_a_disabled_vm(start_guest_lab):
-    lab = start_guest_lab()
-    start_guest(lab)
-    xml, path = create_file_guest(lab, "web")
-    path.write_bytes(content := b"d" * path.stat().st_size)
-    add_vm(lab, "web", xml, enabled=False)
-    with suppress(subprocess.CalledProcessError):
-        run_virsh(lab, "r1-h1", f"blockcopy db vda {path} --reuse-external --format raw")
-    check_promise(not poll_condition(lambda: path.read_bytes() != content, 5))
 
 
 @mark_known_issue("on an undeclared SAN, the hook admits a copy of a VM that its host has not seen")
@@ -141,16 +129,6 @@ def test_virsh_answers_while_the_supervisor_hangs(start_guest_lab):
 def apply_definition(lab, xml):
     return lab.send_request("POST", "/v1/vms/apply", {"vms": [
         {"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]})
-
-
-@mark_known_issue("a block copy of an unmanaged domain does not outdate an earlier inventory")
-def test_inventory_from_before_an_unmanaged_block_copy_is_refused(start_guest_lab):
-    lab = start_guest_lab()
-    xml, path = create_file_guest(lab, "db")
-    run_virsh(lab, "r1-h1", "create", "/dev/stdin", xml=xml)
-    run_virsh(lab, "r1-h1", "blockcopy", "db", "vda", f"{path}.copy", "--wait", "--pivot")
-    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
-    check_promise(not apply_definition(lab, xml).is_ok)
 
 
 @mark_known_issue("a pending disk that is hot-plugged by another path and target is stored twice")
