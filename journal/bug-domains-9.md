@@ -8,4 +8,4 @@
 - **Unmanaged switches.** An import raises the revision if the indexes of the running domain's images show a snapshot or block job (`test_import_outdates_an_inventory_only_after_an_unmanaged_switch`). A new QEMU process erases that evidence. Raising it always would refuse each intended change of a disk in the operator's own inventory.
 - **Test.** `tests/system/test_device_revisions.py`: test_stale_inventory_is_refused_after_release_and_import.
 
-**Still open,** and expected to fail: `test_inventory_from_before_an_unmanaged_block_copy_is_refused`.
+`test_inventory_from_before_an_unmanaged_block_copy_is_refused` covers a block copy.
