@@ -239,10 +239,25 @@ def make_shortage_fleet():
             ("large", 6, 4864, 4, 700))]}
 
 
+def make_preemption_scenario():
+    """Of the VMs of r1, `high` fits once `mobile` has migrated, and `next` only in place of `low`.
+    The relocation then finds `low` queued."""
+    return make_scenario(
+        make_event(0, "crash", hosts=["r1"]), make_request(13, "relocate", "low-1", "r2"),
+        settle_s=12, fleet=make_small_fleet(4, witness=True, preemption=True) | {"vms": [
+            {"name": name, "count": 1, "memory_mib": 1024 * memory_gib, "vcpus": 1,
+             "priority": priority, "live_migration": name == "mobile", "initial_hosts": [rack]}
+            for name, memory_gib, priority, rack in (
+                ("high", 8, 900, "r1"), ("next", 7, 800, "r1"), ("mobile", 4, 1000, "r2"),
+                ("fixed", 8, 1000, "r2"), ("large", 12, 1000, "r3"), ("low", 6, 100, "r4"),
+                ("other", 8, 1000, "r4"))]})
+
+
 def make_placement_scenarios():
     yield "shortage", make_scenario(
         make_event(1, "crash", hosts=["r1-h1"]), make_event(2.5, "crash", hosts=["r1-h2"]),
         fleet=make_shortage_fleet())
+    yield "shortage-with-preemption", make_preemption_scenario()
     yield "shortage-with-freed-capacity", make_scenario(
         make_event(1, "partition", hosts=["r1"]), make_request(13, "disable", "large-3", "r2"),
         make_request(14, "disable", "low-4", "r2"), make_request(16, "enable", "low-4", "r3"),

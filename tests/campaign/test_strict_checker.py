@@ -13,10 +13,11 @@ from qfence_lab.checker.strict.causes import find_latest_end_ns, is_obsolete_joi
 from qfence_lab.checker.strict.timeline import Timeline
 from qfence_lab.checker.summary import compute_summary
 from qfence_lab.evidence import NS_PER_MS, NS_PER_S, Evidence
-from qfence_lab.fleet import make_event
+from qfence_lab.fleet import make_event, make_small_fleet
 from qfence_lab.json_lines import parse_rows
 
-from .directed_scenarios import make_load, make_reads, make_scenario, make_shortage_fleet
+from .directed_scenarios import (make_load, make_preemption_scenario, make_reads, make_request,
+                                 make_scenario, make_shortage_fleet)
 from .random_scenarios import make_random_scenario
 from .runner import count_records, run_lab
 from .scale_scenarios import make_admission_scenario
@@ -130,6 +131,14 @@ def extend_run(directory, history):
         inventory["end_ns"] += 125 * NS_PER_S
 
 
+def kill_vms_in_extended_run(directory, history):
+    extend_run(directory, history)
+    time_ns = history.evidence.end_ns + 60 * NS_PER_S
+    with edit_file(directory / "faults.jsonl") as rows:
+        rows.append({"action": "kill_vm", "vms": list(history.evidence.vms), "event_index": 99,
+                     "begin_ns": time_ns, "applied_ns": time_ns})
+
+
 def edit_recovered_vm(**fields):
     def edit_final_row(directory, history):
         name = find_failover(history)[0].disk
@@ -199,6 +208,7 @@ FALSIFICATIONS = (
     (fence_within_margin, "P2", "and the margin had passed"),
     (shrink_host, "P3", "overcommitted"),
     (extend_run, "P3", "has not written"),
+    (kill_vms_in_extended_run, "P3", "despite a majority for 120 s"),
     (edit_recovered_vm(state="queued", host=None, reason="full"), "P3", "although it fits"),
     (lose_acknowledged_disable, "P4", "is enabled in the final read"),
     (reverse_revisions, "P4", "but the later"),
@@ -349,3 +359,70 @@ def test_rejects_admission_beyond_headroom(tmp_path):
     with edit_file(tmp_path / "inventory.json") as inventory:
         inventory["hosts"][0]["memory_mib"] -= inventory["vms"][0]["memory_mib"]
     assert "only 63 survive" in find_violations(tmp_path)["admission"][0]
+
+
+def edit_setting(**settings):
+    def edit_inventory(directory, history):
+        with edit_file(directory / "inventory.json") as inventory:
+            inventory["settings"].update(settings)
+    return edit_inventory
+
+
+def edit_inventory_rows(key, prefix, **fields):
+    def edit_inventory(directory, history):
+        with edit_file(directory / "inventory.json") as inventory:
+            for row in inventory[key]:
+                row.update(fields if row["name"].startswith(prefix) else {})
+    return edit_inventory
+
+
+def hide_migrations(directory, history):
+    with edit_file(directory / "placements.csv") as rows:
+        rows[:] = [row for row in rows if row["state"] != "migrating"]
+
+
+def delay_close_of_migration_source(directory, history):
+    source, target = next((instance, target)
+                          for instance in history.evidence.writer_log.iterate_instances()
+                          if (target := history.find_migration_target(instance)))
+    move_write_row(directory, source, "close", target.write_times_ns[0] + NS_PER_MS)
+
+
+def acknowledge_relocation(**fields):
+    def edit_request(directory, history):
+        with edit_file(directory / "requests.jsonl") as rows:
+            rows[0].update(result="ok", revision=history.placements[-1].revision + 1, **fields)
+    return edit_request
+
+
+def test_accepts_only_preemptions_and_migrations_that_make_room(tmp_path):
+    recorded = tmp_path / "recorded"
+    assert run_lab(make_preemption_scenario(), recorded)[0] == 0
+    assert not find_violations(recorded)
+    assert_falsifications_are_rejected(recorded, (
+        (edit_setting(preemption=False), "no-cascade", "which stops low"),
+        (edit_inventory_rows("vms", "low", priority=900), "no-cascade", "which stops low"),
+        (edit_inventory_rows("hosts", "r", memory_mib=32768), "no-cascade", "which stops low"),
+        (edit_inventory_rows("hosts", "r", memory_mib=32768), "no-cascade", "the end of mobile"),
+        (hide_migrations, "no-cascade", "the end of mobile"),
+        (hide_migrations, "format", "has no close row"),
+        (delay_close_of_migration_source, "format", "has no close row"),
+        (acknowledge_relocation(to=HEALTHY_HOST), "P4", "had no effect"),
+        (acknowledge_relocation(vm="fixed-1"), "P4", "had no effect")))
+    acknowledge_relocation()(recorded, History(Evidence(recorded)))
+    assert not any("had no effect" in text for text in check_directory(recorded).get("P4", []))
+
+
+def test_accepts_only_refusals_that_keep_the_headroom(tmp_path):
+    recorded = tmp_path / "recorded"
+    # After the crash, three of the four hosts cannot hold the 59 VMs that run.
+    scenario = make_scenario(
+        make_request(0, "disable", "vm-1", "r2"), make_event(1, "crash", hosts=["r1"]),
+        make_request(14, "enable", "vm-1", "r2"), settle_s=4,
+        fleet=make_small_fleet(5, vm_count=60, admission_control=True))
+    assert run_lab(scenario, recorded)[0] == 0
+    assert Evidence(recorded).requests[-1]["error"] == "no_capacity"
+    assert not find_violations(recorded)
+    assert_falsifications_are_rejected(recorded, (
+        (edit_setting(admission_control=False), "liveness", "did not acknowledge enable"),
+        (edit_inventory_rows("hosts", "r", memory_mib=32768), "liveness", "did not acknowledge")))

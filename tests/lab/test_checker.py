@@ -49,6 +49,17 @@ def test_rejected_late_write_violates_p2_but_not_p1(tmp_path):
     assert not sample.list_violations()
 
 
+@pytest.mark.parametrize("hold_s, write_times_s", [(2, [13, 13.25]), (12, [13])])
+def test_p2_excuses_only_one_write_of_a_hold_that_began_within_the_lease(tmp_path, hold_s,
+                                                                         write_times_s):
+    sample = make_failover_sample(tmp_path)
+    sample.add_fault(hold_s, "hold_writes", hosts=["h1"])
+    sample.add_fault(12.9, "heal")
+    for time_s in write_times_s:
+        sample.add_write(time_s, "vm-1", "h1", 1, result="rejected")
+    assert_violation(sample, "P2", "after its host's")
+
+
 def test_p2_detects_write_after_deadline(tmp_path):
     assert_violation(make_failover_sample(tmp_path, last_write_s=11), "P2", "after its host's")
 

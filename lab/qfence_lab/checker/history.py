@@ -92,6 +92,10 @@ class History:
                 if fault["action"] in ("crash_storage", "hold_writes")
                 or fault["action"] == "partition" and fault.get("storage")]
 
+    def get_placements_at(self, revision: int) -> dict[str, PlacementRow]:
+        """Returns each VM's last row up to `revision`."""
+        return {row.vm: row for row in self.placements if row.revision <= revision}
+
     def get_event_times(self, host: str, *events: str) -> list[int]:
         return sorted(row["time_ns"] for row in self.events_by_host[host] if row["event"] in events)
 
@@ -125,6 +129,23 @@ class History:
         """Returns the committed change that told the host to stop `instance`."""
         return next((row for row in self.placements_by_vm[instance.disk]
                      if row.state == "stopping" and row.epoch == instance.epoch), None)
+
+    def find_migration_order(self, instance: Instance) -> PlacementRow | None:
+        """Returns the committed change that began the last migration of `instance`, unless it
+        ran again afterwards."""
+        order = None
+        for row in self.placements_by_vm[instance.disk]:
+            if row.epoch == instance.epoch and row.state in ("migrating", "running"):
+                order = (order or row) if row.state == "migrating" else None
+        return order
+
+    def find_migration_target(self, source: Instance) -> Instance | None:
+        """Returns the standby that a committed migration opened beside `source`, if it wrote."""
+        order = self.find_migration_order(source)
+        return next((instance for instance in self.evidence.instances[source.disk]
+                     if order and instance.is_standby and instance.write_times_ns
+                     and order.time_ns - NS_PER_S < instance.open_ns < source.close_ns
+                     and instance.epoch > source.epoch), None)
 
     def was_killed(self, instance: Instance, end_ns: int) -> bool:
         return any(instance.disk in row.get("killed", row["vms"])

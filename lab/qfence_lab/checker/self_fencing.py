@@ -47,7 +47,7 @@ def _check_writes(history: History) -> Iterator[str]:
             continue
         if instance.open_ns > lease.deadline_ns and not history.is_disarmed(
                 instance.host, instance.open_ns) and not _was_held(
-                history, instance, instance.open_ns):
+                history, instance, instance.open_ns, lease.deadline_ns):
             yield f"{instance} opened its disk after its host's deadline"
         # A rejected write also shows a running VM.
         attempts: list[Sequence[int]] = [instance.write_times_ns, instance.rejected_times_ns]
@@ -58,18 +58,23 @@ def _check_writes(history: History) -> Iterator[str]:
             for time_ns in times[bisect_right(times, deadline_ns):bisect_left(times, renewal_ns)]
             if time_ns + history.clock_skew_ns < renewal_ns
             and not history.is_disarmed(instance.host, time_ns)
-            and not _was_held(history, instance, time_ns))
+            and not _was_held(history, instance, time_ns, deadline_ns))
         if late_write := next(late_writes, None):
             yield (f"{instance} wrote at {evidence.format_time(late_write[0])}, after its host's "
                    f"deadline {evidence.format_time(late_write[1])}")
 
 
-def _was_held(history: History, instance: Instance, write_ns: int) -> bool:
-    """Whether the write was sent earlier, and delivered by the end of a hold_writes fault."""
-    return any(
-        instance.host in fault["hosts"]
-        and 0 <= write_ns - get_fault_interval(history.evidence, fault).end_ns <= DELIVERY_NS
-        for fault in history.evidence.get_faults("hold_writes"))
+def _was_held(history: History, instance: Instance, write_ns: int, deadline_ns: int) -> bool:
+    """Whether the write can have been sent by `deadline_ns`, and delivered by the end of a
+    hold_writes fault. A VM has one request in flight, so it sent a second one after that end."""
+    holds = [get_fault_interval(history.evidence, fault)
+             for fault in history.evidence.get_faults("hold_writes")
+             if instance.host in fault["hosts"]]
+    return any(hold.begin_ns <= deadline_ns <= hold.end_ns + DELIVERY_NS for hold in holds) and any(
+        0 <= write_ns - hold.end_ns <= DELIVERY_NS
+        and all(bisect_left(times, hold.end_ns) == bisect_left(times, write_ns)
+                for times in (instance.write_times_ns, instance.rejected_times_ns))
+        for hold in holds)
 
 
 def _check_fence_times(history: History) -> Iterator[str]:

@@ -4,11 +4,12 @@ assume a machine that never stalls for a second."""
 from collections.abc import Callable, Iterator
 
 from ..history import History
-from . import admission, causes, fault_effects, file_format, liveness, operator_requests, queue
+from . import (admission, causes, fault_effects, file_format, liveness, operator_requests, queue,
+               recovery_time)
 from .timeline import Timeline
 
 STRICT_CHECKS: dict[str, list[Callable[[History, Timeline], Iterator[str]]]] = {
-    "P3": [queue.check_queue],
+    "P3": [queue.check_queue, recovery_time.check_recovery_time],
     "P4": [operator_requests.check_single_history, operator_requests.check_relocations],
     "P5": [operator_requests.check_minority_requests, operator_requests.check_minority_progress],
     "no-cascade": [causes.check_fence_causes, causes.check_freeze_causes, causes.check_stop_causes],

@@ -195,15 +195,18 @@ def check_placement_rows(history: History, _: Timeline) -> Iterator[str]:
 
 
 def check_close_rows(history: History, _: Timeline) -> Iterator[str]:
-    """On one machine, each connection ends or is frozen before the disk's next one begins."""
+    """On one machine, each connection ends or is frozen before the disk's next one begins. The
+    source of a migration ends before its target's first write."""
     evidence = history.evidence
     for instances in () if history.clock_skew_ns else evidence.instances.values():
         for old, new in pairwise(instances):
             freeze_events = [row["event"] for row in history.events_by_host[old.host]
                              if row["event"] in ("frozen", "thawed")
                              and old.open_ns < row["time_ns"] < new.open_ns]
-            if old.close_ns > new.open_ns and freeze_events[-1:] != ["frozen"]:
-                yield f"{old} has no close row by {evidence.format_time(new.open_ns)}, before {new}"
+            is_target = history.find_migration_target(old) is new
+            limit_ns = new.write_times_ns[0] if is_target else new.open_ns
+            if old.close_ns > limit_ns and freeze_events[-1:] != ["frozen"]:
+                yield f"{old} has no close row by {evidence.format_time(limit_ns)}, before {new}"
 
 
 def check_final_read(history: History, timeline: Timeline) -> Iterator[str]:

@@ -6,6 +6,7 @@ from itertools import pairwise
 from ...evidence import NS_PER_S
 from ..durability import describe_request
 from ..history import History, group_rows
+from .admission import is_refusal_explained
 from .timeline import Timeline
 
 # After this time in a minority a host knows it, and then it refuses within the same time.
@@ -43,6 +44,8 @@ def check_relocations(history: History, timeline: Timeline) -> Iterator[str]:
                and (other["result"] == "unknown" or (other["revision"] or 0) > revision)
                for other in history.requests_by_vm[request["vm"]]):
             continue
+        if source and source.state == "queued" and not request["to"]:
+            continue  # It keeps its position in the queue, which check_queue verifies.
         if not start:
             if timeline.is_settled() and end_ns - request["complete_ns"] > 2 * AVAILABILITY_NS:
                 yield f"{describe_request(evidence, request)} had no effect"
@@ -76,19 +79,17 @@ def check_minority_progress(history: History, timeline: Timeline) -> Iterator[st
 
 
 def check_majority_requests(history: History, timeline: Timeline) -> Iterator[str]:
-    """A stable majority acknowledges each enable and disable."""
+    """A stable majority acknowledges each disable, and each enable that keeps the headroom."""
     evidence = history.evidence
     changes_ns = [time_ns for condition in timeline.conditions
                   for time_ns in condition.get_outer_interval()]
-    has_admission_control = any(row.get("admission_control") for row in evidence.faults)
     for request in history.requests:
-        if request["result"] == "ok" or request["op"] == "relocate" or (
-                has_admission_control and request["op"] == "enable"
-                and request["error"] == "no_capacity"):
+        if request["result"] == "ok" or request["op"] == "relocate":
             continue
         begin_ns, end_ns = request["invoke_ns"] - AVAILABILITY_NS, request["complete_ns"]
         if (end_ns < evidence.end_ns - 2 * NS_PER_S
                 and not any(begin_ns <= time_ns <= end_ns for time_ns in changes_ns)
                 and timeline.must_reach_majority([request["via"]], begin_ns, end_ns)
-                and not timeline.get_max_delay_ns(begin_ns, end_ns)):
+                and not timeline.get_max_delay_ns(begin_ns, end_ns)
+                and not is_refusal_explained(history, timeline, request)):
             yield f"a majority did not acknowledge {describe_request(evidence, request)}"

@@ -32,8 +32,8 @@ def check_queue(history: History, timeline: Timeline) -> Iterator[str]:
 
     @cache
     def get_residents(revision: int) -> dict[str, list[str]]:
-        hosts = {row.vm: row.host for row in history.placements if row.revision <= revision}
-        return group_rows(hosts, hosts.__getitem__)
+        rows = history.get_placements_at(revision)
+        return group_rows(rows, lambda vm: rows[vm].host)
 
     def has_capacity(host: str, vms: set[str]) -> bool:
         return all(sum(evidence.vms[vm][resource] for vm in vms) <= evidence.hosts[host][resource]

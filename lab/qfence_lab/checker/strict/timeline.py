@@ -69,6 +69,11 @@ class Timeline:
         return all(segment.connected & mask
                    for segment in select_segments(self._segments, begin_ns, end_ns))
 
+    def is_healthy(self, host: str, begin_ns: int, end_ns: int) -> bool:
+        """Whether `host` reached a majority throughout, and had no fault of its own."""
+        return (self.must_reach_majority([host], begin_ns, end_ns)
+                and not self.select_conditions(host, begin_ns, end_ns))
+
     def must_be_running(self, host: str, begin_ns: int, end_ns: int) -> bool:
         return all(segment.running >> self._indexes[host] & 1
                    for segment in select_segments(self._segments, begin_ns, end_ns))
