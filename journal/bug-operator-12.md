@@ -6,7 +6,9 @@
 - **Cause:** The backup kept only `enabled`, which stays true for both.
 - **Fix:** `Backup.inactive_vms` keeps the state, its cause and an unconfirmed adoption. It also lists a VM whose adoption or
   release is in progress, and one with `ha = false` on a revoked host. `vm enable` repeats the adoption after a restore.
-- **Cost and limits:** A backup that 0.5.0 wrote lacks this information.
-- **Test:** `BackupTest` and `PersistencePropertyTest`.
+- **Backups of 0.5.0 and 0.4.0** lack this information. Every VM with `ha = false` in one stays stopped, as after any fence, and the restore names it.
+- **Cost:** Those that were running need `vm enable`.
+- **Test:** `BackupTest`, `PersistencePropertyTest` and `test_restore_of_an_earlier_backup_starts_only_ha_vms`.
 
-**Still open,** and expected to fail: `test_restore_of_an_earlier_backup_starts_no_stopped_vm`.
+**Still open,** and expected to fail: `test_restore_of_an_earlier_backup_starts_no_failed_vm`. In such a backup, an HA VM in `error` equals a running one, and `adopt_host`
+remains after a successful adoption. Only stopping every HA VM would cover them; [that attempt](bug-known-A5.md) refused ordinary restores.

@@ -6,6 +6,8 @@
 - **Fix:** Sharing needs positive evidence. A host reports its shared mounts without being asked, and the highest shared ancestor of each probed directory.
   A VM is pinned as soon as it runs in a directory that its host does not report as shared, and another machine must report all of its directories as shared.
   Pins name their host by id. A restore derives them from the last hosts in a backup of 0.5.0. This also closes the rest of tools-1 and tools-2.
-- **Cost and limits:** The first VM below a new symbolic link cannot move for up to 10 s. A backup of 0.4.0 names no last host, so it yields no pin.
-  Two hosts that have never completed any listing count as one machine.
-- **Test:** `LocalDiskTest` and `UnprobedDirectoryTest`; four of their cases failed before.
+- **Cost and limits:** The first VM below a new symbolic link cannot move for up to 10 s. If a backup names no last host, as none of 0.4.0 does, the pin names
+  the only host that the VM's rules permit, or else none: that VM then needs a shared directory, or must be added again.
+- **Second fix** (a model's reading, and tools4-5 of a model tester): Two hosts that had never completed a listing had equal, empty boot ids, and counted as one machine. An empty id now matches only the pinned host.
+  So a VM with an image file moves only to a host that has completed a listing.
+- **Test:** `LocalDiskTest` and `UnprobedDirectoryTest`; seven of their cases failed before the fixes.

@@ -79,12 +79,16 @@ std::set<std::filesystem::path> list_shared_mounts(const MountTypes& mounts) {
   return paths;
 }
 
-// The highest ancestor of the shared `directory` that is shared as a whole, or else `directory`.
+// The highest ancestor of the shared `directory` that is shared as a whole. If a local file system
+// is mounted below `directory`, the result names only that one directory.
 std::filesystem::path find_shared_root(const MountTypes& mounts, std::filesystem::path directory) {
   const auto resolve_path = [&](const std::filesystem::path& path) {
     std::error_code error;
     return is_on_local_mount(mounts, path) ? std::filesystem::weakly_canonical(path, error) : path;
   };
+  if (!is_shared_tree(mounts, resolve_path(directory))) {
+    return directory.concat(kSingleDirectorySuffix);
+  }
   while (is_shared_tree(mounts, resolve_path(directory.parent_path()))) {
     directory = directory.parent_path();
   }

@@ -114,7 +114,7 @@ void SimulatedWatchdog::snapshot_guest() {
       environment_.images.record_switch(key.first, path, host_, process.incarnation);
       environment_.trace_event("host {} {} switches to {}", host_, process.spec->name(), path);
       process.report.attributes[std::string(guest_attribute::kDevices)] = fmt::format(
-          "{}><devices><disk type='file'><source file='{}'/><target dev='vda'/></disk>"
+          "{}><devices><disk type='block'><source dev='{}'/><target dev='vda'/></disk>"
           "</devices></domain>",
           is_numbered ? fmt::format("{}{}\"", guest_attribute::kDeviceSequencePrefix,
                                     ++process.device_sequence)

@@ -3,6 +3,7 @@
 import fcntl
 import os
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -55,3 +56,12 @@ def provide_bin_directory(current_directory, release="0.4.0"):
             if not link.is_symlink():
                 link.symlink_to(path)
     return bin_directory
+
+
+@contextmanager
+def use_release(release):
+    """Processes that start in this context run the programs of `release`."""
+    directory = provide_bin_directory(Path(os.environ["QFENCE_BIN_DIRECTORY"]), release)
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setenv("QFENCE_BIN_DIRECTORY", str(directory))
+        yield

@@ -3,6 +3,8 @@
 import re
 import subprocess
 
+import pytest
+
 from dashboard import open_lab_dashboard
 from libvirt_guests import add_vm, create_file_guest, wait_for_state
 from qfence_lab.fleet import make_small_fleet
@@ -41,6 +43,22 @@ def test_listing_reports_one_shared_root_for_the_directories_below_a_link(tmp_pa
         check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
     assert [offer for offer in offers if f"{tmp_path}/" in offer] == [
         f"shared directory {tmp_path}/link"]
+
+
+def test_listing_reports_no_shared_tree_above_a_local_mount(tmp_path):
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "true"]).returncode != 0:
+        pytest.skip("needs user namespaces")
+    (tmp_path / "queries").write_text(f"directory {tmp_path}/images")
+    # ramfs stands for a file server.
+    script = """mkdir images; mount -t ramfs shared images; mkdir images/ssd
+        mount -t tmpfs local images/ssd; exec "$@" """
+    offers = subprocess.run(
+        [*unshare, "sh", "-ec", script, "sh", get_program_path("qfence-libvirt"), "--uri",
+         "test:///default", "--lock-directory", tmp_path, "list-offers", "--queries=queries"],
+        cwd=tmp_path, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    assert [offer for offer in offers if f"{tmp_path}/" in offer] == [
+        f"shared directory {tmp_path}/images/."]
 
 
 def test_vm_check_names_the_hosts_that_lack_a_machine_type(start_lab):

@@ -1,6 +1,7 @@
 #include "core/state/backup.h"
 
 #include <algorithm>
+#include <set>
 
 #include "core/state/checksum.h"
 #include "core/state/commands/webhook_handlers.h"
@@ -27,6 +28,7 @@ std::uint32_t select_format_version(const cluster_pb::Backup& backup) {
 }
 
 // A restore ends every instance, so an adoption or release in progress has an unknown outcome.
+// Precondition: `vm` is the last of backup.vms().
 void record_inactive_vm(const ClusterState& state, const Vm& vm, cluster_pb::Backup& backup) {
   const bool is_unadopted = vm.origin == InstanceOrigin::kAdoption;
   const auto add_record = [&](bool is_error, VmCause cause, const std::string& failure_detail) {
@@ -36,6 +38,8 @@ void record_inactive_vm(const ClusterState& state, const Vm& vm, cluster_pb::Bac
     record.set_cause(static_cast<std::uint32_t>(cause));
     record.set_failure_detail(failure_detail);
     record.set_is_unadopted(is_unadopted);
+    record.set_is_enabled(vm.is_enabled);
+    backup.mutable_vms()->rbegin()->set_enabled(false);
   };
   if (!vm.is_active()) {
     if (vm.is_enabled || is_unadopted || !vm.failure_detail->empty()) {
@@ -58,6 +62,20 @@ cluster_pb::LocalDisk select_local_disk(const ClusterState& state, const Vm& vm)
   return !state.has_feature_version(2) && host.is_set()
              ? make_local_disk_pin(state, vm, state.find_host(host))
              : find_local_disk(state, vm).value_or(cluster_pb::LocalDisk());
+}
+
+void restore_enabled_flags(cluster_pb::Backup& backup) {
+  std::set<std::string> names;
+  for (const cluster_pb::Backup::InactiveVm& record : backup.inactive_vms()) {
+    if (record.is_enabled()) {
+      names.insert(record.name());
+    }
+  }
+  for (cluster_pb::VmSpec& spec : *backup.mutable_vms()) {
+    if (names.contains(spec.name())) {
+      spec.set_enabled(true);
+    }
+  }
 }
 
 }  // namespace
@@ -126,6 +144,7 @@ Result<cluster_pb::Backup> decode_backup(std::string_view bytes) {
     return make_error(ErrorCode::kCorruptData,
                       "the backup is corrupt: its checksum does not match");
   }
+  restore_enabled_flags(backup);
   return backup;
 }
 

@@ -21,6 +21,13 @@ bool may_be_local_directory(const Host& host, std::string_view offer) {
   if (get_offer_kind(offer) != offer_kind::kDirectory || lacks_offer(*host.offers, offer)) {
     return false;
   }
+  if (has_offer_entry(*host.offers, kLocalOfferPrefix, offer)) {
+    return true;
+  }
+  if (has_offer_entry(*host.offers, kSharedOfferPrefix,
+                      std::string(offer).append(kSingleDirectorySuffix))) {
+    return false;
+  }
   for (; offer.find('/') != std::string_view::npos; offer = offer.substr(0, offer.rfind('/'))) {
     if (has_offer_entry(*host.offers, kSharedOfferPrefix, offer)) {
       return false;

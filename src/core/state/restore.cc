@@ -30,6 +30,12 @@ void restore_inactive_vm(const cluster_pb::Backup::InactiveVm& record, bool is_e
       record.failure_detail());
 }
 
+// Releases up to 0.5.0 record no inactive VM. Any of their VMs with ha=false may have failed, and
+// the loss of the cluster has ended the instances of the others.
+bool may_be_inactive(const cluster_pb::Backup& backup, const cluster_pb::VmSpec& spec) {
+  return backup.host_ids().empty() && !spec.ha();
+}
+
 // Omits the checks of a new definition: a VM that an earlier release accepted must not prevent the
 // restore. Drops the selectors that refer to the old cluster's first placement.
 Status restore_vms(const cluster_pb::Backup& backup, Transaction& transaction) {
@@ -52,6 +58,9 @@ Status restore_vms(const cluster_pb::Backup& backup, Transaction& transaction) {
       vm.origin = is_unadopted ? InstanceOrigin::kAdoption : InstanceOrigin::kLaunch;
       if (inactive != nullptr) {
         restore_inactive_vm(*inactive, is_enabled, vm);
+      } else if (is_enabled && may_be_inactive(backup, *spec)) {
+        vm.is_enabled = true;
+        set_cause(vm, VmCause::kHostFenced);
       } else if (is_enabled) {
         enable_vm(vm, VmCause::kAdded, transaction.get_time_ms());
       }
@@ -158,13 +167,32 @@ void warn_of_inactive_vms(const ClusterState& state, const WarningSink& report_w
   }
 }
 
+// The last host that the backup records, which 0.4.0 never does, or else the only one that the VM's
+// rules permitted. Empty if there is neither.
+std::string infer_last_host(const cluster_pb::Backup& backup, int vm_index) {
+  if (vm_index < backup.last_hosts_size() && !backup.last_hosts(vm_index).empty()) {
+    return backup.last_hosts(vm_index);
+  }
+  std::vector<const cluster_pb::HostSpec*> hosts;
+  for (const cluster_pb::HostSpec& host : backup.hosts()) {
+    if (!host.is_witness()) {
+      hosts.push_back(&host);
+    }
+  }
+  for (const cluster_pb::Rule& rule : backup.rules()) {
+    if (rule.kind() == cluster_pb::Rule::REQUIRED_LOCATION &&
+        std::ranges::count(rule.vms(), backup.vms(vm_index).name()) != 0) {
+      std::erase_if(hosts, [&](const auto* host) { return !matches_location(rule, *host); });
+    }
+  }
+  return hosts.size() == 1 ? hosts.front()->name() : "";
+}
+
 cluster_pb::LocalDisk restore_local_disk(const ClusterState& state,
                                          const cluster_pb::Backup& backup, int vm_index) {
-  if (vm_index >= backup.local_disks_size()) {  // 0.5.0 records only the last host.
-    return vm_index < backup.last_hosts_size() && !backup.last_hosts(vm_index).empty()
-               ? make_local_disk_pin(state, *state.find_vm(backup.vms(vm_index).name()),
-                                     state.find_host(backup.last_hosts(vm_index)))
-               : cluster_pb::LocalDisk();
+  if (vm_index >= backup.local_disks_size()) {  // Releases up to 0.5.0 record no pin.
+    return make_local_disk_pin(state, *state.find_vm(backup.vms(vm_index).name()),
+                               state.find_host(infer_last_host(backup, vm_index)));
   }
   cluster_pb::LocalDisk disk = backup.local_disks(vm_index);
   const int host_index = static_cast<int>(std::ranges::find(backup.host_ids(), disk.host_id()) -

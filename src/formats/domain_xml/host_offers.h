@@ -6,6 +6,7 @@
 // Objects of a probed kind cannot be listed. The host tests those that some VM needs, and adds
 // "no OFFER" for each that it lacks, and "local OFFER" for a directory that it does not share.
 // "shared OFFER" says that no local file system holds that directory, or one below it.
+// With kSingleDirectorySuffix, it says nothing about those below.
 
 #include <pugixml.hpp>
 #include <string>
@@ -41,6 +42,7 @@ inline constexpr std::string_view kUsbDevice = "usb-device";
 inline constexpr std::string_view kLackedOfferPrefix = "no ";
 inline constexpr std::string_view kLocalOfferPrefix = "local ";
 inline constexpr std::string_view kSharedOfferPrefix = "shared ";
+inline constexpr std::string_view kSingleDirectorySuffix = "/.";
 // Reported by a host whose watchdog forwards no attributes to its guests' supervisors.
 inline constexpr std::string_view kLackedAttributesOffer = "no watchdog-feature attributes";
 

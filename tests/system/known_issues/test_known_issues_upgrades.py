@@ -1,29 +1,18 @@
 """Open bugs that need a program or a backup of an earlier release."""
 
-import os
 import socket
-from contextlib import contextmanager
-from pathlib import Path
-
-import pytest
+import subprocess
 
 from block_service import OPTION_INFO, REPLY_POLICY, TIMEOUT_S, NbdClient, split_address
 from known_issue import check_promise, mark_known_issue, poll_condition
 from libvirt_guests import wait_for_state
-from previous_release import provide_bin_directory
+from previous_release import use_release
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
+from qfence_lab.processes import get_program_path
 from test_datastore_takeover import restore_backup
-
-
-@contextmanager
-def use_release(release):
-    """Processes that start in this context run the programs of `release`."""
-    directory = provide_bin_directory(Path(os.environ["QFENCE_BIN_DIRECTORY"]), release)
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setenv("QFENCE_BIN_DIRECTORY", str(directory))
-        yield
+from test_datastores import add_directory, run_checked
 
 
 def start_mixed_lab(start_lab, release):
@@ -37,17 +26,34 @@ def start_mixed_lab(start_lab, release):
     return lab, host
 
 
-@mark_known_issue("a backup of 0.5.0 does not record that a VM must stay stopped")
-def test_restore_of_an_earlier_backup_starts_no_stopped_vm(start_unchecked_lab, tmp_path):
+@mark_known_issue("a backup of 0.5.0 does not record that a VM is in the error state")
+def test_restore_of_an_earlier_backup_starts_no_failed_vm(start_unchecked_lab, tmp_path):
     document = make_small_fleet(3, vm_count=1)
-    document["vms"][0]["ha"] = False
+    document["vms"][0] |= {"max_restart": 0, "max_relocate": 0}
     with use_release("0.5.0"):
         lab = start_unchecked_lab(document)
         lab.inject("kill_vm", vms=["vm-1"])
-        wait_for_state(lab, "vm-1", "stopped")
+        wait_for_state(lab, "vm-1", "error")
         assert lab.run_cli("cluster", "backup", tmp_path / "backup").returncode == 0
     restore_backup(lab, tmp_path / "restored")
-    check_promise(lab.get_vms("r1")["vm-1"]["state"] == "stopped")
+    check_promise(lab.get_vms("r1")["vm-1"]["state"] == "error")
+
+
+@mark_known_issue("the CLI of 0.4.0 ignores the datastores in a backup of an unfinished upgrade")
+def test_earlier_cli_refuses_a_backup_with_a_datastore(start_unchecked_lab, tmp_path):
+    lab, upgraded_host = start_mixed_lab(start_unchecked_lab, "0.5.0")
+    add_directory(lab, tmp_path / "images")
+    run_checked(lab, "cluster", "backup", tmp_path / "backup", "--endpoint",
+                lab.hosts[upgraded_host].api_address)
+    (tmp_path / "cluster.toml").write_text(
+        run_checked(lab, "backup", "show", tmp_path / "backup", "--cluster-toml"))
+    with use_release("0.4.0"):
+        result = subprocess.run(
+            [get_program_path("qfence"), "cluster", "restore", tmp_path / "cluster.toml",
+             "--backup", tmp_path / "backup", "--output", tmp_path / "restored",
+             "--old-hosts-are-stopped"], stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 0 or "format_version" in result.stderr, result.stderr
+    check_promise(result.returncode != 0)
 
 
 @mark_known_issue("a restore does not claim a shard that runs 0.5.0")

@@ -12,6 +12,8 @@ class GuestReporterTest : public ClusterFixture {
  protected:
   GuestReporterTest() {
     start_vm("db", "r1-h1", 512, fmt::format(R"(libvirt_xml: "<domain{}")", make_body("/base")));
+    submit_for_host("report_hypervisor", "r2-h1",
+                    "is_responsive: true offers: 'shared directory /'");
   }
 
   static std::string make_body(std::string_view path) {

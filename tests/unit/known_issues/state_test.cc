@@ -29,6 +29,8 @@ class StateKnownIssueTest : public ClusterFixture {
         "set_datastore { create_only: true datastore { name: 'filer' type: NFS path: '/srv' } }");
     for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
       report_health(host, "AVAILABLE");
+      submit_for_host("report_hypervisor", host,
+                      "is_responsive: true offers: 'shared directory /srv'");
     }
     start_vm("db", "r1-h1", 1024, make_definition(disk));
     report_health("r1-h1", "LOST");

@@ -49,6 +49,40 @@ TEST_F(BackupTest, VmWithoutHaStaysStoppedAfterItsHostFailed) {
   EXPECT_EQ(restored.locate_vm("manual"), "r1-h1");
 }
 
+TEST_F(BackupTest, BackupOfAnEarlierReleaseStartsOnlyHaVms) {
+  start_vm("manual", "r1-h1", 1024, "ha: false");
+  start_vm("db", "r1-h2");
+  crash_vm("manual");
+  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  backup.clear_host_ids();
+  backup.clear_inactive_vms();
+  backup.clear_local_disks();
+  ClusterModel restored(restore_on_same_hosts(backup).value());
+  restored.advance_time(60'000);
+  restored.settle();
+  EXPECT_EQ(restored.locate_vm("manual"), "stopped");
+  EXPECT_EQ(restored.locate_vm("db"), "r1-h2");
+  restored.execute("enable_vm { vm: 'manual' }");
+  restored.settle();
+  EXPECT_EQ(restored.locate_vm("manual"), "r1-h1");
+}
+
+TEST_F(BackupTest, EarlierReleasesReadAnInactiveVmAsDisabled) {
+  start_vm("db", "r1-h1", 1024, "max_restart: 0 max_relocate: 0");
+  start_vm("healthy", "r1-h2");
+  crash_vm("db");
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  const std::string bytes = encode_backup(ClusterState(std::move(data)));
+  cluster_pb::Backup stored;
+  ASSERT_TRUE(stored.ParseFromString(bytes));
+  EXPECT_FALSE(stored.vms(0).enabled());
+  EXPECT_TRUE(stored.vms(1).enabled());
+  const ClusterModel restored(restore_on_same_hosts(bytes).value());
+  EXPECT_TRUE(restored.get_vm("db").is_enabled);
+  EXPECT_EQ(restored.locate_vm("db"), "error");
+}
+
 TEST_F(BackupTest, VmInErrorKeepsItsState) {
   start_vm("db", "r1-h1", 1024, "max_restart: 0 max_relocate: 0");
   crash_vm("db");

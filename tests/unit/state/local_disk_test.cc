@@ -1,3 +1,4 @@
+#include "core/state/rules/eligibility.h"
 #include "unit/state/cluster_fixture.h"
 #include "unit/state/restored_state.h"
 
@@ -140,6 +141,72 @@ TEST_F(UnprobedDirectoryTest, VmRecoversOnAHostThatSharesAParentDirectory) {
 TEST_F(UnprobedDirectoryTest, VmOnASharedMountRecoversOnItsFileServer) {
   report_offer(*this, "r2-h1", "shared directory /images");
   EXPECT_TRUE(recovers_with_offer(*this, "local directory /images/db"));
+}
+
+TEST_F(UnprobedDirectoryTest, LocalDirectoryBelowASharedOneIsLocal) {
+  for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
+    submit_for_host("report_hypervisor", host,
+                    fmt::format("is_responsive: true offers: ['shared directory /images', "
+                                "'local directory /images/db', 'boot-id {}']",
+                                host));
+  }
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  data.vms.get_mutable(get_vm("db").id.get_value()).local_disk = {};
+  const ClusterState mixed_state(std::move(data));
+  for (const ClusterState* state : {&get_state(), &mixed_state}) {
+    EXPECT_THAT(describe_missing_offer(*state, *state->find_vm("db")), HasSubstr("is not shared"));
+  }
+}
+
+TEST_F(UnprobedDirectoryTest, DirectoryThatIsSharedAloneDoesNotCoverItsChildren) {
+  EXPECT_FALSE(recovers_with_offer(*this, "shared directory /images/."));
+  report_offer(*this, "r1-h2", "shared directory /images/db/.");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r1-h2");
+}
+
+TEST_F(UnprobedDirectoryTest, HostsWithoutAListingAreDifferentMachines) {
+  fence_host("r2-h1");
+  advance_time(60'000);
+  settle();
+  EXPECT_EQ(locate_vm("db"), "queued");
+  join_host("r2-h1");
+  settle();
+  EXPECT_EQ(locate_vm("db"), "r2-h1");
+}
+
+TEST_F(UnprobedDirectoryTest, RestoredVmStartsOnNoOtherHostBeforeTheFirstListings) {
+  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  backup.clear_local_disks();
+  backup.clear_host_ids();
+  ClusterModel restored(restore_on_same_hosts(backup).value());
+  restored.fence_host("r2-h1");
+  restored.advance_time(60'000);
+  restored.settle();
+  EXPECT_EQ(restored.locate_vm("db"), "queued");
+}
+
+// Release 0.4.0 records no last host.
+TEST_F(UnprobedDirectoryTest, BackupWithoutLastHostsBootsNoOtherCopy) {
+  const auto restore_cluster = [&] {
+    cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+    backup.clear_local_disks();
+    backup.clear_host_ids();
+    backup.clear_last_hosts();
+    return ClusterModel(restore_on_same_hosts(backup).value());
+  };
+  ClusterModel local_cluster = restore_cluster();
+  EXPECT_FALSE(recovers_with_offer(local_cluster, "local directory /images/db"));
+  ClusterModel shared_cluster = restore_cluster();
+  EXPECT_TRUE(recovers_with_offer(shared_cluster, "shared directory /images"));
+
+  execute("apply_vms { rules { name: 'home' kind: REQUIRED_LOCATION vms: 'db' hosts: 'r2-h1' } }");
+  ClusterModel located_cluster = restore_cluster();
+  report_offer(located_cluster, "r2-h1", "local directory /images/db");
+  located_cluster.advance_time(60'000);
+  located_cluster.settle();
+  EXPECT_EQ(located_cluster.locate_vm("db"), "r2-h1");
 }
 
 TEST_F(UnprobedDirectoryTest, BackupOfAnEarlierReleaseBootsNoOtherCopy) {

@@ -21,12 +21,15 @@ void add_local_disk(const ClusterState& state, const Vm& vm, HostRequirements& r
         host != nullptr ? find_offer_name(*host->offers, offer_kind::kBootId) : "";
     requirements.local_directory = disk->directory();
     requirements.boot_id = boot_id.empty() ? disk->boot_id() : boot_id;
+    requirements.disk_host = HostId(disk->host_id());
   }
 }
 
 bool may_have_other_copy(const ClusterState& state, const HostRequirements& requirements,
                          const Host& host) {
-  if (find_offer_name(*host.offers, offer_kind::kBootId) == requirements.boot_id) {
+  if (requirements.boot_id.empty()
+          ? host.id == requirements.disk_host
+          : find_offer_name(*host.offers, offer_kind::kBootId) == requirements.boot_id) {
     return false;
   }
   if (!state.has_feature_version(2)) {

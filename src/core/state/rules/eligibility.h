@@ -28,6 +28,7 @@ struct HostRequirements {
   // on another machine holds no disk, or an outdated copy.
   std::string local_directory;
   std::string boot_id;
+  HostId disk_host;  // Identifies the machine while boot_id is unknown, and so empty.
 
   auto operator<=>(const HostRequirements&) const = default;
 };
