@@ -36,6 +36,8 @@ async def start_cluster(cluster: Cluster, report: Callable[[str], None]) -> None
     await cluster.power_on(members)
     await _wait_for_status(cluster, lambda status: _describe_missing_hosts(cluster, status))
     await _wait_for_lease_reports(cluster)
+    if scenario.hypervisor == "libvirt":
+        await _wait_for_boot_ids(cluster)
     report(f"all hosts are online; registering {len(scenario.vms)} VMs")
     await _register_vms(cluster)
     for host in members:
@@ -109,6 +111,18 @@ async def _wait_for_lease_reports(cluster: Cluster) -> None:
                for host in exchange.parse_body()["hosts"]):
             return
         await _wait_before_retry(cluster, deadline_s, "not every host has reported its lease")
+
+
+async def _wait_for_boot_ids(cluster: Cluster) -> None:
+    """Only equal boot ids show that the hosts share this machine's local directories. A guest whose
+    host failed before its first listing of offers would wait for that host."""
+    deadline_s = time.monotonic() + STAGE_TIMEOUT_S
+    for host in (host for host in cluster.list_members() if not host.spec.is_witness):
+        while True:
+            body = (await _send_until_ok(cluster, "GET", f"/v1/hosts/{host.name}")).parse_body()
+            if "offers" not in body or "boot-id" in body["offers"]:  # Release 0.4.0 has no offers.
+                break
+            await _wait_before_retry(cluster, deadline_s, f"{host.name} has not listed its offers")
 
 
 async def _wait_for_status(cluster: Cluster,
