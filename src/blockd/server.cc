@@ -1,6 +1,7 @@
 #include "blockd/server.h"
 
 #include <netinet/tcp.h>
+#include <zlib.h>
 
 #include <algorithm>
 #include <climits>
@@ -55,12 +56,16 @@ Status Server::open_store() {
   if (options_.state_directory.empty()) {
     return store_.open_directory();
   }
-  const std::filesystem::path record_path = options_.state_directory / "last-epoch-file";
   const std::string epoch_path = absolute(options_.directory / "epochs").lexically_normal();
+  // Each directory has its own record, because the shards of one host can share state_directory.
+  const std::filesystem::path record_path =
+      options_.state_directory /
+      fmt::format("store-{:08x}", ::crc32_z(0, reinterpret_cast<const Bytef*>(epoch_path.data()),
+                                            epoch_path.size()));
   const bool is_recorded = read_file(record_path, PATH_MAX) == epoch_path;
   if (is_recorded && ::access(epoch_path.c_str(), F_OK) != 0) {
     return make_error(ErrorCode::kNotFound,
-                      "{} existed at the last start, and is missing; mount its file system, or "
+                      "{} existed at an earlier start, and is missing; mount its file system, or "
                       "stop every VM that uses this service and delete {}",
                       epoch_path, record_path.string());
   }

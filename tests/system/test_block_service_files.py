@@ -80,3 +80,18 @@ def test_unit_creates_no_store_in_an_empty_mount_point(stack, tmp_path):
     assert list(mount_point.iterdir()) == []
     point_link(mount_point, tmp_path / "storage")
     service.start_process(env=environment)
+
+
+def test_shards_with_one_state_directory_each_detect_an_empty_mount_point(stack, tmp_path):
+    environment = {**os.environ, "STATE_DIRECTORY": str(tmp_path)}
+    for name in ("first", "second"):
+        point_link(tmp_path / name, tmp_path / f"{name}-storage")
+        service = BlockService(stack, tmp_path / name)
+        service.kill_process()
+        service.start_process(env=environment)
+        service.kill_process()
+    for name in ("first", "second"):
+        point_link(tmp_path / name, tmp_path / f"{name}-empty")
+        with run_program("qfence-blockd", "--directory", tmp_path / name, "--listen", "127.0.0.2:0",
+                         env=environment, stderr=subprocess.STDOUT) as process:
+            assert "mount its file system" in read_line(process)

@@ -100,7 +100,8 @@ def test_unread_write_of_a_killed_vm_is_not_applied(service):
     vm.kill()
     vm.wait()
     service.process.send_signal(signal.SIGCONT)
-    wait_until(lambda: service.read_rows(op="close"))
+    wait_until(lambda: service.read_rows(op="close") or service.process.poll() is not None)
+    assert service.process.returncode is None
     assert service.read_markers() == expected_markers
 
 
