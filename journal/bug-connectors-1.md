@@ -11,7 +11,9 @@
 **Second fix** (also tools2-2, from a model tester). A removed shard, a host with the old list and every stand-in VM still gave blank disks. The state now records the exports that each VM has used,
 and a start creates none of them. A shard with TLS enforces that through `existing=1`, which has a unit test but has not run with a guest.
 
-**What remains.** A shard of 0.5.0 cannot be asked, and a backup lacks the record. A host whose list lacks the shard cannot start the VM.
+**What remains.** A host of 0.5.0 always uses the hashed shard. A shard of 0.5.0 cannot be asked: each of its opens creates the image,
+`NBD_OPT_INFO` gives a missing image the default size, and a disk without an owner may be one that the operator has just moved there.
+Until the upgrade is complete, only a VM's sole disk counts as used ([core4-2](bug-core4-2.md)). Backups are in [tools4-1](bug-tools4-1.md). A host whose list lacks the shard cannot start the VM.
 A start also waits for the hashed shard (tools2-4), because another shard's image may be an old copy.
 
 **Cost.** One more connection for each disk at a launch. A new disk cannot be created while a shard is down. Needs feature version 2.

@@ -7,6 +7,7 @@ from libvirt_guests import add_vm, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
+from test_datastore_takeover import restore_backup
 
 
 def set_storage_addresses(lab, host, addresses):
@@ -64,4 +65,17 @@ def test_stand_in_finds_its_image_on_another_shard(start_lab):
     path = service.get_image_path(name)
     path.rename(path.parents[2] / f"shard-{1 - service.get_shard_index(name)}/disks" / path.name)
     assert lab.run_cli("vm", "enable", name, "--wait").returncode == 0
+    assert not path.exists()
+
+
+def test_restore_creates_no_blank_disk(start_lab, tmp_path):
+    document = make_small_fleet(3, vm_count=1)
+    document["vms"][0] |= {"max_restart": 0, "max_relocate": 0}
+    lab = start_lab(document)
+    assert lab.run_cli("vm", "disable", "vm-1", "--wait").returncode == 0
+    assert lab.run_cli("cluster", "backup", tmp_path / "backup").returncode == 0
+    (path := lab.cluster.block_service.get_image_path("vm-1")).unlink()
+    restore_backup(lab, tmp_path / "restored")
+    wait_until(lambda: lab.run_cli("vm", "enable", "vm-1").returncode == 0)
+    wait_until(lambda: path.exists() or lab.get_vms("r1")["vm-1"]["state"] == "error")
     assert not path.exists()

@@ -109,6 +109,10 @@ std::string encode_backup(const ClusterState& state,
       spec.set_enabled(vm.is_enabled);
       record_inactive_vm(state, vm, backup);
       *backup.add_local_disks() = select_local_disk(state, vm);
+      if (state.has_feature_version(2)) {
+        backup.add_opened_exports()->mutable_names()->Assign(vm.opened_exports->begin(),
+                                                             vm.opened_exports->end());
+      }
       const Host* host =
           state.find_host(vm.get_final_host().is_set() ? vm.get_final_host() : vm.previous_host);
       backup.add_last_hosts(host != nullptr ? host->get_name() : "");

@@ -8,6 +8,7 @@
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/founding.h"
+#include "core/state/guests/block_service_disks.h"
 #include "core/state/local_disk_pins.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -203,6 +204,20 @@ cluster_pb::LocalDisk restore_local_disk(const ClusterState& state,
   return disk;
 }
 
+// Without the record, each disk counts as used unless the backup says that its VM never ran. Any
+// one of a stopped VM's several disks may be new.
+void restore_opened_exports(const cluster_pb::Backup& backup, int vm_index, Vm& vm) {
+  if (vm_index < backup.opened_exports_size()) {
+    const auto& names = backup.opened_exports(vm_index).names();
+    vm.opened_exports.get_mutable().assign(names.begin(), names.end());
+  } else if (vm_index >= backup.last_hosts_size() || !backup.last_hosts(vm_index).empty()) {
+    record_opened_exports(vm);
+    if (!vm.is_active() && vm.opened_exports->size() > 1) {
+      vm.opened_exports = {};
+    }
+  }
+}
+
 // Hosts are matched by name.
 ClusterState restore_placement(const ClusterState& state, const cluster_pb::Backup& backup,
                                const WarningSink& report_warning) {
@@ -215,8 +230,9 @@ ClusterState restore_placement(const ClusterState& state, const cluster_pb::Back
   }
   for (int index = 0; index < backup.vms_size(); ++index) {
     const VmId id = state.find_vm(backup.vms(index).name())->id;
-    data.vms.get_mutable(id.get_value()).local_disk.get_mutable() =
-        restore_local_disk(state, backup, index);
+    Vm& vm = data.vms.get_mutable(id.get_value());
+    vm.local_disk.get_mutable() = restore_local_disk(state, backup, index);
+    restore_opened_exports(backup, index, vm);
   }
   for (const std::string& name : backup.drained_hosts()) {
     if (const Host* host = state.find_host(name); host != nullptr && !host->spec->is_witness()) {

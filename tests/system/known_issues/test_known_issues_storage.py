@@ -61,6 +61,22 @@ def test_loss_of_one_shard_is_detected(start_guest_lab):
 
 
 @mark_slow
+@mark_known_issue("a start waits for the disk's hashed shard, although another has its image")
+def test_outage_of_an_empty_shard_blocks_no_restart(start_unchecked_lab):
+    lab = start_unchecked_lab(make_small_fleet(3, vm_count=1) | {"storage": {"shard_count": 2}})
+    service = lab.cluster.block_service
+    index, path = service.get_shard_index("vm-1"), service.get_image_path("vm-1")
+    assert lab.run_cli("vm", "disable", "vm-1", "--wait").returncode == 0
+    path.rename(path.parents[2] / f"shard-{1 - index}/disks" / path.name)
+    assert lab.run_cli("vm", "enable", "vm-1", "--wait").returncode == 0
+    epoch = lab.get_vms()["vm-1"]["epoch"]
+    lab.run_coroutine(service.kill_shards([index]))
+    lab.inject("kill_vm", vms=["vm-1"])
+    check_promise(poll_condition(
+        lambda: (vm := lab.get_vms()["vm-1"])["epoch"] > epoch and vm["state"] == "running", 10))
+
+
+@mark_slow
 @mark_known_issue("storage that holds a write for longer than io_drain_ms applies it late")
 def test_write_that_outlasts_the_drain_time_is_not_applied(start_unchecked_lab):
     # The block service in audit mode stands for a SCSI target that aborts no accepted write.

@@ -1,7 +1,9 @@
 #include "core/state/guests/block_service_disks.h"
 
+#include "core/state/backup.h"
 #include "core/state/guests/guest_status.h"
 #include "unit/state/cluster_fixture.h"
+#include "unit/state/restored_state.h"
 
 namespace qfence {
 namespace {
@@ -14,6 +16,20 @@ class BlockServiceDisksTest : public ClusterFixture {
       disks += "<disk type='network'><source protocol='nbd' name='" + name + "'/></disk>";
     }
     return wrap_disks(disks);
+  }
+
+  void disable_db() { execute("disable_vm { vm: 'db' }"); }
+
+  // Returns the record of the VM db, if the current state were at feature version 1 and raised.
+  std::vector<std::string> list_exports_after_upgrade() {
+    StateData data = get_state().get_data();
+    data.metadata.get_mutable().feature_version = 1;
+    data.vms.get_mutable(get_vm("db").id.get_value()).opened_exports = {};
+    ClusterState state(std::move(data));
+    cluster_pb::Entry entry;
+    *entry.add_commands() = parse_command("raise_feature_version { version: 2 }");
+    EXPECT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
+    return *state.find_vm("db")->opened_exports;
   }
 
   static std::string wrap_disks(const std::string& disks) {
@@ -32,14 +48,68 @@ TEST_F(BlockServiceDisksTest, OnlyADiskThatAnInstanceHasUsedCountsAsOpened) {
 
 TEST_F(BlockServiceDisksTest, UpgradeRecordsTheDisksOfRunningVms) {
   start_vm("db", "r1-h1", 1024, make_definition({"system"}));
+  EXPECT_THAT(list_exports_after_upgrade(), testing::ElementsAre("system"));
+}
+
+TEST_F(BlockServiceDisksTest, RestoreKeepsTheOpenedDisks) {
+  start_vm("db", "r1-h1", 1024, make_definition({"system"}));
+  execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
+          make_definition({"system", "data"}) + " } vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
+  const ClusterState restored = restore_on_same_hosts(encode_backup(get_state())).value();
+  EXPECT_THAT(*restored.find_vm("db")->opened_exports, testing::ElementsAre("system"));
+  EXPECT_THAT(*restored.find_vm("new")->opened_exports, testing::IsEmpty());
+}
+
+TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsTheDisksOfStartedVmsAsOpened) {
+  start_vm("db", "r1-h1", 1024, make_definition({"system"}));
+  execute("apply_vms { vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
+  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  backup.clear_opened_exports();
+  const ClusterState restored = restore_on_same_hosts(backup).value();
+  EXPECT_THAT(*restored.find_vm("db")->opened_exports, testing::ElementsAre("system"));
+  EXPECT_THAT(*restored.find_vm("new")->opened_exports, testing::IsEmpty());
+  backup.clear_last_hosts();  // As in release 0.4.0.
+  EXPECT_THAT(*restore_on_same_hosts(backup).value().find_vm("db")->opened_exports,
+              testing::ElementsAre("system"));
+}
+
+TEST_F(BlockServiceDisksTest, SoleDiskOfAVmThatHasRunCountsAsOpenedDuringAnUpgrade) {
+  start_vm("db", "r1-h1", 1024, make_definition({"system"}));
+  execute("apply_vms { vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
   StateData data = get_state().get_data();
   data.metadata.get_mutable().feature_version = 1;
   data.vms.get_mutable(get_vm("db").id.get_value()).opened_exports = {};
-  ClusterState state(std::move(data));
-  cluster_pb::Entry entry;
-  *entry.add_commands() = parse_command("raise_feature_version { version: 2 }");
-  ASSERT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
-  EXPECT_THAT(*state.find_vm("db")->opened_exports, testing::ElementsAre("system"));
+  const ClusterState state(std::move(data));
+  EXPECT_THAT(list_opened_exports(state, *state.find_vm("db")), testing::ElementsAre("system"));
+  EXPECT_THAT(list_opened_exports(state, *state.find_vm("new")), testing::IsEmpty());
+}
+
+TEST_F(BlockServiceDisksTest, UpgradeRecordsTheDisksOfAVmThatIsStopping) {
+  start_vm("db", "r1-h1", 1024, make_definition({"system", "data"}));
+  disable_db();
+  ASSERT_EQ(get_vm("db").state, VmState::kStopping);
+  EXPECT_THAT(list_exports_after_upgrade(), testing::UnorderedElementsAre("system", "data"));
+}
+
+TEST_F(BlockServiceDisksTest, UpgradeRecordsNoDiskThatAStoppedVmHasGained) {
+  start_vm("db", "r1-h1", 1024, make_definition({"system"}));
+  disable_db();
+  settle();
+  EXPECT_THAT(list_exports_after_upgrade(), testing::ElementsAre("system"));
+  execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
+          make_definition({"system", "data"}) + " } }");
+  ASSERT_EQ(get_vm("db").state, VmState::kStopped);
+  EXPECT_THAT(list_exports_after_upgrade(), testing::Not(testing::Contains("data")));
+}
+
+TEST_F(BlockServiceDisksTest, UpgradeRecordsNoDiskOfAVmThatNeverRan) {
+  execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 } }");
+  run_planner();
+  ASSERT_EQ(get_vm("db").state, VmState::kStarting);
+  EXPECT_THAT(list_exports_after_upgrade(), testing::IsEmpty());
+  disable_db();
+  settle();
+  EXPECT_THAT(list_exports_after_upgrade(), testing::IsEmpty());
 }
 
 TEST_F(BlockServiceDisksTest, StoredVmsThatShareAnExportHaveAProblem) {

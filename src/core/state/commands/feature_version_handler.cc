@@ -1,3 +1,5 @@
+#include <map>
+
 #include "core/state/commands/handlers.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/local_disk_pins.h"
@@ -12,6 +14,17 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
                       "cannot raise the feature version to {}; qfence {} supports {}",
                       command.version(), QFENCE_VERSION, kFeatureVersion);
   }
+  std::map<VmId, std::vector<std::string>> opened_exports;
+  for (const Vm& vm : transaction.get_state().get_vms()) {
+    if (auto names = list_opened_exports(transaction.get_state(), vm);
+        command.version() == 2 && !names.empty()) {
+      opened_exports[vm.id] = std::move(names);
+    }
+  }
+  for (auto& [id, names] : opened_exports) {
+    transaction.get_data().vms.get_mutable(id.get_value()).opened_exports.get_mutable() =
+        std::move(names);
+  }
   ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
   metadata.feature_version = command.version();
   // The settings that the previous version lacked get their defaults.
@@ -20,15 +33,6 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   metadata.settings = std::move(settings);
   for (const Host& host : transaction.get_state().get_hosts()) {
     pin_local_disks(transaction, host.id);
-  }
-  std::vector<VmId> started_ids;
-  for (const Vm& vm : transaction.get_state().get_vms()) {
-    if (command.version() == 2 && (vm.is_movable() || vm.previous_host.is_set())) {
-      started_ids.push_back(vm.id);
-    }
-  }
-  for (const VmId id : started_ids) {
-    record_opened_exports(transaction.get_data().vms.get_mutable(id.get_value()));
   }
   transaction.get_result().have_settings_changed = true;
   transaction.emit_event(ClusterEventKind::kSettingsChanged,
