@@ -6,7 +6,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdio>
 #include <cstring>
+#include <fstream>
+#include <functional>
 #include <map>
 #include <set>
 #include <sstream>
@@ -95,6 +98,44 @@ std::set<std::uint64_t> list_client_cgroups(const char* extra_path) {
 // One unit of a closed socket's send queue is its FIN.
 bool has_unsent_data(const TcpSocketInfo& closed_socket) { return closed_socket.idiag_wqueue > 1; }
 
+// Destroys the closed sockets that have unsent data and belong to no process.
+Status destroy_orphaned_sockets(const std::function<bool(int)>& is_peer_port) {
+  // A listing can miss a socket while others change.
+  for (int listing_index = 0; listing_index < 2; ++listing_index) {
+    const auto sockets = list_tcp_sockets(kClosedStates);
+    QFENCE_RETURN_IF_ERROR(sockets);
+    for (const TcpSocketInfo& socket : *sockets) {
+      // A socket with an inode is half-closed, and belongs to a live process.
+      if (socket.idiag_inode == 0 && has_unsent_data(socket) &&
+          is_peer_port(get_peer_address(socket).get_port())) {
+        QFENCE_RETURN_IF_ERROR(destroy_tcp_socket(socket));
+      }
+    }
+  }
+  return {};
+}
+
+// Returns the peer ports of the same sockets, without sock_diag. See proc_net(5).
+std::set<int> read_unsent_data_ports() {
+  std::set<int> ports;
+  // Each table is read twice, for the reason above.
+  for (const char* path : {"/proc/net/tcp", "/proc/net/tcp6", "/proc/net/tcp", "/proc/net/tcp6"}) {
+    std::ifstream table(path);
+    for (std::string row; std::getline(table, row);) {
+      unsigned int port = 0;
+      unsigned int state = 0;
+      TcpSocketInfo socket{};
+      if (std::sscanf(row.c_str(), "%*s %*s %*[^:]:%x %x %x:%*x %*s %*s %*s %*s %u", &port, &state,
+                      &socket.idiag_wqueue, &socket.idiag_inode) == 4 &&
+          (kClosedStates >> state & 1U) != 0 && socket.idiag_inode == 0 &&
+          has_unsent_data(socket)) {
+        ports.insert(static_cast<int>(port));
+      }
+    }
+  }
+  return ports;
+}
+
 // The Ceph and NFS connections whose last transmission timed out.
 std::vector<TcpSocketInfo> list_timed_out_connections() {
   std::vector<TcpSocketInfo> sockets = list_tcp_sockets(1U << TCP_ESTABLISHED | 1U << TCP_SYN_SENT)
@@ -169,18 +210,17 @@ Status discard_unsent_data(const std::set<std::string>& peers) {
     storage_ports.insert(parse_socket_address(peer).value_or(SocketAddress()).get_port());
   }
   const bool uses_ceph = std::ranges::any_of(storage_ports, is_ceph_port);
-  // A listing can miss a socket while others change.
-  for (int listing_index = 0; listing_index < 2; ++listing_index) {
-    const auto sockets = list_tcp_sockets(kClosedStates);
-    QFENCE_RETURN_IF_ERROR(sockets);
-    for (const TcpSocketInfo& socket : *sockets) {
-      const SocketAddress peer = get_peer_address(socket);
-      // A socket with an inode is half-closed, and belongs to a live process.
-      if (socket.idiag_inode == 0 && has_unsent_data(socket) &&
-          (peers.contains(format_socket_address(peer)) || storage_ports.contains(peer.get_port()) ||
-           (uses_ceph && is_ceph_port(peer.get_port())))) {
-        std::ignore = destroy_tcp_socket(socket);
-      }
+  const auto is_peer_port = [&](int port) {
+    return storage_ports.contains(port) || (uses_ceph && is_ceph_port(port));
+  };
+  if (destroy_orphaned_sockets(is_peer_port)) {
+    return {};
+  }
+  for (const int port : read_unsent_data_ports()) {
+    if (is_peer_port(port)) {
+      return make_error(ErrorCode::kSystem,
+                        "cannot destroy a closed connection that has unsent data for port {}",
+                        port);
     }
   }
   return {};

@@ -16,6 +16,7 @@ Status reset_storage_connections();
 // Destroys the closed sockets with unsent data that an exited process may have left. `peers` are
 // the addresses, with ports, to which it was ever seen connected. One Ceph daemon stands for all,
 // and one address for all with its port, because a reconnection resolves the server's name again.
+// Fails while one remains, as on a kernel without CONFIG_INET_DIAG_DESTROY.
 Status discard_unsent_data(const std::set<std::string>& peers);
 
 // Fails if a connection that may carry a guest's writes is routed into a tunnel; see tunnels.h.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/signals.h"
 #include "base/text.h"
@@ -81,8 +82,7 @@ std::vector<InstanceReport> InstanceProcess::collect_reports() {
     prepare_guest_sockets();
   }
   const bool has_stopped = has_child_exited && finish_stop();
-  discard_writes_after_crash();
-  if (!has_stopped) {
+  if (!discard_writes_after_crash() || !has_stopped) {
     return reports;
   }
   const std::string exit_status = child_.collect_exit_status();
@@ -162,10 +162,22 @@ void InstanceProcess::prepare_guest_sockets() {
   }
 }
 
-void InstanceProcess::discard_writes_after_crash() {
-  if (!guest_peers_.empty() && guest_.has_exited()) {
-    std::ignore = discard_unsent_data(std::exchange(guest_peers_, {}));
+bool InstanceProcess::discard_writes_after_crash() {
+  constexpr Duration kDiscardRetryInterval = 1s;
+  if (guest_peers_.empty() || !guest_.has_exited()) {
+    return true;
   }
+  const MonotonicTime now = read_monotonic_time();
+  if (discard_retry_time_ != MonotonicTime::max() && now < discard_retry_time_) {
+    return false;
+  }
+  if (!discard_unsent_data(guest_peers_)) {
+    discard_retry_time_ = now + kDiscardRetryInterval;
+    return false;
+  }
+  guest_peers_.clear();
+  discard_retry_time_ = MonotonicTime::max();
+  return true;
 }
 
 void InstanceProcess::thaw_instance() {

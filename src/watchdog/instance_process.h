@@ -32,7 +32,7 @@ class InstanceProcess {
   FreezeProgress get_freeze_progress() const { return freeze_; }
   // Undoes a SIGCONT that another process has sent to a frozen instance.
   void repeat_stop_signal() const;
-  virtual MonotonicTime get_wakeup_time() const { return MonotonicTime::max(); }
+  virtual MonotonicTime get_wakeup_time() const { return discard_retry_time_; }
   virtual void handle_abandoned_lease(MonotonicTime /*now*/) {}
 
  protected:
@@ -61,9 +61,10 @@ class InstanceProcess {
   bool is_before_creation() const;
   void update_storage_path();
   // These two keep the kernel from delivering QEMU's buffered writes after its exit, whenever a
-  // storage path heals. The second covers the sockets that QEMU has opened since the first.
+  // storage path heals. The second covers the sockets that QEMU has opened since the first, and
+  // returns false while the kernel still has such writes.
   void prepare_guest_sockets();
-  void discard_writes_after_crash();
+  bool discard_writes_after_crash();
   // Answers a `create`, unless the instance is frozen or killed.
   void permit_creation();
   void send_signal(int signal_number);
@@ -84,6 +85,7 @@ class InstanceProcess {
   Process guest_;
   KillPipe guest_kill_pipe_;
   std::set<std::string> guest_peers_;
+  MonotonicTime discard_retry_time_ = MonotonicTime::max();
   Process helper_;  // Writes the guest's state, as swtpm does.
   KillPipe helper_kill_pipe_;
   int last_signal_ = 0;  // Also applies to a guest that is attached later.

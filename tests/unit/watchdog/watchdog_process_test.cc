@@ -313,6 +313,38 @@ TEST_F(WatchdogGuestTest, CrashDiscardsUnsentWritesOfReconnectedGuest) {
   });
 }
 
+// Without capabilities, the watchdog cannot destroy a socket, as without CONFIG_INET_DIAG_DESTROY.
+TEST_F(WatchdogGuestTest, CrashIsNotReportedWhileTheKernelHasUnsentWrites) {
+  expect_success_in_child([this] {
+    const uid_t user_id = ::geteuid();
+    const gid_t group_id = ::getegid();
+    enter_network_namespace();
+    std::ofstream("/proc/self/uid_map") << fmt::format("1 {} 1", user_id);
+    std::ofstream("/proc/self/setgroups") << "deny";
+    std::ofstream("/proc/self/gid_map") << fmt::format("1 {} 1", group_id);
+    require_support(::geteuid() == 1);
+    enable_loopback();
+    auto listener = open_tcp_listener(*parse_socket_address("127.0.0.1:20000")).value();
+    write_guest_driver(
+        "exec 5<>/dev/tcp/127.0.0.1/20000; (until [ -e reconnect ]; do sleep 0.01; done; "
+        "exec 5>&-; exec 5<>/dev/tcp/127.0.0.1/20000; "
+        "exec dd if=/dev/zero bs=64K oflag=nonblock >&5 2>&-) 3>&- & exec 5>&-; "
+        "echo attach $!; dd count=1 of=/dev/null; echo $$ > driver.pid; echo running; wait; exit");
+    start_host(60s);
+    const Process driver = find_process("driver.pid");
+    const bool has_run = wait_for_vm_phase(InstancePhase::kRunning);
+    std::ofstream(directory / "reconnect").close();
+    const bool has_exited = driver.wait_for_exit(20s);
+    const MonotonicTime end_time = read_monotonic_time() + 1500ms;
+    wait_until([&] { return read_monotonic_time() > end_time; });
+    const bool was_withheld = reports.at(1).phase == InstancePhase::kRunning;
+    ::shutdown(listener.get(), SHUT_RDWR);  // Resets the connections that it has not accepted.
+    const bool was_reported = wait_for_vm_phase(InstancePhase::kStopped);
+    stop_watchdog(SIGKILL);
+    return has_run && has_exited && was_withheld && was_reported;
+  });
+}
+
 TEST_F(WatchdogGuestTest, HungCreationNeverCountsAsStoppedAndResetsHost) {
   write_guest_driver("echo create");
   const MonotonicTime deadline = start_host(3s);
