@@ -13,7 +13,8 @@
 
 Blocklisting each watcher of the pool's images was rejected: it would exclude backup programs and kernel clients for ten years.
 
-**What remains.** The kill needs old hosts that run this release, and a probe that is answered. An old guest that is thawed, or regains its storage, after the new one has started can write until the next probe, about a second. Reservations and image locks still reject that where they apply.
+**What remains.** The kill needs old hosts that run this release, and a probe that is answered. A frozen host probes too, since a later fix; before it, a thawed guest could write for about a second (`test_frozen_host_notices_a_takeover_before_its_thaw`, which failed before).
+An old guest whose host regains its storage after the new one has started can still write until the next probe. No host can prevent that: its queued writes arrive before the probe's answer. Reservations and image locks still reject that where they apply.
 
 **Cost.** After a restore, VMs start up to 3 s plus the time of the first probe later. After `--take-over-from`, they wait for 60 s at the defaults.
 

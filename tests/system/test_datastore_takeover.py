@@ -8,6 +8,7 @@ from block_service import OPTION_INFO, REPLY_ACK, REPLY_POLICY, TIMEOUT_S, NbdCl
 from libvirt_guests import add_vm, find_pids, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
+from qfence_lab.processes import get_process_state
 from test_datastores import add_directory, make_guest, run_checked
 from test_datastores import root as storage_root
 
@@ -52,6 +53,24 @@ def test_disarmed_host_that_restarted_without_a_majority_notices_a_takeover(star
     run_checked(lab, "cluster", "disarm", "--wait")
     lab.inject("crash", hosts=["all"], target="daemon")
     lab.inject("restart", hosts=["r1-h1"])
+    claim_path = root / "taken/.qfence/claim"
+    (root / "claim").write_text(f"successor {claim_path.read_text().split()[1]}\n")
+    (root / "claim").replace(claim_path)
+    wait_until(lambda: not find_pids(lab, "taken"), 20, "the exit of the guest")
+    lab.inject("restart", hosts=["all"])
+    wait_for_state(lab, "taken", "queued")
+    assert find_pids(lab, "kept") == kept_pids
+
+
+def test_frozen_host_notices_a_takeover_before_its_thaw(start_lab, root):
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
+    for name in ("taken", "kept"):
+        add_directory(lab, root / name, "--wait")
+        add_vm(lab, name, make_guest(root / name, name), initial_hosts=["r1-h1"])
+        wait_for_state(lab, name, "running")
+    kept_pids = find_pids(lab, "kept")
+    lab.inject("crash", hosts=["r2-h1", "r3-h1"], target="daemon")
+    wait_until(lambda: get_process_state(*kept_pids) == "T", description="the freeze")
     claim_path = root / "taken/.qfence/claim"
     (root / "claim").write_text(f"successor {claim_path.read_text().split()[1]}\n")
     (root / "claim").replace(claim_path)

@@ -10,9 +10,9 @@
 namespace qfence {
 
 // Kills this host's guests on a datastore that another cluster has taken over, while HostAgent
-// cannot run because no leader has confirmed the state since the daemon started. The guests of a
-// disarmed host, or of one that renews its lease, run all that time. Performs no I/O and reads no
-// clock.
+// probes nothing: while the host is frozen, and until a leader has confirmed the state after the
+// daemon's start. The guests of a disarmed host, or of one that renews its lease, run all that
+// time. Performs no I/O and reads no clock.
 class ClaimGuard {
  public:
   // Returns the result of the host's whole log. It is only trusted to name datastores and their

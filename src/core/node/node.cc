@@ -252,6 +252,19 @@ Term Node::find_inherited_term() const {
   return applier_.get_position().term;
 }
 
+// A frozen host's agent probes nothing, and a thaw does not wait for its next probe.
+void Node::guard_frozen_guests(MonotonicTime now, NodeOutput& output) {
+  if (agent_.get_watchdog_status().phase != WatchdogPhase::kFrozen) {
+    claim_guard_ = {};  // Its storage helpers are the agent's.
+    return;
+  }
+  HostAgentOutput guard_output =
+      claim_guard_.take_output([this] { return std::make_shared<const ClusterState>(get_state()); },
+                               options_.self, agent_.get_watchdog_status(), now);
+  std::ranges::move(guard_output.instance_commands, std::back_inserter(output.instance_commands));
+  std::ranges::move(guard_output.storage_requests, std::back_inserter(output.storage_requests));
+}
+
 void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   if (!can_run_agent()) {
     if (!has_run_agent_) {
@@ -271,6 +284,7 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   output.watchdog_policy = std::move(agent_output.watchdog_policy);
   output.instance_commands = std::move(agent_output.instance_commands);
   std::ranges::move(agent_output.storage_requests, std::back_inserter(output.storage_requests));
+  guard_frozen_guests(now, output);
   // A host that can take no lease must not count as capacity.
   if (agent_.get_watchdog_status().min_lease >
       from_milliseconds(get_state().get_settings().lease_ms())) {
@@ -412,10 +426,12 @@ void Node::update_shutdown(bool has_majority, MonotonicTime now) {
 }
 
 MonotonicTime Node::get_next_wakeup() const {
-  return std::min({raft_.get_next_wakeup(), router_.get_next_wakeup(),
-                   rack_router_.get_next_wakeup(), requests_.get_next_wakeup(),
-                   can_run_agent() ? agent_.get_next_wakeup() : claim_guard_.get_next_wakeup(),
-                   controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
+  return std::min(
+      {raft_.get_next_wakeup(), router_.get_next_wakeup(), rack_router_.get_next_wakeup(),
+       requests_.get_next_wakeup(),
+       can_run_agent() ? agent_.get_next_wakeup() : MonotonicTime::max(),
+       can_run_agent() || !has_run_agent_ ? claim_guard_.get_next_wakeup() : MonotonicTime::max(),
+       controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
 }
 
 UncommittedState Node::compute_uncommitted_state() const {

@@ -161,6 +161,7 @@ class Node {
   void update_leadership(MonotonicTime now, NodeOutput& output);
   // The term of the last entry that precedes this new leader's own.
   Term find_inherited_term() const;
+  void guard_frozen_guests(MonotonicTime now, NodeOutput& output);
   void run_agent(MonotonicTime now, NodeOutput& output);
   void send_proposal(node_pb::Proposal proposal, MonotonicTime now);
   void run_controller(const LeaderTimes& times);
