@@ -8,10 +8,15 @@
 
 **Fix.** Each start of the daemon, and each minute, lists the clients again. If an image has none of the recorded ones, its current ones are added. None is dropped, because a client without a watch may still write.
 
-**What remains.** If a running daemon sees neither step, the new client is unrecorded for up to a minute. If the host fails before its daemon has started again, it is never recorded. Self-fencing is then the only barrier.
+**Second fix.** The supervisor numbers its device reports, and keeps the guest paused from the detachment until the cluster has committed the latest one.
+A commit that skips a number now discards the recorded clients, and so does not let the guest continue under a barrier that misses it. The drain time applies until the next inspection,
+which begins at once. An inspection names the number that preceded it, so an earlier one is refused.
+
+**What remains.** As after any hot-plug, the guest has no second barrier for about a second. A guest of 0.5.0 has no numbers, and keeps the gap of a minute.
+An operator's `virsh resume` overrules the pause while `qfenced` is down.
 
 **Cost.** One read-only open of each image a minute.
 
-**Test.** `FenceIncludesTheClientOfAReopenedImage` in `tests/unit/storage`.
+**Tests.** `FenceIncludesTheClientOfAReopenedImage` and `UnreportedChangeOfDevicesEndsTheBarrierUntilTheNextInspection` in `tests/unit/storage`, and `test_disk_that_is_attached_again_is_not_written_before_it_is_reported`.
 
 **Still open,** and expected to fail: `test_ceph_fence_covers_a_disk_that_is_attached_again`.

@@ -1,13 +1,14 @@
 """The two barriers of QEMU guests on Ceph RBD."""
 
 import itertools
+import re
 import signal
 import time
 
 import pytest
 
 from ceph_cluster import start_ceph_cluster
-from libvirt_guests import add_vm, find_pids, wait_for_state
+from libvirt_guests import add_vm, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from qfence_lab.processes import send_signal
@@ -112,6 +113,33 @@ def test_guest_that_ran_before_the_declaration_is_fenced_too(start_lab, ceph, na
     wait_until(lambda: lab.get_json("/v1/datastores/ceph")["unprotected_vms"] == [])
     lab.inject("crash", hosts=["r1"])
     wait_for_successor(ceph, name)
+
+
+def test_disk_that_is_attached_again_is_not_written_before_it_is_reported(start_lab, ceph, name):
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
+    declare_datastore(lab, ceph)
+    # A SCSI disk is unplugged without the guest's cooperation.
+    xml = ceph.create_guest(name).replace("dev='vda' bus='virtio'", "dev='sda' bus='scsi'").replace(
+        "</devices>", "<controller type='scsi' model='virtio-scsi'/></devices>")
+    add_vm(lab, name, xml, initial_hosts=["r1"], ha=False)
+    wait_for_state(lab, name, "running")
+    wait_until(lambda: ceph.read_counter(name) > 0)
+    assert lab.run_cli("cluster", "disarm", "--wait").returncode == 0
+    lab.inject("crash", hosts=["r2-h1", "r3-h1"], target="daemon")
+    run_virsh(lab, "r1-h1", "detach-disk", name, "sda")
+    wait_until(lambda: "sda" not in run_virsh(lab, "r1-h1", "domblklist", name))
+    counter = ceph.read_counter(name)
+    run_virsh(lab, "r1-h1", "attach-device", name, "/dev/stdin",
+              xml=re.search(r"(?s)<disk.*</disk>", xml)[0])
+    new_clients = wait_until(lambda: set(ceph.list_clients(name)))
+    wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", name) == ["paused"])
+    assert ceph.read_counter(name) == counter
+    lab.inject("restart", hosts=["all"])
+    wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", name) == ["running"])
+    wait_until(lambda: lab.get_json("/v1/datastores/ceph", "r1")["unprotected_vms"] == [])
+    lab.inject("crash", hosts=["r1-h1"])
+    wait_until(lambda: lab.run_cli("host", "confirm-off", "r1-h1").returncode == 0)
+    wait_until(lambda: new_clients <= set(ceph.get_blocklist()), 30, "the client's blocklisting")
 
 
 def test_fence_breaks_the_lock_before_a_successor_starts(start_lab, ceph, name):

@@ -8,6 +8,7 @@
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
+#include "core/state/guests/guest_status.h"
 #include "formats/nbd/epoch_generation.h"
 
 namespace qfence {
@@ -20,7 +21,8 @@ constexpr Duration kMaxCommandLifetime = 130s;
 constexpr Duration kProbeInterval = 1s;
 constexpr int kMaxMissedProbeCount = kStorageDetectionMs / to_milliseconds(kProbeInterval);
 constexpr Duration kInspectionInterval = 10s;
-// A disk that is detached and attached again has a new Ceph client, and the same definition.
+// A disk that is detached and attached again has a new Ceph client, and the same definition. A
+// supervisor of version 0.5.0 does not number its reports, so only this interval reveals that.
 constexpr Duration kReinspectionInterval = 60s;
 constexpr Duration kFenceInterval = 2s;
 // A Ceph monitor commits about once a second, and elects a leader within 5 s.
@@ -286,8 +288,9 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
 void DatastoreAgent::run_inspection(Round& round, const Datastore& datastore, const Vm& vm) {
   const std::vector<std::string> disks = list_inspected_disks(vm, datastore);
   const bool is_inspected = get_datastores(round.state).is_inspected(vm, datastore.id);
+  const std::uint64_t device_sequence = get_guest_status(vm).condition().device_sequence();
   const std::size_t instance_hash = std::hash<std::string>()(
-      fmt::format("{} {} {}", vm.epoch, is_inspected, fmt::join(disks, " ")));
+      fmt::format("{} {} {} {}", vm.epoch, is_inspected, device_sequence, fmt::join(disks, " ")));
   Task& task =
       get_task({TaskKind::kInspect, datastore.id, vm.id.get_value(), instance_hash}, round.now);
   if (storage_pb::Request* request = start_request(
@@ -307,6 +310,7 @@ void DatastoreAgent::run_inspection(Round& round, const Datastore& datastore, co
     auto& instance = *round.add_report(datastore).mutable_instance();
     instance.set_vm(vm.id.get_value());
     instance.set_epoch(vm.epoch.get_value());
+    instance.set_device_sequence(device_sequence);
     *instance.mutable_images() = task.reply->images();
     instance.mutable_disks()->Assign(disks.begin(), disks.end());
   }

@@ -233,6 +233,39 @@ TEST_F(DatastoreAgentTest, FenceIncludesTheClientOfAReopenedImage) {
   EXPECT_THAT(fenced_clients, testing::ElementsAre("first", "second", "third"));
 }
 
+TEST_F(DatastoreAgentTest, UnreportedChangeOfDevicesEndsTheBarrierUntilTheNextInspection) {
+  std::string client = "first";
+  edit_reply = [&](const Request& /*request*/, Reply& reply) {
+    reply.add_images()->add_clients(client);
+    return true;
+  };
+  const std::string xml =
+      "<domain><devices><disk><source protocol='rbd' name='vms/db'/></disk></devices></domain>";
+  execute("set_datastore { create_only: true datastore { name: 'ceph' type: RBD pool: 'vms' } }");
+  run_for_seconds(2);
+  start_vm("db", "r1-h1", 1024, "libvirt_xml: \"" + xml + "\"");
+  run_for_seconds(2);
+  const auto report_devices = [&](int sequence) {
+    execute(fmt::format(
+        R"(report_guest {{ host: 1 vm: 1 epoch: 1 devices: "{}" condition {{ device_sequence: {} }} }})",
+        xml, sequence));
+  };
+  report_devices(1);
+  EXPECT_TRUE(has_storage_barrier(get_state(), get_vm("db")));
+  client = "second";
+  report_devices(3);
+  EXPECT_FALSE(has_storage_barrier(get_state(), get_vm("db")));
+  EXPECT_FALSE(submit_for_host("report_datastore", "r1-h1",
+                               "datastore: 1 instance { vm: 1 epoch: 1 device_sequence: 1 "
+                               "disks: 'rbd:vms/db' images { clients: 'first' } }")
+                   .status);
+  run_for_seconds(1);
+  revoke_host("r1-h1");
+  ASSERT_EQ(get_datastore("ceph").fences.at(0).images_size(), 1);
+  EXPECT_THAT(get_datastore("ceph").fences.at(0).images(0).clients(),
+              testing::ElementsAre("second"));
+}
+
 TEST_F(DatastoreAgentTest, HungGuestOnTwoUnitsIsFencedOnBoth) {
   start_guest({"/san/db", "/data/db"});
   fail_probes({1});

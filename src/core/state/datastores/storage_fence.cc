@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/storage_access.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
@@ -178,6 +179,8 @@ Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
   // During a migration, the target has the images open too.
   if (vm == nullptr || vm->host != host || vm->epoch != Epoch(report.epoch()) ||
       vm->migration_phase != MigrationPhase::kNone ||
+      (!report.images().empty() &&
+       report.device_sequence() != get_guest_status(*vm).condition().device_sequence()) ||
       (get_datastores(state).is_inspected(*vm, id) &&
        !has_reopened_image(state, *vm, report.images())) ||
       !std::ranges::equal(report.disks(),
@@ -208,6 +211,14 @@ Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
   *record.add_inspections() = std::move(inspection);
   transaction.get_result().changed_hosts.push_back(host);
   return {};
+}
+
+void discard_rbd_inspection(Transaction& transaction, const Vm& vm) {
+  const InstanceRecord* record = get_datastores(transaction.get_state()).find_instance(vm);
+  if (record != nullptr &&
+      std::ranges::any_of(record->inspections(), &cluster_pb::Inspection::images_size)) {
+    transaction.get_data().datastore_table.instances.erase(vm.id.get_value());
+  }
 }
 
 void request_storage_fences(Transaction& transaction, HostId host_id) {

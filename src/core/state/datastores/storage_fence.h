@@ -20,6 +20,9 @@ bool has_reopened_image(const ClusterState& state, const Vm& vm,
                         const google::protobuf::RepeatedPtrField<cluster_pb::RbdImage>& images);
 Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
                          const cluster_pb::ReportDatastore::Instance& report);
+// Call when the guest has had devices that the state never learned. A disk that was detached and
+// attached again has a new Ceph client, so the instance has no barrier until its next inspection.
+void discard_rbd_inspection(Transaction& transaction, const Vm& vm);
 // Call when `host` is revoked, while its attachments still exist.
 void request_storage_fences(Transaction& transaction, HostId host);
 // A killed QEMU cannot exit while multipath queues its writes. Fences the online `host` on the lost

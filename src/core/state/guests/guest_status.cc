@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "core/state/active_disk_list.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
@@ -109,7 +110,7 @@ std::string describe_guest(const Vm& vm) {
     return {};
   }
   return condition.state() == "io_blocked"
-             ? "its guest is paused by an I/O error, and is retried every 2 s"
+             ? "its guest's I/O hangs, or it is paused by an I/O error and retried every 2 s"
              : "its guest is " + condition.state();
 }
 
@@ -199,6 +200,11 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& co
     const Result<std::string> xml =
         compute_followed_xml(transaction.get_state(), *vm, command.devices());
     QFENCE_RETURN_IF_ERROR(xml);
+    // The sequence is 0 below feature version 2.
+    if (command.condition().device_sequence() >
+        get_guest_status(*vm).condition().device_sequence() + 1) {
+      discard_rbd_inspection(transaction, *vm);
+    }
     store_xml(transaction, id, *xml,
               follow_devices(vm->get_latest_spec().libvirt_xml(), vm->spec->libvirt_xml(),
                              command.devices(), get_device_rules(transaction.get_state())));
