@@ -4,6 +4,11 @@
 
 **Cause.** `io_blocked` needs an I/O error or a lost datastore. A pending request is no error, and the datastore's probe only reads its claim.
 
-**Fix.** None was attempted. It is open. The supervisor would have to learn the age of QEMU's oldest request.
+**Fix.** Every 10 s the supervisor reads the queues of the guest's virtio disks and SCSI controllers. A queue with pending requests that has completed none in three samples makes the guest `io_blocked`.
+So does a QEMU that answers no sample for 10 s and is in an uninterruptible wait. Nothing is restarted or moved for it.
 
-**Test.** The testbed's `hung-writes` is expected to fail.
+**What remains.** QEMU shows pending requests nowhere else, so IDE and SATA disks are not covered, nor is QEMU before 7.2. The query is marked as unstable, and its failure counts as no stall.
+
+**Cost.** One libvirt connection every 10 s for each guest, and one query for each queue. libvirt marks each such domain as tainted by `custom-monitor`.
+
+**Test.** `test_shows_guest_whose_write_hangs_until_it_completes`, and the testbed's `hung-writes`.

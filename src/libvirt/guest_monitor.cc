@@ -5,6 +5,7 @@
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/hang_detector.h"
+#include "libvirt/io_stall_detector.h"
 
 namespace qfence {
 namespace {
@@ -53,6 +54,7 @@ class GuestMonitor : public SupervisorModule {
   MonotonicTime update(MonotonicTime now) override {
     const MonotonicTime detection_time =
         hang_detector_.update(shutdown_time_ != MonotonicTime::max(), now);
+    const MonotonicTime sample_time = stall_detector_.update(now);
     const std::string state = get_guest_state();
     // An async job is the core dump that on_crash asked for.
     if (state == "panicked" && domain_.get_status().async_job.empty() && !domain_.is_held() &&
@@ -60,8 +62,10 @@ class GuestMonitor : public SupervisorModule {
       exit_with_line(fmt::format("error the guest panicked (libvirt state {}, reason {})",
                                  domain_.get_status().state, domain_.get_status().reason));
     }
-    return std::min(
-        {detection_time, report_state(state, now), retry_io(state, now), request_shutdown(now)});
+    const bool is_stalled = state.empty() && stall_detector_.is_stalled();
+    return std::min({detection_time, sample_time,
+                     report_state(is_stalled ? "io_blocked" : state, now), retry_io(state, now),
+                     request_shutdown(now)});
   }
 
  private:
@@ -134,6 +138,7 @@ class GuestMonitor : public SupervisorModule {
 
   SupervisedDomain& domain_;
   HangDetector hang_detector_;
+  IoStallDetector stall_detector_{domain_};
   std::string state_;
   MonotonicTime report_time_;
   MonotonicTime io_retry_time_ = MonotonicTime::max();

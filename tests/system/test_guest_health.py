@@ -12,6 +12,8 @@ from contextlib import suppress
 
 import pytest
 
+from journal_guests import JournalGuest, serve_nbd_export
+from known_issue import mark_slow
 from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -142,3 +144,18 @@ def test_shows_guest_that_an_io_error_blocks_until_its_storage_returns(start_lab
         outage.result()
     wait_until(lambda: "guest_state" not in lab.get_vms()[name])
     assert wait_for_state(lab, name, "running")["epoch"] == epoch
+
+
+@mark_slow
+def test_shows_guest_whose_write_hangs_until_it_completes(lab):
+    guest = JournalGuest(lab, "db")
+    with serve_nbd_export(guest.image) as (server, port):
+        add_vm(lab, "db", guest.make_xml(port), initial_hosts=["r1"])
+        epoch = wait_for_state(lab, "db", "running")["epoch"]
+        guest.wait_for_writes()
+        server.send_signal(signal.SIGSTOP)
+        try:
+            assert "I/O hangs" in wait_for_guest_state(lab, "io_blocked")["reason"]
+        finally:
+            server.send_signal(signal.SIGCONT)
+        assert wait_for_guest_state(lab, None)["epoch"] == epoch
