@@ -8,4 +8,4 @@
 
 **Cost.** For such a guest, a cancellation in the transfer's last moment can restart it, as in 0.5.0.
 
-**Test.** The tester's script passes. The repository has none yet.
+**Test.** `test_guest_of_the_previous_release_obeys_a_cancellation`.
