@@ -47,7 +47,8 @@ class DeviceFollower : public SupervisorModule {
         has_sent_devices_ ? aliases_.continue_check(now) : MonotonicTime::max();
     domain_.set_problem("aliases", aliases_.get_problem());
     // A switch is reported during its check, because a stop can follow it at once.
-    if (has_sent_devices_ && !aliases_.has_unchecked_hot_plug() && !aliases_.has_conflict()) {
+    if (has_sent_devices_ && !aliases_.has_unchecked_hot_plug() && !aliases_.has_conflict() &&
+        !markers_.has_obsolete_marker(now)) {
       control.send_attribute(guest_attribute::kDevices, report_);
     }
     if (!is_committed_ && is_stored && aliases_.can_continue_guest(now)) {

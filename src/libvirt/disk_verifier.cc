@@ -36,6 +36,7 @@ MonotonicTime DiskVerifier::update(MonotonicTime now) {
   if (result && !is_query_outdated_) {
     handle_reply(*result, now);
   }
+  watch_libvirtd();
   const DiskView confirmed_view = forgotten_disks_.empty() ? DiskView::kCorrect : DiskView::kWrong;
   domain_.set_disk_view(is_confirmed_ ? confirmed_view : DiskView::kUnconfirmed);
   if (is_confirmed_ || query_.is_pending() || observation_.has_snapshot_job) {
@@ -52,6 +53,22 @@ MonotonicTime DiskVerifier::update(MonotonicTime now) {
                  });
                });
   return MonotonicTime::max();
+}
+
+// A new libvirtd resumes the guest of an interrupted snapshot before its first status write. So the
+// exit of its predecessor must wake the supervisor, which then withdraws kUnreadyEpochAttribute.
+void DiskVerifier::watch_libvirtd() {
+  constexpr Duration kExitWatchTimeout = 1s;
+  exit_watch_.take_result();
+  if (is_status_trusted_ && observation_.has_snapshot_job && observation_.libvirtd &&
+      !exit_watch_.is_pending()) {
+    exit_watch_.start([pid = *observation_.libvirtd, kExitWatchTimeout] {
+      if (const Process libvirtd(pid); libvirtd.is_open() || errno != ESRCH) {
+        libvirtd.wait_for_exit(kExitWatchTimeout);
+      }
+      return Status();
+    });
+  }
 }
 
 void DiskVerifier::handle_reply(const Status& result, MonotonicTime now) {

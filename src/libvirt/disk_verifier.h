@@ -40,6 +40,7 @@ class DiskVerifier {
   };
 
   Observation observe_domain() const;
+  void watch_libvirtd();
   void handle_reply(const Status& result, MonotonicTime now);
 
   SupervisedDomain& domain_;
@@ -53,6 +54,7 @@ class DiskVerifier {
   QemuDisks reply_;  // Belongs to query_ while that is pending.
   MonotonicTime query_time_;
   LibvirtCall query_;
+  LibvirtCall exit_watch_;
 };
 
 }  // namespace qfence

@@ -30,6 +30,7 @@ void MarkerWriter::handle_change(const std::string& committed_xml, const std::st
                                  MonotonicTime now) {
   // A commit normally takes a tenth of this, so markers are rarely written.
   constexpr Duration kMarkerDelay = 200ms;
+  constexpr Duration kReplacementTimeout = 2s;
   images_.merge(list_exclusive_images(committed_xml));
   // A disk that was merely attached may belong to another VM, whose start a marker would block.
   if (has_mirror(devices) || has_mirror(devices_)) {
@@ -45,6 +46,12 @@ void MarkerWriter::handle_change(const std::string& committed_xml, const std::st
   if (needs_markers_) {
     write_time_ = now + kMarkerDelay;
   }
+  if (std::ranges::any_of(list_exclusive_images(devices), [&](const std::string& image) {
+        return marked_images_.contains(image);
+      })) {
+    write_time_ = now;
+    replacement_deadline_ = now + kReplacementTimeout;
+  }
 }
 
 void MarkerWriter::handle_commit() {
@@ -55,17 +62,22 @@ void MarkerWriter::handle_commit() {
 }
 
 MonotonicTime MarkerWriter::update(MonotonicTime now) {
-  cleanup_.take_result();
+  if (cleanup_.take_result()) {
+    marked_images_.clear();
+  }
   if (const std::optional<Status> result = writing_.take_result();
-      result && *result && write_time_ == MonotonicTime::max()) {
-    has_unrecorded_switch_ = false;
+      result && write_time_ == MonotonicTime::max()) {
+    has_unrecorded_switch_ &= !*result;
+    replacement_deadline_ = {};
+    return now;  // The caller may have withheld its report.
   }
   if (writing_.is_pending() || cleanup_.is_pending()) {
-    return MonotonicTime::max();
+    return has_obsolete_marker(now) ? replacement_deadline_ : MonotonicTime::max();
   }
   if (now >= write_time_) {
     write_time_ = MonotonicTime::max();
     has_marked_switch_ |= has_unrecorded_switch_;
+    marked_images_.insert(images_.begin(), images_.end());
     writing_.start(std::bind_front(write_switch_markers, images_, devices_));
   } else if (std::exchange(is_cleanup_due_, false)) {
     needs_markers_ = false;

@@ -39,6 +39,18 @@ nlohmann::json make_format_node_options(pugi::xml_node disk, const BlockNodes& n
   return options;
 }
 
+// A job or an unplug can remove an image during its conversion. libvirt does not know the interim
+// node, and misses the storage node while that is being replaced.
+void delete_abandoned_nodes(const QmpFunction& execute, const BlockNodes& nodes) {
+  for (const auto& [name, node] : nodes) {
+    const std::string prefix = name.substr(0, name.rfind('-') + 1);
+    if (name == prefix + "interim" && !nodes.contains(prefix + "format")) {
+      std::ignore = execute("blockdev-del", {{"node-name", prefix + "storage"}});
+      std::ignore = execute("blockdev-del", {{"node-name", name}});
+    }
+  }
+}
+
 }  // namespace
 
 nlohmann::json make_storage_node_options(pugi::xml_node disk) {
@@ -67,6 +79,7 @@ Status enable_native_io(const QmpFunction& execute, pugi::xml_node disk) {
   for (const nlohmann::json& node : *node_list) {
     nodes[node.value("node-name", "")] = node;
   }
+  delete_abandoned_nodes(execute, nodes);
   const auto format_node = nodes.find(get_node_name(disk, "format"));
   if (format_node == nodes.end() || format_node->second.value("encrypted", false) ||
       disk.child("source").child("slices") || disk.child("source").child("dataStore")) {
@@ -86,14 +99,15 @@ Status enable_native_io(const QmpFunction& execute, pugi::xml_node disk) {
   }
   nlohmann::json format = make_format_node_options(disk, nodes);
   format["file"] = interim_name;
-  Result<nlohmann::json> result = reopen_node(format);
+  const Result<nlohmann::json> result = reopen_node(format);
   if (result) {
     if (nodes.contains(storage_name)) {
       QFENCE_RETURN_IF_ERROR(execute("blockdev-del", {{"node-name", storage_name}}));
     }
     QFENCE_RETURN_IF_ERROR(execute("blockdev-add", storage));
     format["file"] = storage_name;
-    result = reopen_node(format);
+    // After a failure, the interim node tells the next call what to complete or delete.
+    QFENCE_RETURN_IF_ERROR(reopen_node(format));
   }
   // QEMU refuses this while the node is in use.
   const Result<nlohmann::json> deletion = execute("blockdev-del", {{"node-name", interim_name}});

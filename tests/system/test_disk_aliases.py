@@ -80,12 +80,17 @@ def test_hook_admits_writer_of_datastore_only_with_a_current_list(lab):
     lab.inject("crash", hosts=["r2"], target="daemon")
     assert lab.send_request("POST", "/v1/vms", {
         "name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}, via="r1").is_ok
-    wait_for_owner_record(path)
     os.mkfifo(device := path.with_name("device"))  # Like a block device, it has no owner record.
     with ThreadPoolExecutor() as executor:
-        refusal, device_refusal = executor.map(
-            lambda source: run_hook(lab, "r2-h1", "copy", xml.replace(str(path), str(source))),
-            [path, device])
+        device_hook = executor.submit(run_hook, lab, "r2-h1", "copy",
+                                      xml.replace(str(path), str(device)))
+        wait_until(lambda: lab.get_vms(via="r1")["db"]["state"] == "running")
+        # Until the file has its owner record, only QEMU's image lock refuses a copy.
+        with pytest.raises(subprocess.CalledProcessError):
+            run_virsh(lab, "r2-h1", "create", "/dev/stdin", xml=xml.replace(">db<", ">copy<"))
+        wait_for_owner_record(path)
+        refusal = run_hook(lab, "r2-h1", "copy", xml)
+    device_refusal = device_hook.result()
     assert refusal.returncode and "last written by VM db" in refusal.stderr
     assert device_refusal.returncode and "writes datastore san" in device_refusal.stderr
     assert run_hook(lab, "r2-h1", "autostart", create_file_guest(lab, "other")[0]).returncode == 0
@@ -143,6 +148,12 @@ def test_simultaneous_hot_plugs_give_a_disk_one_writer(start_lab):
         requests = lab.hosts[host].runtime_directory / "list-requests"
         wait_until(lambda: next(requests.iterdir(), None)).unlink()
     lab.inject("restart", hosts=["r1", "r2"])
+
+    def have_two_writers():
+        return all(run_virsh(lab, host, "domstate", name) == ["running"]
+                   for name, host, _ in guests)
+
+    assert not poll_condition(have_two_writers, 8)
     wait_until(lambda: any(
         "the same storage" in lab.get_vms(via="r3")[name].get("problem", "")
         and run_virsh(lab, host, "domstate", name) == ["paused"] for name, host, _ in guests))
@@ -157,6 +168,18 @@ def test_hook_refuses_a_copy_although_a_file_is_damaged(lab, file_name):
     assert "VM db, so it would be a second copy" in run_hook(lab, "r2-h1", "copy", xml).stderr
     assert run_hook(lab, "r2-h1", "other", create_file_guest(lab, "other")[0]).returncode == 0
     assert run_hook(lab, "r1-h1", "db", xml).returncode == 0, "its supervisor may start it"
+
+
+@pytest.mark.parametrize("file_name, message", [
+    ("state/managed-domains", "is damaged"), ("qfenced.toml", "it would be a second copy")])
+def test_hook_without_daemon_refuses_a_copy_although_a_file_is_damaged(lab, file_name, message):
+    xml, path = start_guest(lab)
+    wait_for_list_entry(lab, "managed-domains", path)
+    lab.inject("crash", hosts=["r2"], target="daemon")
+    assert run_hook(lab, "r2-h1", "copy", xml).returncode
+    (lab.hosts["r2-h1"].state_directory.parent / file_name).write_text("damaged")
+    refusal = run_hook(lab, "r2-h1", "copy", xml)
+    assert refusal.returncode and message in refusal.stderr
 
 
 def test_hook_without_daemon_refuses_a_new_vm_and_admits_a_removed_one(lab):

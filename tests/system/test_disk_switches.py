@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
@@ -98,7 +99,14 @@ def test_definition_follows_a_switch_that_libvirtd_has_forgotten(lab):
 def block_list_requests(lab):
     """Delays each alias check on r1-h1 until the returned file is deleted."""
     requests = lab.hosts["r1-h1"].runtime_directory / "list-requests"
-    wait_until(lambda: requests.rmdir() or requests.touch() or requests.is_file())
+
+    def replace_directory():
+        with suppress(OSError):  # The daemon creates it again, or it holds a request.
+            requests.rmdir()
+            requests.touch()
+        return requests.is_file()
+
+    wait_until(replace_directory)
     return requests
 
 
@@ -155,3 +163,23 @@ def test_inventory_from_before_an_unmanaged_block_copy_is_refused(lab):
     refusal = lab.send_request("POST", "/v1/vms/apply", {
         "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]})
     assert "writes would be lost" in refusal.parse_body()["error"]["message"]
+
+
+def test_no_marker_predates_a_stored_hot_plug(lab):
+    _, base = start_guest(lab)
+    overlay, extra = base.with_suffix(".snap"), create_file_guest(lab, "extra")[1]
+    marker = overlay.with_suffix(".snap.qfence-switch")
+    requests = block_list_requests(lab)  # The marker is written during the overlay's alias check.
+    take_snapshot(lab, overlay)
+    # The marker exists for 100 ms, which is less than wait_until() resolves.
+    deadline = time.monotonic() + 3
+    while not marker.exists() and time.monotonic() < deadline:
+        time.sleep(0.001)
+    requests.unlink()
+    requests.mkdir(exist_ok=True)
+    run_virsh(lab, "r1-h1", "attach-disk", "db", extra, "vdb")
+    deadline = time.monotonic() + 60
+    while str(extra) not in get_stored_xml(lab):
+        assert time.monotonic() < deadline
+    with suppress(FileNotFoundError):
+        assert str(extra) in marker.read_text()

@@ -130,6 +130,30 @@ TEST_P(NativeIoTest, CompletesAnInterruptedConversion) {
   expect_converted_disk();
 }
 
+TEST_P(NativeIoTest, ClosesAnImageThatLibvirtRemovedDuringItsConversion) {
+  const std::string path = directory_ / "overlay";
+  ASSERT_TRUE(write_file_atomically(path, std::string(4096, 'o')));
+  ASSERT_TRUE(execute_command(
+      "blockdev-add",
+      {{"driver", "file"}, {"filename", path}, {"node-name", "libvirt-3-storage"}}));
+  ASSERT_TRUE(execute_command(
+      "blockdev-add",
+      {{"driver", "raw"}, {"file", "libvirt-3-storage"}, {"node-name", "libvirt-3-format"}}));
+  const pugi::xml_document overlay =
+      parse_xml(fmt::format("<disk><source file='{}' index='3'/></disk>", path));
+  ASSERT_FALSE(enable_native_io(
+      [&](const std::string& name, const nlohmann::json& arguments) {
+        if (name == "blockdev-add" && arguments["node-name"] == "libvirt-3-storage") {
+          EXPECT_TRUE(execute_command("blockdev-del", {{"node-name", "libvirt-3-format"}}));
+        }
+        return execute_command(name, arguments);
+      },
+      overlay.child("disk")));
+  ASSERT_EQ(get_message(convert_disk()), "");
+  const std::string nodes = execute_command("query-named-block-nodes", {{"flat", true}})->dump();
+  EXPECT_EQ(nodes.find("libvirt-3-"), std::string::npos);
+}
+
 // A job that awaits its dismissal has a detached filter node, whose listing crashes QEMU.
 TEST_P(NativeIoTest, WaitsUntilAPullJobIsDismissed) {
   ASSERT_TRUE(execute_command(

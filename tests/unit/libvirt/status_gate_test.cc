@@ -9,6 +9,9 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
+
+#include "libvirt/disk_verifier.h"
 
 namespace {
 
@@ -170,6 +173,26 @@ TEST_F(StatusGateTest, ContinuesQemuAndBlocksNextWriterAfterLibvirtdDiesInItsWri
   update_gate();
   EXPECT_FALSE(is_qemu_stopped());
   EXPECT_TRUE(is_write_blocked());
+}
+
+TEST_F(StatusGateTest, ExitOfLibvirtdDuringSnapshotWakesSupervisor) {
+  static volatile std::sig_atomic_t has_wakeup = 0;
+  std::ofstream(directory_ / "db.xml")
+      << "<domstatus state='paused'><job async='snapshot'/></domstatus>";
+  domain_->reload_status();
+  DiskVerifier verifier(*domain_);
+  verifier.update(now_);
+  ASSERT_TRUE(verifier.is_status_trusted());
+  has_wakeup = 0;
+  std::signal(kWakeupSignal, [](int) { has_wakeup = 1; });
+  verifier.update(now_);  // In case the first wait has timed out.
+  kill_child(libvirtd_);
+  for (int attempt = 0; attempt < 2000 && has_wakeup == 0; ++attempt) {
+    std::this_thread::sleep_for(5ms);
+  }
+  EXPECT_EQ(has_wakeup, 1);
+  verifier.update(now_);
+  EXPECT_FALSE(verifier.is_status_trusted());
 }
 
 }  // namespace
