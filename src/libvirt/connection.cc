@@ -13,6 +13,8 @@
 namespace qfence {
 namespace {
 
+constexpr const char* kDefinitionNamespace = "urn:qfence:definition:1";
+
 template <typename Element>
 using MallocPointer = std::unique_ptr<Element, decltype(&std::free)>;
 
@@ -96,10 +98,18 @@ Status remove_definition(const LibvirtDomain& domain) {
   constexpr unsigned int kFlags = VIR_DOMAIN_UNDEFINE_MANAGED_SAVE |
                                   VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM;
   if (virDomainIsPersistent(domain.get()) != 0 &&
-      virDomainUndefineFlags(domain.get(), kFlags) != 0) {
+      (virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, "<removed/>",
+                            "qfence-definition", kDefinitionNamespace,
+                            VIR_DOMAIN_AFFECT_CONFIG) != 0 ||
+       virDomainUndefineFlags(domain.get(), kFlags) != 0)) {
     return make_libvirt_error("remove the domain's persistent definition");
   }
   return {};
+}
+
+bool has_removed_definition(const LibvirtDomain& domain) {
+  return read_domain_xml(domain, VIR_DOMAIN_XML_INACTIVE).value_or("").find(kDefinitionNamespace) !=
+         std::string::npos;
 }
 
 Result<FileDescriptor> lock_domain(const std::filesystem::path& lock_directory,

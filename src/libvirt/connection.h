@@ -42,6 +42,10 @@ Result<std::string> run_monitor_command(const LibvirtDomain& domain, const std::
 
 // Autostart, managed save and libvirt-guests can start only a domain that has a definition.
 Status remove_definition(const LibvirtDomain& domain);
+// Whether `domain` has a definition that remove_definition() has removed before. libvirtd keeps
+// that of a running domain in memory, saves it after each block job, and loads it at its next
+// start.
+bool has_removed_definition(const LibvirtDomain& domain);
 
 // Takes the lock that a domain's supervisor holds for life. `operation` is that of flock().
 Result<FileDescriptor> lock_domain(const std::filesystem::path& lock_directory,

@@ -122,8 +122,17 @@ Status destroy_leftover_domain(const LibvirtDriverOptions& options, const Libvir
   if (const Status status = check_call(persistence, "examine the domain"); !status) {
     return status.error().code == ErrorCode::kNotFound ? Status() : status;
   }
-  const bool is_persistent = persistence != 0;
-  if (is_persistent && virDomainIsActive(domain.get()) == 0) {
+  const bool is_inactive = virDomainIsActive(domain.get()) == 0;
+  bool is_persistent = persistence != 0;
+  if (is_persistent && (is_inactive || get_managed_epoch(xml).is_set()) &&
+      has_removed_definition(domain)) {
+    QFENCE_RETURN_IF_ERROR(remove_definition(domain));
+    if (is_inactive) {
+      return {};
+    }
+    is_persistent = false;
+  }
+  if (is_persistent && is_inactive) {
     return make_error(
         ErrorCode::kConflict,
         "domain {0} has a persistent definition on host {1}, which could start a "

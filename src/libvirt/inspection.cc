@@ -12,9 +12,11 @@
 namespace qfence {
 namespace {
 
-// A managed domain is transient, so a persistent one has only copied the marker.
+// A managed domain has no definition of the operator's, so one that does has only copied the
+// marker.
 bool is_managed_domain(const LibvirtDomain& domain, const std::string& xml) {
-  return get_managed_epoch(xml).is_set() && virDomainIsPersistent(domain.get()) != 1;
+  return get_managed_epoch(xml).is_set() &&
+         (virDomainIsPersistent(domain.get()) != 1 || has_removed_definition(domain));
 }
 
 // A start numbers the images without gaps, and each chain from the top down. If a snapshot or block

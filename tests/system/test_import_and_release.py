@@ -1,5 +1,9 @@
 """Running domains enter and leave the cluster without a restart."""
 
+import os
+import signal
+import subprocess
+
 import pytest
 
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
@@ -34,6 +38,28 @@ def test_import_adopts_running_domains_and_names_each_omission(lab, tmp_path):
         "web": ("running", "r1-h1"), "db": ("running", "r2-h1")}
     assert find_pids(lab, "web") + find_pids(lab, "db") == pids
     assert "no running domain" in lab.run_cli("import", "libvirt", "--hosts", "r2").stdout
+
+
+def test_vm_starts_although_libvirt_has_saved_its_removed_definition_again(lab):
+    def has_libvirtd_restarted():
+        try:
+            return (lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"]) != pid
+                    and run_virsh(lab, "r1-h1", "list --name") == ["db"])
+        except (FileNotFoundError, ValueError, subprocess.CalledProcessError):
+            return False
+
+    run_virsh(lab, "r1-h1", "define /dev/stdin; start db", xml=create_file_guest(lab, "db")[0])
+    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+    run_virsh(lab, "r1-h1", "snapshot-create-as db --disk-only --no-metadata")
+    pid = lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"])
+    os.kill(pid, signal.SIGKILL)
+    wait_until(has_libvirtd_restarted)
+
+    assert lab.run_cli("vm", "set", "db", "--shutdown-timeout-ms", "0").returncode == 0
+    result = lab.run_cli("vm", "restart", "db", "--wait")
+    assert result.returncode == 0, result.stderr
+    assert lab.get_vms()["db"]["host"] == "r1-h1"
+    assert "db" not in run_virsh(lab, "r1-h1", "list --all --persistent --name")
 
 
 def test_released_guest_can_be_adopted_again_and_outlives_the_watchdog(lab):

@@ -4,6 +4,7 @@
 #include <cctype>
 
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/interface_settings.h"
 
 namespace qfence {
 namespace {
@@ -61,6 +62,11 @@ bool has_disk_changed(const DeviceChange& change, pugi::xml_node live_domain, De
          ((stored.child("backingStore") && !has_same_backing_chain(stored, live, vm_name, rules)) ||
           (is_current && get_unready_epoch(stored) != get_unready_epoch(live)) ||
           (is_expected_mirror(stored) ? "" : identify_mirror(stored)) != identify_mirror(live));
+}
+
+bool has_interface_changed(const DeviceChange& change, DeviceRules rules) {
+  return rules == DeviceRules::kCurrent && change.key.starts_with("interface") &&
+         !has_same_interface_settings(change.stored, change.live);
 }
 
 bool has_same_model(pugi::xml_node stored, pugi::xml_node live) {
@@ -169,7 +175,7 @@ std::vector<DeviceChange> compare_devices(const pugi::xml_document& stored,
     const DeviceChange change{key, device, find_device(added_devices, key)};
     added_devices.erase(key);
     if (key.starts_with("disk") ? has_disk_changed(change, live.child("domain"), rules)
-                                : !change.live) {
+                                : !change.live || has_interface_changed(change, rules)) {
       changes.push_back(change);
     }
   }

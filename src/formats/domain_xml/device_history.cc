@@ -4,6 +4,7 @@
 
 #include "formats/domain_xml/definition.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/interface_settings.h"
 #include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
@@ -93,6 +94,7 @@ Status check_same_devices(const DeviceMap& stored_devices, const DeviceMap& new_
     const pugi::xml_node new_device = find_device(new_devices, key);
     const bool is_same =
         stored_devices.contains(key) && new_device &&
+        (!key.starts_with("interface") || has_same_interface_settings(new_device, device)) &&
         (!key.starts_with("disk") ||
          (has_same_source(new_device, device, vm_name) &&
           !contradicts_backing_chain(new_device, device, vm_name) &&

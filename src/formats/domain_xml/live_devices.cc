@@ -7,6 +7,7 @@
 #include "formats/domain_xml/definition.h"
 #include "formats/domain_xml/device_repairs.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/interface_settings.h"
 #include "formats/nbd/epoch_generation.h"
 
 namespace qfence {
@@ -113,6 +114,11 @@ class DefinitionUpdater {
     bool has_hot_plug = false;
     for (std::size_t index = 0; index < changes.size(); ++index) {
       const DeviceChange& change = changes[index];
+      if (change.stored && change.live && change.key.starts_with("interface")) {
+        update_interface(devices[index], change.stored, change.live);
+        has_hot_plug = true;
+        continue;
+      }
       if (change.stored && change.live && has_same_attachment(change.stored, change.live)) {
         switch_images(devices[index], change);
         has_hot_plug |= !devices[index] || !is_writable(change.live);

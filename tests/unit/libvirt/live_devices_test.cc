@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+
+#include "formats/domain_xml/device_history.h"
+
 namespace qfence {
 namespace {
 
@@ -62,6 +66,53 @@ TEST(LiveDevicesTest, FollowsHotPlugAndUnplug) {
               testing::AllOf(HasSubstr("/b"), HasSubstr("52:54"), Not(HasSubstr("vnet3"))));
   EXPECT_THAT(follow_live_xml(plugged, make_disk("/a")),
               testing::AllOf(Not(HasSubstr("/b")), Not(HasSubstr("52:54"))));
+}
+
+std::string make_interface(const std::string& type, const std::string& elements) {
+  return fmt::format("<interface type='{}'><mac address='52:54:00:00:00:01'/>{}</interface>", type,
+                     elements);
+}
+
+TEST(LiveDevicesTest, FollowsInterfaceThatChangesInPlace) {
+  const std::string bridge = "<source bridge='br0'/>";
+  const std::string stored = wrap_devices(make_interface("bridge", bridge + "<mtu size='9000'/>"));
+  for (const auto& [type, elements, expected] : std::vector<std::array<std::string, 3>>{
+           {"bridge", bridge + "<link state='down'/>", R"(<link state="down"/>)"},
+           {"bridge", "<source bridge='br1'/>", R"(<source bridge="br1"/>)"},
+           {"network", "<source network='dmz' portid='1'/>", R"(<source network="dmz"/>)"},
+           {"bridge", bridge + "<vlan><tag id='7'/></vlan>", R"(<tag id="7"/>)"},
+           {"bridge", bridge + "<filterref filter='isolate'/>", "isolate"}}) {
+    const std::string live = make_interface(type, elements);
+    const std::string followed = follow_live_xml(stored, live);
+    EXPECT_THAT(followed, testing::AllOf(HasSubstr(expected), HasSubstr(type), HasSubstr("9000")));
+    EXPECT_EQ(follow_live_xml(followed, live), followed);
+    EXPECT_THAT(follow_live_xml(followed, make_interface("bridge", bridge)),
+                Not(HasSubstr(expected)));
+    EXPECT_FALSE(check_replacement(followed, stored)) << elements;
+    EXPECT_EQ(follow_devices(stored, stored, extract_devices(wrap_devices(live)),
+                             DeviceRules::kFeatureVersion1),
+              stored);
+  }
+}
+
+TEST(LiveDevicesTest, IgnoresWhatLibvirtAddsToInterface) {
+  const std::string stored =
+      wrap_devices(make_interface("network", "<source network='dmz' bridge='virbr1'/>"));
+  EXPECT_EQ(follow_live_xml(stored, make_interface("network",
+                                                   "<source network='dmz' portid='1'/><link "
+                                                   "state='up'/><actual type='bridge'><vlan><tag "
+                                                   "id='7'/></vlan></actual>")),
+            stored);
+}
+
+TEST(LiveDevicesTest, LinkChangeKeepsBridgeOfPendingDefinition) {
+  const std::string bridge = "<source bridge='br0'/>";
+  EXPECT_THAT(
+      follow_devices(
+          wrap_devices(make_interface("bridge", "<source bridge='br1'/>")),
+          wrap_devices(make_interface("bridge", bridge)),
+          extract_devices(wrap_devices(make_interface("bridge", bridge + "<link state='down'/>")))),
+      testing::AllOf(HasSubstr("br1"), HasSubstr("down")));
 }
 
 TEST(LiveDevicesTest, KeepsExpectedImageUntilDiskSwitches) {
