@@ -4,8 +4,8 @@
 
 **Cause.** Each attempt described only the difference from the last delivery.
 
-**Fix.** From feature version 2 on, the state keeps the failed message, and the leader repeats it if a new one would omit one of its changes. That costs one log entry for each distinct failed message. Below that version, a `test` message ends the warning. A condition that ends before any attempt includes it is still not reported, except as part of a fence.
+**Fix.** From feature version 2 on, the state keeps the failed message, and the leader repeats it if a new one would omit one of its changes. That costs one log entry for each distinct failed message. Below that version, a `test` message ends the warning. An `error` that ends before any attempt is found in the VM's history of 12 transitions, and reported as `vms_failed`. A lack of headroom, or a start that was only late, has no such record, and is still not reported if it ends first.
 
-**Test.** `NotificationTest.RepeatsAFailedMessageAfterTheHeadroomHasReturned` and `RepeatsAFailedMessageAfterItsVmHasReturned`.
+**Test.** `NotificationTest.RepeatsAFailedMessageAfterTheHeadroomHasReturned` and `RepeatsAFailedMessageAfterItsVmHasReturned`. `ReportsEachErrorOnceEvenIfItEndsBeforeAnAttempt` failed before.
 
-**Still open,** and expected to fail: `ViewKnownIssueTest.WebhookReportsAVmThatReturnedBetweenTwoAttempts`.
+**Still open,** and expected to fail: `ViewKnownIssueTest.WebhookReportsAShortageThatEndedBetweenTwoAttempts`.

@@ -4,6 +4,6 @@
 
 **Cause.** The wait covered every misplaced VM of the cluster, the host or the selection, whichever rule it violated.
 
-**Fix.** It covers the VMs that the response names, and a misplaced VM only if the change concerns a mandatory rule of that VM: the rule itself, its tag, its label or a rack. Each poll also reads the rules. The API does not say which rule a VM violates, so a VM that is stuck already still fails the wait for another mandatory rule on it, unless that rule lists its host or rack and has no labels.
+**Fix.** It covers the VMs that the response names, and a misplaced VM only if the change concerns a mandatory rule of that VM: the rule itself, its tag, its label or a rack. Each poll also reads the rules. A misplaced VM has `violated_rules`, so one that is stuck already does not fail the wait for a rule that it obeys. An affinity rule always counts, because its VMs inherit each other's rules. Hosts of 0.5.0 lack that field.
 
-**Test.** `test_wait_covers_a_misplaced_vm_only_if_the_change_is_a_cause`.
+**Test.** `test_wait_covers_a_misplaced_vm_only_if_the_change_is_a_cause`, and `test_wait_for_a_rule_ignores_a_vm_that_only_another_rule_displaces`, which failed before.

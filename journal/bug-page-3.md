@@ -4,10 +4,10 @@
 
 **Cause.** The serving host's own silence counted as the cluster's verdict.
 
-**Fix.** The summary says who cannot reach those hosts. A countdown that passes without a revocation is replaced by a warning. While a leader is known, their VMs then no longer count as awaiting a fence. They keep `host_failed`: a follower cannot tell this from a revocation that is late, and `--wait` must not succeed on a dead host.
+**Fix.** The summary says who cannot reach those hosts. A countdown that passes without a revocation is replaced by a warning. A VM whose start the silent host has reported after that countdown is not `host_failed`, so a `--wait` for it succeeds.
 
-**Test.** `tests/system/test_web_page_views.py`, and `StaleViewTest.CountdownEndsForAHostThatTheClusterDoesNotRevoke`.
+**Failed attempt.** While a leader was known, the VMs of such a host counted as running. That hid a revocation that could not commit ([tools4-4](bug-tools4-4.md)).
 
-`StaleViewTest.HostsThatOnlyThisHostCannotReachAwaitNoFence` covers the counts.
+**Test.** `tests/system/test_web_page_views.py`, `StaleViewTest.CountdownEndsForAHostThatTheClusterDoesNotRevoke` and `SilentHostThatStartsAVmAfterTheCountdownHasNotFailed`.
 
-**Still open,** and expected to fail: `ViewKnownIssueTest.HostThatOnlyThisHostCannotReachHasNotFailed`.
+**Still open** for the VMs that ran before, and expected to fail: `ViewKnownIssueTest.HostThatOnlyThisHostCannotReachHasNotFailed`. The answering host has no evidence that their host lives, and `--wait` must not succeed on a dead one.

@@ -8,6 +8,5 @@
   Pins name their host by id. A restore derives them from the last hosts in a backup of 0.5.0. This also closes the rest of tools-1 and tools-2.
 - **Cost and limits:** The first VM below a new symbolic link cannot move for up to 10 s. If a backup names no last host, as none of 0.4.0 does, the pin names
   the only host that the VM's rules permit, or else none: that VM then needs a shared directory, or must be added again.
-- **Second fix** (a model's reading, and tools4-5 of a model tester): Two hosts that had never completed a listing had equal, empty boot ids, and counted as one machine. An empty id now matches only the pinned host.
-  So a VM with an image file moves only to a host that has completed a listing.
-- **Test:** `LocalDiskTest` and `UnprobedDirectoryTest`; seven of their cases failed before the fixes.
+- **Later fixes:** [tools4-5](bug-tools4-5.md), [core4-3](bug-core4-3.md) and [state-2](bug-state-2.md).
+- **Test:** `LocalDiskTest` and `UnprobedDirectoryTest`; five of their cases failed before this fix.

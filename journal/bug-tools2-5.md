@@ -6,4 +6,4 @@
 
 **Fix.** The host replaces each fragment of 8 bytes of a secret before it reports a stop or a failed migration, so the state never holds it. That also covers escaped and truncated quotations. An admin must read libvirt's log for the whole text. Reasons that 0.5.0 stored are unchanged.
 
-**Test.** `test_reason_of_a_failed_start_quotes_no_secret_argument`.
+**Test.** `test_reason_of_a_failed_start_quotes_no_secret_argument`, which fails without the fix.

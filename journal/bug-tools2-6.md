@@ -6,4 +6,4 @@
 
 **Fix.** The CLI then derives the drains from `/v1/hosts`.
 
-**Test.** `test_upgraded_cli_waits_for_a_drain`.
+**Test.** `test_upgraded_cli_waits_for_a_drain`, which fails without the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** They count only if the box that brings them back is checked. A repeated confirmation keeps that box, and a move's destination.
 
-**Test.** `test_undrain_ends_a_drain_that_moves_vms_during_the_confirmation`.
+**Test.** `test_undrain_ends_a_drain_that_moves_vms_during_the_confirmation`, which fails without the fix.

@@ -6,4 +6,4 @@
 
 **Fix.** The join checks the configured one, and leaves its token unused.
 
-**Test.** `test_second_join_refuses_the_state_of_the_first`.
+**Test.** `test_second_join_refuses_the_state_of_the_first`, which fails without the fix.

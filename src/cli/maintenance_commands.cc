@@ -1,5 +1,6 @@
 // The commands that move many VMs: drain, undrain and rebalance.
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "base/os/clock.h"
@@ -95,6 +96,41 @@ struct DrainSubjects {
   EnabledByName vms;
 };
 
+// Adds the VMs that an earlier drain moved, and that have not run elsewhere since.
+Status add_unfinished_moves(Invocation& invocation, EnabledByName& vms) {
+  const Result<Json> drains = fetch_drains(invocation);
+  QFENCE_RETURN_IF_ERROR(drains);
+  std::map<std::string, Json> sources_by_vm;
+  for (const Json& drain : *drains) {
+    if (is_selected_host(invocation, drain.at("host"), drain.at("rack")) && drain.at("draining")) {
+      for (const Json& name : drain.value("moved", Json::array())) {
+        sources_by_vm.emplace(name.get<std::string>(), drain.at("host"));
+      }
+    }
+  }
+  if (sources_by_vm.empty()) {
+    return {};
+  }
+  const Result<Json> list = read_resource(invocation, "/v1/vms");
+  QFENCE_RETURN_IF_ERROR(list);
+  for (const Json& vm : list->at("vms")) {
+    const auto source = sources_by_vm.find(vm.at("name").get<std::string>());
+    if (source == sources_by_vm.end() || vm.at("state") == "running") {
+      continue;
+    }
+    const auto explanation = read_resource(invocation, get_vm_target(source->first) + "/explain");
+    QFENCE_RETURN_IF_ERROR(explanation);
+    Json last_host = source->second;
+    for (const Json& event : explanation->at("history")) {
+      last_host = event.at("event") == "running" ? event.at("host") : last_host;
+    }
+    if (last_host == source->second) {
+      vms.try_emplace(source->first);
+    }
+  }
+  return {};
+}
+
 Result<DrainSubjects> fetch_drain_subjects(Invocation& invocation) {
   const Result<Json> hosts = read_resource(invocation, "/v1/hosts");
   QFENCE_RETURN_IF_ERROR(hosts);
@@ -110,16 +146,7 @@ Result<DrainSubjects> fetch_drain_subjects(Invocation& invocation) {
       }
     }
   }
-  // A repeated drain also covers the VMs that have left.
-  const Result<Json> drains = fetch_drains(invocation);
-  QFENCE_RETURN_IF_ERROR(drains);
-  for (const Json& drain : *drains) {
-    if (is_selected_host(invocation, drain.at("host"), drain.at("rack")) && drain.at("draining")) {
-      for (const Json& name : drain.value("moved", Json::array())) {
-        subjects.vms.try_emplace(name.get<std::string>());
-      }
-    }
-  }
+  QFENCE_RETURN_IF_ERROR(add_unfinished_moves(invocation, subjects.vms));
   return subjects;
 }
 

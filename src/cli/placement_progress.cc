@@ -138,9 +138,15 @@ class PlacementProbe {
   }
 
   bool is_displaced_by_change(const Json& vm, const std::vector<StoredRule>& rules) const {
+    // Releases up to 0.5.0 name none, and a VM that has begun to move may violate none.
+    const auto violated_rules = vm.value("violated_rules", std::set<std::string>());
     return std::ranges::any_of(rules, [&](const StoredRule& rule) {
-      return can_displace_vm(rule, vm) && (rule_names_.contains(rule.definition.name()) ||
-                                           (is_affected_ && is_affected_(vm, rule.definition)));
+      const std::string& name = rule.definition.name();
+      // The members of an affinity group inherit each other's rules.
+      const bool may_be_violated = violated_rules.empty() || violated_rules.contains(name) ||
+                                   rule.definition.kind() == Rule::AFFINITY;
+      return may_be_violated && can_displace_vm(rule, vm) &&
+             (rule_names_.contains(name) || (is_affected_ && is_affected_(vm, rule.definition)));
     });
   }
 

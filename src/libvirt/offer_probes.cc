@@ -208,11 +208,11 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
       continue;
     }
     if (kind == offer_kind::kDirectory) {
-      prefix = probe_directory(mounts, name);
+      prefix = probe_directory(mounts, unescape_path(name));
       // A hook may mount a missing directory.
       prefix = has_hook && prefix == kLackedOfferPrefix ? std::string_view() : prefix;
       if (prefix.empty() && shared_roots.size() < kMaxSharedRootCount) {
-        shared_roots.insert(find_shared_root(mounts, name));
+        shared_roots.insert(find_shared_root(mounts, unescape_path(name)));
       }
     } else if ((kind == offer_kind::kCpuModel && lacks_cpu_model(connection, name)) ||
                (kind == offer_kind::kDevice && is_path_absent(name)) ||
@@ -224,7 +224,7 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
     }
   }
   for (const std::filesystem::path& root : shared_roots) {
-    fmt::print("{}{} {}\n", kSharedOfferPrefix, offer_kind::kDirectory, root.native());
+    fmt::print("{}{} {}\n", kSharedOfferPrefix, offer_kind::kDirectory, escape_path(root.native()));
   }
 }
 

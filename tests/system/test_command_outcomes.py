@@ -10,6 +10,7 @@ import pytest
 
 from certificates import create_certificates
 from direct_cluster import run_program
+from libvirt_guests import wait_for_state
 from qfence_lab.fleet import make_small_fleet
 
 STORED = {"revision": 7, "warnings": []}
@@ -192,6 +193,27 @@ def test_previews_and_waits_include_the_vms_that_rules_move(start_lab):
     assert (vms["partner"]["state"], vms["partner"]["host"]) == ("running", vms["vm-1"]["host"])
     assert "partner" in lab.get_json("/v1/drains")["drains"][0]["moved"]
     assert "partner" in lab.run_cli("host", "undrain", host, "--restore", "--dry-run").stderr
+
+
+def test_wait_for_a_rule_ignores_a_vm_that_only_another_rule_displaces(start_lab):
+    lab = start_lab(make_small_fleet(3, vm_count=3))
+    vms = {vm["host"]: name for name, vm in lab.get_vms().items()}
+    read_json(lab, "host drain r3-h1 --wait")
+    read_json(lab, f"rule add required-location pin --vms {vms['r1-h1']} --hosts r3-h1")
+    assert lab.get_vms()[vms["r1-h1"]]["misplaced"]
+    read_json(lab, f"rule add host-anti-affinity apart --vms {vms['r1-h1']} {vms['r2-h1']} "
+                   "--wait --wait-timeout-s 5")
+
+
+def test_wait_for_a_complete_drain_ignores_a_vm_that_has_ended_since(start_lab):
+    document = make_small_fleet(3, vm_count=1)
+    document["vms"][0]["ha"] = False
+    lab = start_lab(document)
+    line = f"host drain {lab.get_vms()['vm-1']['host']} --wait"
+    read_json(lab, line)
+    lab.inject("kill_vm", vms=["vm-1"])
+    wait_for_state(lab, "vm-1", "stopped")
+    read_json(lab, line)
 
 
 def test_undrain_warns_about_a_host_that_is_not_online(direct_cluster):

@@ -45,6 +45,17 @@ def test_listing_reports_one_shared_root_for_the_directories_below_a_link(tmp_pa
         f"shared directory {tmp_path}/link"]
 
 
+def test_listing_probes_directories_with_non_ascii_names(tmp_path):
+    (tmp_path / "\xe9").symlink_to("/proc/tty")  # procfs stands for a file server.
+    (tmp_path / "queries").write_text(rf"directory {tmp_path}/\xc3\xa9/db")
+    offers = subprocess.run(
+        [get_program_path("qfence-libvirt"), "--uri", "test:///default", "--lock-directory",
+         tmp_path, "list-offers", f"--queries={tmp_path}/queries"],
+        check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    assert [offer for offer in offers if f"{tmp_path}/" in offer] == [
+        rf"shared directory {tmp_path}/\xc3\xa9"]
+
+
 def test_listing_reports_no_shared_tree_above_a_local_mount(tmp_path):
     unshare = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*unshare, "true"]).returncode != 0:

@@ -1,5 +1,7 @@
 #include "core/state/local_disk_pins.h"
 
+#include "core/state/rules/eligibility.h"
+#include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
@@ -85,6 +87,18 @@ void pin_local_disk(const ClusterState& state, Vm& vm) {
 void pin_local_disks(Transaction& transaction, HostId host) {
   for (const VmId id : transaction.get_state().get_vm_ids(host)) {
     pin_local_disk(transaction.get_state(), transaction.get_data().vms.get_mutable(id.get_value()));
+  }
+}
+
+void release_unsafe_reservations(Transaction& transaction, HostId host) {
+  const ClusterState& state = transaction.get_state();
+  const auto ids = state.get_vm_ids(host);
+  for (const VmId id : std::vector(ids.begin(), ids.end())) {
+    if (const Vm& vm = *state.find_vm(id); state.has_feature_version(2) && vm.target_host == host &&
+                                           vm.migration_phase == MigrationPhase::kNone &&
+                                           may_boot_other_copy(state, vm, *state.find_host(host))) {
+      transaction.update_vm(id, release_target);
+    }
   }
 }
 

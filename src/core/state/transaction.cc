@@ -66,6 +66,16 @@ void check_vm_transition(HostId previous_host, Epoch previous_epoch, const Vm& v
                "VM {}: the instance on host={} reuses epoch={}", vm.get_name(), vm.host, vm.epoch);
 }
 
+// A return ends when the VM runs on its home, or fails to start there. One that the home's fence
+// interrupts is repeated.
+bool has_return_ended(VmState previous_state, HostId previous_host, const Vm& vm) {
+  if (vm.host == vm.drained_from) {
+    return vm.state == VmState::kRunning && previous_state != VmState::kRunning;
+  }
+  return previous_host == vm.drained_from && previous_state == VmState::kStarting &&
+         vm.cause != VmCause::kHostFenced;
+}
+
 }  // namespace
 
 void index_vm(StateData& data, const Vm& vm) {
@@ -148,9 +158,8 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   update_reservations(previous, vm);
   update_disk_claims(previous, vm);
   data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
-  const bool has_returned =
-      state_.has_feature_version(2) && vm.host == vm.drained_from && vm.host != previous.host;
-  if (!vm.is_enabled || has_returned) {
+  if (!vm.is_enabled ||
+      (state_.has_feature_version(2) && has_return_ended(previous.state, previous.host, vm))) {
     vm.drained_from = {};
   }
   data_.drained_vm_ids.set_membership(vm.id, vm.drained_from.is_set());

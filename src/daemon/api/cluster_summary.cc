@@ -163,10 +163,7 @@ ClusterSummary summarize_cluster(const ClusterView& view) {
     }
     if (view.is_failing(host)) {
       summary.failing_hosts.push_back(&host);
-      // A leader would have revoked it by now, unless a majority hears it.
-      const bool is_only_cut_off =
-          view.has_outlasted_countdown(host) && view.get_local().node.raft.leader.is_set();
-      summary.failing_vm_count += is_only_cut_off ? 0 : host.vm_ids->size();
+      summary.failing_vm_count += host.vm_ids->size();
     }
     if (!view.has_confirmed_arming(host)) {
       summary.unconfirmed_arming_hosts.push_back(host.get_name());

@@ -30,7 +30,7 @@ struct ClusterSummary {
   std::vector<RackSummary> racks;  // In the order in which they were added.
   std::size_t silent_witness_count = 0;
   std::vector<const Host*> failing_hosts;
-  std::size_t failing_vm_count = 0;                   // Their VMs that await a fence.
+  std::size_t failing_vm_count = 0;                   // The VMs on failing_hosts.
   std::vector<std::string> unconfirmed_arming_hosts;  // Names.
 };
 

@@ -87,6 +87,17 @@ bool ClusterView::has_outlasted_countdown(const Host& host) const {
          reaches_majority() && fence_time && *fence_time < local_.lease->time;
 }
 
+bool ClusterView::is_on_failed_host(const Vm& vm) const {
+  const Host* host = get_state().find_host(vm.get_assigned_host());
+  if (host == nullptr || !is_failing(*host)) {
+    return false;
+  }
+  const MonotonicTime state_time =
+      now_ - from_milliseconds(get_cluster_time_ms() - vm.state_since_ms);
+  return !(vm.state == VmState::kRunning && has_outlasted_countdown(*host) &&
+           get_lease_report(*host).estimated_fence_time < state_time);
+}
+
 bool ClusterView::is_link_up(const Host& host, int link_index) const {
   const std::size_t index = host.id.get_value();
   return host.id == local_.self ||

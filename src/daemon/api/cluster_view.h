@@ -39,6 +39,9 @@ class ClusterView {
   bool is_failing(const Host& host) const;
   // Silent here for longer than a lease, yet not revoked: other voters may still hear it.
   bool has_outlasted_countdown(const Host& host) const;
+  // Whether the VM's assigned host is failing. False if that host has reported the VM's start after
+  // the end of the countdown, because it then is only cut off from this one.
+  bool is_on_failed_host(const Vm& vm) const;
   bool is_link_up(const Host& host, int link_index) const;
   // Whether the host has acknowledged the latest disarm or arm, or need not.
   bool has_confirmed_arming(const Host& host) const;

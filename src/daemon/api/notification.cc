@@ -143,6 +143,29 @@ void add_vm_event(const ClusterView& view, NotifiedConditions& conditions, Json&
        {"vms", std::move(vms)}});
 }
 
+// Reports the errors that have ended before any message named their VMs.
+void add_past_error_event(const ClusterState& state, const NotifiedConditions& notified,
+                          NotifiedConditions& conditions, Json& events) {
+  std::vector<std::string> names;
+  for (const Vm& vm : state.get_vms()) {
+    std::uint64_t revision = 0;
+    for (const VmTransition& transition : vm.history) {
+      revision = transition.state == VmState::kError ? transition.revision.get_value() : revision;
+    }
+    conditions.set_last_error_revision(std::max(conditions.last_error_revision(), revision));
+    if (revision > notified.last_error_revision() &&
+        !std::ranges::binary_search(notified.unrecovered_vms(), vm.id.get_value()) &&
+        !std::ranges::binary_search(conditions.unrecovered_vms(), vm.id.get_value())) {
+      names.push_back(vm.get_name());
+    }
+  }
+  if (!names.empty()) {
+    const std::string text = "VMs that were in the error state: " + format_names(names);
+    names.resize(std::min(names.size(), kMaxListedVmCount));
+    events.push_back({{"type", "vms_failed"}, {"text", text}, {"vm_names", names}});
+  }
+}
+
 // Returns whether the headroom is lacking.
 bool add_headroom_event(std::string_view domain, const std::vector<HeadroomShortfall>& shortfalls,
                         bool was_lacking, Json& events) {
@@ -203,6 +226,9 @@ std::optional<Notification> compose_notification(const ClusterView& view,
   Json events = Json::array();
   add_fence_events(state, conditions, events);
   add_vm_event(view, conditions, events);
+  if (state.has_feature_version(2)) {
+    add_past_error_event(state, webhook.notified(), conditions, events);
+  }
   if (headroom != nullptr) {
     conditions.set_lacks_host_headroom(add_headroom_event(
         "host", headroom->host_shortfalls, conditions.lacks_host_headroom(), events));

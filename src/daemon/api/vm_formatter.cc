@@ -2,11 +2,13 @@
 
 #include <fmt/ranges.h>
 
+#include <nlohmann/json.hpp>
 #include <unordered_set>
 
 #include "core/placement/queue.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/rules/constraints.h"
 #include "formats/json/json.h"
 
 namespace qfence {
@@ -87,7 +89,7 @@ std::string VmFormatter::format_vm(const Vm& vm) {
   const ClusterState& state = view_.get_state();
   const Host* host = state.find_host(vm.get_assigned_host());
   const bool has_host = host != nullptr;
-  const bool has_host_failed = has_host && view_.is_failing(*host);
+  const bool has_host_failed = view_.is_on_failed_host(vm);
   const cluster_pb::GuestCondition& guest = get_guest_status(vm).condition();
   const std::optional<InferredGuestState> inferred = infer_guest_state(view_, vm);
   const std::string_view guest_state = inferred ? inferred->state : guest.state();
@@ -127,7 +129,8 @@ std::string VmFormatter::format_vm(const Vm& vm) {
     text += fmt::format(R"(,"tags":["{}"])", fmt::join(vm.spec->tags(), R"(",")"));
   }
   if (vm.is_misplaced) {
-    text += R"(,"misplaced":true)";
+    text += R"(,"misplaced":true,"violated_rules":)" +
+            dump_json(RuleFilter(state, vm).list_violated_rules(*host));
   }
   if (vm.pending_spec) {
     text += R"(,"restart_pending":true)";

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cctype>
+#include <charconv>
+#include <cstdint>
 #include <filesystem>
 #include <pugixml.hpp>
 
@@ -120,7 +122,7 @@ std::vector<std::string> list_required_offers(const std::string& xml) {
        devices.select_nodes("disk/source[not(@startupPolicy != 'mandatory')]")) {
     if (const std::filesystem::path file = get_attribute(source.node(), "file");
         file.is_absolute() && is_writable(source.parent())) {
-      add_offer(offer_kind::kDirectory, file.parent_path().native());
+      add_offer(offer_kind::kDirectory, escape_path(file.parent_path().native()));
     }
   }
   // A host lists only the machine types and CPU models of the distribution's emulators.
@@ -133,6 +135,29 @@ std::vector<std::string> list_required_offers(const std::string& xml) {
               document.first_element_by_path("domain/os/type").attribute("machine").value());
   }
   return normalize_offers(std::move(offers));
+}
+
+std::string escape_path(std::string_view path) {
+  std::string name;
+  for (const char character : path) {
+    const auto byte = static_cast<std::uint8_t>(character);
+    name += byte > 0x7f ? fmt::format("\\x{:02x}", byte) : std::string(1, character);
+  }
+  return name;
+}
+
+std::string unescape_path(std::string_view name) {
+  constexpr std::size_t kEscapeLength = 4;
+  std::string path;
+  while (!name.empty()) {
+    std::uint8_t byte = 0;
+    if (name.size() >= kEscapeLength && name.starts_with("\\x")) {
+      std::from_chars(&name[2], name.data() + kEscapeLength, byte, 16);
+    }
+    path += byte > 0x7f ? static_cast<char>(byte) : name.front();
+    name.remove_prefix(byte > 0x7f ? kEscapeLength : 1);
+  }
+  return path;
 }
 
 std::vector<std::string> normalize_offers(std::vector<std::string> offers) {

@@ -61,6 +61,10 @@ std::vector<std::string> list_required_offers(const std::string& xml);
 // The offer that a child of <devices> cannot start without, or an empty string.
 std::string describe_device(const pugi::xml_node& device);
 
+// An offer is printable ASCII, so it names a directory with "\xNN" for each byte above 0x7f.
+std::string escape_path(std::string_view path);
+std::string unescape_path(std::string_view name);
+
 // Sorts `offers`, and removes duplicates and those that are too long or not printable ASCII.
 std::vector<std::string> normalize_offers(std::vector<std::string> offers);
 // Returns the normalized offers of `text`, which has one on each line.

@@ -1,8 +1,9 @@
-"""A pause that ends without a fence should be recorded."""
+"""Open bugs of the recorded events."""
 
 from known_issue import check_promise, mark_known_issue
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
+from test_datastores import run_checked
 
 
 @mark_known_issue("hosts do not report a freeze after its end")
@@ -18,3 +19,20 @@ def test_blackout_that_paused_the_vms_leaves_an_event(start_lab):
     lab.inject("heal")
     wait_until(lambda: not (status := get_status())["paused"] and not status["stale"])
     check_promise("paused" in str(lab.get_json(f"/v1/events?after={revision}")["events"]))
+
+
+@mark_known_issue("a move's outcome is lost with the VM's history and the host's events")
+def test_repeated_move_succeeds_after_its_events_are_evicted(start_unchecked_lab, tmp_path):
+    lab = start_unchecked_lab(make_small_fleet(3, vm_count=1, lease_ms=None))
+    command = ["vm", "relocate", "vm-1", "--idempotency-key", "move", "--wait"]
+    run_checked(lab, *command)
+    for _ in range(4):
+        run_checked(lab, "vm", "restart", "vm-1", "--wait")
+    (tmp_path / "vms.csv").write_text("name,memory_mib,vcpus,enabled\n" + "".join(
+        f"idle-{index},1,1,false\n" for index in range(3000)))
+    run_checked(lab, "vm", "apply", tmp_path / "vms.csv")
+    for priority in range(3):  # Each host keeps 8,192 events.
+        run_checked(lab, "vm", "set", "idle-*", "--priority", priority, "--yes")
+    result = lab.run_cli(*command)
+    assert result.returncode == 0 or "no longer recorded" in result.stderr, result.stderr
+    check_promise(result.returncode == 0)

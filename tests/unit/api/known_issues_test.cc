@@ -7,23 +7,23 @@
 namespace qfence {
 namespace {
 
-TEST(ViewKnownIssueTest, WebhookReportsAVmThatReturnedBetweenTwoAttempts) {
+TEST(ViewKnownIssueTest, WebhookReportsAShortageThatEndedBetweenTwoAttempts) {
   ModelBackend backend(4, 2, 8);
   ClusterModel& model = backend.model;
-  const Headroom headroom;
   const auto is_message_due = [&] {
+    const Headroom headroom = compute_headroom(model.get_state(), {});
     return compose_notification({backend.get_local_view(), {}, false}, &headroom).has_value();
   };
   model.execute(R"(set_webhook { url: "http://127.0.0.1/" })");
-  model.execute(
-      "apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 max_restart: 0 max_relocate: 0 } }");
-  model.settle();
-  model.report_instance(model.locate_vm("db"), "db", InstancePhase::kStopped, StopCause::kCrashed);
-  model.advance_time(121'000);
-  ASSERT_TRUE(is_message_due());
-  model.execute("enable_vm { vm: 'db' }");
-  model.settle();
-  CHECK_KNOWN_ISSUE(is_message_due(), "a condition that ends before an attempt is not reported");
+  ASSERT_FALSE(is_message_due());
+  for (const char* verb : {"drain", "undrain"}) {
+    for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2", "r3-h1", "r3-h2"}) {
+      model.execute(fmt::format("{}_host {{ host: '{}' }}", verb, host));
+    }
+    model.settle();
+    ASSERT_TRUE(is_message_due() || verb == std::string_view("undrain"));
+  }
+  CHECK_KNOWN_ISSUE(is_message_due(), "a shortage that ends before an attempt is not reported");
 }
 
 TEST(ViewKnownIssueTest, HostThatOnlyThisHostCannotReachHasNotFailed) {

@@ -33,6 +33,35 @@ class NotificationTest : public testing::Test {
   Headroom headroom_;
 };
 
+TEST_F(NotificationTest, ReportsEachErrorOnceEvenIfItEndsBeforeAnAttempt) {
+  const auto crash_vm = [&] {
+    model_.report_instance(model_.locate_vm("db"), "db", InstancePhase::kStopped,
+                           StopCause::kCrashed);
+  };
+  const auto enable_vm = [&] {
+    model_.execute("enable_vm { vm: 'db' }");
+    model_.settle();
+  };
+  model_.execute(
+      "apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 max_restart: 0 max_relocate: 0 } }");
+  model_.settle();
+  crash_vm();
+  enable_vm();
+  EXPECT_THAT(attempt_delivery("refused"), HasSubstr("were in the error state: db"));
+  EXPECT_THAT(attempt_delivery(), HasSubstr("were in the error state: db"));
+  EXPECT_EQ(attempt_delivery(), "");
+
+  crash_vm();
+  EXPECT_THAT(attempt_delivery(), testing::EndsWith(": VMs that are still down: db"));
+  enable_vm();
+  EXPECT_THAT(attempt_delivery(), testing::EndsWith(": no VM is down any more"));
+  EXPECT_EQ(attempt_delivery(), "");
+
+  model_.execute("remove_webhook {}");
+  model_.execute(R"(set_webhook { url: "http://127.0.0.1/" })");
+  EXPECT_EQ(attempt_delivery(), "");
+}
+
 TEST_F(NotificationTest, ReportsEachHostAtItsFenceInAnyOrder) {
   model_.revoke_host("r1-h1");
   EXPECT_EQ(attempt_delivery(), "");

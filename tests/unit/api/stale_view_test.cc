@@ -1,3 +1,4 @@
+#include "daemon/api/vm_formatter.h"
 #include "unit/api/api_assertions.h"
 
 namespace qfence {
@@ -75,13 +76,32 @@ TEST(StaleViewTest, NewOutageIsNotShownOnTheTimelineOfAFinishedOne) {
   EXPECT_EQ(recovery["counts"]["recovered"], 0);
 }
 
-TEST(StaleViewTest, HostsThatOnlyThisHostCannotReachAwaitNoFence) {
+// The leader may be unable to commit the revocation.
+TEST(StaleViewTest, VmsOfASilentHostAwaitAFenceAfterTheCountdown) {
   ApiHarness api;
   api.backend.mark_rack_unreachable("r1");
   api.advance_time(5min);
   api.backend.lease_report_time = MonotonicTime(5min);
   const std::string metrics = api.send_request("GET /metrics").body;
-  EXPECT_THAT(metrics, testing::HasSubstr("\nqfence_vms_awaiting_fence 0"));
+  EXPECT_THAT(metrics, testing::HasSubstr("\nqfence_vms_awaiting_fence 2"));
+}
+
+TEST(StaleViewTest, SilentHostThatStartsAVmAfterTheCountdownHasNotFailed) {
+  ModelBackend backend(4, 2, 8);
+  ClusterModel& model = backend.model;
+  const std::string host = model.locate_vm("vm-1");
+  const auto has_host_failed = [&] {
+    const ClusterView view(backend.get_local_view(), backend.lease_report_time, false);
+    return Json::parse(VmFormatter(view).format_vm(model.get_vm("vm-1"))).at("host_failed");
+  };
+  model.advance_time(300'000);
+  backend.lease_report_time = MonotonicTime(5min);
+  model.execute("restart_vm { vm: 'vm-1' }");
+  model.settle();
+  model.mark_host_unreachable(host);
+  EXPECT_EQ(has_host_failed(), false);
+  model.advance_time(300'000);  // The start now precedes the end of the countdown.
+  EXPECT_EQ(has_host_failed(), true);
 }
 
 TEST(StaleViewTest, RecoveredCountDoesNotFallDuringAnOutage) {

@@ -125,6 +125,43 @@ TEST_F(MoveConditionsTest, AbortedReturnIsRepeated) {
   EXPECT_FALSE(get_vm("a").drained_from.is_set());
 }
 
+class ColdReturnTest : public MoveConditionsTest {
+ protected:
+  // Leaves "a" in kStarting on its home.
+  ColdReturnTest() {
+    start_vm("a", "r1-h1", 1024, "max_restart: 0");
+    execute("drain_host { host: 'r1-h1' }");
+    settle();
+    const std::string host = locate_vm("a");
+    execute("undrain_host { host: 'r1-h1' restore: true }");
+    run_planner();
+    report_instance(host, "a", InstancePhase::kStopped, StopCause::kRequested);
+    run_planner();
+    EXPECT_EQ(get_vm("a").host, get_host("r1-h1").id);
+    EXPECT_EQ(get_vm("a").state, VmState::kStarting);
+  }
+};
+
+TEST_F(ColdReturnTest, IsRepeatedIfTheHomeIsFencedBeforeTheVmRuns) {
+  execute("undrain_host { host: 'r1-h1' restore: true }");  // A repetition ends no return.
+  fence_host("r1-h1");
+  advance_time(60'000);
+  settle();
+  join_host("r1-h1");
+  advance_time(60'000);
+  settle();
+  EXPECT_EQ(locate_vm("a"), "r1-h1");
+  EXPECT_FALSE(get_vm("a").drained_from.is_set());
+}
+
+TEST_F(ColdReturnTest, EndsIfTheStartFails) {
+  report_instance("r1-h1", "a", InstancePhase::kStopped, StopCause::kStartFailed);
+  advance_time(60'000);
+  settle();
+  EXPECT_NE(locate_vm("a"), "r1-h1");
+  EXPECT_FALSE(get_vm("a").drained_from.is_set());
+}
+
 TEST_F(MoveConditionsTest, RebalancingUsesKeptCapacityLast) {
   start_vm("large", "r1-h1", 8192);
   for (int index = 8; index < 48; ++index) {

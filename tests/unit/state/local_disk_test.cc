@@ -166,6 +166,32 @@ TEST_F(UnprobedDirectoryTest, DirectoryThatIsSharedAloneDoesNotCoverItsChildren)
   EXPECT_EQ(locate_vm("db"), "r1-h2");
 }
 
+TEST_F(UnprobedDirectoryTest, ReservationEndsIfItsHostCeasesToShareTheDirectory) {
+  report_offer(*this, "r1-h1", "shared directory /images");
+  fence_host("r2-h1");
+  run_planner();
+  ASSERT_EQ(get_vm("db").state, VmState::kWaiting);
+  report_offer(*this, "r1-h1", "local directory /images/db");
+  advance_time(60'000);
+  settle();
+  EXPECT_EQ(locate_vm("db"), "queued");
+}
+
+TEST_F(UnprobedDirectoryTest, DirectoryWithANonAsciiNameIsProbedOnlyAfterTheUpgrade) {
+  const std::string offer = R"(directory /donn\xc3\xa9es)";
+  start_vm("web", "r2-h1", 1024,
+           "libvirt_xml: \"<domain><devices><disk type='file'><source "
+           "file='/donn\xc3\xa9"
+           "es/web'/></disk></devices></domain>\"");
+  EXPECT_THAT(collect_offer_queries(get_state()).offers, testing::Contains(offer));
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  EXPECT_THAT(collect_offer_queries(ClusterState(std::move(data))).offers,
+              testing::ElementsAre("directory /images/db"));
+  recovers_with_offer(*this, "shared directory /images");
+  EXPECT_EQ(locate_vm("web"), "queued");
+}
+
 TEST_F(UnprobedDirectoryTest, HostsWithoutAListingAreDifferentMachines) {
   fence_host("r2-h1");
   advance_time(60'000);

@@ -31,6 +31,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   cluster_pb::Settings settings = get_default_settings();
   settings.MergeFrom(metadata.settings);
   metadata.settings = std::move(settings);
+  if (command.version() == 2 && !metadata.webhook.url().empty()) {
+    metadata.webhook.mutable_notified()->set_last_error_revision(
+        transaction.get_state().get_revision().get_value());
+  }
   for (const Host& host : transaction.get_state().get_hosts()) {
     pin_local_disks(transaction, host.id);
   }

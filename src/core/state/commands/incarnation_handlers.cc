@@ -255,6 +255,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportHyperviso
       offers != *state.find_host(host_id)->offers) {
     transaction.get_mutable_host(host_id).offers.get_mutable() = std::move(offers);
     pin_local_disks(transaction, host_id);
+    release_unsafe_reservations(transaction, host_id);
   }
   if (state.find_host(host_id)->is_hypervisor_unresponsive != command.is_responsive()) {
     return {};

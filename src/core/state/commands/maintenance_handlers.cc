@@ -57,7 +57,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& co
     const Vm& current = *state.find_vm(id);
     const bool has_returned =
         current.get_final_host() == current.drained_from &&
-        (current.host == current.drained_from || !state.has_feature_version(2));
+        ((current.host == current.drained_from && current.state != VmState::kStarting) ||
+         !state.has_feature_version(2));
     if (hosts->contains(current.drained_from) && (!command.restore() || has_returned)) {
       transaction.update_vm(id, [](Vm& vm) { vm.drained_from = {}; });
     }

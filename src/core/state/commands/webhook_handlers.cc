@@ -53,6 +53,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::SetWebhook& com
   if (webhook.url().empty() && !data.incidents.get_failures().empty()) {
     webhook.mutable_notified()->set_last_failure_id(data.incidents.get_failures().back()->id());
   }
+  if (webhook.url().empty() && transaction.get_state().has_feature_version(2)) {
+    webhook.mutable_notified()->set_last_error_revision(data.revision.get_value());
+  }
   webhook.set_url(command.url());
   webhook.clear_error();
   transaction.emit_event(ClusterEventKind::kSettingsChanged, "webhook set");

@@ -101,21 +101,40 @@ void RuleFilter::add_peer(const ClusterState& state, const Rule& rule, const Vm&
   }
 }
 
+bool RuleFilter::PeerLocation::forbids_host(const Host& candidate) const {
+  const bool is_shared = rule->kind() == Rule::RACK_ANTI_AFFINITY
+                             ? host->spec->rack() == candidate.spec->rack()
+                             : host->id == candidate.id;
+  return is_shared != (rule->kind() == Rule::AFFINITY);
+}
+
 const Rule* RuleFilter::find_violated_rule(const Host& host) const {
   for (const Rule* rule : required_locations_) {
     if (!matches_location(*rule, *host.spec)) {
       return rule;
     }
   }
-  for (const auto& [rule, peer_host] : peer_locations_) {
-    const bool is_shared = rule->kind() == Rule::RACK_ANTI_AFFINITY
-                               ? peer_host->spec->rack() == host.spec->rack()
-                               : peer_host->id == host.id;
-    if (is_shared != (rule->kind() == Rule::AFFINITY)) {
-      return rule;
+  for (const PeerLocation& peer : peer_locations_) {
+    if (peer.forbids_host(host)) {
+      return peer.rule;
     }
   }
   return nullptr;
+}
+
+std::set<std::string> RuleFilter::list_violated_rules(const Host& host) const {
+  std::set<std::string> names;
+  for (const Rule* rule : required_locations_) {
+    if (!matches_location(*rule, *host.spec)) {
+      names.insert(rule->name());
+    }
+  }
+  for (const PeerLocation& peer : peer_locations_) {
+    if (peer.forbids_host(host)) {
+      names.insert(peer.rule->name());
+    }
+  }
+  return names;
 }
 
 int RuleFilter::count_unmet_preferences(const Host& host) const {

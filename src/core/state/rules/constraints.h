@@ -27,6 +27,8 @@ class RuleFilter {
 
   // A hard rule that forbids `host`, or nullptr.
   const cluster_pb::Rule* find_violated_rule(const Host& host) const;
+  // The names of all those rules.
+  std::set<std::string> list_violated_rules(const Host& host) const;
   // The number of PREFERRED_LOCATION rules that `host` does not satisfy.
   int count_unmet_preferences(const Host& host) const;
 
@@ -34,6 +36,8 @@ class RuleFilter {
   struct PeerLocation {
     const cluster_pb::Rule* rule;
     const Host* host;
+
+    bool forbids_host(const Host& candidate) const;
   };
 
   void add_rule(const ClusterState& state, const ResolvedRule& rule, VmId member, const Vm& vm,

@@ -27,9 +27,11 @@ void add_local_disk(const ClusterState& state, const Vm& vm, HostRequirements& r
 
 bool may_have_other_copy(const ClusterState& state, const HostRequirements& requirements,
                          const Host& host) {
-  if (requirements.boot_id.empty()
+  const bool is_same_machine =
+      requirements.boot_id.empty()
           ? host.id == requirements.disk_host
-          : find_offer_name(*host.offers, offer_kind::kBootId) == requirements.boot_id) {
+          : find_offer_name(*host.offers, offer_kind::kBootId) == requirements.boot_id;
+  if (requirements.local_directory.empty() || is_same_machine) {
     return false;
   }
   if (!state.has_feature_version(2)) {
@@ -124,11 +126,15 @@ std::optional<Ineligibility> find_ineligibility(const ClusterState& state,
       return Ineligibility{kLacksPredicate, fmt::format("{} MiB in {}", amount, pool)};
     }
   }
-  if (!requirements.local_directory.empty() && may_have_other_copy(state, requirements, host)) {
+  if (may_have_other_copy(state, requirements, host)) {
     return Ineligibility{kLacksPredicate,
                          fmt::format("the disk: {} is not shared", requirements.local_directory)};
   }
   return std::nullopt;
+}
+
+bool may_boot_other_copy(const ClusterState& state, const Vm& vm, const Host& host) {
+  return may_have_other_copy(state, get_host_requirements(state, vm), host);
 }
 
 std::string describe_missing_offer(const ClusterState& state, const Vm& vm) {
@@ -157,7 +163,10 @@ std::string describe_missing_offer(const ClusterState& state, const Vm& vm) {
 }
 
 OfferQueries collect_offer_queries(const ClusterState& state) {
-  const std::set<std::string> offers = state.get_data().definition_index.collect_required_offers();
+  std::set<std::string> offers = state.get_data().definition_index.collect_required_offers();
+  if (!state.has_feature_version(2)) {  // A replica of 0.5.0 would ignore the answers.
+    std::erase_if(offers, [](const std::string& offer) { return unescape_path(offer) != offer; });
+  }
   std::set<std::string> uris;
   for (const Host& host : state.get_hosts()) {
     if (host.state == HostState::kOnline) {

@@ -49,6 +49,9 @@ std::optional<Ineligibility> find_ineligibility(const ClusterState& state,
                                                 const HostRequirements& requirements,
                                                 const Host& host);
 
+// Whether a directory of `vm` may be local to `host`, while another machine holds the current disk.
+bool may_boot_other_copy(const ClusterState& state, const Vm& vm, const Host& host);
+
 // Why no host but its own can start the enabled HA VM `vm`, if a missing offer, label or disk is
 // among the reasons. Otherwise empty.
 std::string describe_missing_offer(const ClusterState& state, const Vm& vm);
