@@ -208,7 +208,19 @@ Status check_adopted_xml(const std::string& live_xml, const std::string& stored_
   }
   const DomainSize live = get_domain_size(live_xml);
   const DomainSize stored = get_domain_size(stored_xml);
-  std::vector<std::string> differences = list_changed_disks(stored_xml, extract_devices(live_xml));
+  const pugi::xml_document stored_document = parse_xml(stored_xml);
+  // `virsh dumpxml --migratable` omits the end of a chain that libvirt has read from the images.
+  const DeviceMap stored_devices = index_devices(stored_document);
+  for (const pugi::xml_node disk : list_disks(document)) {
+    pugi::xml_node image = disk;
+    for (pugi::xml_node stored_image = find_device(stored_devices, get_device_key(disk));
+         stored_image.child("backingStore"); stored_image = stored_image.child("backingStore")) {
+      image = image.child("backingStore");
+    }
+    image.remove_child("backingStore");
+  }
+  std::vector<std::string> differences =
+      list_changed_disks(stored_xml, extract_devices(format_node(document.child("domain"))));
   // libvirt rounds the memory up to whole MiB.
   if (live.memory_kib >= stored.memory_kib + 1024 || live.memory_kib < stored.memory_kib ||
       live.vcpus != stored.vcpus) {
@@ -218,7 +230,6 @@ Status check_adopted_xml(const std::string& live_xml, const std::string& stored_
   // libvirt finds a TPM's state by the domain's UUID.
   constexpr const char* kPersistentTpm = "/domain/devices/tpm/backend[@persistent_state='yes']";
   const bool has_tpm = !document.select_nodes(kPersistentTpm).empty();
-  const pugi::xml_document stored_document = parse_xml(stored_xml);
   if (const std::string uuid = get_domain_uuid(live_xml);
       uuid != get_domain_uuid(stored_xml) &&
       (has_tpm ||

@@ -9,21 +9,6 @@
 namespace qfence {
 namespace {
 
-// Returns an empty string for a device that is not followed, or an interface without an address.
-std::string get_device_key(pugi::xml_node device) {
-  const std::string kind = device.name();
-  if (kind == "disk") {
-    return "disk " + get_attribute(device.child("target"), "dev");
-  }
-  if (kind == "controller" && get_attribute(device, "type") == "scsi") {
-    return fmt::format("controller {}", device.attribute("index").as_uint());
-  }
-  std::string address = kind == "interface" ? get_attribute(device.child("mac"), "address") : "";
-  std::ranges::transform(address, address.begin(),
-                         [](unsigned char digit) { return std::tolower(digit); });
-  return address.empty() ? "" : "interface " + address;
-}
-
 bool has_medium(pugi::xml_node disk) { return !identify_source(disk.child("source")).empty(); }
 
 bool has_same_backing_chain(pugi::xml_node stored, pugi::xml_node live, const std::string& vm_name,
@@ -76,21 +61,40 @@ bool has_same_model(pugi::xml_node stored, pugi::xml_node live) {
 }
 
 // Each start gives an interface without an address one of its own.
-void erase_unaddressed_interfaces(const pugi::xml_document& stored, DeviceMap& added_devices,
-                                  DeviceRules rules) {
+void erase_unaddressed_interfaces(const pugi::xml_document& stored, const pugi::xml_document& live,
+                                  DeviceMap& added_devices, DeviceRules rules) {
   for (const pugi::xpath_node& match :
        stored.select_nodes("/domain/devices/interface[not(mac/@address)]")) {
-    const auto first = added_devices.lower_bound("interface");
-    const auto similar = std::find_if(first, added_devices.end(), [&](const auto& entry) {
-      return rules == DeviceRules::kCurrent && has_same_model(match.node(), entry.second);
-    });
-    if (first != added_devices.end()) {
-      added_devices.erase(similar != added_devices.end() ? similar : first);
+    const pugi::xml_node similar =
+        live.child("domain").child("devices").find_child([&](pugi::xml_node device) {
+          const std::string key = get_device_key(device);
+          return rules == DeviceRules::kCurrent && key.starts_with("interface") &&
+                 added_devices.contains(key) && has_same_model(match.node(), device);
+        });
+    if (similar) {
+      added_devices.erase(get_device_key(similar));
+    } else if (const auto first = added_devices.lower_bound("interface");
+               first != added_devices.end()) {
+      added_devices.erase(first);
     }
   }
 }
 
 }  // namespace
+
+std::string get_device_key(pugi::xml_node device) {
+  const std::string kind = device.name();
+  if (kind == "disk") {
+    return "disk " + get_attribute(device.child("target"), "dev");
+  }
+  if (kind == "controller" && get_attribute(device, "type") == "scsi") {
+    return fmt::format("controller {}", device.attribute("index").as_uint());
+  }
+  std::string address = kind == "interface" ? get_attribute(device.child("mac"), "address") : "";
+  std::ranges::transform(address, address.begin(),
+                         [](unsigned char digit) { return std::tolower(digit); });
+  return address.empty() ? "" : "interface " + address;
+}
 
 DeviceMap index_devices(const pugi::xml_document& document) {
   DeviceMap devices;
@@ -179,7 +183,7 @@ std::vector<DeviceChange> compare_devices(const pugi::xml_document& stored,
       changes.push_back(change);
     }
   }
-  erase_unaddressed_interfaces(stored, added_devices, rules);
+  erase_unaddressed_interfaces(stored, live, added_devices, rules);
   // libvirt adds a controller for a SCSI disk by itself, which needs no change of the definition.
   const bool has_new_disk = std::ranges::any_of(
       added_devices, [](const auto& entry) { return entry.first.starts_with("disk"); });

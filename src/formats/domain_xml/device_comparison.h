@@ -16,6 +16,8 @@ enum class DeviceRules { kFeatureVersion1, kCurrent };
 
 using DeviceMap = std::map<std::string, pugi::xml_node>;
 
+// Returns an empty string for a device that is not followed, or an interface without an address.
+std::string get_device_key(pugi::xml_node device);
 // Returns the disks, SCSI controllers and interfaces that have a MAC address. The keys are
 // "disk TARGET", "controller INDEX" and "interface ADDRESS".
 DeviceMap index_devices(const pugi::xml_document& document);

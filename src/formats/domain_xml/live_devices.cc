@@ -358,8 +358,18 @@ std::string extract_devices(const std::string& live_xml, bool has_snapshot_job,
   pugi::xml_node domain = extract.append_child("domain");
   domain.append_copy(live.child("domain").child("name"));
   pugi::xml_node devices = domain.append_child("devices");
-  for (const auto& [key, device] : index_devices(live)) {
-    devices.append_copy(device);
+  // In libvirt's order, which has the interfaces of the start before the hot-plugged ones.
+  const DeviceMap followed_devices = index_devices(live);
+  for (const pugi::xml_node device : live.child("domain").child("devices").children()) {
+    if (find_device(followed_devices, get_device_key(device)) == device) {
+      devices.append_copy(device);
+    }
+  }
+  // A medium that an operator inserts may be a local or temporary file, and must not prevent a
+  // start.
+  for (const pugi::xpath_node& source :
+       devices.select_nodes("disk[@device='cdrom']/source[@file and not(@startupPolicy)]")) {
+    set_attribute(source.node(), "startupPolicy", "optional");
   }
   if (has_snapshot_job) {
     add_snapshot_mirrors(extract);

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "formats/domain_xml/device_history.h"
+#include "libvirt/domain_xml.h"
 
 namespace qfence {
 namespace {
@@ -113,6 +114,45 @@ TEST(LiveDevicesTest, LinkChangeKeepsBridgeOfPendingDefinition) {
           wrap_devices(make_interface("bridge", bridge)),
           extract_devices(wrap_devices(make_interface("bridge", bridge + "<link state='down'/>")))),
       testing::AllOf(HasSubstr("br1"), HasSubstr("down")));
+}
+
+TEST(LiveDevicesTest, StoresHotPluggedInterfaceBesideOneWithoutAddress) {
+  const std::string created =
+      "<interface type='user'><mac address='52:54:00:ff:00:00'/></interface>";
+  EXPECT_THAT(follow_live_xml(wrap_devices("<interface type='user'/>"),
+                              created + make_interface("user", "")),
+              testing::AllOf(HasSubstr("52:54:00:00:00:01"), Not(HasSubstr("52:54:00:ff"))));
+}
+
+TEST(LiveDevicesTest, InsertedMediumIsOptionalAndItsEjectionIsFollowed) {
+  const auto make_drive = [](const std::string& source) {
+    return wrap_devices("<disk type='file' device='cdrom'>" + source +
+                        "<target dev='hda'/><readonly/></disk>");
+  };
+  const std::string empty = make_drive("");
+  const std::string inserted = extract_devices(make_drive("<source file='/root/tools.iso'/>"));
+  const std::string followed = follow_devices(empty, empty, inserted);
+  EXPECT_THAT(followed, HasSubstr(R"(<source file="/root/tools.iso" startupPolicy="optional"/>)"));
+  EXPECT_THAT(follow_devices(followed, followed, extract_devices(empty, false, inserted)),
+              Not(HasSubstr("tools.iso")));
+  const std::string mandatory = make_drive("<source file='/root/tools.iso'/>");
+  EXPECT_EQ(follow_devices(mandatory, mandatory, inserted), mandatory);
+}
+
+TEST(LiveDevicesTest, AdoptionAcceptsChainWhoseTailLibvirtDetected) {
+  const auto make_clone = [](const std::string& tail) {
+    return wrap_devices(
+        make_disk("/overlay", "<backingStore><source file='/clone'/>" + tail + "</backingStore>"));
+  };
+  const std::string live =
+      make_clone("<backingStore><source file='/template'/><backingStore/></backingStore>");
+  const auto has_disk_difference = [&](const std::string& tail) {
+    const Status status = check_adopted_xml(live, make_clone(tail), Epoch(1));
+    return !status && status.error().message.find("disk vda") != std::string::npos;
+  };
+  EXPECT_FALSE(has_disk_difference(""));
+  EXPECT_TRUE(has_disk_difference("<backingStore/>"));
+  EXPECT_TRUE(has_disk_difference("<backingStore><source file='/other'/></backingStore>"));
 }
 
 TEST(LiveDevicesTest, KeepsExpectedImageUntilDiskSwitches) {
