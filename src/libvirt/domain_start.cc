@@ -167,6 +167,10 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
       classify_disk_check(check_top_images(stored_xml, *foreign_disks, options.owner.epoch)));
   QFENCE_RETURN_IF_ERROR(
       classify_disk_check(check_disk_records(stored_xml, options.name, options.owner.epoch)));
+  if (has_persistent_tpm(xml)) {
+    QFENCE_RETURN_IF_ERROR(
+        restore_saved_tpm_state(find_tpm_root(options.pid_directory), get_domain_uuid(xml)));
+  }
   remove_transient_overlays(xml);
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   open_images->clear();

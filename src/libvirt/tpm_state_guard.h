@@ -1,31 +1,42 @@
 #pragma once
 
+// Whatever its persistent_state, libvirt deletes a TPM's directory ROOT/UUID when an incoming
+// migration fails. So it does when another transient domain with that UUID ends or fails to start,
+// as when qfence refuses a second copy. Every function blocks on hung storage.
+
 #include <sys/stat.h>
 
 #include <filesystem>
 #include <string>
 
+#include "base/result.h"
+
 namespace qfence {
 
-// libvirt deletes a TPM's state when a transient domain with its UUID ends or fails to start, as
-// when qfence refuses a second copy. On a shared file system, that is the running guest's state.
+// Keeps the state of a running guest in memory, and in the file ROOT/.qfence-UUID-NAME.
 class TpmStateGuard {
  public:
+  // `directory` is that of swtpm, such as ROOT/UUID/tpm2.
   explicit TpmStateGuard(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // Reads the state, or restores the last one if it is gone. Blocks on hung storage.
+  // Reads and saves the state, or restores the last one if it is gone.
   void check_state();
 
  private:
-  void restore_state() const;
-
   std::filesystem::path directory_;
   std::filesystem::path state_path_;  // Empty until a state has been read.
   struct stat state_status_{};
   std::string state_;
+  std::string saved_state_;
 };
 
 // Calls check_state() once a second until the process ends.
 void start_tpm_state_guard(const std::filesystem::path& directory);
+
+// Returns the ROOT of the libvirtd that owns pid_directory, or an empty path if that is unknown.
+std::filesystem::path find_tpm_root(const std::filesystem::path& pid_directory);
+
+// Replaces a missing state by its saved copy. libvirt would otherwise manufacture a new TPM.
+Status restore_saved_tpm_state(const std::filesystem::path& root, const std::string& uuid);
 
 }  // namespace qfence

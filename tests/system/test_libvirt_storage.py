@@ -110,3 +110,21 @@ def test_tpm_state_survives_a_crash_and_its_emulator_is_fenced(lab, shared_tpm_d
                and vm["host"] != "r1-h1")
     assert get_process_state(emulator_pid) in "XZ"
     assert (state_directory / "marker").exists()
+
+
+def test_start_restores_the_tpm_state_that_a_refused_copy_deleted(lab, shared_tpm_directory):
+    xml, path = create_file_guest(lab, "vm")
+    xml = add_tpm(xml).replace("</devices>", f"</devices><uuid>{'A1' * 16}</uuid>")
+    add_vm(lab, "vm", xml, initial_hosts=["r1"], shutdown_timeout_ms=0)
+    wait_for_state(lab, "vm", "running")
+    (state_path,) = shared_tpm_directory.glob("*/tpm2/*.permall")
+    state = state_path.read_bytes()
+    wait_until(lambda: list(shared_tpm_directory.glob(".qfence-*.permall")))
+    assert lab.run_cli("vm", "disable", "vm", "--wait").returncode == 0
+    # The lab's libvirtd runs no hook, so a missing disk ends the start instead.
+    with pytest.raises(subprocess.CalledProcessError):
+        run_virsh(lab, "r2-h1", "create", "/dev/stdin", xml=xml.replace(str(path), f"{path}.none"))
+    assert not state_path.exists()
+    assert lab.run_cli("vm", "enable", "vm", "--wait").returncode == 0
+    # Most of the file is keys and seeds. A boot changes a few counters.
+    assert sum(old != new for old, new in zip(state, state_path.read_bytes())) < 100

@@ -5,8 +5,6 @@ import signal
 import subprocess
 from contextlib import suppress
 
-import pytest
-
 from journal_guests import JournalGuest, make_nbd_source, serve_nbd_export
 from known_issue import check_promise, mark_known_issue, poll_condition
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
@@ -48,24 +46,6 @@ def test_hook_refuses_a_copy_of_a_vm_that_was_added_while_its_daemon_was_down(st
         add_vm(lab, "db", guest.make_xml(port), initial_hosts=["r1"])
         wait_for_state(lab, "db", "running")
         check_promise(run_hook(lab, host, "copy", guest.make_xml(port)).returncode)
-
-
-@mark_known_issue("a refused copy deletes the TPM state of a VM that is not running")
-def test_refused_copy_keeps_the_tpm_state_of_a_stopped_vm(start_guest_lab):
-    lab = start_guest_lab()
-    xml, path = create_file_guest(lab, "db")
-    xml = xml.replace("</devices>", "<tpm model='tpm-tis'><backend type='emulator' version='2.0'/>"
-                                    f"</tpm></devices><uuid>{'1' * 32}</uuid>")
-    add_vm(lab, "db", xml, initial_hosts=["r1"], max_restart=0, max_relocate=0)
-    wait_for_state(lab, "db", "running")
-    os.kill(*find_pids(lab, "db"), signal.SIGKILL)
-    wait_for_state(lab, "db", "error")
-    wait_until(lambda: not run_virsh(lab, "r1-h1", "list", "--name"))
-    state_path = next(lab.cluster.hypervisor.get_home(lab.hosts["r1-h1"]).rglob("*.permall"))
-    # The lab's libvirtd runs no hook, so a missing disk ends the start instead.
-    with pytest.raises(subprocess.CalledProcessError):
-        run_virsh(lab, "r1-h1", "create", "/dev/stdin", xml=xml.replace(str(path), f"{path}.none"))
-    check_promise(state_path.exists())
 
 
 @mark_known_issue("a hot-plugged export with a higher epoch keeps its VM from starting again")

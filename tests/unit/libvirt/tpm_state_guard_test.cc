@@ -9,17 +9,38 @@ namespace {
 
 TEST(TpmStateGuardTest, RestoresLatestStateAfterItsDirectoryIsDeleted) {
   const std::filesystem::path root = testing::TempDir() + fmt::format("tpm-{}", ::getpid());
-  const std::filesystem::path path = root / "tpm2/tpm2-00.permall";
+  const std::filesystem::path path = root / "uuid/tpm2/tpm2-00.permall";
   std::filesystem::create_directories(path.parent_path());
   TpmStateGuard guard(path.parent_path());
   for (const char* state : {"first", "second"}) {
     ASSERT_TRUE(write_file_atomically(path, state));
     guard.check_state();
   }
-  std::filesystem::remove_all(root);
+  std::filesystem::remove_all(root / "uuid");
   guard.check_state();
   EXPECT_EQ(read_file(path, 100).value_or(""), "second");
   std::filesystem::remove_all(root);
+}
+
+TEST(TpmStateGuardTest, StartRestoresOnlyAMissingStateFromItsSavedCopy) {
+  const std::filesystem::path root = testing::TempDir() + fmt::format("tpm-{}", ::getpid());
+  const std::filesystem::path path = root / "uuid/tpm1.2/tpm-00.permall";
+  std::filesystem::create_directories(path.parent_path());
+  ASSERT_TRUE(write_file_atomically(path, "saved"));
+  TpmStateGuard(path.parent_path()).check_state();
+  ASSERT_TRUE(write_file_atomically(path, "newer"));
+  EXPECT_TRUE(restore_saved_tpm_state(root, "uuid"));
+  EXPECT_EQ(read_file(path, 100).value_or(""), "newer");
+  std::filesystem::remove_all(root / "uuid");
+  EXPECT_TRUE(restore_saved_tpm_state(root, "uuid"));
+  EXPECT_EQ(read_file(path, 100).value_or(""), "saved");
+  EXPECT_TRUE(restore_saved_tpm_state(root, "new"));
+  EXPECT_FALSE(exists(root / "new"));
+  std::filesystem::remove_all(root);
+}
+
+TEST(TpmStateGuardTest, SystemDaemonHasAFixedRoot) {
+  EXPECT_EQ(find_tpm_root("/run/libvirt/qemu"), "/var/lib/libvirt/swtpm");
 }
 
 }  // namespace
