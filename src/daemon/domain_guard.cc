@@ -159,7 +159,8 @@ class DomainGuard {
       const Vm* vm = nullptr;
       if (state) {
         vm = is_earlier ? find_running_original(*state, name, xml)
-                        : state->find_vm(find_original_vm(list_, name, xml));
+                        : state->find_vm(
+                              find_original_vm(list_, name, xml, options_.libvirt_pid_directory));
       }
       if (vm == nullptr) {
         tolerated_pids_.emplace(name, pid);

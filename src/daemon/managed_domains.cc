@@ -17,6 +17,7 @@
 #include "daemon/link_resolver.h"
 #include "formats/domain_xml/active_disks.h"
 #include "images/image_owner.h"
+#include "images/pool_volumes.h"
 
 namespace qfence {
 namespace {
@@ -130,17 +131,39 @@ Result<std::string> read_managed_domains(const std::filesystem::path& path) {
   return list;
 }
 
-// The list and a domain's images. Both have each path also in its canonical form.
+// The list and a domain's images. Both have each volume also as a path, and each path also in its
+// canonical form.
 struct ResolvedClaims {
   std::string list;
   std::vector<WritableDisk> images;
 };
 
-ResolvedClaims resolve_claims(const std::string& managed_domains, const std::string& domain_name,
-                              const std::string& xml) {
-  constexpr Duration kLinkTimeout = 2s;
-  const std::vector<WritableDisk> images = list_disk_images(xml, domain_name, false);
+ResolvedClaims resolve_volumes(const std::string& managed_domains,
+                               const std::vector<WritableDisk>& images,
+                               const std::filesystem::path& pid_directory) {
+  const auto find_path = [&](const WritableDisk& image) {
+    return image.is_volume() ? derive_volume_path(pid_directory, image.identity) : "";
+  };
   ResolvedClaims claims{managed_domains, images};
+  for (const DomainRecord& record : parse_domain_records(managed_domains)) {
+    if (const std::string path = find_path({record.value}); !path.empty()) {
+      claims.list += format_domain_key(record.kind, path) + record.name;
+    }
+  }
+  for (const WritableDisk& image : images) {
+    if (std::string path = find_path(image); !path.empty()) {
+      claims.images.push_back({std::move(path), image.is_shareable, image.role});
+    }
+  }
+  return claims;
+}
+
+ResolvedClaims resolve_claims(const std::string& managed_domains, const std::string& domain_name,
+                              const std::string& xml, const std::filesystem::path& pid_directory) {
+  constexpr Duration kLinkTimeout = 2s;
+  ResolvedClaims claims =
+      resolve_volumes(managed_domains, list_disk_images(xml, domain_name, false), pid_directory);
+  const std::vector<WritableDisk> images = claims.images;
   std::vector<std::string> own_paths;
   std::set<std::filesystem::path> file_names;
   for (const WritableDisk& image : images) {
@@ -152,7 +175,7 @@ ResolvedClaims resolve_claims(const std::string& managed_domains, const std::str
   if (own_paths.empty()) {
     return claims;
   }
-  const std::vector<DomainRecord> records = parse_domain_records(managed_domains);
+  const std::vector<DomainRecord> records = parse_domain_records(claims.list);
   std::vector<std::string> devices;
   std::vector<std::string> similar_paths;
   std::vector<std::string> other_paths;
@@ -206,13 +229,13 @@ std::string encode_managed_domains(const ClusterState& state,
 }
 
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,
-                             const std::string& xml) {
+                             const std::string& xml, const std::filesystem::path& pid_directory) {
   if (std::string name =
           find_claiming_vm(managed_domains, domain_name, list_disk_images(xml, domain_name, false));
       !name.empty()) {
     return name;
   }
-  const auto [list, images] = resolve_claims(managed_domains, domain_name, xml);
+  const auto [list, images] = resolve_claims(managed_domains, domain_name, xml, pid_directory);
   return find_claiming_vm(list, domain_name, images);
 }
 
@@ -270,7 +293,8 @@ Status check_domain_start(const HostRuntimeOptions& options,
     stored_list = read_managed_domains(path);
   }
   QFENCE_RETURN_IF_ERROR(stored_list);
-  const auto [list, images] = resolve_claims(*stored_list, domain_name, xml);
+  const auto [list, images] =
+      resolve_claims(*stored_list, domain_name, xml, options.libvirt_pid_directory);
   std::string vm_name = find_claiming_vm(list, domain_name, images);
   const std::vector<DomainRecord> records = parse_domain_records(list);
   std::string claim;
@@ -287,7 +311,8 @@ Status check_domain_start(const HostRuntimeOptions& options,
                         "If this host has left the cluster, delete {}",
                         domain_name, claim, path.string());
     }
-    vm_name = find_original_vm(read_managed_domains(path).value_or(""), domain_name, xml);
+    vm_name = find_original_vm(read_managed_domains(path).value_or(""), domain_name, xml,
+                               options.libvirt_pid_directory);
   }
   if (vm_name.empty()) {
     return {};

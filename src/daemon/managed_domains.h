@@ -20,9 +20,10 @@ std::string encode_managed_domains(const ClusterState& state,
 std::filesystem::path read_listed_watchdog_directory(const std::filesystem::path& state_directory);
 
 // Returns the VM whose name or writable disk the domain has, or an empty string. Resolves symbolic
-// links, for at most 2 s.
+// links, for at most 2 s, and the volumes of the libvirtd that has pid_directory.
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,
-                             const std::string& xml);
+                             const std::string& xml,
+                             const std::filesystem::path& pid_directory = {});
 
 // For a domain that may have run before the VM was added or changed: returns a running VM whose
 // current disks it writes, or whose name it has without a UUID that tells them apart, or null.

@@ -1,1 +1,3 @@
-qfence_add_library(images qfence_os)
+find_package(pugixml REQUIRED)
+
+qfence_add_library(images qfence_os pugixml::pugixml)

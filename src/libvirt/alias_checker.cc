@@ -11,6 +11,7 @@
 #include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "images/image_owner.h"
+#include "images/pool_volumes.h"
 #include "libvirt/storage_prediction.h"
 
 namespace qfence {
@@ -173,15 +174,19 @@ Status AliasChecker::check_images(const std::vector<WritableDisk>& images) const
   return {};
 }
 
-AliasChecker::PathResolver make_image_resolver(const std::string& uri) {
+AliasChecker::PathResolver make_image_resolver(const LibvirtDriverOptions& options) {
   struct LazyConnection {
     std::once_flag once;
     LibvirtConnection connection;
   };
-  return [uri, shared = std::make_shared<LazyConnection>()](const std::filesystem::path& path) {
+  return [uri = options.uri, pid_directory = options.pid_directory,
+          shared = std::make_shared<LazyConnection>()](const std::filesystem::path& path) {
     const std::string& identity = path.native();
     if (!WritableDisk{identity}.is_volume()) {
       return find_storage_object(path);
+    }
+    if (const std::string derived = derive_volume_path(pid_directory, identity); !derived.empty()) {
+      return find_storage_object(derived);
     }
     std::call_once(shared->once,
                    [&] { shared->connection = open_connection(uri).value_or(nullptr); });

@@ -40,8 +40,8 @@ class AliasChecker {
   std::set<std::string> unanswered_vms_;  // Each has a path that exceeded the timeout.
 };
 
-// Like find_storage_object(), but also resolves the identity of a volume, through libvirtd.
-AliasChecker::PathResolver make_image_resolver(const std::string& uri);
+// Like find_storage_object(), but also resolves the identity of a volume.
+AliasChecker::PathResolver make_image_resolver(const LibvirtDriverOptions& options);
 
 // Returns the disks of the list at `path` that are not those of vm_name. `path` may be empty.
 Result<std::vector<ActiveDisk>> read_foreign_disks(const std::filesystem::path& path,

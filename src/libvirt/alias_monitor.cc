@@ -16,7 +16,7 @@ Status check_new_images(const LibvirtDriverOptions& options,
   QFENCE_RETURN_IF_ERROR(refresh_disk_list(options));
   return read_listed_disks(options).and_then([&](std::vector<ActiveDisk> disks) {
     std::erase_if(disks, std::not_fn(&ActiveDisk::is_active));
-    return AliasChecker(std::move(disks), make_image_resolver(options.uri)).check_images(images);
+    return AliasChecker(std::move(disks), make_image_resolver(options)).check_images(images);
   });
 }
 

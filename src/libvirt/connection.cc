@@ -74,6 +74,14 @@ Result<std::vector<LibvirtDomain>> list_domains(const std::string& uri, unsigned
   return std::vector<LibvirtDomain>(domains, domains + domain_count);
 }
 
+LibvirtPool find_pool(const LibvirtConnection& connection, const std::string& name) {
+  return LibvirtPool(virStoragePoolLookupByName(connection.get(), name.c_str()));
+}
+
+LibvirtVolume find_volume(const LibvirtPool& pool, const std::string& name) {
+  return LibvirtVolume(virStorageVolLookupByName(pool.get(), name.c_str()));
+}
+
 Result<std::string> read_domain_xml(const LibvirtDomain& domain, unsigned int flags) {
   const MallocPointer<char> xml(virDomainGetXMLDesc(domain.get(), flags), std::free);
   if (!xml) {

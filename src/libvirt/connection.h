@@ -17,10 +17,14 @@ namespace qfence {
 struct LibvirtDeleter {
   void operator()(virConnect* connection) const { virConnectClose(connection); }
   void operator()(virDomain* domain) const { virDomainFree(domain); }
+  void operator()(virStoragePool* pool) const { virStoragePoolFree(pool); }
+  void operator()(virStorageVol* volume) const { virStorageVolFree(volume); }
 };
 using LibvirtConnection = std::unique_ptr<virConnect, LibvirtDeleter>;
 // Keeps its connection open.
 using LibvirtDomain = std::unique_ptr<virDomain, LibvirtDeleter>;
+using LibvirtPool = std::unique_ptr<virStoragePool, LibvirtDeleter>;
+using LibvirtVolume = std::unique_ptr<virStorageVol, LibvirtDeleter>;
 
 // Returns "cannot <operation>: <this thread's last libvirt error>", with kNotFound if the domain
 // does not exist, and kUnknownOutcome if libvirtd could not be reached.
@@ -34,6 +38,10 @@ Result<LibvirtConnection> open_connection(const std::string& uri);
 Result<LibvirtDomain> find_domain(const std::string& uri, const std::string& name);
 Result<LibvirtDomain> create_paused_domain(const std::string& uri, const std::string& xml);
 Result<std::vector<LibvirtDomain>> list_domains(const std::string& uri, unsigned int flags);
+
+// These return null after any failure, and for a null argument.
+LibvirtPool find_pool(const LibvirtConnection& connection, const std::string& name);
+LibvirtVolume find_volume(const LibvirtPool& pool, const std::string& name);
 
 Result<std::string> read_domain_xml(const LibvirtDomain& domain, unsigned int flags = 0);
 

@@ -12,6 +12,7 @@
 #include "libvirt/domain_processes.h"
 #include "libvirt/firmware_state.h"
 #include "libvirt/image_locks.h"
+#include "libvirt/pool_refresh.h"
 #include "libvirt/running_disks.h"
 #include "libvirt/top_image.h"
 #include "libvirt/tpm_state_guard.h"
@@ -154,10 +155,11 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   control.send_attribute(guest_attribute::kLaunchProgress, "waiting for libvirtd");
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
   control.send_attribute(guest_attribute::kLaunchProgress, "checking the disks");
+  refresh_incomplete_pools(options, xml);
   const Result<std::vector<ActiveDisk>> foreign_disks =
       read_foreign_disks(options.active_disks_path, options.name);
   QFENCE_RETURN_IF_ERROR(foreign_disks);
-  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options.uri));
+  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options));
   // Even a paused QEMU can write an image's metadata.
   QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(xml)));
   // Until the NFS server has expired a dead host, listing a directory can block (image_locks.cc).
@@ -206,7 +208,7 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   const Result<std::vector<ActiveDisk>> foreign_disks =
       read_foreign_disks(options.active_disks_path, options.name);
   QFENCE_RETURN_IF_ERROR(foreign_disks);
-  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options.uri));
+  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options));
   Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml, alias_checker);
   QFENCE_RETURN_IF_ERROR(processes);
   QFENCE_RETURN_IF_ERROR(secure_running_disks(*domain, *xml));
@@ -220,8 +222,10 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   return attach_processes(std::move(*processes), control);
 }
 
-Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                               const std::string& stored_xml) {
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  refresh_incomplete_pools(options, stored_xml);
   std::string address = options.standby_uri;
   for (const std::string& storage_address : options.owner.storage_addresses) {
     address += kMigrationAddressSeparator + storage_address;

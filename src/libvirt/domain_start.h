@@ -25,7 +25,8 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
                              const std::string& launch_xml);
 
 // Reports "standby", and waits for the paused domain that the source's migration creates.
-Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control);
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                               const std::string& stored_xml);
 
 // Separates the libvirt URI and the storage addresses in a standby's migration address.
 constexpr char kMigrationAddressSeparator = '|';

@@ -65,7 +65,7 @@ Status check_unprotected_targets(const SupervisedDomain& domain, std::vector<Job
   const LibvirtDriverOptions& options = domain.get_options();
   const auto check_listed_disks = [&] {
     return read_listed_disks(options).and_then([&](const std::vector<ActiveDisk>& disks) {
-      return check_job_targets(targets, disks, make_image_resolver(options.uri));
+      return check_job_targets(targets, disks, make_image_resolver(options));
     });
   };
   Status status = check_listed_disks();

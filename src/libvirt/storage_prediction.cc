@@ -5,6 +5,7 @@
 #include <pugixml.hpp>
 
 #include "formats/domain_xml/disk_elements.h"
+#include "images/pool_volumes.h"
 #include "libvirt/firmware_state.h"
 #include "watchdog/transport/storage_transport.h"
 
@@ -12,14 +13,8 @@ namespace qfence {
 
 // libvirt fails on a null handle.
 std::string find_volume_path(const LibvirtConnection& connection, const std::string& identity) {
-  const std::string name = identity.substr(identity.find(':') + 1);
-  const std::size_t slash_index = name.find('/');
-  const std::unique_ptr<virStoragePool, decltype(&virStoragePoolFree)> pool(
-      virStoragePoolLookupByName(connection.get(), name.substr(0, slash_index).c_str()),
-      virStoragePoolFree);
-  const std::unique_ptr<virStorageVol, decltype(&virStorageVolFree)> volume(
-      virStorageVolLookupByName(pool.get(), name.substr(slash_index + 1).c_str()),
-      virStorageVolFree);
+  const auto [pool_name, name] = parse_volume_identity(identity);
+  const LibvirtVolume volume = find_volume(find_pool(connection, pool_name), name);
   const std::unique_ptr<char, decltype(&std::free)> path(virStorageVolGetPath(volume.get()),
                                                          std::free);
   return path && *path == '/' ? path.get() : "";
