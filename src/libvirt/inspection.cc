@@ -19,27 +19,35 @@ bool is_managed_domain(const LibvirtDomain& domain, const std::string& xml) {
          (virDomainIsPersistent(domain.get()) != 1 || has_removed_definition(domain));
 }
 
-// A start numbers the images without gaps, and each chain from the top down. If a snapshot or block
-// job has changed that, the result has a revision that outdates each earlier XML of the domain.
-std::string record_unmanaged_switches(const std::string& xml, const std::string& live_xml) {
-  const pugi::xml_document live = parse_xml(live_xml);
+// A start numbers the images without gaps, and each chain from the top down.
+bool has_switched_images(const pugi::xml_document& live) {
   unsigned int image_count = 0;
   unsigned int max_index = 0;
   bool has_new_overlay = false;
   for (const pugi::xml_node disk : list_disks(live)) {
     const unsigned int top_index = disk.child("source").attribute("index").as_uint();
-    image_count += list_chain_images(disk).size();
-    if (is_writable(disk) && !disk.child("transient")) {
-      max_index = std::max(max_index, top_index);
-      has_new_overlay |=
-          disk.child("backingStore").attribute("index").as_uint(top_index) < top_index;
+    image_count += top_index == 0 ? 0 : list_chain_images(disk).size();
+    max_index = std::max(max_index, top_index);
+    for (const pugi::xml_node image : list_backing_images(disk)) {
+      const unsigned int index = image.attribute("index").as_uint(top_index);
+      max_index = std::max(max_index, index);
+      has_new_overlay |= index < top_index && !disk.child("transient");
     }
   }
+  return max_index > image_count || has_new_overlay;
+}
+
+// The result has a revision that outdates each earlier XML of the domain, if the cluster has
+// released the domain after a change of its devices, or its images have changed since its start.
+std::string record_unmanaged_switches(const std::string& xml, const std::string& live_xml) {
+  // The cluster's last revision can exceed the one that the release has recorded.
+  constexpr int kRevisionIncrement = 1000;
   pugi::xml_document document;
-  if ((max_index <= image_count && !has_new_overlay) || !parse_domain(xml, document)) {
+  if (!parse_domain(xml, document) ||
+      (format_revisions(xml).empty() && !has_switched_images(parse_xml(live_xml)))) {
     return xml;
   }
-  for (unsigned int index = 0; index < max_index; ++index) {
+  for (int index = 0; index < kRevisionIncrement; ++index) {
     raise_revision(document, document, false, DeviceRules::kCurrent);
   }
   return format_node(document.child("domain"));

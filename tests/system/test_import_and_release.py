@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import tomllib
 
 import pytest
 
@@ -60,6 +61,30 @@ def test_vm_starts_although_libvirt_has_saved_its_removed_definition_again(lab):
     assert result.returncode == 0, result.stderr
     assert lab.get_vms()["db"]["host"] == "r1-h1"
     assert "db" not in run_virsh(lab, "r1-h1", "list --all --persistent --name")
+
+
+@pytest.mark.parametrize("is_restarted_unmanaged", [False, True])
+def test_export_from_before_a_release_and_a_block_commit_is_refused(lab, is_restarted_unmanaged):
+    xml, path = create_file_guest(lab, "db")
+    medium = create_file_guest(lab, "medium")[1]
+    add_vm(lab, "db", xml.replace("<devices>", f"""<devices><disk type='file' device='cdrom'>
+        <source file='{medium}'/><target dev='hda' bus='ide'/></disk>"""),
+           initial_hosts=["r1"], shutdown_timeout_ms=0)
+    wait_for_state(lab, "db", "running")
+    run_virsh(lab, "r1-h1", "snapshot-create-as db --disk-only --no-metadata --diskspec "
+              f"vda,file={path}.overlay")
+    wait_until(lambda: f"{path}.overlay" in lab.run_cli("vm", "export").stdout)
+    assert lab.run_cli("vm", "restart", "db", "--wait").returncode == 0
+    old_xml = tomllib.loads(lab.run_cli("vm", "export").stdout)["vms"][0]["libvirt_xml"]
+    assert lab.run_cli("vm", "release", "db", "--wait").returncode == 0
+    run_virsh(lab, "r1-h1", "blockcommit db vda --active --pivot --wait")
+    if is_restarted_unmanaged:
+        run_virsh(lab, "r1-h1", "destroy db; start db")
+    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+
+    refusal = lab.send_request("POST", "/v1/vms/apply", {
+        "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": old_xml}]})
+    assert "writes would be lost" in refusal.parse_body().get("error", {}).get("message", "")
 
 
 def test_released_guest_can_be_adopted_again_and_outlives_the_watchdog(lab):
