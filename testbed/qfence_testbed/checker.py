@@ -12,6 +12,7 @@ from qfence_lab.evidence import NS_PER_MS, NS_PER_S, Evidence
 from qfence_lab.json_lines import parse_rows
 from qfence_lab.schema import Table
 
+from .options import Options
 from .records import FAILED_READ_FLAG
 
 RECOVERY_LIMIT_S = 120
@@ -89,7 +90,10 @@ class Run:
     def find_late_recoveries(self) -> Iterator[str]:
         for row in self.interruptions:
             if row["next_write_s"] > RECOVERY_LIMIT_S:
-                is_lock_cause = row["next_write_s"] - row.get("lock_wait_s", 0) <= RECOVERY_LIMIT_S
+                # The manual promises two minutes with a shorter lease than the server's default.
+                is_lock_cause = (
+                    self._get_nfs_lease_s() >= Options.nfs_lease_s
+                    and row["next_write_s"] - row.get("lock_wait_s", 0) <= RECOVERY_LIMIT_S)
                 yield (f"{row['vm']}: next_write_s={row['next_write_s']}, counted from "
                        f"{row['counted_from']}"
                        + "; late only through the NFS server's lease" * is_lock_cause)
@@ -137,11 +141,13 @@ class Run:
                         row["lock_wait_s"] = wait_s
                     yield row
 
+    def _get_nfs_lease_s(self) -> int:
+        return int(self.evidence.inventory.get("options", {}).get("nfs_lease_s", 0))
+
     def _measure_lock_wait_s(self, vm: str, previous: Write, write: Write) -> float:
         """Returns for how long starts found the image locked, within one lease of the NFS server
         after `previous`. Only the hosts' event logs have the reasons."""
-        lease_s = self.evidence.inventory.get("options", {}).get("nfs_lease_s", 0)
-        end_ns = min(write.time_ns, previous.time_ns + lease_s * NS_PER_S)
+        end_ns = min(write.time_ns, previous.time_ns + self._get_nfs_lease_s() * NS_PER_S)
         revisions = {row["revision"] for path in self.evidence.directory.glob("work/*-events.jsonl")
                      for row in parse_rows(path.read_bytes()) if row.get("vm") == vm
                      and row.get("reason", "").startswith("another process holds the lock")}

@@ -23,7 +23,6 @@ _DAEMON_RESTART_LIMIT_S = 15  # From a daemon's crash until `systemctl is-active
 _REPORT_DELAY_NS = 20 * NS_PER_S
 # A guest's state is a committed report, so after a lost majority it follows the election.
 _FIRST_COMMIT_NS = 2 * NS_PER_S
-_EVENT_DELAY_NS = NS_PER_S // 2  # An election's row can arrive after the term's first answer.
 _RESUME_LIMIT_S = 15  # From the end of the faults that paused a VM to its next write.
 _DOWNTIME_ERROR_S = 15  # A report counts from the last renewal, and the storage from a write.
 
@@ -262,7 +261,7 @@ class CampaignRun(Run):
 
     def _precedes_first_commit(self, time_ns: int) -> bool:
         """Whether `time_ns` is in the first 2 s of a term that ended the lack of a majority."""
-        return any(-_EVENT_DELAY_NS <= time_ns - row["time_ns"] < _FIRST_COMMIT_NS
+        return any(0 <= time_ns - row["time_ns"] < _FIRST_COMMIT_NS
                    and self._may_lack_majority(row["host"], row["time_ns"] - 5 * NS_PER_S)
                    for row in self.evidence.get_host_events("elected"))
 
