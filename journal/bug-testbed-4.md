@@ -11,4 +11,6 @@ The journal of the failed run shows a killed probe in each of those intervals. W
 
 **Cost.** Where a probe takes over 0.2 s of CPU time, a change of the offers or a hung libvirtd is noticed later. Other hosts are unaffected.
 
+Run side by side at a load average of about 30, the old code needed 73 to 96 s for the first launches and missed P3 (126 s); the new code needed 45 to 51 s, and recovered in 103 s.
+
 **Test.** `HypervisorProbeTest`; both `ExpensiveProbes` cases failed before the fix.
