@@ -51,7 +51,9 @@ bool compare_fleets(const ExperimentOptions& options, int percent, bool is_irreg
   fmt::print("{:6} {:9} {:3}%", are_both_scarce ? "both" : "one",
              is_irregular ? "irregular" : "2^n", percent);
   bool is_sufficient = true;
+  bool meets_target = true;
   for (const auto& [priority, bound] : comparison.bounds) {
+    meets_target &= comparison.placed[priority] >= bound * kRequiredRatio;
     fmt::print("  {}/{}", comparison.placed[priority], bound);
     is_sufficient &=
         comparison.placed[priority] >= bound * (is_irregular && are_both_scarce && percent >= 99 &&
@@ -61,6 +63,10 @@ bool compare_fleets(const ExperimentOptions& options, int percent, bool is_irreg
   }
   fmt::print("  {}/{}  {:.1f}%\n", comparison.optimal_fleet_count, options.fleet_count,
              100 * comparison.worst_ratio);
+  if (is_sufficient && !meets_target) {
+    fmt::print("known issue: the lowest priority gets less than {}% of the bound\n",
+               100 * kRequiredRatio);
+  }
   return is_sufficient;
 }
 

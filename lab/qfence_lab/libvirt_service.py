@@ -15,6 +15,7 @@ from pathlib import Path
 from .processes import adopt_orphans, get_program_path, read_proc_file, send_signal
 
 LIBVIRTD = "/usr/sbin/libvirtd"
+CRASH_MESSAGE = "libvirtd crashed with signal"
 _PR_SET_PDEATHSIG = 1
 _NOBODY_ID = 65534
 _RESTART_SIGNALS = (signal.SIGKILL, signal.SIGSEGV, signal.SIGABRT, signal.SIGBUS)
@@ -58,6 +59,8 @@ def run_service(home: Path) -> None:
                 while (result := os.wait())[0] != libvirtd.pid:
                     pass
                 status = result[1]
+                if os.WIFSIGNALED(status) and os.WTERMSIG(status) != signal.SIGKILL:
+                    print(CRASH_MESSAGE, os.WTERMSIG(status), file=sys.stderr, flush=True)
         finally:
             signal.signal(signal.SIGTERM, signal.SIG_IGN)
             _kill_descendants()

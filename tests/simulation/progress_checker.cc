@@ -8,6 +8,8 @@ namespace {
 
 // For one move of a series: a transfer of 3 s, and the drain time of 10 s if it fails.
 constexpr Duration kMoveLimit = 20s;
+// From the end of one migration to the beginning of a queued one.
+constexpr Duration kQueueDelayLimit = 2s;
 
 bool fits_on_some_host(const ClusterState& state, const Vm& vm) {
   return std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
@@ -116,13 +118,34 @@ bool is_settled(const ClusterState& state, const Vm& vm, const WriteChecker& wri
          (is_unplaced && is_named_by_rule(state, vm));
 }
 
+// True if a queued migration could begin without exceeding the limits that the operator has set.
+bool has_idle_migration(const ClusterState& state) {
+  std::map<HostId, std::size_t> counts;
+  std::size_t total_count = 0;
+  for (const Vm& vm : state.get_vms()) {
+    if (vm.state == VmState::kMigrating && vm.migration_phase != MigrationPhase::kQueued) {
+      ++counts[vm.host];
+      ++total_count;
+    }
+  }
+  const cluster_pb::Settings& settings = state.get_settings();
+  return total_count < std::max(1U, settings.max_migrations_per_cluster()) &&
+         std::ranges::any_of(
+             state.get_vms(),
+             [&](const Vm& vm) {
+               return vm.migration_phase == MigrationPhase::kQueued &&
+                      counts[vm.host] < settings.max_migrations_per_host();
+             });
+}
+
 // Tells a rebalancing or a queue of migrations, which move one VM after the other, from a VM that
 // does not settle.
 class MoveTracker {
  public:
   // True if each unsettled VM began such a move within kMoveLimit, or writes while it waits in a
-  // queue that has become shorter within kMoveLimit.
-  bool has_only_serial_moves(SimulatedCluster& cluster) {
+  // queue that has become shorter within kMoveLimit. A queue that was ever idle while the hosts
+  // were operational might have ended in time, so it gets no more.
+  bool has_only_serial_moves(SimulatedCluster& cluster, bool are_hosts_operational) {
     const ClusterState& state = cluster.get_state();
     const Environment& environment = cluster.get_environment();
     const TrueTime now = environment.get_time();
@@ -136,12 +159,16 @@ class MoveTracker {
     if (queued_count < std::exchange(queued_count_, queued_count)) {
       queue_deadline_ = now + kMoveLimit;
     }
+    if (!busy_time_ || !are_hosts_operational || !has_idle_migration(state)) {
+      busy_time_ = now;
+    }
+    was_queue_idle_ |= now > *busy_time_ + kQueueDelayLimit;
     bool has_other_cause = false;
     for (const Vm& vm : state.get_vms()) {
       Move& move = moves_[vm.id];
       if (is_queued(vm)) {
         move = {now + kMoveLimit, true};
-        has_other_cause |= now > queue_deadline_ ||
+        has_other_cause |= was_queue_idle_ || now > queue_deadline_ ||
                            environment.writes.find_active_writer(vm.get_name()) == nullptr;
       } else if (is_settled(state, vm, environment.writes)) {
         move = {now + kMoveLimit, false};
@@ -149,7 +176,8 @@ class MoveTracker {
         const bool is_aborted = vm.cause == VmCause::kMigrationAborted;
         has_other_cause |= now > move.deadline ||
                            !((is_rebalancing && (is_aborted || vm.cause == VmCause::kRebalanced)) ||
-                             (move.was_queued && (is_aborted || vm.cause == VmCause::kMigrated)));
+                             (move.was_queued && !was_queue_idle_ &&
+                              (is_aborted || vm.cause == VmCause::kMigrated)));
       }
     }
     return !has_other_cause;
@@ -164,6 +192,8 @@ class MoveTracker {
   std::map<VmId, Move> moves_;
   std::ptrdiff_t queued_count_ = 0;
   TrueTime queue_deadline_{};
+  std::optional<TrueTime> busy_time_;  // When no queued migration last could have begun.
+  bool was_queue_idle_ = false;
 };
 
 }  // namespace
@@ -187,7 +217,8 @@ void settle_cluster(SimulatedCluster& cluster, const HostSet& lost_hosts, std::s
   std::string problem;
   for (Duration elapsed{}; elapsed <= rebalancing_limit; elapsed += 1s) {
     problem = repair_hosts(cluster, lost_hosts);
-    const bool may_continue = tracker.has_only_serial_moves(cluster) && problem.empty();
+    const bool may_continue =
+        tracker.has_only_serial_moves(cluster, problem.empty()) && problem.empty();
     if (problem.empty()) {
       problem = find_unsettled_vm(cluster);
     }

@@ -192,6 +192,7 @@ class RandomRun {
     const HostSet lost_set = make_host_set(lost);
     const ClusterState before = cluster_.get_state();
     const std::size_t kind = random.draw_index(4);
+    submit_pending_requests(voters);
     environment_.trace_event("LOSE hosts {}, kind {}", lost, kind);
     if (kind == 0) {
       cluster_.partition_hosts(lost);
@@ -218,9 +219,22 @@ class RandomRun {
     for (const Host& host : cluster_.get_state().get_hosts()) {
       // A delayed request may have added the host meanwhile.
       const Host* previous = before.find_host(host.id);
-      QFENCE_REQUIRE(previous == nullptr || lost_set[host.id.get_value()] ||
-                         host.incarnation == previous->incarnation,
+      QFENCE_REQUIRE(lost_set[host.id.get_value()] ||
+                         (previous != nullptr ? host.incarnation == previous->incarnation
+                                              : host.incarnation <= Incarnation(1)),
                      "cascade: healthy host {} was fenced", host.id);
+    }
+  }
+
+  // The loss interrupts these. Unlike a random request, none changes the hosts that must survive.
+  void submit_pending_requests(const std::vector<HostId>& voters) {
+    std::size_t index = 0;
+    for (const Vm& vm : cluster_.get_state().get_vms()) {
+      if (index < voters.size()) {
+        cluster_pb::Command command;
+        command.mutable_enable_vm()->set_vm(vm.get_name());
+        cluster_.submit_change(voters[index++], command);
+      }
     }
   }
 

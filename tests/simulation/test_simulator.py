@@ -18,6 +18,7 @@ RARELY_CAUGHT_MUTANTS = {
     "lease_deadline_from_acknowledgement",
     "lease_grant_before_catch_up",
     "node_retry_after_snapshot",
+    "placement_begins_one_queued_migration",
     "raft_cold_start_with_bare_majority",
     "raft_commit_old_term_by_count",
     "raft_count_empty_disk",

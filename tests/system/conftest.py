@@ -20,12 +20,14 @@ import itertools
 import shutil
 import socket
 import time
+import warnings
 from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 
 from direct_cluster import open_direct_cluster
 from qfence_lab.console import Console
+from qfence_lab.libvirt_service import CRASH_MESSAGE
 from qfence_lab.limits import count_cores
 from qfence_lab.live import LiveLab
 from qfence_lab.runner import run_scenario
@@ -58,6 +60,10 @@ def assert_verdicts(evidence, expected_violations=()):
                   if promise["violations"]}
     assert set(violations) == set(expected_violations), f"{evidence.directory}: {violations}"
     assert not evidence.summary["unexpected_exits"]
+    # No failure, because libvirtd has also crashed in its own handling of block jobs.
+    for path in evidence.directory.glob("work/cluster/hosts/*/libvirtd.log"):
+        if CRASH_MESSAGE.encode() in path.read_bytes():
+            warnings.warn(f"libvirtd crashed on {path.parent.name}", RuntimeWarning)
 
 
 @contextmanager

@@ -127,7 +127,7 @@ def test_block_copy_does_not_overwrite_the_disk_of_another_vm(lab, has_lock):
     with suppress(subprocess.CalledProcessError):
         run_virsh(lab, "r2-h1", "blockcopy", "web", "vda", create_link(path), "--reuse-external",
                   "--format", "raw")
-    assert not poll_condition(lambda: path.read_bytes() != content, 3)
+    assert not poll_condition(lambda: path.read_bytes() != content, 5)
     wait_until(lambda: (vm := lab.get_vms()["web"])["state"] == "running"
                and (vm["epoch"] == epoch) == has_lock)
 

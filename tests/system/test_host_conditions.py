@@ -99,6 +99,23 @@ def test_host_that_missed_the_arm_is_recovered_only_once_confirmed_off(start_lab
     assert all(instances[name][0].close_ns > crash["begin_ns"] for name in isolated_vms)
 
 
+def test_host_that_missed_the_disarm_pauses_and_resumes_its_vms(start_lab):
+    lab = start_lab(make_small_fleet())
+    isolated = list_followers(lab)[0]
+    lab.inject("partition", hosts=[isolated])
+    assert lab.inject("disarm")["result"] == "ok"
+    time.sleep(1.5 * LEASE_S)
+    assert get_arming(lab)["unconfirmed_hosts"] == [isolated]
+
+    lab.inject("heal")
+    wait_until(lambda: not get_arming(lab)["unconfirmed_hosts"])
+    change_arming(lab, "arm")
+    evidence = lab.stop()
+    for event in ("frozen", "thawed"):
+        assert [row["host"] for row in evidence.get_host_events(event)] == [isolated]
+    assert not evidence.get_fenced_hosts() and not evidence.get_interrupted_vms()
+
+
 def test_host_that_missed_the_disarm_fences_itself_and_rejoins_after_the_arm(start_lab):
     lab = start_lab(make_small_fleet(on_lease_loss="kill"))
     isolated = list_followers(lab)[0]

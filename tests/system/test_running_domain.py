@@ -209,7 +209,8 @@ def test_hook_refuses_second_copy_while_daemon_is_down_and_no_other_domain(lab):
     assert run_hook(lab, "r2-h1", "db", xml, "absent.toml").returncode == 0
     lab.inject("restart", hosts=["r2"])
     assert run_hook(lab, "r1-h1", "db", xml).returncode == 0, "its supervisor may start it"
-    assert lab.send_request("POST", "/v1/vms/db/disable", via="r1-h1").is_ok
+    wait_until(lambda: lab.send_request("GET", "/readyz", via="r2-h1").is_ok)
+    assert lab.send_request("POST", "/v1/vms/db/disable", via="r2-h1").is_ok
     wait_until(lambda: run_hook(lab, "r2-h1", "db", xml).returncode == 0)
 
 

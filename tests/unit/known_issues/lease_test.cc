@@ -39,5 +39,23 @@ TEST(LeaseKnownIssueTest, HostThatCrashesInAToleratedBlackoutIsFencedAfterOneLea
                     "the grace period after a blackout postpones the fence of a crashed host");
 }
 
+TEST(LeaseKnownIssueTest, VmOfAHostThatMissesAColdStartRunsAgainWithin25Seconds) {
+  RunningCluster cluster({.pauses_on_lease_loss = true});
+  const HostId missing_host = cluster.find_follower();
+  for (const HostId host : make_host_range(1, 5)) {
+    cluster.get_host(host).cut_power();
+  }
+  const TrueTime failure_time = cluster.get_time();
+  cluster.advance_time(1500ms);
+  for (const HostId host : make_host_range(1, 5)) {
+    if (host != missing_host) {
+      cluster.get_host(host).start_processes();
+    }
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_writers(missing_host).size() > 1; }, 38s));
+  CHECK_KNOWN_ISSUE(cluster.get_time() - failure_time < 24500ms,
+                    "the grace period after a cold start postpones the fence of a missing host");
+}
+
 }  // namespace
 }  // namespace qfence

@@ -276,7 +276,8 @@ TEST_P(LeaseToleranceTest, RevokesNothingWhileDisarmed) {
   cluster.disarm_hosts(false);
   cluster.advance_time(1s);
   EXPECT_THAT(cluster.find_disturbed_hosts(), IsEmpty());
-  cluster.advance_time(3s);
+  // The voters may retract their reports for one grant period, which exceeds 2 s at a 45 s lease.
+  cluster.advance_time(get_lease() == 8s ? 1s : 1500ms);
   EXPECT_TRUE(cluster.get_host(kFailedHost).fence_time);
 }
 

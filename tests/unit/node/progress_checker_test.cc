@@ -32,6 +32,14 @@ TEST_F(ProgressCheckerTest, AcceptsAQueueOfMigrationsThatAdvances) {
   EXPECT_GT(cluster.get_time() - start_time, kP3Limit);
 }
 
+TEST_F(ProgressCheckerTest, RejectsAQueueOfMigrationsThatAdvancesBelowItsLimit) {
+  set_enabled_mutant("placement_begins_one_queued_migration");
+  cluster.commit_change(
+      HostId(1), parse_command("update_settings { settings { max_migrations_per_cluster: 8 } }"));
+  EXPECT_ANY_THROW(settle_cluster(cluster, {}, "the request"));
+  set_enabled_mutant("");
+}
+
 TEST_F(ProgressCheckerTest, RejectsAQueueOfMigrationsThatStallsForHalfAMinute) {
   for (const Duration delay : {130s, 160s}) {
     cluster.get_environment().scheduler.schedule_task(delay, [this] {
