@@ -7,5 +7,6 @@
 - **Cost:** An export on another server cannot have the name of a block service disk. Needs feature version 2.
 - **Test:** `ExportWithServerConflictsOnlyWithTheBlockService` in tests/unit/state/followed_disks_test.cc.
 
-Of two such VMs that 0.5.0 stored, the one that names the shard has a `problem`, and does not start again. A running one is not stopped.
+Of two such VMs that 0.5.0 stored, the one that names the shard has a `problem`, and does not start again. A running one is not stopped: both guests wrote that disk before the upgrade, perhaps on purpose, nothing tells which one owns it, and an upgrade must stop no VM.
+`StateKnownIssueTest.UpgradeEndsOneOfTwoWritersOfAnExport` is expected to fail.
 Tests: `StoredVmsThatShareAnExportHaveAProblem` and `ContestedExportIsRefusedOnlyOnAShard`.

@@ -11,3 +11,5 @@
 **What remains.** A logical unit has no room for that record, and its keys identify no ancestry. There the operator passes the first restore's id to `--take-over-from`. The same holds if 0.5.0 made the first restore. Such a claim equals that of an unrelated, running cluster, whose guests a takeover would kill, so waiting for the operator is the safe answer.
 
 **Tests.** `RestoreReplacesOnlyEarlierRestoresOfItsCluster` in `tests/unit/storage`, and `test_second_restore_takes_over_storage_that_is_mounted_late`.
+
+**Still open,** and expected to fail: `ClaimTest.SecondRestoreReplacesOneThatAnEarlierReleaseMade`.

@@ -67,9 +67,9 @@ bool is_shared_tree(const MountTypes& mounts, const std::filesystem::path& direc
 }
 
 // Needs no query, so it also covers the directories of VMs that are added later.
-std::set<std::filesystem::path> list_shared_mounts(const MountTypes& mounts) {
+std::set<std::string> list_shared_mounts(const MountTypes& mounts) {
   static const std::set<std::filesystem::path> system_directories = {"dev", "proc", "run", "sys"};
-  std::set<std::filesystem::path> paths;
+  std::set<std::string> paths;
   for (const auto& [path, type] : mounts) {
     if (is_shared_tree(mounts, path) &&
         !system_directories.contains(*path.relative_path().begin())) {
@@ -197,7 +197,8 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
   fmt::print("{0}\n{0} {1}\n", offer_kind::kBootId,
              read_first_value<std::string>("/proc/sys/kernel/random/boot_id"));
   const MountTypes mounts = read_mount_types();
-  std::set<std::filesystem::path> shared_roots = list_shared_mounts(mounts);
+  // The cluster compares text, so "/a//b" is another entry than "/a/b".
+  std::set<std::string> shared_roots = list_shared_mounts(mounts);
   std::size_t answer_count = 0;
   for (const std::string& query : queries) {
     const std::string_view kind = get_offer_kind(query);
@@ -223,8 +224,8 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
       fmt::print("{}{}\n", prefix, query);
     }
   }
-  for (const std::filesystem::path& root : shared_roots) {
-    fmt::print("{}{} {}\n", kSharedOfferPrefix, offer_kind::kDirectory, escape_path(root.native()));
+  for (const std::string& root : shared_roots) {
+    fmt::print("{}{} {}\n", kSharedOfferPrefix, offer_kind::kDirectory, escape_path(root));
   }
 }
 

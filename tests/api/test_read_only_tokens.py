@@ -36,6 +36,28 @@ def test_secrets_are_redacted_and_a_redacted_export_erases_none(start_model_api)
     assert stored["etag"] != redacted["etag"]
 
 
+def test_qemu_arguments_without_a_prefix_are_redacted(start_model_api):
+    api = start_model_api()
+    xml = f"""<domain><commandline xmlns='http://libvirt.org/schemas/domain/qemu/1.0'>
+        <env name='CHAP' value='{SECRET}'/></commandline></domain>"""
+    assert api.send_request("POST", "/v1/vms", {"name": "db", "memory_mib": 1, "vcpus": 1,
+                                                "libvirt_xml": xml})[0] == 200
+    response = send_read(api, "/v1/vms/db", api.read_only_token)
+    assert response.status == 200 and SECRET.encode() not in response.read()
+
+
+def test_audit_record_of_a_disk_conflict_has_no_url_query(start_model_api):
+    api = start_model_api()
+    xml = f"""<domain><devices><disk type='network'><driver cache='none'/><target dev='vda'/>
+        <source protocol='http' name='/image?sig={SECRET}'><host name='127.0.0.1'/></source>
+        </disk></devices></domain>"""
+    for name, status in (("db", 200), ("web", 409)):
+        assert api.send_request("POST", "/v1/vms", {"name": name, "memory_mib": 1, "vcpus": 1,
+                                                    "libvirt_xml": xml})[0] == status
+    error = json.load(send_read(api, "/v1/audit", api.read_only_token))["records"][0]["error"]
+    assert "/image?qfence-redacted-secret is also writable" in error and SECRET not in error
+
+
 def test_stalled_requests_leave_connections_for_the_admin(start_model_api):
     api = start_model_api(max_connections=8)
     connections = [api.open_connection() for _ in range(8)]

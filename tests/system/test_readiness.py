@@ -12,6 +12,14 @@ from qfence_lab.live import wait_until
 from qfence_lab.processes import get_program_path
 
 
+def list_offers(tmp_path):
+    """Answers the queries in tmp_path/queries."""
+    return subprocess.run(
+        [get_program_path("qfence-libvirt"), "--uri", "test:///default", "--lock-directory",
+         tmp_path, "list-offers", f"--queries={tmp_path}/queries"],
+        check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+
+
 def test_listing_has_the_networks_and_pools_of_the_libvirt_test_driver(tmp_path):
     offers = subprocess.run(
         [get_program_path("qfence-libvirt"), "--uri", "test:///default", "--lock-directory",
@@ -37,21 +45,23 @@ def test_listing_reports_one_shared_root_for_the_directories_below_a_link(tmp_pa
     (tmp_path / "link").symlink_to("/proc/tty")  # procfs stands for a file server.
     queries = [f"directory {tmp_path}", *(f"directory {tmp_path}/link/{n}" for n in range(3200))]
     (tmp_path / "queries").write_text("\n".join(queries))
-    offers = subprocess.run(
-        [get_program_path("qfence-libvirt"), "--uri", "test:///default", "--lock-directory",
-         tmp_path, "list-offers", f"--queries={tmp_path}/queries"],
-        check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    offers = list_offers(tmp_path)
     assert [offer for offer in offers if f"{tmp_path}/" in offer] == [
         f"shared directory {tmp_path}/link"]
+
+
+def test_listing_reports_each_spelling_of_a_shared_root(tmp_path):
+    (tmp_path / "link").symlink_to("/proc/tty")  # procfs stands for a file server.
+    roots = {f"directory {tmp_path}{separator}link" for separator in ("/", "//")}
+    (tmp_path / "queries").write_text("\n".join(f"{root}/db" for root in roots))
+    offers = list_offers(tmp_path)
+    assert {f"shared {root}" for root in roots} <= set(offers)
 
 
 def test_listing_probes_directories_with_non_ascii_names(tmp_path):
     (tmp_path / "\xe9").symlink_to("/proc/tty")  # procfs stands for a file server.
     (tmp_path / "queries").write_text(rf"directory {tmp_path}/\xc3\xa9/db")
-    offers = subprocess.run(
-        [get_program_path("qfence-libvirt"), "--uri", "test:///default", "--lock-directory",
-         tmp_path, "list-offers", f"--queries={tmp_path}/queries"],
-        check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
+    offers = list_offers(tmp_path)
     assert [offer for offer in offers if f"{tmp_path}/" in offer] == [
         rf"shared directory {tmp_path}/\xc3\xa9"]
 

@@ -89,7 +89,7 @@ std::string format_audit_record(const AuditRecord& record) {
                        {"actor", record.actor},
                        {"action", fmt::format("{}{}{}", record.operation,
                                               record.subject.empty() ? "" : " ", record.subject)},
-                       {"error", encode_text(std::string(record.error))}};
+                       {"error", encode_text(redact_url_queries(std::string(record.error)))}};
   if (const Json changes = Json::parse(record.changes, nullptr, false); changes.is_object()) {
     fields.update(changes);
   }

@@ -12,7 +12,7 @@ namespace {
 pugi::xpath_node_set select_secrets(const pugi::xml_document& document) {
   return document.select_nodes(
       "//@passwd | //cookies/cookie/text() | //source/@query | //source/@name[contains(., '?')] | "
-      "/domain/*[contains(name(), ':commandline')]/*/@value | "
+      "/domain/*[local-name()='commandline']/*/@value | "
       "/domain/sysinfo/oemStrings/entry/text() | /domain/sysinfo/entry/text() | "
       "//comment()[contains(translate(., 'PASW', 'pasw'), 'passw') or "
       "contains(translate(., 'SECRT', 'secrt'), 'secret')]");
@@ -60,6 +60,17 @@ std::string redact_quoted_secrets(const std::string& message, const std::string&
       result += message[index];
     } else if (index == 0 || !is_secret[index - 1]) {
       result += kRedactedSecret;
+    }
+  }
+  return result;
+}
+
+std::string redact_url_queries(const std::string& message) {
+  std::string result = message;
+  for (std::size_t index = result.find('?'); index != std::string::npos;
+       index = result.find('?', index + 1)) {
+    if (result.find(':', result.rfind(' ', index) + 1) < index) {
+      result.replace(index + 1, result.find(' ', index) - index - 1, kRedactedSecret);
     }
   }
   return result;

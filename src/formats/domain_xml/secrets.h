@@ -15,4 +15,7 @@ std::string redact_secrets(const std::string& xml);
 // Replaces what `message` quotes of those secrets, also in part, after its first colon.
 std::string redact_quoted_secrets(const std::string& message, const std::string& xml);
 
+// Replaces the query of each disk's URL that `message` names, in the form "PROTOCOL:PATH?QUERY".
+std::string redact_url_queries(const std::string& message);
+
 }  // namespace qfence

@@ -29,10 +29,8 @@ def test_repeated_move_succeeds_after_its_events_are_evicted(start_unchecked_lab
     for _ in range(4):
         run_checked(lab, "vm", "restart", "vm-1", "--wait")
     (tmp_path / "vms.csv").write_text("name,memory_mib,vcpus,enabled\n" + "".join(
-        f"idle-{index},1,1,false\n" for index in range(3000)))
+        f"idle-{index},1,1,false\n" for index in range(8200)))  # A host keeps 8,192 events.
     run_checked(lab, "vm", "apply", tmp_path / "vms.csv")
-    for priority in range(3):  # Each host keeps 8,192 events.
-        run_checked(lab, "vm", "set", "idle-*", "--priority", priority, "--yes")
     result = lab.run_cli(*command)
     assert result.returncode == 0 or "no longer recorded" in result.stderr, result.stderr
     check_promise(result.returncode == 0)

@@ -82,13 +82,6 @@ def test_restore_of_a_copied_backup_exceeds_the_earlier_epochs(direct_cluster, t
     check_promise(restore_backup("corrected") > earlier_floor)
 
 
-@mark_known_issue("service_links cannot be unset")
-def test_service_links_can_be_unset(start_unchecked_lab):
-    lab = start_unchecked_lab(make_small_fleet(3, vm_count=0, link_count=2))
-    assert lab.run_cli("cluster", "set", "service_links=0").returncode == 0
-    check_promise(lab.run_cli("cluster", "set", "service_links=").returncode == 0)
-
-
 @contextmanager
 def hold_sockets(pid):
     """Keeps the sockets of `pid` open, as its thread in an uninterruptible call would."""

@@ -4,6 +4,7 @@
 #include "core/state/datastores/storage_access.h"
 #include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
+#include "unit/state/restored_state.h"
 
 namespace qfence {
 namespace {
@@ -40,6 +41,37 @@ class StateKnownIssueTest : public ClusterFixture {
     }
   }
 };
+
+TEST_F(StateKnownIssueTest, VmThatNeverRanGetsItsDiskAfterTheRestoreOfABackupOf040) {
+  execute("apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 enabled: false } }");
+  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  backup.clear_last_hosts();
+  backup.clear_opened_exports();
+  CHECK_KNOWN_ISSUE(restore_on_same_hosts(backup).value().find_vm("db")->opened_exports->empty(),
+                    "each disk in a backup of 0.4.0 counts as used");
+}
+
+TEST_F(StateKnownIssueTest, UpgradeEndsOneOfTwoWritersOfAnExport) {
+  StateData data = restore_on_same_hosts(encode_backup(get_state())).value().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  ClusterState state(std::move(data));
+  for (const auto& [name, host] : {std::pair{"db", ""}, {"web", "<host name='127.0.0.1'/>"}}) {
+    cluster_pb::Entry entry;  // As a leader of 0.5.0 appends it.
+    *entry.add_commands() = parse_command(fmt::format(
+        "apply_vms {{ vms {{ name: '{}' memory_mib: 1 vcpus: 1 {} }} }}", name,
+        make_definition(fmt::format("<disk type='network'><driver cache='none'/><source "
+                                    "protocol='nbd' name='data'>{}</source></disk>",
+                                    host))));
+    ASSERT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
+  }
+  ClusterModel cluster(state);
+  cluster.advance_time(60'000);
+  cluster.settle();
+  ASSERT_EQ(cluster.get_state().count_vms(VmState::kRunning), 2U);
+  cluster.execute("raise_feature_version { version: 2 }");
+  CHECK_KNOWN_ISSUE(cluster.get_state().count_vms(VmState::kRunning) == 1,
+                    "two VMs that 0.5.0 started keep writing one export");
+}
 
 TEST_F(StateKnownIssueTest, MoveForLostStorageLeavesAnIncident) {
   lose_datastore_under_vm("<disk><source file='/srv/db'/></disk>");

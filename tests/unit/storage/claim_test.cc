@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "unit/known_issues/known_issue.h"
+
 namespace qfence {
 namespace {
 
@@ -57,6 +59,12 @@ TEST_F(ClaimTest, RestoreReplacesOnlyEarlierRestoresOfItsCluster) {
   EXPECT_TRUE(probe_claim("third", "old", 30));
   EXPECT_FALSE(probe_claim("second", "old", 20));
   EXPECT_TRUE(probe_claim("fourth", "first", 40));
+}
+
+TEST_F(ClaimTest, SecondRestoreReplacesOneThatAnEarlierReleaseMade) {
+  ASSERT_TRUE(probe_claim("first"));  // 0.5.0 records no previous owner.
+  CHECK_KNOWN_ISSUE(probe_claim("second", "old", 20),
+                    "the claim of a restore by 0.5.0 equals that of an unrelated cluster");
 }
 
 TEST_F(ClaimTest, CopyOfAnEarlierClaimIsNoTakeover) {

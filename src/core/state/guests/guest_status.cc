@@ -10,6 +10,7 @@
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
+#include "formats/domain_xml/secrets.h"
 
 namespace qfence {
 namespace {
@@ -117,7 +118,7 @@ std::string describe_guest(const Vm& vm) {
 std::string describe_problem(const ClusterState& state, const Vm& vm) {
   const std::string& problem = get_guest_status(vm).condition().problem();
   if (!problem.empty() || vm.get_latest_spec().libvirt_xml().empty()) {
-    return problem;
+    return redact_url_queries(problem);
   }
   if (vm.spec->libvirt_xml().empty() && !vm.spec->adopt_host().empty()) {
     return "adopt_host has no effect on a VM that already runs; its next start launches the domain";
