@@ -151,6 +151,14 @@ Result<std::filesystem::path> find_newer_overlay(
   return {};
 }
 
+Result<bool> has_backing_file(const std::filesystem::path& image,
+                              const std::filesystem::path& base) {
+  const auto lookup = find_file_status(base);
+  QFENCE_RETURN_IF_ERROR(lookup);
+  const std::optional<struct stat>& status = *lookup;
+  return status ? is_overlay_of(image, *status) : false;
+}
+
 Status check_backing_stores(pugi::xml_node disk) {
   for (pugi::xml_node image = disk; image.child("backingStore");
        image = image.child("backingStore")) {

@@ -17,6 +17,10 @@ namespace qfence {
 Result<std::filesystem::path> find_newer_overlay(
     const std::filesystem::path& base, const std::unordered_set<std::string>& skipped_paths);
 
+// Whether `base` is anywhere below `image`.
+Result<bool> has_backing_file(const std::filesystem::path& image,
+                              const std::filesystem::path& base);
+
 // libvirt follows a <backingStore> without a look at the image. Fails if that element of `disk`
 // omits a backing file that an image needs.
 Status check_backing_stores(pugi::xml_node disk);

@@ -141,8 +141,13 @@ Status update_image_owners(const std::string& xml, const std::string& previous_x
         !std::filesystem::is_regular_file(image.identity, error)) {
       continue;
     }
-    const ImageOwner recorded =
-        read_image_owner(image.identity).value_or(ImageOwner{.is_backing = true});
+    const std::optional<ImageOwner> record = read_image_owner(image.identity);
+    if (is_backing && !record) {
+      // A template's directory can be read-only.
+      std::ignore = write_image_owner(image.identity, {owner.vm_name, owner.epoch, true});
+      continue;
+    }
+    const ImageOwner recorded = record.value_or(ImageOwner{.is_backing = true});
     const bool is_own_record =
         recorded.vm_name == owner.vm_name &&
         (is_adoption ? recorded.epoch == owner.epoch

@@ -21,6 +21,19 @@ std::string find_image(pugi::xml_node root, const std::string& node_name) {
   return {};
 }
 
+std::map<std::string, std::string> list_scratch_files(pugi::xml_node root) {
+  std::map<std::string, std::string> files;
+  for (const pugi::xpath_node& scratch : root.select_nodes("backups//disk/scratch[@file]")) {
+    for (const pugi::xpath_node& target :
+         root.select_nodes("domain/devices/disk[source/@file]/target")) {
+      if (get_attribute(target.node(), "dev") == get_attribute(scratch.parent(), "name")) {
+        files[identify_source(target.parent().child("source"))] = identify_source(scratch.node());
+      }
+    }
+  }
+  return files;
+}
+
 }  // namespace
 
 std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_directory,
@@ -43,7 +56,8 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
           !root.select_nodes("blockjobs/blockjob[disk/@mirror='yes' and @state!='running']")
                .empty(),
       .new_job = get_attribute(new_job, "name"),
-      .new_job_base = find_image(root, get_attribute(written_base, "node"))};
+      .new_job_base = find_image(root, get_attribute(written_base, "node")),
+      .scratch_files = list_scratch_files(root)};
 }
 
 std::optional<pid_t> find_libvirtd(const std::filesystem::path& pid_directory) {

@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -20,6 +21,8 @@ struct DomainStatus {
   bool has_ready_job = false;  // A block copy or active commit is ready to pivot, or is ending.
   std::string new_job;         // The name of a block job that QEMU is about to start, or empty.
   std::string new_job_base;    // The image that it will write, if it is a commit.
+  // By the path of a disk's source: the scratch file of its pull-mode backup.
+  std::map<std::string, std::string> scratch_files;
 
   bool operator==(const DomainStatus&) const = default;
 };

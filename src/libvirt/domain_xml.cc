@@ -124,11 +124,13 @@ Status prepare_disk(pugi::xml_node disk, const DefinitionContext& context,
   } else if (is_writable(disk)) {
     set_shared_storage_defaults(disk);
   }
-  // A block commit writes the export below a snapshot's overlay.
+  // A block commit writes the export below a snapshot's overlay. The owner of a shared template
+  // would fence each VM with a lower epoch.
   for (const pugi::xml_node image : list_backing_images(disk)) {
     if (is_block_service_disk(image, false)) {
       const bool is_read_only =
-          !is_writable(disk) || get_export_name(image).value_or(nbd::ExportName()).is_read_only;
+          !is_writable(disk) || get_export_name(image).value_or(nbd::ExportName()).is_read_only ||
+          std::ranges::count(owner.contested_exports, get_nbd_disk_name(image, context.name)) != 0;
       QFENCE_RETURN_IF_ERROR(assign_export(image, context.name, owner, is_read_only));
     }
   }

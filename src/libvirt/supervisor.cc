@@ -22,6 +22,7 @@
 #include "libvirt/inspection_gate.h"
 #include "libvirt/outgoing_migration.h"
 #include "libvirt/owner_keeper.h"
+#include "libvirt/scratch_record.h"
 #include "libvirt/status_watch.h"
 
 namespace qfence {
@@ -40,6 +41,7 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
   modules.push_back(make_guest_monitor(domain));
   modules.push_back(make_domain_releaser(domain));
   modules.push_back(make_disk_recorder(domain));
+  modules.push_back(make_scratch_recorder(domain));
   modules.push_back(make_owner_keeper(domain));
   modules.push_back(make_firmware_writeback(domain));
   return modules;

@@ -14,6 +14,7 @@
 #include "libvirt/backing_chain.h"
 #include "libvirt/image_access.h"
 #include "libvirt/image_locks.h"
+#include "libvirt/scratch_record.h"
 
 namespace qfence {
 namespace {
@@ -40,12 +41,13 @@ Status check_mirror(pugi::xml_node disk) {
                         identify_source(disk.child("source")), identity));
 }
 
-Status check_overlays(pugi::xml_node disk, const std::unordered_set<std::string>& active_paths) {
+Status check_overlays(pugi::xml_node disk, std::unordered_set<std::string> skipped_paths) {
   const std::string source = identify_source(disk.child("source"));
   if (!source.starts_with('/')) {
     return {};
   }
-  const Result<std::filesystem::path> overlay = find_newer_overlay(source, active_paths);
+  skipped_paths.insert(read_scratch_record(source));
+  const Result<std::filesystem::path> overlay = find_newer_overlay(source, skipped_paths);
   QFENCE_RETURN_IF_ERROR(overlay);
   if (overlay->empty()) {
     return {};

@@ -12,12 +12,12 @@ import pytest
 
 from journal_guests import JournalGuest, make_nbd_snapshot_xml, make_snapshot_command
 from known_issue import poll_condition
-from libvirt_guests import add_vm, find_pids, run_virsh, wait_for_state
+from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from test_disk_switches import (block_list_requests, create_overlay, list_snapshot_commands,
                                 start_journal_guest)
-from test_running_domain import get_stored_xml, take_snapshot, wait_for_failover
+from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_failover
 
 
 @pytest.fixture
@@ -150,3 +150,21 @@ def test_restarts_after_a_snapshot_whose_alias_check_is_pending(lab):
     wait_until(has_recorded_switch)
     os.kill(*pids, signal.SIGKILL)
     assert_recovery(guest, wait_for_start(lab, epoch))
+
+
+def test_fails_over_during_a_pull_mode_backup(lab):
+    _, idle_image = create_file_guest(lab, "idle")
+    start_guest(lab, f"<disk><source file='{idle_image}'/><target dev='vdb'/></disk>",
+                shutdown_timeout_ms=0)
+    run_virsh(lab, "r1-h1", "backup-begin db /dev/stdin", xml=f"""<domainbackup mode='pull'>
+        <server transport='unix' socket='{idle_image}.socket'/></domainbackup>""")
+    record = idle_image.with_suffix(".img.qfence-scratch")
+    poll_condition(record.exists, 10)
+    vm = wait_for_failover(lab)
+    assert vm["state"] == "running", vm["reason"]
+    wait_until(lambda: not record.exists())
+    assert list(idle_image.parent.glob("idle.img.[0-9]*")), "the next start finds the scratch file"
+    assert lab.send_request("POST", "/v1/vms/db/restart", via="r2").is_ok
+    vm = wait_until(lambda: (current := lab.get_vms(via="r2")["db"])["epoch"] > vm["epoch"]
+                    and current["state"] in ("running", "error") and current)
+    assert vm["state"] == "running", vm["reason"]

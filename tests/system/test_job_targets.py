@@ -1,5 +1,6 @@
-"""No block job overwrites an image of another VM, and the guard against that spares other jobs."""
+"""No block job or template's VM overwrites an image of another VM, and other jobs still run."""
 
+import re
 import subprocess
 from contextlib import suppress
 
@@ -11,7 +12,7 @@ from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
-from test_disk_aliases import create_link
+from test_disk_aliases import create_link, wait_for_owner_record
 from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_write
 
 
@@ -123,3 +124,16 @@ def test_jobs_beside_a_shared_template_keep_their_guest(lab):
     wait_until(lambda: str(copy) in (xml := get_stored_xml(lab)) and "<mirror" not in xml)
     wait_for_write(copy)
     assert lab.get_vms()["db"]["epoch"] == epoch and template.read_bytes() == content
+
+
+def test_template_starts_only_while_no_clone_has_a_host(lab):
+    xml, template = create_file_guest(lab, "template")
+    add_vm(lab, "db", re.sub("<backingStore.*</backingStore>", "", make_clone_xml("db", template),
+                             flags=re.DOTALL), shutdown_timeout_ms=0)
+    wait_for_owner_record(template)
+    add_vm(lab, "template", xml)
+    vm = wait_until(lambda: (vm := lab.get_vms()["template"])["state"] == "error" and vm, 30)
+    assert "VM db has a backing image on the same storage" in vm["reason"]
+    disable_vm(lab, "db")
+    template.with_name("db.qcow2").unlink()
+    assert lab.run_cli("vm", "enable", "template", "--wait").returncode == 0

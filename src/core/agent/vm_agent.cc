@@ -62,7 +62,7 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
           .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>(),
           .opened_exports = list_opened_exports(state, vm),
-          .contested_exports = list_contested_exports(state, vm)};
+          .contested_exports = list_foreign_exports(state, vm)};
 }
 
 InstanceAttributes make_attributes(const ClusterState& state, const Vm& vm) {

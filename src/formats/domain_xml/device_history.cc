@@ -101,7 +101,8 @@ Status check_same_devices(const DeviceMap& stored_devices, const DeviceMap& new_
           (has_same_attachment(new_device, device) || has_same_attachment(device, new_device))));
     if (!is_same && !key.starts_with("controller")) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "libvirt_xml predates a hot-plug, and differs from the VM in {:.64}; edit "
+                        "libvirt_xml predates a hot-plug or a change of medium, and differs from "
+                        "the VM in {:.64}; edit "
                         "the output of `qfence vm export` instead",
                         key);
     }

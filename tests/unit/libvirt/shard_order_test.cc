@@ -38,5 +38,18 @@ TEST(ShardOrderTest, ContestedExportIsRefusedOnlyOnAShard) {
   EXPECT_TRUE(prepare_export("<host name='10.0.0.2' port='1'/>", owner));
 }
 
+TEST(ShardOrderTest, SharedTemplateIsOpenedWithoutOwnership) {
+  const Result<std::string> xml = prepare_launch_xml(
+      "<domain><devices><disk type='network'><source protocol='nbd'/><backingStore><source "
+      "protocol='nbd' name='base'/></backingStore></disk></devices></domain>",
+      {.name = "db", .memory_mib = 1, .vcpus = 1},
+      {.host = "a",
+       .epoch = Epoch(1),
+       .storage_addresses = {"10.0.0.1:1"},
+       .contested_exports = {"base"}});
+  EXPECT_THAT(xml.value(), testing::HasSubstr("base/epoch=1/host=a/readonly=1"));
+  EXPECT_THAT(xml.value(), testing::HasSubstr("db/epoch=1/host=a\""));
+}
+
 }  // namespace
 }  // namespace qfence

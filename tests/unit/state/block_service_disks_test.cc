@@ -112,6 +112,19 @@ TEST_F(BlockServiceDisksTest, UpgradeRecordsNoDiskOfAVmThatNeverRan) {
   EXPECT_THAT(list_exports_after_upgrade(), testing::IsEmpty());
 }
 
+TEST_F(BlockServiceDisksTest, BackingExportIsForeignOnceASecondVmHasIt) {
+  const auto start_clone = [&](const std::string& name) {
+    start_vm(name, "r1-h1", 1024,
+             wrap_disks("<disk type='network'><source protocol='nbd'/><backingStore><source "
+                        "protocol='nbd' name='template'/></backingStore></disk>"));
+  };
+  start_clone("db");
+  EXPECT_THAT(list_foreign_exports(get_state(), get_vm("db")), testing::IsEmpty());
+  start_clone("web");
+  EXPECT_THAT(list_foreign_exports(get_state(), get_vm("db")), testing::ElementsAre("template"));
+  EXPECT_THAT(list_vms_with_problem(get_state()), testing::IsEmpty());
+}
+
 TEST_F(BlockServiceDisksTest, StoredVmsThatShareAnExportHaveAProblem) {
   StateData data = get_state().get_data();
   data.metadata.get_mutable().feature_version = 1;

@@ -25,6 +25,12 @@ std::vector<std::string> list_claimed_exports(const cluster_pb::VmSpec& spec, bo
   return names;
 }
 
+bool has_foreign_claim(const ClusterState& state, const Vm& vm, const std::string& identity) {
+  return std::ranges::any_of(
+      state.get_data().disk_claims.list_claims(identity),
+      [&](const auto& claim) { return claim.first != vm.id && !claim.second.is_shareable; });
+}
+
 // A stand-in VM has one disk, with the VM's name.
 std::vector<std::string> list_shard_exports(const Vm& vm) {
   return vm.spec->libvirt_xml().empty() ? std::vector{vm.get_name()}
@@ -70,10 +76,22 @@ std::vector<std::string> list_server_exports(const cluster_pb::VmSpec& spec) {
 std::vector<std::string> list_contested_exports(const ClusterState& state, const Vm& vm) {
   std::vector<std::string> names = state.get_data().definition_index.get_server_exports(vm.id);
   std::erase_if(names, [&](const std::string& name) {
-    return std::ranges::none_of(
-        state.get_data().disk_claims.list_claims(std::string(kExportPrefix) + name),
-        [&](const auto& claim) { return claim.first != vm.id && !claim.second.is_shareable; });
+    return !has_foreign_claim(state, vm, std::string(kExportPrefix) + name);
   });
+  return names;
+}
+
+std::vector<std::string> list_foreign_exports(const ClusterState& state, const Vm& vm) {
+  std::vector<std::string> names = list_contested_exports(state, vm);
+  if (vm.spec->libvirt_xml().find("<backingStore") == std::string::npos) {
+    return names;
+  }
+  for (const WritableDisk& disk : collect_disk_images(*vm.spec)) {
+    if (disk.role == ImageRole::kBacking && disk.identity.starts_with(kExportPrefix) &&
+        has_foreign_claim(state, vm, disk.identity)) {
+      names.push_back(disk.identity.substr(kExportPrefix.size()));
+    }
+  }
   return names;
 }
 

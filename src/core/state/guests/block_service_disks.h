@@ -22,5 +22,7 @@ std::vector<std::string> list_opened_exports(const ClusterState& state, const Vm
 std::vector<std::string> list_server_exports(const cluster_pb::VmSpec& spec);
 // Those of the VM that have the name of another VM's disk. Only releases up to 0.5.0 store one.
 std::vector<std::string> list_contested_exports(const ClusterState& state, const Vm& vm);
+// Those, and the backing images of the VM that another VM has too. A start must own none of them.
+std::vector<std::string> list_foreign_exports(const ClusterState& state, const Vm& vm);
 
 }  // namespace qfence
