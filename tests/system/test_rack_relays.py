@@ -13,7 +13,6 @@ HOSTS_PER_RACK, DAEMON_OPTIONS = (
 
 
 def list_followers(lab, rack):
-    """The last one is the rack's first relay."""
     return [host for host in lab.resolve_selector(rack) if host != lab.get_leader()]
 
 
@@ -21,28 +20,29 @@ def count_descriptors(lab, host):
     return len(os.listdir(f"/proc/{lab.hosts[host].daemon.pid}/fd"))
 
 
-def has_active_relay(lab, rack):
-    """A relay has a stream to each follower of its rack, and the other followers do not."""
-    *counts, relay_count = [count_descriptors(lab, host) for host in list_followers(lab, rack)]
-    return relay_count > min(counts) + HOSTS_PER_RACK // 2
+def list_relays(lab, rack):
+    """A relay has a stream to each follower of its rack, and the other followers do not. The leader
+    replaces a relay that stalls, which then keeps its streams and is listed too."""
+    counts = {host: count_descriptors(lab, host) for host in list_followers(lab, rack)}
+    return [host for host in counts if counts[host] > min(counts.values()) + HOSTS_PER_RACK // 2]
 
 
 def start_lab_with_relays(start_lab):
     lab = start_lab(make_small_fleet(len(RACKS), HOSTS_PER_RACK, vm_count=40)
                     | {"daemon": DAEMON_OPTIONS})
-    wait_until(lambda: all(has_active_relay(lab, rack) for rack in RACKS))
+    wait_until(lambda: all(list_relays(lab, rack) for rack in RACKS))
     return lab
 
 
 def test_requests_survive_the_loss_of_every_relay(start_lab):
     lab = start_lab_with_relays(start_lab)
-    relays = [list_followers(lab, rack)[-1] for rack in RACKS]
+    relays = [host for rack in RACKS for host in list_relays(lab, rack)]
     lab.inject("crash", hosts=relays)
     for rack in RACKS:
         # This entry is too large for a datagram.
         vms = [{"name": f"{rack}-{index * 7919}", "memory_mib": 1 + index, "vcpus": 1,
                 "enabled": False} for index in range(1000)]
-        via = list_followers(lab, rack)[0]
+        via = next(host for host in list_followers(lab, rack) if host not in relays)
         assert lab.send_request("POST", "/v1/vms/apply", {"vms": vms}, via=via).is_ok
     wait_until(lambda: all(lab.get_hosts()[relay]["state"] == "fenced" for relay in relays))
     assert lab.stop().get_fenced_hosts() == set(relays)
