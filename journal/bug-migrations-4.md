@@ -11,6 +11,7 @@
 
 **Cost.** After libvirtd has forgotten a switch, the correction waits for a running pull.
 
-**Related.** That unlink woke no supervisor, so no lease held libvirt's next write. The gate now watches for it. A window remains until the supervisor is scheduled; nobody has reproduced a loss through either.
+**Related.** That unlink woke no supervisor, so no lease held libvirt's next write. The gate now watches for it. A window remains until the supervisor is scheduled; nobody has reproduced a loss through either. `HoldsNextWriteBeforeSupervisorHasSeenTheUnlink` shows it, and is expected to fail.
+An unlink of a missing file leaves no trace, so the gate cannot wait for it. Two other fixes were rejected on paper. A kernel signal that stops QEMU at the unlink cannot be told from the watchdog's SIGSTOP. Waiting until libvirtd's threads sleep would stop each guest for as long as libvirtd is busy, or hangs on storage.
 
 **Tests.** `test_repeated_pulls_restart_no_guest`, `NativeIoTest.WaitsUntilAPullJobIsDismissed` and `StatusGateTest.UnlinkAfterCompletedWriteWakesSupervisorAndLosesNoStatus` failed before the fix.

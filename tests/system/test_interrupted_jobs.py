@@ -14,7 +14,9 @@ from journal_guests import JournalGuest, make_nbd_snapshot_xml, make_snapshot_co
 from known_issue import poll_condition
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
+from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
+from test_disk_aliases import enable_hot_plug
 from test_disk_switches import (block_list_requests, create_overlay, list_snapshot_commands,
                                 start_journal_guest)
 from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_failover
@@ -167,4 +169,20 @@ def test_fails_over_during_a_pull_mode_backup(lab):
     assert lab.send_request("POST", "/v1/vms/db/restart", via="r2").is_ok
     vm = wait_until(lambda: (current := lab.get_vms(via="r2")["db"])["epoch"] > vm["epoch"]
                     and current["state"] in ("running", "error") and current)
+    assert vm["state"] == "running", vm["reason"]
+
+
+def test_vm_restarts_after_the_hot_plug_of_an_export_with_a_higher_epoch(lab):
+    service = lab.cluster.block_service
+    write_guest_image(service.get_image_path("db"))
+    add_vm(lab, "db", enable_hot_plug(make_domain_xml("db")), initial_hosts=["r1"],
+           storage_enforces_epochs=True, shutdown_timeout_ms=0, max_restart=0, max_relocate=0)
+    epoch = wait_for_state(lab, "db", "running")["epoch"]
+    ip_address, port = service.addresses[0].split(":")
+    run_virsh(lab, "r1-h1", "attach-device", "db", "/dev/stdin", xml=f"""<disk type='network'>
+        <source protocol='nbd' name='extra/epoch=99/host=r1-h1'>
+        <host name='{ip_address}' port='{port}'/></source><target dev='vdb'/></disk>""")
+    wait_until(lambda: "extra" in get_stored_xml(lab))
+    assert lab.run_cli("vm", "restart", "db").returncode == 0
+    vm = wait_for_start(lab, epoch)
     assert vm["state"] == "running", vm["reason"]

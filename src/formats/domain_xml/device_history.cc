@@ -99,7 +99,12 @@ Status check_same_devices(const DeviceMap& stored_devices, const DeviceMap& new_
          (has_same_source(new_device, device, vm_name) &&
           !contradicts_backing_chain(new_device, device, vm_name) &&
           (has_same_attachment(new_device, device) || has_same_attachment(device, new_device))));
-    if (!is_same && !key.starts_with("controller")) {
+    // An empty drive neither boots an installer again, nor needs a file that may be gone.
+    const bool is_emptied = stored_devices.contains(key) &&
+                            get_attribute(device, "device") == "cdrom" &&
+                            get_attribute(new_device, "device") == "cdrom" &&
+                            identify_source(new_device.child("source")).empty();
+    if (!is_same && !is_emptied && !key.starts_with("controller")) {
       return make_error(ErrorCode::kInvalidArgument,
                         "libvirt_xml predates a hot-plug or a change of medium, and differs from "
                         "the VM in {:.64}; edit "

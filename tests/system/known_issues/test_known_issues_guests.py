@@ -8,10 +8,10 @@ from contextlib import suppress
 from journal_guests import JournalGuest, make_nbd_source, serve_nbd_export
 from known_issue import check_promise, mark_known_issue, poll_condition
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
-from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
+from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
 from qfence_lab.processes import read_proc_file, send_signal
-from test_disk_aliases import create_link, enable_hot_plug
+from test_disk_aliases import create_link
 from test_running_domain import get_stored_xml, run_hook, start_guest
 
 
@@ -46,23 +46,6 @@ def test_hook_refuses_a_copy_of_a_vm_that_was_added_while_its_daemon_was_down(st
         add_vm(lab, "db", guest.make_xml(port), initial_hosts=["r1"])
         wait_for_state(lab, "db", "running")
         check_promise(run_hook(lab, host, "copy", guest.make_xml(port)).returncode)
-
-
-@mark_known_issue("a hot-plugged export with a higher epoch keeps its VM from starting again")
-def test_vm_restarts_after_the_hot_plug_of_an_export_with_a_higher_epoch(start_guest_lab):
-    lab = start_guest_lab()
-    service = lab.cluster.block_service
-    write_guest_image(service.get_image_path("db"))
-    add_vm(lab, "db", enable_hot_plug(make_domain_xml("db")), initial_hosts=["r1"],
-           storage_enforces_epochs=True, shutdown_timeout_ms=0, max_restart=0, max_relocate=0)
-    epoch = wait_for_state(lab, "db", "running")["epoch"]
-    ip_address, port = service.addresses[0].split(":")
-    run_virsh(lab, "r1-h1", "attach-device", "db", "/dev/stdin", xml=f"""<disk type='network'>
-        <source protocol='nbd' name='extra/epoch=99/host=r1-h1'>
-        <host name='{ip_address}' port='{port}'/></source><target dev='vdb'/></disk>""")
-    wait_until(lambda: "extra" in get_stored_xml(lab))
-    assert lab.run_cli("vm", "restart", "db").returncode == 0
-    check_promise(poll_for_start(lab, epoch))
 
 
 @mark_known_issue("a VM whose guest ends while a block job is ready waits for an operator")

@@ -261,6 +261,20 @@ TEST(FollowedDefinitionTest, ExportBelowOverlayGetsOwnerAndServerOfEachInstance)
   EXPECT_EQ(query_xml(target_xml.value(), query), "db/epoch=3/host=h3/standby=1 3000");
 }
 
+TEST(FollowedDefinitionTest, OlderInventoryMayEmptyADriveButNotInsertAnEjectedMedium) {
+  const auto format_drive = [](const std::string& source) {
+    return "<disk type='file' device='cdrom'>" + source + "<target dev='hda'/></disk>";
+  };
+  const std::string empty = format_drive("");
+  const std::string loaded = format_drive("<source file='/install.iso'/>");
+  for (const bool is_ejection : {false, true}) {
+    FollowedVm vm(is_ejection ? loaded : empty);
+    const std::string inventory = vm.xml;
+    vm.report_devices(is_ejection ? empty : loaded);
+    EXPECT_EQ(check_replacement(vm.xml, inventory, "db").has_value(), !is_ejection);
+  }
+}
+
 TEST(PreparedDefinitionTest, StartsTransientDiskFromItsOwnImage) {
   const std::string live = format_domain(format_disk(
       "vda", "/a.TRANSIENT-db", "<driver type='qcow2'/><transient/>" + format_backing("/a")));

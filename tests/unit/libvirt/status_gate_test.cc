@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "libvirt/disk_verifier.h"
+#include "unit/known_issues/known_issue.h"
 
 namespace {
 
@@ -164,6 +165,15 @@ TEST_F(StatusGateTest, UnlinkAfterCompletedWriteWakesSupervisorAndLosesNoStatus)
   update_gate();
   EXPECT_EQ(domain_->get_lost_status_count(), 1);
   EXPECT_TRUE(is_write_blocked());
+}
+
+TEST_F(StatusGateTest, HoldsNextWriteBeforeSupervisorHasSeenTheUnlink) {
+  ASSERT_EQ(::write(begin_write().get(), "<domstatus/>", 12), 12);
+  std::filesystem::rename(new_path_, directory_ / "db.xml");
+  update_gate();
+  ASSERT_TRUE(std::filesystem::remove(new_path_));
+  CHECK_KNOWN_ISSUE(is_qemu_stopped() || is_write_blocked(),
+                    "after libvirt's unlink, a status write is not held until the supervisor runs");
 }
 
 TEST_F(StatusGateTest, ContinuesQemuAndBlocksNextWriterAfterLibvirtdDiesInItsWrite) {

@@ -56,6 +56,16 @@ TEST_F(FollowedDisksTest, TemplateVmBlocksNeitherTheSnapshotOfItsCloneNorItsOwnI
   EXPECT_TRUE(submit(make_inventory("template", make_xml("/base"))).status);
 }
 
+TEST_F(FollowedDisksTest, NextInstanceExceedsThePlausibleEpochOfAHotPluggedExport) {
+  for (const std::uint64_t epoch : {std::uint64_t{99}, std::uint64_t{1} << 52U}) {
+    execute(make_report(fmt::format(
+        "<domain><devices><disk><source protocol='nbd' name='extra{0}/epoch={0}/host=h'/>"
+        "<target dev='vdb'/></disk></devices></domain>",
+        epoch)));
+    EXPECT_EQ(get_vm("db").highest_epoch, Epoch(99));
+  }
+}
+
 TEST_F(FollowedDisksTest, FeatureVersion1KeepsTheResultsOfItsRelease) {
   StateData data = get_state().get_data();
   data.metadata.get_mutable().feature_version = 1;

@@ -8,6 +8,7 @@
 #include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
+#include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
 #include "formats/domain_xml/secrets.h"
@@ -43,6 +44,21 @@ void store_xml(Transaction& transaction, VmId id, const std::string& xml,
       vm.pending_spec = replace_xml(*vm.pending_spec, latest_xml);
     }
   });
+}
+
+// An export refuses each epoch below the one that a hot-plug has named. A far higher one would use
+// up the epochs of a restore's generation.
+void raise_epoch_floor(Transaction& transaction, const Vm& vm, const std::string& xml) {
+  constexpr std::uint64_t kMaxEpochLead = 1U << 16U;
+  Epoch& epoch_floor = transaction.get_data().epoch_floor;
+  const pugi::xml_document document = parse_xml(xml);
+  for (const pugi::xml_node disk : list_disks(document)) {
+    const Epoch epoch(get_export_name(disk).value_or(nbd::ExportName()).epoch);
+    if (is_writable(disk) && epoch > vm.highest_epoch &&
+        epoch.get_value() - vm.highest_epoch.get_value() <= kMaxEpochLead) {
+      epoch_floor = std::max(epoch_floor, epoch);
+    }
+  }
 }
 
 Status check_xml_size(const std::string& xml) {
@@ -205,6 +221,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& co
     if (command.condition().device_sequence() >
         get_guest_status(*vm).condition().device_sequence() + 1) {
       discard_rbd_inspection(transaction, *vm);
+    }
+    if (transaction.get_state().has_feature_version(2)) {
+      raise_epoch_floor(transaction, *vm, command.devices());
     }
     store_xml(transaction, id, *xml,
               follow_devices(vm->get_latest_spec().libvirt_xml(), vm->spec->libvirt_xml(),
