@@ -193,6 +193,17 @@ def test_files_of_a_cluster_that_lost_power_open_whole(start_lab, monkeypatch, p
                == {"vm-2"})
 
 
+def test_status_names_a_leader_of_an_earlier_release(start_lab, monkeypatch, previous):
+    lab = start_lab(make_small_fleet(3, vm_count=0, lease_ms=None))
+    host = next(host for host in lab.hosts if host != lab.get_leader())
+    monkeypatch.setenv("QFENCE_BIN_DIRECTORY", CURRENT)
+    lab.inject("crash", hosts=[host], target="daemon")
+    lab.inject("restart", hosts=[host])
+    wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
+    wait_until(lambda: set(lab.get_json("/v1/status", host)["feature_version"]["outdated_hosts"])
+               >= {lab.get_leader()} - {host}, 20)
+
+
 def test_upgraded_cli_waits_for_a_drain(start_lab, monkeypatch, previous):
     lab = start_lab(make_small_fleet(3, vm_count=3, lease_ms=None))
     monkeypatch.setenv("QFENCE_BIN_DIRECTORY", CURRENT)

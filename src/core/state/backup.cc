@@ -21,6 +21,8 @@ std::uint32_t select_format_version(const cluster_pb::Backup& backup) {
   const bool has_newer_constraints =
       !backup.datastores().empty() || !backup.inactive_vms().empty() ||
       !backup.drained_hosts().empty() ||
+      std::ranges::any_of(backup.local_disks(),
+                          [](const auto& disk) { return !disk.directory().empty(); }) ||
       std::ranges::any_of(backup.rules(), [](const cluster_pb::Rule& rule) {
         return !rule.tags().empty() || !rule.labels().empty() || is_spread_rule(rule);
       });

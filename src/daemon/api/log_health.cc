@@ -3,11 +3,23 @@
 #include "base/text.h"
 
 namespace qfence {
+namespace {
+
+// A leader of an earlier release names no voter, and is itself outdated.
+std::vector<std::string> list_outdated_hosts(const ClusterView& view) {
+  const RaftStatus& raft = view.get_local().node.raft;
+  const bool is_leader_outdated = !view.get_state().has_feature_version(kFeatureVersion) &&
+                                  raft.outdated_voters.empty() && raft.leader.is_set() &&
+                                  raft.leader != view.get_local().self;
+  return view.list_host_names(is_leader_outdated ? std::vector{raft.leader} : raft.outdated_voters);
+}
+
+}  // namespace
 
 Json encode_feature_version(const ClusterView& view) {
   return {{"current", view.get_state().get_data().metadata->feature_version},
           {"supported", kFeatureVersion},
-          {"outdated_hosts", view.list_host_names(view.get_local().node.raft.outdated_voters)}};
+          {"outdated_hosts", list_outdated_hosts(view)}};
 }
 
 Json encode_state_disks(const ClusterView& view) {
@@ -31,12 +43,10 @@ std::vector<std::string> list_log_warnings(const ClusterView& view) {
     warnings.push_back("this host's state disk: " + node.state_disk_fault);
   }
   if (!view.get_state().has_feature_version(kFeatureVersion)) {
+    const std::vector<std::string> names = list_outdated_hosts(view);
     warnings.push_back(
         fmt::format("new features are off until every host runs qfence {}; upgrade or remove: {}",
-                    QFENCE_VERSION,
-                    node.raft.outdated_voters.empty()
-                        ? "the leader"
-                        : format_names(view.list_host_names(node.raft.outdated_voters))));
+                    QFENCE_VERSION, names.empty() ? "the leader" : format_names(names)));
   }
   return warnings;
 }

@@ -97,3 +97,12 @@ def test_repeated_vm_set_succeeds_during_an_upgrade(start_unchecked_lab):
     assert lab.run_cli(*first_change).returncode == 0
     assert lab.run_cli(*command, "--max-restart", 9).returncode == 0
     check_promise(lab.run_cli(*first_change).returncode == 0)
+
+
+@mark_known_issue("a host of 0.5.0 does not know that an upgrade is unfinished")
+def test_doctor_reports_an_unfinished_upgrade_through_any_host(start_unchecked_lab):
+    lab, upgraded_host = start_mixed_lab(start_unchecked_lab, "0.5.0")
+    outputs = {name: lab.run_cli("doctor", "--endpoint", host.api_address).stdout
+               for name, host in lab.hosts.items()}
+    assert "upgrade is unfinished" in outputs[upgraded_host]
+    check_promise(all("upgrade is unfinished" in output for output in outputs.values()))
