@@ -5,7 +5,7 @@
 **Cause.** `io_blocked` needs an I/O error or a lost datastore. A pending request is no error, and the datastore's probe only reads its claim.
 
 **Fix.** Every 10 s the supervisor reads the queues of the guest's virtio disks and SCSI controllers. A queue with pending requests that has completed none in three samples makes the guest `io_blocked`.
-So does a QEMU that answers no sample for 10 s and is in an uninterruptible wait. Nothing is restarted or moved for it.
+So does a QEMU whose main thread stays in one uninterruptible wait; it is not queried, because each query would occupy one of libvirtd's 20 workers. Nothing is restarted or moved for it.
 
 **What remains.** QEMU shows pending requests nowhere else, so IDE and SATA disks are not covered, nor is QEMU before 7.2. The query is marked as unstable, and its failure counts as no stall.
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/os/files.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "libvirt/qemu_disks.h"
 
@@ -40,6 +41,14 @@ BusyQueues query_busy_queues(const LibvirtDomain& domain, const std::vector<std:
   return queues;
 }
 
+// Changes whenever the main thread of `process` runs.
+std::uint64_t hash_scheduler_counters(const Process& process) {
+  constexpr std::size_t kMaxCounterBytes = 256;
+  return std::hash<std::string>()(
+      read_file(fmt::format("/proc/{}/schedstat", process.get_pid()), kMaxCounterBytes)
+          .value_or(""));
+}
+
 BusyQueues intersect_queues(const BusyQueues& first, const BusyQueues& second) {
   BusyQueues queues;
   std::ranges::set_intersection(first, second, std::inserter(queues, queues.end()));
@@ -50,36 +59,40 @@ BusyQueues intersect_queues(const BusyQueues& first, const BusyQueues& second) {
 
 MonotonicTime IoStallDetector::update(MonotonicTime now) {
   if (const std::optional<Status> result = sample_.take_result(); result && *result) {
-    compare_sample();
-    sample_time_ =
-        now + (stalled_queues_.empty() ? kQueueSampleInterval : kStalledQueueSampleInterval);
+    compare_sample(sampled_queues_);
+    sample_time_ = now + get_sample_interval();
   }
   sample_time_ = sample_time_.value_or(now + kQueueSampleInterval);
   if (now < *sample_time_) {
     return *sample_time_;
   }
-  sample_time_ = now + kQueueSampleInterval;
   const DomainStatus& status = domain_.get_status();
-  if (sample_.is_pending()) {
-    // QEMU's main loop can wait for the storage too, and then answers no query.
-    is_stalled_ |= domain_.get_qemu().read_state() == 'D';
-  } else if (const auto aliases = list_virtio_storage_aliases(status.live_xml);
-             aliases.empty() || status.state != "running" || !status.async_job.empty()) {
-    sampled_queues_.clear();
-    compare_sample();
-  } else if (!domain_.is_held()) {
+  const std::vector<std::string> aliases = list_virtio_storage_aliases(status.live_xml);
+  // A query that QEMU cannot answer would occupy one of libvirtd's few workers.
+  const char process_state = domain_.get_qemu().read_state();
+  if (process_state == 'D') {
+    compare_sample({{"main loop", hash_scheduler_counters(domain_.get_qemu())}});
+  } else if (aliases.empty() || status.state != "running" || !status.async_job.empty() ||
+             process_state == 'T' || domain_.is_held()) {
+    compare_sample({});
+  } else if (!sample_.is_pending()) {
     sample_.start(domain_.get_options(), [this, aliases](const LibvirtDomain& domain) {
       sampled_queues_ = query_busy_queues(domain, aliases);
       return Status();
     });
   }
+  sample_time_ = now + get_sample_interval();
   return *sample_time_;
 }
 
-void IoStallDetector::compare_sample() {
-  is_stalled_ = !intersect_queues(stalled_queues_, sampled_queues_).empty();
-  stalled_queues_ = intersect_queues(busy_queues_, sampled_queues_);
-  busy_queues_ = sampled_queues_;
+Duration IoStallDetector::get_sample_interval() const {
+  return stalled_queues_.empty() ? kQueueSampleInterval : kStalledQueueSampleInterval;
+}
+
+void IoStallDetector::compare_sample(const BusyQueues& queues) {
+  is_stalled_ = !intersect_queues(stalled_queues_, queues).empty();
+  stalled_queues_ = intersect_queues(busy_queues_, queues);
+  busy_queues_ = queues;
 }
 
 }  // namespace qfence

@@ -12,7 +12,8 @@ namespace qfence {
 // The index of the last completed request, for each queue that has a pending one.
 using BusyQueues = std::map<std::string, std::uint64_t>;
 
-// Detects a queue of a running guest that has requests, and has completed none for 12 s.
+// Detects a queue of a running guest that has requests, and has completed none for 12 s, and a
+// main loop that has been in one uninterruptible wait for as long.
 class IoStallDetector {
  public:
   explicit IoStallDetector(const SupervisedDomain& domain) : domain_(domain) {}
@@ -22,7 +23,8 @@ class IoStallDetector {
   bool is_stalled() const { return is_stalled_; }
 
  private:
-  void compare_sample();
+  Duration get_sample_interval() const;
+  void compare_sample(const BusyQueues& queues);
 
   const SupervisedDomain& domain_;
   BusyQueues busy_queues_;
