@@ -11,8 +11,14 @@ answer that they do not hear the host, or after ten rounds in which no latest an
 leader's lease thread also sends its health query to all voters while a host that may be disarmed is silent. Nothing can be learned from
 a voter that is itself cut off from the majority.
 
-**No fix is possible** for the rest. The majority receives the same messages whether two silent hosts are off, or run together behind a partition. Refusing while any
-other voter is silent would leave the VMs of a rack that lost power down for good, because neither host could be confirmed first. Only the operator knows the power state.
+**No fix is possible** for the rest. Let A be the named host, and B another voter, in a disarmed cluster. Compare two runs:
+
+1. A is off, and B is cut off, as during network work. The request is true, and is the only way to recover A's VMs.
+2. A and B run together behind the partition. The request is false.
+
+No message crosses the partition, so the majority has the same input in both, and decides alike. The other sides can do nothing either: B cannot send its objection, and a disarmed A must
+keep its VMs running in every outage. So each rule fails in one run. Refusing while B is silent leaves the VMs of a rack without power down for good. Requiring one confirmation for all
+silent hosts makes the operator of run 1 declare B off, which runs B's VMs twice. Only the operator knows the power state.
 
 **Cost.** A refusal takes 2.5 s instead of 1.5 s. So does an acceptance while another voter is down.
 

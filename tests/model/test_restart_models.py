@@ -1,4 +1,4 @@
-"""Checks spec/reboot.pml, cold_quorum.pml and feature_version.pml, and each of their variants."""
+"""Checks spec/reboot.pml, cold_quorum.pml, founding.pml and feature_version.pml, with variants."""
 
 import re
 from pathlib import Path
@@ -11,7 +11,8 @@ ONE_ABSENT = f"{SMALL} KEEP_VOTER_ORDER STALE_DISK_COUNT=0 ABSENT_COUNT=1"
 
 # Each case is a model and its definitions. BUG defaults to none.
 SAFE_CASES = [
-    "cold_quorum", "feature_version", "reboot ROLE_COUNT=2", f"reboot {SMALL} TRUST_MODE=2",
+    "cold_quorum", "founding", "feature_version", "reboot ROLE_COUNT=2",
+    f"reboot {SMALL} TRUST_MODE=2",
     f"reboot {SMALL} HAS_REMOVAL=1", f"reboot {SMALL} TRUST_MODE=1 STALE_DISK_COUNT=0",
     f"reboot {ONE_ABSENT} HAS_NOTICES=0 BUG=recovery_is_reachable"]
 VIOLATED_CASES = [
@@ -29,7 +30,7 @@ VIOLATED_CASES = [
     "BUG=notice_covers_empty_disk",
     *(f"reboot {ONE_ABSENT} {rule} BUG=recovery_is_reachable"
       for rule in ("HAS_NOTICES=1", "HAS_NOTICES=0 HAS_REMOVAL=1", "HAS_NOTICES=0 TRUST_MODE=1")),
-    *(f"{model} BUG={bug}" for model in ("cold_quorum", "feature_version")
+    *(f"{model} BUG={bug}" for model in ("cold_quorum", "founding", "feature_version")
       for bug in re.findall(r"\w+", re.search(r"mtype = \{ *none,([^}]*)",
                                               (SPEC_DIRECTORY / f"{model}.pml").read_text())[1]))]
 

@@ -118,6 +118,15 @@ def test_removed_host_is_ignored_even_after_its_name_is_reused(direct_cluster, t
     assert direct_cluster.get_json("status", via=1)["quorum"]["term"] == term
 
 
+def test_founding_waits_for_every_founder_or_the_operator(direct_cluster):
+    direct_cluster.initialize_hosts(4)
+    direct_cluster.start_hosts(1, 2, 3)
+    wait_until(lambda: "has 3; missing: h4;" in direct_cluster.run_cli("status", via=1).stdout)
+    assert direct_cluster.run_cli("vm", "list", "--timeout-s", 3, via=1).returncode != 0
+    direct_cluster.get_json("cluster", "accept-bare-majority", via=1)
+    direct_cluster.wait_for_hosts(1, 2, 3)
+
+
 def test_wiped_host_catches_up_although_it_knows_no_current_member(direct_cluster):
     direct_cluster.start_new_cluster(3)
     member_list_path = direct_cluster.get_host_directory(1) / "keys" / "members.pb"

@@ -31,8 +31,8 @@ def test_datagrams_carry_the_dscp(direct_cluster):
 
 
 def test_another_cluster_on_the_same_addresses_is_ignored(direct_cluster, tmp_path):
-    direct_cluster.initialize_hosts(4)
-    direct_cluster.start_hosts(1, 2, 3)
+    direct_cluster.start_new_cluster(4)
+    direct_cluster.stop_hosts(4)
     with open_direct_cluster(tmp_path / "foreign") as foreign_cluster:
         foreign_cluster.subnet = direct_cluster.subnet
         foreign_cluster.initialize_hosts(4)

@@ -1,5 +1,7 @@
 #include "core/raft/candidate.h"
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/instrumentation.h"
@@ -48,6 +50,9 @@ void Candidate::handle_vote_response(HostId from, const raft_pb::Message& messag
         context_.get_configuration().has_voter(from)) {
       (*ballot)->record_response(from, decode_disk_status(message),
                                  message.vote_response().is_granted());
+      if (message.vote_response().is_granted() && context_.has_only_founding_state()) {
+        granting_founders_.insert(from);
+      }
     }
   }
 }
@@ -142,13 +147,29 @@ bool Candidate::has_won_pre_vote() {
   }
   const bool has_waited = pre_vote_->get_response_count() >= context_.get_voters().size() ||
                           context_.now > *attempt_start_time_ + context_.get_cold_start_delay();
-  if (!pre_vote_->get_quorum_counter().has_cold_quorum() || !has_waited ||
+  if (!pre_vote_->get_quorum_counter().has_cold_quorum() || !has_waited || diagnose_founding() ||
       (vetoed_attempt_count_ < kMaxVetoedAttempts && pre_vote_->has_veto())) {
     return false;
   }
   QFENCE_PROBE("raft_cold_start");
   is_cold_start_ = true;
   return true;
+}
+
+// Hosts that were installed again from their founding states look like new founders. Only the
+// voter that is missing may know that the cluster has run.
+std::optional<ColdStartStatus> Candidate::diagnose_founding() const {
+  if (!context_.has_only_founding_state() || context_.accepts_bare_majority() ||
+      context_.get_configuration().trusts_intact_disks) {
+    return std::nullopt;
+  }
+  ColdStartStatus status{.required_count = context_.get_voters().size()};
+  std::ranges::copy_if(
+      context_.get_voters(), std::back_inserter(status.missing_hosts), [&](HostId voter) {
+        return voter != context_.options.self && !granting_founders_.contains(voter);
+      });
+  status.counted_count = status.required_count - status.missing_hosts.size();
+  return status.missing_hosts.empty() ? std::nullopt : std::optional(status);
 }
 
 void Candidate::start_pre_vote_ballot(std::uint64_t round) {
@@ -162,9 +183,13 @@ void Candidate::finish_attempt() {
     QFENCE_PROBE("raft_cold_start_vetoed");
     ++vetoed_attempt_count_;
   }
-  cold_start_status_ =
-      diagnose_cold_start(context_.get_voters(), context_.make_quorum_counter(),
-                          [&](HostId voter) { return pre_vote_->find_disk(voter); });
+  // A founding state that is known to be a copy waits for a newer log, not for the other founders.
+  cold_start_status_ = context_.hard_state.is_copy ? std::nullopt : diagnose_founding();
+  if (!cold_start_status_) {
+    cold_start_status_ =
+        diagnose_cold_start(context_.get_voters(), context_.make_quorum_counter(),
+                            [&](HostId voter) { return pre_vote_->find_disk(voter); });
+  }
   start_pre_vote_ballot(pre_vote_->get_round());
   attempt_start_time_.reset();
   timer_.wait_for_retry();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/raft/ballot.h"
 #include "core/raft/candidacy_timer.h"
 
@@ -34,6 +36,8 @@ class Candidate {
   bool is_vote_open() const;
   bool has_won_vote();
   bool has_won_pre_vote();
+  // Empty unless this host has only its founding state, and a founder has granted it no pre-vote.
+  std::optional<ColdStartStatus> diagnose_founding() const;
   void start_pre_vote_ballot(std::uint64_t round);
   void finish_attempt();
   void send_requests(const Ballot& ballot, bool is_pre_vote);
@@ -51,6 +55,7 @@ class Candidate {
   bool is_isolated_ = false;  // No other voter was heard in the last attempt, or since.
   std::uint64_t sample_count_ = 0;
   bool is_cold_start_ = false;
+  std::set<HostId> granting_founders_;  // In any attempt since this daemon's start.
   std::optional<ColdStartStatus> cold_start_status_;
 };
 

@@ -89,6 +89,18 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
                       configuration.voters.size(), counter.get_majority_size(),
                       counter.get_usable_count());
   }
+  // The removed voter never learns of its removal. In a cold start, it counts toward the current
+  // configuration, so a majority of that must store the change without it.
+  const std::size_t informed_count = std::ranges::count_if(
+      configuration.voters, [&](HostId voter) { return find_responsive_disk(voter).has_value(); });
+  if (configuration.voters.size() < current.voters.size() && current.voters.size() > 2 &&
+      2 * informed_count <= current.voters.size()) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot change the configuration: a majority of the {} voters must store the "
+                      "removal, but only {} others are reachable; start or remove an unreachable "
+                      "host first",
+                      current.voters.size(), informed_count);
+  }
   return {};
 }
 

@@ -61,7 +61,7 @@ void RoleCoordinator::detect_stale_disk(LogIndex acknowledged_index) {
 // the cluster has moved on, this voter may have lost what it acknowledged.
 void RoleCoordinator::detect_disk_copy(const raft_pb::Message& message) {
   const bool may_be_copy =
-      (message.is_founding_complete() && context_.log.get_last_position().term == kFoundingTerm) ||
+      (message.is_founding_complete() && context_.has_only_founding_state()) ||
       (message.has_committed_feature_version() && context_.log.get_last_index().is_set() &&
        context_.get_configuration().feature_version == 0);
   // After the first contact, such a log may be a leader's snapshot.

@@ -22,22 +22,25 @@ from qfence_lab.processes import get_program_path
 SYS_PIDFD_GETFD = 438
 
 
-@mark_known_issue("hosts that are installed again from `cluster init` found the cluster anew")
-def test_cold_quorum_of_founding_states_loses_no_change(direct_cluster, tmp_path):
+@mark_known_issue("if all founders are installed again from `cluster init`, they found it anew")
+def test_founding_states_of_all_founders_lose_no_change(direct_cluster, tmp_path):
     cluster = direct_cluster
-    cluster.initialize_hosts(4)
+    cluster.initialize_hosts(3)
     shutil.copytree(cluster.directory / "hosts", tmp_path / "founding")
-    cluster.start_hosts(1, 2, 3, 4)
-    cluster.wait_for_hosts(1, 2, 3, 4)
+    cluster.start_hosts(1, 2, 3)
+    cluster.wait_for_hosts(1, 2, 3)
+    cluster.add_host(4)
     cluster.get_json("vm", "add", "db", "--memory-mib", 16, "--vcpus", 1)
     cluster.stop_hosts(1, 2, 3, 4)
     for number in (1, 2, 3):
         shutil.rmtree(cluster.get_host_directory(number))
         shutil.copytree(tmp_path / f"founding/h{number}", cluster.get_host_directory(number))
     cluster.start_hosts(1, 2, 3)
-    results = [cluster.run_cli("vm", "list", "--json", "--timeout-s", 10, via=number)
-               for number in (1, 2, 3)]
-    check_promise(all(result.returncode != 0 or '"db"' in result.stdout for result in results))
+
+    def has_lost_vm():
+        result = cluster.run_cli("vm", "list", "--json", "--timeout-s", 10, via=1)
+        return result.returncode == 0 and '"db"' not in result.stdout
+    check_promise(not poll_condition(has_lost_vm, 60))
 
 
 @mark_known_issue("a client sends its token to whoever holds a removed host's key")

@@ -21,7 +21,7 @@ bool keeps_entries_in_cold_start(RaftCluster& cluster, const HostList& hosts,
   return cluster.get_violation().empty();
 }
 
-// Four voters, of which followers[1] is down while followers[2] is removed.
+// Four voters, of which followers[1] fails just as followers[2] is removed.
 class RemovalKnownIssueTest : public testing::Test {
  protected:
   void SetUp() override {

@@ -13,11 +13,6 @@ Status submit_host_command(RunningCluster& cluster, std::string_view operation, 
       parse_command(fmt::format("{} {{ host: '{}' }}", operation, make_host_spec(host).name()))));
 }
 
-bool wait_for_successor(RunningCluster& cluster, HostId host, TrueTime deadline) {
-  return cluster.run_until([&] { return cluster.get_writers(host).size() > 1; },
-                           deadline - cluster.get_time());
-}
-
 // Every host loses power, and all except `failed_host` return after `duration`.
 void interrupt_power(RunningCluster& cluster, HostId failed_host, Duration duration) {
   const std::vector<HostId> hosts = cluster.get_voters();
@@ -78,25 +73,6 @@ TEST(RecoveryKnownIssueTest, DowntimeIncludesAPowerLossOfEveryHost) {
   ASSERT_TRUE(failure != nullptr && failure->vms_size() == 1);
   CHECK_KNOWN_ISSUE(failure->vms(0).end_time_ms() - failure->fault_time_ms() >= 300'000,
                     "an incident's downtime omits the time in which every host was off");
-}
-
-TEST(RecoveryKnownIssueTest, ServiceLinkTimerSurvivesARestartDuringAnElection) {
-  RunningCluster cluster({.host_count = 30,
-                          .lease = 45s,
-                          .uses_aggregated_rounds = true,
-                          .link_count = 2,
-                          .service_links = 0b01});
-  const HostId host = cluster.find_follower();
-  const TrueTime deadline = cluster.get_time() + 67s;
-  cluster.get_environment().network.add_fault(
-      {.hosts = make_host_set({host}), .peers = ~make_host_set({host}), .links = 0b01});
-  cluster.advance_time(40s);
-  for (const HostId restarted_host : {cluster.find_leader(), host}) {
-    cluster.get_host(restarted_host).get_daemon().kill_process();
-    cluster.get_host(restarted_host).start_processes();
-  }
-  CHECK_KNOWN_ISSUE(wait_for_successor(cluster, host, deadline),
-                    "a daemon's restart during an election restarts its service link timer");
 }
 
 TEST(RecoveryKnownIssueTest, HostThatResumesAfterALeaseWithoutALeaderIsNotFenced) {

@@ -72,6 +72,7 @@ TEST(FeatureVersionTest, RisesWhenTheLastVoterHasReportedSupport) {
   for (const HostId host : make_host_range(1, 4)) {
     cluster.get_host(host).start_processes();
   }
+  accept_bare_majority(cluster, HostId(1));
   cluster.advance_time(10s);
   const auto submit_newer_request = [&] {
     return cluster.wait_for_outcome(cluster.submit_change(HostId(1), parse_command(kNewerRequest)))

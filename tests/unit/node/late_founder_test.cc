@@ -10,7 +10,9 @@ TEST(LateFounderTest, ReplacesAFailedFounderInTheQuorum) {
   cluster.get_host(HostId(4)).cut_power();
   cluster.get_host(HostId(4)).get_daemon().get_disk() =
       make_founding_state(make_configuration(state), state.encode_snapshot());
+  accept_bare_majority(cluster, HostId(1));
   cluster.advance_time(10s);
+  ASSERT_EQ(cluster.get_state().find_host(HostId(3))->state, HostState::kOnline);
   cluster.get_host(HostId(3)).cut_power();
   cluster.get_host(HostId(4)).start_processes();
   cluster.advance_time(30s);

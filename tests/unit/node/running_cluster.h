@@ -111,4 +111,10 @@ class RunningCluster : public SimulatedCluster {
   TrueTime get_time() { return get_environment().get_time(); }
 };
 
+inline void accept_bare_majority(SimulatedCluster& cluster, HostId host) {
+  cluster.advance_time(1s);
+  cluster.get_host(host).get_daemon().run_on_node(
+      [](Node& node, MonotonicTime now) { EXPECT_TRUE(node.accept_bare_majority(now)); });
+}
+
 }  // namespace qfence

@@ -25,6 +25,26 @@ TEST(DiskCopyTest, CopyFromBeforeARemovalCompletesNoQuorumWithTheRemovedVoter) {
   EXPECT_FALSE(cluster.wait_for_convergence(followers, 60s).is_set());
 }
 
+TEST(DiskCopyTest, RemovalWaitsUntilAMajorityOfThePreviousVotersCanStoreIt) {
+  ElectedCluster cluster({.voter_count = 4});
+  const HostList& followers = cluster.followers;
+  const HostList remaining_voters = cluster.list_voters_except({followers[2]});
+  const StoredState copy = copy_disk(cluster, followers[0]);
+  cluster.crash_hosts({followers[1]});
+  cluster.advance_time(5s);
+  ASSERT_FALSE(cluster.propose_voters(cluster.leader, remaining_voters));
+  cluster.start_hosts({followers[1]});
+  cluster.advance_time(5s);
+  ASSERT_TRUE(cluster.propose_voters(cluster.leader, remaining_voters));
+  ASSERT_TRUE(cluster.commit_entry(cluster.leader));
+  cluster.advance_time(1s);
+  cluster.crash_hosts(cluster.voters);
+  cluster.advance_time(1s);
+  cluster.reboot_hosts({cluster.leader, followers[0]}, copy);
+  cluster.start_hosts(cluster.voters);
+  EXPECT_FALSE(cluster.wait_for_convergence(cluster.voters, 60s).is_set());
+}
+
 TEST(DiskCopyTest, CopyCountsIfNoAbsentVoterCanHaveANewerLog) {
   ElectedCluster cluster({.voter_count = 4});
   cluster.crash_hosts(cluster.voters);

@@ -126,10 +126,49 @@ TEST(RebootTest, CopiesOfTheFoundingStateWaitForTheNewestLog) {
   EXPECT_EQ(cluster.get_violation(), "");
 }
 
+TEST(RebootTest, ColdQuorumOfFoundingStatesWaitsForTheNewestLog) {
+  RaftCluster cluster({.voter_count = 4});
+  const HostList voters = cluster.list_voters();
+  const StoredState founding_state = cluster.get_host(voters[0]).disk;
+  const HostId leader = cluster.wait_for_convergence(voters);
+  const HostList followers = cluster.list_voters_except({leader});
+  ASSERT_TRUE(cluster.commit_entry(leader));
+  cluster.crash_hosts(voters);
+  cluster.advance_time(1s);
+  cluster.reboot_hosts(followers, founding_state);
+  cluster.start_hosts(followers);
+  EXPECT_FALSE(cluster.wait_for_convergence(followers, 60s).is_set());
+  ASSERT_EQ(cluster.get_violation(), "");
+  for (const HostId follower : followers) {
+    const std::optional<ColdStartStatus> status =
+        cluster.get_node(follower).get_status().cold_start;
+    ASSERT_TRUE(status);
+    EXPECT_EQ(status->required_count, 4);
+    EXPECT_EQ(status->missing_hosts, HostList{leader});
+  }
+  cluster.start_hosts({leader});
+  cluster.advance_time(60s);
+  EXPECT_EQ(cluster.get_violation(), "");
+}
+
+TEST(RebootTest, FoundersNeedNotAnswerInOneAttempt) {
+  RaftCluster cluster({.voter_count = 5});
+  cluster.crash_hosts({HostId(4), HostId(5)});
+  cluster.advance_time(10s);
+  cluster.start_hosts({HostId(4)});
+  cluster.advance_time(20s);
+  cluster.crash_hosts({HostId(4)});
+  cluster.advance_time(10s);
+  cluster.start_hosts({HostId(5)});
+  EXPECT_TRUE(cluster.wait_for_convergence(cluster.list_voters_except({HostId(4)})).is_set());
+}
+
 TEST(RebootTest, LateFounderCompletesAColdQuorum) {
   RaftCluster cluster({.voter_count = 5});
   const HostList early_founders = cluster.list_voters_except({HostId(4)});
   cluster.crash_hosts({HostId(4)});
+  cluster.schedule_output(HostId(1));
+  ASSERT_TRUE(cluster.get_node(HostId(1)).accept_bare_majority(cluster.get_time()));
   ASSERT_TRUE(cluster.commit_entry(cluster.wait_for_convergence(early_founders)));
   cluster.crash_hosts(early_founders);
   const HostList returning_hosts = cluster.list_voters_except({HostId(1)});
