@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 
 #include "core/placement/exact_search.h"
+#include "core/placement/separation_search.h"
 #include "core/state/rules/rule_analyzer.h"
 
 namespace qfence {
@@ -12,6 +14,7 @@ namespace {
 using cluster_pb::Rule;
 
 constexpr std::size_t kMaxConnectedVmCount = 1000;
+constexpr std::size_t kMaxVerifiedVmCount = 64;
 constexpr std::size_t kMaxCliquePairCount = 100'000;
 constexpr std::int64_t kRuleSearchSteps = 10'000'000;
 
@@ -85,9 +88,10 @@ std::vector<Group> sort_breadth_first(std::vector<Group> groups) {
   return groups;
 }
 
-// Whether the search proves that the VMs of `rules` cannot be separated within their locations.
-bool is_unsatisfiable(const ClusterState& state, RuleAnalyzer& analyzer, const RuleIndexes& rules,
-                      std::int64_t& step_budget) {
+// The problem of separating the VMs of `rules` within their locations. Empty if it is too large.
+std::optional<Problem> build_separation_problem(const ClusterState& state, RuleAnalyzer& analyzer,
+                                                const RuleIndexes& rules,
+                                                std::int64_t& step_budget) {
   const std::size_t id_count = state.get_next_host_id().get_value();
   std::map<VmId, Group> groups;
   Problem problem;
@@ -97,8 +101,8 @@ bool is_unsatisfiable(const ClusterState& state, RuleAnalyzer& analyzer, const R
       groups[state.get_rule_set().get_group_representative(vm)].separation_indexes.push_back(
           problem.separations.size());
     }
-    if (groups.size() > kMaxConnectedVmCount || step_budget <= 0) {
-      return false;
+    if (groups.size() > (step_budget > 0 ? kMaxConnectedVmCount : kMaxVerifiedVmCount)) {
+      return std::nullopt;
     }
     problem.separations.push_back(
         {rule.definition.kind() == Rule::RACK_ANTI_AFFINITY, true, std::vector<int>(id_count)});
@@ -129,10 +133,17 @@ bool is_unsatisfiable(const ClusterState& state, RuleAnalyzer& analyzer, const R
       problem.hosts.push_back({.record = &host, .id = id, .rack = rack});
     }
   }
-  std::vector<GroupIndex> indexes(groups.size());
+  return problem;
+}
+
+SearchResult search_placement(const std::optional<Problem>& problem, std::int64_t& step_budget) {
+  if (!problem) {
+    return SearchResult::kUndecided;
+  }
+  std::vector<GroupIndex> indexes(problem->groups.size());
   std::iota(indexes.begin(), indexes.end(), 0);
-  Packing packing(problem);
-  return place_exactly(packing, indexes, step_budget) == SearchResult::kInfeasible;
+  Packing packing(*problem);
+  return place_exactly(packing, indexes, step_budget);
 }
 
 // Backtracking needs n! steps to refute n + 1 pairwise separated VMs in n racks, and a matching
@@ -184,19 +195,43 @@ RuleIndexes find_oversized_clique(const RuleSet& rule_set, RuleAnalyzer& analyze
   return {};
 }
 
-// Returns a subset of `rules` that no placement satisfies, with the rules that restrict its hosts.
-// It is empty if none was found.
-RuleIndexes find_contradiction(const ClusterState& state, RuleAnalyzer& analyzer, RuleIndexes rules,
-                               std::int64_t& step_budget) {
+struct Contradiction {
+  RuleIndexes rules;  // With those that restrict the hosts. Empty if none was found.
+  bool is_proven = true;
+};
+
+// Returns a subset of `rules` that no placement satisfies. Up to kMaxVerifiedVmCount VMs, only a
+// placement that satisfies all of `rules` gives an empty result.
+Contradiction find_contradiction(const ClusterState& state, RuleAnalyzer& analyzer,
+                                 RuleIndexes rules, std::int64_t& step_budget) {
   const RuleSet& rule_set = state.get_rule_set();
-  if (!is_unsatisfiable(state, analyzer, rules, step_budget)) {
-    const RuleIndexes causes = find_oversized_clique(rule_set, analyzer, rules, true);
-    return causes.empty() ? find_oversized_clique(rule_set, analyzer, rules, false) : causes;
+  const auto problem = build_separation_problem(state, analyzer, rules, step_budget);
+  const bool needs_placement = problem && problem->groups.size() <= kMaxVerifiedVmCount;
+  if (needs_placement && has_separated_placement(*problem)) {
+    return {};
+  }
+  const SearchResult result = search_placement(problem, step_budget);
+  if (result == SearchResult::kPlaced) {
+    return {};
+  }
+  const bool is_proven = result == SearchResult::kInfeasible;
+  if (!is_proven) {
+    for (const bool is_by_rack : {true, false}) {
+      if (auto causes = find_oversized_clique(rule_set, analyzer, rules, is_by_rack);
+          !causes.empty()) {
+        return {std::move(causes)};
+      }
+    }
+    if (!needs_placement) {
+      return {};
+    }
   }
   RuleIndexes location_rules;
   for (const std::uint32_t index : RuleIndexes(rules)) {
     rules.erase(index);
-    if (!is_unsatisfiable(state, analyzer, rules, step_budget)) {
+    if (step_budget <= 0 ||
+        search_placement(build_separation_problem(state, analyzer, rules, step_budget),
+                         step_budget) != SearchResult::kInfeasible) {
       rules.insert(index);
       for (const VmId member : rule_set.rules[index].vms) {
         location_rules.merge(analyzer.collect_location_rules(member));
@@ -205,7 +240,7 @@ RuleIndexes find_contradiction(const ClusterState& state, RuleAnalyzer& analyzer
     }
   }
   rules.merge(location_rules);
-  return rules;
+  return {std::move(rules), is_proven};
 }
 
 }  // namespace
@@ -225,12 +260,14 @@ Status check_rule_satisfiability(const ClusterState& state,
       if (rules.size() < 2) {
         continue;
       }
-      rules = find_contradiction(state, analyzer, std::move(rules), step_budget);
-      if (std::ranges::any_of(rules, is_named)) {
+      const auto [causes, is_proven] =
+          find_contradiction(state, analyzer, std::move(rules), step_budget);
+      if (std::ranges::any_of(causes, is_named)) {
         return make_error(ErrorCode::kConflict,
-                          "rules {} contradict each other: no placement on the cluster's hosts and "
-                          "racks satisfies all of them; change or remove one",
-                          analyzer.join_names(rules));
+                          "rules {} {}contradict each other: no placement on the cluster's hosts "
+                          "and racks {} all of them; change or remove one",
+                          analyzer.join_names(causes), is_proven ? "" : "appear to ",
+                          is_proven ? "satisfies" : "was found that satisfies");
       }
     }
   }

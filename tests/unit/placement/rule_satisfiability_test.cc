@@ -3,6 +3,7 @@
 #include <random>
 
 #include "core/placement/admission.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -145,6 +146,79 @@ TEST(RuleSatisfiabilityTest, AgreesWithAnExhaustiveSearch) {
     refused_count += status ? 0 : 1;
   }
   EXPECT_GT(refused_count, 100);
+}
+
+// A Mycielski graph has no triangle. With 47 vertices it needs six colors, and with 95 seven.
+std::string format_mycielski_rules(int vertex_count) {
+  std::vector<std::pair<int, int>> edges = {{0, 1}};
+  for (int count = 2; count < vertex_count; count = 2 * count + 1) {
+    for (const auto& [first, second] : std::vector(edges)) {
+      edges.insert(edges.end(), {{first, count + second}, {second, count + first}});
+    }
+    for (int index = 0; index < count; ++index) {
+      edges.emplace_back(count + index, 2 * count);
+    }
+  }
+  std::string rules;
+  for (const auto& [first, second] : edges) {
+    rules += format_pair_rule("RACK_ANTI_AFFINITY", first, second);
+  }
+  return rules;
+}
+
+TEST(RuleSatisfiabilityTest, ContradictionBeyondTheSearchBudgetIsRefused) {
+  EXPECT_FALSE(RuleCluster(5, 1, 47).check_rules(format_mycielski_rules(47)));
+  EXPECT_TRUE(RuleCluster(6, 1, 47).check_rules(format_mycielski_rules(47)));
+}
+
+TEST(KnownPlacementBugTest, ContradictionAmongMoreThan64VmsIsRefused) {
+  CHECK_KNOWN_ISSUE(!RuleCluster(6, 1, 95).check_rules(format_mycielski_rules(95)),
+                    "contradictory rules among 95 VMs were accepted");
+}
+
+// Draws a placement of 64 VMs, and then rules that it satisfies.
+std::string draw_satisfiable_rules(std::mt19937& random, unsigned rack_count,
+                                   unsigned hosts_per_rack) {
+  const unsigned host_count = rack_count * hosts_per_rack;
+  const unsigned rack_percent = random() % 100;
+  const unsigned host_percent = random() % 2 * (random() % 101);
+  const unsigned location_percent = random() % 2 * (random() % 100);
+  std::vector<unsigned> hosts;
+  std::string rules;
+  for (unsigned right = 0; right < 64; ++right) {
+    hosts.push_back(right % host_count);
+    for (unsigned left = 0; left < right; ++left) {
+      if (hosts[left] % rack_count != hosts[right] % rack_count && random() % 100 < rack_percent) {
+        rules += format_pair_rule("RACK_ANTI_AFFINITY", left, right);
+      } else if (hosts[left] != hosts[right] && random() % 100 < host_percent) {
+        rules += format_pair_rule("HOST_ANTI_AFFINITY", left, right);
+      }
+    }
+    if (random() % 100 < location_percent) {
+      rules += fmt::format("rules {{ name: 'at{0}' kind: REQUIRED_LOCATION vms: 'v{0}'", right);
+      for (unsigned host = 0; host < host_count; ++host) {
+        if (host == hosts[right] || random() % 3 == 0) {
+          rules += fmt::format(" hosts: 'r{}-h{}'", 1 + host % rack_count, 1 + host / rack_count);
+        }
+      }
+      rules += "}";
+    }
+  }
+  return rules;
+}
+
+TEST(RuleSatisfiabilityTest, AcceptsDenseRulesThatAPlacementSatisfies) {
+  for (const auto& [rack_count, hosts_per_rack] :
+       {std::pair(3, 2), {4, 4}, {4, 20}, {5, 1}, {8, 1}, {8, 8}, {10, 1}, {12, 1}, {16, 2}}) {
+    RuleCluster cluster(rack_count, hosts_per_rack, 64);
+    for (unsigned seed = 0; seed < 20; ++seed) {
+      std::mt19937 random(seed);
+      EXPECT_TRUE(cluster.check_rules(draw_satisfiable_rules(random, rack_count, hosts_per_rack))
+                      .has_value())
+          << "rack_count=" << rack_count << " hosts_per_rack=" << hosts_per_rack
+          << " seed=" << seed;
+    }
+  }
 }
 
 using LargeRuleSetTest = ClusterFixture;
