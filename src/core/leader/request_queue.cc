@@ -17,6 +17,8 @@ constexpr std::int64_t kHealthWaitMs = 2500;
 // A request that waits for its admission check is refused before its client's timeout.
 constexpr std::int64_t kMaxAdmissionWaitMs = 4000;
 constexpr std::size_t kMaxWaitingRequestCount = 256;
+// While requests wait for their checks, automatic moves get one check in this time.
+constexpr std::int64_t kMoveTurnIntervalMs = 5000;
 
 // A retry must get its first outcome, although that outcome changed the entity tags.
 Status check_proposal(const ClusterState& state, const node_pb::Proposal& proposal, bool is_retry) {
@@ -156,6 +158,11 @@ std::optional<Status> RequestQueue::obtain_verdict(Request& request, const Clust
   // An earlier request can have its verdict, and still wait for the stall notice.
   if (std::ranges::none_of(queue_, &Request::has_check_started) &&
       !std::exchange(is_check_running_, true)) {
+    if (waiting_move_ && cluster_time_ms >= next_move_turn_ms_) {
+      next_move_turn_ms_ = cluster_time_ms + kMoveTurnIntervalMs;
+      start_move_check(state, health);
+      return std::nullopt;
+    }
     request.has_check_started = true;
     due_check_ =
         std::make_shared<AdmissionCheck>(AdmissionCheck{raft_.get_term(), state, health, command});
@@ -166,10 +173,18 @@ std::optional<Status> RequestQueue::obtain_verdict(Request& request, const Clust
 
 void RequestQueue::check_move_if_idle(const ClusterState& state, const HostHealth& health,
                                       const cluster_pb::Command& move) {
-  if (queue_.empty() && !std::exchange(is_check_running_, true)) {
-    due_check_ = move_check_ =
-        std::make_shared<AdmissionCheck>(AdmissionCheck{raft_.get_term(), state, health, move});
+  if (move_check_) {
+    return;
   }
+  waiting_move_ = move;
+  if (queue_.empty() && !std::exchange(is_check_running_, true)) {
+    start_move_check(state, health);
+  }
+}
+
+void RequestQueue::start_move_check(const ClusterState& state, const HostHealth& health) {
+  due_check_ = move_check_ = std::make_shared<AdmissionCheck>(
+      AdmissionCheck{raft_.get_term(), state, health, *std::exchange(waiting_move_, {})});
 }
 
 void RequestQueue::handle_admission_verdict(Status verdict) {

@@ -36,7 +36,8 @@ class RequestQueue {
     return std::exchange(due_check_, {});
   }
   void handle_admission_verdict(Status verdict);
-  // Starts the admission check of a Plan::unchecked_move, unless a request or a check is pending.
+  // Starts the admission check of a Plan::unchecked_move. If a request or a check is pending, the
+  // move waits for its turn between two requests.
   void check_move_if_idle(const ClusterState& state, const HostHealth& health,
                           const cluster_pb::Command& move);
   // Call it, and append the move, before append_requests().
@@ -74,6 +75,7 @@ class RequestQueue {
   // Empty while the request must wait for its check, or for that of another request.
   std::optional<Status> obtain_verdict(Request& request, const ClusterState& state,
                                        const HostHealth& health, std::int64_t cluster_time_ms);
+  void start_move_check(const ClusterState& state, const HostHealth& health);
   const SilencePoll& continue_poll(Request& request, HostId host, MonotonicTime now);
   // Both are empty while the voters' answers are outstanding.
   std::optional<Status> verify_configuration(Request& request, const Configuration& next,
@@ -91,6 +93,8 @@ class RequestQueue {
   std::vector<std::pair<HostId, node_pb::Refusal>> refusals_;
   std::shared_ptr<const AdmissionCheck> due_check_;
   std::shared_ptr<const AdmissionCheck> move_check_;
+  std::optional<cluster_pb::Command> waiting_move_;
+  std::int64_t next_move_turn_ms_ = 0;
   std::optional<std::pair<cluster_pb::Command, Status>> move_verdict_;
   std::vector<node_pb::SilenceQuery> silence_queries_;
   std::uint64_t silence_query_count_ = 0;

@@ -140,6 +140,7 @@ void ServiceLinkTimers::update_timers(LeaseReport& report) {
   for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
     Timers& timers = timers_[host];
     const lease_pb::HostHealth* health = peers_.find_health(host, report.time);
+    LeaseHostReport& host_report = report.hosts[host.get_value()];
     if (health != nullptr && !may_lack_health &&
         from_milliseconds(health->handover_timers().total_ms()) > timers.total) {
       timers = {from_milliseconds(health->handover_timers().continuous_ms()),
@@ -154,13 +155,16 @@ void ServiceLinkTimers::update_timers(LeaseReport& report) {
     } else if (health != nullptr && health->lacks_service_link()) {
       timers.continuous += elapsed;
       timers.total += elapsed;
-      LeaseHostReport& host_report = report.hosts[host.get_value()];
-      host_report.lacks_service_link = true;
       // The link may have returned since the last announcement of a daemon that is down.
       host_report.is_service_handover_due = peers_.has_recent_health(host, report.time) &&
                                             (timers.continuous >= view.service_link_timeout ||
                                              timers.total >= 2 * view.service_link_timeout);
     }
+    // A loss lasts until the host proves the link, also while its daemon or this one restarts.
+    host_report.lacks_service_link = health != nullptr &&
+                                     (!is_outage_everywhere || may_lack_health) &&
+                                     (health->lacks_service_link() || timers.total > 0s ||
+                                      health->handover_timers().total_ms() > 0);
     if (context_.is_leader() && health != nullptr && !may_lack_health && timers.total > 0s) {
       send_timers(host, timers);
     }

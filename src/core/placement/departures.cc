@@ -33,6 +33,20 @@ bool is_kept_by_migration_failure(const Vm& vm) {
           (vm.state == VmState::kStarting && vm.cause == VmCause::kMigrationAborted));
 }
 
+// A shutdown attempts at least one migration. Below feature version 1, no failure is counted.
+bool has_shutdown_abandoned_migration(const Vm& vm, const Host& source) {
+  return source.is_leaving && vm.cause == VmCause::kMigrationAborted &&
+         vm.state_since_ms >= source.leaving_since_ms &&
+         (has_failed_to_migrate(vm) || source.leaving_since_ms == 0);
+}
+
+// The source of an aborted migration has yet to confirm that the guest runs, and can then retry.
+bool awaits_migration_retry(PlanContext& context, const Vm& vm, const Host& source) {
+  return vm.spec->live_migration() && vm.state == VmState::kStarting &&
+         vm.cause == VmCause::kMigrationAborted && !has_shutdown_abandoned_migration(vm, source) &&
+         !is_handover_overdue(context, source);
+}
+
 // Whether `vm` may get a destination once the silent and lagging hosts are usable again.
 bool awaits_unusable_host(const PlanContext& context, const Vm& vm) {
   const ClusterState& state = context.state;
@@ -76,7 +90,8 @@ std::vector<Departure> collect_departures(PlanContext& context) {
     for (const VmId id : *host.vm_ids) {
       const Vm& vm = *state.find_vm(id);
       const bool lacks_storage = has_group_storage_failed(context, vm, host);
-      const bool is_urgent = host.is_leaving || needs_handover || lacks_storage;
+      const bool is_urgent = (host.is_leaving && !awaits_migration_retry(context, vm, host)) ||
+                             needs_handover || lacks_storage;
       if (vm.is_movable() &&
           (is_urgent || (host.is_drained && !is_kept_by_migration_failure(vm)))) {
         departures.push_back({&vm, is_urgent ? DemandKind::kEvacuation : DemandKind::kVoluntary,
@@ -129,12 +144,11 @@ bool is_handover_overdue(PlanContext& context, const Host& host) {
          context.check_or_await_time(host.leaving_since_ms + kLiveHandoverMs);
 }
 
-// A migration needs storage at the source. A shutdown cannot wait for a second attempt.
+// A migration needs storage at the source.
 bool should_migrate_live(PlanContext& context, const Vm& vm, const Host& source) {
   return vm.spec->live_migration() && vm.state == VmState::kRunning &&
          !has_lost_storage(context.state, vm, source) &&
-         !(source.is_leaving && vm.cause == VmCause::kMigrationAborted) &&
-         !is_handover_overdue(context, source);
+         !has_shutdown_abandoned_migration(vm, source) && !is_handover_overdue(context, source);
 }
 
 void requeue_unplaced_vms(PlanContext& context, const std::vector<Departure>& departures,

@@ -192,10 +192,21 @@ std::optional<std::string> explain_blocked_move(const ClusterState& state, const
 std::optional<std::string> explain_blocked_return(const ClusterState& state,
                                                   const HostHealth& health, const Vm& vm) {
   const Host* home = state.find_host(vm.drained_from);
+  const PlanContext context{state, health, health.get_time_ms(state)};
+  if (vm.state == VmState::kQueued) {
+    return "it is queued: " + explain_queued(context, vm);
+  }
   if (home == nullptr || home->is_drained || vm.state != VmState::kRunning) {
     return std::nullopt;
   }
-  const PlanContext context{state, health, health.get_time_ms(state)};
+  if (state.get_settings().max_migrations_per_cluster() == 0) {
+    return "max_migrations_per_cluster=0 permits no return";
+  }
+  for (const VmId id : list_vms_moving_with(state, vm)) {
+    if (const Vm& member = *state.find_vm(id); member.state == VmState::kQueued) {
+      return fmt::format("it moves with VM {}, which is queued", member.get_name());
+    }
+  }
   if (!context.is_usable(*home)) {
     return describe_unusable_host(*home);
   }

@@ -19,13 +19,17 @@ bool is_queued_by_fence(const Vm& vm) {
   return vm.state == VmState::kQueued && vm.cause == VmCause::kHostFenced;
 }
 
-// The hosts of the only rack whose queued VMs get a host in `plan`; otherwise none.
+// The hosts of the only rack whose queued VMs get a host in `plan`; otherwise none. A rack is
+// not failing while a VM returns to its host there.
 std::set<HostId> find_recovering_rack(const ClusterState& state, const Plan& plan) {
   std::set<std::string_view> racks;
   for (const cluster_pb::Command& command : plan.commands) {
     const Vm* vm = state.find_vm(VmId(command.plan_action().vm()));
     if (const Host* host = vm != nullptr ? state.find_host(vm->previous_host) : nullptr;
         host != nullptr && is_queued_by_fence(*vm)) {
+      if (HostId(command.plan_action().host()) == host->id) {
+        return {};
+      }
       racks.insert(host->spec->rack());
     }
   }

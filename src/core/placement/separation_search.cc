@@ -6,6 +6,8 @@
 #include <random>
 #include <utility>
 
+#include "core/placement/packing.h"
+
 namespace qfence {
 namespace {
 

@@ -98,5 +98,23 @@ TEST_F(AdmissionTest, AutomaticRebalancingMakesOnlyTheMovesThatKeepTheHeadroom) 
   EXPECT_EQ(get_state().find_vm("small")->host, HostId(4));
 }
 
+TEST_F(AdmissionTest, SteadyRequestsDoNotStarveAutomaticRebalancing) {
+  for (const char* command :
+       {"apply_vms { vms { name: 'web' initial_hosts: 'h2' memory_mib: 512 vcpus: 1 "
+        "live_migration: true } }",
+        "set_rule { rule { name: 'home' kind: PREFERRED_LOCATION vms: 'web' hosts: 'h4' } }"}) {
+    commit_change(find_leader(), parse_command(command));
+  }
+  advance_time(10s);
+  for (int step = 0; step < 300; ++step) {
+    submit_change(find_leader(),
+                  parse_command(step == 20 ? "update_settings { settings { auto_rebalance: true } }"
+                                           : "apply_vms { vms { name: 'idle' memory_mib: 16 "
+                                             "vcpus: 1 } }"));
+    advance_time(100ms);
+  }
+  EXPECT_GT(get_state().find_vm("web")->highest_epoch, Epoch(1));  // A migration has begun.
+}
+
 }  // namespace
 }  // namespace qfence

@@ -128,6 +128,38 @@ TEST(ServiceLinkHandoverTest, TimerSurvivesARestartOfAnotherDaemon) {
   }
 }
 
+TEST(ServiceLinkHandoverTest, RestartOfADaemonMovesNoVmOntoTheAffectedHost) {
+  for (std::uint64_t seed = 0; seed < 48; ++seed) {
+    const bool is_aggregated = seed % 2 == 0;
+    RunningCluster cluster({.seed = seed + 1,
+                            .host_count = is_aggregated ? 12U : 5U,
+                            .lease = seed % 4 < 2 ? 8s : 45s,
+                            .uses_aggregated_rounds = is_aggregated,
+                            .link_count = 2,
+                            .service_links = 0b01});
+    const HostId host = cluster.find_follower();
+    cut_service_link(cluster, {host});
+    cluster.advance_time(70s);
+    // This VM moves as soon as the host is usable.
+    const std::string name = RunningCluster::get_vm_name(host);
+    const Epoch epoch = cluster.get_state().find_vm(name)->highest_epoch;
+    cluster.commit_change(
+        host,
+        parse_command(fmt::format(
+            "set_rule {{ rule {{ name: 'home' kind: REQUIRED_LOCATION vms: '{}' hosts: 'h{}' }} }}",
+            name, host)));
+    const HostId leader = cluster.find_leader();
+    const std::vector<std::vector<HostId>> restarts = {
+        {host}, {leader}, {host, leader}, cluster.get_voters()};
+    for (const HostId restarted_host : restarts[seed / 4 % 4]) {
+      cluster.get_host(restarted_host).get_daemon().kill_process();
+      cluster.get_host(restarted_host).start_processes();
+    }
+    cluster.advance_time(20s);
+    EXPECT_EQ(cluster.get_state().find_vm(name)->highest_epoch, epoch) << "seed=" << seed;
+  }
+}
+
 TEST(ServiceLinkHandoverTest, RestartDoesNotRestoreTheTimerOfAnEarlierLoss) {
   RunningCluster cluster({.lease = 45s, .link_count = 2, .service_links = 0b01});
   const HostId host = cluster.find_follower();

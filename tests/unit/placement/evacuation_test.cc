@@ -103,6 +103,38 @@ TEST_F(EvacuationTest, ShutdownEndsLiveMigrationAfterFifteenMinutes) {
   EXPECT_EQ(get_host("r1-h2").vm_ids->size(), 3U);
 }
 
+TEST_F(EvacuationTest, ShutdownMigratesAVmWhoseEarlierMigrationWasCancelled) {
+  start_vm("db", "r1-h1", 1024, "live_migration: true");
+  execute("migrate_vm { vm: 'db' }");
+  run_planner();
+  execute("cancel_migration { vm: 'db' }");
+  settle();
+  advance_time(70'000);
+  submit_for_host("leave", "r1-h1");
+  run_planner();
+  EXPECT_EQ(locate_vm("db"), "migrating");
+}
+
+using ShutdownTest = ClusterFixture;
+
+TEST_F(ShutdownTest, AttemptsTwoMigrations) {
+  start_vm("db", "r1-h1", 1024, "live_migration: true");
+  submit_for_host("leave", "r1-h1");
+  run_planner();
+  for (const char* expected_state : {"migrating", "stopping"}) {
+    const std::string target = get_state().find_host(get_vm("db").target_host)->get_name();
+    run_agents();
+    ASSERT_EQ(get_vm("db").migration_phase, MigrationPhase::kSending);
+    submit_for_host("leave", target);
+    report_instance(target, "db", InstancePhase::kStopped, StopCause::kRequested);
+    run_planner();  // The source has yet to confirm that the guest runs.
+    report_instance("r1-h1", "db", InstancePhase::kRunning);
+    advance_time(10'000);
+    run_planner();
+    ASSERT_EQ(locate_vm("db"), expected_state);
+  }
+}
+
 TEST_F(EvacuationTest, HostThatLostStorageGivesUpItsVms) {
   start_vm("db", "r1-h1");
   report_storage("r1-h1", false, 24'999);

@@ -97,6 +97,21 @@ TEST_F(MaintenanceTest, RestoreBringsBackWhatARackDrainMovedUnlessAnOperatorMove
   EXPECT_TRUE(get_state().get_data().drained_vm_ids.list_ids().empty());
 }
 
+TEST_F(MaintenanceTest, ReturnIsBlockedByALimitOfZeroAndForAQueuedVm) {
+  start_vm("db", "r1-h1", 8192);
+  execute_and_settle("drain_host { selectors: 'r1' }");
+  update_settings("max_migrations_per_cluster: 0");
+  execute_and_settle("undrain_host { selectors: 'r1' restore: true }");
+  const auto explain_return = [&] {
+    return explain_blocked_return(get_state(), {}, get_vm("db")).value_or("");
+  };
+  EXPECT_THAT(explain_return(), HasSubstr("max_migrations_per_cluster=0"));
+  fence_rack("r1");
+  fence_rack("r2");
+  settle();
+  EXPECT_THAT(explain_return(), StartsWith("it is queued: "));
+}
+
 TEST_F(MaintenanceTest, UndrainWithoutRestoreForgetsTheVms) {
   start_vm("db", "r1-h1");
   for (const char* command : {"drain_host { selectors: 'r1' }", "undrain_host { selectors: 'r1' }",

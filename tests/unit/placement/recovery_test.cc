@@ -329,6 +329,23 @@ TEST_F(ClusterRestartTest, VmThatIsEnabledAgainReturnsToItsLastHost) {
 }
 
 // Each wave has a new leader, which has no hints.
+TEST(RecoveryTest, VmsReturnToTheFirstHostOfARackThatJoinsLast) {
+  ClusterModel cluster(make_uniform_hosts(3, 2, {8192, 8}));
+  for (const char* host : {"r1-h1", "r1-h2"}) {
+    cluster.add_vm(fmt::format("on-{}", host), {1024, 1}, 500, host);
+  }
+  cluster.settle();
+  for (const char* rack : {"r1", "r2", "r3"}) {
+    cluster.fence_rack(rack);
+  }
+  for (const char* host : {"r2-h1", "r2-h2", "r3-h1", "r3-h2", "r1-h1", "r1-h2"}) {
+    cluster.join_host(host);
+    cluster.settle();
+  }
+  EXPECT_EQ(cluster.locate_vm("on-r1-h1"), "r1-h1");
+  EXPECT_EQ(cluster.locate_vm("on-r1-h2"), "r1-h2");
+}
+
 TEST(RecoveryTest, SurvivableRackRecoversInDistantWavesAndAcrossElections) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     std::mt19937_64 random(seed);
