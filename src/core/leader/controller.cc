@@ -90,8 +90,9 @@ void Controller::append_entries(const ClusterState& applied,
   const bool is_report_new = std::exchange(handled_report_, report) != report;
   if (is_report_new) {
     const HostHealth previous_health = health_.get_health();
+    const bool was_waiting = health_.awaits_service_link_reports();
     health_.handle_report(applied, *report);
-    if (health_.get_health() != previous_health) {
+    if (health_.get_health() != previous_health || was_waiting) {
       plan_time_ = std::min(plan_time_, earliest_plan_time_);
     }
   }
@@ -168,6 +169,10 @@ MonotonicTime Controller::get_next_wakeup() const {
 }
 
 void Controller::append_plan(const LeaderTimes& times) {
+  if (health_.awaits_service_link_reports()) {
+    plan_time_ = MonotonicTime::max();  // Until the next lease report.
+    return;
+  }
   const ClusterState& state = log_.get_state();
   // No prediction can know a leader that was elected after the failure, so it gets a full share.
   const bool is_elected_after_failure =

@@ -1,5 +1,7 @@
 #include "core/leader/health_monitor.h"
 
+#include <algorithm>
+
 #include "base/instrumentation.h"
 #include "core/lease/timers.h"
 #include "core/state/datastores/datastore_spec.h"
@@ -8,6 +10,9 @@
 namespace qfence {
 namespace {
 
+// At least four renewal intervals, each of which carries a host's health.
+constexpr Duration kMaxHealthWait = 4s;
+
 // A new leader can commit a Join whose watchdog no longer exists. That incarnation starts no VM.
 bool has_other_watchdog(const ClusterState& state, HostId id, const LeaseHostReport& report) {
   const Host* host = report.pending_join_token != 0 ? state.find_host(id) : nullptr;
@@ -15,11 +20,24 @@ bool has_other_watchdog(const ClusterState& state, HostId id, const LeaseHostRep
          host->join_token != report.pending_join_token;
 }
 
+bool lacks_service_link_report(const ClusterState& state, const LeaseReport& report) {
+  return !state.get_settings().service_links().empty() &&
+         std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+           const auto index = host.id.get_value();
+           return host.state == HostState::kOnline &&
+                  (index >= report.hosts.size() || !(report.hosts[index].is_unreachable ||
+                                                     report.hosts[index].has_service_link_report));
+         });
+}
+
 }  // namespace
 
 void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& report) {
   const LogIndex due_revision = update_due_revision(state, report);
   health_ = {};
+  first_report_time_ = std::min(first_report_time_, report.time);
+  awaits_service_link_reports_ =
+      report.time < first_report_time_ + kMaxHealthWait && lacks_service_link_report(state, report);
   std::size_t reachable_count = 0;
   std::size_t without_storage_count = 0;
   for (const Host& host : state.get_hosts()) {

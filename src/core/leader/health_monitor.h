@@ -19,6 +19,10 @@ class HealthMonitor {
   const HostHealth& get_health() const { return health_; }
   // Most hosts lag or lack storage, so the fault is not that of any one host.
   bool has_cluster_wide_fault() const { return has_cluster_wide_fault_; }
+  // A new leader may not know yet which hosts lack a service link: its latest report can predate
+  // the first view after its daemon's start, or the health that aggregated rounds send to the
+  // leader.
+  bool awaits_service_link_reports() const { return awaits_service_link_reports_; }
 
  private:
   // The revision that every healthy host has applied at report.time.
@@ -30,6 +34,8 @@ class HealthMonitor {
   std::map<HostId, MonotonicTime> silence_start_times_;
   std::map<HostId, MonotonicTime> storage_verdict_times_;
   bool has_cluster_wide_fault_ = false;
+  MonotonicTime first_report_time_ = MonotonicTime::max();
+  bool awaits_service_link_reports_ = false;
   std::deque<std::pair<MonotonicTime, LogIndex>> revisions_;  // Recent samples, oldest first.
 };
 

@@ -160,6 +160,7 @@ void ServiceLinkTimers::update_timers(LeaseReport& report) {
                                             (timers.continuous >= view.service_link_timeout ||
                                              timers.total >= 2 * view.service_link_timeout);
     }
+    host_report.has_service_link_report = health != nullptr;
     // A loss lasts until the host proves the link, also while its daemon or this one restarts.
     host_report.lacks_service_link = health != nullptr &&
                                      (!is_outage_everywhere || may_lack_health) &&

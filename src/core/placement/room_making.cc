@@ -132,10 +132,12 @@ class RoomMaker {
       const HostIndex lost_host = std::exchange(host, find_unclaimed_host(demand));
       plan_demand(index, host, lost_host);
     }
-    // Capacity that was freed for a later demand would have to be freed for it again.
+    // Capacity that was freed for a later demand would have to be freed for it again. A demand that
+    // waits for the stops on its claim also gets the same host in every order of those.
     const HostIndex claim = renew_claim(demand);
     if (claim != kNoHost &&
-        (host == kNoHost || !demand.size.fits_in(get_available(host) - claimed_[host]))) {
+        (host == kNoHost || can_place(demand, claim) || is_any_vm_stopping(claim) ||
+         !demand.size.fits_in(get_available(host) - claimed_[host]))) {
       const HostIndex lost_host = std::exchange(host, can_place(demand, claim) ? claim : kNoHost);
       plan_demand(index, host, lost_host);
     }
@@ -155,7 +157,42 @@ class RoomMaker {
     return host;
   }
 
+  // Call it after the last demand. The victims of a later demand may have made room for an earlier
+  // one too, whose claim then moves there.
+  void stop_needed_victims(Solution& claims) {
+    for (const auto& [index, victims] : preemptions_) {
+      if (move_claim(problem_.demands[index], victims, claims[index])) {
+        continue;
+      }
+      for (const Resident& victim : victims) {
+        QFENCE_PROBE("vm_preempted");
+        context_.add_action(PlanAction::PREEMPT, *victim.vm);
+      }
+    }
+  }
+
  private:
+  // Returns whether it moved `claim` to a host that has room without `victims`.
+  bool move_claim(const Demand& demand, const Residents& victims, HostIndex& claim) {
+    Resources freed;
+    for (const Resident& victim : victims) {
+      freed += victim.size;
+    }
+    if (state_.get_rule_set().has_rules(demand.vm->id) ||
+        !freed.fits_in(get_available(claim) + demand.size)) {
+      return false;
+    }
+    for (HostIndex host = 0; host < problem_.hosts.size(); ++host) {
+      if (host != claim && demand.size.fits_in(get_available(host)) &&
+          packing_.permits_host(demand.group_index, host)) {
+        released_[std::exchange(claim, host)] -= freed;
+        packing_.move_group(demand.group_index, host);
+        return true;
+      }
+    }
+    return false;
+  }
+
   // What the host has for the current demand, once the stops and migrations have ended.
   Resources get_available(HostIndex host) const {
     return packing_.get_host(host).free + released_[host];
@@ -182,6 +219,12 @@ class RoomMaker {
                    std::ranges::none_of(*problem_.hosts[host].record->vm_ids, is_overdue)
                ? host
                : kNoHost;
+  }
+
+  bool is_any_vm_stopping(HostIndex host) const {
+    return std::ranges::any_of(*problem_.hosts[host].record->vm_ids, [&](VmId id) {
+      return state_.find_vm(id)->state == VmState::kStopping;
+    });
   }
 
   void assume_arrival(const Vm& vm, HostIndex host) {
@@ -501,11 +544,9 @@ class RoomMaker {
       }
     }
     // The return of a silent host may make the preemption unnecessary.
-    if (!is_dry_run_ && !has_served_silent_host_ && !is_on_silent_host(context_, demand)) {
-      for (const Resident& victim : best_victims) {
-        QFENCE_PROBE("vm_preempted");
-        context_.add_action(PlanAction::PREEMPT, *victim.vm);
-      }
+    if (!best_victims.empty() && !is_dry_run_ && !has_served_silent_host_ &&
+        !is_on_silent_host(context_, demand)) {
+      preemptions_.emplace_back(&demand - problem_.demands.data(), best_victims);
     }
     release_residents(best_host, best_victims);
     return best_host;
@@ -533,6 +574,7 @@ class RoomMaker {
   std::unordered_set<VmId> taken_vms_;     // They are demands, or were selected to leave.
   // No room can be made for a later demand with these penalties and at least this size.
   std::vector<std::pair<const HostPenalties*, Resources>> failures_;
+  std::vector<std::pair<std::size_t, Residents>> preemptions_;  // By the index of the demand.
   int trial_count_ = 0;
   int group_trial_count_ = 0;
   bool is_dry_run_ = false;  // The current demand claims capacity, but causes no command.
@@ -545,6 +587,7 @@ class RoomMaker {
 Solution make_room(PlanContext& context, ProblemBuilder& builder, Mover& mover,
                    const Problem& problem, Solution& solution) {
   const bool is_room_needed =
+      (context.state.get_settings().preemption() && !context.result.hints.claimed_hosts.empty()) ||
       !std::ranges::equal(problem.demands, solution, [&](const Demand& demand, HostIndex host) {
         return host != kNoHost || !needs_room(context, demand);
       });
@@ -554,6 +597,7 @@ Solution make_room(PlanContext& context, ProblemBuilder& builder, Mover& mover,
     for (std::size_t index = 0; index < solution.size(); ++index) {
       claims[index] = maker.serve_demand(index);
     }
+    maker.stop_needed_victims(claims);
     solution = maker.get_solution();
   }
   return claims;

@@ -98,7 +98,9 @@ void settle_placements(ClusterState& state, const HostHealth& health) {
     hints.ignores_migration_limits = round >= kExactRoundCount;
     cluster_pb::Entry entry;
     entry.set_cluster_time_ms(now_ms);
-    for (cluster_pb::Command& command : compute_plan(state, health, now_ms, hints).commands) {
+    Plan plan = compute_plan(state, health, now_ms, hints);
+    hints.claimed_hosts = std::move(plan.hints.claimed_hosts);
+    for (cluster_pb::Command& command : plan.commands) {
       *entry.add_commands() = std::move(command);
     }
     state.apply(state.get_revision().get_next(), entry);

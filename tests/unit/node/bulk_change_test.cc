@@ -36,6 +36,28 @@ TEST(BulkChangeTest, StallDeposesNoLeaderAndTheElectionTimeoutReturnsAfterwards)
   EXPECT_GT(follower.get_term(), term);
 }
 
+// That follower times out, but the others still expect their leader, and refuse its pre-vote.
+TEST(BulkChangeTest, RelayedFollowerWithoutStallHeartbeatsDeposesNoLeader) {
+  RunningCluster cluster({.lease = 45s});
+  const HostId leader = cluster.find_leader();
+  SimulatedDaemon& daemon = cluster.get_host(leader).get_daemon();
+  cluster.get_environment().network.add_fault(
+      {.hosts = make_host_set({leader}), .peers = make_host_set({cluster.find_follower()})});
+  cluster.advance_time(15s);
+  const Term term = daemon.find_node()->get_raft().get_term();
+  bool has_stalled = false;
+  cluster.get_environment().observe_message = [&](HostId from, const PeerMessage& message) {
+    if (from == leader && message.bytes.size() > 500 && !std::exchange(has_stalled, true)) {
+      daemon.pause_node_thread(6s);
+    }
+  };
+  cluster.commit_change(leader, make_bulk_change());
+  cluster.advance_time(6s);
+  EXPECT_TRUE(has_stalled);
+  EXPECT_EQ(cluster.find_leader(), leader);
+  EXPECT_EQ(daemon.find_node()->get_raft().get_term(), term);
+}
+
 TEST(BulkChangeTest, LeaderThatDiesDuringItsStallIsReplacedWithoutADelay) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     RunningCluster cluster({.seed = seed, .lease = 45s});

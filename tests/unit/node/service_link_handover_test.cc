@@ -14,6 +14,15 @@ void cut_service_link(RunningCluster& cluster, const std::vector<HostId>& hosts,
                                                .links = 0b01});
 }
 
+// The VM then moves as soon as `host` is usable.
+void require_host(RunningCluster& cluster, const std::string& vm, HostId host) {
+  cluster.commit_change(
+      host,
+      parse_command(fmt::format(
+          "set_rule {{ rule {{ name: 'home' kind: REQUIRED_LOCATION vms: '{}' hosts: 'h{}' }} }}",
+          vm, host)));
+}
+
 TEST(ServiceLinkHandoverTest, AbortsAMigrationThatCannotFinish) {
   RunningCluster cluster({.link_count = 2, .service_links = 0b01});
   const HostId host(2);
@@ -140,14 +149,9 @@ TEST(ServiceLinkHandoverTest, RestartOfADaemonMovesNoVmOntoTheAffectedHost) {
     const HostId host = cluster.find_follower();
     cut_service_link(cluster, {host});
     cluster.advance_time(70s);
-    // This VM moves as soon as the host is usable.
     const std::string name = RunningCluster::get_vm_name(host);
     const Epoch epoch = cluster.get_state().find_vm(name)->highest_epoch;
-    cluster.commit_change(
-        host,
-        parse_command(fmt::format(
-            "set_rule {{ rule {{ name: 'home' kind: REQUIRED_LOCATION vms: '{}' hosts: 'h{}' }} }}",
-            name, host)));
+    require_host(cluster, name, host);
     const HostId leader = cluster.find_leader();
     const std::vector<std::vector<HostId>> restarts = {
         {host}, {leader}, {host, leader}, cluster.get_voters()};
@@ -157,6 +161,54 @@ TEST(ServiceLinkHandoverTest, RestartOfADaemonMovesNoVmOntoTheAffectedHost) {
     }
     cluster.advance_time(20s);
     EXPECT_EQ(cluster.get_state().find_vm(name)->highest_epoch, epoch) << "seed=" << seed;
+  }
+}
+
+TEST(ServiceLinkHandoverTest, NewLeaderMovesNoVmBeforeItKnowsTheServiceLinks) {
+  RunningCluster cluster({.lease = 45s, .link_count = 2, .service_links = 0b01});
+  const HostId host = cluster.find_follower();
+  cut_service_link(cluster, {host});
+  cluster.advance_time(70s);
+  const std::string name = RunningCluster::get_vm_name(host);
+  const Epoch epoch = cluster.get_state().find_vm(name)->highest_epoch;
+  require_host(cluster, name, host);
+  const HostId previous_leader = cluster.find_leader();
+  cluster.get_host(previous_leader).get_daemon().kill_process();
+  cluster.get_host(previous_leader).start_processes();
+  cluster.advance_time(2s);
+  // As after a daemon's start, when its lease thread has only the view from the grant record.
+  cluster.get_host(cluster.find_leader())
+      .get_daemon()
+      .run_on_node([](Node& node, MonotonicTime now) {
+        node.handle_lease_report(std::make_shared<LeaseReport>(
+            LeaseReport{.time = now,
+                        .reached_voter_count = 5,
+                        .needed_voter_count = 3,
+                        .voter_count = 5,
+                        .hosts = std::vector<LeaseHostReport>(
+                            6, {.applied_index = node.get_state().get_revision()})}));
+      });
+  cluster.advance_time(8s);
+  EXPECT_EQ(cluster.get_state().find_vm(name)->highest_epoch, epoch);
+}
+
+TEST(ServiceLinkHandoverTest, ShutdownOfTheLeaderMovesNoVmOntoTheAffectedHost) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    RunningCluster cluster({.seed = seed,
+                            .lease = seed % 4 < 2 ? 8s : 45s,
+                            .uses_aggregated_rounds = seed % 2 == 0,
+                            .link_count = 2,
+                            .service_links = 0b01});
+    const HostId host = cluster.find_follower();
+    cut_service_link(cluster, {host});
+    cluster.advance_time(70s);
+    const HostId leader = cluster.find_leader();
+    cluster.get_host(leader).get_daemon().run_on_node(
+        [](Node& node, MonotonicTime) { node.begin_host_shutdown(); });
+    EXPECT_FALSE(
+        cluster.run_until([&] { return !cluster.get_host_record(host).vm_ids->empty(); }, 30s))
+        << "seed=" << seed;
+    EXPECT_NE(cluster.get_state().find_vm(RunningCluster::get_vm_name(leader))->host, leader);
   }
 }
 

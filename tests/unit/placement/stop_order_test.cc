@@ -1,7 +1,12 @@
 // The result of a plan does not depend on the order in which its stops end.
 
+#include <random>
+#include <ranges>
+
 #include "core/placement/speculation.h"
+#include "core/placement/what_if.h"
 #include "core/state/commands.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -90,6 +95,73 @@ TEST_F(StopOrderTest, ShutdownWaitsForNoHostThatADisarmedClusterCannotFence) {
   get_health().absent_hosts.insert(get_host("r3-h1").id);
   settle();
   EXPECT_EQ(locate_vm("db"), "queued");
+}
+
+TEST_F(StopOrderTest, VictimOfALaterVmSparesThatOfAnEarlierOne) {
+  update_settings("preemption: true");
+  start_sized_vm("small", "r1-h1", 2, 700);
+  start_sized_vm("large", "r1-h1", 6, 700);
+  start_sized_vm("db", "r2-h1", 14, 900);
+  start_sized_vm("batch", "r2-h1", 2, 100);
+  start_sized_vm("ledger", "r3-h1", 8, 900);
+  start_sized_vm("report", "r3-h1", 8, 500);
+  set_rule("name: 'together' kind: AFFINITY vms: ['batch', 'db']");
+  fence_host("r1-h1");
+  settle_without_stop_of("report");
+  settle();
+  EXPECT_EQ(locate_vm("small"), "r3-h1");
+  EXPECT_EQ(locate_vm("large"), "r3-h1");
+  EXPECT_EQ(locate_vm("batch"), "r2-h1");
+  EXPECT_EQ(get_vm("batch").epoch, Epoch(1));
+}
+
+// Fills 3 to 5 hosts, fails one, and ends the stops one by one in a random order. Returns whether
+// a VM is not where the prediction put it.
+bool is_failure_mispredicted(unsigned seed) {
+  std::mt19937 random(seed);
+  const int host_count = 3 + static_cast<int>(random() % 3);
+  ClusterModel cluster(make_uniform_hosts(host_count, 1, {16, 16}));
+  cluster.execute("update_settings { settings { preemption: true } }");
+  for (int host = 1; host <= host_count; ++host) {
+    for (std::int64_t free = 16; free > 1;) {
+      const auto size = std::min(free, static_cast<std::int64_t>(1 + random() % 8));
+      cluster.execute(fmt::format(
+          "apply_vms {{ vms {{ name: 'v{0}-{1}' initial_hosts: 'r{0}-h1' memory_mib: {2} vcpus: 1 "
+          "priority: {3} live_migration: false }} }}",
+          host, free, size, 100 + random() % 9 * 100));
+      cluster.settle();
+      free -= size;
+    }
+  }
+  const FailurePrediction prediction = *predict_failure(cluster.get_state(), {}, {"r1-h1"});
+  cluster.fence_host("r1-h1");
+  for (bool is_settled = false; !is_settled;) {
+    is_settled = cluster.run_planner().commands.empty();
+    if (const std::vector<VmId> ids = cluster.get_state().list_vm_ids(VmState::kStopping);
+        !ids.empty()) {
+      const Vm vm = *cluster.get_state().find_vm(ids[random() % ids.size()]);
+      cluster.report_instance(cluster.get_state().find_host(vm.host)->get_name(), vm.get_name(),
+                              InstancePhase::kStopped, StopCause::kRequested);
+      is_settled = false;
+    }
+  }
+  return std::ranges::any_of(prediction.placements, [&](const PredictedPlacement& placement) {
+    return cluster.get_state().find_vm(placement.vm)->get_assigned_host() != placement.destination;
+  });
+}
+
+int count_mispredicted_failures() {
+  return static_cast<int>(
+      std::ranges::count_if(std::views::iota(0U, 1000U), is_failure_mispredicted));
+}
+
+TEST(RandomStopOrderTest, PredictionHoldsForOver98PercentOfTheFailures) {
+  EXPECT_LT(count_mispredicted_failures(), 20);
+}
+
+TEST(KnownPlacementBugTest, PredictionHoldsInEveryOrderOfTheStops) {
+  CHECK_KNOWN_ISSUE(count_mispredicted_failures() == 0,
+                    "where victims restart or preempt in turn, the order of the stops matters");
 }
 
 class FourHostStopOrderTest : public StopOrderTest {
