@@ -18,4 +18,4 @@ A start also waits for the hashed shard (tools2-4), because another shard's imag
 
 **Cost.** One more connection for each disk at a launch. A new disk cannot be created while a shard is down. Needs feature version 2.
 
-**Tests.** `tests/system/test_block_service_shards.py`, `ShardOrderTest` and `BlockServiceDisksTest`.
+**Tests.** `tests/system/test_block_service_shards.py`, `ShardOrderTest` and `BlockServiceDisksTest`. `test_shard_of_an_earlier_release_creates_no_blank_disk` is expected to fail.

@@ -1,8 +1,9 @@
-# tools4-9: a VM that never ran needs an empty image after the restore of a 0.4.0 backup
+# tools4-9: a VM that never ran could not start after the restore of a backup of 0.4.0
 
-**Found by** a model tester. It is a cost of [tools4-1](bug-tools4-1.md), and stays.
+**Found by** a model tester. Its start failed with "the used image is missing". It came with the fix of [tools4-1](bug-tools4-1.md).
 
-**Cause.** Such a backup has only each VM's definition. A VM that never ran and one whose shard is missing therefore give the restore the same input, and only a refusal is safe for both.
-The error names the remedy, and so does the manual.
+**Cause.** Such a backup does not say whether a VM has run, so each block service disk counts as used.
 
-**Test.** `RestoreOfAnEarlierBackupCountsTheDisksOfStartedVmsAsOpened` covers the refusal.
+**Why it stays open.** The other guess gives a blank disk to a VM that has data. The error names the remedy, an empty file.
+
+**Test.** `StateKnownIssueTest.VmThatNeverRanGetsItsDiskAfterTheRestoreOfABackupOf040` is expected to fail.

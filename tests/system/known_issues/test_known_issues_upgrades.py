@@ -106,3 +106,14 @@ def test_doctor_reports_an_unfinished_upgrade_through_any_host(start_unchecked_l
                for name, host in lab.hosts.items()}
     assert "upgrade is unfinished" in outputs[upgraded_host]
     check_promise(all("upgrade is unfinished" in output for output in outputs.values()))
+
+
+@mark_known_issue("a shard of 0.5.0 creates a used image that it lacks")
+def test_shard_of_an_earlier_release_creates_no_blank_disk(start_unchecked_lab):
+    lab, host = start_mixed_lab(start_unchecked_lab, "0.5.0")
+    run_checked(lab, "vm", "add", "db", "--memory-mib", 16, "--vcpus", 1, "--wait")
+    run_checked(lab, "vm", "disable", "db", "--wait")
+    run_checked(lab, "rule", "add", "required-location", "upgraded", "--vms", "db", "--hosts", host)
+    (path := lab.cluster.block_service.get_image_path("db")).unlink()
+    run_checked(lab, "vm", "enable", "db")
+    check_promise(not poll_condition(path.exists, 5))
