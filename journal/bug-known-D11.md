@@ -11,6 +11,7 @@ for a second full period, and now counts from the first failure. [The manual](..
 
 - Skipping the second lease unless the destination has reported a launch. A cut-off host can have received the start, so that gives two writers.
 - Launching paused, and resuming after a further commit. The same window then follows that commit, and a paused QEMU already holds its image locks.
+- A shorter lease for starting VMs alone. If the destination's kernel hangs, only its watchdog device stops the VM, and that resets the whole host. So this would shorten the lease of all its VMs.
 - A shorter default lease. That lowers the promised blackout tolerance.
 
 **Tests.** `SecondFailureTest`, of which `StartThrottleCountsFromTheFirstFailure` failed before.

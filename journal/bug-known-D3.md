@@ -22,6 +22,7 @@ already assumed timers that only the link's return or an outage everywhere reset
 
 **The affected daemon, during an election.** Both copies of the timers were in memory. The host now keeps its copy in a trailer of its
 grant record, which 0.5.0 ignores. The test is `TimerSurvivesARestartDuringAnElection`.
+In one run with the real daemons, the record survived an upgrade from 0.5.0, a downgrade and a second upgrade.
 
 **Another daemon, at three or four hosts.** The simulator found it (`--only service-links --hosts 4`, seeds 2283, 3397 and 3845): the handover began
 after about 95 s, and missed P3. Three things passed for an outage of the link everywhere: that daemon's missing health, its first answers, which
