@@ -104,6 +104,7 @@ Result<std::string> run_monitor_command(const LibvirtDomain& domain, const std::
 
 Status remove_definition(const LibvirtDomain& domain) {
   constexpr unsigned int kFlags = VIR_DOMAIN_UNDEFINE_MANAGED_SAVE |
+                                  VIR_DOMAIN_UNDEFINE_SNAPSHOTS_METADATA |
                                   VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM;
   if (virDomainIsPersistent(domain.get()) != 0 &&
       (virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, "<removed/>",

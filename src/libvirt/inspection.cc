@@ -26,7 +26,8 @@ bool has_switched_images(const pugi::xml_document& live) {
   bool has_new_overlay = false;
   for (const pugi::xml_node disk : list_disks(live)) {
     const unsigned int top_index = disk.child("source").attribute("index").as_uint();
-    image_count += top_index == 0 ? 0 : list_chain_images(disk).size();
+    // The last disk is numbered first, and an empty drive does not show its index.
+    image_count += top_index == 0 && max_index == 0 ? 0 : list_chain_images(disk).size();
     max_index = std::max(max_index, top_index);
     for (const pugi::xml_node image : list_backing_images(disk)) {
       const unsigned int index = image.attribute("index").as_uint(top_index);
@@ -43,13 +44,15 @@ std::string record_unmanaged_switches(const std::string& xml, const std::string&
   // The cluster's last revision can exceed the one that the release has recorded.
   constexpr int kRevisionIncrement = 1000;
   pugi::xml_document document;
-  if (!parse_domain(xml, document) ||
-      (format_revisions(xml).empty() && !has_switched_images(parse_xml(live_xml)))) {
+  if (!parse_domain(xml, document)) {
     return xml;
   }
-  for (int index = 0; index < kRevisionIncrement; ++index) {
-    raise_revision(document, document, false, DeviceRules::kCurrent);
+  if (!format_revisions(xml).empty() || has_switched_images(parse_xml(live_xml))) {
+    for (int index = 0; index < kRevisionIncrement; ++index) {
+      raise_revision(document, document, false, DeviceRules::kCurrent);
+    }
   }
+  record_imported_images(document);
   return format_node(document.child("domain"));
 }
 

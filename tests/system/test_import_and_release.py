@@ -41,7 +41,8 @@ def test_import_adopts_running_domains_and_names_each_omission(lab, tmp_path):
     assert "no running domain" in lab.run_cli("import", "libvirt", "--hosts", "r2").stdout
 
 
-def test_vm_starts_although_libvirt_has_saved_its_removed_definition_again(lab):
+@pytest.mark.parametrize("option", ["--no-metadata", ""])
+def test_vm_starts_although_libvirt_has_saved_its_removed_definition_again(lab, option):
     def has_libvirtd_restarted():
         try:
             return (lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"]) != pid
@@ -51,7 +52,7 @@ def test_vm_starts_although_libvirt_has_saved_its_removed_definition_again(lab):
 
     run_virsh(lab, "r1-h1", "define /dev/stdin; start db", xml=create_file_guest(lab, "db")[0])
     assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
-    run_virsh(lab, "r1-h1", "snapshot-create-as db --disk-only --no-metadata")
+    run_virsh(lab, "r1-h1", f"snapshot-create-as db --disk-only {option}")
     pid = lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"])
     os.kill(pid, signal.SIGKILL)
     wait_until(has_libvirtd_restarted)
@@ -85,6 +86,20 @@ def test_export_from_before_a_release_and_a_block_commit_is_refused(lab, is_rest
     refusal = lab.send_request("POST", "/v1/vms/apply", {
         "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": old_xml}]})
     assert "writes would be lost" in refusal.parse_body().get("error", {}).get("message", "")
+
+
+@pytest.mark.parametrize("job", ["blockcommit db vda --active", "blockcopy db vda {path}.copy"])
+def test_inventory_of_an_earlier_import_is_refused_after_a_block_job(lab, tmp_path, job):
+    xml, path = create_file_guest(lab, "db")
+    run_virsh(lab, "r1-h1", "create /dev/stdin; snapshot-create-as db --disk-only --no-metadata",
+              xml=xml)
+    assert lab.run_cli("import", "libvirt", "--output", str(tmp_path / "old.toml")).returncode == 0
+    run_virsh(lab, "r1-h1", job.format(path=path) + " --pivot --wait")
+    assert lab.run_cli("import", "libvirt", "--output", str(tmp_path / "new.toml")).returncode == 0
+    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+    refusal = lab.run_cli("vm", "apply", str(tmp_path / "old.toml"))
+    assert refusal.returncode and "writes would be lost" in refusal.stderr
+    assert "1 unchanged" in lab.run_cli("vm", "apply", str(tmp_path / "new.toml")).stdout
 
 
 def test_released_guest_can_be_adopted_again_and_outlives_the_watchdog(lab):

@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kHistoryElement = "qfence-devices:followed";
 constexpr const char* kObsoleteImageElement = "qfence-devices:obsolete";
 constexpr const char* kPossibleAliasElement = "qfence-devices:possible-alias";
+constexpr const char* kImportAttribute = "imported";
 
 pugi::xml_node find_history(const pugi::xml_document& document) {
   return document.child("domain").child("metadata").child(kHistoryElement);
@@ -127,6 +128,13 @@ void raise_revision(pugi::xml_document& document, const pugi::xml_document& stor
   set_revisions(document, revision, has_hot_plug ? revision : get_hot_plug_revision(document));
 }
 
+void record_imported_images(pugi::xml_document& document) {
+  const pugi::xml_node domain = document.child("domain");
+  set_revision(document, get_revision(document));
+  set_attribute(find_history(document), kImportAttribute,
+                compute_image_digest(format_node(domain), domain.child_value("name")));
+}
+
 std::string inherit_revision(const std::string& stored_xml, const std::string& new_xml) {
   const pugi::xml_document stored = parse_xml(stored_xml);
   pugi::xml_document document;
@@ -215,8 +223,14 @@ Status check_replacement(const std::string& stored_xml, const std::string& new_x
                          const std::string& vm_name, DeviceRules rules) {
   const pugi::xml_document stored = parse_xml(stored_xml);
   pugi::xml_document replacement;
-  if (get_revision(stored) == 0 || !replacement.load_string(new_xml.c_str()) ||
-      get_revision(replacement) == get_revision(stored)) {
+  if (!replacement.load_string(new_xml.c_str())) {
+    return {};
+  }
+  const std::string imported = get_attribute(find_history(replacement), kImportAttribute);
+  const bool is_other_import = rules == DeviceRules::kCurrent && !imported.empty() &&
+                               imported != get_attribute(find_history(stored), kImportAttribute);
+  if (!is_other_import &&
+      (get_revision(stored) == 0 || get_revision(replacement) == get_revision(stored))) {
     return {};
   }
   const DeviceMap new_devices = index_devices(replacement);

@@ -19,6 +19,10 @@ inline constexpr const char* kHistoryNamespace = "urn:qfence:devices:1";
 void raise_revision(pugi::xml_document& document, const pugi::xml_document& stored,
                     bool has_hot_plug, DeviceRules rules);
 
+// Records a digest of the top images. Two imports of one domain can have the same revision,
+// although a snapshot or block job lies between them.
+void record_imported_images(pugi::xml_document& document);
+
 // Returns new_xml with the revision of stored_xml, which it replaces, unless its own is as high.
 std::string inherit_revision(const std::string& stored_xml, const std::string& new_xml);
 

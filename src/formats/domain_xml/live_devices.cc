@@ -24,6 +24,20 @@ bool has_switched_image(const DeviceChange& change, const std::string& vm_name, 
           (!mirror.empty() && mirror == identify_source(change.live.child("source"))));
 }
 
+bool has_medium_file(pugi::xml_node disk) {
+  return get_attribute(disk, "device") == "cdrom" && disk.child("source").attribute("file");
+}
+
+// A medium that an operator inserts may be a local or temporary file, and must not prevent a start.
+// The rules of feature version 1 would ignore its ejection.
+void make_media_optional(const pugi::xml_document& live) {
+  for (const pugi::xml_node disk : list_disks(live)) {
+    if (has_medium_file(disk)) {
+      set_default_attribute(disk.child("source"), "startupPolicy", "optional");
+    }
+  }
+}
+
 // Keeps the operator's other settings of `disk`.
 void update_disk(pugi::xml_node disk, const DeviceChange& change, const std::string& vm_name,
                  DeviceRules rules) {
@@ -296,7 +310,8 @@ void add_removed_sources(pugi::xml_document& extract, const pugi::xml_document& 
   }
   for (const auto& [key, device] : index_devices(previous)) {
     if (const pugi::xml_node source = device.child("source");
-        source.attribute("startupPolicy") && !identify_source(source).empty()) {
+        (source.attribute("startupPolicy") || has_medium_file(device)) &&
+        !identify_source(source).empty()) {
       keys.insert(key);
     }
   }
@@ -365,12 +380,6 @@ std::string extract_devices(const std::string& live_xml, bool has_snapshot_job,
       devices.append_copy(device);
     }
   }
-  // A medium that an operator inserts may be a local or temporary file, and must not prevent a
-  // start.
-  for (const pugi::xpath_node& source :
-       devices.select_nodes("disk[@device='cdrom']/source[@file and not(@startupPolicy)]")) {
-    set_attribute(source.node(), "startupPolicy", "optional");
-  }
   if (has_snapshot_job) {
     add_snapshot_mirrors(extract);
   }
@@ -403,6 +412,7 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
     for (pugi::xml_document* domain : {&document, &stored, &live}) {
       restore_transient_sources(*domain);
     }
+    make_media_optional(live);
   }
   const std::vector<DeviceChange> changes = compare_devices(stored, live, rules);
   if (changes.empty()) {

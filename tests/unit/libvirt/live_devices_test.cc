@@ -135,6 +135,12 @@ TEST(LiveDevicesTest, InsertedMediumIsOptionalAndItsEjectionIsFollowed) {
   EXPECT_THAT(followed, HasSubstr(R"(<source file="/root/tools.iso" startupPolicy="optional"/>)"));
   EXPECT_THAT(follow_devices(followed, followed, extract_devices(empty, false, inserted)),
               Not(HasSubstr("tools.iso")));
+  const auto follow_in_upgrade = [](const std::string& xml, const std::string& devices) {
+    return follow_devices(xml, xml, devices, DeviceRules::kFeatureVersion1);
+  };
+  EXPECT_THAT(follow_in_upgrade(follow_in_upgrade(empty, inserted),
+                                extract_devices(empty, false, inserted)),
+              Not(HasSubstr("tools.iso")));
   const std::string mandatory = make_drive("<source file='/root/tools.iso'/>");
   EXPECT_EQ(follow_devices(mandatory, mandatory, inserted), mandatory);
 }
