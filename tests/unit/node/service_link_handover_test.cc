@@ -1,5 +1,6 @@
 // The handover of VMs from hosts that keep their lease but lose their service link.
 
+#include "cluster_model/command_builders.h"
 #include "unit/node/running_cluster.h"
 
 namespace qfence {
