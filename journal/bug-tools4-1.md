@@ -6,8 +6,8 @@
 
 **Cause.** A backup omitted the exports that each VM had used.
 
-**Fix.** A backup has them. For a backup of an earlier release or of an unfinished upgrade, the restore counts the disks of each VM that has had a host,
-except the several disks of a disabled VM. A backup of 0.4.0 names no host, so each of its VMs counts.
+**Fix.** A backup has them. For a backup of an earlier release, the restore counts the disks of each VM that has had a host.
+A backup of 0.4.0 names no host, so each of its VMs counts. [tools5-2](bug-tools5-2.md) corrected this fix.
 
 **What remains.** A VM that first ran after the backup has no record.
 

@@ -5,6 +5,7 @@
 
 #include "core/state/checksum.h"
 #include "core/state/commands/webhook_handlers.h"
+#include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/local_disk_pins.h"
 #include "core/state/stored_message.h"
@@ -80,6 +81,15 @@ void restore_enabled_flags(cluster_pb::Backup& backup) {
   }
 }
 
+// Below feature version 2, each disk counts that is not pending, unless the VM has had no instance.
+void record_used_exports(const ClusterState& state, Vm vm, cluster_pb::Backup& backup) {
+  if (!state.has_feature_version(2) && (vm.host.is_set() || vm.previous_host.is_set())) {
+    record_opened_exports(vm);
+  }
+  backup.add_opened_exports()->mutable_names()->Assign(vm.opened_exports->begin(),
+                                                       vm.opened_exports->end());
+}
+
 }  // namespace
 
 std::string encode_backup(const ClusterState& state,
@@ -111,10 +121,7 @@ std::string encode_backup(const ClusterState& state,
       spec.set_enabled(vm.is_enabled);
       record_inactive_vm(state, vm, backup);
       *backup.add_local_disks() = select_local_disk(state, vm);
-      if (state.has_feature_version(2)) {
-        backup.add_opened_exports()->mutable_names()->Assign(vm.opened_exports->begin(),
-                                                             vm.opened_exports->end());
-      }
+      record_used_exports(state, vm, backup);
       const Host* host =
           state.find_host(vm.get_final_host().is_set() ? vm.get_final_host() : vm.previous_host);
       backup.add_last_hosts(host != nullptr ? host->get_name() : "");

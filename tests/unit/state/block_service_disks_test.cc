@@ -73,6 +73,27 @@ TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsTheDisksOfStartedVms
               testing::ElementsAre("system"));
 }
 
+TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsEachDiskOfADisabledVm) {
+  start_vm("db", "r1-h1", 1024, make_definition({"system", "data"}));
+  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  backup.clear_opened_exports();
+  backup.mutable_vms(0)->set_enabled(false);
+  EXPECT_THAT(*restore_on_same_hosts(backup).value().find_vm("db")->opened_exports,
+              testing::UnorderedElementsAre("system", "data"));
+}
+
+TEST_F(BlockServiceDisksTest, BackupDuringAnUpgradeCountsNoPendingDisk) {
+  start_vm("db", "r1-h1", 1024, make_definition({"system"}));
+  execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
+          make_definition({"system", "data"}) + " } vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  data.vms.get_mutable(get_vm("db").id.get_value()).opened_exports = {};
+  const ClusterState restored = restore_on_same_hosts(encode_backup(ClusterState(data))).value();
+  EXPECT_THAT(*restored.find_vm("db")->opened_exports, testing::ElementsAre("system"));
+  EXPECT_THAT(*restored.find_vm("new")->opened_exports, testing::IsEmpty());
+}
+
 TEST_F(BlockServiceDisksTest, SoleDiskOfAVmThatHasRunCountsAsOpenedDuringAnUpgrade) {
   start_vm("db", "r1-h1", 1024, make_definition({"system"}));
   execute("apply_vms { vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
