@@ -18,6 +18,10 @@ using Residents = std::vector<Resident>;
 // How many sets of migrations are tried for one demand, and in one plan.
 constexpr int kMaxTrialsPerDemand = 16;
 constexpr int kMaxTrialsPerPlan = 48;
+// How long a VM waits for the stops on its claim although another host has room.
+constexpr std::int64_t kMaxClaimWaitMs = 10'000;
+// No VM is made to wait for another VM's victim whose shutdown may take longer than the default.
+constexpr std::int64_t kMaxSharedShutdownMs = 30'000;
 
 double get_covered_share(std::int64_t amount, std::int64_t deficit) {
   return deficit > 0 ? static_cast<double>(std::min(amount, deficit)) / static_cast<double>(deficit)
@@ -57,6 +61,15 @@ std::pair<std::size_t, std::int64_t> compute_cost(const Residents& residents) {
     cost.second += resident.size.memory_mib;
   }
   return cost;
+}
+
+Resources sum_prompt_stops(const Residents& victims) {
+  Resources size;
+  for (const Resident& victim : victims) {
+    size +=
+        victim.vm->spec->shutdown_timeout_ms() <= kMaxSharedShutdownMs ? victim.size : Resources{};
+  }
+  return size;
 }
 
 // A VM that has failed on its reserved host can still start there.
@@ -136,7 +149,7 @@ class RoomMaker {
     // waits for the stops on its claim also gets the same host in every order of those.
     const HostIndex claim = renew_claim(demand);
     if (claim != kNoHost &&
-        (host == kNoHost || can_place(demand, claim) || is_any_vm_stopping(claim) ||
+        (host == kNoHost || can_place(demand, claim) || awaits_stop(demand, claim) ||
          !demand.size.fits_in(get_available(host) - claimed_[host]))) {
       const HostIndex lost_host = std::exchange(host, can_place(demand, claim) ? claim : kNoHost);
       plan_demand(index, host, lost_host);
@@ -160,8 +173,17 @@ class RoomMaker {
   // Call it after the last demand. The victims of a later demand may have made room for an earlier
   // one too, whose claim then moves there.
   void stop_needed_victims(Solution& claims) {
+    // What each host has left once the victims of this plan have stopped. Unlike get_available(),
+    // it omits migrations, and the victims that get no command.
+    std::vector<Resources> spare(problem_.hosts.size());
+    for (HostIndex host = 0; host < spare.size(); ++host) {
+      spare[host] = packing_.get_host(host).free;
+    }
     for (const auto& [index, victims] : preemptions_) {
-      if (move_claim(problem_.demands[index], victims, claims[index])) {
+      spare[claims[index]] += sum_prompt_stops(victims);
+    }
+    for (const auto& [index, victims] : preemptions_) {
+      if (move_claim(problem_.demands[index], victims, claims[index], spare)) {
         continue;
       }
       for (const Resident& victim : victims) {
@@ -173,20 +195,19 @@ class RoomMaker {
 
  private:
   // Returns whether it moved `claim` to a host that has room without `victims`.
-  bool move_claim(const Demand& demand, const Residents& victims, HostIndex& claim) {
-    Resources freed;
-    for (const Resident& victim : victims) {
-      freed += victim.size;
-    }
-    if (state_.get_rule_set().has_rules(demand.vm->id) ||
-        !freed.fits_in(get_available(claim) + demand.size)) {
+  bool move_claim(const Demand& demand, const Residents& victims, HostIndex& claim,
+                  std::vector<Resources>& spare) const {
+    const Resources remainder = spare[claim] + demand.size - sum_prompt_stops(victims);
+    if (state_.get_rule_set().has_rules(demand.vm->id) || !demand.pool_needs.empty() ||
+        !Resources{}.fits_in(remainder)) {
       return false;
     }
-    for (HostIndex host = 0; host < problem_.hosts.size(); ++host) {
-      if (host != claim && demand.size.fits_in(get_available(host)) &&
+    for (HostIndex host = 0; host < spare.size(); ++host) {
+      if (host != claim &&
+          demand.size.fits_in(get_componentwise_minimum(spare[host], get_available(host))) &&
           packing_.permits_host(demand.group_index, host)) {
-        released_[std::exchange(claim, host)] -= freed;
-        packing_.move_group(demand.group_index, host);
+        spare[host] -= demand.size;
+        spare[std::exchange(claim, host)] = remainder;
         return true;
       }
     }
@@ -221,10 +242,12 @@ class RoomMaker {
                : kNoHost;
   }
 
-  bool is_any_vm_stopping(HostIndex host) const {
-    return std::ranges::any_of(*problem_.hosts[host].record->vm_ids, [&](VmId id) {
+  bool awaits_stop(const Demand& demand, HostIndex claim) {
+    const auto is_stopping = [&](VmId id) {
       return state_.find_vm(id)->state == VmState::kStopping;
-    });
+    };
+    return std::ranges::any_of(*problem_.hosts[claim].record->vm_ids, is_stopping) &&
+           !context_.check_or_await_time(demand.vm->state_since_ms + kMaxClaimWaitMs);
   }
 
   void assume_arrival(const Vm& vm, HostIndex host) {

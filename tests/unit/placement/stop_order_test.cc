@@ -115,6 +115,22 @@ TEST_F(StopOrderTest, VictimOfALaterVmSparesThatOfAnEarlierOne) {
   EXPECT_EQ(get_vm("batch").epoch, Epoch(1));
 }
 
+TEST_F(StopOrderTest, VmWaitsOnlyTenSecondsForItsVictimIfAnotherHostHasRoom) {
+  update_settings("preemption: true");
+  start_sized_vm("db", "r1-h1", 8, 900);
+  start_sized_vm("batch", "r2-h1", 16, 100);
+  start_sized_vm("fixed", "r3-h1", 16, 950);
+  fence_host("r1-h1");
+  run_planner();
+  join_host("r1-h1");
+  const Plan plan = run_planner();
+  ASSERT_TRUE(plan.replan_time_ms);
+  EXPECT_LE(*plan.replan_time_ms, get_time_ms() + 10'000);
+  advance_time(10'000);
+  settle_without_stop_of("batch");
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
+}
+
 // Fills 3 to 5 hosts, fails one, and ends the stops one by one in a random order. Returns whether
 // a VM is not where the prediction put it.
 bool is_failure_mispredicted(unsigned seed) {
@@ -168,6 +184,28 @@ class FourHostStopOrderTest : public StopOrderTest {
  protected:
   FourHostStopOrderTest() : StopOrderTest(4) {}
 };
+
+TEST_F(FourHostStopOrderTest, VmWaitsForNoVictimThatIsSlowOrNotStopped) {
+  update_settings("preemption: true");
+  start_sized_vm("small", "r1-h1", 2, 900);
+  start_sized_vm("large", "r4-h1", 6, 700);
+  start_sized_vm("db", "r2-h1", 14, 950);
+  start_sized_vm("batch", "r2-h1", 2, 100);
+  start_sized_vm("ledger", "r3-h1", 8, 950);
+  start_sized_vm("report", "r3-h1", 8, 500);
+  fence_host("r1-h1");
+  ClusterModel with_silent_host = *this;
+  with_silent_host.mark_host_unreachable("r4-h1");
+  with_silent_host.run_planner();
+  EXPECT_EQ(with_silent_host.locate_vm("batch"), "stopping");
+
+  execute(
+      "apply_vms { vms { name: 'report' memory_mib: 8192 vcpus: 1 priority: 500 "
+      "live_migration: false shutdown_timeout_ms: 180000 } }");
+  fence_host("r4-h1");
+  run_planner();
+  EXPECT_EQ(locate_vm("batch"), "stopping");
+}
 
 TEST_F(FourHostStopOrderTest, VictimKeepsItsClaimAgainstLowerPriorities) {
   update_settings("preemption: true");
