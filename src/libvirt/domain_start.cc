@@ -6,10 +6,12 @@
 #include "base/os/threads.h"
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
+#include "formats/domain_xml/live_devices.h"
 #include "libvirt/alias_checker.h"
 #include "libvirt/disk_record.h"
 #include "libvirt/domain_creation.h"
 #include "libvirt/domain_processes.h"
+#include "libvirt/domain_status.h"
 #include "libvirt/firmware_state.h"
 #include "libvirt/image_locks.h"
 #include "libvirt/pool_refresh.h"
@@ -84,6 +86,22 @@ Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
   QFENCE_RETURN_IF_ERROR(processes);
   QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.state_directory));
   return processes;
+}
+
+// The definition would follow the running domain, and so lose the operator's setting. Unlike
+// libvirt's XML, the status does not show a network's bridge in place of that network.
+Status check_adopted_interfaces(const LibvirtDriverOptions& options,
+                                const std::string& launch_xml) {
+  const std::vector<std::string> keys = list_updated_interfaces(
+      launch_xml,
+      read_domain_status(options.pid_directory, options.name).value_or(DomainStatus()).live_xml);
+  if (keys.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the running domain differs from libvirt_xml in {}; adopt it with its current "
+                    "network, link state, VLANs and filter, and change them afterwards",
+                    keys.front());
 }
 
 Status clear_domain_name(const LibvirtDriverOptions& options) {
@@ -203,6 +221,7 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   const Result<std::string> xml = read_domain_xml(*domain);
   QFENCE_RETURN_IF_ERROR(xml);
   QFENCE_RETURN_IF_ERROR(check_adopted_xml(*xml, launch_xml, options.owner.epoch));
+  QFENCE_RETURN_IF_ERROR(check_adopted_interfaces(options, launch_xml));
   if (has_persistent_tpm(launch_xml) && !has_persistent_tpm(*xml)) {
     return make_error(ErrorCode::kConflict,
                       "libvirt would delete the TPM state of the adopted domain when it stops; "

@@ -7,6 +7,7 @@
 
 #include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/live_devices.h"
 #include "libvirt/connection.h"
 
 namespace qfence {
@@ -53,6 +54,7 @@ std::string record_unmanaged_switches(const std::string& xml, const std::string&
     }
   }
   record_imported_images(document);
+  make_media_optional(document);
   return format_node(document.child("domain"));
 }
 

@@ -1,6 +1,7 @@
 #include "libvirt/job_target_guard.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <map>
@@ -36,8 +37,18 @@ OpenFiles list_open_files(const Process& process) {
   return files;
 }
 
-// libvirt has just created an empty file, and QEMU itself refuses a job on a file that another
-// process has locked.
+// libvirt changes an image's owner for a job, but not its mode.
+bool is_read_only_file(const Process& qemu, const std::string& path, mode_t mode) {
+  struct statvfs mount{};
+  struct stat process{};
+  return (::statvfs(path.c_str(), &mount) == 0 && (mount.f_flag & ST_RDONLY) != 0) ||
+         ((mode & (S_IWUSR | S_IWGRP | S_IWOTH)) == 0 &&
+          ::stat(fmt::format("/proc/{}", qemu.get_pid()).c_str(), &process) == 0 &&
+          process.st_uid != 0);
+}
+
+// libvirt has just created an empty file, and QEMU itself refuses a job on a file that is
+// read-only, or that another process has locked.
 bool is_protected_image(const Process& qemu, const WritableDisk& image) {
   if (!image.is_path()) {
     return false;
@@ -45,6 +56,9 @@ bool is_protected_image(const Process& qemu, const WritableDisk& image) {
   const std::optional<struct stat> status = find_file_status(image.identity).value_or(std::nullopt);
   if (!status || !S_ISREG(status->st_mode) || status->st_size == 0) {
     return status && !S_ISBLK(status->st_mode);
+  }
+  if (is_read_only_file(qemu, image.identity, status->st_mode)) {
+    return true;
   }
   // Only QEMU's own descriptor does not report the locks that QEMU holds.
   std::error_code error;

@@ -102,6 +102,27 @@ def test_inventory_of_an_earlier_import_is_refused_after_a_block_job(lab, tmp_pa
     assert "1 unchanged" in lab.run_cli("vm", "apply", str(tmp_path / "new.toml")).stdout
 
 
+def test_imported_vm_starts_without_its_medium(lab):
+    xml, medium = create_file_guest(lab, "db")[0], create_file_guest(lab, "medium")[1]
+    run_virsh(lab, "r1-h1", "create /dev/stdin", xml=xml.replace("</devices>", f"""
+        <disk type='file' device='cdrom'><source file='{medium}'/><target dev='hda' bus='ide'/>
+        </disk></devices>"""))
+    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+    medium.unlink()
+    assert lab.run_cli("vm", "set", "db", "--shutdown-timeout-ms", "0").returncode == 0
+    assert lab.run_cli("vm", "restart", "db", "--wait", "--wait-timeout-s", "40").returncode == 0
+
+
+def test_adoption_refuses_an_interface_edit_that_it_would_drop(lab):
+    xml = create_file_guest(lab, "db")[0].replace("</devices>", """<interface type='user'>
+        <mac address='52:54:00:00:00:01'/><model type='virtio'/><rom enabled='no'/>
+        <link state='up'/></interface></devices>""")
+    run_virsh(lab, "r1-h1", "create /dev/stdin", xml=xml)
+    add_vm(lab, "db", xml.replace("'up'", "'down'"), adopt_host="r1-h1")
+    vm = wait_until(lambda: (vm := lab.get_vms()["db"])["state"] in ("running", "error") and vm)
+    assert "differs from libvirt_xml in interface 52:54:00:00:00:01" in vm.get("reason", "")
+
+
 def test_released_guest_can_be_adopted_again_and_outlives_the_watchdog(lab):
     xml, path = create_file_guest(lab, "db")
     add_vm(lab, "db", xml, initial_hosts=["r1"], tags=["leaving"])

@@ -126,6 +126,18 @@ def test_jobs_beside_a_shared_template_keep_their_guest(lab):
     assert lab.get_vms()["db"]["epoch"] == epoch and template.read_bytes() == content
 
 
+def test_commit_into_a_read_only_template_fails_and_keeps_its_guest(lab):
+    xml, template = create_file_guest(lab, "template")
+    template.chmod(0o444)
+    add_vm(lab, "template", xml, enabled=False)
+    epoch = start_clone(lab, "db", template, "r1")
+    wait_for_disk_list(lab)
+    with pytest.raises(subprocess.CalledProcessError):
+        run_virsh(lab, "r1-h1", "blockcommit db vda --active")
+    wait_for_write(template.with_name("db.qcow2"))
+    assert lab.get_vms()["db"]["epoch"] == epoch
+
+
 def test_template_starts_only_while_no_clone_has_a_host(lab):
     xml, template = create_file_guest(lab, "template")
     add_vm(lab, "db", re.sub("<backingStore.*</backingStore>", "", make_clone_xml("db", template),

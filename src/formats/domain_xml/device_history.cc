@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kHistoryElement = "qfence-devices:followed";
 constexpr const char* kObsoleteImageElement = "qfence-devices:obsolete";
 constexpr const char* kPossibleAliasElement = "qfence-devices:possible-alias";
+constexpr const char* kInterfaceRevisionAttribute = "interface";
 constexpr const char* kImportAttribute = "imported";
 
 pugi::xml_node find_history(const pugi::xml_document& document) {
@@ -88,14 +89,15 @@ Status check_same_images(const pugi::xml_document& stored, const DeviceMap& new_
 }
 
 Status check_same_devices(const DeviceMap& stored_devices, const DeviceMap& new_devices,
-                          const std::string& vm_name) {
+                          const std::string& vm_name, bool has_interface_changed) {
   DeviceMap all_devices = stored_devices;
   all_devices.insert(new_devices.begin(), new_devices.end());
   for (const auto& [key, device] : all_devices) {
     const pugi::xml_node new_device = find_device(new_devices, key);
     const bool is_same =
         stored_devices.contains(key) && new_device &&
-        (!key.starts_with("interface") || has_same_interface_settings(new_device, device)) &&
+        (!has_interface_changed || !key.starts_with("interface") ||
+         has_same_interface_settings(new_device, device)) &&
         (!key.starts_with("disk") ||
          (has_same_source(new_device, device, vm_name) &&
           !contradicts_backing_chain(new_device, device, vm_name) &&
@@ -128,6 +130,11 @@ void raise_revision(pugi::xml_document& document, const pugi::xml_document& stor
   set_revisions(document, revision, has_hot_plug ? revision : get_hot_plug_revision(document));
 }
 
+void record_interface_change(pugi::xml_document& document) {
+  set_attribute(find_history(document), kInterfaceRevisionAttribute,
+                std::to_string(get_revision(document)));
+}
+
 void record_imported_images(pugi::xml_document& document) {
   const pugi::xml_node domain = document.child("domain");
   set_revision(document, get_revision(document));
@@ -143,6 +150,10 @@ std::string inherit_revision(const std::string& stored_xml, const std::string& n
     return new_xml;
   }
   set_revisions(document, get_revision(stored), get_hot_plug_revision(stored));
+  if (const pugi::xml_attribute revision =
+          find_history(stored).attribute(kInterfaceRevisionAttribute)) {
+    set_attribute(find_history(document), kInterfaceRevisionAttribute, revision.value());
+  }
   for (const pugi::xml_node element : find_history(stored).children(kObsoleteImageElement)) {
     remove_obsolete_image(document, get_attribute(element, "image"));
     find_history(document).append_copy(element);
@@ -240,7 +251,10 @@ Status check_replacement(const std::string& stored_xml, const std::string& new_x
   }
   QFENCE_RETURN_IF_ERROR(check_same_images(stored, new_devices, vm_name, rules));
   return get_revision(replacement) < get_hot_plug_revision(stored)
-             ? check_same_devices(index_devices(stored), new_devices, vm_name)
+             ? check_same_devices(
+                   index_devices(stored), new_devices, vm_name,
+                   get_revision(replacement) <
+                       find_history(stored).attribute(kInterfaceRevisionAttribute).as_uint())
              : Status();
 }
 

@@ -19,6 +19,9 @@ inline constexpr const char* kHistoryNamespace = "urn:qfence:devices:1";
 void raise_revision(pugi::xml_document& document, const pugi::xml_document& stored,
                     bool has_hot_plug, DeviceRules rules);
 
+// After raise_revision(): an XML of an earlier revision must have the same interface settings.
+void record_interface_change(pugi::xml_document& document);
+
 // Records a digest of the top images. Two imports of one domain can have the same revision,
 // although a snapshot or block job lies between them.
 void record_imported_images(pugi::xml_document& document);

@@ -24,18 +24,12 @@ bool has_switched_image(const DeviceChange& change, const std::string& vm_name, 
           (!mirror.empty() && mirror == identify_source(change.live.child("source"))));
 }
 
-bool has_medium_file(pugi::xml_node disk) {
-  return get_attribute(disk, "device") == "cdrom" && disk.child("source").attribute("file");
+bool is_interface_update(const DeviceChange& change) {
+  return change.stored && change.live && change.key.starts_with("interface");
 }
 
-// A medium that an operator inserts may be a local or temporary file, and must not prevent a start.
-// The rules of feature version 1 would ignore its ejection.
-void make_media_optional(const pugi::xml_document& live) {
-  for (const pugi::xml_node disk : list_disks(live)) {
-    if (has_medium_file(disk)) {
-      set_default_attribute(disk.child("source"), "startupPolicy", "optional");
-    }
-  }
+bool has_medium_file(pugi::xml_node disk) {
+  return get_attribute(disk, "device") == "cdrom" && disk.child("source").attribute("file");
 }
 
 // Keeps the operator's other settings of `disk`.
@@ -128,7 +122,7 @@ class DefinitionUpdater {
     bool has_hot_plug = false;
     for (std::size_t index = 0; index < changes.size(); ++index) {
       const DeviceChange& change = changes[index];
-      if (change.stored && change.live && change.key.starts_with("interface")) {
+      if (is_interface_update(change)) {
         update_interface(devices[index], change.stored, change.live);
         has_hot_plug = true;
         continue;
@@ -333,6 +327,14 @@ void add_snapshot_mirrors(const pugi::xml_document& document) {
 
 }  // namespace
 
+void make_media_optional(const pugi::xml_document& document) {
+  for (const pugi::xml_node disk : list_disks(document)) {
+    if (has_medium_file(disk)) {
+      set_default_attribute(disk.child("source"), "startupPolicy", "optional");
+    }
+  }
+}
+
 std::string mark_unready_mirrors(const std::string& live_xml, bool has_snapshot_job, Epoch epoch) {
   const pugi::xml_document document = parse_xml(live_xml);
   if (has_snapshot_job) {
@@ -412,7 +414,7 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
     for (pugi::xml_document* domain : {&document, &stored, &live}) {
       restore_transient_sources(*domain);
     }
-    make_media_optional(live);
+    make_media_optional(live);  // The rules of feature version 1 would ignore an ejection.
   }
   const std::vector<DeviceChange> changes = compare_devices(stored, live, rules);
   if (changes.empty()) {
@@ -431,6 +433,9 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
     apply_changes_by_target(document, changes, vm_name);
   }
   raise_revision(document, stored, has_hot_plug, rules);
+  if (std::ranges::any_of(changes, is_interface_update)) {
+    record_interface_change(document);
+  }
   return format_node(document.child("domain"));
 }
 
@@ -444,6 +449,19 @@ std::vector<std::string> list_changed_disks(const std::string& stored_xml,
   for (const DeviceChange& change : compare_devices(stored, live, DeviceRules::kCurrent)) {
     if (change.key.starts_with("disk") && ((change.live && is_writable(change.live)) ||
                                            (change.stored && is_writable(change.stored)))) {
+      keys.push_back(change.key);
+    }
+  }
+  return keys;
+}
+
+std::vector<std::string> list_updated_interfaces(const std::string& stored_xml,
+                                                 const std::string& devices) {
+  const pugi::xml_document stored = parse_xml(stored_xml);
+  const pugi::xml_document live = parse_xml(devices);
+  std::vector<std::string> keys;
+  for (const DeviceChange& change : compare_devices(stored, live, DeviceRules::kCurrent)) {
+    if (is_interface_update(change)) {
       keys.push_back(change.key);
     }
   }

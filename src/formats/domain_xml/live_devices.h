@@ -15,6 +15,9 @@
 
 namespace qfence {
 
+// A running domain's CD-ROM image may be a local or temporary file, and must not prevent a start.
+void make_media_optional(const pugi::xml_document& document);
+
 // Sets kUnreadyEpochAttribute for each block job that is not ready, and so cannot pivot. With
 // has_snapshot_job, which must be unable to switch a running guest, each other disk gets it too.
 std::string mark_unready_mirrors(const std::string& live_xml, bool has_snapshot_job, Epoch epoch);
@@ -36,6 +39,10 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
 // Returns "disk TARGET" for each writable disk that `devices` adds, removes or changes.
 std::vector<std::string> list_changed_disks(const std::string& stored_xml,
                                             const std::string& devices);
+
+// Returns "interface ADDRESS" for each interface whose settings `devices` changes.
+std::vector<std::string> list_updated_interfaces(const std::string& stored_xml,
+                                                 const std::string& devices);
 
 // Replaces the <mirror> of the disk `target` by one for `path`, or by none if `path` is empty.
 Result<std::string> set_expected_image(const std::string& xml, const std::string& target,

@@ -96,6 +96,22 @@ TEST(LiveDevicesTest, FollowsInterfaceThatChangesInPlace) {
   }
 }
 
+TEST(LiveDevicesTest, InventoryMayChangeBridgeUnlessInterfaceHasChangedInPlace) {
+  const auto make_devices = [](const std::string& bridge) {
+    return make_disk("/a") + make_interface("bridge", "<source bridge='" + bridge + "'/>");
+  };
+  const std::string inventory = wrap_devices(make_devices("br1"));
+  const std::string plugged =
+      follow_live_xml(wrap_devices(make_devices("br0")),
+                      make_devices("br0") + "<disk><source file='/b'/><target dev='vdb'/></disk>");
+  const std::string unplugged = follow_live_xml(plugged, make_devices("br0"));
+  EXPECT_TRUE(check_replacement(unplugged, inventory));
+  const std::string moved = follow_live_xml(unplugged, make_devices("br2"));
+  EXPECT_FALSE(check_replacement(moved, inventory));
+  EXPECT_FALSE(
+      check_replacement(inherit_revision(moved, wrap_devices(make_devices("br2"))), inventory));
+}
+
 TEST(LiveDevicesTest, IgnoresWhatLibvirtAddsToInterface) {
   const std::string stored =
       wrap_devices(make_interface("network", "<source network='dmz' bridge='virbr1'/>"));
