@@ -4,8 +4,8 @@
 
 **Cause.** libvirt lists a pool's volumes only at its start and at a refresh.
 
-**Fix.** A start and a migration's target refresh each pool that lacks one of the VM's volumes. A lock lets the starts of one recovery share that refresh.
+**Fix.** A start refreshes each pool that lacks one of the VM's volumes. A lock lets the starts of one recovery share that refresh.
 
-**Cost.** Such a start waits while libvirt opens every volume of the pool.
+**Cost.** Such a start waits while libvirt opens every volume of the pool. See also [disks5-7](bug-disks5-7.md).
 
 **Test.** `test_vm_on_a_new_volume_fails_over_and_keeps_its_disk_from_another_vm` in tests/system/test_pool_volumes.py.

@@ -4,7 +4,7 @@
 
 **Cause.** That file lies beside the disk and names it as its backing file, like the overlay of an unrecorded snapshot.
 
-**Fix.** While libvirt's status lists a scratch file, `IMAGE.qfence-scratch` names it, and a start skips it. The record's removal first makes the image newer, so a file that remains counts as obsolete.
+**Fix.** While libvirt's status lists a scratch file, `IMAGE.qfence-scratch` names it, and a start skips it. A second tester (disks5-8) found that another path of the directory hid it, so the files are now compared (`ScratchFileIsNoOverlayUnderAnyPathOfItsDirectory`). The record's removal first makes the image newer, so a file that remains counts as obsolete.
 
 **Cost.** One small file for each disk of a backup. The operator must delete the scratch file that a failed host leaves.
 

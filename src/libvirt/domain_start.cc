@@ -174,7 +174,7 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   control.send_attribute(guest_attribute::kLaunchProgress, "waiting for libvirtd");
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
   control.send_attribute(guest_attribute::kLaunchProgress, "checking the disks");
-  refresh_incomplete_pools(options, xml);
+  QFENCE_RETURN_IF_ERROR(classify_disk_check(refresh_incomplete_pools(options, xml)));
   const Result<std::vector<ActiveDisk>> foreign_disks =
       read_foreign_disks(options.active_disks_path, options.name);
   QFENCE_RETURN_IF_ERROR(foreign_disks);
@@ -244,10 +244,8 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   return attach_processes(std::move(*processes), control);
 }
 
-Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control,
-                               const std::string& stored_xml) {
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
-  refresh_incomplete_pools(options, stored_xml);
   std::string address = options.standby_uri;
   for (const std::string& storage_address : options.owner.storage_addresses) {
     address += kMigrationAddressSeparator + storage_address;

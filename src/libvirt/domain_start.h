@@ -25,8 +25,7 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
                              const std::string& launch_xml);
 
 // Reports "standby", and waits for the paused domain that the source's migration creates.
-Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control,
-                               const std::string& stored_xml);
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control);
 
 // Separates the libvirt URI and the storage addresses in a standby's migration address.
 constexpr char kMigrationAddressSeparator = '|';

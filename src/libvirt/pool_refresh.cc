@@ -8,7 +8,7 @@
 
 namespace qfence {
 
-void refresh_incomplete_pools(const LibvirtDriverOptions& options, const std::string& xml) {
+Status refresh_incomplete_pools(const LibvirtDriverOptions& options, const std::string& xml) {
   const pugi::xml_document document = parse_xml(xml);
   LibvirtConnection connection;
   for (const pugi::xpath_node& source :
@@ -24,10 +24,20 @@ void refresh_incomplete_pools(const LibvirtDriverOptions& options, const std::st
     // A refresh opens every volume, so the starts of one recovery share it.
     const Result<FileDescriptor> lock =
         lock_domain(options.lock_directory.parent_path() / "pools", volume.pool, LOCK_EX);
-    if (!find_volume(pool, volume.name)) {
-      virStoragePoolRefresh(pool.get(), 0);
+    if (virStoragePoolIsActive(pool.get()) != 1 || find_volume(pool, volume.name)) {
+      continue;
+    }
+    // A pool that has no persistent definition no longer exists.
+    if (const Status status = check_call(virStoragePoolRefresh(pool.get(), 0), "refresh it");
+        !status && status.error().code == ErrorCode::kSystem &&
+        virStoragePoolIsActive(pool.get()) != 1) {
+      return make_error(ErrorCode::kConflict,
+                        "libvirt has stopped pool {0} on host {1}; repair the pool, and run there: "
+                        "virsh pool-start {0} ({2})",
+                        volume.pool, options.owner.host, status.error().message);
     }
   }
+  return {};
 }
 
 }  // namespace qfence

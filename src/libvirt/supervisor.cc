@@ -59,7 +59,7 @@ Value get_value_or_exit(Result<Value> result) {
 Result<Process> start_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                              const std::string& stored_xml) {
   if (!options.standby_uri.empty()) {
-    return receive_domain(options, control, stored_xml);
+    return receive_domain(options, control);
   }
   // An adopted VM is checked too, because a failover would start it from this XML.
   const Result<std::string> launch_xml =

@@ -46,7 +46,14 @@ Status check_overlays(pugi::xml_node disk, std::unordered_set<std::string> skipp
   if (!source.starts_with('/')) {
     return {};
   }
-  skipped_paths.insert(read_scratch_record(source));
+  if (const std::filesystem::path scratch = read_scratch_record(source); !scratch.empty()) {
+    const std::filesystem::path sibling =
+        std::filesystem::path(source).replace_filename(scratch.filename());
+    if (std::error_code error;
+        sibling == scratch || std::filesystem::equivalent(sibling, scratch, error)) {
+      skipped_paths.insert(sibling);
+    }
+  }
   const Result<std::filesystem::path> overlay = find_newer_overlay(source, skipped_paths);
   QFENCE_RETURN_IF_ERROR(overlay);
   if (overlay->empty()) {

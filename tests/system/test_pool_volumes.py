@@ -12,7 +12,7 @@ from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
 from test_disk_aliases import wait_for_list_entry
-from test_running_domain import run_hook, wait_for_failover, wait_for_write
+from test_running_domain import run_hook, wait_for_write
 
 
 @pytest.fixture
@@ -36,22 +36,35 @@ def lab(start_lab):
 
 
 def create_volume_guest(lab, name):
-    """Returns its XML, the XML that names the volume's file, and that file. Only r1 lists it."""
+    """Returns its XML, the XML that names the volume's file, and that file. No pool lists it."""
     file_xml, path = create_file_guest(lab, name)
-    run_virsh(lab, "r1-h1", "pool-refresh", "vms")
     return make_domain_xml(name, f"""<disk type='volume'><source pool='vms' volume='{path.name}'/>
         <target dev='vda' bus='virtio'/></disk>"""), file_xml, path
 
 
 def test_vm_on_a_new_volume_fails_over_and_keeps_its_disk_from_another_vm(lab):
     xml, file_xml, path = create_volume_guest(lab, "db")
-    add_vm(lab, "db", xml, initial_hosts=["r1-h1"])
-    wait_for_state(lab, "db", "running")
-    add_vm(lab, "web", file_xml.replace(">db<", ">web<"), initial_hosts=["r2"])
-    vm = wait_until(lambda: (vm := lab.get_vms()["web"])["state"] == "error" and vm, 30)
+    add_vm(lab, "db", xml)  # It starts on the first host that reports the pool.
+    host = wait_for_state(lab, "db", "running")["host"]
+    other_host = next(name for name in lab.hosts if name != host)
+    add_vm(lab, "web", file_xml.replace(">db<", ">web<"), initial_hosts=[other_host])
+    vm = wait_until(lambda: (vm := lab.get_vms()["web"])["state"] == "error" and vm)
     assert "VM db writes the same storage" in vm["reason"]
-    assert wait_for_failover(lab)["state"] == "running"
+    lab.inject("crash", hosts=[host])
+    wait_until(lambda: (vm := lab.get_vms(via=other_host)["db"])["state"] == "running"
+               and vm["host"] != host)
     wait_for_write(path)
+
+
+def test_failed_refresh_stops_the_pool_on_one_host_only(lab):
+    xml, _, path = create_volume_guest(lab, "db")
+    damaged_path = path.with_name("download.qcow2")
+    subprocess.run(["qemu-img", "create", "-qfqcow2", damaged_path, "8M"], check=True)
+    os.truncate(damaged_path, 80)
+    add_vm(lab, "db", xml)
+    vm = wait_until(lambda: (vm := lab.get_vms()["db"])["state"] in ("running", "error") and vm)
+    assert vm["state"] == "error" and "virsh pool-start vms" in vm["reason"]
+    assert sum(not run_virsh(lab, host, "pool-list --name") for host in lab.hosts) == 1
 
 
 def test_hook_compares_volumes_with_paths(lab):

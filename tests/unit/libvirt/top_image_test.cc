@@ -84,6 +84,17 @@ TEST_F(TopImageTest, SwitchAfterAnUnreadyMirrorMustBeRecorded) {
   EXPECT_TRUE(writer.has_unrecorded_switch());
 }
 
+TEST_F(TopImageTest, ScratchFileIsNoOverlayUnderAnyPathOfItsDirectory) {
+  const std::string base = create_image("pool/base");
+  create_image("pool/scratch", "base");
+  std::filesystem::create_directory_symlink("pool", directory_ / "link");
+  EXPECT_THAT(check_disk(base), testing::HasSubstr("newer overlay"));
+  std::ofstream(base + ".qfence-scratch") << create_image("other/scratch");
+  EXPECT_THAT(check_disk(base), testing::HasSubstr("newer overlay"));
+  std::ofstream(base + ".qfence-scratch") << (directory_ / "link/scratch").string();
+  EXPECT_EQ(check_disk(base), "");
+}
+
 TEST_F(TopImageTest, FailedLookupOfAMarkerIsNotItsAbsence) {
   const std::string base = create_image("base");
   std::filesystem::create_symlink(base + ".qfence-switch", base + ".qfence-switch");
