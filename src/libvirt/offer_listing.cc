@@ -155,6 +155,7 @@ Status print_offers(const LibvirtDriverOptions& options) {
                    list_object_names(connection, virConnectListAllStoragePools,
                                      VIR_CONNECT_LIST_STORAGE_POOLS_ACTIVE, virStoragePoolFree,
                                      [](virStoragePool* pool) {
+                                       print_shared_pool(pool, has_qemu_hook());
                                        return std::set<std::string>{virStoragePoolGetName(pool)};
                                      }));
   // A hook may create a domain's bridge when the domain starts.

@@ -112,6 +112,20 @@ std::string_view probe_directory(const MountTypes& mounts, const std::filesystem
                                                                         : kLocalOfferPrefix;
 }
 
+// The entry which says that the optional disk `name` is no local file, or an empty string.
+std::string probe_optional_file(const MountTypes& mounts, const std::string& name) {
+  const std::filesystem::path file = name.substr(kOptionalFilePrefix.size());
+  if (probe_directory(mounts, file.parent_path()).empty()) {
+    if (std::string root = find_shared_root(mounts, file.parent_path());
+        !root.ends_with(kSingleDirectorySuffix)) {
+      return root;
+    }
+  } else if (!is_path_absent(file)) {
+    return {};
+  }
+  return name + std::string(kSingleDirectorySuffix);
+}
+
 // `id` is "VENDOR:PRODUCT", as lsusb prints it.
 bool lacks_usb_device(const std::string& id) {
   std::error_code error;
@@ -190,6 +204,24 @@ void print_memory_pools(std::uint64_t reserved_memory_mib) {
   }
 }
 
+void print_shared_pool(virStoragePool* pool, bool has_hook) {
+  const std::unique_ptr<char, decltype(&std::free)> xml(virStoragePoolGetXMLDesc(pool, 0),
+                                                        std::free);
+  pugi::xml_document document;
+  if (!xml || !document.load_string(xml.get())) {
+    return;
+  }
+  // The volumes of the other types are on a server, or are block devices.
+  const pugi::xml_node path =
+      document.select_node("/pool[@type='dir' or @type='fs']/target/path").node();
+  const std::string_view prefix =
+      path.empty() ? std::string_view() : probe_directory(read_mount_types(), path.child_value());
+  if (prefix.empty() || (has_hook && prefix == kLackedOfferPrefix)) {
+    fmt::print("{}{} {}{}{}\n", kSharedOfferPrefix, offer_kind::kDirectory, kPoolDirectoryPrefix,
+               escape_path(virStoragePoolGetName(pool)), kSingleDirectorySuffix);
+  }
+}
+
 void print_probed_offers(virConnect* connection, const std::vector<std::string>& queries,
                          bool has_hook) {
   constexpr std::size_t kMaxAnswerCount = 1024;      // Bounds the replicated state.
@@ -208,7 +240,11 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
                                       : has_hook && kind != offer_kind::kDirectory) {
       continue;
     }
-    if (kind == offer_kind::kDirectory) {
+    if (kind == offer_kind::kDirectory && !name.starts_with('/')) {
+      if (name.starts_with(kOptionalFilePrefix) && shared_roots.size() < kMaxSharedRootCount) {
+        shared_roots.insert(probe_optional_file(mounts, unescape_path(name)));
+      }
+    } else if (kind == offer_kind::kDirectory) {
       prefix = probe_directory(mounts, unescape_path(name));
       // A hook may mount a missing directory.
       prefix = has_hook && prefix == kLackedOfferPrefix ? std::string_view() : prefix;
@@ -224,6 +260,7 @@ void print_probed_offers(virConnect* connection, const std::vector<std::string>&
       fmt::print("{}{}\n", prefix, query);
     }
   }
+  shared_roots.erase("");
   for (const std::string& root : shared_roots) {
     fmt::print("{}{} {}\n", kSharedOfferPrefix, offer_kind::kDirectory, escape_path(root));
   }

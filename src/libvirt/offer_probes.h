@@ -17,4 +17,7 @@ void print_memory_pools(std::uint64_t reserved_memory_mib);
 void print_probed_offers(virConnect* connection, const std::vector<std::string>& queries,
                          bool has_hook);
 
+// Reports the active `pool` as shared, unless its volumes are files of a local file system.
+void print_shared_pool(virStoragePool* pool, bool has_hook);
+
 }  // namespace qfence

@@ -12,10 +12,10 @@ from qfence_lab.live import wait_until
 from qfence_lab.processes import get_program_path
 
 
-def list_offers(tmp_path):
+def list_offers(tmp_path, uri="test:///default"):
     """Answers the queries in tmp_path/queries."""
     return subprocess.run(
-        [get_program_path("qfence-libvirt"), "--uri", "test:///default", "--lock-directory",
+        [get_program_path("qfence-libvirt"), "--uri", uri, "--lock-directory",
          tmp_path, "list-offers", f"--queries={tmp_path}/queries"],
         check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
 
@@ -56,6 +56,18 @@ def test_listing_reports_each_spelling_of_a_shared_root(tmp_path):
     (tmp_path / "queries").write_text("\n".join(f"{root}/db" for root in roots))
     offers = list_offers(tmp_path)
     assert {f"shared {root}" for root in roots} <= set(offers)
+
+
+def test_listing_reports_only_shared_pools_and_absent_optional_files(tmp_path):
+    # procfs stands for a file server.
+    (tmp_path / "node.xml").write_text("<node>" + "".join(
+        f"<pool type='dir'><name>{name}</name><target><path>{path}</path></target></pool>"
+        for name, path in (("local", tmp_path), ("remote", "/proc/tty"))) + "</node>")
+    (tmp_path / "queries").write_text("\n".join(f"directory {name}" for name in (
+        "pool:local", f"optional:{tmp_path}/node.xml", f"optional:{tmp_path}/absent")))
+    offers = list_offers(tmp_path, f"test://{tmp_path}/node.xml")
+    assert {offer for offer in offers if "pool:" in offer or "optional:" in offer} == {
+        "shared directory pool:remote/.", f"shared directory optional:{tmp_path}/absent/."}
 
 
 def test_listing_probes_directories_with_non_ascii_names(tmp_path):

@@ -30,8 +30,10 @@ bool may_be_local_directory(const Host& host, std::string_view offer) {
                       std::string(offer).append(kSingleDirectorySuffix))) {
     return false;
   }
-  for (; offer.find('/') != std::string_view::npos; offer = offer.substr(0, offer.rfind('/'))) {
-    if (has_offer_entry(*host.offers, kSharedOfferPrefix, offer)) {
+  const std::string prefix = fmt::format("{}{} ", kSharedOfferPrefix, offer_kind::kDirectory);
+  for (std::string_view path = offer.substr(std::min(offer.find('/'), offer.size())); !path.empty();
+       path = path.substr(0, path.rfind('/'))) {
+    if (has_offer_entry(*host.offers, prefix, path)) {
       return false;
     }
   }

@@ -66,6 +66,19 @@ std::string get_device_path(const pugi::xml_node& device) {
   return kind == "disk block" ? get_attribute(source, "dev") : "";
 }
 
+// Empty for a disk that is neither a file nor a pool's volume.
+std::string describe_disk_directory(const pugi::xml_node& disk) {
+  const pugi::xml_node source = disk.child("source");
+  if (const std::filesystem::path file = get_attribute(source, "file"); file.is_absolute()) {
+    const bool is_optional = source.select_node("self::*[@startupPolicy != 'mandatory']");
+    return is_optional ? std::string(kOptionalFilePrefix) + file.native()
+                       : file.parent_path().native();
+  }
+  return get_attribute(disk, "type") == "volume"
+             ? std::string(kPoolDirectoryPrefix) + source.attribute("pool").value()
+             : "";
+}
+
 }  // namespace
 
 std::string describe_device(const pugi::xml_node& device) {
@@ -118,11 +131,9 @@ std::vector<std::string> list_required_offers(const std::string& xml) {
       offers.push_back(std::move(offer));
     }
   }
-  for (const pugi::xpath_node& source :
-       devices.select_nodes("disk/source[not(@startupPolicy != 'mandatory')]")) {
-    if (const std::filesystem::path file = get_attribute(source.node(), "file");
-        file.is_absolute() && is_writable(source.parent())) {
-      add_offer(offer_kind::kDirectory, escape_path(file.parent_path().native()));
+  for (const pugi::xml_node& disk : devices.children("disk")) {
+    if (is_writable(disk)) {
+      add_offer(offer_kind::kDirectory, escape_path(describe_disk_directory(disk)));
     }
   }
   // A host lists only the machine types and CPU models of the distribution's emulators.

@@ -43,6 +43,11 @@ inline constexpr std::string_view kLackedOfferPrefix = "no ";
 inline constexpr std::string_view kLocalOfferPrefix = "local ";
 inline constexpr std::string_view kSharedOfferPrefix = "shared ";
 inline constexpr std::string_view kSingleDirectorySuffix = "/.";
+// A directory offer may instead name a storage pool, or an optional disk's file. A host reports
+// these only as shared, which an absent file also is, so they have no effect below feature
+// version 2.
+inline constexpr std::string_view kPoolDirectoryPrefix = "pool:";
+inline constexpr std::string_view kOptionalFilePrefix = "optional:";
 // Reported by a host whose watchdog forwards no attributes to its guests' supervisors.
 inline constexpr std::string_view kLackedAttributesOffer = "no watchdog-feature attributes";
 

@@ -31,7 +31,8 @@ class StateKnownIssueTest : public ClusterFixture {
     for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
       report_health(host, "AVAILABLE");
       submit_for_host("report_hypervisor", host,
-                      "is_responsive: true offers: 'shared directory /srv'");
+                      "is_responsive: true offers: ['shared directory /srv', "
+                      "'shared directory pool:srv/.']");
     }
     start_vm("db", "r1-h1", 1024, make_definition(disk));
     report_health("r1-h1", "LOST");
@@ -49,6 +50,16 @@ TEST_F(StateKnownIssueTest, VmThatNeverRanGetsItsDiskAfterTheRestoreOfABackupOf0
   backup.clear_opened_exports();
   CHECK_KNOWN_ISSUE(restore_on_same_hosts(backup).value().find_vm("db")->opened_exports->empty(),
                     "each disk in a backup of 0.4.0 counts as used");
+}
+
+TEST_F(StateKnownIssueTest, VmThatNeverRanHasNoPinAfterTheRestoreOfABackupOf050) {
+  execute("apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 enabled: false " +
+          make_definition("<disk><source file='/images/db'/></disk>") + " } }");
+  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  backup.clear_local_disks();
+  CHECK_KNOWN_ISSUE(
+      restore_on_same_hosts(backup).value().find_vm("db")->local_disk->directory().empty(),
+      "in a backup of 0.5.0, a VM that never ran equals one whose last host was removed");
 }
 
 TEST_F(StateKnownIssueTest, UpgradeEndsOneOfTwoWritersOfAnExport) {

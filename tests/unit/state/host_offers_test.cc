@@ -53,7 +53,8 @@ TEST(RequiredOffersTest, FollowFromTheDefinition) {
       <disk type='volume'><source pool='iso' volume='b' startupPolicy='optional'/></disk>
       <disk><auth><secret uuid='ABCDEF00-0000-0000-0000-000000000001'/></auth></disk>
       <disk><source><auth><secret usage='ceph'/></auth></source></disk></devices></domain>)"),
-            (std::vector<std::string>{"bridge br0", "machine-type q35", "network dmz",
+            (std::vector<std::string>{"bridge br0", "directory pool:fast", "directory pool:iso",
+                                      "machine-type q35", "network dmz",
                                       "secret abcdef00-0000-0000-0000-000000000001", "secret ceph",
                                       "storage-pool fast"}));
 }

@@ -196,6 +196,25 @@ TEST_F(UnprobedDirectoryTest, DirectoryWithANonAsciiNameIsProbedOnlyAfterTheUpgr
   EXPECT_EQ(locate_vm("web"), "queued");
 }
 
+TEST_F(UnprobedDirectoryTest, VolumeOrOptionalFileIsPinnedUnlessItIsShared) {
+  for (const auto& [name, disk] :
+       {std::pair{"volume", "<disk type='volume'><source pool='default' volume='db'/></disk>"},
+        {"optional", "<disk><source file='/data/db' startupPolicy='optional'/></disk>"},
+        {"remote", "<disk><source file='/nfs/db' startupPolicy='optional'/></disk>"}}) {
+    start_vm(name, "r2-h1", 1024,
+             fmt::format("libvirt_xml: \"<domain><devices>{}</devices></domain>\"", disk));
+  }
+  recovers_with_offer(*this, "shared directory /nfs");
+  EXPECT_EQ(locate_vm("volume"), "queued");
+  EXPECT_EQ(locate_vm("optional"), "queued");
+  EXPECT_NE(locate_vm("remote"), "queued");
+  report_offer(*this, "r1-h1", "shared directory pool:default/.");
+  report_offer(*this, "r1-h2", "shared directory optional:/data/db/.");
+  settle();
+  EXPECT_EQ(locate_vm("volume"), "r1-h1");
+  EXPECT_EQ(locate_vm("optional"), "r1-h2");
+}
+
 TEST_F(UnprobedDirectoryTest, HostsWithoutAListingAreDifferentMachines) {
   fence_host("r2-h1");
   advance_time(60'000);
