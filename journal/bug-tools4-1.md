@@ -6,8 +6,7 @@
 
 **Cause.** A backup omitted the exports that each VM had used.
 
-**Fix.** A backup has them. For a backup of an earlier release, the restore counts the disks of each VM that has had a host.
-A backup of 0.4.0 names no host, so each of its VMs counts. [tools5-2](bug-tools5-2.md) corrected this fix.
+**Fix.** A backup has them. For a backup of an earlier release, the restore counts every disk as used. [tools5-2](bug-tools5-2.md) and [tools5-9](bug-tools5-9.md) corrected this fix.
 
 **What remains.** A VM that first ran after the backup has no record.
 

@@ -83,7 +83,7 @@ void restore_enabled_flags(cluster_pb::Backup& backup) {
 
 // Below feature version 2, each disk counts that is not pending, unless the VM has had no instance.
 void record_used_exports(const ClusterState& state, Vm vm, cluster_pb::Backup& backup) {
-  if (!state.has_feature_version(2) && (vm.host.is_set() || vm.previous_host.is_set())) {
+  if (!state.has_feature_version(2) && (vm.epoch.is_set() || vm.previous_host.is_set())) {
     record_opened_exports(vm);
   }
   backup.add_opened_exports()->mutable_names()->Assign(vm.opened_exports->begin(),

@@ -204,12 +204,13 @@ cluster_pb::LocalDisk restore_local_disk(const ClusterState& state,
   return disk;
 }
 
-// Without the record, each disk counts as used unless the backup says that its VM never ran.
+// Without the record, each disk counts as used. A VM without a last host may have run on one that
+// has since been removed.
 void restore_opened_exports(const cluster_pb::Backup& backup, int vm_index, Vm& vm) {
   if (vm_index < backup.opened_exports_size()) {
     const auto& names = backup.opened_exports(vm_index).names();
     vm.opened_exports.get_mutable().assign(names.begin(), names.end());
-  } else if (vm_index >= backup.last_hosts_size() || !backup.last_hosts(vm_index).empty()) {
+  } else {
     record_opened_exports(vm);
   }
 }

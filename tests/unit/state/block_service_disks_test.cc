@@ -62,15 +62,16 @@ TEST_F(BlockServiceDisksTest, RestoreKeepsTheOpenedDisks) {
 
 TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsTheDisksOfStartedVmsAsOpened) {
   start_vm("db", "r1-h1", 1024, make_definition({"system"}));
-  execute("apply_vms { vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
   cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  const auto restore_exports = [&] {
+    return *restore_on_same_hosts(backup).value().find_vm("db")->opened_exports;
+  };
   backup.clear_opened_exports();
-  const ClusterState restored = restore_on_same_hosts(backup).value();
-  EXPECT_THAT(*restored.find_vm("db")->opened_exports, testing::ElementsAre("system"));
-  EXPECT_THAT(*restored.find_vm("new")->opened_exports, testing::IsEmpty());
+  EXPECT_THAT(restore_exports(), testing::ElementsAre("system"));
+  backup.set_last_hosts(0, "");  // As after the removal of that host.
+  EXPECT_THAT(restore_exports(), testing::ElementsAre("system"));
   backup.clear_last_hosts();  // As in release 0.4.0.
-  EXPECT_THAT(*restore_on_same_hosts(backup).value().find_vm("db")->opened_exports,
-              testing::ElementsAre("system"));
+  EXPECT_THAT(restore_exports(), testing::ElementsAre("system"));
 }
 
 TEST_F(BlockServiceDisksTest, RestoreOfAnEarlierBackupCountsEachDiskOfADisabledVm) {
