@@ -102,6 +102,17 @@ def test_inventory_of_an_earlier_import_is_refused_after_a_block_job(lab, tmp_pa
     assert "1 unchanged" in lab.run_cli("vm", "apply", str(tmp_path / "new.toml")).stdout
 
 
+def test_newer_import_replaces_an_inventory_whose_adoption_has_failed(lab, tmp_path):
+    run_virsh(lab, "r1-h1", "create /dev/stdin", xml=create_file_guest(lab, "db")[0])
+    assert lab.run_cli("import", "libvirt", "--output", tmp_path / "old.toml").returncode == 0
+    run_virsh(lab, "r1-h1", "snapshot-create-as db --disk-only --no-metadata")
+    assert lab.run_cli("import", "libvirt", "--output", tmp_path / "new.toml").returncode == 0
+    assert lab.run_cli("vm", "apply", tmp_path / "old.toml").returncode == 0
+    wait_for_state(lab, "db", "error")
+    assert lab.run_cli("vm", "apply", tmp_path / "new.toml", "--wait").returncode == 0
+    assert "writes would be lost" in lab.run_cli("vm", "apply", tmp_path / "old.toml").stderr
+
+
 def test_imported_vm_starts_without_its_medium(lab):
     xml, medium = create_file_guest(lab, "db")[0], create_file_guest(lab, "medium")[1]
     run_virsh(lab, "r1-h1", "create /dev/stdin", xml=xml.replace("</devices>", f"""

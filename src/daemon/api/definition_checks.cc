@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/state/guests/guest_status.h"
 #include "core/state/guests/uuid_checker.h"
 #include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/live_devices.h"
@@ -17,7 +18,8 @@ bool keeps_definition(const Vm* vm, const cluster_pb::VmSpec& spec) {
          vm->get_latest_spec().storage_enforces_epochs() == spec.storage_enforces_epochs();
 }
 
-Result<CheckedDefinition> check_vm_definition(const Vm* vm, const cluster_pb::VmSpec& spec,
+Result<CheckedDefinition> check_vm_definition(const ClusterState& state, const Vm* vm,
+                                              const cluster_pb::VmSpec& spec,
                                               const UuidChecker& uuid_checker) {
   Result<CheckedDefinition> checked =
       check_definition(spec.libvirt_xml(), get_definition_context(spec));
@@ -25,7 +27,7 @@ Result<CheckedDefinition> check_vm_definition(const Vm* vm, const cluster_pb::Vm
   if (vm == nullptr || vm->get_latest_spec().libvirt_xml() != spec.libvirt_xml()) {
     QFENCE_RETURN_IF_ERROR(check_name_spelling(spec.libvirt_xml()));
   }
-  if (vm != nullptr) {
+  if (vm != nullptr && !awaits_adoption(state, *vm)) {
     QFENCE_RETURN_IF_ERROR(
         check_replacement(vm->get_latest_spec().libvirt_xml(), checked->xml, spec.name()));
   }
@@ -54,7 +56,7 @@ DefinitionFindings correct_definitions(const ClusterState& state, bool requires_
         (spec.libvirt_xml().empty() && (!requires_libvirt_xml || vm != nullptr))) {
       continue;
     }
-    const Result<CheckedDefinition> checked = check_vm_definition(vm, spec, uuid_checker);
+    const Result<CheckedDefinition> checked = check_vm_definition(state, vm, spec, uuid_checker);
     if (!checked) {
       findings.errors.push_back({static_cast<std::size_t>(index),
                                  fmt::format("VM {}: {}", spec.name(), checked.error().message)});

@@ -24,6 +24,10 @@ bool has_switched_image(const DeviceChange& change, const std::string& vm_name, 
           (!mirror.empty() && mirror == identify_source(change.live.child("source"))));
 }
 
+// A child of the <domain> of extract_devices(): the ejection of its media will have a
+// kRemovedSourceElement. A supervisor of version 0.5.0 sends neither.
+constexpr const char* kTrackedMediaElement = "tracked-media";
+
 bool is_interface_update(const DeviceChange& change) {
   return change.stored && change.live && change.key.starts_with("interface");
 }
@@ -397,6 +401,9 @@ std::string extract_devices(const std::string& live_xml, bool has_snapshot_job,
     std::ignore = value.node() ? value.parent().remove_child(value.node())
                                : value.parent().remove_attribute(value.attribute());
   }
+  if (std::ranges::any_of(list_disks(extract), has_medium_file)) {
+    domain.append_child(kTrackedMediaElement);
+  }
   add_removed_sources(extract, parse_xml(previous_devices));
   return format_node(domain);
 }
@@ -414,7 +421,10 @@ std::string follow_devices(const std::string& xml, const std::string& stored_xml
     for (pugi::xml_document* domain : {&document, &stored, &live}) {
       restore_transient_sources(*domain);
     }
-    make_media_optional(live);  // The rules of feature version 1 would ignore an ejection.
+    // The rules of feature version 1 would ignore the ejection of an optional medium.
+    if (live.child("domain").child(kTrackedMediaElement)) {
+      make_media_optional(live);
+    }
   }
   const std::vector<DeviceChange> changes = compare_devices(stored, live, rules);
   if (changes.empty()) {

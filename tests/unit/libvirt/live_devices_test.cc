@@ -157,6 +157,10 @@ TEST(LiveDevicesTest, InsertedMediumIsOptionalAndItsEjectionIsFollowed) {
   EXPECT_THAT(follow_in_upgrade(follow_in_upgrade(empty, inserted),
                                 extract_devices(empty, false, inserted)),
               Not(HasSubstr("tools.iso")));
+  // The reports of a supervisor of version 0.5.0 have only the devices.
+  const std::string old_followed =
+      follow_devices(empty, empty, make_drive("<source file='/root/tools.iso'/>"));
+  EXPECT_THAT(follow_devices(old_followed, old_followed, empty), Not(HasSubstr("tools.iso")));
   const std::string mandatory = make_drive("<source file='/root/tools.iso'/>");
   EXPECT_EQ(follow_devices(mandatory, mandatory, inserted), mandatory);
 }

@@ -59,7 +59,7 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
                       spec.name());
   }
   // The API checks this too, but a snapshot can commit between its check and this entry.
-  if (existing != nullptr && state.has_feature_version(1) &&
+  if (existing != nullptr && state.has_feature_version(1) && !awaits_adoption(state, *existing) &&
       spec.libvirt_xml() != existing->get_latest_spec().libvirt_xml()) {
     if (const Status status =
             check_replacement(existing->get_latest_spec().libvirt_xml(), spec.libvirt_xml(),

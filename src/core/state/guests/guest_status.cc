@@ -163,6 +163,11 @@ DeviceRules get_device_rules(const ClusterState& state) {
   return state.has_feature_version(2) ? DeviceRules::kCurrent : DeviceRules::kFeatureVersion1;
 }
 
+bool awaits_adoption(const ClusterState& state, const Vm& vm) {
+  return state.has_feature_version(2) && vm.origin == InstanceOrigin::kAdoption &&
+         !vm.host.is_set();
+}
+
 Status keep_device_revision(const Vm& vm, cluster_pb::VmSpec& spec) {
   if (const std::string& stored_xml = vm.get_latest_spec().libvirt_xml();
       stored_xml != spec.libvirt_xml()) {
