@@ -1,11 +1,13 @@
-# core5-1: a VM waited for its victim's whole shutdown beside an empty host
+# core5-1, core5-4: a VM waited for its victim's whole shutdown beside an empty host
 
 **Found by** a model tester of the fix of [core4-6](bug-core4-6.md), which caused it. The victim's `shutdown_timeout_ms` was 3 minutes, so P3 was missed.
 
 **Cause.** A VM kept its claim for as long as any VM was stopping there.
 
-**Fix.** It does so only in the first 10 s of its wait. Then it takes any host with unclaimed room.
+**Failed attempt.** A limit of 10 s on that wait. A lower priority took the empty host meanwhile (core5-4).
 
-**Cost.** After slower stops, `plan --fail` can again name another host.
+**Fix.** The wait is removed: a VM takes any host with unclaimed room at once.
 
-**Test.** `StopOrderTest.VmWaitsOnlyTenSecondsForItsVictimIfAnotherHostHasRoom` failed before.
+**Cost.** More predictions of `plan --fail` depend on the order of the stops.
+
+**Test.** `StopOrderTest.VmDoesNotWaitForItsVictimIfAnotherHostHasRoom` failed before.

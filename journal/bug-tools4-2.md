@@ -5,5 +5,6 @@
 **Cause.** `explain_blocked_return` knew only why a running VM does not fit its host.
 
 **Fix.** It also names a queued VM, a queued member of its affinity group, and the limit. The command then fails after 10 s.
+A second tester found the same wait for a VM that is stopped or in `error` (tools5-6), which it now names too.
 
-**Test.** `MaintenanceTest.ReturnIsBlockedByALimitOfZeroAndForAQueuedVm` failed before.
+**Test.** `MaintenanceTest.ReturnIsBlockedByALimitOfZeroAndForAQueuedVm` and `ReturnIsBlockedForAVmThatHasEnded` failed before.

@@ -92,7 +92,9 @@ void Controller::append_entries(const ClusterState& applied,
     const HostHealth previous_health = health_.get_health();
     const bool was_waiting = health_.awaits_service_link_reports();
     health_.handle_report(applied, *report);
-    if (health_.get_health() != previous_health || was_waiting) {
+    const std::set<HostId>& testing_hosts = health_.get_hosts_testing_service_link();
+    if (std::exchange(plan_hints_.hosts_testing_service_link, testing_hosts) != testing_hosts ||
+        health_.get_health() != previous_health || was_waiting) {
       plan_time_ = std::min(plan_time_, earliest_plan_time_);
     }
   }

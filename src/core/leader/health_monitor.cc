@@ -86,7 +86,21 @@ void HealthMonitor::handle_report(const ClusterState& state, const LeaseReport& 
     }
   }
   update_absent_hosts(report);
+  update_service_link_tests(report);
   update_storage_verdicts(state, report.time);
+}
+
+void HealthMonitor::update_service_link_tests(const LeaseReport& report) {
+  constexpr Duration kMaxTestDuration = 8s;
+  hosts_testing_service_link_.clear();
+  for (HostId host{1}; host.get_value() < report.hosts.size(); host = host.get_next()) {
+    if (!report.hosts[host.get_value()].is_service_link_unknown) {
+      link_test_start_times_.erase(host);
+    } else if (report.time < link_test_start_times_.try_emplace(host, report.time).first->second +
+                                 kMaxTestDuration) {
+      hosts_testing_service_link_.insert(host);
+    }
+  }
 }
 
 void HealthMonitor::update_absent_hosts(const LeaseReport& report) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "core/lease/lease_report.h"
@@ -23,16 +24,23 @@ class HealthMonitor {
   // the first view after its daemon's start, or the health that aggregated rounds send to the
   // leader.
   bool awaits_service_link_reports() const { return awaits_service_link_reports_; }
+  // Their service link is unknown, but not for longer than a starting daemon needs to test it.
+  const std::set<HostId>& get_hosts_testing_service_link() const {
+    return hosts_testing_service_link_;
+  }
 
  private:
   // The revision that every healthy host has applied at report.time.
   LogIndex update_due_revision(const ClusterState& state, const LeaseReport& report);
   void update_absent_hosts(const LeaseReport& report);
+  void update_service_link_tests(const LeaseReport& report);
   void update_storage_verdicts(const ClusterState& state, MonotonicTime now);
 
   HostHealth health_;
   std::map<HostId, MonotonicTime> silence_start_times_;
   std::map<HostId, MonotonicTime> storage_verdict_times_;
+  std::map<HostId, MonotonicTime> link_test_start_times_;
+  std::set<HostId> hosts_testing_service_link_;
   bool has_cluster_wide_fault_ = false;
   MonotonicTime first_report_time_ = MonotonicTime::max();
   bool awaits_service_link_reports_ = false;

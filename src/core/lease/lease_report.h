@@ -23,6 +23,7 @@ struct LeaseHostReport {
   // It reaches no majority on any service link, while a majority of the voters does.
   bool lacks_service_link = false;
   bool has_service_link_report = false;  // The view names service links, and its health is known.
+  bool is_service_link_unknown = false;  // It says so, as after its daemon's start.
   bool is_service_handover_due = false;  // That has lasted for service_link_timeout_ms.
   std::uint64_t pending_join_token = 0;  // That of its unbound watchdog, if announced recently.
   LogIndex applied_index;

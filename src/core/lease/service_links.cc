@@ -161,6 +161,7 @@ void ServiceLinkTimers::update_timers(LeaseReport& report) {
                                              timers.total >= 2 * view.service_link_timeout);
     }
     host_report.has_service_link_report = health != nullptr;
+    host_report.is_service_link_unknown = health != nullptr && health->is_service_link_unknown();
     // A loss lasts until the host proves the link, also while its daemon or this one restarts.
     host_report.lacks_service_link = health != nullptr &&
                                      (!is_outage_everywhere || may_lack_health) &&

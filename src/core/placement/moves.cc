@@ -164,6 +164,8 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
   };
   bool must_wait = would_split_group(state, demand);
   demand.visit_vms([&](const Vm& vm) {
+    must_wait |= (is_live(vm) || demand.kind == DemandKind::kVoluntary) &&
+                 context_->result.hints.hosts_testing_service_link.contains(destination.id);
     must_wait |=
         is_at_limit(vm) || (is_live(vm) && !context_->check_or_await_time(vm.backoff_end_ms));
   });

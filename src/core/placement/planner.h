@@ -49,9 +49,11 @@ struct PlanHints {
   // Where capacity was kept for the VMs of hosts that were about to be fenced. The hosts of one
   // failure so recover by one solution, although they are fenced in waves.
   KeptHosts kept_hosts;
-  KeptHosts claimed_hosts;                // Where room is being made for a VM.
-  std::int64_t next_rebalance_ms = 0;     // Until then, auto_rebalance looks for no move.
-  HostId leader;                          // It gets fewer starts in a recovery.
+  KeptHosts claimed_hosts;             // Where room is being made for a VM.
+  std::int64_t next_rebalance_ms = 0;  // Until then, auto_rebalance looks for no move.
+  HostId leader;                       // It gets fewer starts in a recovery.
+  // They are about to report whether they have a service link. A move to one waits for that.
+  std::set<HostId> hosts_testing_service_link;
   bool ignores_migration_limits = false;  // Only for a prediction.
   // The verdicts on Plan::unchecked_move. An admission holds for one plan, and a refusal until
   // auto_rebalance has no other move left.

@@ -193,8 +193,10 @@ std::optional<std::string> explain_blocked_return(const ClusterState& state,
                                                   const HostHealth& health, const Vm& vm) {
   const Host* home = state.find_host(vm.drained_from);
   const PlanContext context{state, health, health.get_time_ms(state)};
-  if (vm.state == VmState::kQueued) {
-    return "it is queued: " + explain_queued(context, vm);
+  if (vm.state == VmState::kQueued || vm.state == VmState::kStopped ||
+      vm.state == VmState::kError) {
+    return fmt::format("it is {}{}: {}", vm.state == VmState::kError ? "in " : "",
+                       get_state_name(vm.state), explain_vm_state(state, health, vm));
   }
   if (home == nullptr || home->is_drained || vm.state != VmState::kRunning) {
     return std::nullopt;

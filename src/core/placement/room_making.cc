@@ -18,8 +18,6 @@ using Residents = std::vector<Resident>;
 // How many sets of migrations are tried for one demand, and in one plan.
 constexpr int kMaxTrialsPerDemand = 16;
 constexpr int kMaxTrialsPerPlan = 48;
-// How long a VM waits for the stops on its claim although another host has room.
-constexpr std::int64_t kMaxClaimWaitMs = 10'000;
 // No VM is made to wait for another VM's victim whose shutdown may take longer than the default.
 constexpr std::int64_t kMaxSharedShutdownMs = 30'000;
 
@@ -146,11 +144,10 @@ class RoomMaker {
       plan_demand(index, host, lost_host);
     }
     // Capacity that was freed for a later demand would have to be freed for it again. A demand that
-    // waits for the stops on its claim also gets the same host in every order of those.
+    // can use its claim does, as in the prediction, but it waits for none beside unclaimed room.
     const HostIndex claim = renew_claim(demand);
-    if (claim != kNoHost &&
-        (host == kNoHost || can_place(demand, claim) || awaits_stop(demand, claim) ||
-         !demand.size.fits_in(get_available(host) - claimed_[host]))) {
+    if (claim != kNoHost && (host == kNoHost || can_place(demand, claim) ||
+                             !demand.size.fits_in(get_available(host) - claimed_[host]))) {
       const HostIndex lost_host = std::exchange(host, can_place(demand, claim) ? claim : kNoHost);
       plan_demand(index, host, lost_host);
     }
@@ -240,14 +237,6 @@ class RoomMaker {
                    std::ranges::none_of(*problem_.hosts[host].record->vm_ids, is_overdue)
                ? host
                : kNoHost;
-  }
-
-  bool awaits_stop(const Demand& demand, HostIndex claim) {
-    const auto is_stopping = [&](VmId id) {
-      return state_.find_vm(id)->state == VmState::kStopping;
-    };
-    return std::ranges::any_of(*problem_.hosts[claim].record->vm_ids, is_stopping) &&
-           !context_.check_or_await_time(demand.vm->state_since_ms + kMaxClaimWaitMs);
   }
 
   void assume_arrival(const Vm& vm, HostIndex host) {

@@ -18,7 +18,7 @@ void cut_service_link(RunningCluster& cluster, const std::vector<HostId>& hosts,
 // The VM then moves as soon as `host` is usable.
 void require_host(RunningCluster& cluster, const std::string& vm, HostId host) {
   cluster.commit_change(
-      host,
+      cluster.find_leader(),
       parse_command(fmt::format(
           "set_rule {{ rule {{ name: 'home' kind: REQUIRED_LOCATION vms: '{}' hosts: 'h{}' }} }}",
           vm, host)));
@@ -210,6 +210,24 @@ TEST(ServiceLinkHandoverTest, ShutdownOfTheLeaderMovesNoVmOntoTheAffectedHost) {
         cluster.run_until([&] { return !cluster.get_host_record(host).vm_ids->empty(); }, 30s))
         << "seed=" << seed;
     EXPECT_NE(cluster.get_state().find_vm(RunningCluster::get_vm_name(leader))->host, leader);
+  }
+}
+
+TEST(ServiceLinkHandoverTest, HostThatBootsGetsMigrationsOnlyWithItsServiceLink) {
+  for (const bool has_link : {false, true}) {
+    RunningCluster cluster({.link_count = 2, .service_links = 0b01});
+    const HostId host = cluster.find_follower();
+    cluster.get_host(host).cut_power();
+    cluster.advance_time(30s);
+    if (!has_link) {
+      cut_service_link(cluster, {host});
+    }
+    const std::string name = RunningCluster::get_vm_name(host);
+    const Epoch epoch = cluster.get_state().find_vm(name)->highest_epoch;
+    require_host(cluster, name, host);
+    cluster.get_host(host).start_processes();
+    cluster.advance_time(12s);
+    EXPECT_EQ(cluster.get_state().find_vm(name)->highest_epoch > epoch, has_link);
   }
 }
 

@@ -112,6 +112,15 @@ TEST_F(MaintenanceTest, ReturnIsBlockedByALimitOfZeroAndForAQueuedVm) {
   EXPECT_THAT(explain_return(), StartsWith("it is queued: "));
 }
 
+TEST_F(MaintenanceTest, ReturnIsBlockedForAVmThatHasEnded) {
+  start_vm("db", "r1-h1", 1024, "ha: false");
+  execute_and_settle("drain_host { selectors: 'r1' }");
+  crash_vm("db");
+  execute_and_settle("undrain_host { selectors: 'r1' restore: true }");
+  EXPECT_THAT(explain_blocked_return(get_state(), {}, get_vm("db")).value_or(""),
+              StartsWith("it is stopped: "));
+}
+
 TEST_F(MaintenanceTest, UndrainWithoutRestoreForgetsTheVms) {
   start_vm("db", "r1-h1");
   for (const char* command : {"drain_host { selectors: 'r1' }", "undrain_host { selectors: 'r1' }",
