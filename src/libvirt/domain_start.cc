@@ -1,5 +1,6 @@
 #include "libvirt/domain_start.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/os/clock.h"
@@ -88,13 +89,16 @@ Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
   return processes;
 }
 
-// The definition would follow the running domain, and so lose the operator's setting. Unlike
-// libvirt's XML, the status does not show a network's bridge in place of that network.
-Status check_adopted_interfaces(const LibvirtDriverOptions& options,
+// The definition would follow the status, and so lose the operator's setting. live_xml shows a
+// network's bridge in place of that network, so a copy of it is no edit.
+Status check_adopted_interfaces(const LibvirtDriverOptions& options, const std::string& live_xml,
                                 const std::string& launch_xml) {
-  const std::vector<std::string> keys = list_updated_interfaces(
-      launch_xml,
-      read_domain_status(options.pid_directory, options.name).value_or(DomainStatus()).live_xml);
+  const DomainStatus status =
+      read_domain_status(options.pid_directory, options.name).value_or(DomainStatus());
+  const std::vector<std::string> edited_keys = list_updated_interfaces(launch_xml, live_xml);
+  std::vector<std::string> keys = list_updated_interfaces(launch_xml, status.live_xml);
+  std::erase_if(keys,
+                [&](const std::string& key) { return std::ranges::count(edited_keys, key) == 0; });
   if (keys.empty()) {
     return {};
   }
@@ -221,7 +225,7 @@ Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel
   const Result<std::string> xml = read_domain_xml(*domain);
   QFENCE_RETURN_IF_ERROR(xml);
   QFENCE_RETURN_IF_ERROR(check_adopted_xml(*xml, launch_xml, options.owner.epoch));
-  QFENCE_RETURN_IF_ERROR(check_adopted_interfaces(options, launch_xml));
+  QFENCE_RETURN_IF_ERROR(check_adopted_interfaces(options, *xml, launch_xml));
   if (has_persistent_tpm(launch_xml) && !has_persistent_tpm(*xml)) {
     return make_error(ErrorCode::kConflict,
                       "libvirt would delete the TPM state of the adopted domain when it stops; "
