@@ -169,7 +169,19 @@ Status undrain_hosts(Invocation& invocation) {
   const bool restores = invocation.has_argument("--restore");
   Change change =
       make_drain_change(invocation, "undrain", restores ? Json{{"restore", true}} : Json::object());
-  change.probe = restores ? make_drain_probe(false) : ProgressProbe();
+  if (restores && invocation.has_argument("--wait")) {
+    const Result<Json> drains = fetch_drains(invocation);
+    QFENCE_RETURN_IF_ERROR(drains);
+    EnabledByName vms;
+    for (const Json& drain : *drains) {
+      if (is_selected_host(invocation, drain.at("host"), drain.at("rack"))) {
+        for (const Json& name : drain.value("moved", Json::array())) {
+          vms.try_emplace(name.get<std::string>());
+        }
+      }
+    }
+    change.probe = chain_probes({make_drain_probe(false), make_inventory_probe(std::move(vms))});
+  }
   return execute_change(invocation, change);
 }
 

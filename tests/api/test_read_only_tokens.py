@@ -49,13 +49,13 @@ def test_qemu_arguments_without_a_prefix_are_redacted(start_model_api):
 def test_audit_record_of_a_disk_conflict_has_no_url_query(start_model_api):
     api = start_model_api()
     xml = f"""<domain><devices><disk type='network'><driver cache='none'/><target dev='vda'/>
-        <source protocol='http' name='/image?sig={SECRET}'><host name='127.0.0.1'/></source>
-        </disk></devices></domain>"""
+        <source protocol='http' name='/my image?a=b c&amp;sig={SECRET}'><host name='127.0.0.1'/>
+        </source></disk></devices></domain>"""
     for name, status in (("db", 200), ("web", 409)):
         assert api.send_request("POST", "/v1/vms", {"name": name, "memory_mib": 1, "vcpus": 1,
                                                     "libvirt_xml": xml})[0] == status
     error = json.load(send_read(api, "/v1/audit", api.read_only_token))["records"][0]["error"]
-    assert "/image?qfence-redacted-secret is also writable" in error and SECRET not in error
+    assert "/my image?qfence-redacted-secret is also writable" in error and SECRET not in error
 
 
 def test_stalled_requests_leave_connections_for_the_admin(start_model_api):

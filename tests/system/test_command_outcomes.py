@@ -216,6 +216,14 @@ def test_wait_for_a_complete_drain_ignores_a_vm_that_has_ended_since(start_lab):
     read_json(lab, line)
 
 
+def test_wait_for_a_return_fails_if_the_vm_cannot_start(tmp_path):
+    drain = {"host": "h1", "rack": "r1", "draining": True, "moved": ["db"]}
+    after = {"drains": [], "vms": [make_vm("db", "error", enabled=True)]}
+    result = run_with_replies(tmp_path, "host undrain h1 --restore --wait".split(), POST=[STORED],
+                              GET=[{"drains": [drain]}, after])
+    assert result.returncode == 4 and "1 VM cannot start" in result.stderr
+
+
 def test_undrain_warns_about_a_host_that_is_not_online(direct_cluster):
     direct_cluster.start_new_cluster(1)
     assert "accepts no VM" in direct_cluster.run_cli("host", "undrain", "h1").stderr

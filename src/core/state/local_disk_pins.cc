@@ -92,6 +92,23 @@ void pin_local_disks(Transaction& transaction, HostId host) {
   }
 }
 
+void pin_all_local_disks(Transaction& transaction) {
+  const ClusterState& state = transaction.get_state();
+  std::vector<std::pair<VmId, cluster_pb::LocalDisk>> pins;
+  for (const Vm& vm : state.get_vms()) {
+    if (const HostId host = vm.host.is_set() ? vm.host : vm.previous_host;
+        host.is_set() && !uses_pinned_directory(state, vm)) {
+      pins.emplace_back(vm.id, make_local_disk_pin(state, vm, state.find_host(host)));
+    }
+  }
+  for (auto& [id, disk] : pins) {
+    if (!disk.directory().empty()) {
+      transaction.get_data().vms.get_mutable(id.get_value()).local_disk.get_mutable() =
+          std::move(disk);
+    }
+  }
+}
+
 void release_unsafe_reservations(Transaction& transaction, HostId host) {
   const ClusterState& state = transaction.get_state();
   const auto ids = state.get_vm_ids(host);

@@ -19,6 +19,8 @@ cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& v
 void pin_local_disk(const ClusterState& state, Vm& vm);
 // Likewise for each VM of `host`.
 void pin_local_disks(Transaction& transaction, HostId host);
+// Pins each VM to its current or last host, whatever its state. For the end of an upgrade.
+void pin_all_local_disks(Transaction& transaction);
 // Releases the reservations on `host` for VMs whose disks its latest offers no longer share.
 // A migration continues, because its target may have opened them.
 void release_unsafe_reservations(Transaction& transaction, HostId host);

@@ -67,6 +67,11 @@ std::string redact_quoted_secrets(const std::string& message, const std::string&
 
 std::string redact_url_queries(const std::string& message) {
   std::string result = message;
+  // The URL in the refusal of a shared disk may have spaces. A path starts with a slash.
+  if (const std::size_t index = result.find('?'), end = result.rfind(" is also writable by VM ");
+      index < end && end != std::string::npos && result.find("disk /") > index) {
+    result.replace(index + 1, end - index - 1, kRedactedSecret);
+  }
   for (std::size_t index = result.find('?'); index != std::string::npos;
        index = result.find('?', index + 1)) {
     if (result.find(':', result.rfind(' ', index) + 1) < index) {

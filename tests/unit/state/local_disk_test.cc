@@ -215,6 +215,20 @@ TEST_F(UnprobedDirectoryTest, VolumeOrOptionalFileIsPinnedUnlessItIsShared) {
   EXPECT_EQ(locate_vm("optional"), "r1-h2");
 }
 
+TEST_F(UnprobedDirectoryTest, UpgradePinsAStoppedVmToItsLastHost) {
+  execute("disable_vm { vm: 'db' }");
+  settle();
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  data.vms.get_mutable(get_vm("db").id.get_value()).local_disk = {};
+  ClusterState state(std::move(data));
+  cluster_pb::Entry entry;
+  *entry.add_commands() = parse_command("raise_feature_version { version: 2 }");
+  ASSERT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
+  EXPECT_TRUE(may_boot_other_copy(state, *state.find_vm("db"), *state.find_host("r1-h1")));
+  EXPECT_FALSE(may_boot_other_copy(state, *state.find_vm("db"), *state.find_host("r2-h1")));
+}
+
 TEST_F(UnprobedDirectoryTest, HostsWithoutAListingAreDifferentMachines) {
   fence_host("r2-h1");
   advance_time(60'000);

@@ -35,8 +35,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
     metadata.webhook.mutable_notified()->set_last_error_revision(
         transaction.get_state().get_revision().get_value());
   }
-  for (const Host& host : transaction.get_state().get_hosts()) {
-    pin_local_disks(transaction, host.id);
+  if (command.version() == 2) {
+    pin_all_local_disks(transaction);
   }
   transaction.get_result().have_settings_changed = true;
   transaction.emit_event(ClusterEventKind::kSettingsChanged,
