@@ -404,6 +404,8 @@ def test_accepts_only_preemptions_and_migrations_that_make_room(tmp_path):
         (edit_inventory_rows("vms", "low", priority=900), "no-cascade", "which stops low"),
         (edit_inventory_rows("hosts", "r", memory_mib=32768), "no-cascade", "which stops low"),
         (edit_inventory_rows("hosts", "r", memory_mib=32768), "no-cascade", "the end of mobile"),
+        (edit_inventory_rows("hosts", "r3", memory_mib=163840), "no-cascade", "which stops low"),
+        (edit_inventory_rows("hosts", "r3", memory_mib=163840), "no-cascade", "the end of mobile"),
         (hide_migrations, "no-cascade", "the end of mobile"),
         (hide_migrations, "format", "has no close row"),
         (delay_close_of_migration_source, "format", "has no close row"),

@@ -45,6 +45,14 @@ class Usage:
         return self._evidence.vms.get(vm_name, {})
 
 
+def is_placement_unconstrained(history: History) -> bool:
+    """Whether capacity and health alone decide if a host can take a VM."""
+    evidence = history.evidence
+    return not (evidence.inventory.get("rules") or evidence.inventory.get("interactive")
+                or _CONSTRAINING_SETTINGS & set(evidence.inventory.get("settings", {}))
+                or evidence.get_faults(*_CONSTRAINING_ACTIONS) or history.storage_faults)
+
+
 def check_running_capacity(history: History) -> Iterator[str]:
     """An instance exists until its close row. Where that can be late, its last write counts."""
     evidence = history.evidence
@@ -81,10 +89,7 @@ class _PlacementReplay:
         # A VM that crashed is queued during its back-off, whatever the capacity.
         self._crashed = {name for row in evidence.get_faults("kill_vm")
                          for name in row.get("killed", row["vms"])}
-        self._is_unconstrained = not (
-            evidence.inventory.get("rules") or evidence.inventory.get("interactive")
-            or _CONSTRAINING_SETTINGS & set(evidence.inventory.get("settings", {}))
-            or evidence.get_faults(*_CONSTRAINING_ACTIONS) or history.storage_faults)
+        self._is_unconstrained = is_placement_unconstrained(history)
 
     def apply_revision(self, rows: list[PlacementRow]) -> Iterator[str]:
         time_ns = rows[0].time_ns

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from functools import cache
 
 from ...evidence import PlacementRow
-from ..capacity import Usage
+from ..capacity import Usage, is_placement_unconstrained
 from ..history import History
 from .timeline import SETTLE_NS, Timeline
 
@@ -41,7 +41,23 @@ class RoomMaking:
         migrations = [vm for vm in self._list_migrating_vms(order)
                       if self._may_claim_host(vm, order)]
         return bool(arrivals) and not Usage(self._evidence).has_capacity(
-            order.host, *{*residents, *arrivals, *migrations})
+            order.host, *{*residents, *arrivals, *migrations}) and not self._has_spare_host(order)
+
+    def _has_spare_host(self, order: PlacementRow) -> bool:
+        """Whether one other host was healthy, and could hold every demand and moving VM."""
+        history = self._history
+        if not is_placement_unconstrained(history) or self._evidence.get_faults("kill_vm"):
+            return False
+        # The planner avoids a host that has just failed, or that it suspects.
+        begin_ns = max(order.time_ns - 3 * history.longest_lease_ns, self._evidence.start_ns)
+        rows = self._get_state(order.revision).values()
+        unplaced = {*self._list_demands(order), *self._list_migrating_vms(order)}
+        return any(
+            host != order.host and history.find_final_lease(host, begin_ns) is not None
+            and self._timeline.is_healthy(host, begin_ns, order.time_ns + SETTLE_NS)
+            and Usage(self._evidence).has_capacity(
+                host, *unplaced | {row.vm for row in rows if row.host == host})
+            for host in self._evidence.hosts)
 
     def _list_residents(self, order: PlacementRow) -> list[PlacementRow]:
         """Returns the VMs that stay on order.host, and those that get the same order."""
