@@ -1,4 +1,4 @@
-# guests4-2: a host failure during a pull-mode backup leaves the VM in `error`
+# guests4-2, disks5-8: a host failure during a pull-mode backup leaves the VM in `error`
 
 **Found by** a model tester, with `virsh backup-begin`. The error advised booting the scratch file, which holds old data. 0.5.0 has it too.
 

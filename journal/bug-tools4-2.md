@@ -1,4 +1,4 @@
-# tools4-2: `host undrain --restore --wait` waited for its whole timeout without a reason
+# tools4-2, tools5-6: `host undrain --restore --wait` waited for its whole timeout without a reason
 
 **Found by** a model tester of the tools, in 0.5.0 too. A VM that should return was queued, or `max_migrations_per_cluster` was 0.
 
