@@ -229,6 +229,22 @@ TEST_F(UnprobedDirectoryTest, UpgradePinsAStoppedVmToItsLastHost) {
   EXPECT_FALSE(may_boot_other_copy(state, *state.find_vm("db"), *state.find_host("r2-h1")));
 }
 
+TEST_F(UnprobedDirectoryTest, HotPluggedVolumePinsTheVm) {
+  start_vm("web", "r2-h1", 1024, "libvirt_xml: '<domain><devices/></domain>'");
+  cluster_pb::Command command;
+  cluster_pb::ReportGuest& report = *command.mutable_report_guest();
+  report.set_vm(get_vm("web").id.get_value());
+  report.set_epoch(get_vm("web").epoch.get_value());
+  report.set_host(get_host("r2-h1").id.get_value());
+  report.set_devices(
+      "<domain><devices><disk type='volume'><source pool='default' volume='web'/>"
+      "<target dev='vdb'/></disk></devices></domain>");
+  execute(command);
+  ASSERT_THAT(get_vm("web").spec->libvirt_xml(), HasSubstr("vdb"));
+  recovers_with_offer(*this, "shared directory /images");
+  EXPECT_EQ(locate_vm("web"), "queued");
+}
+
 TEST_F(UnprobedDirectoryTest, HostsWithoutAListingAreDifferentMachines) {
   fence_host("r2-h1");
   advance_time(60'000);

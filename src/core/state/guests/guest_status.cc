@@ -5,6 +5,7 @@
 #include "core/state/commands/handlers.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/block_service_disks.h"
+#include "core/state/local_disk_pins.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -44,6 +45,7 @@ void store_xml(Transaction& transaction, VmId id, const std::string& xml,
       vm.pending_spec = replace_xml(*vm.pending_spec, latest_xml);
     }
   });
+  pin_local_disk(transaction.get_state(), transaction.get_data().vms.get_mutable(id.get_value()));
 }
 
 // An export refuses each epoch below the one that a hot-plug has named. A far higher one would use
