@@ -8,4 +8,5 @@
 
 **Test.** `UpgradePinsAStoppedVmToItsLastHost`, which failed before.
 
-**Still open** during an unfinished upgrade, and expected to fail: `StateKnownIssueTest.VmOnALocalPoolHasAPinDuringAnUpgrade`. A replica of 0.5.0 would apply a start that a pin refuses. Refreshing only shared pools would narrow that, and was not tried.
+**Still open** during an unfinished upgrade, and expected to fail: `StateKnownIssueTest.VmOnALocalPoolHasAPinDuringAnUpgrade`. A replica of 0.5.0 would apply a start that a pin refuses.
+The pool refresh of [guests4-1](bug-guests4-1.md) had widened that to copies that no pool had listed, so a start refreshes nothing until feature version 2 (`DriversTest`; the tester's script showed the bug before). What remains is in 0.5.0 too.

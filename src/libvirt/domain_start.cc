@@ -178,7 +178,9 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   control.send_attribute(guest_attribute::kLaunchProgress, "waiting for libvirtd");
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
   control.send_attribute(guest_attribute::kLaunchProgress, "checking the disks");
-  QFENCE_RETURN_IF_ERROR(classify_disk_check(refresh_incomplete_pools(options, xml)));
+  if (options.refreshes_pools) {
+    QFENCE_RETURN_IF_ERROR(classify_disk_check(refresh_incomplete_pools(options, xml)));
+  }
   const Result<std::vector<ActiveDisk>> foreign_disks =
       read_foreign_disks(options.active_disks_path, options.name);
   QFENCE_RETURN_IF_ERROR(foreign_disks);

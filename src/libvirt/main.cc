@@ -29,6 +29,7 @@ void define_run_options(CLI::App& command, LibvirtDriverOptions& options) {
   command.add_option("--contested-export", options.owner.contested_exports);
   command.add_flag("--storage-enforces-epochs", options.storage_enforces_epochs);
   command.add_flag("--await-inspection", options.awaits_inspection);
+  command.add_flag("--refresh-pools", options.refreshes_pools);
   command.add_flag("--adopt", options.is_adoption);
   command.add_option("--standby", options.standby_uri);
 }
