@@ -16,6 +16,11 @@ def test_restore_of_an_earlier_backup_starts_only_ha_vms(start_lab, tmp_path, re
     with use_release(release):
         lab = start_lab(document)
         run_checked(lab, "vm", "add", "db", "--memory-mib", 16, "--vcpus", 1, "--wait")
+        # A backup of 0.4.0 has no last hosts, and a restored host repeats its incarnation numbers.
+        # The checker would take its new lease for the old one if a VM restarted on another host.
+        for name, vm in lab.get_vms().items():
+            run_checked(lab, "rule", "add", "required-location", name, "--vms", name,
+                        "--hosts", vm["host"])
         lab.inject("kill_vm", vms=["vm-1"])
         wait_for_state(lab, "vm-1", "stopped")
         run_checked(lab, "cluster", "backup", tmp_path / "backup")
