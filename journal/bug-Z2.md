@@ -1,4 +1,4 @@
-# Z2: (also Z3, Z6 to Z10, Z16, Z17 and Z20) a page omitted another page's exception
+# Z2: (also Z3, Z6, Z7, Z8, Z9, Z10, Z16, Z17 and Z20) a page omitted another page's exception
 
 **Found by** a model's reading of the manual, the changelog and the OpenAPI description.
 

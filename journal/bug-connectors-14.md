@@ -10,4 +10,4 @@
 
 **Tests.** `tests/unit/libvirt/spelling_test.cc`, which also tries every name of the installed schemas, and `test_definition_that_cannot_start_is_refused_or_corrected_when_stored`.
 
-**Still open** for other unknown names, and expected to fail: `test_definition_with_a_misspelled_element_does_not_start`.
+**Still open** for other unknown names.

@@ -6,7 +6,7 @@
 **Cause.** The figure deducted one round trip, for the renewal after the blackout. A blackout also loses the renewals and grants that are in
 transit when it begins, so the last effective renewal is up to one more round trip older. A new daemon also needs a handshake first.
 
-**Fix.** `LeaseHolder::get_tolerated_blackout` deducts all three. The protocol is unchanged.
+**Fix.** `LeaseHolder::get_tolerated_blackout` deducts all three. The protocol is unchanged, so the manual's single round trip stays a known issue.
 
 **Cost.** For a plain blackout, the figure is one round trip too low.
 
