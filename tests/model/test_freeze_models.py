@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.cpu_bound
+
 SPEC_DIRECTORY = Path(__file__).parents[2] / "spec"
 
 # The model and the verdict to the values of BUG.

@@ -4,6 +4,8 @@ import re
 
 import pytest
 
+pytestmark = pytest.mark.cpu_bound
+
 # Model name to the values of BUG, each of which drops one rule.
 VARIANTS = {
     "ceph": """clients_listed listing_fences_healthy resume_before_record hot_plug_not_recorded

@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+pytestmark = pytest.mark.cpu_bound
+
 SPEC_DIRECTORY = Path(__file__).parents[2] / "spec"
 SMALL = "ROLE_COUNT=2 HAS_EMPTY_DISKS=0"
 ONE_ABSENT = f"{SMALL} KEEP_VOTER_ORDER STALE_DISK_COUNT=0 ABSENT_COUNT=1"

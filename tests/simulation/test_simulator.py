@@ -9,6 +9,8 @@ import pytest
 
 from qfence_lab.processes import get_program_path
 
+pytestmark = pytest.mark.cpu_bound
+
 MUTANTS = sorted(tomllib.loads(Path(__file__).with_name("mutants.toml").read_text()))
 # Random seeds reach these too rarely for a quick run, or a second safeguard hides them.
 # lab/docs/simulation.md says what catches each.

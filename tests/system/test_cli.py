@@ -3,6 +3,8 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from block_service import read_line, run_program
 from qfence_lab.fleet import make_fleet, make_small_fleet
 from qfence_lab.live import wait_until
@@ -196,6 +198,7 @@ def test_event_stream_survives_the_loss_of_its_host(start_lab):
     assert len({json.dumps(event) for event in events}) == len(events)
 
 
+@pytest.mark.large_lab
 def test_operator_follows_a_rack_failure(start_lab):
     lab = start_lab(make_fleet())
     vm_names = list_names(lab, "vm list --rack r1")

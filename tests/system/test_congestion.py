@@ -31,12 +31,14 @@ def assert_all_vms_running(evidence):
     assert {vm["state"] for vm in evidence.final_vms.values()} == {"running"}
 
 
+@pytest.mark.large_lab
 def test_tolerates_repeated_blackouts(run_lab):
     faults = [("blackout", [selector], {})
               for selector in ("r1-h1", "leader", "r2", "all", "all", "all")]
     assert_only_hosts_disturbed(run_lab(make_fleet(), **chain_faults(faults, for_s=6)))
 
 
+@pytest.mark.large_lab
 def test_tolerates_sudden_delays_and_saturated_links(run_lab):
     faults = [("degrade", hosts, {"delay_ms": 1500}) for hosts in (["all"], ["leader", "r3"])]
     faults += [("saturate", hosts, {"link_mbit_s": 1000, "buffer_ms": buffer_ms})
@@ -44,11 +46,13 @@ def test_tolerates_sudden_delays_and_saturated_links(run_lab):
     assert_only_hosts_disturbed(run_lab(make_fleet(), **chain_faults(faults, for_s=9)))
 
 
+@pytest.mark.large_lab
 def test_tolerates_blackout_at_default_lease(run_lab):
     assert_only_hosts_disturbed(run_lab(make_fleet(lease_ms=None), duration_s=48, events=[
         make_event(1, "blackout", hosts=["all"], for_s=38)]))
 
 
+@pytest.mark.large_lab
 def test_serves_requests_while_no_host_reaches_all_others(run_lab):
     cuts = [("r1", "r2"), ("r3", "r4"), ("witness", "r1")]
     destinations = {f"dev-{number}": f"r{number}-h1" for number in range(1, 5)}
@@ -65,6 +69,7 @@ def test_serves_requests_while_no_host_reaches_all_others(run_lab):
     assert_all_vms_running(evidence)
 
 
+@pytest.mark.large_lab
 def test_tolerates_mass_boot_and_request_flood(run_lab):
     document = make_fleet()
     vm_count = sum(group["count"] for group in document["vms"])
@@ -80,6 +85,7 @@ def test_tolerates_mass_boot_and_request_flood(run_lab):
 @pytest.mark.parametrize(("lease_ms", "for_s", "action", "keys"), [
     (8000, 25, "saturate", {"link_mbit_s": 1000, "buffer_ms": 300}),
     (None, 122, "degrade", {"delay_ms": 5000, "loss_percent": 30})])
+@pytest.mark.large_lab
 def test_recovers_rack_that_dies_during_congestion(run_lab, lease_ms, for_s, action, keys):
     evidence = run_lab(make_fleet(lease_ms=lease_ms), duration_s=for_s + 6, events=[
         make_event(0, action, hosts=["all"], for_s=for_s, **keys),
@@ -89,6 +95,7 @@ def test_recovers_rack_that_dies_during_congestion(run_lab, lease_ms, for_s, act
     assert last_start_ns < evidence.get_faults("end")[0]["begin_ns"]
 
 
+@pytest.mark.large_lab
 def test_fences_send_only_and_receive_only_hosts_after_one_lease(run_lab):
     # r2-h1 still hears its own rack, so it can rejoin through a relay, but it can get no lease.
     evidence = run_lab(make_fleet(), duration_s=15, events=[
@@ -98,6 +105,7 @@ def test_fences_send_only_and_receive_only_hosts_after_one_lease(run_lab):
     assert_only_hosts_disturbed(evidence, ["r1-h1", "r2-h1"])
 
 
+@pytest.mark.large_lab
 def test_blackout_past_the_limit_fences_each_host_once(run_lab):
     evidence = run_lab(make_fleet(on_lease_loss="kill"), duration_s=32,
                        events=[make_event(1, "blackout", hosts=["all"], for_s=9)])

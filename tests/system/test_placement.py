@@ -4,6 +4,8 @@ import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from placement_helpers import (assert_no_leaked_reservation, list_vms_on, make_uneven_fleet,
                                make_vm_group, wait_for_hosts, wait_for_settled_vms)
 from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
@@ -39,6 +41,7 @@ def test_priority_decides_although_the_leases_expire_at_different_times(start_la
     assert_no_leaked_reservation(lab, via="r2")
 
 
+@pytest.mark.large_lab
 def test_shortage_at_full_scale_queues_only_the_lowest_priorities(run_lab):
     document = make_fleet()
     for table in document["hosts"]:

@@ -40,6 +40,7 @@ def assert_evidence_format(evidence):
 
 
 @pytest.mark.parametrize("action", ["partition", "crash"])
+@pytest.mark.large_lab
 def test_recovers_rack_of_leader_under_load(run_lab, action):
     evidence = run_lab(make_fleet(), duration_s=18, events=[
         make_event(0, "load", rate_per_s=50, vms=["dev"], for_s=12),

@@ -2,9 +2,13 @@
 
 import os
 
+import pytest
+
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.limits import count_cores
 from qfence_lab.live import wait_until
+
+pytestmark = pytest.mark.large_lab
 
 RACKS = ("r1", "r2", "r3", "r4")
 # Relays start above 100 voters. Fewer than 8 cores cannot run so many within a relay's timeout.

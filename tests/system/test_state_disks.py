@@ -71,6 +71,7 @@ def test_lost_state_and_lagging_host_form_no_quorum(start_lab, disk):
 @pytest.mark.parametrize("restarted_hosts", [["all"], ["r2", "r3", "r4", "witness"]],
                          ids=["all_racks", "one_rack_missing"])
 @pytest.mark.long
+@pytest.mark.large_lab
 def test_cluster_recovers_automatically_after_power_loss(run_lab, restarted_hosts):
     # With pause, a missing rack's VMs follow the others by the grace period.
     action = "pause" if restarted_hosts == ["all"] else "kill"
@@ -133,6 +134,7 @@ def test_cold_start_below_its_quorum_waits_for_operator(start_lab):
                            for name, vm in lab.get_vms(via="r1").items()))
 
 
+@pytest.mark.large_lab
 def test_daemon_restarts_stop_no_vm(run_lab):
     groups = ["leader", "r1-h1", "r2-h1", "leader-rack", "all"]
     events = [event for index, group in enumerate(groups) for event in (
