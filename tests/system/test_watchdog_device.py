@@ -17,6 +17,9 @@ MODULES = ("watchdog.ko", "i6300esb.ko", "softdog.ko", "ipmi_msghandler.ko", "ip
            "tcp_diag.ko", "tun.ko")
 XZ_MAGIC = b"\xfd7zXZ\0\0"
 ITCO_OPTIONS = ("-machine", "q35", "-global", "ICH9-LPC.noreboot=off")
+# The guest's clock and devices count its instructions, 4 ns each, so the machine's load delays
+# nothing in it. A mock BMC runs in real time, so its guest must too.
+INSTRUCTION_CLOCK_OPTIONS = ("-icount", "shift=2,sleep=off")
 FILTER_PROGRAMS = ("bash", "bpftool", "grep", "ip", "ss", "stat", "tc", "timeout")
 pytestmark = pytest.mark.xdist_group("watchdog_guest")
 
@@ -67,6 +70,7 @@ def run_guest(kernel_directory, tmp_path_factory):
             "qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-display", "none",
             "-serial", f"file:{console_path}", "-no-reboot", "-device", "i6300esb",
             *(ITCO_OPTIONS if fault.startswith("itco") else ()),
+            *(INSTRUCTION_CLOCK_OPTIONS if bmc is None else ()),
             *bmc_options, "-device", "isa-ipmi-kcs,bmc=bmc",
             "-action", "watchdog=reset", "-kernel", root / "vmlinux",
             "-initrd", root / "initrd", "-append",
