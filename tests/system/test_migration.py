@@ -3,13 +3,12 @@
 import os
 import select
 import signal
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from libvirt_guests import find_pids
+from libvirt_guests import find_pids, run_virsh
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
@@ -77,11 +76,16 @@ def test_guest_keeps_running_if_libvirtd_dies_during_capped_transfer(start_lab, 
     assert lab.send_request("POST", "/v1/vms/vm-1/migrate",
                             {"to": "r2-h1", "bandwidth_mib_s": 1}).is_ok
     wait_until(lambda: len(list_vm_processes(lab)) == 2)
-    time.sleep(2)
+
+    def query_source(command):
+        return "".join(run_virsh(lab, "r1-h1", "qemu-monitor-command", "vm-1", command))
+
+    wait_until(lambda: '"status":"active"' in query_source("query-migrate"),
+               description="the start of the transfer")
     assert lab.get_vms()["vm-1"]["state"] == "migrating"
-    assert b'{"state":true,"capability":"auto-converge"}' in subprocess.check_output(
-        ["virsh", "-c", lab.cluster.hypervisor.get_uri(lab.hosts["r1-h1"]),
-         "qemu-monitor-command", "vm-1", "query-migrate-capabilities"])
+    assert '"max-bandwidth":1048576,' in query_source("query-migrate-parameters")
+    assert '{"state":true,"capability":"auto-converge"}' in query_source(
+        "query-migrate-capabilities")
     send_signal(lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts[victim]), signal.SIGKILL)
     assert wait_for_writer(lab, "vm-1", "r1-h1").epoch == epoch
     wait_until(lambda: len(list_vm_processes(lab)) == 1)
