@@ -1,8 +1,13 @@
 """A takeover of a datastore, while the previous owner runs or the storage is not mounted yet."""
 
+import os
 import shutil
-import time
 import socket
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
 
 from block_service import OPTION_INFO, REPLY_ACK, REPLY_POLICY, TIMEOUT_S, NbdClient, split_address
 from libvirt_guests import add_vm, find_pids, wait_for_state
@@ -13,6 +18,19 @@ from test_datastores import add_directory, make_guest, run_checked
 from test_datastores import root as storage_root
 
 root = storage_root
+
+
+@pytest.fixture
+def memory_root(root):
+    """Like `root`, but no other process's disk writes can delay a guest's flush."""
+    with tempfile.TemporaryDirectory(prefix="qfence-", dir="/dev/shm") as name:
+        Path(name).chmod(0o755)
+        try:
+            os.close(os.open(Path(name, "probe"), os.O_CREAT | os.O_WRONLY | os.O_DIRECT))
+            directory = Path(name)
+        except OSError:  # tmpfs supports O_DIRECT since Linux 6.6.
+            directory = root
+        yield directory
 
 
 def restore_backup(lab, output_directory, *options):
@@ -62,7 +80,8 @@ def test_disarmed_host_that_restarted_without_a_majority_notices_a_takeover(star
     assert find_pids(lab, "kept") == kept_pids
 
 
-def test_frozen_host_notices_a_takeover_before_its_thaw(start_lab, root):
+def test_frozen_host_notices_a_takeover_before_its_thaw(start_lab, memory_root):
+    root = memory_root
     lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
     for name in ("taken", "kept"):
         add_directory(lab, root / name, "--wait")
