@@ -24,6 +24,13 @@ def lab(start_lab):
     return start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
 
 
+@pytest.fixture
+def long_lease_lab(start_lab):
+    """Its watchdog does not freeze a guest while a test keeps the host's daemon down."""
+    return start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500,
+                                      lease_ms=45000))
+
+
 def start_guest(lab, devices="", **fields):
     """Starts the VM db on r1-h1, and returns its XML and its image."""
     xml, path = create_file_guest(lab, "db")
@@ -97,7 +104,8 @@ def test_follows_commit_and_copy_and_refuses_start_during_copy(lab):
     wait_for_write(base)
 
 
-def test_guest_pauses_until_its_new_disk_is_committed(lab):
+def test_guest_pauses_until_its_new_disk_is_committed(long_lease_lab):
+    lab = long_lease_lab
     _, base = start_guest(lab)
     overlay = base.with_suffix(".snap")
     lab.inject("crash", hosts=["r1"], target="daemon")
@@ -119,7 +127,9 @@ def test_refuses_start_below_overlay_that_was_not_committed(lab, is_announced):
                                 {"target": "vda", "path": str(overlay)}).is_ok
     lab.inject("crash", hosts=["r1"], target="daemon")
     take_snapshot(lab, overlay)
-    wait_until(lambda: overlay.stat().st_mtime_ns > base.stat().st_mtime_ns)
+    assert list_open_images(lab, "r1-h1") == [str(overlay)]
+    # After a slow snapshot, the supervisor pauses the guest before its first write to the overlay.
+    wait_until(lambda: os.utime(overlay) or overlay.stat().st_mtime_ns > base.stat().st_mtime_ns)
     vm = wait_for_failover(lab)
     assert vm["state"] == "error" and "uncertain" in vm["reason"] and str(overlay) in vm["reason"]
 
@@ -143,7 +153,8 @@ def test_refuses_start_after_unannounced_switch_into_another_directory(lab, oper
     assert vm["state"] == "error" and f"delete {base}.qfence-switch" in vm["reason"]
 
 
-def test_snapshot_waits_for_the_cluster_if_no_marker_can_be_written(lab):
+def test_snapshot_waits_for_the_cluster_if_no_marker_can_be_written(long_lease_lab):
+    lab = long_lease_lab
     _, base = start_guest(lab)
     overlay = base.parent / "libvirt" / "db.snap"
     Path(f"{base}.qfence-switch").mkdir()
@@ -159,7 +170,8 @@ def test_snapshot_waits_for_the_cluster_if_no_marker_can_be_written(lab):
     wait_for_write(overlay)
 
 
-def test_guest_does_not_execute_until_its_hot_plugged_disk_is_committed(lab):
+def test_guest_does_not_execute_until_its_hot_plugged_disk_is_committed(long_lease_lab):
+    lab = long_lease_lab
     _, base = start_guest(lab)
     extra = create_file_guest(lab, "extra")[1]
     (pid,) = find_pids(lab, "db")
