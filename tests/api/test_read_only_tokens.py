@@ -46,6 +46,19 @@ def test_qemu_arguments_without_a_prefix_are_redacted(start_model_api):
     assert response.status == 200 and SECRET.encode() not in response.read()
 
 
+def test_strings_of_device_overrides_are_redacted(start_model_api):
+    api = start_model_api()
+    xml = f"""<domain xmlns:q='http://libvirt.org/schemas/domain/qemu/1.0'><q:override>
+        <q:device alias='ua-disk'><q:frontend>
+        <q:property name='serial' type='string' value='{SECRET}'/>
+        <q:property name='rotation_rate' type='unsigned' value='7200'/>
+        </q:frontend></q:device></q:override></domain>"""
+    assert api.send_request("POST", "/v1/vms", {"name": "db", "memory_mib": 1, "vcpus": 1,
+                                                "libvirt_xml": xml})[0] == 200
+    redacted = json.load(send_read(api, "/v1/vms/db", api.read_only_token))["spec"]["libvirt_xml"]
+    assert SECRET not in redacted and "7200" in redacted
+
+
 def test_audit_record_of_a_disk_conflict_has_no_url_query(start_model_api):
     api = start_model_api()
     xml = f"""<domain><devices><disk type='network'><driver cache='none'/><target dev='vda'/>

@@ -13,6 +13,7 @@ pugi::xpath_node_set select_secrets(const pugi::xml_document& document) {
   return document.select_nodes(
       "//@passwd | //cookies/cookie/text() | //source/@query | //source/@name[contains(., '?')] | "
       "/domain/*[local-name()='commandline']/*/@value | "
+      "/domain/*[local-name()='override']//*[@type='string']/@value | "
       "/domain/sysinfo/oemStrings/entry/text() | /domain/sysinfo/entry/text() | "
       "//comment()[contains(translate(., 'PASW', 'pasw'), 'passw') or "
       "contains(translate(., 'SECRT', 'secrt'), 'secret')]");

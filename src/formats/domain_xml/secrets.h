@@ -8,8 +8,8 @@ namespace qfence {
 inline constexpr const char* kRedactedSecret = "qfence-redacted-secret";
 
 // Replaces console passwords, the cookies and queries of disks' URLs, QEMU's arguments and
-// environment, OEM and firmware strings, and comments that mention a password or a secret. Returns
-// `xml` unchanged if it has none.
+// environment, the strings of its device overrides, OEM and firmware strings, and comments that
+// mention a password or a secret. Returns `xml` unchanged if it has none.
 std::string redact_secrets(const std::string& xml);
 
 // Replaces what `message` quotes of those secrets, also in part, after its first colon.
