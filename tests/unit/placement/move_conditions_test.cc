@@ -111,6 +111,30 @@ TEST_F(MoveConditionsTest, NewRuleMovesTheVmThatIsNotPinned) {
   EXPECT_EQ(locate_vm("b"), "r1-h1");
 }
 
+TEST_F(MoveConditionsTest, AntiAffinityMovesThePeerOfAMisplacedVmWithoutADestination) {
+  start_vm("a", "r1-h1");
+  start_vm("b", "r1-h1");
+  execute("drain_host { host: 'r4-h1' }");
+  set_rule("name: 'pin' kind: REQUIRED_LOCATION vms: 'b' hosts: 'r4-h1'");
+  set_rule("name: 'apart' kind: HOST_ANTI_AFFINITY vms: ['a', 'b']");
+  settle();
+  EXPECT_NE(locate_vm("a"), "r1-h1");
+  EXPECT_EQ(locate_vm("b"), "r1-h1");
+  execute("undrain_host { host: 'r4-h1' }");
+  settle();
+  EXPECT_EQ(locate_vm("b"), "r4-h1");
+}
+
+TEST_F(MoveConditionsTest, AntiAffinityKeepsThePeerOfAMisplacedVmThatCanMove) {
+  start_vm("a", "r1-h1");
+  start_vm("b", "r1-h1");
+  set_rule("name: 'pin' kind: REQUIRED_LOCATION vms: 'b' hosts: 'r4-h1'");
+  set_rule("name: 'apart' kind: HOST_ANTI_AFFINITY vms: ['a', 'b']");
+  settle();
+  EXPECT_EQ(get_vm("a").epoch, Epoch(1));
+  EXPECT_EQ(locate_vm("b"), "r4-h1");
+}
+
 TEST_F(MoveConditionsTest, AbortedReturnIsRepeated) {
   start_vm("a", "r1-h1", 1024, "live_migration: true");
   execute("drain_host { host: 'r1-h1' }");

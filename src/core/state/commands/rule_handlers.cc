@@ -72,7 +72,8 @@ void reconcile_placements(Transaction& transaction, std::vector<VmId> ids) {
     };
     const bool is_misplaced = is_forbidden(current.host);
     const bool is_target_forbidden = is_forbidden(current.target_host);
-    if (!is_misplaced || (current.target_host.is_set() && !is_target_forbidden)) {
+    if (!is_misplaced || pinned_vms.contains(id) ||
+        (current.target_host.is_set() && !is_target_forbidden)) {
       assumptions.departing_vms.erase(id);
     }
     if (is_misplaced != current.is_misplaced || is_target_forbidden) {
