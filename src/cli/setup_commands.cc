@@ -45,6 +45,7 @@ Status write_cluster(const Invocation& invocation,
       fmt::format("Created cluster {1} with {2} voters and {3} VMs.\n"
                   "From {0}/hosts/NAME, move qfenced.toml and keys into that host's /etc/qfence,\n"
                   "rename state to its /var/lib/qfence, and start qfenced.\n"
+                  "The cluster starts once qfenced has run on every host.\n"
                   "Then run: qfence --config {0}/client.toml status\n",
                   directory, state->get_cluster_name(), state->get_hosts().size(),
                   state->get_vms().size()));

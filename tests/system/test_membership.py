@@ -127,6 +127,14 @@ def test_founding_waits_for_every_founder_or_the_operator(direct_cluster):
     direct_cluster.wait_for_hosts(1, 2, 3)
 
 
+def test_doctor_names_the_founder_that_has_not_started(direct_cluster):
+    result = direct_cluster.run_cli("cluster", "init", direct_cluster.write_description(4),
+                                    "--output", direct_cluster.directory)
+    assert "once qfenced has run on every host" in result.stdout
+    direct_cluster.start_hosts(1, 2, 3)
+    wait_until(lambda: "has 3; missing: h4;" in direct_cluster.run_cli("doctor", via=1).stdout)
+
+
 def test_wiped_host_catches_up_although_it_knows_no_current_member(direct_cluster):
     direct_cluster.start_new_cluster(3)
     member_list_path = direct_cluster.get_host_directory(1) / "keys" / "members.pb"

@@ -67,8 +67,15 @@ Result<ClusterFacts> inspect_cluster(ApiClient* client) {
     }
     facts.has_datastores = !datastores->at("datastores").empty();
   }
-  if (status->at("quorum").at("has_quorum") == true) {
+  // The keys need a leader. check_cluster() has reported a cold start that elects none.
+  if (const Json& quorum = status->at("quorum");
+      quorum.at("has_quorum") == true && quorum.at("cold_start").is_null()) {
     const Result<security_pb::KeyInventory> inventory = fetch_key_inventory(*client);
+    if (!inventory && is_transient_error(inventory.error())) {
+      facts.checks.push_back({"quorum", false, inventory.error().message,
+                              "run `qfence status`, and resolve its warnings"});
+      return facts;
+    }
     QFENCE_RETURN_IF_ERROR(inventory);
     facts.checks.push_back(check_key_rotation(*inventory));
     facts.keys = *inventory;
