@@ -4,6 +4,8 @@
 
 **Cause.** The wait covered every misplaced VM of the cluster, the host or the selection, whichever rule it violated.
 
-**Fix.** It covers the VMs that the response names, and a misplaced VM only if the change concerns a mandatory rule of that VM: the rule itself, its tag, its label or a rack. Each poll also reads the rules. A misplaced VM has `violated_rules`, so one that is stuck already does not fail the wait for a rule that it obeys. An affinity rule always counts, because its VMs inherit each other's rules. Hosts of 0.5.0 lack that field.
+**Fix.** It covers the VMs that the response names, and a misplaced VM only if the change concerns a mandatory rule of that VM: the rule itself, its tag, its label or a rack. Each poll also reads the rules. A misplaced VM has `violated_rules`, so one that is stuck already does not fail the wait for a rule that it obeys. An affinity rule counts only if the VM violates an affinity rule, or one that it inherits from its group.
 
-**Test.** `test_wait_covers_a_misplaced_vm_only_if_the_change_is_a_cause`, and `test_wait_for_a_rule_ignores_a_vm_that_only_another_rule_displaces`, which failed before.
+**What remains.** Hosts of 0.5.0 lack that field, so through them every rule of the VM counts.
+
+**Test.** `test_wait_covers_a_misplaced_vm_only_if_the_change_is_a_cause`, and `test_wait_for_a_rule_ignores_a_vm_that_only_another_rule_displaces`, which failed before. So did `test_wait_for_an_affinity_rule_ignores_a_vm_that_its_own_rule_displaces`.

@@ -4,8 +4,8 @@
 
 **Cause.** The wait counted only the pending returns, and a failed start ends one.
 
-**Fix.** It also waits until the returning VMs run.
+**Fix.** It also waits until the returning VMs run. One that then runs elsewhere fails the wait, unless its history has a run on its home after the request.
 
-**What remains.** If the start fails on the home and then succeeds elsewhere, the wait succeeds.
+**Cost.** One more listing of the VMs at the end of the wait.
 
-**Test.** `test_wait_for_a_return_fails_if_the_vm_cannot_start`, which failed before.
+**Test.** `test_wait_for_a_return_fails_if_the_vm_cannot_start` and `test_wait_for_a_return_fails_unless_the_vm_has_run_on_its_home`, which failed before.

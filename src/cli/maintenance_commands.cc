@@ -96,6 +96,26 @@ struct DrainSubjects {
   EnabledByName vms;
 };
 
+// The host on which the VM last ran, or null if neither its history nor the events have a run.
+Result<Json> fetch_last_running_host(Invocation& invocation, const std::string& name) {
+  const auto find_last_host = [](const Json& events) {
+    Json host;
+    for (const Json& event : events) {
+      host = event.at("event") == "running" ? event.at("host") : host;
+    }
+    return host;
+  };
+  const Result<Json> explanation = read_resource(invocation, get_vm_target(name) + "/explain");
+  QFENCE_RETURN_IF_ERROR(explanation);
+  if (Json host = find_last_host(explanation->at("history")); !host.is_null()) {
+    return host;
+  }
+  return invocation.fetch_json({.target = append_query("/v1/events", "vm", name)})
+      .map([&](const Json& body) {
+        return body.at("stale") ? Json() : find_last_host(body.at("events"));
+      });
+}
+
 // Adds the VMs that an earlier drain moved, and that have not run elsewhere since.
 Status add_unfinished_moves(Invocation& invocation, EnabledByName& vms) {
   const Result<Json> drains = fetch_drains(invocation);
@@ -118,13 +138,9 @@ Status add_unfinished_moves(Invocation& invocation, EnabledByName& vms) {
     if (source == sources_by_vm.end() || vm.at("state") == "running") {
       continue;
     }
-    const auto explanation = read_resource(invocation, get_vm_target(source->first) + "/explain");
-    QFENCE_RETURN_IF_ERROR(explanation);
-    Json last_host = source->second;
-    for (const Json& event : explanation->at("history")) {
-      last_host = event.at("event") == "running" ? event.at("host") : last_host;
-    }
-    if (last_host == source->second) {
+    const Result<Json> last_host = fetch_last_running_host(invocation, source->first);
+    QFENCE_RETURN_IF_ERROR(last_host);
+    if (last_host->is_null() || *last_host == source->second) {
       vms.try_emplace(source->first);
     }
   }
@@ -165,6 +181,21 @@ Status drain_hosts(Invocation& invocation) {
   return execute_change(invocation, change);
 }
 
+// Fails if a VM runs on another host than its home, and has not run there since `revision`.
+Result<Progress> probe_returned_vms(const std::map<std::string, std::string>& homes_by_vm,
+                                    std::uint64_t revision, Invocation& invocation) {
+  const Result<Json> list = invocation.fetch_json({.target = "/v1/vms"});
+  QFENCE_RETURN_IF_ERROR(list);
+  std::vector<ProgressProbe> probes;
+  for (const Json& vm : list->at("vms")) {
+    const auto home = homes_by_vm.find(vm.at("name").get<std::string>());
+    if (home != homes_by_vm.end() && vm.at("state") == "running" && vm.at("host") != home->second) {
+      probes.push_back(make_move_probe(home->first, revision, home->second));
+    }
+  }
+  return chain_probes(std::move(probes))(invocation);
+}
+
 Status undrain_hosts(Invocation& invocation) {
   const bool restores = invocation.has_argument("--restore");
   Change change =
@@ -173,14 +204,20 @@ Status undrain_hosts(Invocation& invocation) {
     const Result<Json> drains = fetch_drains(invocation);
     QFENCE_RETURN_IF_ERROR(drains);
     EnabledByName vms;
+    std::map<std::string, std::string> homes_by_vm;
     for (const Json& drain : *drains) {
       if (is_selected_host(invocation, drain.at("host"), drain.at("rack"))) {
         for (const Json& name : drain.value("moved", Json::array())) {
           vms.try_emplace(name.get<std::string>());
+          homes_by_vm.emplace(name.get<std::string>(), drain.at("host").get<std::string>());
         }
       }
     }
-    change.probe = chain_probes({make_drain_probe(false), make_inventory_probe(std::move(vms))});
+    change.make_probe = [vms, homes_by_vm](const Json& response) {
+      return chain_probes({make_drain_probe(false), make_inventory_probe(vms),
+                           std::bind_front(probe_returned_vms, homes_by_vm,
+                                           response.at("revision").get<std::uint64_t>())});
+    };
   }
   return execute_change(invocation, change);
 }

@@ -39,12 +39,17 @@ Result<std::vector<StoredRule>> fetch_stored_rules(Invocation& invocation) {
   return rules;
 }
 
+bool is_rule_member(const StoredRule& stored, const Json& vm) {
+  const Rule& rule = stored.definition;
+  return stored.vm_names.contains(vm.at("name")) ||
+         (!rule.tags().empty() &&
+          has_common_name(rule.tags(), vm.value("tags", std::vector<std::string>())));
+}
+
 // Whether `stored` can be the reason why `vm` must move, or has left its host.
 bool can_displace_vm(const StoredRule& stored, const Json& vm) {
   const Rule& rule = stored.definition;
-  if (!stored.vm_names.contains(vm.at("name")) &&
-      (rule.tags().empty() ||
-       !has_common_name(rule.tags(), vm.value("tags", std::vector<std::string>())))) {
+  if (!is_rule_member(stored, vm)) {
     return false;
   }
   const bool is_on_listed_host =
@@ -140,11 +145,16 @@ class PlacementProbe {
   bool is_displaced_by_change(const Json& vm, const std::vector<StoredRule>& rules) const {
     // Releases up to 0.5.0 name none, and a VM that has begun to move may violate none.
     const auto violated_rules = vm.value("violated_rules", std::set<std::string>());
+    // The members of an affinity group inherit each other's rules.
+    const bool violates_group_rule = std::ranges::any_of(rules, [&](const StoredRule& rule) {
+      return violated_rules.contains(rule.definition.name()) &&
+             (rule.definition.kind() == Rule::AFFINITY || !is_rule_member(rule, vm));
+    });
     return std::ranges::any_of(rules, [&](const StoredRule& rule) {
       const std::string& name = rule.definition.name();
-      // The members of an affinity group inherit each other's rules.
-      const bool may_be_violated = violated_rules.empty() || violated_rules.contains(name) ||
-                                   rule.definition.kind() == Rule::AFFINITY;
+      const bool may_be_violated =
+          violated_rules.empty() || violated_rules.contains(name) ||
+          (violates_group_rule && rule.definition.kind() == Rule::AFFINITY);
       return may_be_violated && can_displace_vm(rule, vm) &&
              (rule_names_.contains(name) || (is_affected_ && is_affected_(vm, rule.definition)));
     });

@@ -205,6 +205,18 @@ def test_wait_for_a_rule_ignores_a_vm_that_only_another_rule_displaces(start_lab
                    "--wait --wait-timeout-s 5")
 
 
+@pytest.mark.parametrize("violated_rule, status", [("pin", 0), ("inherited", 4), ("together", 4)])
+def test_wait_for_an_affinity_rule_ignores_a_vm_that_its_own_rule_displaces(
+        tmp_path, violated_rule, status):
+    rules = [PIN_RULE, PIN_RULE | {"name": "inherited", "vms": ["web"]},
+             {"name": "together", "kind": "affinity", "vms": ["db", "web"]}]
+    vm = make_vm("db", "running", misplaced=True, violated_rules=[violated_rule])
+    line = "rule add affinity together --vms db web --wait --wait-timeout-s 0"
+    result = run_with_replies(tmp_path, line.split(), POST=[STORED],
+                              GET=[{"vms": [vm], "rules": rules}])
+    assert result.returncode == status, result.stderr
+
+
 def test_wait_for_a_complete_drain_ignores_a_vm_that_has_ended_since(start_lab):
     document = make_small_fleet(3, vm_count=1)
     document["vms"][0]["ha"] = False
@@ -222,6 +234,38 @@ def test_wait_for_a_return_fails_if_the_vm_cannot_start(tmp_path):
     result = run_with_replies(tmp_path, "host undrain h1 --restore --wait".split(), POST=[STORED],
                               GET=[{"drains": [drain]}, after])
     assert result.returncode == 4 and "1 VM cannot start" in result.stderr
+
+
+@pytest.mark.parametrize("event_on_home, status", [("starting", 4), ("running", 0)])
+def test_wait_for_a_return_fails_unless_the_vm_has_run_on_its_home(tmp_path, event_on_home, status):
+    drain = {"host": "h1", "rack": "r1", "draining": True, "moved": ["db"]}
+    vm = make_vm("db", "running", host="h2")
+    history = [{"type": "vm", "revision": revision, "event": event, "host": host}
+               for revision, event, host in [(1, "running", "h1"), (5, "running", "h2"),
+                                             (8, event_on_home, "h1"), (9, "running", "h2")]]
+    after = {"drains": [], "vms": [vm], "vm": vm, "history": history}
+    result = run_with_replies(tmp_path, "host undrain h1 --restore --wait".split(), POST=[STORED],
+                              GET=[{"drains": [drain]}, after])
+    assert result.returncode == status, result.stderr
+    assert ("the move did not complete" in result.stderr) == (status == 4)
+
+
+def repeat_drain_after_failed_starts(tmp_path, events, is_stale=False):
+    state = {"hosts": [], "vms": [make_vm("db", "error", enabled=True, host=None)],
+             "drains": [{"host": "h1", "rack": "r1", "draining": True, "moved": ["db"],
+                         "remaining_vm_count": 0, "blocked": []}],
+             "history": [{"event": "starting", "host": "h2"}] * 12,
+             "events": events, "stale": is_stale}
+    result = run_with_replies(tmp_path, "host drain h1 --wait".split(), POST=[STORED], GET=[state])
+    assert result.returncode == 0 or "1 VM cannot start" in result.stderr, result.stderr
+    return result.returncode
+
+
+@pytest.mark.parametrize("hosts, is_stale, status", [
+    (["h1", "h2"], False, 0), (["h2", "h1"], False, 4), (["h2"], True, 4)])
+def test_repeated_drain_finds_the_last_run_in_the_events(tmp_path, hosts, is_stale, status):
+    events = [{"event": "running", "host": host} for host in hosts]
+    assert repeat_drain_after_failed_starts(tmp_path, events, is_stale) == status
 
 
 def test_undrain_warns_about_a_host_that_is_not_online(direct_cluster):

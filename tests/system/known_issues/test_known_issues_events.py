@@ -3,7 +3,7 @@
 from known_issue import check_promise, mark_known_issue
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
-from test_command_outcomes import STORED, make_vm, run_with_replies
+from test_command_outcomes import repeat_drain_after_failed_starts
 from test_datastores import run_checked
 
 
@@ -37,12 +37,6 @@ def test_repeated_move_succeeds_after_its_events_are_evicted(start_unchecked_lab
     check_promise(result.returncode == 0)
 
 
-@mark_known_issue("failed starts displace the VM's run on another host from its history")
+@mark_known_issue("the VM's run on another host is lost with its history and the host's events")
 def test_repeated_drain_ignores_a_vm_whose_history_has_only_failed_starts(tmp_path):
-    state = {"hosts": [], "vms": [make_vm("db", "error", enabled=True, host=None)],
-             "drains": [{"host": "h1", "rack": "r1", "draining": True, "moved": ["db"],
-                         "remaining_vm_count": 0, "blocked": []}],
-             "history": [{"event": "starting", "host": "h2"}] * 12}
-    result = run_with_replies(tmp_path, "host drain h1 --wait".split(), POST=[STORED], GET=[state])
-    assert result.returncode == 0 or "1 VM cannot start" in result.stderr, result.stderr
-    check_promise(result.returncode == 0)
+    check_promise(repeat_drain_after_failed_starts(tmp_path, events=[]) == 0)
