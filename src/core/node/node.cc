@@ -192,7 +192,10 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
 void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output) {
   applier_.install_snapshot(snapshot);
   uncompacted_bytes_ = 0;
-  clock_.observe_time(applier_.get_position().term, get_state().get_cluster_time_ms(), now);
+  // kFoundingTerm has no leader, so the wait of a restored cluster begins once hosts can join.
+  if (const Term term = applier_.get_position().term; term != kFoundingTerm) {
+    clock_.observe_time(term, get_state().get_cluster_time_ms(), now);
+  }
   requests_.handle_installed_snapshot();
   output.events = {};
   output.snapshot_revision = applier_.get_position().index;

@@ -3,7 +3,7 @@
 namespace qfence {
 namespace {
 
-Duration read_cluster_time(RunningCluster& cluster, HostId host) {
+Duration read_cluster_time(SimulatedCluster& cluster, HostId host) {
   Duration time{};
   cluster.get_host(host).get_daemon().run_on_node([&](Node& node, MonotonicTime now) {
     time = from_milliseconds(node.get_cluster_time_ms(now));
@@ -50,6 +50,18 @@ TEST(ClusterClockTest, RestartOfEveryDaemonKeepsTheDowntimeOfAQueuedVm) {
   }
   cluster.advance_time(5s);
   EXPECT_GE(read_cluster_time(cluster, cluster.find_leader()), initial_time - 10s);
+}
+
+// A restored cluster waits for its hosts in cluster time, and none can join without a leader.
+TEST(ClusterClockTest, StartsAtTheFirstElection) {
+  SimulatedCluster cluster({.host_count = 3});
+  cluster.get_host(HostId(3)).cut_power();
+  cluster.advance_time(100s);
+  ASSERT_FALSE(cluster.find_leader().is_set());
+  cluster.get_host(HostId(3)).start_processes();
+  cluster.advance_time(10s);
+  ASSERT_TRUE(cluster.find_leader().is_set());
+  EXPECT_LE(read_cluster_time(cluster, cluster.find_leader()), 10s);
 }
 
 TEST(ClusterClockTest, FollowerWithAFasterClockDoesNotRunAhead) {
