@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "cli/command_table.h"
 #include "cli/placement_progress.h"
 #include "cli/requests.h"
@@ -117,9 +118,32 @@ Status confirm_host_off(Invocation& invocation) {
   return execute_change(invocation, make_host_change(invocation, "confirm-off", probe_fence));
 }
 
+// The leader refuses a removal without this majority too, but only after the host is fenced.
+Status check_remaining_voters(Invocation& invocation) {
+  const Result<Json> response = read_resource(invocation, "/v1/hosts");
+  QFENCE_RETURN_IF_ERROR(response);
+  const std::string name = invocation.get_string("NAME");
+  const std::size_t voter_count = response->at("hosts").size();
+  std::vector<std::string> silent_names;
+  for (const Json& host : response->at("hosts")) {
+    if (host.at("silent") && host.at("name") != name) {
+      silent_names.push_back(host.at("name"));
+    }
+  }
+  if (voter_count > 2 && 2 * (silent_names.size() + 1) >= voter_count) {
+    return make_error(ErrorCode::kConflict,
+                      "cannot remove host {}: a majority of the {} voters must remain to store the "
+                      "removal, but these are silent: {}; start or remove them first",
+                      name, voter_count, format_names(silent_names));
+  }
+  return {};
+}
+
 Status remove_host(Invocation& invocation) {
   const Result<Progress> fence = probe_fence(invocation);
-  if (fence && !fence->is_complete) {
+  const bool needs_retirement = fence && !fence->is_complete;
+  if (needs_retirement) {
+    QFENCE_RETURN_IF_ERROR(check_remaining_voters(invocation));
     Change retirement = make_host_change(invocation, "retire");
     retirement.key_suffix = ".retire";
     if (invocation.has_argument("--dry-run")) {
@@ -129,10 +153,17 @@ Status remove_host(Invocation& invocation) {
     QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, probe_fence));
   }
   // After a failed read too: a repetition with the same key finds no host, yet succeeds.
-  return execute_change(invocation,
-                        {.method = "DELETE",
-                         .target = get_host_target(invocation),
-                         .description = "remove host " + invocation.get_string("NAME")});
+  const std::string name = invocation.get_string("NAME");
+  const Change removal{.method = "DELETE",
+                       .target = get_host_target(invocation),
+                       .description = "remove host " + name};
+  return execute_change(invocation, removal).map_error([&](Error error) {
+    if (needs_retirement) {
+      error.message += fmt::format(
+          "; host {0} stays fenced until its removal or `qfence host undrain {0}`", name);
+    }
+    return error;
+  });
 }
 
 }  // namespace

@@ -268,6 +268,22 @@ def test_repeated_drain_finds_the_last_run_in_the_events(tmp_path, hosts, is_sta
     assert repeat_drain_after_failed_starts(tmp_path, events, is_stale) == status
 
 
+def make_hosts(host_count, silent_names):
+    hosts = [{"name": f"h{number}", "state": "online", "silent": f"h{number}" in silent_names}
+             for number in range(1, host_count + 1)]
+    return {"hosts": hosts, "host": hosts[0]}
+
+
+@pytest.mark.parametrize("host_count, silent_names, status", [
+    (2, [], 0), (3, [], 0), (3, ["h1"], 0), (3, ["h2"], 1), (4, ["h1"], 0), (4, ["h2"], 1),
+    (5, ["h1", "h2"], 0), (5, ["h2", "h3"], 1)])
+def test_removal_retires_no_needed_voter(tmp_path, host_count, silent_names, status):
+    result = run_with_replies(tmp_path, "host remove h1 --dry-run".split(), POST=[STORED],
+                              GET=[make_hosts(host_count, silent_names)])
+    assert result.returncode == status, result.stderr
+    assert ("silent: h2" in result.stderr) == (status == 1)
+
+
 def test_undrain_warns_about_a_host_that_is_not_online(direct_cluster):
     direct_cluster.start_new_cluster(1)
     assert "accepts no VM" in direct_cluster.run_cli("host", "undrain", "h1").stderr

@@ -70,7 +70,8 @@ def test_removal_that_needs_a_failing_disk_is_refused(start_lab):
     failing_host, removed_host = (host for host in lab.hosts if host != lab.get_leader())
     lab.inject("disk_fault", hosts=[failing_host], mode="failing")
     wait_until(lambda: lab.get_json("/v1/status")["state_disks"]["failing_hosts"])
-    assert "working disk" in lab.run_cli("host", "remove", removed_host).stderr
+    error = lab.run_cli("host", "remove", removed_host).stderr
+    assert "working disk" in error and f"`qfence host undrain {removed_host}`" in error
     assert lab.run_cli("cluster", "set", "preemption=true").returncode == 0
 
 
