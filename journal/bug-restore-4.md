@@ -7,3 +7,5 @@
 - **Cost:** A pending change rewrites the record.
 - **Tests:** `test_restore_of_a_current_backup_starts_a_vm_with_a_pending_change`, `RestoredVmMayLackOnlyTheDisksThatItsPendingDefinitionLacked`.
 - **Remaining:** A template that is newer than its overlay looks exactly like a commit that the backup lacks. The refusal stays, because operator-3 lost data, and it names `touch` as the remedy. `CommittedOverlayWithoutARecordIsRefusedByItsTime` shows it.
+
+**Still open,** and expected to fail: `RestoredCloneStartsOnATemplateThatIsNewerThanItsOverlay`.

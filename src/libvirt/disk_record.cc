@@ -165,7 +165,7 @@ Status update_image_owners(const std::string& xml, const std::string& previous_x
 Status check_image_owner(pugi::xml_node disk, const std::string& vm_name, Epoch epoch) {
   const std::string image = identify_source(disk.child("source"));
   if (const std::optional<ImageOwner> owner = read_image_owner(image);
-      owner && owner->vm_name != vm_name &&
+      owner && owner->vm_name != vm_name && !disk.child("shareable") &&
       !DiskRecord{owner->epoch.get_value()}.has_generation_of(epoch)) {
     return make_disk_error(
         disk, fmt::format("its owner is uncertain: before the restore, VM {} {} {}; "
@@ -180,7 +180,9 @@ Status check_record(pugi::xml_node disk, const std::filesystem::path& path,
                     const std::set<std::string>& stored_images, const std::string& stored_digest,
                     Epoch epoch) {
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
-    return check_backing_times(disk);  // Releases up to 0.5.0 wrote no record.
+    // The VM has never run, or only under a release up to 0.5.0.
+    QFENCE_RETURN_IF_ERROR(check_image_owner(disk, path.filename(), epoch));
+    return check_backing_times(disk);
   }
   const Result<DiskRecord> record = read_disk_record(path);
   QFENCE_RETURN_IF_ERROR(record);
@@ -195,9 +197,7 @@ Status check_record(pugi::xml_node disk, const std::filesystem::path& path,
             "their change could not be recorded; correct its disks, and delete {}",
             path.string()));
   }
-  if (!disk.child("shareable")) {
-    QFENCE_RETURN_IF_ERROR(check_image_owner(disk, path.filename(), epoch));
-  }
+  QFENCE_RETURN_IF_ERROR(check_image_owner(disk, path.filename(), epoch));
   for (const std::string& image : record->images) {
     // The replaced cluster would have started its pending definition too.
     if (!stored_images.contains(image) && stored_digest != record->pending_digest) {
@@ -275,6 +275,10 @@ Status write_disk_records(const std::string& xml, const std::string& previous_xm
   const pugi::xml_document current = parse_xml(xml);
   const pugi::xml_document previous = parse_xml(previous_xml);
   const std::set<std::string> images = collect_top_images(current, vm_name);
+  std::set<std::filesystem::path> current_paths;
+  for (const pugi::xml_node disk : list_recorded_disks(current)) {
+    current_paths.insert(get_record_path(disk, vm_name));
+  }
   std::set<std::filesystem::path> written_paths;
   Status result;
   // The previous directories come first, because an obsolete backup leads to them.
@@ -282,7 +286,9 @@ Status write_disk_records(const std::string& xml, const std::string& previous_xm
     for (const pugi::xml_node disk : list_recorded_disks(*document)) {
       if (const auto path = get_record_path(disk, vm_name);
           !path.empty() && written_paths.insert(path).second) {
-        const Status status = write_disk_record(path, images, epoch, options.pending_digest);
+        // pending_digest can predate the switch, and no later write reaches a previous directory.
+        const Status status = write_disk_record(
+            path, images, epoch, current_paths.contains(path) ? options.pending_digest : "");
         result = status ? result : status;
       }
     }

@@ -9,6 +9,7 @@
 #include "formats/domain_xml/device_history.h"
 #include "formats/nbd/epoch_generation.h"
 #include "libvirt/alias_checker.h"
+#include "unit/known_issues/known_issue.h"
 
 namespace qfence {
 namespace {
@@ -74,6 +75,16 @@ TEST_F(DiskRecordTest, RestoredVmRefusesADiskThatAnotherVmGotAfterItsLastRun) {
   EXPECT_TRUE(check_disk_records(xml, "web", kRestoredEpoch));
 }
 
+TEST_F(DiskRecordTest, RestoredVmThatNeverRanRefusesTheDiskOfAnotherVm) {
+  const std::string xml = make_xml({"a"});
+  ASSERT_TRUE(write_disk_records(xml, xml, "web", kOriginalEpoch));
+  EXPECT_THAT(get_refusal(xml), testing::HasSubstr("VM web last wrote"));
+  EXPECT_EQ(get_refusal(make_xml({"a"}, "<shareable/>")), "");
+  EXPECT_EQ(get_refusal(make_xml({"b"})), "");
+  ASSERT_TRUE(write_disk_records(xml, xml, "web", kRestoredEpoch));
+  EXPECT_EQ(get_refusal(xml), "") << "the restored cluster has reassigned the disk";
+}
+
 TEST_F(DiskRecordTest, RestoredVmRefusesTheBaseOfAnotherVmsOverlay) {
   const std::string xml = make_xml({"a/base"});
   const std::string clone =
@@ -91,6 +102,15 @@ TEST_F(DiskRecordTest, RestoredVmMayLackOnlyTheDisksThatItsPendingDefinitionLack
   EXPECT_NE(get_refusal(make_xml({"a", "former-b"})), "");
   ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch));
   EXPECT_NE(get_refusal(make_xml({"a"})), "") << "the pending change was withdrawn";
+}
+
+TEST_F(DiskRecordTest, PendingDefinitionDoesNotCoverACopyToAnotherDirectory) {
+  const std::string previous = make_xml({"a/db.img"});
+  // The supervisor learns the next digest only after the switch has been stored.
+  const DiskRecordOptions options{.pending_digest = compute_image_digest(previous, "db")};
+  ASSERT_TRUE(write_disk_records(previous, previous, "db", kOriginalEpoch, options));
+  ASSERT_TRUE(write_disk_records(make_xml({"b/db.img"}), previous, "db", kOriginalEpoch, options));
+  EXPECT_THAT(get_refusal(previous), testing::HasSubstr("last wrote " + directory_ + "/b/db.img"));
 }
 
 TEST_F(DiskRecordTest, OwnerRecordRevealsTheAliasOfAPathThatHangs) {
@@ -150,6 +170,39 @@ TEST_F(DiskRecordTest, CommittedOverlayWithoutARecordIsRefusedByItsTime) {
   std::filesystem::last_write_time(directory_ + "/base", overlay_time + 10s);
   EXPECT_THAT(get_refusal(xml), testing::HasSubstr("is newer than"));
   EXPECT_EQ(get_refusal(xml, kOriginalEpoch), "");
+}
+
+using DiskRecordKnownIssueTest = DiskRecordTest;
+
+TEST_F(DiskRecordKnownIssueTest, RestoredVmRefusesAnImageThatItLeftUnderAnotherName) {
+  const std::string xml = make_xml({"a"});
+  ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch));
+  ASSERT_TRUE(write_disk_records(xml, xml, "renamed", kOriginalEpoch));
+  ASSERT_TRUE(write_disk_records(make_xml({"copy"}), xml, "renamed", kOriginalEpoch));
+  CHECK_KNOWN_ISSUE(!get_refusal(xml).empty(), "the abandoned image has lost its owner record");
+}
+
+TEST_F(DiskRecordKnownIssueTest, RestoredVmRefusesAnImageThatItLeftWhileItWasReleased) {
+  const std::string xml = make_xml({"a/db.img"});
+  const std::string imported = make_xml({"b/db.img"});
+  ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch));
+  ASSERT_TRUE(write_disk_records(imported, imported, "db", kOriginalEpoch, {.is_adoption = true}));
+  CHECK_KNOWN_ISSUE(!get_refusal(xml).empty(), "the previous directory keeps its record");
+}
+
+TEST_F(DiskRecordKnownIssueTest, RestoredVmRefusesAnExportThatHasGotAnOverlay) {
+  const std::string xml =
+      "<domain><devices><disk><source protocol='nbd'/></disk></devices></domain>";
+  ASSERT_TRUE(write_disk_records(make_xml({"overlay"}), xml, "db", kOriginalEpoch));
+  CHECK_KNOWN_ISSUE(!get_refusal(xml).empty(), "an export has no disk record");
+}
+
+TEST_F(DiskRecordKnownIssueTest, RestoredCloneStartsOnATemplateThatIsNewerThanItsOverlay) {
+  const std::string xml =
+      make_xml({"overlay"}, "<backingStore>" + create_source("template") + "</backingStore>");
+  std::filesystem::last_write_time(directory_ + "/template",
+                                   std::filesystem::last_write_time(directory_ + "/overlay") + 10s);
+  CHECK_KNOWN_ISSUE(get_refusal(xml).empty(), "such a template cannot be told from a commit");
 }
 
 }  // namespace
