@@ -161,6 +161,21 @@ std::string inherit_revision(const std::string& stored_xml, const std::string& n
   return format_node(document.child("domain"));
 }
 
+std::string record_corrected_images(const std::string& stored_xml, const std::string& new_xml,
+                                    const std::string& vm_name) {
+  // After a restore, the exports of the replaced cluster have the revisions that would follow.
+  constexpr unsigned int kRevisionIncrement = 100'000;
+  pugi::xml_document document;
+  if (list_writable_disks(stored_xml, vm_name, false) ==
+          list_writable_disks(new_xml, vm_name, false) ||
+      !parse_domain(new_xml, document)) {
+    return new_xml;
+  }
+  set_revisions(document, get_revision(document) + kRevisionIncrement,
+                get_hot_plug_revision(document));
+  return format_node(document.child("domain"));
+}
+
 std::string format_revisions(const std::string& xml) {
   const pugi::xml_document document = parse_xml(xml);
   return get_revision(document) == 0
@@ -249,7 +264,14 @@ Status check_replacement(const std::string& stored_xml, const std::string& new_x
     return check_same_images(stored, new_devices, stored.child("domain").child_value("name"),
                              rules);
   }
-  QFENCE_RETURN_IF_ERROR(check_same_images(stored, new_devices, vm_name, rules));
+  const Status status = check_same_images(stored, new_devices, vm_name, rules);
+  if (!status && !is_other_import && get_revision(replacement) > get_revision(stored)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "libvirt_xml has other disks than the VM, from a change that this cluster "
+                      "does not record, as before a restore; if they are current, put them in the "
+                      "output of `qfence vm export`");
+  }
+  QFENCE_RETURN_IF_ERROR(status);
   return get_revision(replacement) < get_hot_plug_revision(stored)
              ? check_same_devices(
                    index_devices(stored), new_devices, vm_name,

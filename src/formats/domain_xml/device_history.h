@@ -29,6 +29,11 @@ void record_imported_images(pugi::xml_document& document);
 // Returns new_xml with the revision of stored_xml, which it replaces, unless its own is as high.
 std::string inherit_revision(const std::string& stored_xml, const std::string& new_xml);
 
+// Returns new_xml with a higher revision if its top images differ from those of stored_xml, which
+// the VM had left in a switch that the cluster did not record.
+std::string record_corrected_images(const std::string& stored_xml, const std::string& new_xml,
+                                    const std::string& vm_name);
+
 // Returns the revisions of `xml` as an element without a namespace, or an empty string.
 std::string format_revisions(const std::string& xml);
 

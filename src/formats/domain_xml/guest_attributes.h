@@ -82,5 +82,7 @@ inline constexpr std::string_view kGuestHung = "the guest hung: ";
 // The start could corrupt a disk. From feature version 2 no other host tries it, because that host
 // might not see the danger.
 inline constexpr std::string_view kUnsafeStart = "unsafe: ";
+// Part of such a refusal, if the VM may have last written another image than its definition's.
+inline constexpr std::string_view kUncertainTopImage = "its top image is uncertain";
 
 }  // namespace qfence::failure_prefix

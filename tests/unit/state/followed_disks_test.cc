@@ -1,4 +1,5 @@
 #include "core/placement/planner.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -34,6 +35,40 @@ TEST_F(FollowedDisksTest, EditedInventoryKeepsTheRefusalOfOlderOnes) {
   EXPECT_THAT(submit(make_inventory("db", make_xml("/new"))).changed_vms, testing::IsEmpty());
   EXPECT_THAT(get_refusal(make_inventory("db", make_xml("/old"))),
               HasSubstr("writes would be lost"));
+}
+
+TEST_F(FollowedDisksTest, CorrectionOfAnUncertainTopImageOutdatesOtherInventories) {
+  const auto add_revision = [](const std::string& xml, int revision) {
+    return fmt::format("<domain><metadata><qfence-devices:followed revision='{}'/></metadata>{}",
+                       revision, xml.substr(std::string_view("<domain>").size()));
+  };
+  const auto fail_start = [&](std::string_view reason) {
+    const Vm& vm = get_vm("db");
+    execute(fmt::format(
+        "report_instance {{ host: {} incarnation: {} vm: {} epoch: {} phase: {} stop_cause: {} "
+        "detail: 'unsafe: {}' }}",
+        vm.host, get_state().find_host(vm.host)->incarnation, vm.id, vm.epoch,
+        static_cast<int>(InstancePhase::kStopped), static_cast<int>(StopCause::kStartFailed),
+        reason));
+    ASSERT_EQ(get_vm("db").state, VmState::kError);
+  };
+  fail_start("VM web writes the same storage");
+  execute(make_inventory("db", make_xml("/base")));
+  settle();
+  fail_start("its top image is uncertain");
+  execute(make_inventory("db", make_xml("/copy")));
+  EXPECT_THAT(submit(make_inventory("db", make_xml("/copy"))).changed_vms, testing::IsEmpty());
+  EXPECT_THAT(get_refusal(make_inventory("db", make_xml("/base"))),
+              HasSubstr("writes would be lost"));
+  settle();
+  execute(make_report(make_xml("/second-copy")));
+  // The exports of the cluster that a restore has replaced.
+  for (const int revision : {1, 2, 3}) {
+    EXPECT_THAT(get_refusal(make_inventory("db", add_revision(make_xml("/copy"), revision))),
+                HasSubstr("writes would be lost"));
+  }
+  EXPECT_THAT(get_refusal(make_inventory("db", add_revision(make_xml("/copy"), 1'000'000))),
+              HasSubstr("does not record"));
 }
 
 TEST_F(FollowedDisksTest, ClaimsJobTargetAndBackingImageUntilTheDomainLeavesThem) {
@@ -114,6 +149,16 @@ TEST_F(FollowedDisksTest, RefusesUefiVariablesOfAnotherVm) {
   const std::string xml = "<domain><os><nvram>/variables</nvram></os></domain>";
   execute(make_inventory("first", xml));
   EXPECT_THAT(get_refusal(make_inventory("second", xml)), HasSubstr("by VM first"));
+}
+
+using FollowedDisksKnownIssueTest = FollowedDisksTest;
+
+TEST_F(FollowedDisksKnownIssueTest, CorrectionOfADisabledVmOutdatesOtherInventories) {
+  execute("disable_vm { vm: 'db' }");
+  settle();
+  execute(make_inventory("db", make_xml("/copy")));
+  CHECK_KNOWN_ISSUE(!submit(make_inventory("db", make_xml("/old"))).status,
+                    "an edit of a disabled VM's disks does not raise their revision");
 }
 
 }  // namespace

@@ -174,6 +174,10 @@ Status keep_device_revision(const Vm& vm, cluster_pb::VmSpec& spec) {
   if (const std::string& stored_xml = vm.get_latest_spec().libvirt_xml();
       stored_xml != spec.libvirt_xml()) {
     spec.set_libvirt_xml(inherit_revision(stored_xml, spec.libvirt_xml()));
+    if (vm.state == VmState::kError &&
+        vm.failure_detail->find(failure_prefix::kUncertainTopImage) != std::string::npos) {
+      spec.set_libvirt_xml(record_corrected_images(stored_xml, spec.libvirt_xml(), spec.name()));
+    }
   }
   return check_xml_size(spec.libvirt_xml());
 }

@@ -29,7 +29,8 @@ std::vector<const Vm*> list_vms_with_problem(const ClusterState& state);
 DeviceRules get_device_rules(const ClusterState& state);
 // Such a VM is never launched, and its adoption compares any new definition with the domain.
 bool awaits_adoption(const ClusterState& state, const Vm& vm);
-// Gives `spec`, which replaces the VM's definition, the result of inherit_revision().
+// Gives `spec`, which replaces the VM's definition, the result of inherit_revision(), and of
+// record_corrected_images() if the VM's start was refused for an uncertain top image.
 Status keep_device_revision(const Vm& vm, cluster_pb::VmSpec& spec);
 // Returns the libvirt_xml of the VM's instance after it has followed `devices`.
 Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,
