@@ -6,6 +6,7 @@
 
 **Fix.** Offers name such a directory with `\xNN`. Hosts probe it from feature version 2 on, because a replica of 0.5.0 would ignore the answers.
 
-**What remains.** A directory whose name has a control character, or over 1,000 bytes after that encoding, is still not probed.
+**Second fix.** A directory with a control character, or with a name that is too long for an offer, is named by its nearest ancestor that fits, and counts as local unless a host shares that whole ancestor.
+Its cost: such a directory behind a symbolic link pins its VM. `DirectoryThatNoOfferCanNameIsPinnedUnlessItsAncestorIsShared` failed before.
 
 **Test.** `DirectoryWithANonAsciiNameIsProbedOnlyAfterTheUpgrade` and `test_listing_probes_directories_with_non_ascii_names`. Both failed before.

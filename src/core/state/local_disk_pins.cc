@@ -11,12 +11,6 @@ bool is_reported_as_local(const cluster_pb::LocalDisk& disk) {
   return !disk.directory().empty() && !disk.is_presumed();
 }
 
-bool uses_pinned_directory(const ClusterState& state, const Vm& vm) {
-  return !vm.local_disk->directory().empty() &&
-         std::ranges::binary_search(state.get_data().definition_index.get_required_offers(vm.id),
-                                    vm.local_disk->directory());
-}
-
 }  // namespace
 
 bool may_be_local_directory(const Host& host, std::string_view offer) {
@@ -40,10 +34,29 @@ bool may_be_local_directory(const Host& host, std::string_view offer) {
   return true;
 }
 
+bool has_pinned_backing_image(const ClusterState& state, const Vm& vm) {
+  return !vm.local_disk->directory().empty() &&
+         state.get_data().definition_index.has_backing_offer(vm.id, vm.local_disk->directory());
+}
+
+std::vector<std::string> list_vm_offers(const ClusterState& state, const Vm& vm) {
+  std::vector<std::string> offers = state.get_data().definition_index.get_required_offers(vm.id);
+  if (!has_pinned_backing_image(state, vm)) {
+    return offers;
+  }
+  offers.push_back(vm.local_disk->directory());
+  return normalize_offers(std::move(offers));
+}
+
+bool uses_pinned_directory(const ClusterState& state, const Vm& vm) {
+  return !vm.local_disk->directory().empty() &&
+         std::ranges::binary_search(list_vm_offers(state, vm), vm.local_disk->directory());
+}
+
 cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& vm,
                                           const Host* host) {
   cluster_pb::LocalDisk disk;
-  for (const std::string& offer : state.get_data().definition_index.get_required_offers(vm.id)) {
+  for (const std::string& offer : list_vm_offers(state, vm)) {
     if (host != nullptr ? !may_be_local_directory(*host, offer)
                         : get_offer_kind(offer) != offer_kind::kDirectory) {
       continue;
@@ -82,6 +95,19 @@ void pin_local_disk(const ClusterState& state, Vm& vm) {
       vm.local_disk->is_presumed() && HostId(vm.local_disk->host_id()) == vm.host;
   if (is_reported_as_local(disk) || is_refuted ||
       (disk.is_presumed() && !uses_pinned_directory(state, vm))) {
+    vm.local_disk.get_mutable() = std::move(disk);
+  }
+}
+
+void transfer_local_disk_pin(const ClusterState& state, Vm& vm) {
+  if (uses_pinned_directory(state, vm)) {
+    return;
+  }
+  if (cluster_pb::LocalDisk disk =
+          make_local_disk_pin(state, vm, state.find_host(HostId(vm.local_disk->host_id())));
+      !disk.directory().empty()) {
+    disk.set_host_id(vm.local_disk->host_id());
+    disk.set_boot_id(vm.local_disk->boot_id());
     vm.local_disk.get_mutable() = std::move(disk);
   }
 }

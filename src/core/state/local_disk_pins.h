@@ -9,6 +9,12 @@ namespace qfence {
 
 // Whether `offer` is a directory that `host` reports neither as shared nor as missing.
 bool may_be_local_directory(const Host& host, std::string_view offer);
+// Whether a backing image is in the VM's pinned directory, as after a snapshot. Any other backing
+// image may be a template of which each host has a copy.
+bool has_pinned_backing_image(const ClusterState& state, const Vm& vm);
+// The offers that the VM's definition requires, and the directory of such an image, ascending.
+std::vector<std::string> list_vm_offers(const ClusterState& state, const Vm& vm);
+bool uses_pinned_directory(const ClusterState& state, const Vm& vm);
 // The VM's pin if its definition still has that directory, or else what its latest host reports.
 std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, const Vm& vm);
 // The pin of a VM that last ran on `host`, which is null if it has left the cluster.
@@ -17,7 +23,10 @@ cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& v
 
 // Updates vm.local_disk if the VM runs.
 void pin_local_disk(const ClusterState& state, Vm& vm);
-// Likewise for each VM of `host`.
+// For a VM that used its pinned directory before an edit. That edit may have given the same disk
+// another name, so the VM keeps its machine.
+void transfer_local_disk_pin(const ClusterState& state, Vm& vm);
+// Calls pin_local_disk() for each VM of `host`.
 void pin_local_disks(Transaction& transaction, HostId host);
 // Pins each VM to its current or last host, whatever its state. For the end of an upgrade.
 void pin_all_local_disks(Transaction& transaction);

@@ -14,6 +14,10 @@
 namespace qfence {
 namespace {
 
+constexpr std::size_t kMaxOfferLength = 1024;
+
+bool is_unprintable(char byte) { return byte < ' ' || byte > '~'; }
+
 // libvirt also accepts other notations of a UUID. Those yield an empty string.
 std::string get_uuid_or_usage(const pugi::xml_node& secret) {
   constexpr std::size_t kUuidLength = 36;
@@ -79,6 +83,16 @@ std::string describe_disk_directory(const pugi::xml_node& disk) {
              : "";
 }
 
+std::string make_directory_offer(const std::string& directory) {
+  std::string offer = fmt::format("{} {}", offer_kind::kDirectory, escape_path(directory));
+  if (offer.size() > kMaxOfferLength || std::ranges::any_of(offer, is_unprintable)) {
+    offer.insert(offer_kind::kDirectory.size() + 1, kTruncatedDirectoryPrefix);
+    offer.erase(std::ranges::find_if(offer, is_unprintable), offer.end());
+    offer.resize(std::min({offer.size(), offer.rfind('/', kMaxOfferLength), kMaxOfferLength}));
+  }
+  return offer;
+}
+
 }  // namespace
 
 std::string describe_device(const pugi::xml_node& device) {
@@ -132,8 +146,9 @@ std::vector<std::string> list_required_offers(const std::string& xml) {
     }
   }
   for (const pugi::xml_node& disk : devices.children("disk")) {
-    if (is_writable(disk)) {
-      add_offer(offer_kind::kDirectory, escape_path(describe_disk_directory(disk)));
+    if (const std::string directory = describe_disk_directory(disk);
+        is_writable(disk) && !directory.empty()) {
+      offers.push_back(make_directory_offer(directory));
     }
   }
   // A host lists only the machine types and CPU models of the distribution's emulators.
@@ -144,6 +159,24 @@ std::vector<std::string> list_required_offers(const std::string& xml) {
     add_offer(offer_kind::kDomainType, domain.attribute("type").value());
     add_offer(offer_kind::kMachine,
               document.first_element_by_path("domain/os/type").attribute("machine").value());
+  }
+  return normalize_offers(std::move(offers));
+}
+
+std::vector<std::string> list_backing_offers(const std::string& xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  std::vector<std::string> offers;
+  for (const pugi::xml_node disk : list_disks(document)) {
+    for (pugi::xml_node image = disk.child("backingStore"); image && is_writable(disk);
+         image = image.child("backingStore")) {
+      if (const std::string directory = describe_disk_directory(image); !directory.empty()) {
+        offers.push_back(make_directory_offer(directory));
+      }
+      // A snapshot leaves startupPolicy with the top image.
+      if (const std::string file = get_attribute(image.child("source"), "file"); !file.empty()) {
+        offers.push_back(make_directory_offer(std::string(kOptionalFilePrefix) + file));
+      }
+    }
   }
   return normalize_offers(std::move(offers));
 }
@@ -172,10 +205,8 @@ std::string unescape_path(std::string_view name) {
 }
 
 std::vector<std::string> normalize_offers(std::vector<std::string> offers) {
-  constexpr std::size_t kMaxOfferLength = 1024;
   std::erase_if(offers, [](const std::string& offer) {
-    return offer.size() > kMaxOfferLength ||
-           std::ranges::any_of(offer, [](char byte) { return byte < ' ' || byte > '~'; });
+    return offer.size() > kMaxOfferLength || std::ranges::any_of(offer, is_unprintable);
   });
   std::ranges::sort(offers);
   offers.erase(std::ranges::unique(offers).begin(), offers.end());

@@ -48,6 +48,9 @@ inline constexpr std::string_view kSingleDirectorySuffix = "/.";
 // version 2.
 inline constexpr std::string_view kPoolDirectoryPrefix = "pool:";
 inline constexpr std::string_view kOptionalFilePrefix = "optional:";
+// Precedes an ancestor of a directory whose name no offer can hold. No host probes it, so it is
+// shared only below a directory that is reported as shared.
+inline constexpr std::string_view kTruncatedDirectoryPrefix = "truncated:";
 // Reported by a host whose watchdog forwards no attributes to its guests' supervisors.
 inline constexpr std::string_view kLackedAttributesOffer = "no watchdog-feature attributes";
 
@@ -63,6 +66,8 @@ inline std::string_view get_offer_kind(std::string_view offer) {
 
 // The offers without which the domain cannot start, ascending. Empty if `xml` is malformed.
 std::vector<std::string> list_required_offers(const std::string& xml);
+// The directory offers that the backing images of its writable disks had as top images, ascending.
+std::vector<std::string> list_backing_offers(const std::string& xml);
 // The offer that a child of <devices> cannot start without, or an empty string.
 std::string describe_device(const pugi::xml_node& device);
 

@@ -1,4 +1,5 @@
 #include "core/state/rules/eligibility.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 #include "unit/state/restored_state.h"
 
@@ -196,6 +197,25 @@ TEST_F(UnprobedDirectoryTest, DirectoryWithANonAsciiNameIsProbedOnlyAfterTheUpgr
   EXPECT_EQ(locate_vm("web"), "queued");
 }
 
+TEST_F(UnprobedDirectoryTest, DirectoryThatNoOfferCanNameIsPinnedUnlessItsAncestorIsShared) {
+  const std::string long_name = fmt::format("{0}/{0}/{0}/{0}/{0}", std::string(250, 'a'));
+  for (const auto& [name, directory] :
+       std::map<std::string, std::string>{{"local-tab", "/nfs&#9;local"},
+                                          {"local-long", "/data/" + long_name},
+                                          {"shared-tab", "/nfs/a&#9;b"},
+                                          {"shared-long", "/nfs/" + long_name}}) {
+    start_vm(name, "r2-h1", 1024,
+             fmt::format("libvirt_xml: \"<domain><devices><disk type='file'><source "
+                         "file='{}/disk'/></disk></devices></domain>\"",
+                         directory));
+  }
+  recovers_with_offer(*this, "shared directory /nfs");
+  EXPECT_EQ(locate_vm("local-tab"), "queued");
+  EXPECT_EQ(locate_vm("local-long"), "queued");
+  EXPECT_NE(locate_vm("shared-tab"), "queued");
+  EXPECT_NE(locate_vm("shared-long"), "queued");
+}
+
 TEST_F(UnprobedDirectoryTest, VolumeOrOptionalFileIsPinnedUnlessItIsShared) {
   for (const auto& [name, disk] :
        {std::pair{"volume", "<disk type='volume'><source pool='default' volume='db'/></disk>"},
@@ -297,6 +317,28 @@ TEST_F(UnprobedDirectoryTest, BackupOfAnEarlierReleaseBootsNoOtherCopy) {
   EXPECT_FALSE(recovers_with_offer(local_cluster, "local directory /images/db"));
   ClusterModel shared_cluster(state);
   EXPECT_TRUE(recovers_with_offer(shared_cluster, "shared directory /images"));
+}
+
+// web runs on r2-h1, with a block device that every host has.
+class BlockDeviceTest : public UnprobedDirectoryTest {
+ protected:
+  bool recovers_with_device(std::string_view path) {
+    start_vm("web", "r2-h1", 1024,
+             fmt::format("libvirt_xml: \"<domain><devices><disk type='block'><source "
+                         "dev='{}'/></disk></devices></domain>\"",
+                         path));
+    recovers_with_offer(*this, "shared directory /images");
+    return locate_vm("web") != "queued";
+  }
+};
+
+TEST_F(BlockDeviceTest, VmOnAnUndeclaredSanRecovers) {
+  EXPECT_TRUE(recovers_with_device("/dev/san/web"));
+}
+
+TEST_F(BlockDeviceTest, KnownIssueVmOnALocalLogicalVolumeWaitsForItsHost) {
+  CHECK_KNOWN_ISSUE(!recovers_with_device("/dev/local/web"),
+                    "no host reports whether a block device is local");
 }
 
 }  // namespace

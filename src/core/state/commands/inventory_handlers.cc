@@ -8,6 +8,7 @@
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/local_disk_pins.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "core/state/vm_selection.h"
@@ -163,7 +164,12 @@ Status change_vm(Transaction& transaction, const Vm& existing, VmSpec spec) {
                                spec.adopt_host() != existing.spec->adopt_host();
   const bool is_enabled = existing.is_enabled != is_toggled;
   if (stored->SerializeAsString() != existing.get_latest_spec().SerializeAsString()) {
+    const ClusterState& state = transaction.get_state();
+    const bool was_pinned = state.has_feature_version(2) && uses_pinned_directory(state, existing);
     transaction.update_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
+    if (was_pinned) {
+      transfer_local_disk_pin(state, transaction.get_data().vms.get_mutable(id.get_value()));
+    }
   }
   if (is_new_adoption) {
     transaction.update_vm(id, [](Vm& vm) { vm.origin = InstanceOrigin::kAdoption; });

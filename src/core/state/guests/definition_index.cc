@@ -1,5 +1,7 @@
 #include "core/state/guests/definition_index.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "core/state/guests/block_service_disks.h"
 #include "formats/domain_xml/host_offers.h"
@@ -20,6 +22,7 @@ void DefinitionIndex::index_vm(const Vm& vm) {
                 list_required_offers(spec.libvirt_xml()),
                 list_pool_needs(vm.spec->libvirt_xml(), vm.spec->memory_mib())};
   definition.server_exports = list_server_exports(spec);
+  definition.backing_offers = list_backing_offers(spec.libvirt_xml());
   if (vm.pending_spec) {
     definition.pending_pool_needs = list_pool_needs(spec.libvirt_xml(), spec.memory_mib());
   }
@@ -57,6 +60,11 @@ VmId DefinitionIndex::find_other_vm(const std::string& uuid, VmId vm) const {
 std::vector<std::string> DefinitionIndex::get_required_offers(VmId id) const {
   const Definition* definition = definitions_.find(id.get_value());
   return definition != nullptr ? definition->required_offers : std::vector<std::string>();
+}
+
+bool DefinitionIndex::has_backing_offer(VmId id, const std::string& offer) const {
+  const Definition* definition = definitions_.find(id.get_value());
+  return definition != nullptr && std::ranges::binary_search(definition->backing_offers, offer);
 }
 
 std::vector<std::string> DefinitionIndex::get_server_exports(VmId id) const {

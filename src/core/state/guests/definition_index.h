@@ -30,6 +30,8 @@ class DefinitionIndex {
   // The result of list_required_offers() for the VM's definition.
   std::vector<std::string> get_required_offers(VmId id) const;
   std::set<std::string> collect_required_offers() const;  // Of all VMs.
+  // Whether list_backing_offers() has `offer` for the VM's definition.
+  bool has_backing_offer(VmId id, const std::string& offer) const;
   // The result of list_server_exports() for the VM's definition.
   std::vector<std::string> get_server_exports(VmId id) const;
   // The result of list_pool_needs() for the VM's latest definition, or else for Vm::spec.
@@ -43,6 +45,7 @@ class DefinitionIndex {
     PoolAmounts pool_needs;
     std::optional<PoolAmounts> pending_pool_needs;
     std::vector<std::string> server_exports;
+    std::vector<std::string> backing_offers;
   };
 
   ChunkedTable<Definition> definitions_;  // By VM id. Omits a VM without libvirt_xml.

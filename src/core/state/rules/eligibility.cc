@@ -72,7 +72,7 @@ bool Host::accepts_vms() const { return describe_unavailability(*this).empty(); 
 HostRequirements get_host_requirements(const ClusterState& state, const Vm& vm) {
   HostRequirements requirements{.datastores = get_required_datastores(state, vm)};
   if (!vm.get_latest_spec().libvirt_xml().empty()) {
-    requirements.offers = state.get_data().definition_index.get_required_offers(vm.id);
+    requirements.offers = list_vm_offers(state, vm);
     for (const auto& need : state.get_data().definition_index.get_pool_needs(vm.id, true)) {
       if (need.first != kOrdinaryMemoryPool) {
         requirements.pool_needs.insert(need);
@@ -164,6 +164,11 @@ std::string describe_missing_offer(const ClusterState& state, const Vm& vm) {
 
 OfferQueries collect_offer_queries(const ClusterState& state) {
   std::set<std::string> offers = state.get_data().definition_index.collect_required_offers();
+  for (const Vm& vm : state.get_vms()) {
+    if (has_pinned_backing_image(state, vm)) {
+      offers.insert(vm.local_disk->directory());
+    }
+  }
   if (!state.has_feature_version(2)) {  // A replica of 0.5.0 would ignore the answers.
     std::erase_if(offers, [](const std::string& offer) { return unescape_path(offer) != offer; });
   }

@@ -1,0 +1,113 @@
+// A pin outlasts the changes of a definition that leave the VM's data on its machine.
+
+#include "core/state/rules/eligibility.h"
+#include "unit/known_issues/known_issue.h"
+#include "unit/state/cluster_fixture.h"
+
+namespace qfence {
+namespace {
+
+// Each host is a machine that mounts /nfs. db starts on r2-h1, with the parameter as its source.
+class ChangedLocalDiskTest : public ClusterFixture,
+                             public testing::WithParamInterface<std::string> {
+ protected:
+  ChangedLocalDiskTest() {
+    report_offers("'local directory /images',");
+    start_vm("db", "r2-h1", 1024, fmt::format(R"(libvirt_xml: "{}")", make_xml(GetParam())));
+  }
+
+  static std::string make_image(const std::string& element, const std::string& source,
+                                const std::string& children) {
+    return fmt::format("<{0} type='{1}'><source {2}/>{3}</{0}>", element,
+                       source.starts_with("pool") ? "volume" : "file", source, children);
+  }
+  static std::string make_xml(const std::string& source, const std::string& backing_source = "") {
+    const std::string backing =
+        backing_source.empty() ? "" : make_image("backingStore", backing_source, "");
+    return fmt::format("<domain><devices>{}</devices></domain>",
+                       make_image("disk", source, backing + "<target dev='vda'/>"));
+  }
+
+  void report_offers(std::string_view extra_offers = "") {
+    for (const char* host : {"r1-h1", "r1-h2", "r2-h1", "r2-h2"}) {
+      submit_for_host("report_hypervisor", host,
+                      fmt::format("is_responsive: true offers: [{} 'shared directory /nfs', "
+                                  "'boot-id {}']",
+                                  extra_offers, host));
+    }
+  }
+  void report_devices(const std::string& xml) {
+    const Vm& vm = get_vm("db");
+    execute(fmt::format(R"(report_guest {{ host: {} vm: {} epoch: {} devices: "{}" }})", vm.host,
+                        vm.id, vm.epoch, xml));
+  }
+  void take_snapshot() {
+    // libvirt has no startupPolicy in a <backingStore>.
+    report_devices(
+        make_xml("file='/nfs/overlay'", GetParam().substr(0, GetParam().find(" startupPolicy"))));
+    report_offers();
+  }
+  void replace_xml(const std::string& xml) {
+    execute(fmt::format(
+        R"(apply_vms {{ vms {{ name: 'db' memory_mib: 1024 vcpus: 1 libvirt_xml: "{}" }} }})",
+        xml));
+  }
+  bool can_fail_over() {
+    fence_host("r2-h1");
+    submit("enable_vm { vm: 'db' }");
+    advance_time(60'000);
+    settle();
+    return locate_vm("db") != "queued";
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Sources, ChangedLocalDiskTest,
+                         testing::Values("file='/images/db'", "pool='default' volume='db'",
+                                         "file='/images/db' startupPolicy='optional'"));
+
+TEST_P(ChangedLocalDiskTest, OverlayOnSharedStorageKeepsThePin) {
+  take_snapshot();
+  EXPECT_THAT(collect_offer_queries(get_state()).offers,
+              testing::Contains(get_vm("db").local_disk->directory()));
+  EXPECT_FALSE(can_fail_over());
+}
+
+TEST_P(ChangedLocalDiskTest, CopyToSharedStorageEndsThePin) {
+  take_snapshot();
+  report_devices(make_xml("file='/nfs/copy'"));
+  EXPECT_TRUE(can_fail_over());
+}
+
+TEST_P(ChangedLocalDiskTest, SharedCloneOfALocalTemplateHasNoPin) {
+  start_vm("clone", "r2-h1", 1024,
+           fmt::format(R"(libvirt_xml: "{}")", make_xml("file='/nfs/clone'", "file='/images/os'")));
+  EXPECT_FALSE(can_fail_over());
+  EXPECT_NE(locate_vm("clone"), "queued");
+}
+
+TEST_P(ChangedLocalDiskTest, OtherNameOfARunningVmsDiskKeepsThePin) {
+  replace_xml(make_xml("pool='other' volume='db'"));
+  EXPECT_FALSE(can_fail_over());
+}
+
+TEST_P(ChangedLocalDiskTest, OtherNameOfAStoppedVmsDiskKeepsThePin) {
+  execute("disable_vm { vm: 'db' }");
+  settle();
+  replace_xml(make_xml("pool='other' volume='db'"));
+  replace_xml(make_xml("file='/link/db'"));
+  EXPECT_FALSE(can_fail_over());
+}
+
+TEST_P(ChangedLocalDiskTest, EditThatNamesSharedStorageEndsThePin) {
+  replace_xml(make_xml("file='/nfs/db'"));
+  EXPECT_TRUE(can_fail_over());
+}
+
+TEST_P(ChangedLocalDiskTest, KnownIssueOverlayWithoutBackingStoreKeepsThePin) {
+  take_snapshot();
+  replace_xml(make_xml("file='/nfs/overlay'"));
+  CHECK_KNOWN_ISSUE(!can_fail_over(), "a local base that the XML does not name has no pin");
+}
+
+}  // namespace
+}  // namespace qfence
