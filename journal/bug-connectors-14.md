@@ -10,4 +10,4 @@
 
 **Tests.** `tests/unit/libvirt/spelling_test.cc`, which also tries every name of the installed schemas, and `test_definition_that_cannot_start_is_refused_or_corrected_when_stored`.
 
-**Still open** for other unknown names.
+**Still open** for other unknown names, and expected to fail: `SpellingKnownIssueTest.RefusesAnUnknownName`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** Only the tester's script, because the lab's libvirtd has no network driver.
+**Test.** `AcceptsTheNetworkOrItsBridgeButNoOtherNetwork` in tests/unit/libvirt/domain_start_test.cc, and the tester's script. The lab's libvirtd has no network driver.

@@ -11,3 +11,5 @@
 **Remaining.** A medium that is a volume of a host's local pool stays mandatory, because libvirt accepts `startupPolicy` only for a volume that is a file, which the XML does not show.
 
 **Test.** `test_imported_vm_starts_without_its_medium` failed before.
+
+**Still open,** and expected to fail: `LiveDevicesKnownIssueTest.InsertedVolumeIsOptional`.

@@ -9,3 +9,5 @@
 - **Test.** `tests/system/test_device_revisions.py`: test_stale_inventory_is_refused_after_release_and_import.
 
 `test_inventory_from_before_an_unmanaged_block_copy_is_refused` covers a block copy.
+
+**Still open,** and expected to fail: `test_inventory_from_before_an_unmanaged_block_copy_and_restart_is_refused`.

@@ -11,3 +11,5 @@
 **Remaining.** A host that lacks the pool cannot tell where its volumes are. Nor can one whose `scsi`, `mpath` or `disk` pool has not listed the volume.
 
 **Test.** `test_vm_on_a_new_volume_fails_over_and_keeps_its_disk_from_another_vm` failed before.
+
+**Still open,** and expected to fail: `RefusesThePathOfAnUnlistedVolumeOfADiskPool`. A derived path would not help: those pools name a volume by a number that differs between hosts, such as `sdb1` or `dm-3`, so it could be another disk's.

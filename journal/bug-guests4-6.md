@@ -11,3 +11,5 @@
 **Remaining.** Pools that this host lacks, and those of type `scsi`, `mpath` or `disk`.
 
 **Test.** `test_hook_compares_volumes_with_paths` failed before.
+
+**Still open** for the reason in guests4-4, whose expected failure `RefusesThePathOfAnUnlistedVolumeOfADiskPool` tests the derivation that the hook shares.

@@ -15,3 +15,5 @@ nor where neither root nor the directory's owner can write.
 **Cost.** One file for each TPM, which outlasts its VM, and one synchronous write in each second in which the state changes.
 
 **Tests.** `test_start_restores_the_tpm_state_that_a_refused_copy_deleted` and `StartRestoresOnlyAMissingStateFromItsSavedCopy`.
+
+**Still open,** and expected to fail: `RestoresAChangeThatFollowedTheLastCheck`.

@@ -12,3 +12,5 @@ Storing the detected chain was rejected: each inventory would then differ from i
 **Remaining.** A template or clone that is a block device, a template whose directory root cannot write, a clone that has not restarted since 0.5.0, and a commit into the template. `<backingStore>` covers them all.
 
 **Test.** `test_template_starts_only_while_no_clone_has_a_host`, and the tester's script.
+
+**Still open,** and expected to fail: `RefusesToWriteATemplateWithoutAnOwnerRecord`. Without the record, every start would have to open every other VM's disk, and one hung device would block all recoveries.

@@ -89,25 +89,6 @@ Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
   return processes;
 }
 
-// The definition would follow the status, and so lose the operator's setting. live_xml shows a
-// network's bridge in place of that network, so a copy of it is no edit.
-Status check_adopted_interfaces(const LibvirtDriverOptions& options, const std::string& live_xml,
-                                const std::string& launch_xml) {
-  const DomainStatus status =
-      read_domain_status(options.pid_directory, options.name).value_or(DomainStatus());
-  const std::vector<std::string> edited_keys = list_updated_interfaces(launch_xml, live_xml);
-  std::vector<std::string> keys = list_updated_interfaces(launch_xml, status.live_xml);
-  std::erase_if(keys,
-                [&](const std::string& key) { return std::ranges::count(edited_keys, key) == 0; });
-  if (keys.empty()) {
-    return {};
-  }
-  return make_error(ErrorCode::kConflict,
-                    "the running domain differs from libvirt_xml in {}; adopt it with its current "
-                    "network, link state, VLANs and filter, and change them afterwards",
-                    keys.front());
-}
-
 Status clear_domain_name(const LibvirtDriverOptions& options) {
   const Result<LibvirtDomain> domain = find_domain_with_retry(options);
   const Result<std::string> xml =
@@ -138,6 +119,25 @@ Result<std::vector<FileDescriptor>> evict_predecessor_with_timeout(const std::st
 }
 
 }  // namespace
+
+// The definition would follow the status, and so lose the operator's setting. live_xml shows a
+// network's bridge in place of that network, so a copy of it is no edit.
+Status check_adopted_interfaces(const LibvirtDriverOptions& options, const std::string& live_xml,
+                                const std::string& launch_xml) {
+  const DomainStatus status =
+      read_domain_status(options.pid_directory, options.name).value_or(DomainStatus());
+  const std::vector<std::string> edited_keys = list_updated_interfaces(launch_xml, live_xml);
+  std::vector<std::string> keys = list_updated_interfaces(launch_xml, status.live_xml);
+  std::erase_if(keys,
+                [&](const std::string& key) { return std::ranges::count(edited_keys, key) == 0; });
+  if (keys.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the running domain differs from libvirt_xml in {}; adopt it with its current "
+                    "network, link state, VLANs and filter, and change them afterwards",
+                    keys.front());
+}
 
 Status destroy_leftover_domain(const LibvirtDriverOptions& options, const LibvirtDomain& domain,
                                const std::string& xml) {

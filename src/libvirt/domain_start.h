@@ -11,6 +11,10 @@
 
 namespace qfence {
 
+// Fails if launch_xml changes an interface of the running domain, whose XML is live_xml.
+Status check_adopted_interfaces(const LibvirtDriverOptions& options, const std::string& live_xml,
+                                const std::string& launch_xml);
+
 // Destroys a domain that an interrupted launch left, and refuses to replace any other. `domain` may
 // have ended since `xml` was read.
 Status destroy_leftover_domain(const LibvirtDriverOptions& options, const LibvirtDomain& domain,

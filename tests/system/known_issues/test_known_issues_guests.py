@@ -105,3 +105,16 @@ def test_vm_restarts_after_the_hot_plug_of_its_pending_disk(start_guest_lab):
     wait_until(lambda: str(path) in get_stored_xml(lab))
     os.kill(*find_pids(lab, "db"), signal.SIGKILL)
     check_promise(poll_for_start(lab, epoch))
+
+
+@mark_known_issue("a restart of an unmanaged domain erases the evidence of its block copy")
+def test_inventory_from_before_an_unmanaged_block_copy_and_restart_is_refused(start_guest_lab):
+    lab = start_guest_lab()
+    xml, path = create_file_guest(lab, "db")
+    run_virsh(lab, "r1-h1", f"create /dev/stdin; blockcopy db vda {path}.copy --wait --pivot; "
+              "destroy db", xml=xml)
+    run_virsh(lab, "r1-h1", "create /dev/stdin", xml=xml.replace(str(path), f"{path}.copy"))
+    assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
+    assert f"{path}.copy" in get_stored_xml(lab)
+    check_promise(not lab.send_request("POST", "/v1/vms/apply", {
+        "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]}).is_ok)

@@ -6,6 +6,7 @@
 
 #include "formats/domain_xml/device_history.h"
 #include "libvirt/domain_xml.h"
+#include "unit/known_issues/known_issue.h"
 
 namespace qfence {
 namespace {
@@ -163,6 +164,16 @@ TEST(LiveDevicesTest, InsertedMediumIsOptionalAndItsEjectionIsFollowed) {
   EXPECT_THAT(follow_devices(old_followed, old_followed, empty), Not(HasSubstr("tools.iso")));
   const std::string mandatory = make_drive("<source file='/root/tools.iso'/>");
   EXPECT_EQ(follow_devices(mandatory, mandatory, inserted), mandatory);
+}
+
+TEST(LiveDevicesKnownIssueTest, InsertedVolumeIsOptional) {
+  const std::string followed = follow_live_xml(
+      wrap_devices("<disk type='file' device='cdrom'><target dev='hda'/><readonly/></disk>"),
+      "<disk type='volume' device='cdrom'><source pool='local' volume='tools.iso'/>"
+      "<target dev='hda'/><readonly/></disk>");
+  ASSERT_THAT(followed, HasSubstr("tools.iso"));
+  CHECK_KNOWN_ISSUE(followed.find("startupPolicy") != std::string::npos,
+                    "a medium that is a volume of a local pool prevents a start on another host");
 }
 
 TEST(LiveDevicesTest, AdoptionAcceptsChainWhoseTailLibvirtDetected) {

@@ -1,5 +1,7 @@
 #include "images/pool_volumes.h"
 
+#include "libvirt/alias_checker.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/libvirt/image_fixture.h"
 
 namespace qfence {
@@ -27,6 +29,22 @@ TEST_F(PoolVolumesTest, FindsLinkOfIscsiUnit) {
   create_image("ip-192.0.2.1:3260-iscsi-iqn.2020-01.san:other-lun-2");
   EXPECT_EQ(derive_path("iscsi", "unit:0:0:1"), link);
   EXPECT_EQ(derive_path("iscsi", "unit:0:0:2"), "");
+}
+
+using PoolVolumesKnownIssueTest = PoolVolumesTest;
+
+TEST_F(PoolVolumesKnownIssueTest, RefusesThePathOfAnUnlistedVolumeOfADiskPool) {
+  const std::string partition = create_image("sdb1");
+  const auto is_refused = [&](const std::string& pool_type) {
+    derive_path(pool_type, "sdb1");  // Defines the pool, which the test driver does not list.
+    const AliasChecker checker(
+        {{"web", {"volume:vms/sdb1"}}},
+        make_image_resolver({.uri = "test:///default", .pid_directory = directory_ / "qemu"}));
+    return !checker.check_domain(make_xml(partition));
+  };
+  ASSERT_TRUE(is_refused("logical"));
+  CHECK_KNOWN_ISSUE(is_refused("disk"),
+                    "an unlisted volume of a scsi, mpath or disk pool is compared with no path");
 }
 
 }  // namespace

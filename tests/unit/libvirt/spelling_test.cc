@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "formats/domain_xml/disk_elements.h"
+#include "unit/known_issues/known_issue.h"
 
 namespace qfence {
 namespace {
@@ -31,6 +32,12 @@ TEST(SpellingTest, AcceptsEveryNameOfTheInstalledSchemas) {
       EXPECT_TRUE(check_name_spelling("<domain><" + name + "/></domain>")) << name;
     }
   }
+}
+
+TEST(SpellingKnownIssueTest, RefusesAnUnknownName) {
+  CHECK_KNOWN_ISSUE(
+      !check_name_spelling("<domain><devices><disk><writeprotect/></disk></devices></domain>"),
+      "libvirt ignores an unknown name that resembles no disk setting");
 }
 
 }  // namespace

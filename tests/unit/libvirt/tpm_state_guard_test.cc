@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/os/files.h"
+#include "unit/known_issues/known_issue.h"
 
 namespace qfence {
 namespace {
@@ -41,6 +42,22 @@ TEST(TpmStateGuardTest, StartRestoresOnlyAMissingStateFromItsSavedCopy) {
 
 TEST(TpmStateGuardTest, SystemDaemonHasAFixedRoot) {
   EXPECT_EQ(find_tpm_root("/run/libvirt/qemu"), "/var/lib/libvirt/swtpm");
+}
+
+TEST(TpmStateGuardKnownIssueTest, RestoresAChangeThatFollowedTheLastCheck) {
+  const std::filesystem::path root = testing::TempDir() + fmt::format("tpm-{}", ::getpid());
+  const std::filesystem::path path = root / "uuid/tpm2/tpm2-00.permall";
+  std::filesystem::create_directories(path.parent_path());
+  TpmStateGuard guard(path.parent_path());
+  ASSERT_TRUE(write_file_atomically(path, "first"));
+  guard.check_state();
+  ASSERT_TRUE(write_file_atomically(path, "second"));
+  std::filesystem::remove_all(root / "uuid");
+  guard.check_state();
+  const Result<std::string> state = read_file(path, 100);
+  std::filesystem::remove_all(root);
+  ASSERT_TRUE(state);
+  CHECK_KNOWN_ISSUE(*state == "second", "a deletion loses the last second's change of a TPM");
 }
 
 }  // namespace
