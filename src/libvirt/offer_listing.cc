@@ -3,6 +3,7 @@
 #include <libvirt/virterror.h>
 
 #include <array>
+#include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <optional>
@@ -127,6 +128,9 @@ void print_offer_kind(const std::vector<std::string>& queries, std::string_view 
 }  // namespace
 
 Status print_offers(const LibvirtDriverOptions& options) {
+  // The daemon takes any output as the sign that only calls of libvirtd remain (PeriodicProbe).
+  static std::array<char, 1 << 20> buffer;
+  std::ignore = std::setvbuf(stdout, buffer.data(), _IOFBF, buffer.size());
   const Result<LibvirtConnection> owner = open_connection(options.uri);
   virConnect* connection = owner ? owner->get() : nullptr;
   constexpr std::size_t kMaxQueryBytes = 64 << 20;
@@ -136,6 +140,7 @@ Status print_offers(const LibvirtDriverOptions& options) {
   if (!has_qemu_hook()) {  // A hook may allocate a domain's huge pages when the domain starts.
     print_memory_pools(options.reserved_memory_mib);
   }
+  std::ignore = std::fflush(stdout);
   if (connection == nullptr) {
     return {};  // A directory stays local while libvirtd is down.
   }

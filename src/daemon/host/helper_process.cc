@@ -48,14 +48,17 @@ Duration HelperProcess::get_cpu_time() const {
   return result_ ? final_cpu_time_ : read_process_cpu_time(process_.get_pid());
 }
 
-std::optional<Result<std::string>> HelperProcess::wait_for_output(Duration timeout) {
+std::string HelperProcess::read_output() const {
   constexpr std::size_t kMaxOutputBytes = 1 << 20;
+  return read_file(fmt::format("/proc/self/fd/{}", output_.get()), kMaxOutputBytes).value_or("");
+}
+
+std::optional<Result<std::string>> HelperProcess::wait_for_output(Duration timeout) {
   if (!result_ && process_.wait_for_exit(timeout)) {
     final_cpu_time_ = get_cpu_time();
     int status = -1;
     ::waitpid(process_.get_pid(), &status, 0);
-    std::string text =
-        read_file(fmt::format("/proc/self/fd/{}", output_.get()), kMaxOutputBytes).value_or("");
+    std::string text = read_output();
     text.erase(text.find_last_not_of('\n') + 1);
     result_ = status == 0 ? Result<std::string>(text) : make_error(ErrorCode::kSystem, "{}", text);
   }

@@ -17,6 +17,8 @@ class HelperProcess {
 
   const Process& get_process() const { return process_; }
   Duration get_cpu_time() const;
+  // What the program has written so far.
+  std::string read_output() const;
 
   // Returns nullopt if the program still runs after `timeout`. Otherwise returns its output, which
   // is the error message unless its exit status is 0.

@@ -8,6 +8,17 @@
 #include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
+namespace {
+
+// Omits the boot id, so that merge_local_offers() keeps the answers of the last complete listing.
+std::vector<std::string> parse_partial_listing(const std::string& output) {
+  std::vector<std::string> offers = parse_offers(output.substr(0, output.rfind('\n') + 1));
+  std::erase_if(offers,
+                [](const std::string& offer) { return !offer.starts_with(kSharedOfferPrefix); });
+  return offers;
+}
+
+}  // namespace
 
 void HypervisorProbe::run_round(MonotonicTime now) {
   if (options_.hypervisor != HypervisorKind::kLibvirt) {
@@ -24,7 +35,8 @@ void HypervisorProbe::run_round(MonotonicTime now) {
   // The first report tells the cluster at once that it has a libvirt host.
   bool has_result = migration_probe_.run_round(now) || offers_.empty();
   if (const auto listing = offer_probe_.take_result(now)) {
-    listed_offers_ = parse_offers(listing->value_or(""));
+    listed_offers_ = *listing ? parse_offers(**listing)
+                              : parse_partial_listing(offer_probe_.get_partial_output());
     has_result = true;
   }
   if (offer_probe_.is_due(now)) {

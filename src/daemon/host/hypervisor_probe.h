@@ -30,7 +30,7 @@ class HypervisorProbe {
   PeriodicProbe probe_;
   // Separate from probe_, because libvirtd may first start each emulator to learn its machine
   // types.
-  PeriodicProbe offer_probe_;
+  PeriodicProbe offer_probe_{offer_kind::kBootId};
   std::vector<std::string> listed_offers_;
   std::vector<std::string> offers_;  // Also has those of migration_probe_.
   std::function<OfferQueries()> get_queries_ = [] { return OfferQueries(); };

@@ -18,13 +18,19 @@ std::optional<Result<std::string>> PeriodicProbe::take_result(MonotonicTime now)
     return std::nullopt;
   }
   std::optional<Result<std::string>> result = process_->wait_for_output(0s);
-  if (!result && now >= start_time_ + kMinInterval) {
+  if (!result && partial_output_.empty() && now >= start_time_ + kMinInterval) {
     result = make_error(ErrorCode::kSystem, "the probe timed out");
+    if (std::string output = process_->read_output();
+        !wait_marker_.empty() && output.find(wait_marker_) != std::string::npos) {
+      partial_output_ = std::move(output);
+      return result;
+    }
   }
   if (result) {
     next_start_time_ = start_time_ + std::clamp(kIntervalPerCpuTime * process_->get_cpu_time(),
                                                 kMinInterval, kMaxInterval);
     process_.reset();
+    partial_output_.clear();
   }
   return result;
 }

@@ -1,6 +1,6 @@
 #include "daemon/host/hypervisor_probe.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -87,6 +87,21 @@ TEST_F(HypervisorProbeTest, TwoTimeoutsMakeTheHypervisorUnresponsive) {
   EXPECT_TRUE(probe_.is_responsive());
   run_rounds(120s, 3 * kProbeCount);
   EXPECT_FALSE(probe_.is_responsive());
+}
+
+TEST_F(HypervisorProbeTest, ListingThatWaitsForLibvirtdIsNotRepeatedAndReportsSharedDirectories) {
+  write_driver(R"sh([[ $* == *list-offers* ]] && printf 'boot-id a\nshared directory /nfs\n')sh",
+               R"sh([[ $* == *list-offers* ]] || exit 0
+                    until [ -e "$0.answer" ]; do sleep 0.1; done; echo storage-pool)sh");
+  run_rounds(100s, kProbeCount);
+  EXPECT_EQ(run_rounds(200s, 2 * kProbeCount - 1), 2 * kProbeCount - 1);
+  EXPECT_THAT(probe_.get_offers(), testing::Contains("shared directory /nfs"));
+  // Without a boot id, the cluster keeps the shared pools of the last complete listing.
+  EXPECT_THAT(probe_.get_offers(), testing::Not(testing::Contains("boot-id a")));
+
+  std::ofstream(options_.program_directory / "qfence-libvirt.answer").close();
+  EXPECT_EQ(run_rounds(200s, 2 * kProbeCount), 2 * kProbeCount);
+  EXPECT_THAT(probe_.get_offers(), testing::IsSupersetOf({"boot-id a", "storage-pool"}));
 }
 
 }  // namespace
