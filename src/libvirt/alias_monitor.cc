@@ -4,6 +4,7 @@
 
 #include "formats/domain_xml/disk_elements.h"
 #include "libvirt/alias_checker.h"
+#include "libvirt/template_check.h"
 
 namespace qfence {
 namespace {
@@ -12,12 +13,19 @@ constexpr Duration kAliasRetryInterval = 2s;
 constexpr Duration kMaxJobReportDelay = 300ms;
 
 Status check_new_images(const LibvirtDriverOptions& options,
-                        const std::vector<WritableDisk>& images) {
+                        const std::vector<WritableDisk>& images,
+                        const std::set<std::string>& hot_plugged_identities) {
   QFENCE_RETURN_IF_ERROR(refresh_disk_list(options));
-  return read_listed_disks(options).and_then([&](std::vector<ActiveDisk> disks) {
-    std::erase_if(disks, std::not_fn(&ActiveDisk::is_active));
-    return AliasChecker(std::move(disks), make_image_resolver(options)).check_images(images);
+  Result<std::vector<ActiveDisk>> disks = read_listed_disks(options);
+  QFENCE_RETURN_IF_ERROR(disks);
+  std::erase_if(*disks, std::not_fn(&ActiveDisk::is_active));
+  QFENCE_RETURN_IF_ERROR(AliasChecker(*disks, make_image_resolver(options)).check_images(images));
+  // The base of each commit has an overlay, so each backup would open every VM's files.
+  std::vector<WritableDisk> hot_plugs = images;
+  std::erase_if(hot_plugs, [&](const WritableDisk& image) {
+    return !hot_plugged_identities.contains(image.identity);
   });
+  return check_template_writes(hot_plugs, *disks, options.pid_directory);
 }
 
 }  // namespace
@@ -108,7 +116,9 @@ MonotonicTime AliasMonitor::continue_check(MonotonicTime now) {
   checked_images_ = images_;
   std::vector<WritableDisk> new_images;
   std::ranges::set_difference(images_, passed_images_, std::back_inserter(new_images));
-  check_.start([this, new_images] { return check_new_images(options_, new_images); });
+  check_.start([this, new_images, hot_plugs = hot_plugged_images_] {
+    return check_new_images(options_, new_images, hot_plugs);
+  });
   return wakeup_time;
 }
 

@@ -127,6 +127,8 @@ Status write_disk_record(const std::filesystem::path& path, const std::set<std::
 Status update_image_owners(const std::string& xml, const std::string& previous_xml,
                            const ImageOwner& owner, bool is_adoption) {
   const std::vector<WritableDisk> images = list_disk_images(xml, owner.vm_name, false);
+  const std::vector<WritableDisk> previous_images =
+      list_disk_images(previous_xml, owner.vm_name, false);
   std::error_code error;
   for (const std::string& image : list_exclusive_images(previous_xml)) {
     if (std::ranges::count(images, image, &WritableDisk::identity) == 0 &&
@@ -145,6 +147,11 @@ Status update_image_owners(const std::string& xml, const std::string& previous_x
     if (is_backing && !record) {
       // A template's directory can be read-only.
       std::ignore = write_image_owner(image.identity, {owner.vm_name, owner.epoch, true});
+      continue;
+    }
+    // The check of a hot-plug needs that record (template_check.h). The next start replaces it.
+    if (record && record->is_backing &&
+        std::ranges::count(previous_images, image.identity, &WritableDisk::identity) == 0) {
       continue;
     }
     const ImageOwner recorded = record.value_or(ImageOwner{.is_backing = true});

@@ -187,8 +187,8 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options));
   // Even a paused QEMU can write an image's metadata.
   QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(xml)));
-  QFENCE_RETURN_IF_ERROR(
-      classify_disk_check(check_template_writes(xml, *foreign_disks, options.pid_directory)));
+  QFENCE_RETURN_IF_ERROR(classify_disk_check(check_template_writes(
+      list_disk_images(xml, "", false), *foreign_disks, options.pid_directory)));
   // Until the NFS server has expired a dead host, listing a directory can block (image_locks.cc).
   auto open_images = evict_predecessor_with_timeout(xml, options.owner.epoch);
   QFENCE_RETURN_IF_ERROR(open_images);

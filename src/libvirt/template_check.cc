@@ -7,7 +7,8 @@
 
 namespace qfence {
 
-Status check_template_writes(const std::string& xml, const std::vector<ActiveDisk>& foreign_disks,
+Status check_template_writes(const std::vector<WritableDisk>& images,
+                             const std::vector<ActiveDisk>& foreign_disks,
                              const std::filesystem::path& pid_directory) {
   // Returns an empty string for a network disk or a block device, whose open can hang.
   const auto find_file = [&](const WritableDisk& disk) {
@@ -15,7 +16,7 @@ Status check_template_writes(const std::string& xml, const std::vector<ActiveDis
         disk.is_volume() ? derive_volume_path(pid_directory, disk.identity) : disk.identity;
     return path.starts_with('/') && !path.starts_with("/dev/") ? path : "";
   };
-  for (const WritableDisk& image : list_disk_images(xml, "", false)) {
+  for (const WritableDisk& image : images) {
     const std::string base = image.is_written() ? find_file(image) : "";
     if (base.empty() || !read_image_owner(base).value_or(ImageOwner()).is_backing) {
       continue;

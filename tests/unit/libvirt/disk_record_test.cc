@@ -8,6 +8,7 @@
 #include "base/os/files.h"
 #include "formats/domain_xml/device_history.h"
 #include "formats/nbd/epoch_generation.h"
+#include "images/image_owner.h"
 #include "libvirt/alias_checker.h"
 #include "unit/known_issues/known_issue.h"
 
@@ -113,6 +114,20 @@ TEST_F(DiskRecordTest, PendingDefinitionDoesNotCoverACopyToAnotherDirectory) {
   EXPECT_THAT(get_refusal(previous), testing::HasSubstr("last wrote " + directory_ + "/b/db.img"));
 }
 
+TEST_F(DiskRecordTest, HotPlugKeepsTheRecordOfATemplate) {
+  const std::string clone =
+      make_xml({"overlay"}, "<backingStore>" + create_source("base") + "</backingStore>");
+  const auto is_template = [&] {
+    return read_image_owner(directory_ + "/base").value_or(ImageOwner()).is_backing;
+  };
+  ASSERT_TRUE(write_disk_records(clone, clone, "web", kOriginalEpoch));
+  const std::string xml = make_xml({"a", "base"});
+  ASSERT_TRUE(write_disk_records(xml, make_xml({"a"}), "db", kOriginalEpoch));
+  EXPECT_TRUE(is_template());
+  ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch.get_next()));
+  EXPECT_FALSE(is_template());
+}
+
 TEST_F(DiskRecordTest, OwnerRecordRevealsTheAliasOfAPathThatHangs) {
   const std::string xml = make_xml({"a"});
   ASSERT_TRUE(write_disk_records(xml, xml, "web", kOriginalEpoch));
@@ -203,6 +218,12 @@ TEST_F(DiskRecordKnownIssueTest, RestoredCloneStartsOnATemplateThatIsNewerThanIt
   std::filesystem::last_write_time(directory_ + "/template",
                                    std::filesystem::last_write_time(directory_ + "/overlay") + 10s);
   CHECK_KNOWN_ISSUE(get_refusal(xml).empty(), "such a template cannot be told from a commit");
+}
+
+TEST_F(DiskRecordKnownIssueTest, RestoredVmStartsWithoutADiskThatWasRemovedWhileItWasDisabled) {
+  const std::string xml = make_xml({"a", "b"});
+  ASSERT_TRUE(write_disk_records(xml, xml, "db", kOriginalEpoch));
+  CHECK_KNOWN_ISSUE(get_refusal(make_xml({"a"})).empty(), "that edit equals a missed hot-plug");
 }
 
 }  // namespace

@@ -14,9 +14,9 @@ TEST_F(TemplateCheckKnownIssueTest, RefusesToWriteATemplateWithoutAnOwnerRecord)
   const std::string base = create_image("template");
   const std::vector<ActiveDisk> clones{{"clone", {create_image("overlay", base)}}};
   ASSERT_TRUE(write_image_owner(base, {"clone", Epoch(1), true}));
-  ASSERT_FALSE(check_template_writes(make_xml(base), clones, directory_));
+  ASSERT_FALSE(check_template_writes({{base}}, clones, directory_));
   std::filesystem::remove(get_owner_record_path(base));
-  CHECK_KNOWN_ISSUE(!check_template_writes(make_xml(base), clones, directory_),
+  CHECK_KNOWN_ISSUE(!check_template_writes({{base}}, clones, directory_),
                     "a clone without <backingStore> has no claim on such a template");
 }
 
