@@ -63,7 +63,7 @@ void record_inactive_vm(const ClusterState& state, const Vm& vm, cluster_pb::Bac
 cluster_pb::LocalDisk select_local_disk(const ClusterState& state, const Vm& vm) {
   const HostId host = vm.host.is_set() ? vm.host : vm.previous_host;
   return !state.has_feature_version(2) && host.is_set()
-             ? make_local_disk_pin(state, vm, state.find_host(host))
+             ? infer_local_disk_pin(state, vm)
              : find_local_disk(state, vm).value_or(cluster_pb::LocalDisk());
 }
 

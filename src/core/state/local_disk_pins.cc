@@ -1,5 +1,7 @@
 #include "core/state/local_disk_pins.h"
 
+#include <ranges>
+
 #include "core/state/rules/eligibility.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/host_offers.h"
@@ -9,6 +11,25 @@ namespace {
 
 bool is_reported_as_local(const cluster_pb::LocalDisk& disk) {
   return !disk.directory().empty() && !disk.is_presumed();
+}
+
+HostId get_latest_host(const Vm& vm) { return vm.host.is_set() ? vm.host : vm.previous_host; }
+
+// A start can have failed because its host lacks the disk. Returns an unset id if the VM's history
+// has such a start, and no longer its last run.
+HostId find_last_running_host(const Vm& vm) {
+  bool has_start = false;
+  bool has_ended_start = false;
+  for (const VmTransition& transition : std::views::reverse(vm.history)) {
+    if (transition.state == VmState::kRunning) {
+      return has_start ? transition.host : get_latest_host(vm);
+    }
+    if (transition.state == VmState::kStarting) {
+      has_start = true;
+      has_ended_start |= !vm.host.is_set() || transition.epoch != vm.epoch;
+    }
+  }
+  return has_ended_start ? HostId() : get_latest_host(vm);
 }
 
 }  // namespace
@@ -75,13 +96,21 @@ cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& v
   return disk;
 }
 
+cluster_pb::LocalDisk infer_local_disk_pin(const ClusterState& state, const Vm& vm) {
+  // A directory that is reported as local keeps each start on its machine, also without a pin.
+  const cluster_pb::LocalDisk disk =
+      make_local_disk_pin(state, vm, state.find_host(get_latest_host(vm)));
+  return is_reported_as_local(disk)
+             ? disk
+             : make_local_disk_pin(state, vm, state.find_host(find_last_running_host(vm)));
+}
+
 std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, const Vm& vm) {
   if (uses_pinned_directory(state, vm)) {
     return *vm.local_disk;
   }
   // Nothing is presumed here, because the VM may never have run on that host.
-  cluster_pb::LocalDisk disk = make_local_disk_pin(
-      state, vm, state.find_host(vm.host.is_set() ? vm.host : vm.previous_host));
+  cluster_pb::LocalDisk disk = make_local_disk_pin(state, vm, state.find_host(get_latest_host(vm)));
   return is_reported_as_local(disk) ? std::optional(std::move(disk)) : std::nullopt;
 }
 
@@ -93,8 +122,13 @@ void pin_local_disk(const ClusterState& state, Vm& vm) {
   // Only the pinned host can refute a presumption: another one may mount its local directory.
   const bool is_refuted =
       vm.local_disk->is_presumed() && HostId(vm.local_disk->host_id()) == vm.host;
-  if (is_reported_as_local(disk) || is_refuted ||
-      (disk.is_presumed() && !uses_pinned_directory(state, vm))) {
+  // An earlier host's presumption must not hide a disk that the VM has got on this one.
+  const bool is_superseded = vm.local_disk->is_presumed() && disk.is_presumed() &&
+                             disk.directory() != vm.local_disk->directory();
+  const bool is_obsolete = !uses_pinned_directory(state, vm) &&
+                           (disk.is_presumed() || (!vm.local_disk->directory().empty() &&
+                                                   HostId(vm.local_disk->host_id()) != vm.host));
+  if (is_reported_as_local(disk) || is_refuted || is_superseded || is_obsolete) {
     vm.local_disk.get_mutable() = std::move(disk);
   }
 }
@@ -122,9 +156,8 @@ void pin_all_local_disks(Transaction& transaction) {
   const ClusterState& state = transaction.get_state();
   std::vector<std::pair<VmId, cluster_pb::LocalDisk>> pins;
   for (const Vm& vm : state.get_vms()) {
-    if (const HostId host = vm.host.is_set() ? vm.host : vm.previous_host;
-        host.is_set() && !uses_pinned_directory(state, vm)) {
-      pins.emplace_back(vm.id, make_local_disk_pin(state, vm, state.find_host(host)));
+    if (get_latest_host(vm).is_set() && !uses_pinned_directory(state, vm)) {
+      pins.emplace_back(vm.id, infer_local_disk_pin(state, vm));
     }
   }
   for (auto& [id, disk] : pins) {
@@ -132,6 +165,11 @@ void pin_all_local_disks(Transaction& transaction) {
       transaction.get_data().vms.get_mutable(id.get_value()).local_disk.get_mutable() =
           std::move(disk);
     }
+  }
+  std::vector<HostId> hosts;
+  std::ranges::transform(state.get_hosts(), std::back_inserter(hosts), &Host::id);
+  for (const HostId host : hosts) {
+    release_unsafe_reservations(transaction, host);
   }
 }
 

@@ -103,6 +103,12 @@ TEST_P(ChangedLocalDiskTest, EditThatNamesSharedStorageEndsThePin) {
   EXPECT_TRUE(can_fail_over());
 }
 
+TEST_P(ChangedLocalDiskTest, RunOnSharedStorageOfAnotherHostEndsThePinForGood) {
+  replace_xml(make_xml("file='/nfs/db'"));
+  ASSERT_TRUE(can_fail_over());
+  EXPECT_EQ(get_vm("db").local_disk->directory(), "");
+}
+
 TEST_P(ChangedLocalDiskTest, KnownIssueOverlayWithoutBackingStoreKeepsThePin) {
   take_snapshot();
   replace_xml(make_xml("file='/nfs/overlay'"));

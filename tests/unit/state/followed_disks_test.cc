@@ -161,5 +161,19 @@ TEST_F(FollowedDisksKnownIssueTest, CorrectionOfADisabledVmOutdatesOtherInventor
                     "an edit of a disabled VM's disks does not raise their revision");
 }
 
+TEST_F(FollowedDisksKnownIssueTest, ExportFromBeforeASecondAdditionIsRefused) {
+  execute(make_report(make_xml("/copy")));
+  std::string exported_xml = get_vm("db").spec->libvirt_xml();
+  std::ranges::replace(exported_xml, '"', '\'');
+  std::ranges::replace(exported_xml, '\n', ' ');
+  execute("remove_vm { vm: 'db' }");
+  settle();
+  execute(make_inventory("db", make_xml("/copy")));
+  settle();
+  execute(make_report(make_xml("/second-copy")));
+  CHECK_KNOWN_ISSUE(!submit(make_inventory("db", exported_xml)).status,
+                    "the revision of a VM that is added again starts at 0");
+}
+
 }  // namespace
 }  // namespace qfence

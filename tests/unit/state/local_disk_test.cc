@@ -249,6 +249,62 @@ TEST_F(UnprobedDirectoryTest, UpgradePinsAStoppedVmToItsLastHost) {
   EXPECT_FALSE(may_boot_other_copy(state, *state.find_vm("db"), *state.find_host("r2-h1")));
 }
 
+TEST_F(UnprobedDirectoryTest, UpgradePinsAVmToNoHostOnWhichItsStartHasFailed) {
+  const auto list_eligible_hosts = [&] {
+    StateData data = get_state().get_data();
+    data.metadata.get_mutable().feature_version = 1;
+    data.vms.get_mutable(get_vm("db").id.get_value()).local_disk = {};
+    // Below feature version 2, a reservation needs no shared directory.
+    data.hosts.get_mutable(get_host("r1-h1").id.get_value()).offers = {};
+    ClusterState state(std::move(data));
+    cluster_pb::Entry entry;
+    *entry.add_commands() = parse_command("raise_feature_version { version: 2 }");
+    EXPECT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
+    EXPECT_FALSE(state.find_vm("db")->target_host.is_set());
+    std::vector<std::string> names;
+    for (const Host& host : state.get_hosts()) {
+      if (!may_boot_other_copy(state, *state.find_vm("db"), host)) {
+        names.push_back(host.get_name());
+      }
+    }
+    return names;
+  };
+  const auto fail_start = [&] {
+    submit("enable_vm { vm: 'db' }");
+    for (int round = 0; round < 3 && !get_vm("db").host.is_set(); ++round) {
+      advance_time(60'000);
+      run_planner();
+    }
+    ASSERT_TRUE(
+        report_instance("r1-h1", "db", InstancePhase::kStopped, StopCause::kStartFailed).status);
+  };
+  // Only this offer lets the current release try another host, as 0.5.0 always does.
+  report_offer(*this, "r1-h1", "shared directory /images");
+  fence_host("r2-h1");
+  run_planner();
+  ASSERT_EQ(get_vm("db").target_host, get_host("r1-h1").id);
+  EXPECT_THAT(list_eligible_hosts(), testing::ElementsAre("r2-h1"));
+  fail_start();
+  EXPECT_THAT(list_eligible_hosts(), testing::ElementsAre("r2-h1"));
+  for (std::size_t count = 0; count < kVmHistoryCapacity; ++count) {
+    fail_start();
+  }
+  EXPECT_THAT(list_eligible_hosts(), testing::IsEmpty());
+}
+
+TEST_F(UnprobedDirectoryTest, HotPluggedVolumeReplacesThePresumptionOfAnEarlierHost) {
+  ASSERT_TRUE(recovers_with_offer(*this, "shared directory /images"));
+  const Vm& vm = get_vm("db");
+  execute(fmt::format(
+      R"(report_guest {{ host: {} vm: {} epoch: {} devices: "<domain><devices><disk type='file'>"
+         "<source file='/images/db/root'/></disk><disk type='volume'>"
+         "<source pool='default' volume='db'/><target dev='vdb'/></disk></devices></domain>" }})",
+      vm.host, vm.id, vm.epoch));
+  ASSERT_THAT(get_vm("db").spec->libvirt_xml(), HasSubstr("vdb"));
+  EXPECT_TRUE(may_boot_other_copy(get_state(), get_vm("db"), get_host("r2-h1")));
+  EXPECT_FALSE(may_boot_other_copy(get_state(), get_vm("db"), get_host(locate_vm("db"))));
+}
+
 TEST_F(UnprobedDirectoryTest, HotPluggedVolumePinsTheVm) {
   start_vm("web", "r2-h1", 1024, "libvirt_xml: '<domain><devices/></domain>'");
   cluster_pb::Command command;
