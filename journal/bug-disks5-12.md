@@ -6,4 +6,4 @@
 
 **Attempt.** The first fix of [guests4-1](bug-guests4-1.md) refreshed there too. A refresh that fails on one damaged file stops the pool, and the retries did that on every host ([disks5-7](bug-disks5-7.md)), so it was removed.
 
-**Open.** `virsh pool-refresh` on the target avoids it. It has no test in the repository, because the lab's libvirtd refuses to migrate a file on a local file system.
+**Open.** `virsh pool-refresh` on the target avoids it. `test_vm_migrates_to_a_host_that_has_not_listed_its_volume` is expected to fail.

@@ -11,3 +11,5 @@
 **Remaining.** Each VM with an unlisted volume can still stop a damaged pool on one host.
 
 **Test.** `test_failed_refresh_stops_the_pool_on_one_host_only` failed before.
+
+**Still open,** and expected to fail: `test_failed_refresh_stops_no_pool`.

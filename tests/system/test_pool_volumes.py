@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issue import check_promise, mark_known_issue
 from libvirt_guests import add_vm, create_file_guest, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
@@ -56,13 +57,18 @@ def test_vm_on_a_new_volume_fails_over_and_keeps_its_disk_from_another_vm(lab):
     wait_for_write(path)
 
 
-def test_failed_refresh_stops_the_pool_on_one_host_only(lab):
+def start_beside_damaged_image(lab):
+    """Returns the VM db, once its start on an unlisted volume has ended."""
     xml, _, path = create_volume_guest(lab, "db")
     damaged_path = path.with_name("download.qcow2")
     subprocess.run(["qemu-img", "create", "-qfqcow2", damaged_path, "8M"], check=True)
     os.truncate(damaged_path, 80)
     add_vm(lab, "db", xml)
-    vm = wait_until(lambda: (vm := lab.get_vms()["db"])["state"] in ("running", "error") and vm)
+    return wait_until(lambda: (vm := lab.get_vms()["db"])["state"] in ("running", "error") and vm)
+
+
+def test_failed_refresh_stops_the_pool_on_one_host_only(lab):
+    vm = start_beside_damaged_image(lab)
     assert vm["state"] == "error" and "virsh pool-start vms" in vm["reason"]
     assert sum(not run_virsh(lab, host, "pool-list --name") for host in lab.hosts) == 1
 
@@ -76,3 +82,23 @@ def test_hook_compares_volumes_with_paths(lab):
     assert "VM db, so it would be" in run_hook(lab, "r2-h1", "copy", file_copy_xml).stderr
     assert "VM web, so it would be" in run_hook(lab, "r2-h1", "copy", volume_copy_xml).stderr
     assert run_hook(lab, "r2-h1", "other", create_volume_guest(lab, "other")[0]).returncode == 0
+
+
+@mark_known_issue("a live migration to a host that has not listed the VM's volume fails")
+def test_vm_migrates_to_a_host_that_has_not_listed_its_volume(lab):
+    # libvirt migrates a disk on a local file system only if it is read-only.
+    xml = create_volume_guest(lab, "db")[0].replace("</disk>", "<readonly/></disk>")
+    add_vm(lab, "db", xml)
+    source = wait_for_state(lab, "db", "running")["host"]
+    target = next(host for host in lab.hosts if host != source)
+    # The request is refused until the target has reported its pool.
+    wait_until(lambda: lab.send_request("POST", "/v1/vms/db/migrate", {"to": target}).is_ok)
+    wait_until(lambda: lab.get_vms()["db"]["host"] == target
+               or "Storage volume not found" in str(lab.get_json("/v1/events")))
+    check_promise(wait_for_state(lab, "db", "running")["host"] == target)
+
+
+@mark_known_issue("the refresh for an unlisted volume stops a pool that has a damaged file")
+def test_failed_refresh_stops_no_pool(lab):
+    start_beside_damaged_image(lab)
+    check_promise(all(run_virsh(lab, host, "pool-list --name") for host in lab.hosts))
