@@ -1,9 +1,12 @@
 """Open bugs of the block service, of claims and of Ceph fences."""
 
+import json
 import re
 import select
+import signal
 import socket
 import socketserver
+import subprocess
 import threading
 from contextlib import contextmanager, suppress
 
@@ -14,11 +17,13 @@ import rbd
 from block_service import split_address
 from ceph_cluster import POOL, start_ceph_cluster
 from known_issue import check_promise, mark_known_issue, mark_slow, poll_condition
-from libvirt_guests import add_vm, run_virsh, wait_for_state
+from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
 from qfence_lab.live import wait_until
+from qfence_lab.processes import send_signal
 from test_block_service_shards import find_follower, set_storage_addresses
+from test_libvirt_storage import add_nvram
 from test_rbd_fencing import declare_datastore
 
 
@@ -141,3 +146,32 @@ def test_ceph_fence_covers_a_disk_that_is_attached_again(start_unchecked_lab, ce
     wait_until(lambda: lab.run_cli("host", "confirm-off", host).returncode == 0)
     wait_until(ceph.get_blocklist)
     check_promise(poll_condition(lambda: new_clients <= set(ceph.get_blocklist()), 2))
+
+
+@mark_slow
+@mark_known_issue("a snapshot breaks the lock of a guest that does not answer, and blocklists it")
+def test_rbd_snapshot_blocklists_no_stalled_guest(start_unchecked_lab, ceph):
+    lab = start_unchecked_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt"))
+    declare_datastore(lab, ceph)
+    start_protected_guest(lab, ceph.create_guest("db"))
+    wait_until(lambda: ceph.run_command("rbd", "lock", "ls", f"{POOL}/db"))
+    (client,), (pid,) = ceph.list_clients("db"), find_pids(lab, "db")
+    send_signal(pid, signal.SIGSTOP)  # To Ceph, this equals an outage of the storage network.
+    try:
+        with suppress(subprocess.SubprocessError):
+            ceph.run_command("rbd", "snap", "create", f"{POOL}/db@backup")
+    finally:
+        send_signal(pid, signal.SIGCONT)
+    check_promise(client not in ceph.get_blocklist())
+
+
+@mark_known_issue("QEMU's writes of UEFI variables stay in the page cache until the next flush")
+def test_uefi_variables_are_durable_once_they_are_written(start_guest_lab):
+    lab = start_guest_lab()
+    xml, path = create_file_guest(lab, "db")
+    add_vm(lab, "db", add_nvram(xml, path.parent), initial_hosts=["r1"])
+    host = wait_for_state(lab, "db", "running")["host"]
+    output = run_virsh(lab, host, "qemu-monitor-command", "db", "query-block")
+    (cache,) = (device["inserted"]["cache"] for device in json.loads("".join(output))["return"]
+                if device["inserted"]["file"].endswith("variables.fd"))
+    check_promise(cache["direct"] or not cache["writeback"])

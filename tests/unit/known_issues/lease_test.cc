@@ -24,6 +24,26 @@ TEST(LeaseKnownIssueTest, TwoShortServiceLinkLossesMoveNoVmIfTheDaemonIsDownBetw
                     "two losses of a service link count as one if no daemon saw its return");
 }
 
+TEST(LeaseKnownIssueTest, QueuedVmAvoidsAHostThatBootsWithoutItsServiceLink) {
+  RunningCluster cluster({.link_count = 2, .service_links = 0b01});
+  const HostId host = cluster.find_follower();
+  const auto place_vm = [&](const std::string& name) {
+    cluster_pb::Command command;
+    *command.mutable_apply_vms()->add_vms() = make_vm_spec(name, 128);
+    cluster.commit_change(cluster.find_leader(), command);
+    cluster.advance_time(10s);
+    return cluster.get_state().find_vm(name)->host;
+  };
+  cluster.get_host(host).cut_power();
+  cluster.advance_time(30s);
+  cluster.get_environment().network.add_fault({.hosts = make_host_set({host}), .links = 0b01});
+  cluster.get_host(host).start_processes();
+  cluster.advance_time(3s);
+  const HostId early_host = place_vm("early");
+  ASSERT_NE(place_vm("late"), host);
+  CHECK_KNOWN_ISSUE(early_host != host, "a queued VM starts on a host that still tests its links");
+}
+
 TEST(LeaseKnownIssueTest, HostThatCrashesInAToleratedBlackoutIsFencedAfterOneLease) {
   RunningCluster cluster({.pauses_on_lease_loss = true});
   const HostId host = cluster.find_follower();

@@ -125,5 +125,23 @@ TEST(RecoveryKnownIssueTest, MigrationSurvivesTheSourcesFailureAfterTheTransfer)
                     "the VM restarts, although the migration's target has its whole state");
 }
 
+TEST(RecoveryKnownIssueTest, MigrationToATargetThatIsCutOffRestartsNoVm) {
+  RunningCluster cluster;
+  const HostId host = cluster.find_follower(0);
+  const HostId target = cluster.find_follower(1);
+  const std::string name = RunningCluster::get_vm_name(host);
+  cluster.get_environment().vm_faults[name].hangs_transfer = true;
+  cluster.commit_change(
+      host, parse_command(fmt::format("migrate_vm {{ vm: '{}' to: 'h{}' }}", name, target)));
+  cluster.advance_time(2s);
+  cluster.get_host(target).get_daemon().pause_process(1min);
+  cluster.get_environment().vm_faults.erase(name);
+  cluster.advance_time(30s);
+  const Vm& vm = *cluster.get_state().find_vm(name);
+  ASSERT_EQ(vm.state, VmState::kRunning);
+  CHECK_KNOWN_ISSUE(vm.cause != VmCause::kHostFenced,
+                    "the transfer completes, and the target is then fenced with the VM");
+}
+
 }  // namespace
 }  // namespace qfence

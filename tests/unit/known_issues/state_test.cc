@@ -53,6 +53,22 @@ TEST_F(StateKnownIssueTest, VmThatNeverRanGetsItsDiskAfterTheRestoreOfABackupOf0
                     "each disk in a backup of 0.4.0 counts as used");
 }
 
+TEST_F(StateKnownIssueTest, PendingDiskIsCreatedAfterTheRestoreOfABackupOf050) {
+  const auto make_disk = [](const char* name) {
+    return fmt::format("<disk type='network'><source protocol='nbd' name='{}'/></disk>", name);
+  };
+  start_vm("db", "r1-h1", 1024, make_definition(make_disk("system")));
+  execute("apply_vms { vms { name: 'db' memory_mib: 1024 vcpus: 1 " +
+          make_definition(make_disk("system") + make_disk("data")) + " } }");
+  cluster_pb::Backup backup = decode_backup(encode_backup(get_state())).value();
+  const auto count_used_disks = [&] {
+    return restore_on_same_hosts(backup).value().find_vm("db")->opened_exports->size();
+  };
+  ASSERT_EQ(count_used_disks(), 1U);
+  backup.clear_opened_exports();
+  CHECK_KNOWN_ISSUE(count_used_disks() == 1, "a pending disk in a backup of 0.5.0 counts as used");
+}
+
 TEST_F(StateKnownIssueTest, VmThatNeverRanHasNoPinAfterTheRestoreOfABackupOf050) {
   execute("apply_vms { vms { name: 'db' memory_mib: 1 vcpus: 1 enabled: false " +
           make_definition("<disk><source file='/images/db'/></disk>") + " } }");

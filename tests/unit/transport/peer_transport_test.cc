@@ -8,6 +8,7 @@
 #include "base/os/clock.h"
 #include "base/os/sockets.h"
 #include "security/tokens.h"
+#include "unit/known_issues/known_issue.h"
 #include "unit/security/test_keys.h"
 
 namespace qfence {
@@ -125,6 +126,17 @@ TEST_F(PeerTransportTest, SendsAMediumMessageToAResponsivePeerBeforeTheHandshake
   send_message(kFirstHost, kSecondHost, std::string(8000, 'x'));
   poll_endpoint(kFirstHost, endpoints.at(kFirstHost));
   EXPECT_EQ(endpoints.at(kSecondHost).transport->take_messages().size(), 1U);
+}
+
+TEST_F(PeerTransportTest, SendsALargeMessageToAResponsivePeerWithoutAStream) {
+  restart_host(keys.make_keyring(kFirstHost), true);
+  restart_host(keys.make_keyring(kSecondHost), true);
+  send_message(kSecondHost, kFirstHost, "vote");
+  poll_endpoint(kSecondHost, endpoints.at(kSecondHost));
+  send_message(kFirstHost, kSecondHost, std::string(100'000, 'x'));
+  poll_endpoint(kFirstHost, endpoints.at(kFirstHost));
+  CHECK_KNOWN_ISSUE(!endpoints.at(kSecondHost).transport->take_messages().empty(),
+                    "a message of over 64 KiB, such as a very large plan, waits for TCP");
 }
 
 TEST_F(PeerTransportTest, ReconnectsToARestartedPeer) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "unit/known_issues/known_issue.h"
+
 namespace qfence {
 namespace {
 
@@ -315,6 +317,23 @@ TEST_F(WatchdogCoreTest, GuestThatNeitherDrainsNorPassesFilterIsKilledInTime) {
   EXPECT_GT(output.block_time, now);
   report_phase(InstancePhase::kStopped, 5);
   EXPECT_FALSE(output.reset_time);
+}
+
+TEST_F(WatchdogCoreTest, SlowGuestOutsideTheFilterSurvivesAStall) {
+  launch.is_guest = true;
+  core.handle_filter_state(true);
+  begin_freeze();
+  CHECK_KNOWN_ISSUE(std::ranges::count(advance_time(900ms), kKill) == 0,
+                    "a guest outside the storage filter is killed if it drains slowly");
+}
+
+TEST_F(WatchdogCoreTest, SlowSealOfTheFilterResetsNoHost) {
+  launch.is_guest = true;
+  begin_freeze();
+  core.handle_freeze_progress(kVm, Epoch(5), {.path = StoragePath::kProcessTcp});
+  ASSERT_THAT(advance_time(*core.get_next_wakeup() - now), ElementsAre(kBlock));
+  CHECK_KNOWN_ISSUE(!output.reset_time || *output.reset_time > now + 2s,
+                    "with a short lease, a host that needs 2 s to seal its filter is reset");
 }
 
 TEST_F(WatchdogCoreTest, PathThatKilledGuestReportsLateDoesNotStopTheTimer) {
