@@ -78,6 +78,7 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
       raft_.get_last_index().get_value() - raft_.get_commit_index().get_value();
   const bool is_retry = find_earlier_outcome(log.get_state().get_data(), entry).has_value();
   bool is_bulk = false;
+  bool may_await_health = false;
   Status status;
   if (uncommitted_count >= kMaxUncommittedEntryCount) {
     status = make_error(ErrorCode::kOverloaded,
@@ -107,9 +108,7 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
       status = verdict->and_then(
           [&] { return prepare_request(log.get_state(), health, *entry.mutable_commands(0)); });
     }
-    if (!status && times.cluster_time_ms < request.arrival_cluster_time_ms + kHealthWaitMs) {
-      return false;
-    }
+    may_await_health = true;
   } else if (!is_retry) {
     // Not for a retry, which must get its first outcome and not a refusal.
     const auto verdict =
@@ -125,6 +124,10 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
   }
   if (status) {
     status = log.append_request(entry, times);
+  }
+  if (!status && may_await_health &&
+      times.cluster_time_ms < request.arrival_cluster_time_ms + kHealthWaitMs) {
+    return false;
   }
   if (is_bulk) {
     stall_notice_.cover_appended_entries(times.now);

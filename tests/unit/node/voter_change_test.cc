@@ -95,6 +95,19 @@ TEST_P(VoterChangeTest, BareMajorityRemovesAFailedHostAtOnce) {
   EXPECT_LT(cluster->get_time() - start_time, 500ms);
 }
 
+TEST_P(VoterChangeTest, NewLeaderAwaitsASlowFollowerBeforeItRefusesARemoval) {
+  start_cluster(4);
+  const HostId removed_host = leader;
+  retire_host(removed_host);
+  ASSERT_EQ(cluster->find_leader(), removed_host);
+  cluster->get_environment().network.add_fault(
+      {.hosts = make_host_set({cluster->find_follower(2)}), .loss_percent = 0, .delay = 100ms});
+  cluster->advance_time(3s);
+  leader = cluster->find_follower(0);  // The removed host never learns the outcome.
+  const Status status = submit_for_host("remove_host", removed_host);
+  EXPECT_TRUE(status) << status.error().message;
+}
+
 TEST_P(VoterChangeTest, ChangeIsRefusedIfAFollowerHasJustMissedAnEntry) {
   start_cluster(4);
   const HostId follower = cluster->find_follower(0);
