@@ -20,6 +20,8 @@ class ClaimGuard {
   using StateSource = std::function<std::shared_ptr<const ClusterState>()>;
 
   void handle_storage_reply(const storage_pb::Reply& reply);
+  // Makes the first probe due at `now`. Has no effect after that probe.
+  void expedite_first_probe(MonotonicTime now) { probe_time_ = state_ ? probe_time_ : now; }
   HostAgentOutput take_output(const StateSource& read_state, HostId self,
                               const WatchdogStatus& watchdog, MonotonicTime now);
   MonotonicTime get_next_wakeup() const { return probe_time_; }

@@ -271,6 +271,10 @@ void Node::guard_frozen_guests(MonotonicTime now, NodeOutput& output) {
 void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   if (!can_run_agent()) {
     if (!has_run_agent_) {
+      // No daemon may have probed since the freeze, and the first renewal thaws the guests.
+      if (agent_.get_watchdog_status().phase == WatchdogPhase::kFrozen) {
+        claim_guard_.expedite_first_probe(now);
+      }
       HostAgentOutput guard_output =
           claim_guard_.take_output([this] { return compute_uncommitted_state().state; },
                                    options_.self, agent_.get_watchdog_status(), now);
