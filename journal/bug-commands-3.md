@@ -4,7 +4,7 @@
 
 **Cause.** The wait covered every misplaced VM of the cluster, the host or the selection, whichever rule it violated.
 
-**Fix.** It covers the VMs that the response names, and a misplaced VM only if the change concerns a mandatory rule of that VM: the rule itself, its tag, its label or a rack. Each poll also reads the rules. A misplaced VM has `violated_rules`, so one that is stuck already does not fail the wait for a rule that it obeys. An affinity rule counts only if the VM violates an affinity rule, or one that it inherits from its group.
+**Fix.** It covers the VMs that the response names, and a misplaced VM only if the change concerns a mandatory rule of that VM: the rule itself, its tag, its label or a rack. Each poll also reads the rules. A misplaced VM has `violated_rules`, so one that is stuck already does not fail the wait for a rule that it obeys. An affinity rule counts only if the VM violates an affinity rule, or one that it inherits from its group, or [runs apart from another member](bug-core7-2.md).
 
 **What remains.** Hosts of 0.5.0 lack that field, so through them every rule of the VM counts.
 

@@ -5,7 +5,7 @@
 
 **Cause.** The command retires the host first, and the leader checks the voters only at the removal.
 
-**Fix.** Before the retirement, and in a dry run, the CLI refuses if the other hosts that are not silent are no majority. If the removal is refused for another reason, such as a failing disk,
+**Fix.** Before the retirement, and in a dry run, the CLI refuses if the other hosts that are neither silent nor [shutting down](bug-core7-1.md) are no majority. If the removal is refused for another reason, such as a failing disk,
 the error says that the host stays fenced, and names `host undrain`.
 
 **Cost.** The check uses the answering host's view, so a host that cannot reach the others refuses too. The dry run does not check the disks.

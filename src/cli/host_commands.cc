@@ -124,17 +124,18 @@ Status check_remaining_voters(Invocation& invocation) {
   QFENCE_RETURN_IF_ERROR(response);
   const std::string name = invocation.get_string("NAME");
   const std::size_t voter_count = response->at("hosts").size();
-  std::vector<std::string> silent_names;
+  std::vector<std::string> absent_names;
   for (const Json& host : response->at("hosts")) {
-    if (host.at("silent") && host.at("name") != name) {
-      silent_names.push_back(host.at("name"));
+    if ((host.at("silent") || host.at("leaving")) && host.at("name") != name) {
+      absent_names.push_back(host.at("name"));
     }
   }
-  if (voter_count > 2 && 2 * (silent_names.size() + 1) >= voter_count) {
-    return make_error(ErrorCode::kConflict,
-                      "cannot remove host {}: a majority of the {} voters must remain to store the "
-                      "removal, but these are silent: {}; start or remove them first",
-                      name, voter_count, format_names(silent_names));
+  if (voter_count > 2 && 2 * (absent_names.size() + 1) >= voter_count) {
+    return make_error(
+        ErrorCode::kConflict,
+        "cannot remove host {}: a majority of the {} voters must remain to store the "
+        "removal, but these are silent or shutting down: {}; start or remove them first",
+        name, voter_count, format_names(absent_names));
   }
   return {};
 }

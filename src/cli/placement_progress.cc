@@ -60,6 +60,14 @@ bool can_displace_vm(const StoredRule& stored, const Json& vm) {
          (rule.kind() == Rule::REQUIRED_LOCATION && (!is_on_listed_host || !rule.labels().empty()));
 }
 
+// A VM's violated_rules omits an affinity rule if the members on other hosts are misplaced too.
+bool has_member_on_other_host(const StoredRule& rule, const Json& vm, const Json& vms) {
+  return std::ranges::any_of(vms, [&](const Json& other) {
+    return !other.at("host").is_null() && other.at("host") != vm.at("host") &&
+           is_rule_member(rule, other);
+  });
+}
+
 class PlacementProbe {
  public:
   PlacementProbe(const Json& response, RulePredicate is_affected, std::set<std::string> rule_names)
@@ -84,7 +92,7 @@ class PlacementProbe {
       const std::string name = vm.at("name");
       const bool is_misplaced = vm.contains("misplaced");
       if ((is_misplaced || (includes_transitions_ && is_in_transition(vm))) &&
-          !vm_names_.contains(name) && is_displaced_by_change(vm, *rules)) {
+          !vm_names_.contains(name) && is_displaced_by_change(vm, list->at("vms"), *rules)) {
         vm_names_.try_emplace(name);
       }
       if (is_misplaced && vm_names_.contains(name)) {
@@ -142,7 +150,8 @@ class PlacementProbe {
     return {};
   }
 
-  bool is_displaced_by_change(const Json& vm, const std::vector<StoredRule>& rules) const {
+  bool is_displaced_by_change(const Json& vm, const Json& vms,
+                              const std::vector<StoredRule>& rules) const {
     // Releases up to 0.5.0 name none, and a VM that has begun to move may violate none.
     const auto violated_rules = vm.value("violated_rules", std::set<std::string>());
     // The members of an affinity group inherit each other's rules.
@@ -152,11 +161,14 @@ class PlacementProbe {
     });
     return std::ranges::any_of(rules, [&](const StoredRule& rule) {
       const std::string& name = rule.definition.name();
-      const bool may_be_violated =
-          violated_rules.empty() || violated_rules.contains(name) ||
-          (violates_group_rule && rule.definition.kind() == Rule::AFFINITY);
-      return may_be_violated && can_displace_vm(rule, vm) &&
-             (rule_names_.contains(name) || (is_affected_ && is_affected_(vm, rule.definition)));
+      const auto may_be_violated = [&] {
+        return violated_rules.empty() || violated_rules.contains(name) ||
+               (rule.definition.kind() == Rule::AFFINITY &&
+                (violates_group_rule || has_member_on_other_host(rule, vm, vms)));
+      };
+      return can_displace_vm(rule, vm) &&
+             (rule_names_.contains(name) || (is_affected_ && is_affected_(vm, rule.definition))) &&
+             may_be_violated();
     });
   }
 

@@ -205,15 +205,18 @@ def test_wait_for_a_rule_ignores_a_vm_that_only_another_rule_displaces(start_lab
                    "--wait --wait-timeout-s 5")
 
 
-@pytest.mark.parametrize("violated_rule, status", [("pin", 0), ("inherited", 4), ("together", 4)])
+@pytest.mark.parametrize("violated_rule, peer_host, status", [
+    ("pin", None, 0), ("pin", "h1", 0), ("pin", "h3", 4), ("inherited", "h1", 4),
+    ("together", "h3", 4)])
 def test_wait_for_an_affinity_rule_ignores_a_vm_that_its_own_rule_displaces(
-        tmp_path, violated_rule, status):
+        tmp_path, violated_rule, peer_host, status):
     rules = [PIN_RULE, PIN_RULE | {"name": "inherited", "vms": ["web"]},
              {"name": "together", "kind": "affinity", "vms": ["db", "web"]}]
     vm = make_vm("db", "running", misplaced=True, violated_rules=[violated_rule])
+    peer = make_vm("web", "running" if peer_host else "stopped", host=peer_host)
     line = "rule add affinity together --vms db web --wait --wait-timeout-s 0"
     result = run_with_replies(tmp_path, line.split(), POST=[STORED],
-                              GET=[{"vms": [vm], "rules": rules}])
+                              GET=[{"vms": [vm, peer], "rules": rules}])
     assert result.returncode == status, result.stderr
 
 
@@ -268,20 +271,21 @@ def test_repeated_drain_finds_the_last_run_in_the_events(tmp_path, hosts, is_sta
     assert repeat_drain_after_failed_starts(tmp_path, events, is_stale) == status
 
 
-def make_hosts(host_count, silent_names):
-    hosts = [{"name": f"h{number}", "state": "online", "silent": f"h{number}" in silent_names}
-             for number in range(1, host_count + 1)]
+def make_hosts(host_count, flag, flagged_names):
+    hosts = [{"name": f"h{number}", "state": "online", "silent": False, "leaving": False,
+              flag: f"h{number}" in flagged_names} for number in range(1, host_count + 1)]
     return {"hosts": hosts, "host": hosts[0]}
 
 
-@pytest.mark.parametrize("host_count, silent_names, status", [
+@pytest.mark.parametrize("flag", ["silent", "leaving"])
+@pytest.mark.parametrize("host_count, flagged_names, status", [
     (2, [], 0), (3, [], 0), (3, ["h1"], 0), (3, ["h2"], 1), (4, ["h1"], 0), (4, ["h2"], 1),
     (5, ["h1", "h2"], 0), (5, ["h2", "h3"], 1)])
-def test_removal_retires_no_needed_voter(tmp_path, host_count, silent_names, status):
+def test_removal_retires_no_needed_voter(tmp_path, flag, host_count, flagged_names, status):
     result = run_with_replies(tmp_path, "host remove h1 --dry-run".split(), POST=[STORED],
-                              GET=[make_hosts(host_count, silent_names)])
+                              GET=[make_hosts(host_count, flag, flagged_names)])
     assert result.returncode == status, result.stderr
-    assert ("silent: h2" in result.stderr) == (status == 1)
+    assert (": h2" in result.stderr) == (status == 1)
 
 
 def test_undrain_warns_about_a_host_that_is_not_online(direct_cluster):
