@@ -9,4 +9,4 @@ or a cold start, the first host with a verdict would get every VM.
 
 **What remains.** The start of a queued VM, and a forced restart, do not wait. The handover moves such a VM again.
 
-**Test.** `ServiceLinkHandoverTest.HostThatBootsGetsMigrationsOnlyWithItsServiceLink` failed before.
+**Test.** `ServiceLinkHandoverTest.HostThatBootsGetsMigrationsOnlyWithItsServiceLink` failed before. `LeaseKnownIssueTest.QueuedVmAvoidsAHostThatBootsWithoutItsServiceLink` is expected to fail.

@@ -6,4 +6,5 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** None; it was not reproduced.
+**Test.** The reset was not reproduced. `WatchdogCoreTest.SlowSealOfTheFilterResetsNoHost` is expected to fail, and shows only the first suspected cause.
+Without a seal, only the reset stops the queued writes before the lease ends, so the remedy is a longer lease.

@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** None.
+**Test.** `WatchdogCoreTest.SlowGuestOutsideTheFilterSurvivesAStall` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** None.
+**Test.** `test_rbd_snapshot_blocklists_no_stalled_guest` is expected to fail. It stops QEMU instead of cutting the network.

@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** `RecoveryKnownIssueTest.MigrationSurvivesTheSourcesFailureAfterTheTransfer` is expected to fail. The target's case has none.
+**Test.** `RecoveryKnownIssueTest.MigrationSurvivesTheSourcesFailureAfterTheTransfer` and `MigrationToATargetThatIsCutOffRestartsNoVm` are expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** None; it was not reproduced.
+**Test.** The late recovery was not reproduced. `PeerTransportTest.SendsALargeMessageToAResponsivePeerWithoutAStream` is expected to fail, and shows the fallback's limit.

@@ -6,4 +6,5 @@
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** None; it was not reproduced.
+**Test.** None, because it was not reproduced. Six simulated clusters of 80 hosts, three with aggregated rounds, each had 20 elections 3 s apart under ten requests a second.
+No host applied nothing for longer than 2.3 s. The simulator has no TLS handshakes and no CPU contention.

@@ -4,6 +4,7 @@
 
 **Cause.** Events and incidents come from log entries, and a freeze that ends without a revocation has none.
 
-**Fix.** None was attempted; it is open. It needs a new report from each host after its thaw.
+**Fix.** None was attempted; it is open. It needs a new log entry from each host after its thaw, behind a feature version.
+An event of the answering host alone was rejected by reasoning: clients resume the events by revision on any host, so all hosts must have the same ones.
 
 **Test.** `tests/system/known_issues/test_known_issues_events.py` is expected to fail.
