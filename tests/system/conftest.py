@@ -26,6 +26,7 @@ from contextlib import ExitStack, contextmanager, suppress
 import pytest
 
 from direct_cluster import open_direct_cluster
+from known_issue import ViolationError
 from qfence_lab.console import Console
 from qfence_lab.libvirt_service import CRASH_MESSAGE
 from qfence_lab.limits import count_cores
@@ -39,18 +40,23 @@ LARGE_LAB_VM_COUNT = 200 * count_cores()
 CORES_PER_LARGE_LAB = 16
 
 
+def acquire_slot(slot, indexes):
+    for index in itertools.cycle(indexes):
+        with suppress(OSError):
+            return slot.bind(f"\0qfence-large-lab-{index}")
+        time.sleep(0.1)
+
+
 @contextmanager
-def reserve_machine(document):
+def reserve_machine(document, is_exclusive=False):
     """Limits the number of large labs among all test processes on this machine."""
     host_count, vm_count = (sum(table.get("count", 1) for table in document.get(key, []))
                             for key in ("hosts", "vms"))
-    with socket.socket(socket.AF_UNIX) as slot:
+    indexes = range(max(1, count_cores() // CORES_PER_LARGE_LAB))
+    with ExitStack() as stack:
         if host_count >= LARGE_LAB_HOST_COUNT or vm_count >= LARGE_LAB_VM_COUNT:
-            for index in itertools.cycle(range(max(1, count_cores() // CORES_PER_LARGE_LAB))):
-                with suppress(OSError):
-                    slot.bind(f"\0qfence-large-lab-{index}")
-                    break
-                time.sleep(0.1)
+            for candidates in [[index] for index in indexes] if is_exclusive else [indexes]:
+                acquire_slot(stack.enter_context(socket.socket(socket.AF_UNIX)), candidates)
         yield
 
 
@@ -58,8 +64,9 @@ def assert_verdicts(evidence, expected_violations=()):
     violations = {name: promise["violations"]
                   for name, promise in evidence.summary["promises"].items()
                   if promise["violations"]}
-    assert set(violations) == set(expected_violations), f"{evidence.directory}: {violations}"
-    assert not evidence.summary["unexpected_exits"]
+    assert not evidence.summary["unexpected_exits"], f"{evidence.directory}: {violations}"
+    if set(violations) != set(expected_violations):
+        raise ViolationError(evidence.directory, violations)
     # No failure, because libvirtd has also crashed in its own handling of block jobs.
     for path in evidence.directory.glob("work/cluster/hosts/*/libvirtd.log"):
         if CRASH_MESSAGE.encode() in path.read_bytes():
@@ -90,7 +97,7 @@ def run_lab(request, tmp_path_factory):
         document = document | top_level_keys
         path = create_directory() / "scenario.toml"
         path.write_text(format_toml(document))
-        with reserve_machine(document):
+        with reserve_machine(document, request.node.get_closest_marker("exclusive") is not None):
             evidence = run_scenario(load_scenario(path), path.parent, Console())
         Console().report_summary(evidence.summary)
         assert_verdicts(evidence, expected_violations)

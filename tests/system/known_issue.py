@@ -14,6 +14,14 @@ class KnownIssueError(Exception):
     pass
 
 
+class ViolationError(AssertionError):
+    """`violations` has the checker's messages by promise."""
+
+    def __init__(self, directory, violations):
+        super().__init__(f"{directory}: {violations}")
+        self.violations = violations
+
+
 mark_slow = pytest.mark.skipif(not os.environ.get("QFENCE_RUN_SLOW_TESTS"),
                                reason="takes over 15 s; set QFENCE_RUN_SLOW_TESTS=1, as in CI")
 

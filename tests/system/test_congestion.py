@@ -4,6 +4,8 @@ from collections import Counter
 
 import pytest
 
+from cpu_steal import expect_late_stops_under_cpu_steal
+from known_issue import mark_known_issue
 from qfence_lab.fleet import make_event, make_fleet, make_small_fleet
 from qfence_lab.limits import count_cores
 
@@ -70,6 +72,7 @@ def test_serves_requests_while_no_host_reaches_all_others(run_lab):
 
 
 @pytest.mark.large_lab
+@pytest.mark.exclusive
 def test_tolerates_mass_boot_and_request_flood(run_lab):
     document = make_fleet()
     vm_count = sum(group["count"] for group in document["vms"])
@@ -105,15 +108,30 @@ def test_fences_send_only_and_receive_only_hosts_after_one_lease(run_lab):
     assert_only_hosts_disturbed(evidence, ["r1-h1", "r2-h1"])
 
 
-@pytest.mark.large_lab
-def test_blackout_past_the_limit_fences_each_host_once(run_lab):
-    evidence = run_lab(make_fleet(on_lease_loss="kill"), duration_s=32,
-                       events=[make_event(1, "blackout", hosts=["all"], for_s=9)])
+def assert_each_host_fenced_once(evidence):
     for event in ("lease_lost", "fenced"):
         counts = Counter(row["host"] for row in evidence.get_host_events(event))
         assert {counts[host] for host in evidence.hosts} == {1}
     assert {len(instances) for instances in evidence.instances.values()} == {2}
     assert_all_vms_running(evidence)
+
+
+@pytest.mark.large_lab
+@pytest.mark.exclusive
+@mark_known_issue("ci-7: under CPU steal, 3,200 VMs do not exit within the stop budget of 1 s")
+def test_blackout_past_the_limit_fences_each_host_once(run_lab):
+    with expect_late_stops_under_cpu_steal():
+        evidence = run_lab(make_fleet(on_lease_loss="kill"), duration_s=32,
+                           events=[make_event(1, "blackout", hosts=["all"], for_s=9)])
+    assert_each_host_fenced_once(evidence)
+
+
+@pytest.mark.large_lab
+@pytest.mark.long
+def test_blackout_past_the_default_lease_fences_each_host_once(run_lab):
+    assert_each_host_fenced_once(run_lab(
+        make_fleet(on_lease_loss="kill", lease_ms=None), duration_s=69,
+        events=[make_event(1, "blackout", hosts=["all"], for_s=46)]))
 
 
 def test_aggregated_rounds_tolerate_blackout_and_loss_of_collectors(run_lab):
