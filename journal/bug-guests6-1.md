@@ -4,9 +4,9 @@
 
 **Cause.** A pin counted only while a top image was in its directory.
 
-**Fix.** It also counts while a `<backingStore>` is there, and the hosts keep probing that directory. Pinning every backing image was rejected: a shared clone of a template that each host has locally would no longer be recovered.
+**Fix.** It also counts while a `<backingStore>` there is a former top image, and the hosts keep probing that directory. Pinning every backing image was rejected: a shared clone of a template that each host has locally would no longer be recovered.
 
-**Cost.** After a shallow copy of a local overlay to shared storage, a template in the overlay's former directory keeps the pin.
+**Cost.** A pin records its VM's images ([disks7-1](bug-disks7-1.md)).
 
 **Test.** `OverlayOnSharedStorageKeepsThePin`, which failed before, and the tester's script.
 

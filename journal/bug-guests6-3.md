@@ -8,6 +8,7 @@
 
 **Cost.** A VM with a local volume and such a history must be removed and added again.
 
-**Test.** `UpgradePinsAVmToNoHostOnWhichItsStartHasFailed`, which failed before.
+**Test.** `UpgradePinsAVmToNoHostOnWhichItsStartHasFailed`, which failed before. The tester's script no longer loses writes, but its VM has that history and does not start, so it still fails.
+`KnownIssueVmReturnsToItsHostAfterManyFailedStartsInAnUpgrade` is expected to fail.
 
 **Remaining,** by reading: a backup of 0.5.0 has only the latest host, so nothing in it shows such a failure.

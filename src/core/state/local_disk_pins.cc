@@ -1,6 +1,7 @@
 #include "core/state/local_disk_pins.h"
 
 #include <ranges>
+#include <set>
 
 #include "core/state/rules/eligibility.h"
 #include "core/state/vm_lifecycle.h"
@@ -11,6 +12,22 @@ namespace {
 
 bool is_reported_as_local(const cluster_pb::LocalDisk& disk) {
   return !disk.directory().empty() && !disk.is_presumed();
+}
+
+bool was_written(const Vm& vm, const std::string& image) {
+  return std::ranges::count(vm.local_disk->written_images(), image) != 0;
+}
+
+void add_written_images(const ClusterState& state, const Vm& vm, cluster_pb::LocalDisk& disk) {
+  const DefinitionIndex& index = state.get_data().definition_index;
+  std::set<std::string> images;
+  std::ranges::copy(index.get_top_images(vm.id), std::inserter(images, images.end()));
+  for (const BackingOffer& backing : index.get_backing_offers(vm.id)) {
+    if (was_written(vm, backing.image)) {
+      images.insert(backing.image);
+    }
+  }
+  disk.mutable_written_images()->Assign(images.begin(), images.end());
 }
 
 HostId get_latest_host(const Vm& vm) { return vm.host.is_set() ? vm.host : vm.previous_host; }
@@ -57,7 +74,11 @@ bool may_be_local_directory(const Host& host, std::string_view offer) {
 
 bool has_pinned_backing_image(const ClusterState& state, const Vm& vm) {
   return !vm.local_disk->directory().empty() &&
-         state.get_data().definition_index.has_backing_offer(vm.id, vm.local_disk->directory());
+         std::ranges::any_of(state.get_data().definition_index.get_backing_offers(vm.id),
+                             [&](const BackingOffer& backing) {
+                               return backing.offer == vm.local_disk->directory() &&
+                                      was_written(vm, backing.image);
+                             });
 }
 
 std::vector<std::string> list_vm_offers(const ClusterState& state, const Vm& vm) {
@@ -88,6 +109,9 @@ cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& v
       disk.set_directory(offer);
       disk.set_is_presumed(!is_local);
     }
+  }
+  if (!disk.directory().empty()) {
+    add_written_images(state, vm, disk);
   }
   if (host != nullptr && !disk.directory().empty()) {
     disk.set_host_id(host->id.get_value());

@@ -9,8 +9,8 @@ namespace qfence {
 
 // Whether `offer` is a directory that `host` reports neither as shared nor as missing.
 bool may_be_local_directory(const Host& host, std::string_view offer);
-// Whether a backing image is in the VM's pinned directory, as after a snapshot. Any other backing
-// image may be a template of which each host has a copy.
+// Whether a backing image in the VM's pinned directory has been its top image, as before a
+// snapshot. Any other backing image may be a template of which each host has a copy.
 bool has_pinned_backing_image(const ClusterState& state, const Vm& vm);
 // The offers that the VM's definition requires, and the directory of such an image, ascending.
 std::vector<std::string> list_vm_offers(const ClusterState& state, const Vm& vm);

@@ -163,22 +163,23 @@ std::vector<std::string> list_required_offers(const std::string& xml) {
   return normalize_offers(std::move(offers));
 }
 
-std::vector<std::string> list_backing_offers(const std::string& xml) {
+std::vector<BackingOffer> list_backing_offers(const std::string& xml) {
   const pugi::xml_document document = parse_xml(xml);
-  std::vector<std::string> offers;
+  std::vector<BackingOffer> offers;
   for (const pugi::xml_node disk : list_disks(document)) {
     for (pugi::xml_node image = disk.child("backingStore"); image && is_writable(disk);
          image = image.child("backingStore")) {
+      const std::string identity = identify_source(image.child("source"));
       if (const std::string directory = describe_disk_directory(image); !directory.empty()) {
-        offers.push_back(make_directory_offer(directory));
+        offers.push_back({identity, make_directory_offer(directory)});
       }
       // A snapshot leaves startupPolicy with the top image.
       if (const std::string file = get_attribute(image.child("source"), "file"); !file.empty()) {
-        offers.push_back(make_directory_offer(std::string(kOptionalFilePrefix) + file));
+        offers.push_back({identity, make_directory_offer(std::string(kOptionalFilePrefix) + file)});
       }
     }
   }
-  return normalize_offers(std::move(offers));
+  return offers;
 }
 
 std::string escape_path(std::string_view path) {

@@ -226,5 +226,11 @@ TEST_F(DiskRecordKnownIssueTest, RestoredVmStartsWithoutADiskThatWasRemovedWhile
   CHECK_KNOWN_ISSUE(get_refusal(make_xml({"a"})).empty(), "that edit equals a missed hot-plug");
 }
 
+TEST_F(DiskRecordKnownIssueTest, NewVmOfARestoredClusterStartsOnTheReusedPathOfARemovedVm) {
+  ASSERT_TRUE(write_disk_records(make_xml({"a"}), make_xml({"a"}), "removed", kOriginalEpoch));
+  std::filesystem::remove(directory_ + "/a");
+  CHECK_KNOWN_ISSUE(get_refusal(make_xml({"a"})).empty(), "an owner record outlasts its image");
+}
+
 }  // namespace
 }  // namespace qfence

@@ -85,6 +85,14 @@ TEST_P(ChangedLocalDiskTest, SharedCloneOfALocalTemplateHasNoPin) {
   EXPECT_NE(locate_vm("clone"), "queued");
 }
 
+TEST_P(ChangedLocalDiskTest, TemporaryOverlayBesideATemplateLeavesNoPin) {
+  const std::string clone_xml = make_xml("file='/nfs/clone'", "file='/images/os'");
+  report_devices(clone_xml);
+  report_devices(make_xml("file='/images/overlay'", "file='/nfs/clone'"));
+  report_devices(clone_xml);
+  EXPECT_TRUE(can_fail_over());
+}
+
 TEST_P(ChangedLocalDiskTest, OtherNameOfARunningVmsDiskKeepsThePin) {
   replace_xml(make_xml("pool='other' volume='db'"));
   EXPECT_FALSE(can_fail_over());

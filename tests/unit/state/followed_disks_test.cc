@@ -23,6 +23,16 @@ class FollowedDisksTest : public ClusterFixture {
     return fmt::format(R"(report_guest {{ host: {} vm: {} epoch: {} devices: "{}" }})", vm.host,
                        vm.id, vm.epoch, xml);
   }
+  void fail_start(std::string_view reason) {
+    const Vm& vm = get_vm("db");
+    execute(fmt::format(
+        "report_instance {{ host: {} incarnation: {} vm: {} epoch: {} phase: {} stop_cause: {} "
+        "detail: 'unsafe: {}' }}",
+        vm.host, get_state().find_host(vm.host)->incarnation, vm.id, vm.epoch,
+        static_cast<int>(InstancePhase::kStopped), static_cast<int>(StopCause::kStartFailed),
+        reason));
+    ASSERT_EQ(get_vm("db").state, VmState::kError);
+  }
   void SetUp() override {
     execute(make_inventory("db", make_xml("/old")));
     settle();
@@ -41,16 +51,6 @@ TEST_F(FollowedDisksTest, CorrectionOfAnUncertainTopImageOutdatesOtherInventorie
   const auto add_revision = [](const std::string& xml, int revision) {
     return fmt::format("<domain><metadata><qfence-devices:followed revision='{}'/></metadata>{}",
                        revision, xml.substr(std::string_view("<domain>").size()));
-  };
-  const auto fail_start = [&](std::string_view reason) {
-    const Vm& vm = get_vm("db");
-    execute(fmt::format(
-        "report_instance {{ host: {} incarnation: {} vm: {} epoch: {} phase: {} stop_cause: {} "
-        "detail: 'unsafe: {}' }}",
-        vm.host, get_state().find_host(vm.host)->incarnation, vm.id, vm.epoch,
-        static_cast<int>(InstancePhase::kStopped), static_cast<int>(StopCause::kStartFailed),
-        reason));
-    ASSERT_EQ(get_vm("db").state, VmState::kError);
   };
   fail_start("VM web writes the same storage");
   execute(make_inventory("db", make_xml("/base")));
@@ -173,6 +173,13 @@ TEST_F(FollowedDisksKnownIssueTest, ExportFromBeforeASecondAdditionIsRefused) {
   execute(make_report(make_xml("/second-copy")));
   CHECK_KNOWN_ISSUE(!submit(make_inventory("db", exported_xml)).status,
                     "the revision of a VM that is added again starts at 0");
+}
+
+TEST_F(FollowedDisksKnownIssueTest, SecondCorrectionInTheOperatorsFileIsAccepted) {
+  fail_start("its top image is uncertain");
+  execute(make_inventory("db", make_xml("/misspelled")));
+  CHECK_KNOWN_ISSUE(submit(make_inventory("db", make_xml("/copy"))).status,
+                    "the first correction has outdated that file");
 }
 
 }  // namespace

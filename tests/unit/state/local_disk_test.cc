@@ -292,6 +292,23 @@ TEST_F(UnprobedDirectoryTest, UpgradePinsAVmToNoHostOnWhichItsStartHasFailed) {
   EXPECT_THAT(list_eligible_hosts(), testing::IsEmpty());
 }
 
+TEST_F(UnprobedDirectoryTest, KnownIssueVmReturnsToItsHostAfterManyFailedStartsInAnUpgrade) {
+  execute("disable_vm { vm: 'db' }");
+  settle();
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 1;
+  Vm& vm = data.vms.get_mutable(get_vm("db").id.get_value());
+  vm.local_disk = {};
+  vm.previous_host = get_host("r1-h1").id;
+  vm.history.assign(kVmHistoryCapacity, {.host = vm.previous_host, .state = VmState::kStarting});
+  ClusterState state(std::move(data));
+  cluster_pb::Entry entry;
+  *entry.add_commands() = parse_command("raise_feature_version { version: 2 }");
+  ASSERT_TRUE(state.apply(state.get_revision().get_next(), entry).status);
+  CHECK_KNOWN_ISSUE(!may_boot_other_copy(state, *state.find_vm("db"), *state.find_host("r2-h1")),
+                    "nothing records the host on which the VM last ran");
+}
+
 TEST_F(UnprobedDirectoryTest, HotPluggedVolumeReplacesThePresumptionOfAnEarlierHost) {
   ASSERT_TRUE(recovers_with_offer(*this, "shared directory /images"));
   const Vm& vm = get_vm("db");

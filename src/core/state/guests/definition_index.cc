@@ -1,10 +1,9 @@
 #include "core/state/guests/definition_index.h"
 
-#include <algorithm>
-
 #include "base/text.h"
 #include "core/state/guests/block_service_disks.h"
 #include "formats/domain_xml/host_offers.h"
+#include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
 
@@ -23,6 +22,9 @@ void DefinitionIndex::index_vm(const Vm& vm) {
                 list_pool_needs(vm.spec->libvirt_xml(), vm.spec->memory_mib())};
   definition.server_exports = list_server_exports(spec);
   definition.backing_offers = list_backing_offers(spec.libvirt_xml());
+  for (WritableDisk& disk : list_writable_disks(spec.libvirt_xml(), spec.name(), false)) {
+    definition.top_images.push_back(std::move(disk.identity));
+  }
   if (vm.pending_spec) {
     definition.pending_pool_needs = list_pool_needs(spec.libvirt_xml(), spec.memory_mib());
   }
@@ -62,9 +64,14 @@ std::vector<std::string> DefinitionIndex::get_required_offers(VmId id) const {
   return definition != nullptr ? definition->required_offers : std::vector<std::string>();
 }
 
-bool DefinitionIndex::has_backing_offer(VmId id, const std::string& offer) const {
+std::vector<BackingOffer> DefinitionIndex::get_backing_offers(VmId id) const {
   const Definition* definition = definitions_.find(id.get_value());
-  return definition != nullptr && std::ranges::binary_search(definition->backing_offers, offer);
+  return definition != nullptr ? definition->backing_offers : std::vector<BackingOffer>();
+}
+
+std::vector<std::string> DefinitionIndex::get_top_images(VmId id) const {
+  const Definition* definition = definitions_.find(id.get_value());
+  return definition != nullptr ? definition->top_images : std::vector<std::string>();
 }
 
 std::vector<std::string> DefinitionIndex::get_server_exports(VmId id) const {

@@ -8,6 +8,7 @@
 #include "core/state/containers/chunked_map.h"
 #include "core/state/vm.h"
 #include "formats/domain_xml/definition.h"
+#include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/resource_pools.h"
 
 namespace qfence {
@@ -30,8 +31,10 @@ class DefinitionIndex {
   // The result of list_required_offers() for the VM's definition.
   std::vector<std::string> get_required_offers(VmId id) const;
   std::set<std::string> collect_required_offers() const;  // Of all VMs.
-  // Whether list_backing_offers() has `offer` for the VM's definition.
-  bool has_backing_offer(VmId id, const std::string& offer) const;
+  // The result of list_backing_offers() for the VM's definition.
+  std::vector<BackingOffer> get_backing_offers(VmId id) const;
+  // The identities of list_writable_disks() for the VM's definition.
+  std::vector<std::string> get_top_images(VmId id) const;
   // The result of list_server_exports() for the VM's definition.
   std::vector<std::string> get_server_exports(VmId id) const;
   // The result of list_pool_needs() for the VM's latest definition, or else for Vm::spec.
@@ -45,7 +48,8 @@ class DefinitionIndex {
     PoolAmounts pool_needs;
     std::optional<PoolAmounts> pending_pool_needs;
     std::vector<std::string> server_exports;
-    std::vector<std::string> backing_offers;
+    std::vector<BackingOffer> backing_offers;
+    std::vector<std::string> top_images;
   };
 
   ChunkedTable<Definition> definitions_;  // By VM id. Omits a VM without libvirt_xml.
