@@ -5,3 +5,5 @@
 **Cause.** With the lab's 8 s lease, a guest has 0.5 s to drain, and the watchdog rightly kills one on a local file that does not. Both guests missed that, and had not exited 0.34 s after SIGKILL. That suggests their `fdatasync` on the disk that all tests share: on a less loaded machine, such a call took up to 0.43 s. The failure was not reproduced.
 
 **Fix.** The test's datastores are on tmpfs, where the kernel supports `O_DIRECT` there. The lease and the assertions are unchanged, so a guest that gets no CPU for 0.5 s still fails the test.
+
+**A second case.** On two contended cores, `test_network_outage_pauses_and_resumes_every_vm[libvirt-8000-16]` lost two of its three guests in the same way. Both wrote last within 35 ms of the freeze, so QEMU had stopped them in time, and what remained was the block service's flush. That test now runs the block service on tmpfs.

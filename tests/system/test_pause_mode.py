@@ -1,13 +1,30 @@
 """An outage of the whole network costs a pause and no cold boot, on storage without epochs too."""
 
+import tempfile
 import time
 
 import pytest
 
 from libvirt_guests import add_vm, create_file_guest, find_pids, wait_for_state
+from qfence_lab.block_service import BlockService
 from qfence_lab.fleet import make_event, make_small_fleet
 from qfence_lab.live import wait_until
 from qfence_lab.processes import get_process_state
+
+
+@pytest.fixture
+def memory_images(monkeypatch):
+    """Puts the block service on tmpfs, where no other process's disk writes delay a flush."""
+    initialize = BlockService.__init__
+
+    def initialize_with_link(service, directory, *arguments):
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        directory.symlink_to(image_directory)
+        initialize(service, directory, *arguments)
+
+    with tempfile.TemporaryDirectory(prefix="qfence-", dir="/dev/shm") as image_directory:
+        monkeypatch.setattr(BlockService, "__init__", initialize_with_link)
+        yield
 
 
 def make_document(mode="audit", **cluster):
@@ -27,6 +44,7 @@ def assert_every_vm_paused_and_resumed(evidence):
 @pytest.mark.parametrize("hypervisor, lease_ms, outage_s", [("simvm", None, 90),
                                                             ("libvirt", 8000, 16)])
 @pytest.mark.long
+@pytest.mark.usefixtures("memory_images")
 def test_network_outage_pauses_and_resumes_every_vm(run_lab, hypervisor, lease_ms, outage_s):
     evidence = run_lab(make_document(hypervisor=hypervisor, lease_ms=lease_ms),
                        duration_s=outage_s + 10,
