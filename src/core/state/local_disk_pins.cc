@@ -22,8 +22,11 @@ void add_written_images(const ClusterState& state, const Vm& vm, cluster_pb::Loc
   const DefinitionIndex& index = state.get_data().definition_index;
   std::set<std::string> images;
   std::ranges::copy(index.get_top_images(vm.id), std::inserter(images, images.end()));
+  // A commit can move the writes of a backing image into any image below it.
+  const bool can_commit = has_pinned_backing_image(state, vm);
   for (const BackingOffer& backing : index.get_backing_offers(vm.id)) {
-    if (was_written(vm, backing.image)) {
+    if (was_written(vm, backing.image) ||
+        (can_commit && backing.offer == vm.local_disk->directory())) {
       images.insert(backing.image);
     }
   }
@@ -158,6 +161,14 @@ void pin_local_disk(const ClusterState& state, Vm& vm) {
 }
 
 void transfer_local_disk_pin(const ClusterState& state, Vm& vm) {
+  if (uses_pinned_directory(state, vm)) {
+    return;
+  }
+  for (const BackingOffer& backing : state.get_data().definition_index.get_backing_offers(vm.id)) {
+    if (backing.offer == vm.local_disk->directory()) {
+      vm.local_disk.get_mutable().add_written_images(backing.image);
+    }
+  }
   if (uses_pinned_directory(state, vm)) {
     return;
   }

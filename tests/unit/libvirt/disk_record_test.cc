@@ -232,5 +232,14 @@ TEST_F(DiskRecordKnownIssueTest, NewVmOfARestoredClusterStartsOnTheReusedPathOfA
   CHECK_KNOWN_ISSUE(get_refusal(make_xml({"a"})).empty(), "an owner record outlasts its image");
 }
 
+TEST_F(DiskRecordKnownIssueTest, RestoredVmStartsWithAHotPluggedFormerBackingFile) {
+  const std::string clone =
+      make_xml({"overlay"}, "<backingStore>" + create_source("base") + "</backingStore>");
+  ASSERT_TRUE(write_disk_records(clone, clone, "removed", kOriginalEpoch));
+  const std::string xml = make_xml({"a", "base"});
+  ASSERT_TRUE(write_disk_records(xml, make_xml({"a"}), "db", kOriginalEpoch));
+  CHECK_KNOWN_ISSUE(get_refusal(xml).empty(), "only the next start replaces the owner record");
+}
+
 }  // namespace
 }  // namespace qfence

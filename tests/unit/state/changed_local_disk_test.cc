@@ -93,6 +93,26 @@ TEST_P(ChangedLocalDiskTest, TemporaryOverlayBesideATemplateLeavesNoPin) {
   EXPECT_TRUE(can_fail_over());
 }
 
+TEST_P(ChangedLocalDiskTest, CommitOfAWrittenImageIntoItsBaseKeepsThePin) {
+  const std::string base = make_image("backingStore", "file='/images/base'", "");
+  const std::string middle = make_image("backingStore", "file='/images/middle'", base);
+  report_devices(make_xml("file='/images/middle'", "file='/images/base'"));
+  report_devices(
+      fmt::format("<domain><devices>{}</devices></domain>",
+                  make_image("disk", "file='/nfs/overlay'", middle + "<target dev='vda'/>")));
+  report_devices(make_xml("file='/nfs/overlay'", "file='/images/base'"));
+  ASSERT_THAT(get_vm("db").spec->libvirt_xml(), testing::Not(HasSubstr("middle")));
+  EXPECT_FALSE(can_fail_over());
+}
+
+TEST_P(ChangedLocalDiskTest, EditThatRenamesTheDiskToABackingImageKeepsThePin) {
+  std::string source = GetParam().substr(0, GetParam().find(" startupPolicy"));
+  // The pin of an optional disk names its file, not its directory.
+  source.replace(source.find("db"), 2, source == GetParam() ? "renamed" : "db");
+  replace_xml(make_xml("file='/nfs/overlay'", source));
+  EXPECT_FALSE(can_fail_over());
+}
+
 TEST_P(ChangedLocalDiskTest, OtherNameOfARunningVmsDiskKeepsThePin) {
   replace_xml(make_xml("pool='other' volume='db'"));
   EXPECT_FALSE(can_fail_over());
