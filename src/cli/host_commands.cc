@@ -126,7 +126,9 @@ Status check_remaining_voters(Invocation& invocation) {
   const std::size_t voter_count = response->at("hosts").size();
   std::vector<std::string> absent_names;
   for (const Json& host : response->at("hosts")) {
-    if ((host.at("silent") || host.at("leaving")) && host.at("name") != name) {
+    // `leaving` lasts until the next join, so a fenced host with it may have booted again.
+    const bool is_shutting_down = host.at("leaving") && host.at("state") != "fenced";
+    if ((host.at("silent") || is_shutting_down) && host.at("name") != name) {
       absent_names.push_back(host.at("name"));
     }
   }

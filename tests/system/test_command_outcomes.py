@@ -288,6 +288,14 @@ def test_removal_retires_no_needed_voter(tmp_path, flag, host_count, flagged_nam
     assert (": h2" in result.stderr) == (status == 1)
 
 
+def test_removal_counts_a_rebooted_voter_that_has_not_joined(tmp_path):
+    state = make_hosts(4, "leaving", ["h2"])
+    state["hosts"][1]["state"] = "fenced"
+    result = run_with_replies(tmp_path, "host remove h1 --dry-run".split(), POST=[STORED],
+                              GET=[state])
+    assert result.returncode == 0, result.stderr
+
+
 def test_undrain_warns_about_a_host_that_is_not_online(direct_cluster):
     direct_cluster.start_new_cluster(1)
     assert "accepts no VM" in direct_cluster.run_cli("host", "undrain", "h1").stderr
