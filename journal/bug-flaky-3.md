@@ -5,3 +5,5 @@
 **Cause.** The test asked 2 s after the target's QEMU had appeared. libvirt sets the capability later, when the target is ready.
 
 **Fix.** The test waits until QEMU reports an active transfer. It then checks QEMU's bandwidth limit, which it used to infer from the sleep.
+
+**Failed attempt.** With one `virsh` for each query, the transfer ended before a starved test had seen it. One `virsh` now sends all three. The test still needs an answer within the transfer's 4 s or so.

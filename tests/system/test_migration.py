@@ -77,15 +77,17 @@ def test_guest_keeps_running_if_libvirtd_dies_during_capped_transfer(start_lab, 
                             {"to": "r2-h1", "bandwidth_mib_s": 1}).is_ok
     wait_until(lambda: len(list_vm_processes(lab)) == 2)
 
-    def query_source(command):
-        return "".join(run_virsh(lab, "r1-h1", "qemu-monitor-command", "vm-1", command))
+    def query_active_transfer():
+        # One process for all queries: on a loaded machine, three can outlast the transfer.
+        replies = "".join(run_virsh(lab, "r1-h1", ";".join(
+            f"qemu-monitor-command vm-1 query-migrate{suffix}"
+            for suffix in ("", "-parameters", "-capabilities"))))
+        return '"status":"active"' in replies and replies
 
-    wait_until(lambda: '"status":"active"' in query_source("query-migrate"),
-               description="the start of the transfer")
+    replies = wait_until(query_active_transfer, description="the start of the transfer")
     assert lab.get_vms()["vm-1"]["state"] == "migrating"
-    assert '"max-bandwidth":1048576,' in query_source("query-migrate-parameters")
-    assert '{"state":true,"capability":"auto-converge"}' in query_source(
-        "query-migrate-capabilities")
+    assert '"max-bandwidth":1048576,' in replies
+    assert '{"state":true,"capability":"auto-converge"}' in replies
     send_signal(lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts[victim]), signal.SIGKILL)
     assert wait_for_writer(lab, "vm-1", "r1-h1").epoch == epoch
     wait_until(lambda: len(list_vm_processes(lab)) == 1)
