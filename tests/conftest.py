@@ -25,3 +25,9 @@ def shared_directory(tmp_path_factory, worker_id):
     """A temporary directory that all parallel test processes share."""
     directory = tmp_path_factory.getbasetemp()
     return directory if worker_id == "master" else directory.parent
+
+
+def pytest_configure(config):
+    """The scheduler divides the CPU among sessions, so workers that share one starve each other."""
+    if hasattr(config, "workerinput"):
+        os.setsid()
