@@ -137,6 +137,16 @@ TEST_P(ChangedLocalDiskTest, RunOnSharedStorageOfAnotherHostEndsThePinForGood) {
   EXPECT_EQ(get_vm("db").local_disk->directory(), "");
 }
 
+TEST_P(ChangedLocalDiskTest, KnownIssueEditThatMovesAnOverlayAwayFromItsTemplateEndsThePin) {
+  replace_xml(make_xml("file='/images/overlay'", "file='/images/os'"));
+  execute("restart_vm { vm: 'db' }");
+  settle();
+  ASSERT_THAT(get_vm("db").spec->libvirt_xml(), HasSubstr("/images/overlay"));
+  ASSERT_EQ(get_vm("db").local_disk->directory(), "directory /images");
+  replace_xml(make_xml("file='/nfs/overlay'", "file='/images/os'"));
+  CHECK_KNOWN_ISSUE(can_fail_over(), "the edit may follow an offline commit into the template");
+}
+
 TEST_P(ChangedLocalDiskTest, KnownIssueOverlayWithoutBackingStoreKeepsThePin) {
   take_snapshot();
   replace_xml(make_xml("file='/nfs/overlay'"));
