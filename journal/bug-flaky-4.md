@@ -6,4 +6,4 @@
 
 **Fix.** The test's datastores are on tmpfs, where the kernel supports `O_DIRECT` there. The lease and the assertions are unchanged, so a guest that gets no CPU for 0.5 s still fails the test.
 
-**A second case.** On two contended cores, `test_network_outage_pauses_and_resumes_every_vm[libvirt-8000-16]` lost two of its three guests in the same way. Both wrote last within 35 ms of the freeze, so QEMU had stopped them in time, and what remained was the block service's flush. That test now runs the block service on tmpfs.
+**A second case.** On two contended cores, `test_network_outage_pauses_and_resumes_every_vm[libvirt-8000-16]` lost guests in the same way. It failed again with its block service on tmpfs, so a lack of CPU time suffices. Both tests now have the mark `large_lab`, with which `./run test` runs only one other test beside them.

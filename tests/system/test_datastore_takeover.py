@@ -80,6 +80,7 @@ def test_disarmed_host_that_restarted_without_a_majority_notices_a_takeover(star
     assert find_pids(lab, "kept") == kept_pids
 
 
+@pytest.mark.large_lab  # A guest has 0.5 s to drain.
 def test_frozen_host_notices_a_takeover_before_its_thaw(start_lab, memory_root):
     root = memory_root
     lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))

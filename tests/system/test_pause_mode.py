@@ -41,8 +41,10 @@ def assert_every_vm_paused_and_resumed(evidence):
         assert deadline_ns < heal_ns < instance.find_write_after(deadline_ns)
 
 
-@pytest.mark.parametrize("hypervisor, lease_ms, outage_s", [("simvm", None, 90),
-                                                            ("libvirt", 8000, 16)])
+@pytest.mark.parametrize("hypervisor, lease_ms, outage_s", [
+    ("simvm", None, 90),
+    # A guest has 0.5 s to drain, so this lab runs apart from the small ones.
+    pytest.param("libvirt", 8000, 16, marks=pytest.mark.large_lab)])
 @pytest.mark.long
 @pytest.mark.usefixtures("memory_images")
 def test_network_outage_pauses_and_resumes_every_vm(run_lab, hypervisor, lease_ms, outage_s):
