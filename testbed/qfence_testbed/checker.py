@@ -193,5 +193,9 @@ def check_run(directory: Path, run_type: type[Run] = Run) -> Table:
     violations = {name: list(messages) for name, messages in run.find_violations().items()}
     summary = {"passed": not any(violations.values()), "violations": violations,
                "interruptions": run.interruptions}
-    (directory / "summary.json").write_text(json.dumps(summary, indent=1) + "\n")
+    write_summary(directory, summary)
     return summary
+
+
+def write_summary(directory: Path, summary: Table) -> None:
+    (directory / "summary.json").write_text(json.dumps(summary, indent=1) + "\n")

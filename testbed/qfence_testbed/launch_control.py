@@ -4,14 +4,33 @@ import time
 from collections.abc import Callable
 
 from qfence_lab.evidence import NS_PER_S
+from qfence_lab.schema import Table
 
+from .checker import RECOVERY_LIMIT_S
 from .system import log_progress, wait_until
 from .testbed import Testbed
 
+# The time from a start to the guest's first write on an idle machine, rounded up.
+_NOMINAL_LAUNCH_S = 35
 
-def compare_launches(testbed: Testbed) -> None:
+
+def list_late_restarts(summary: Table) -> list[Table]:
+    """Returns the restarts that missed P3, or none if the run has any other violation."""
+    rows = [row for row in summary["interruptions"]
+            if row["is_restart"] and row["next_write_s"] > RECOVERY_LIMIT_S]
+    return rows if len(rows) == sum(map(len, summary["violations"].values())) else []
+
+
+def is_late_through_emulation(summary: Table) -> bool:
+    """Whether a launch without the cluster was slow by at least each restart's excess over P3."""
+    rows = list_late_restarts(summary)
+    delay_s = summary.get("control_launch_s", 0) - _NOMINAL_LAUNCH_S
+    return bool(rows) and all(row["next_write_s"] - delay_s <= RECOVERY_LIMIT_S for row in rows)
+
+
+def compare_launches(testbed: Testbed) -> float:
     """Launches vm1 through qfence, and then with `virsh create` on the same host without its
-    daemon and hook. The cluster is unusable afterwards."""
+    daemon and hook. Returns the latter's seconds. The cluster is unusable afterwards."""
     def stop_vm() -> None:
         testbed.run_qfence("vm", "disable", "--force", "vm1")
         wait_until(lambda: testbed.get_vms()["vm1"]["state"] == "stopped", "vm1 is stopped")
@@ -23,12 +42,14 @@ def compare_launches(testbed: Testbed) -> None:
     stop_vm()
     testbed.run_qfence("cluster", "disarm", "--wait")  # Or the watchdog would block the storage.
     host.run_script("systemctl stop qfenced; rm /etc/libvirt/hooks/qemu.d/qfence")
-    _measure_launch(testbed, "virsh", lambda: host.run_script("virsh create /run/control.xml"))
+    return _measure_launch(testbed, "virsh",
+                           lambda: host.run_script("virsh create /run/control.xml"))
 
 
-def _measure_launch(testbed: Testbed, program: str, launch_vm: Callable[[], object]) -> None:
+def _measure_launch(testbed: Testbed, program: str, launch_vm: Callable[[], object]) -> float:
     begin_ns = time.monotonic_ns()
     launch_vm()
     wait_until(lambda: testbed.get_last_records()["vm1"].time_ns > begin_ns, "vm1 writes", 600)
-    log_progress(f"launch through {program}: "
-                 f"first_write_s={(time.monotonic_ns() - begin_ns) / NS_PER_S:.1f}")
+    first_write_s = (time.monotonic_ns() - begin_ns) / NS_PER_S
+    log_progress(f"launch through {program}: first_write_s={first_write_s:.1f}")
+    return first_write_s

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .known_issues import find_known_issues
+from .launch_control import is_late_through_emulation
 from .machine import WATCHDOG_DEVICES
 from .storage import STORAGE_TYPES
 from .system import log_progress
@@ -58,11 +59,16 @@ def run_suite(cases: list[str], command: list[str], output_directory: Path,
                  "--storage", storage, "--scenario", *words, "--output", directory],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         summary_path = directory / "summary.json"
-        violations = (json.loads(summary_path.read_text())["violations"]
-                      if status == 1 and summary_path.exists() else {})
+        summary = (json.loads(summary_path.read_text())
+                   if status == 1 and summary_path.exists() else {})
+        violations = summary.get("violations", {})
         is_expected = status == 0
         if "negative-control" in words:
             is_expected = bool(violations.get("P1"))
+        elif summary and is_late_through_emulation(summary):
+            log_progress(f"{case}: failed as expected, for testbed-5: a launch without the cluster "
+                         f"took control_launch_s={summary['control_launch_s']:.0f}")
+            return "failed as expected"
         elif expects_known_issues and (names := find_known_issues(violations)):
             log_progress(f"{case}: failed as expected, for {', '.join(names)}")
             return "failed as expected"

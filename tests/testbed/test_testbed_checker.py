@@ -8,6 +8,7 @@ import pytest
 from qfence_testbed.checker import check_run
 from qfence_testbed.evidence import write_evidence
 from qfence_testbed.known_issues import find_known_issues
+from qfence_testbed.launch_control import is_late_through_emulation
 from qfence_testbed.records import FAILED_READ_FLAG, RecordLog, read_records
 
 NS_PER_S = 10**9
@@ -107,6 +108,17 @@ def test_nfs_lease_explains_only_the_wait_within_it(tmp_path, last_refusal_s, fi
                      for time_s in range(57, last_refusal_s + 1)])
     assert get_violated_checks(summary) == {"P3"}
     assert find_known_issues(summary["violations"]) == expected_issues
+
+
+@pytest.mark.parametrize("first_write_s, control_launch_s, error_count, is_explained", [
+    (140, 45, 0, True), (140, 44, 0, False), (140, 0, 0, False), (140, 90, 1, False),
+    (100, 90, 0, False)])
+def test_slow_control_launch_explains_only_its_own_delay(tmp_path, first_write_s, control_launch_s,
+                                                         error_count, is_explained):
+    summary = check_writes(tmp_path, make_writes(OLD, 1, 11, 1) +
+                           make_writes(NEW, first_write_s, 200, 11, error_count))
+    assert is_late_through_emulation(
+        summary | {"control_launch_s": control_launch_s}) == is_explained
 
 
 def test_log_skips_a_copied_record_but_not_one_that_replaces_a_newer(tmp_path):

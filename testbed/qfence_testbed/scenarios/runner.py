@@ -11,9 +11,9 @@ from typing import Any
 from qfence_lab.errors import LabError
 
 from .. import guests
-from ..checker import Run, check_run
+from ..checker import Run, check_run, write_summary
 from ..evidence import write_evidence
-from ..launch_control import compare_launches
+from ..launch_control import compare_launches, list_late_restarts
 from ..machine import Machine
 from ..options import Options
 from ..system import CommandError, log_progress, map_concurrently, run_command
@@ -100,6 +100,7 @@ def run_scenarios(testbed: Testbed, names: list[str]) -> bool:
         log_progress(f"{name}: " + ("VIOLATED: " + "; ".join(violations) if violations else "held"))
     log_progress(f"the evidence is in {testbed.output_directory}; the five-minute load average is "
                  f"{os.getloadavg()[1]:.0f} on {os.cpu_count()} cores")
-    if testbed.options.has_control_launch:
-        compare_launches(testbed)
+    if testbed.options.has_control_launch or list_late_restarts(summary):
+        write_summary(testbed.output_directory,
+                      summary | {"control_launch_s": compare_launches(testbed)})
     return bool(summary["passed"])
