@@ -24,3 +24,4 @@ violation, and the steal time of that run was at least 10%; it then skips its co
 `test_blackout_past_the_default_lease_fences_each_host_once` makes the same checks at the default lease, with no such exception.
 
 **Cost.** The tests take longer, and on a contended machine they would not notice a stop that slows from under 1 s to under 5 s at 80 hosts.
+At the measured steal the exception always applies, and in that one test it also covers a watchdog that hangs or is killed.

@@ -10,7 +10,7 @@ from .checker import RECOVERY_LIMIT_S
 from .system import log_progress, wait_until
 from .testbed import Testbed
 
-# The time from a start to the guest's first write on an idle machine, rounded up.
+# From a start to a boot-sector guest's first write. A passing quick suite needed 22 to 33 s.
 _NOMINAL_LAUNCH_S = 35
 
 
@@ -22,10 +22,12 @@ def list_late_restarts(summary: Table) -> list[Table]:
 
 
 def is_late_through_emulation(summary: Table) -> bool:
-    """Whether a launch without the cluster was slow by at least each restart's excess over P3."""
+    """Whether each late restart's launch, and one without the cluster, were slow by at least that
+    restart's excess over P3."""
     rows = list_late_restarts(summary)
-    delay_s = summary.get("control_launch_s", 0) - _NOMINAL_LAUNCH_S
-    return bool(rows) and all(row["next_write_s"] - delay_s <= RECOVERY_LIMIT_S for row in rows)
+    return bool(rows) and all(
+        min(summary.get("control_launch_s", 0), row["next_write_s"] - row["last_start_issued_s"])
+        - _NOMINAL_LAUNCH_S >= row["next_write_s"] - RECOVERY_LIMIT_S for row in rows)
 
 
 def compare_launches(testbed: Testbed) -> float:

@@ -48,13 +48,15 @@ def acquire_slot(slot, indexes):
 
 
 @contextmanager
-def reserve_machine(document, is_exclusive=False):
+def reserve_machine(document, test_node):
     """Limits the number of large labs among all test processes on this machine."""
     host_count, vm_count = (sum(table.get("count", 1) for table in document.get(key, []))
                             for key in ("hosts", "vms"))
     indexes = range(max(1, count_cores() // CORES_PER_LARGE_LAB))
     with ExitStack() as stack:
-        if host_count >= LARGE_LAB_HOST_COUNT or vm_count >= LARGE_LAB_VM_COUNT:
+        if (host_count >= LARGE_LAB_HOST_COUNT or vm_count >= LARGE_LAB_VM_COUNT
+                or test_node.get_closest_marker("large_lab")):
+            is_exclusive = test_node.get_closest_marker("exclusive") is not None
             for candidates in [[index] for index in indexes] if is_exclusive else [indexes]:
                 acquire_slot(stack.enter_context(socket.socket(socket.AF_UNIX)), candidates)
         yield
@@ -97,7 +99,7 @@ def run_lab(request, tmp_path_factory):
         document = document | top_level_keys
         path = create_directory() / "scenario.toml"
         path.write_text(format_toml(document))
-        with reserve_machine(document, request.node.get_closest_marker("exclusive") is not None):
+        with reserve_machine(document, request.node):
             evidence = run_scenario(load_scenario(path), path.parent, Console())
         Console().report_summary(evidence.summary)
         assert_verdicts(evidence, expected_violations)
@@ -109,7 +111,7 @@ def run_lab(request, tmp_path_factory):
 
 def provide_live_labs(request, tmp_path_factory):
     def start(document, expected_violations=()):
-        stack.enter_context(reserve_machine(document))
+        stack.enter_context(reserve_machine(document, request.node))
         lab = LiveLab(document, create_directory())
         stack.callback(lambda: assert_verdicts(lab.stop(), expected_violations))
         return lab

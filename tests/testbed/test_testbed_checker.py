@@ -121,6 +121,12 @@ def test_slow_control_launch_explains_only_its_own_delay(tmp_path, first_write_s
         summary | {"control_launch_s": control_launch_s}) == is_explained
 
 
+def test_slow_control_launch_explains_no_late_start():
+    row = {"is_restart": True, "last_start_issued_s": 110, "next_write_s": 140}
+    assert not is_late_through_emulation(
+        {"interruptions": [row], "violations": {"P3": ["vm1"]}, "control_launch_s": 90})
+
+
 def test_log_skips_a_copied_record_but_not_one_that_replaces_a_newer(tmp_path):
     first, second = (struct.pack("<8s16sQII", b"QFWRITE!", b"vm1", OLD, sequence, 0).ljust(512)
                      for sequence in (1, 2))

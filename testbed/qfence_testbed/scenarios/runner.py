@@ -100,7 +100,8 @@ def run_scenarios(testbed: Testbed, names: list[str]) -> bool:
         log_progress(f"{name}: " + ("VIOLATED: " + "; ".join(violations) if violations else "held"))
     log_progress(f"the evidence is in {testbed.output_directory}; the five-minute load average is "
                  f"{os.getloadavg()[1]:.0f} on {os.cpu_count()} cores")
-    if testbed.options.has_control_launch or list_late_restarts(summary):
+    if testbed.options.has_control_launch or (testbed.options.guest == "boot-sector"
+                                              and list_late_restarts(summary)):
         write_summary(testbed.output_directory,
                       summary | {"control_launch_s": compare_launches(testbed)})
     return bool(summary["passed"])
