@@ -22,16 +22,15 @@ def list_late_restarts(summary: Table) -> list[Table]:
 
 
 def is_late_through_emulation(summary: Table) -> bool:
-    """Whether each late restart's launch, and one without the cluster, were slow by at least that
-    restart's excess over P3."""
+    """Whether each late restart would have met P3 with a nominal launch, and the machine is so slow
+    that a launch without the cluster also exceeded that time."""
     rows = list_late_restarts(summary)
-    return bool(rows) and all(
-        min(summary.get("control_launch_s", 0), row["next_write_s"] - row["last_start_issued_s"])
-        - _NOMINAL_LAUNCH_S >= row["next_write_s"] - RECOVERY_LIMIT_S for row in rows)
+    return bool(rows) and summary.get("control_launch_s", 0) > _NOMINAL_LAUNCH_S and all(
+        row["last_start_issued_s"] + _NOMINAL_LAUNCH_S <= RECOVERY_LIMIT_S for row in rows)
 
 
 def compare_launches(testbed: Testbed) -> float:
-    """Launches vm1 through qfence, and then with `virsh create` on the same host without its
+    """Launches vm1 through qfence, and then with `virsh start` on the same host without its
     daemon and hook. Returns the latter's seconds. The cluster is unusable afterwards."""
     def stop_vm() -> None:
         testbed.run_qfence("vm", "disable", "--force", "vm1")
@@ -44,8 +43,9 @@ def compare_launches(testbed: Testbed) -> float:
     stop_vm()
     testbed.run_qfence("cluster", "disarm", "--wait")  # Or the watchdog would block the storage.
     host.run_script("systemctl stop qfenced; rm /etc/libvirt/hooks/qemu.d/qfence")
-    return _measure_launch(testbed, "virsh",
-                           lambda: host.run_script("virsh create /run/control.xml"))
+    # libvirtd refuses the name until it has removed the previous domain.
+    host.run_script("until virsh define /run/control.xml; do sleep 1; done")
+    return _measure_launch(testbed, "virsh", lambda: host.run_script("virsh start vm1"))
 
 
 def _measure_launch(testbed: Testbed, program: str, launch_vm: Callable[[], object]) -> float:
