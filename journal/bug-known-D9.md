@@ -7,4 +7,4 @@ Emulation also slows qfence itself: on one host with two vCPUs, `qfenced` and it
 
 **Fix.** None was attempted yet. It is open.
 
-**Test.** The full suite's P3, which excuses only the slow launch of a boot-sector guest, by a control ([testbed-5](bug-testbed-5.md)).
+**Test.** The full suite's P3, which excuses a slow launch only for a boot-sector guest, by a control ([testbed-5](bug-testbed-5.md)).

@@ -10,10 +10,10 @@ But qfence has a share too. At a load average of about 35, a launch took 81.3 s 
 **Fix.** None was attempted beyond [testbed-4](bug-testbed-4.md). It is open.
 
 **Expected failure.** Such a run still fails. If P3 is its only violation and its guest is a boot sector, it then launches the same domain on a host
-without `qfenced`. The suites expect the failure if that control took over 35 s, and the recovery's start was issued within 85 s. A first rule excused only the
+without `qfenced`. The suites expect the failure if that control took over 35 s and at least 40% of the recovery's launch, and the recovery's start was issued within 85 s. A first rule excused only the
 control's own excess over 35 s; it was dropped after the measurement above, because the machine's slowness multiplies qfence's share too.
 
-**Cost.** The quick suite is looser: it used to accept no failure, and on a slow machine it would now accept a bug like testbed-4. The control is one
+**Cost.** The quick suite is looser: it used to accept no failure, and on a slow machine it could now accept a bug like testbed-4. The control is one
 launch, a few minutes after the recovery, so a change of the machine's speed between them gives a wrong verdict in either direction.
 
 **Tests.** `test_slow_control_launch_explains_only_a_late_restart`, `test_slow_control_launch_explains_no_late_start`.

@@ -12,6 +12,8 @@ from .testbed import Testbed
 
 # From a start to a boot-sector guest's first write. A passing quick suite needed 22 to 33 s.
 _NOMINAL_LAUNCH_S = 35
+# A launch through qfence, divided by one without the cluster. Two pairs measured 1.7.
+_MAX_LAUNCH_RATIO = 2.5
 
 
 def list_late_restarts(summary: Table) -> list[Table]:
@@ -25,8 +27,11 @@ def is_late_through_emulation(summary: Table) -> bool:
     """Whether each late restart would have met P3 with a nominal launch, and the machine is so slow
     that a launch without the cluster also exceeded that time."""
     rows = list_late_restarts(summary)
-    return bool(rows) and summary.get("control_launch_s", 0) > _NOMINAL_LAUNCH_S and all(
-        row["last_start_issued_s"] + _NOMINAL_LAUNCH_S <= RECOVERY_LIMIT_S for row in rows)
+    control_s = summary.get("control_launch_s", 0)
+    return bool(rows) and control_s > _NOMINAL_LAUNCH_S and all(
+        row["last_start_issued_s"] + _NOMINAL_LAUNCH_S <= RECOVERY_LIMIT_S
+        and row["next_write_s"] - row["last_start_issued_s"] <= _MAX_LAUNCH_RATIO * control_s
+        for row in rows)
 
 
 def compare_launches(testbed: Testbed) -> float:

@@ -25,9 +25,9 @@ def make_command(directory, scenario_text):
 
 def count_processes(marker):
     count = 0
-    for path in Path("/proc").glob("[0-9]*/environ"):
+    for path in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            count += f"MARKER={marker}\0".encode() in path.read_bytes()
+            count += f"MARKER={marker}\0".encode() in (path / "environ").read_bytes()
     return count
 
 

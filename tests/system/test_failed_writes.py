@@ -31,7 +31,7 @@ def reset_connections(pid):
     """Fails the requests that QEMU has sent over TCP."""
     process = os.pidfd_open(pid)
     for link in Path(f"/proc/{pid}/fd").iterdir():
-        if os.readlink(link).startswith("socket:"):
+        if link.is_socket():
             descriptor = ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process, int(link.name), 0)
             with socket.socket(fileno=descriptor) as connection:
                 if connection.family == socket.AF_INET:

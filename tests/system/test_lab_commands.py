@@ -32,10 +32,10 @@ def write_scenario(directory, document):
 
 def list_marked_processes(marker):
     pids = []
-    for path in Path("/proc").glob("[0-9]*/environ"):
+    for path in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
-            if f"LAB_TEST_MARKER={marker}\0".encode() in path.read_bytes():
-                pids.append(int(path.parent.name))
+            if f"LAB_TEST_MARKER={marker}\0".encode() in (path / "environ").read_bytes():
+                pids.append(int(path.name))
     return pids
 
 

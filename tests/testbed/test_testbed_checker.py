@@ -112,7 +112,7 @@ def test_nfs_lease_explains_only_the_wait_within_it(tmp_path, last_refusal_s, fi
 
 @pytest.mark.parametrize("first_write_s, control_launch_s, error_count, is_explained", [
     (140, 36, 0, True), (140, 35, 0, False), (140, 0, 0, False), (140, 90, 1, False),
-    (100, 90, 0, False)])
+    (100, 90, 0, False), (147, 36, 0, False)])
 def test_slow_control_launch_explains_only_a_late_restart(tmp_path, first_write_s, control_launch_s,
                                                           error_count, is_explained):
     summary = check_writes(tmp_path, make_writes(OLD, 1, 11, 1) +
