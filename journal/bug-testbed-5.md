@@ -6,6 +6,7 @@ The same case had taken 82.8 s some hours earlier. At a load average of about 10
 **Causes.** The hosts run under software emulation with one vCPU, on a VM whose speed varies; libvirt runs AppArmor's profile compiler four times for each launch.
 But qfence has a share too. At a load average of about 35, a launch took 81.3 s through qfence and 46.6 s without it on Ceph, and 76.3 s against 44.6 s on NFS.
 `qfenced` and its helpers had used 110 s of CPU time on that NFS host, at ten times libvirtd's weight. Which of them did was not traced.
+On iSCSI, at a load average of 50 to 190, a launch timed out and was repeated, and took 339.5 s against 81.1 s. The suites would not excuse that.
 
 **Fix.** None was attempted beyond [testbed-4](bug-testbed-4.md). It is open.
 
