@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(qfence VERSION 0.6.0 LANGUAGES C CXX)
+project(qfence VERSION 0.7.0 LANGUAGES C CXX)
 
 option(QFENCE_BUILD_TESTS "Define the test, simulator and benchmark targets" OFF)
 set(QFENCE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/short_lease.h"
 #include "base/time.h"
 
 namespace qfence {
@@ -50,6 +51,7 @@ struct WatchdogStatus {
   bool forwards_attributes = false;
   std::string device_error;  // Why keepalives fail. The watchdog accepts no lease meanwhile.
   Duration min_lease{};  // Set by the daemon: the shortest lease that the device permits, or zero.
+  ShortLeaseStatus short_lease;
 
   bool operator==(const WatchdogStatus&) const = default;
 };
@@ -64,6 +66,7 @@ struct WatchdogPolicy {
   std::uint64_t arm_generation = 0;
   bool is_disarmed = false;
   bool pauses_on_lease_loss = false;
+  ShortLeasePolicy short_lease;
 
   bool operator==(const WatchdogPolicy&) const = default;
 };
@@ -71,8 +74,10 @@ struct WatchdogPolicy {
 // Sent by the lease thread. The watchdog ignores another incarnation and an earlier deadline.
 struct LeaseExtension {
   Incarnation incarnation;
-  MonotonicTime deadline;
+  MonotonicTime deadline;  // Of the long lease.
   Duration stop_budget{};
+  // Of the newest renewal such that a majority granted it or a later one.
+  std::optional<MonotonicTime> send_time;
 };
 
 enum class InstanceGoal {

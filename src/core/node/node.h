@@ -30,6 +30,7 @@ struct NodeOptions {
   std::size_t snapshot_entry_count = 5000;
   RackRelayOptions rack_relays;
   PacingOptions pacing;
+  std::uint32_t shard_count = 0;  // Of the block service, in this host's configuration.
   std::uint32_t supported_feature_version = kFeatureVersion;
 };
 

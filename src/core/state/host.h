@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/short_lease.h"
 #include "core/state/containers/copy_on_write.h"
 #include "core/state/records.pb.h"
 #include "core/state/resources.h"
@@ -28,6 +29,22 @@ struct FenceRecord {
   LogIndex fenced_revision;  // Unset until Fenced.
   std::int64_t fenced_wall_time_ms = 0;
   std::string watchdog_reason;  // From the host's next Join.
+};
+
+// The numeric values are stored in snapshots.
+enum class ShortLeasePhase : std::uint8_t {
+  kDisabled = 0,
+  kEnabled = 1,
+  kMarked = 2,   // The Revoke named this generation.
+  kExpired = 3,  // An early Fenced has followed.
+};
+
+// The newest generation of Host::incarnation that an Enable or a Disable has named.
+struct ShortLeaseRecord {
+  SlotGeneration generation;
+  ShortLeasePhase phase = ShortLeasePhase::kDisabled;
+  std::uint32_t length_ms = 0;
+  CopyOnWrite<std::vector<SlotStoreId>> stores;
 };
 
 // Times are cluster time.
@@ -54,6 +71,8 @@ struct Host {
   std::uint64_t acknowledged_arm_generation = 0;
   bool may_be_disarmed = false;  // Its watchdog may not enforce the deadline, so Fenced is refused.
   std::int64_t earliest_fence_ms = 0;  // A fence margin after may_be_disarmed was last cleared.
+
+  ShortLeaseRecord short_lease;
 
   std::uint32_t recent_fence_count = 0;
   std::int64_t quarantine_end_ms = 0;
