@@ -13,7 +13,7 @@ The versions alternated. Each cell lists the three runs in order.
 | Wait for the physical processors during the requests | 257, 116, 1 s | 311, 1, 1 s |
 
 The recovery is unchanged within the spread. Other tenants disturbed three of the six request runs, so only one run of 0.5.0 compares with
-two of 0.6.0: the median grew by about 6 ms, and the p99 by 11 to 22 ms. The second `fdatasync` of [core-3](bug-core-3.md) is the likely
+two of 0.6.0: the median grew by about 6 ms, and the p99 by 11 to 22 ms. The second `fdatasync` of [core-3](bugs/bug-core-3.md) is the likely
 cause, since 80 hosts share the disk, but it was not measured alone.
 
 ## At b89e131c

@@ -62,7 +62,7 @@ durable before QEMU switches, and libvirt has no hook for a snapshot, a block jo
 
 libvirtd saves the status when a snapshot job begins, and between a block job's start and its pivot. The lease blocks that write until
 the supervisor has sent SIGSTOP. The supervisor then reads the new status, and sends SIGCONT at once unless a disk is about to change.
-A snapshot's status does not name the overlay yet, so every writable disk gets a `<mirror>`. [known-D4](bug-known-D4.md) later
+A snapshot's status does not name the overlay yet, so every writable disk gets a `<mirror>`. [known-D4](bugs/bug-known-D4.md) later
 exempted internal and memory snapshots, and jobs that are not ready.
 
 With the log as the only record, `virsh` would hang while `qfenced` is down. After 200 ms, a marker beside each image replaces the commit.

@@ -4,7 +4,7 @@ Models that had not written these changes tried the strict forms again. The ids 
 
 | Id | Strict form | Verdict |
 |---|---|---|
-| test-2 | Two short losses of a service link, 10 s apart, move no VM. | Restored, except where an affected daemon is down for most of that gap: 4 of 4,000 seeds. The system fails that case, which is now the expected failure `TwoShortServiceLinkLossesMoveNoVmIfTheDaemonIsDownBetweenThem`. Nobody sees the link return, so it looks like one long loss with a restart, whose timer must continue for P3 ([known-D3](bug-known-D3.md)). |
+| test-2 | Two short losses of a service link, 10 s apart, move no VM. | Restored, except where an affected daemon is down for most of that gap: 4 of 4,000 seeds. The system fails that case, which is now the expected failure `TwoShortServiceLinkLossesMoveNoVmIfTheDaemonIsDownBetweenThem`. Nobody sees the link return, so it looks like one long loss with a restart, whose timer must continue for P3 ([known-D3](bugs/bug-known-D3.md)). |
 | test-5 | A crashed host is fenced within one lease and 3 s, also after a tolerated blackout. | The system fails it, because of the [grace period](stall-grace.md): a dead host is as silent as a rack that returns 20 s late. The strict form is the expected failure `HostThatCrashesInAToleratedBlackoutIsFencedAfterOneLease`, which also requires the fence within 28 s. The lab's check still excuses those 25 s. |
 | test-6 | No VM lacks a writer during 120 s with a majority, whatever its own faults. | Restored as `check_recovery_time` of the strict checker, with a falsification. |
 | test-7 | A datastore's loss never ends. | As strict. The old run ended at most 90 s after the loss: 60 s for the move and 30 s of stability. The new one makes the same checks before the storage returns at 90 s, and only then adds the drain. |
@@ -29,6 +29,6 @@ Models that had not written these changes tried the strict forms again. The ids 
 | test-33 | Random seeds catch `lease_assumed_lease_never_raised`. | As strict. The grant record makes that bug harmless in the seeds. `RestartedDaemonAssumesALongerLeaseThatItHadNotStored` erases the record, and must pass without the bug and fail with it. |
 | test-34 | The strict checker's own tests count `elections` and `lease-log`. | Still looser, after no recorded failure: a 1 s stall of the test machine violates both. Each keeps its falsification, and the campaign applies both to every run. |
 | test-35 | No write follows the deadline, and a majority is connected at one instant. | Both forms were wrong: a held write was sent in time, and grants add up over time. The first excuse was too wide, though. It now covers one write of each VM, and only if the hold covered the deadline. |
-| test-36 | Each revocation follows a fault, and a majority acknowledges each `enable`. | The first form was wrong: the excused incarnation never had a lease, and its host crashed between the append and the election. The second excuse was too wide. It now applies only while admission control is on, and not if a packing proves the headroom ([checker-1](bug-checker-1.md)). |
+| test-36 | Each revocation follows a fault, and a majority acknowledges each `enable`. | The first form was wrong: the excused incarnation never had a lease, and its host crashed between the append and the election. The second excuse was too wide. It now applies only while admission control is on, and not if a packing proves the headroom ([checker-1](bugs/bug-checker-1.md)). |
 
-Test-1, 3, 8, 12, 17 and 26 to 28 are in [the testbed's list](loosened-testbed-tests.md), and test-4 is with [known-C1](bug-known-C1.md).
+Test-1, 3, 8, 12, 17 and 26 to 28 are in [the testbed's list](loosened-testbed-tests.md), and test-4 is with [known-C1](bugs/bug-known-C1.md).

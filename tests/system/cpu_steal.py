@@ -1,4 +1,4 @@
-"""The known issue of a test machine whose hypervisor preempts its cores (journal/bug-ci-7.md)."""
+"""The known issue of a machine whose hypervisor preempts its cores (journal/bugs/bug-ci-7.md)."""
 
 import re
 from contextlib import contextmanager

@@ -2,7 +2,7 @@
 
 **Found by** a model's fault test. In an upgrade from 0.4.0, two VMs on Ceph did so for six minutes, once.
 
-**Cause.** Their launches took over 30 s ([review-campaigns-0.5.md](review-campaigns-0.5.md)).
+**Cause.** Their launches took over 30 s ([review-campaigns-0.5.md](../review-campaigns-0.5.md)).
 
 A watchdog of 0.4.0 forwards no progress of a launch.
 

@@ -1,6 +1,6 @@
 # known-C4: an RBD snapshot in a storage stall restarts the guest
 
-**Found by** a model's fault test. See [guest-health.md](guest-health.md).
+**Found by** a model's fault test. See [guest-health.md](../guest-health.md).
 
 **Cause.** Ceph blocklists the guest, which holds the image's lock and does not answer.
 

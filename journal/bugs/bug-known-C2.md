@@ -1,6 +1,6 @@
 # known-C2: a busy host with an 8 s lease is reset
 
-**Found by** a model's fault test. One reset followed the last fix in [resuming-after-stalls.md](resuming-after-stalls.md).
+**Found by** a model's fault test. One reset followed the last fix in [resuming-after-stalls.md](../resuming-after-stalls.md).
 
 **Cause.** Unproven. The host may have missed the 1.25 s for its seal, or a keepalive.
 

@@ -1,6 +1,6 @@
 # known-D13: a very large recovery under packet loss waits for TCP
 
-**Found by** a model's reading. See [measurements-0.4.0.md](measurements-0.4.0.md).
+**Found by** a model's reading. See [measurements-0.4.0.md](../measurements-0.4.0.md).
 
 **Cause.** Suspected: the plan for far more than 800 VMs exceeds the datagram fallback.
 

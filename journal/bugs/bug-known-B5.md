@@ -2,7 +2,7 @@
 
 **Found by** a model's reading. A loss is called survivable although no other host can start the VM.
 
-**Cause.** What a host cannot list counts as offered; [host-offers.md](host-offers.md) has the cases.
+**Cause.** What a host cannot list counts as offered; [host-offers.md](../host-offers.md) has the cases.
 
 **Fix.** In part. A host whose libvirtd lacks the driver for networks, pools or secrets now offers none of them. With over 512 objects of a kind, it reports
 the needed ones that it lacks. A secret without a value is not offered, unless it is private, which libvirt does not answer for.

@@ -1,6 +1,6 @@
 # known-A6: a SCSI target executes a write after the drain time
 
-**Found by** a model, on LIO; [storage-fence.md](storage-fence.md) has the runs.
+**Found by** a model, on LIO; [storage-fence.md](../storage-fence.md) has the runs.
 
 **Symptom.** A write that the target accepted before the preemption lands after the successor has started, if it is held for longer than `io_drain_ms`, or if `trust_abort` is set on a LIO target with another vendor's id.
 

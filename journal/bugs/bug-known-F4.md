@@ -4,4 +4,4 @@
 
 **Cause.** Unexplained, since the seed's number is not known. With the old gap of 10 s, 60 directed runs at 110 hosts moved no VM.
 
-The same symptom has one known cause: the host's daemon is down for nearly the whole gap. See test-2 in [loosened-tests.md](loosened-tests.md).
+The same symptom has one known cause: the host's daemon is down for nearly the whole gap. See test-2 in [loosened-tests.md](../loosened-tests.md).

@@ -2,7 +2,7 @@
 
 **Found by** a model's fault test. The source failed before its exit was committed, or the target was cut off from the cluster only.
 
-**Cause.** See [libvirt-driver.md](libvirt-driver.md).
+**Cause.** See [libvirt-driver.md](../libvirt-driver.md).
 
 **Fix.** None was attempted yet. It is open.
 

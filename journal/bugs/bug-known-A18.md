@@ -1,6 +1,6 @@
 # A starved lab machine can apply a write after the deadline
 
-**Found by** a model's reading. It was not reproduced with the current timer; [the watchdog's entry](watchdog.md) has the runs.
+**Found by** a model's reading. It was not reproduced with the current timer; [the watchdog's entry](../watchdog.md) has the runs.
 
 **Cause.** The stand-in timer needs the kernel's softirq, and the block service needs a CPU to apply a write that was sent in time.
 

@@ -5,7 +5,7 @@
 **Cause.** The destination may have started the VM, so its lease and the drain time must end too.
 
 **Fix.** In part. P3 again covers two consecutive failures, as in 0.4.0; the lab's checker had never exempted them. A start throttle held the VM
-for a second full period, and now counts from the first failure. [The manual](../docs/sizing.md#the-two-minutes) has the times measured at the default lease.
+for a second full period, and now counts from the first failure. [The manual](../../docs/sizing.md#the-two-minutes) has the times measured at the default lease.
 
 **What remains.** The two minutes are missed if both starts, including a throttle before the first, take over 29 s, or over 9 s with a drain time. These ways were rejected by reasoning:
 

@@ -5,7 +5,7 @@
 **Cause.** The checker knew neither preemption nor the migrations that make room, nor that a queued VM's relocation without a destination moves nothing.
 It learned of admission control only from a `set` event, and not from the founding settings.
 
-**Fix.** Each is accepted only with its cause in the evidence; see [the strict checks](../lab/docs/evidence.md#strict-checks). A migration's source must close before its
+**Fix.** Each is accepted only with its cause in the evidence; see [the strict checks](../../lab/docs/evidence.md#strict-checks). A migration's source must close before its
 target's first write. The excuse for a refused `enable` became narrower, and the headroom is now also checked if admission control was on from the start.
 
 **Failed attempt.** Requiring each single victim to be necessary in hindsight rejected 6 of about 190 preemptions. Their host ended with spare room, apparently because a later plan had

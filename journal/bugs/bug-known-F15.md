@@ -7,7 +7,7 @@
 - known-F18: Ceph's blocklist was not confirmed in its source, SMB and CephFS were only read, the SCSI and mount table parsers have no fuzzer, and nothing ran on physical hardware.
 - known-F19: the tests against earlier releases need `QFENCE_BUILD_PREVIOUS_RELEASE=1`, and some others need user namespaces.
 
-**Fix.** For known-F17, the testbed [checks those reads again](loosened-testbed-tests.md), and the other two are test-13 and test-18 of [the loosened tests](loosened-tests.md).
+**Fix.** For known-F17, the testbed [checks those reads again](../loosened-testbed-tests.md), and the other two are test-13 and test-18 of [the loosened tests](../loosened-tests.md).
 For known-F19, `.ci/run` sets that variable. The rest was not attempted, and is open.
 
 **Test.** None.

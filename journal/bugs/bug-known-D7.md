@@ -1,6 +1,6 @@
 # known-D7: a lost recall of an NFS delegation delays a launch
 
-**Found by** a model's reading. A related case was reproduced ([storage-fence.md](storage-fence.md)).
+**Found by** a model's reading. A related case was reproduced ([storage-fence.md](../storage-fence.md)).
 
 **Cause.** Suspected: after a stall, the server recalls over a dead connection, and waits for its lease.
 

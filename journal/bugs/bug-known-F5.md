@@ -2,7 +2,7 @@
 
 - **Found by:** The simulator, in 32 or more of a million seeds before 0.5.0. A model's reading found the fixes unconfirmed.
 - **How it showed:** A VM restarted without its snapshot's overlay.
-- **Cause:** [Dropped and reordered reports](following-the-domain.md#dropped-and-reordered-reports) of a guest's devices.
+- **Cause:** [Dropped and reordered reports](../following-the-domain.md#dropped-and-reordered-reports) of a guest's devices.
 - **Fix:** d8b152c and 8a8c364, in 0.5.0. [lead-13](bug-lead-13.md) closes another case of that kind.
 - **Test:** `qfence-simulate --only snapshots` gives every VM bursts of snapshots and block commits, under delayed packets and launches that time out.
   Each committed definition must keep the last acknowledged overlay, also after a fence, and a migration no longer ends the check.
