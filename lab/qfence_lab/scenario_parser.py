@@ -20,6 +20,7 @@ _parse_count = expect_integer(0, 2**31 - 1)
 SETTING_FIELDS = {
     "trust_intact_disks": Field(parse_boolean, None),
     "lease_ms": Field(expect_integer(2_000, 100_000), None),
+    "failover_delay_ms": Field(expect_integer(0, 100_000), None),
     "on_lease_loss": Field(expect_choice("kill", "pause"), None),
     "renewal_mode": Field(expect_choice("automatic", "all_to_all", "aggregated"), None),
     **dict.fromkeys(["admission_control", "preemption", "auto_rebalance"],
