@@ -11,6 +11,7 @@ HostRuntimeOptions read_runtime_options(TomlReader& reader) {
   options.watchdog_directory = reader.get_path("watchdog_directory", options.watchdog_directory);
   options.program_directory = reader.get_path("program_directory");
   options.storage_addresses = reader.get_addresses("storage");
+  options.storage_tls_directory = reader.get_path("storage_tls_directory");
   options.storage_probe_paths = reader.get_paths("storage_probe_paths");
   options.migration_address = reader.get_string("migration_address");
   if (reader.has_key("migration_address") && !parse_ip_address(options.migration_address)) {

@@ -19,6 +19,8 @@ struct HostRuntimeOptions {
   std::filesystem::path program_directory;
   // The block service's shards as numeric "IP:PORT", in the same order on every host.
   std::vector<std::string> storage_addresses;
+  // ca-cert.pem, client-cert.pem and client-key.pem for slots on shards that require TLS.
+  std::filesystem::path storage_tls_directory;
   // Files or block devices on shared storage, which the host reads to detect the loss of storage.
   std::vector<std::string> storage_probe_paths;
   // The IP address on which this host receives live migrations.
