@@ -49,6 +49,19 @@ struct GrantFileTrailer {
 static_assert(std::is_trivially_copyable_v<GrantFileTrailer> && sizeof(GrantFileTrailer) == 40,
               "increase kGrantRecordVersion");
 
+// Follows GrantFileTrailer, and is followed by the grant times. Version 0.6.0 neither reads nor
+// writes them, and invalidates them with each record that it writes.
+struct GrantTimesHeader {
+  std::uint64_t checksum = 0;  // Of GrantFileHeader::checksum and of all that follows this field.
+  std::optional<MonotonicTime> unrecorded_until;
+  std::size_t host_count = 0;
+
+  std::size_t get_section_size() const {
+    return sizeof(*this) + host_count * sizeof(std::optional<MonotonicTime>);
+  }
+};
+static_assert(std::is_trivially_copyable_v<GrantTimesHeader>);
+
 GrantFileHeader::Configuration summarize_configuration(const LeaseConfiguration& configuration) {
   return {configuration.generation, configuration.term, configuration.lease,
           configuration.voters.size()};
@@ -139,8 +152,29 @@ GrantRecord GrantRecordFile::read_record() const {
     if (trailer.checksum == (header.checksum ^ compute_checksum(trailer.get_bytes()))) {
       record.handover = trailer.handover;
     }
+    record.grant_times =
+        read_grant_times(header.get_file_size() + sizeof(trailer), header.checksum);
   }
   return record;
+}
+
+GrantTimes GrantRecordFile::read_grant_times(std::size_t offset,
+                                             std::uint64_t record_checksum) const {
+  const std::span<const char> section = mapping_.subspan(offset);
+  GrantTimesHeader header;
+  if (section.size() < sizeof(header)) {
+    return {};
+  }
+  std::memcpy(&header, section.data(), sizeof(header));
+  if (header.host_count > section.size() || header.get_section_size() > section.size() ||
+      header.checksum !=
+          (record_checksum ^ compute_checksum({section.data(), header.get_section_size()}))) {
+    return {};
+  }
+  GrantTimes times{.unrecorded_until = header.unrecorded_until};
+  const char* position = section.subspan(sizeof(header)).data();
+  times.hosts.get_values() = read_values<std::optional<MonotonicTime>>(position, header.host_count);
+  return times;
 }
 
 void GrantRecordFile::write_record(const GrantRecord& record) {
@@ -150,7 +184,10 @@ void GrantRecordFile::write_record(const GrantRecord& record) {
                          .scalars = record.scalars};
   const std::size_t size = header.get_file_size();
   GrantFileTrailer trailer{.handover = record.handover};
-  if (size + sizeof(trailer) > mapping_.size() && !map_file(size + sizeof(trailer))) {
+  GrantTimesHeader times_header{.unrecorded_until = record.grant_times.unrecorded_until,
+                                .host_count = record.grant_times.hosts.get_values().size()};
+  const std::size_t total_size = size + sizeof(trailer) + times_header.get_section_size();
+  if (total_size > mapping_.size() && !map_file(total_size)) {
     std::ranges::fill(mapping_, 0);
     return;
   }
@@ -162,7 +199,14 @@ void GrantRecordFile::write_record(const GrantRecord& record) {
   header.checksum = compute_checksum({mapping_.data(), size});
   std::memcpy(mapping_.data(), &header.checksum, sizeof(header.checksum));
   trailer.checksum = header.checksum ^ compute_checksum(trailer.get_bytes());
-  std::memcpy(position, &trailer, sizeof(trailer));
+  char* const section =
+      std::copy_n(reinterpret_cast<const char*>(&trailer), sizeof(trailer), position);
+  position =
+      std::copy_n(reinterpret_cast<const char*>(&times_header), sizeof(times_header), section);
+  write_values(position, record.grant_times.hosts.get_values());
+  times_header.checksum =
+      header.checksum ^ compute_checksum({section, times_header.get_section_size()});
+  std::memcpy(section, &times_header.checksum, sizeof(times_header.checksum));
 }
 
 }  // namespace qfence

@@ -28,6 +28,8 @@ class GrantRecordFile {
  private:
   GrantRecordFile(FileDescriptor file, std::string identity);
   bool map_file(std::size_t size);
+  // Empty unless the section at `offset` belongs to the record with `record_checksum`.
+  GrantTimes read_grant_times(std::size_t offset, std::uint64_t record_checksum) const;
   std::uint64_t compute_checksum(std::string_view content) const;
 
   FileDescriptor file_;

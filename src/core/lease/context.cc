@@ -22,7 +22,9 @@ LeaseContext::LeaseContext(const LeaseEngineOptions& engine_options, GrantRecord
     record.scalars.update_time = record.scalars.unrecorded_until = now;
     record.scalars.stall = {};
     record.hosts = {};
+    record.grant_times = {};
   }
+  record.grant_times.unrecorded_until = record.grant_times.unrecorded_until.value_or(now);
   QFENCE_CHECK(record.scalars.update_time <= now,
                "the grant record is of another boot: its update_time is {} ms after the start",
                to_milliseconds(record.scalars.update_time - now));

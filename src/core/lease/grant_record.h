@@ -47,6 +47,14 @@ struct HandoverRecord {
   MonotonicTime up_time = kDistantPast;  // When a service link was last known to work.
 };
 
+// When this voter last granted a renewal, for the short lease. It is never derived from an expiry,
+// because lease_ms can change.
+struct GrantTimes {
+  // Bounds the time of every grant that `hosts` lacks. Empty in a record of version 0.6.0.
+  std::optional<MonotonicTime> unrecorded_until;
+  HostTable<std::optional<MonotonicTime>> hosts;  // Of any incarnation.
+};
+
 // The lease state that outlives a daemon, but not its kernel: the times are readings of one boot's
 // clock. With it, a restarted daemon renews before it has read the log, and postpones no fence.
 //
@@ -75,6 +83,7 @@ struct GrantRecord {
   LeaseConfiguration latest;
   HostTable<HostGrants> hosts;
   HandoverRecord handover;
+  GrantTimes grant_times;
 };
 
 }  // namespace qfence

@@ -90,6 +90,8 @@ bool LeaseGrantor::handle_renewal(const RenewalRequest& request, MonotonicTime n
   record.was_reported &= !request.holds_lease;
   if (context_.view->may_grant) {
     record.grant_expiry = std::max(record.grant_expiry, now - request.age + context_.timers.lease);
+    std::optional<MonotonicTime>& grant_time = context_.record.grant_times.hosts[request.host];
+    grant_time = std::max(grant_time.value_or(kDistantPast), now - request.age);
   }
   return true;
 }

@@ -24,6 +24,8 @@ void LeaseHolder::handle_view(const LeaseView& previous, MonotonicTime now) {
     incarnation_ = incarnation;
     incarnation_start_ = now;
     deadlines_ = {};
+    send_times_ = {};
+    extension_ = {.incarnation = incarnation};
     deadline_.reset();
     extension_length_.reset();
   } else if (get_own_lease(view) < get_own_lease(previous)) {
@@ -75,58 +77,36 @@ void LeaseHolder::record_grant(HostId voter, const SentRenewal& renewal,
   }
   const Duration lease =
       std::min(from_milliseconds(parameters.lease_ms()), get_own_lease(*context_.view));
-  if (deadlines_.raise_voter_time(voter, renewal.send_time + lease)) {
-    parameters_[voter] = {lease, parameters.generation(), Term(parameters.term())};
-  }
-}
-
-// A voter that has appended a configuration unknown to this host does not count. So once a change
-// is committed, hosts that missed it cannot form a majority of the old configuration.
-bool LeaseHolder::is_countable(const AcceptedParameters& parameters) const {
-  const LeaseView& view = *context_.view;
-  if (parameters.generation <= view.committed.generation ||
-      (parameters.generation == view.latest.generation && parameters.term == view.latest.term)) {
-    return true;
-  }
-  QFENCE_PROBE("lease_grant_names_unknown_configuration");
-  return false;
-}
-
-LeaseHolder::DeadlineAndLease LeaseHolder::find_majority_deadline(
-    const LeaseConfiguration& configuration) const {
-  return find_majority_value(configuration, [&](HostId voter) {
-    const AcceptedParameters& parameters = parameters_.get_value(voter);
-    return DeadlineAndLease(
-        is_countable(parameters) ? deadlines_.get_voter_time(voter) : kDistantPast,
-        parameters.lease);
-  });
+  const GrantedTimes::Parameters accepted{lease, parameters.generation(), Term(parameters.term())};
+  deadlines_.record_grant(voter, renewal.send_time + lease, accepted);
+  send_times_.record_grant(voter, renewal.send_time, accepted);
 }
 
 std::optional<LeaseExtension> LeaseHolder::take_extension(MonotonicTime now) {
-  const LeaseView& view = *context_.view;
-  if (!deadlines_.may_advance(view.committed)) {
-    return std::nullopt;
+  const auto majority_deadline = deadlines_.take_majority_time(context_);
+  const auto majority_send_time = send_times_.take_majority_time(context_);
+  if (majority_deadline) {
+    extend_deadline(majority_deadline->first, majority_deadline->second, now);
   }
-  DeadlineAndLease majority = find_majority_deadline(view.committed);
-  if (view.latest.generation > view.committed.generation) {
-    QFENCE_PROBE("lease_renewal_during_configuration_change");
-    majority = std::min(majority, find_majority_deadline(view.latest));
+  if (majority_send_time) {
+    extension_.send_time = majority_send_time->first;
   }
-  const auto [deadline, lease] = majority;
-  if (!deadlines_.raise_watermark(deadline)) {
-    return std::nullopt;
-  }
+  return deadline_ && (majority_deadline || majority_send_time) ? std::optional(extension_)
+                                                                : std::nullopt;
+}
+
+void LeaseHolder::extend_deadline(MonotonicTime deadline, Duration lease, MonotonicTime now) {
   QFENCE_CHECK(incarnation_.is_set() && deadline <= now + lease,
                "incarnation={}: the deadline is {} ms ahead, but lease_ms={}", incarnation_,
                to_milliseconds(deadline - now), to_milliseconds(lease));
   sample_remaining_lease(now);
-  stop_budget_ = derive_lease_timers(lease).stop_budget;
+  extension_.deadline = deadline;
+  extension_.stop_budget = derive_lease_timers(lease).stop_budget;
   deadline_ = std::max(deadline_.value_or(deadline), deadline);
   if (get_remaining_lease(now)) {
     extension_length_ = deadline - now;
     extension_round_trip_ = lease - *extension_length_;
   }
-  return LeaseExtension{incarnation_, deadline, stop_budget_};
 }
 
 void LeaseHolder::sample_remaining_lease(MonotonicTime now) {
@@ -148,7 +128,7 @@ MonotonicTime LeaseHolder::get_stop_time() const {
   const WatchdogStatus& watchdog = context_.view->watchdog;
   const Duration watchdog_budget =
       watchdog.phase == WatchdogPhase::kBound ? 0s : watchdog.stop_budget;
-  return *deadline_ - std::max(stop_budget_, watchdog_budget);
+  return *deadline_ - std::max(extension_.stop_budget, watchdog_budget);
 }
 
 std::optional<Duration> LeaseHolder::get_remaining_lease(MonotonicTime now) const {

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "core/lease/context.h"
-#include "core/lease/majority_watermark.h"
+#include "core/lease/granted_times.h"
 
 namespace qfence {
 
@@ -18,6 +18,7 @@ struct SentRenewal {
 // Invariant: a majority of the committed configuration, and during a change also a majority of the
 // latest one, has recorded a grant expiry that is not earlier than the deadline. It holds because a
 // voter counts from its receive time, and the holder from the send time of the same renewal.
+// Likewise, those majorities have recorded a grant time not before LeaseExtension::send_time.
 class LeaseHolder {
  public:
   explicit LeaseHolder(const LeaseContext& context) : context_(context) {}
@@ -30,7 +31,7 @@ class LeaseHolder {
   std::optional<SentRenewal> find_renewal(std::uint64_t run_id, std::uint64_t sequence) const;
   void record_grant(HostId voter, const SentRenewal& renewal,
                     const lease_pb::GrantParameters& parameters);
-  // Set if the recorded grants advance the deadline.
+  // Set if the recorded grants advance the deadline or the send time.
   std::optional<LeaseExtension> take_extension(MonotonicTime now);
 
   // When the watchdog stops the VMs. kDistantPast until this run has obtained a lease.
@@ -49,15 +50,7 @@ class LeaseHolder {
   bool holds_lease(MonotonicTime now) const;
 
  private:
-  struct AcceptedParameters {
-    Duration lease{};
-    std::uint64_t generation = 0;
-    Term term;
-  };
-  using DeadlineAndLease = std::pair<MonotonicTime, Duration>;
-
-  bool is_countable(const AcceptedParameters& parameters) const;
-  DeadlineAndLease find_majority_deadline(const LeaseConfiguration& configuration) const;
+  void extend_deadline(MonotonicTime deadline, Duration lease, MonotonicTime now);
   void sample_remaining_lease(MonotonicTime now);
 
   const LeaseContext& context_;
@@ -66,11 +59,11 @@ class LeaseHolder {
 
   Incarnation incarnation_;
   MonotonicTime incarnation_start_;
-  MajorityWatermark deadlines_;
-  HostTable<AcceptedParameters>
-      parameters_;  // Of the grant behind each voter's time in deadlines_.
-  std::optional<MonotonicTime> deadline_;
-  Duration stop_budget_{};
+  GrantedTimes deadlines_;
+  // Apart from deadlines_, because a change of lease_ms orders the two differently.
+  GrantedTimes send_times_;
+  LeaseExtension extension_;               // The latest one.
+  std::optional<MonotonicTime> deadline_;  // The maximum of all extensions.
   // From the latest usable extension to its deadline: the lease less the round trip.
   std::optional<Duration> extension_length_;
   Duration extension_round_trip_{};

@@ -78,7 +78,7 @@ class LeaseEngineTest : public testing::Test {
     lease_pb::Datagram datagram;
     *datagram.mutable_grant() = grant;
     deliver_datagram(voters, datagram);
-    const std::optional<LeaseExtension> extension = engine.take_output(now).extension;
+    extension = engine.take_output(now).extension;
     return extension ? std::optional(extension->deadline) : std::nullopt;
   }
 
@@ -117,6 +117,7 @@ class LeaseEngineTest : public testing::Test {
   }
 
   MonotonicTime now{1h};
+  std::optional<LeaseExtension> extension;  // Of the latest deliver_grant.
   LeaseView view{.may_grant = true, .longest_lease = 8s, .leader = kSelf};
   LeaseEngine engine{{.self = kSelf, .random_seed = 77}, now};
 };
@@ -136,6 +137,18 @@ TEST_F(LeaseEngineTest, GrantOfLaterRenewalCountsForEarlierOne) {
   const lease_pb::Grant second = prepare_grant();
   EXPECT_EQ(deliver_grant({2}, second), std::nullopt);
   EXPECT_EQ(deliver_grant({3}, first), first_send_time + 8s);
+}
+
+TEST_F(LeaseEngineTest, SendTimeAdvancesAlsoIfShorterGrantLeavesDeadline) {
+  const MonotonicTime first_send_time = now;
+  deliver_grant({2, 3}, prepare_grant());
+  EXPECT_EQ(extension->send_time, first_send_time);
+  now += 1s;
+  lease_pb::Grant shorter = prepare_grant();
+  shorter.mutable_parameters()->set_lease_ms(2000);
+  EXPECT_EQ(deliver_grant({2}, shorter), std::nullopt);
+  EXPECT_EQ(deliver_grant({3}, shorter), first_send_time + 8s);
+  EXPECT_EQ(extension->send_time, now);
 }
 
 TEST_F(LeaseEngineTest, IgnoresGrantsForPreviousDaemonRun) {
