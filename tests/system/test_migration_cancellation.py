@@ -42,7 +42,7 @@ def test_guest_of_the_previous_release_obeys_a_cancellation(start_lab):
         lab.inject("crash", hosts=[host], target="daemon")
         lab.inject("restart", hosts=[host])
         wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
-    wait_until(lambda: lab.get_json("/v1/status")["feature_version"]["current"] == 2)
+    wait_until(lambda: lab.get_json("/v1/status")["feature_version"]["current"] == 3)
     begin_slow_migration(lab)
     assert lab.send_request("POST", "/v1/vms/db/cancel-migration").is_ok
     assert wait_for_state(lab, "db", "running")["host"] == "r1-h1"

@@ -22,8 +22,8 @@
 
 namespace qfence {
 
-// The newest feature version that this program supports. Release 0.4.0 has 0, and 0.5.0 has 1.
-inline constexpr std::uint32_t kFeatureVersion = 2;
+// The newest feature version that this program supports. Release 0.6.0 has 2.
+inline constexpr std::uint32_t kFeatureVersion = 3;
 
 // The part of the state that rarely changes.
 struct ClusterMetadata {

@@ -14,6 +14,8 @@ constexpr std::string_view kContinuedVersion = "1.1";
 constexpr std::string_view kFeatureVersion1 = "2";
 // Likewise for feature version 2, and release 0.5.0.
 constexpr std::string_view kFeatureVersion2 = "3";
+// Likewise for feature version 3, and release 0.6.0.
+constexpr std::string_view kFeatureVersion3 = "4";
 
 // The keys of the table `records`.
 enum class RecordKey : std::uint64_t {
@@ -78,10 +80,11 @@ Status check_format(Database& database, std::string_view owner) {
     return make_error(ErrorCode::kCorruptData, "the record of the format version is empty");
   }
   if (*version != kSelfContainedVersion && *version != kContinuedVersion &&
-      *version != kFeatureVersion1 && *version != kFeatureVersion2) {
+      *version != kFeatureVersion1 && *version != kFeatureVersion2 &&
+      *version != kFeatureVersion3) {
     return make_error(ErrorCode::kConflict,
                       "it has format version {}, but this program reads version {}; upgrade qfence",
-                      *version, kFeatureVersion2);
+                      *version, kFeatureVersion3);
   }
   const Result<std::string> stored_owner = read_record(database, RecordKey::kOwner);
   QFENCE_RETURN_IF_ERROR(stored_owner);
@@ -95,7 +98,10 @@ Status check_format(Database& database, std::string_view owner) {
 
 std::string_view select_format(std::string_view stored_format, std::uint32_t feature_version,
                                BatchLogId log_id) {
-  if (stored_format == kFeatureVersion2 || feature_version >= 2) {
+  if (stored_format == kFeatureVersion3 || feature_version >= 3) {
+    return kFeatureVersion3;
+  }
+  if (stored_format == kFeatureVersion2 || feature_version == 2) {
     return kFeatureVersion2;
   }
   if (stored_format == kFeatureVersion1 || feature_version == 1) {

@@ -11,18 +11,15 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr const char* kNewerRequest = "remove_datastore { name: 'nfs' }";
+constexpr const char* kNewerRequest = "update_settings { settings { failover_delay_ms: 0 } }";
 
 TEST(FeatureGateTest, RefusesOnlyRequestsThatThePreviousReleaseDoesNotKnow) {
   const ClusterState state;
   EXPECT_TRUE(check_feature_version(
-      state,
-      parse_command(
-          "apply_vms { vms { name: 'a' shutdown_timeout_ms: 1 } rules { kind: START_AFTER } }")));
+      state, parse_command("apply_vms { vms { name: 'a' } datastores { name: 'nfs' } }")));
   for (const auto& [text, cause] :
-       {std::pair{kNewerRequest, "remove_datastore needs feature_version=1"},
-        {"apply_vms { datastores { name: 'nfs' } }", "datastores needs"},
-        {"apply_vms { rules { kind: 7 } }", "this value of kind needs"}}) {
+       {std::pair{kNewerRequest, "failover_delay_ms needs feature_version=3"},
+        {"apply_vms { rules { kind: 9 } }", "this value of kind needs"}}) {
     EXPECT_THAT(check_feature_version(state, parse_command(text)).error().message,
                 HasSubstr(cause));
   }
@@ -30,23 +27,16 @@ TEST(FeatureGateTest, RefusesOnlyRequestsThatThePreviousReleaseDoesNotKnow) {
 
 TEST(FeatureGateTest, WithholdsNewerInternalCommandsAndKeepsTheOthers) {
   cluster_pb::Entry entry;
-  for (const char* text : {"report_datastore {}", "plan_action { kind: 7 }", "fenced { host: 2 }",
-                           "report_instance { stop_cause: 6 }"}) {
+  for (const char* text :
+       {"enable_short_lease {}", "plan_action { kind: 13 }", "report_instance { stop_cause: 10 }",
+        "fenced { host: 2 time_since_renewal_ms: 1 is_early: true }",
+        "report_instance { phase: 5 stop_cause: 9 }"}) {
     *entry.add_commands() = parse_command(text);
   }
   restrict_to_feature_version(ClusterState(), entry);
-  EXPECT_EQ(entry.ShortDebugString(), "commands { fenced { host: 2 } }");
-}
-
-TEST(FeatureGateTest, ClearsTheFieldsOfVersion2AtVersion1) {
-  StateData data = ClusterState().get_data();
-  data.metadata.get_mutable().feature_version = 1;
-  cluster_pb::Entry entry;
-  *entry.add_commands() = parse_command("fenced { host: 2 time_since_renewal_ms: 1 }");
-  *entry.add_commands() = parse_command("report_datastore {}");
-  restrict_to_feature_version(ClusterState(std::move(data)), entry);
   EXPECT_EQ(entry.ShortDebugString(),
-            "commands { fenced { host: 2 } } commands { report_datastore { } }");
+            "commands { fenced { host: 2 time_since_renewal_ms: 1 } } "
+            "commands { report_instance { phase: 5 stop_cause: 9 } }");
 }
 
 TEST(FeatureGateTest, ReplicaStopsAtAnUnknownCommand) {
@@ -75,16 +65,15 @@ TEST(FeatureVersionTest, RisesWhenTheLastVoterHasReportedSupport) {
   accept_bare_majority(cluster, HostId(1));
   cluster.advance_time(10s);
   const auto submit_newer_request = [&] {
-    return cluster.wait_for_outcome(cluster.submit_change(HostId(1), parse_command(kNewerRequest)))
-        .error();
+    return cluster.wait_for_outcome(cluster.submit_change(HostId(1), parse_command(kNewerRequest)));
   };
-  EXPECT_FALSE(cluster.get_state().has_feature_version(1));
-  EXPECT_THAT(submit_newer_request().message, HasSubstr("needs feature_version=1"));
+  EXPECT_FALSE(cluster.get_state().has_feature_version(3));
+  EXPECT_THAT(submit_newer_request().error().message, HasSubstr("needs feature_version=3"));
 
   cluster.get_host(HostId(5)).start_processes();
   cluster.advance_time(10s);
-  EXPECT_TRUE(cluster.get_state().has_feature_version(1));
-  EXPECT_EQ(submit_newer_request().code, ErrorCode::kNotFound);
+  EXPECT_TRUE(cluster.get_state().has_feature_version(3));
+  EXPECT_TRUE(submit_newer_request());
 }
 
 }  // namespace

@@ -98,9 +98,9 @@ TEST_F(StateStoreTest, RefusesOtherIdentityAndNewerFormat) {
                 testing::HasSubstr("belongs to host 1 of cluster alpha"));
   }
   reopen_and_compare();
-  modify_database("UPDATE records SET data = '4', checksum = 0xf3b61b38 WHERE key = 0");
+  modify_database("UPDATE records SET data = '5', checksum = 0x84b12bae WHERE key = 0");
   EXPECT_THAT(StateStore::open_directory(directory, identity).error().message,
-              testing::HasSubstr("format version 4"));
+              testing::HasSubstr("format version 5"));
 }
 
 TEST_F(StateStoreTest, WriteOfAFeatureVersionRaisesTheFormatForGood) {
@@ -126,13 +126,13 @@ TEST_F(StateStoreTest, WriteOfAFeatureVersionRaisesTheFormatForGood) {
   EXPECT_EQ(read_format(), 2);
   write_batch(make_batch(6, 1));
   EXPECT_EQ(read_format(), 2);
-  for (const std::uint32_t feature_version : {2, 1}) {
+  for (const auto& [feature_version, format] : {std::pair{2U, 3}, {1U, 3}, {3U, 4}, {2U, 4}}) {
     batch = make_batch(6, 0);
     batch.entries.push_back(std::make_shared<const LogEntry>(
         LogEntry{LogIndex(6), batch.hard_state.term, "",
                  Configuration{.voters = {HostId(1)}, .feature_version = feature_version}}));
     write_batch(batch);
-    EXPECT_EQ(read_format(), 3);
+    EXPECT_EQ(read_format(), format);
   }
 }
 

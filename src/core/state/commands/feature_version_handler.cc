@@ -14,10 +14,13 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
                       "cannot raise the feature version to {}; qfence {} supports {}",
                       command.version(), QFENCE_VERSION, kFeatureVersion);
   }
+  // A cold upgrade skips versions.
+  const bool reaches_version_2 =
+      !transaction.get_state().has_feature_version(2) && command.version() >= 2;
   std::map<VmId, std::vector<std::string>> opened_exports;
   for (const Vm& vm : transaction.get_state().get_vms()) {
     if (auto names = list_opened_exports(transaction.get_state(), vm);
-        command.version() == 2 && !names.empty()) {
+        reaches_version_2 && !names.empty()) {
       opened_exports[vm.id] = std::move(names);
     }
   }
@@ -27,15 +30,17 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   }
   ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
   metadata.feature_version = command.version();
-  // The settings that the previous version lacked get their defaults.
+  // The settings that the previous version lacked get their defaults, except the short lease, which
+  // stays off in an upgraded cluster until the operator sets a delay.
   cluster_pb::Settings settings = get_default_settings();
+  settings.clear_failover_delay_ms();
   settings.MergeFrom(metadata.settings);
   metadata.settings = std::move(settings);
-  if (command.version() == 2 && !metadata.webhook.url().empty()) {
+  if (reaches_version_2 && !metadata.webhook.url().empty()) {
     metadata.webhook.mutable_notified()->set_last_error_revision(
         transaction.get_state().get_revision().get_value());
   }
-  if (command.version() == 2) {
+  if (reaches_version_2) {
     pin_all_local_disks(transaction);
   }
   transaction.get_result().have_settings_changed = true;
