@@ -35,10 +35,12 @@ struct SlotWriterSpec {
 
 // Part of WatchdogPolicy.
 struct ShortLeasePolicy {
-  // Empty unless the committed state makes this host eligible. No generation begins without it.
+  // No generation begins without it. While it is empty, the watchdog logs the deadline of the long
+  // lease, which then delays the next generation by lease_ms less the short lease.
   std::optional<Duration> failover_delay;
-  std::vector<SlotWriterSpec> slots;  // Ascending by store. A generation needs all of them.
-  SlotGeneration disabled_through;    // The newest generation whose Disable is committed.
+  // Ascending by store. A generation needs all of them, and none begins while this is empty.
+  std::vector<SlotWriterSpec> slots;
+  SlotGeneration disabled_through;  // The newest generation whose Disable is committed.
 
   bool operator==(const ShortLeasePolicy&) const = default;
 };

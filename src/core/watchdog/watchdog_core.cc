@@ -16,10 +16,18 @@ constexpr int kArmTimeoutInStopBudgets = 8;
 // an iSCSI session without multipath fails its requests after a replacement_timeout of 120 s.
 constexpr Duration kQuiescentExitTimeout = 180s;
 
+Duration get_short_stop_budget(const WatchdogCoreConfig& config) {
+  return (config.min_stop_budget > 0s ? config.min_stop_budget : kDefaultShortStopBudget) +
+         config.extra_stop_budget;
+}
+
 }  // namespace
 
-WatchdogCore::WatchdogCore(const WatchdogCoreConfig& config) : config_(config) {
-  status_.stop_budget = kInitialStopBudget + config.extra_stop_budget;
+WatchdogCore::WatchdogCore(const WatchdogCoreConfig& config)
+    : config_(config),
+      long_stop_budget_(kInitialStopBudget + config.extra_stop_budget),
+      short_lease_(get_short_stop_budget(config), config.reset_latency) {
+  status_.stop_budget = long_stop_budget_;
   status_.last_fence_reason = config.last_fence_reason;
   status_.forwards_attributes = true;
 }
@@ -48,13 +56,14 @@ void WatchdogCore::handle_policy(const WatchdogPolicy& policy, MonotonicTime now
     abandon_incarnation("revoked by the cluster: " + policy.revocation_reason, now);
   } else if (policy.arm_generation >= policy_.arm_generation) {
     policy_ = policy;
+    short_lease_.handle_policy(policy);
   }
 }
 
 void WatchdogCore::bind_incarnation(const WatchdogPolicy& policy) {
   policy_ = policy;
   status_.phase = WatchdogPhase::kBound;
-  status_.incarnation = policy.incarnation;
+  status_.incarnation = lease_incarnation_ = policy.incarnation;
   // An epoch is assigned to one incarnation, so the epochs of earlier ones need no record.
   instances_ = InstanceTable();
 }
@@ -65,22 +74,45 @@ void WatchdogCore::handle_extension(const LeaseExtension& extension, MonotonicTi
   if (!is_bound() || extension.incarnation != status_.incarnation) {
     return;
   }
-  if (extension.deadline <= deadline_) {
+  const bool extends_long_lease = extension.deadline > lease_.get_long_deadline();
+  if (!extends_long_lease) {
     // After lease_ms decreases, the old budget could stop the VMs before the deadline advances.
-    status_.stop_budget = std::min(status_.stop_budget, stop_budget);
-    return;
+    long_stop_budget_ = std::min(long_stop_budget_, stop_budget);
   }
   // An extension that permits no keepalive would leave the VMs running into the reset.
   const Duration usable_time =
       extension.deadline - std::max(stop_budget, config_.reset_latency) - now;
-  is_device_too_slow_ =
-      !deadline_ && config_.extra_stop_budget > 0s && usable_time < extension.stop_budget;
+  is_device_too_slow_ = !lease_.get_long_deadline() && config_.extra_stop_budget > 0s &&
+                        usable_time < extension.stop_budget;
   if (usable_time <= 0s || is_device_too_slow_ || !status_.device_error.empty()) {
     return;
   }
-  deadline_ = extension.deadline;
-  status_.stop_budget = stop_budget;
-  extensions_.push_back(extension);
+  if (extends_long_lease) {
+    long_stop_budget_ = stop_budget;
+  }
+  if (extension.send_time) {
+    short_lease_.handle_renewal(lease_, *extension.send_time, now);
+  }
+  lease_.record_renewal(extension);
+  advance_deadline(now);
+}
+
+void WatchdogCore::advance_deadline(MonotonicTime now) {
+  const DeadlineMode mode = short_lease_.get_deadline_mode(lease_);
+  status_.stop_budget = std::max(long_stop_budget_, mode.timers ? mode.timers->stop_budget : 0s);
+  const bool is_enforced = enforced_deadline_ && enforced_deadline_ == lease_.get_deadline();
+  if (!lease_.advance_deadline(mode, long_stop_budget_, now)) {
+    return;
+  }
+  extensions_.push_back(
+      {lease_incarnation_, *lease_.get_deadline(), status_.stop_budget, lease_.get_send_time()});
+  // A freeze or a stop that has begun gains the time too.
+  if (is_enforced) {
+    enforced_deadline_ = lease_.get_deadline();
+    if (io_drain_deadline_) {
+      io_drain_deadline_ = get_io_drain_deadline();
+    }
+  }
 }
 
 void WatchdogCore::handle_suspend(MonotonicTime now) {
@@ -115,6 +147,10 @@ void WatchdogCore::handle_request(const InstanceRequest& request) {
 }
 
 WatchdogOutput WatchdogCore::take_output(MonotonicTime now) {
+  output_time_ = now;
+  if (is_bound() || !instances_.is_empty()) {
+    advance_deadline(now);
+  }
   if (is_bound()) {
     update_arming(now);
     update_lease_phase(now);
@@ -130,10 +166,17 @@ WatchdogOutput WatchdogCore::take_output(MonotonicTime now) {
   if (status_.phase == WatchdogPhase::kLeased) {
     instances_.start_pending_operations();
   }
+  short_lease_.update_generation(lease_, status_.phase == WatchdogPhase::kLeased, now);
+  status_.short_lease = short_lease_.get_status();
   WatchdogOutput output{.extensions = std::exchange(extensions_, {}),
                         .discards_writes = discards_writes,
                         .actions = instances_.take_actions(),
+                        .slot_requests = short_lease_.take_requests(),
+                        .short_lease_events = short_lease_.take_events(),
                         .reports = instances_.take_reports()};
+  if (published_slot_writers_ != short_lease_.get_writers()) {
+    output.slot_writers = published_slot_writers_ = short_lease_.get_writers();
+  }
   if (enforced_deadline_) {
     output.reset_time = *enforced_deadline_ - config_.reset_latency;
     output.block_time = *enforced_deadline_ - config_.extra_stop_budget;
@@ -150,16 +193,41 @@ WatchdogOutput WatchdogCore::take_output(MonotonicTime now) {
 }
 
 std::optional<MonotonicTime> WatchdogCore::get_next_wakeup() const {
+  std::optional<MonotonicTime> wakeup = io_drain_deadline_ ? io_drain_deadline_ : arm_timeout_;
   if (status_.phase == WatchdogPhase::kLeased && !status_.is_disarmed) {
-    return *deadline_ - status_.stop_budget;
+    wakeup = get_stop_time();
   }
-  return io_drain_deadline_ ? io_drain_deadline_ : arm_timeout_;
+  if (const auto short_lease_wakeup = short_lease_.get_next_wakeup(lease_, output_time_)) {
+    return std::min(*short_lease_wakeup, wakeup.value_or(*short_lease_wakeup));
+  }
+  return wakeup;
 }
 
 bool WatchdogCore::is_bound() const { return status_.incarnation.is_set(); }
 
 bool WatchdogCore::is_lease_usable(MonotonicTime now) const {
-  return deadline_ && now < *deadline_ - status_.stop_budget;
+  return lease_.get_deadline() && now < get_stop_time();
+}
+
+Duration WatchdogCore::get_deadline_stop_budget() const {
+  const std::optional<ShortLeaseTimers> timers = short_lease_.get_deadline_mode(lease_).timers;
+  return timers ? timers->stop_budget : long_stop_budget_;
+}
+
+// On the long lease the deadline advances in time, so the first operand decides.
+MonotonicTime WatchdogCore::get_stop_time() const {
+  return std::min(*lease_.get_long_deadline() - status_.stop_budget,
+                  *lease_.get_deadline() - get_deadline_stop_budget());
+}
+
+// The other half of the time is for sealing the filter, or for the exit of killed VMs.
+MonotonicTime WatchdogCore::get_io_drain_deadline() const {
+  const Duration extra = config_.extra_stop_budget;
+  if (enforced_deadline_ != lease_.get_deadline()) {
+    return *enforced_deadline_ - (status_.stop_budget + extra) / 2;
+  }
+  return std::min(*lease_.get_long_deadline() - (status_.stop_budget + extra) / 2,
+                  *enforced_deadline_ - (get_deadline_stop_budget() + extra) / 2);
 }
 
 void WatchdogCore::update_arming(MonotonicTime now) {
@@ -183,7 +251,7 @@ void WatchdogCore::update_lease_phase(MonotonicTime now) {
       blocked_path_ = StoragePath::kUnfiltered;
     }
     status_.phase = WatchdogPhase::kLeased;
-    enforced_deadline_ = status_.is_disarmed ? std::nullopt : deadline_;
+    enforced_deadline_ = status_.is_disarmed ? std::nullopt : lease_.get_deadline();
     if (!arm_timeout_) {
       status_.arm_generation = policy_.arm_generation;
     }
@@ -209,9 +277,7 @@ void WatchdogCore::handle_lease_loss(MonotonicTime now) {
 void WatchdogCore::start_reset_timer(MonotonicTime now) {
   enforced_deadline_ = enforced_deadline_.value_or(now + status_.stop_budget);
   if (status_.phase != WatchdogPhase::kFrozen) {
-    // The other half of the time is for sealing the filter, or for the exit of killed VMs.
-    io_drain_deadline_ =
-        *enforced_deadline_ - (status_.stop_budget + config_.extra_stop_budget) / 2;
+    io_drain_deadline_ = get_io_drain_deadline();
   }
 }
 
@@ -254,7 +320,8 @@ void WatchdogCore::verify_stop(MonotonicTime now) {
     return;
   }
   if (policy_.incarnation.is_set()) {
-    status_.abandoned_lease = {policy_.incarnation, std::max(now, deadline_.value_or(now))};
+    status_.abandoned_lease = {policy_.incarnation,
+                               std::max(now, lease_.get_deadline().value_or(now))};
   }
   // A full-period linear congruential generator: one run never repeats a token.
   do {
@@ -263,7 +330,8 @@ void WatchdogCore::verify_stop(MonotonicTime now) {
   status_.join_token = config_.seed;
   status_.phase = WatchdogPhase::kUnbound;
   status_.is_disarmed = false;
-  deadline_.reset();
+  lease_ = LeaseDeadline(config_.reset_latency);
+  short_lease_.end_incarnation();
   enforced_deadline_.reset();
   io_drain_deadline_.reset();
   blocked_path_ = StoragePath::kUnfiltered;
@@ -271,9 +339,13 @@ void WatchdogCore::verify_stop(MonotonicTime now) {
 
 void WatchdogCore::check_invariants(const WatchdogOutput& output, MonotonicTime now) const {
   const bool may_run = status_.phase == WatchdogPhase::kLeased;
-  QFENCE_CHECK(
-      !may_run || status_.is_disarmed || (is_lease_usable(now) && enforced_deadline_ == deadline_),
-      "incarnation {} runs VMs without a usable, enforced lease", status_.incarnation);
+  QFENCE_CHECK(!may_run || status_.is_disarmed ||
+                   (is_lease_usable(now) && enforced_deadline_ == lease_.get_deadline()),
+               "incarnation {} runs VMs without a usable, enforced lease", status_.incarnation);
+  const ShortLeaseStatus& short_lease = status_.short_lease;
+  QFENCE_CHECK(!short_lease.is_in_force ||
+                   lease_.get_deadline() <= *lease_.get_send_time() + short_lease.length,
+               "the deadline exceeds the short lease of generation {}", short_lease.generation);
   QFENCE_CHECK(!may_run || !is_filter_closed(), "incarnation {} runs VMs behind a closed filter",
                status_.incarnation);
   QFENCE_CHECK(status_.phase != WatchdogPhase::kUnbound || instances_.is_empty(),

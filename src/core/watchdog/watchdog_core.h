@@ -7,6 +7,7 @@
 
 #include "base/host_runtime.h"
 #include "core/watchdog/instance_table.h"
+#include "core/watchdog/short_lease_switch.h"
 
 namespace qfence {
 
@@ -17,14 +18,18 @@ struct WatchdogCoreConfig {
   // Added to each LeaseExtension::stop_budget: reset_latency less the shortest time to a reset,
   // since a stop that is verified while the device counts down still prevents the reset.
   Duration extra_stop_budget{};
-  Duration min_stop_budget{};  // Replaces a smaller LeaseExtension::stop_budget.
+  // Replaces a smaller LeaseExtension::stop_budget. With extra_stop_budget, it is the stop budget
+  // of the short lease. It is zero for a timer that is no device, which takes
+  // kDefaultShortStopBudget.
+  Duration min_stop_budget{};
   std::string last_fence_reason;
 };
 
 // The caller logs `extensions`, then sets the timer and the filter, then performs `actions` in
 // order.
 struct [[nodiscard]] WatchdogOutput {
-  std::vector<LeaseExtension> extensions;  // Each advance of the deadline.
+  // Each advance of the deadline, by a renewal or by the watchdog itself.
+  std::vector<LeaseExtension> extensions;
   // In every output: the host must reset at this time unless a later output says otherwise, even if
   // the watchdog is frozen or dead. Empty: the timer is off.
   std::optional<MonotonicTime> reset_time;
@@ -35,6 +40,10 @@ struct [[nodiscard]] WatchdogOutput {
   // Every guest behind the filter is killed for good: fail the writes that block devices queue.
   bool discards_writes = false;
   std::vector<InstanceAction> actions;
+  // Set if they changed: the slot writers that must run. Apply it before slot_requests.
+  std::optional<std::vector<SlotWriterSpec>> slot_writers;
+  std::vector<SlotWriterRequest> slot_requests;
+  std::vector<ShortLeaseEvent> short_lease_events;
   std::vector<InstanceReport> reports;
   std::optional<WatchdogStatus> status;  // Set if it changed. Deliver it before `reports`.
 };
@@ -62,6 +71,13 @@ class WatchdogCore {
   // Whether the storage filter is verified to have enforced the latest block_time. Call it before
   // each take_output().
   void handle_filter_state(bool is_sealed) { is_filter_sealed_ = is_sealed; }
+  // Why a freeze could kill a guest or reset the host, or kNone. It holds until the next call.
+  void handle_freeze_obstacle(ShortLeaseObstacle obstacle) {
+    short_lease_.handle_freeze_obstacle(std::move(obstacle));
+  }
+  void handle_slot_answer(const SlotWriterAnswer& answer, MonotonicTime now) {
+    short_lease_.handle_answer(answer, now);
+  }
   // Kills the VMs and abandons the incarnation.
   void abandon_incarnation(const std::string& reason, MonotonicTime now);
 
@@ -83,6 +99,10 @@ class WatchdogCore {
  private:
   bool is_bound() const;
   bool is_lease_usable(MonotonicTime now) const;
+  MonotonicTime get_stop_time() const;          // Precondition: a deadline exists.
+  MonotonicTime get_io_drain_deadline() const;  // Precondition: the timer is on.
+  Duration get_deadline_stop_budget() const;
+  void advance_deadline(MonotonicTime now);
   void bind_incarnation(const WatchdogPolicy& policy);
   void update_arming(MonotonicTime now);
   void update_lease_phase(MonotonicTime now);
@@ -103,7 +123,12 @@ class WatchdogCore {
   InstanceTable instances_;
   bool are_earlier_instances_gone_ = false;
   bool is_device_too_slow_ = false;  // extra_stop_budget leaves too little time for renewals.
-  std::optional<MonotonicTime> deadline_;
+  LeaseDeadline lease_{config_.reset_latency};
+  Incarnation lease_incarnation_;
+  Duration long_stop_budget_;
+  ShortLeaseSwitch short_lease_;
+  std::vector<SlotWriterSpec> published_slot_writers_;
+  MonotonicTime output_time_;  // Of the last take_output().
   // The time by which the timer has reset the host. Empty while the timer is off.
   std::optional<MonotonicTime> enforced_deadline_;
   std::optional<MonotonicTime> io_drain_deadline_;  // Of a freeze or a stop.
