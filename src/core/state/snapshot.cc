@@ -1,5 +1,7 @@
 #include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
 
+#include <limits>
 #include <utility>
 
 #include "core/state/record_codec.h"
@@ -86,9 +88,46 @@ Status insert_decoded_vm(Vm vm, StateData& data) {
   return {};
 }
 
-Status decode_vms(const Snapshot& snapshot, StateData& data) {
+// A snapshot without its VMs, whose definitions can exceed the 2 GiB that Protobuf parses at once.
+struct SplitSnapshot {
+  Snapshot header;
+  std::vector<std::string_view> vm_records;
+};
+
+std::optional<SplitSnapshot> split_snapshot(std::string_view bytes) {
+  using google::protobuf::internal::WireFormatLite;
+  const std::uint32_t vm_tag =
+      WireFormatLite::MakeTag(Snapshot::kVmsFieldNumber, WireFormatLite::WIRETYPE_LENGTH_DELIMITED);
+  SplitSnapshot split;
+  std::string header_bytes;
+  while (!bytes.empty()) {
+    google::protobuf::io::CodedInputStream input(
+        reinterpret_cast<const std::uint8_t*>(bytes.data()),
+        static_cast<int>(std::min<std::size_t>(bytes.size(), std::numeric_limits<int>::max())));
+    const std::uint32_t tag = input.ReadTag();
+    int record_bytes = 0;
+    if (tag == vm_tag ? !input.ReadVarintSizeAsInt(&record_bytes) || !input.Skip(record_bytes)
+                      : !WireFormatLite::SkipField(&input, tag)) {
+      return std::nullopt;
+    }
+    const std::string_view field = bytes.substr(0, input.CurrentPosition());
+    if (tag == vm_tag) {
+      split.vm_records.push_back(field.substr(field.size() - record_bytes));
+    } else {
+      header_bytes += field;
+    }
+    bytes.remove_prefix(field.size());
+  }
+  if (!parse_without_utf8_check(header_bytes, split.header)) {
+    return std::nullopt;
+  }
+  return split;
+}
+
+Status decode_vms(const SplitSnapshot& split, StateData& data) {
+  const Snapshot& snapshot = split.header;
   cluster_pb::StoredVm stored;
-  for (const std::string& bytes : snapshot.vms()) {
+  for (const std::string_view bytes : split.vm_records) {
     if (!parse_without_utf8_check(bytes, stored)) {
       return make_error(ErrorCode::kCorruptData, "a VM record of {} bytes is malformed",
                         bytes.size());
@@ -119,10 +158,11 @@ Status decode_rules(const Snapshot& snapshot, StateData& data) {
 }
 
 Result<ClusterState> decode_state(std::string_view bytes) {
-  Snapshot snapshot;
-  if (!parse_without_utf8_check(bytes, snapshot)) {
+  const std::optional<SplitSnapshot> split = split_snapshot(bytes);
+  if (!split) {
     return make_error(ErrorCode::kCorruptData, "its {} bytes are malformed", bytes.size());
   }
+  const Snapshot& snapshot = split->header;
   if (snapshot.format_version() != kSnapshotFormatVersion) {
     return make_error(ErrorCode::kCorruptData, "format_version={}; expected {}",
                       snapshot.format_version(), kSnapshotFormatVersion);
@@ -131,10 +171,11 @@ Result<ClusterState> decode_state(std::string_view bytes) {
   QFENCE_RETURN_IF_ERROR(metadata);
   StateData data;
   data.metadata.get_mutable() = std::move(*metadata);
-  for (const auto decode_part :
-       {decode_scalars, decode_hosts, decode_datastores, decode_vms, decode_rules}) {
+  for (const auto decode_part : {decode_scalars, decode_hosts, decode_datastores}) {
     QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
   }
+  QFENCE_RETURN_IF_ERROR(decode_vms(*split, data));
+  QFENCE_RETURN_IF_ERROR(decode_rules(snapshot, data));
   for (const cluster_pb::StoredAuditRecord& stored : snapshot.audit_records()) {
     data.audit_records.append_record(decode_record(stored));
   }

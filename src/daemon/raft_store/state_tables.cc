@@ -1,5 +1,8 @@
 #include "daemon/raft_store/state_tables.h"
 
+#include <algorithm>
+#include <array>
+
 #include "base/integer_parser.h"
 #include "core/raft/raft_codec.h"
 #include "daemon/raft_store/record_encoding.h"
@@ -7,15 +10,15 @@
 namespace qfence {
 namespace {
 
-constexpr std::string_view kSelfContainedVersion = "1";
-// raft.log continues the database. A program that would ignore that file refuses this version.
-constexpr std::string_view kContinuedVersion = "1.1";
-// The log has held feature version 1. Release 0.4.0 refuses this format, which is never lowered.
-constexpr std::string_view kFeatureVersion1 = "2";
-// Likewise for feature version 2, and release 0.5.0.
-constexpr std::string_view kFeatureVersion2 = "3";
-// Likewise for feature version 3, and release 0.6.0.
-constexpr std::string_view kFeatureVersion3 = "4";
+constexpr std::string_view kSelfContainedFormat = "1";
+// raft.log continues the database. A program that would ignore that file refuses this format.
+constexpr std::string_view kContinuedFormat = "1.1";
+// By the highest feature version that the log has held, so that a program without it refuses the
+// directory. The format is never lowered.
+constexpr std::array kFeatureFormats{kSelfContainedFormat, std::string_view("2"),
+                                     std::string_view("3"), std::string_view("4")};
+// The first whose programs read a snapshot of several chunks.
+constexpr std::size_t kChunkedFeatureVersion = 3;
 
 // The keys of the table `records`.
 enum class RecordKey : std::uint64_t {
@@ -24,11 +27,27 @@ enum class RecordKey : std::uint64_t {
   kHardState = 2,
   kLastIndex = 3,
   kSnapshotMetadata = 4,  // Empty if there is no snapshot.
-  kSnapshotPayload = 5,
-  kBatchLogId = 6,    // 0 if the tables are complete. Optional in kSelfContainedVersion.
-  kFileIdentity = 7,  // Absent until a daemon of 0.5.0 has written.
-  kEndFileLogId = 8,  // Equals kBatchLogId unless a release without raft.end wrote that record.
+  kSnapshotPayload = 5,   // Its first chunk.
+  kBatchLogId = 6,        // 0 if the tables are complete. Optional in kSelfContainedFormat.
+  kFileIdentity = 7,      // Absent until a daemon of 0.5.0 has written.
+  kEndFileLogId = 8,      // Equals kBatchLogId unless a release without raft.end wrote that record.
+  kSnapshotBytes = 9,     // Ignored in earlier formats than kChunkedFeatureVersion's.
+  kSnapshotChunkBase = 1000,  // Chunk N > 0 has this key + N.
 };
+
+RecordKey get_chunk_key(std::uint64_t chunk_index) {
+  return chunk_index == 0
+             ? RecordKey::kSnapshotPayload
+             : RecordKey(static_cast<std::uint64_t>(RecordKey::kSnapshotChunkBase) + chunk_index);
+}
+
+// Empty for an unknown format.
+std::optional<std::size_t> find_feature_version(std::string_view format) {
+  const auto* found = std::ranges::find(kFeatureFormats,
+                                        format == kContinuedFormat ? kSelfContainedFormat : format);
+  return found == kFeatureFormats.end() ? std::nullopt
+                                        : std::optional(found - kFeatureFormats.begin());
+}
 
 // `row` has the columns data and checksum.
 bool has_valid_checksum(std::uint64_t key, const DatabaseRow& row) {
@@ -62,7 +81,7 @@ Status create_tables(Database& database, std::string_view owner) {
         "CREATE TABLE entries (log_index INTEGER PRIMARY KEY, checksum INTEGER, data BLOB)"}) {
     QFENCE_RETURN_IF_ERROR(database.execute_statement(sql));
   }
-  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion, kSelfContainedVersion));
+  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion, kSelfContainedFormat));
   QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kOwner, owner));
   QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kLastIndex, "0"));
   for (const RecordKey key :
@@ -79,12 +98,10 @@ Status check_format(Database& database, std::string_view owner) {
   if (version->empty()) {
     return make_error(ErrorCode::kCorruptData, "the record of the format version is empty");
   }
-  if (*version != kSelfContainedVersion && *version != kContinuedVersion &&
-      *version != kFeatureVersion1 && *version != kFeatureVersion2 &&
-      *version != kFeatureVersion3) {
+  if (!find_feature_version(*version)) {
     return make_error(ErrorCode::kConflict,
                       "it has format version {}, but this program reads version {}; upgrade qfence",
-                      *version, kFeatureVersion3);
+                      *version, kFeatureFormats.back());
   }
   const Result<std::string> stored_owner = read_record(database, RecordKey::kOwner);
   QFENCE_RETURN_IF_ERROR(stored_owner);
@@ -96,18 +113,50 @@ Status check_format(Database& database, std::string_view owner) {
   return {};
 }
 
-std::string_view select_format(std::string_view stored_format, std::uint32_t feature_version,
+std::string_view select_format(std::string_view stored_format, const WriteBatch& batch,
                                BatchLogId log_id) {
-  if (stored_format == kFeatureVersion3 || feature_version >= 3) {
-    return kFeatureVersion3;
+  const bool is_chunked = batch.snapshot && batch.snapshot->payload.size() > kSnapshotChunkBytes;
+  const auto feature_version =
+      std::max<std::size_t>({find_feature_version(stored_format).value_or(0),
+                             get_feature_version(batch), is_chunked ? kChunkedFeatureVersion : 0});
+  return feature_version == 0 && log_id.is_set()
+             ? kContinuedFormat
+             : kFeatureFormats[std::min(feature_version, kFeatureFormats.size() - 1)];
+}
+
+Result<std::uint64_t> read_number(Database& database, RecordKey key) {
+  const Result<std::string> text = read_record(database, key);
+  QFENCE_RETURN_IF_ERROR(text);
+  const auto number = parse_unsigned(*text);
+  if (!number) {
+    return make_error(ErrorCode::kCorruptData, "record {} is not a decimal number",
+                      static_cast<std::uint64_t>(key));
   }
-  if (stored_format == kFeatureVersion2 || feature_version == 2) {
-    return kFeatureVersion2;
+  return *number;
+}
+
+Result<bool> is_chunked_format(Database& database) {
+  return read_record(database, RecordKey::kVersion).map([](const std::string& format) {
+    return find_feature_version(format) >= kChunkedFeatureVersion;
+  });
+}
+
+Result<std::string> read_snapshot_payload(Database& database) {
+  const Result<bool> is_chunked = is_chunked_format(database);
+  QFENCE_RETURN_IF_ERROR(is_chunked);
+  Result<std::string> payload = read_record(database, get_chunk_key(0));
+  if (!payload || !*is_chunked) {
+    return payload;
   }
-  if (stored_format == kFeatureVersion1 || feature_version == 1) {
-    return kFeatureVersion1;
+  const Result<std::uint64_t> total_bytes = read_number(database, RecordKey::kSnapshotBytes);
+  QFENCE_RETURN_IF_ERROR(total_bytes);
+  payload->reserve(*total_bytes);
+  for (std::uint64_t chunk_index = 1; payload->size() < *total_bytes; ++chunk_index) {
+    const Result<std::string> chunk = read_record(database, get_chunk_key(chunk_index));
+    QFENCE_RETURN_IF_ERROR(chunk);
+    *payload += *chunk;
   }
-  return log_id.is_set() ? kContinuedVersion : kSelfContainedVersion;
+  return payload;
 }
 
 Result<SnapshotPointer> read_snapshot(Database& database) {
@@ -117,7 +166,7 @@ Result<SnapshotPointer> read_snapshot(Database& database) {
   if (!metadata->has_position()) {
     return nullptr;
   }
-  Result<std::string> payload = read_record(database, RecordKey::kSnapshotPayload);
+  Result<std::string> payload = read_snapshot_payload(database);
   QFENCE_RETURN_IF_ERROR(payload);
   return decode_snapshot(*metadata, std::move(*payload));
 }
@@ -154,7 +203,33 @@ Status write_snapshot(Database& database, const Snapshot& snapshot) {
   encode_snapshot_metadata(snapshot, metadata);
   QFENCE_RETURN_IF_ERROR(
       write_record(database, RecordKey::kSnapshotMetadata, metadata.SerializeAsString()));
-  return write_record(database, RecordKey::kSnapshotPayload, snapshot.payload);
+  QFENCE_RETURN_IF_ERROR(
+      database.execute_statement("DELETE FROM records WHERE key > ?",
+                                 {static_cast<std::uint64_t>(RecordKey::kSnapshotChunkBase)}));
+  const std::string_view payload = snapshot.payload;
+  for (std::size_t offset = 0; offset == 0 || offset < payload.size();
+       offset += kSnapshotChunkBytes) {
+    QFENCE_RETURN_IF_ERROR(write_record(database, get_chunk_key(offset / kSnapshotChunkBytes),
+                                        payload.substr(offset, kSnapshotChunkBytes)));
+  }
+  return write_record(database, RecordKey::kSnapshotBytes, fmt::to_string(payload.size()));
+}
+
+Status write_format(Database& database, const WriteBatch& batch, BatchLogId log_id) {
+  const Result<std::string> stored_format = read_record(database, RecordKey::kVersion);
+  QFENCE_RETURN_IF_ERROR(stored_format);
+  const std::string_view format = select_format(*stored_format, batch, log_id);
+  if (find_feature_version(*stored_format) < kChunkedFeatureVersion &&
+      find_feature_version(format) >= kChunkedFeatureVersion) {
+    // The stored snapshot becomes one of a single chunk.
+    const Result<std::int64_t> payload_bytes = database.query_integer(
+        fmt::format("SELECT length(data) FROM records WHERE key = {}",
+                    static_cast<std::uint64_t>(RecordKey::kSnapshotPayload)));
+    QFENCE_RETURN_IF_ERROR(payload_bytes);
+    QFENCE_RETURN_IF_ERROR(
+        write_record(database, RecordKey::kSnapshotBytes, fmt::to_string(*payload_bytes)));
+  }
+  return write_record(database, RecordKey::kVersion, format);
 }
 
 Status write_entries(Database& database, const WriteBatch& batch) {
@@ -206,16 +281,12 @@ Result<StoredState> read_state_tables(Database& database) {
 }
 
 Result<BatchLogId> read_batch_log_id(Database& database) {
-  if (read_record(database, RecordKey::kVersion) == kSelfContainedVersion) {
+  if (read_record(database, RecordKey::kVersion) == kSelfContainedFormat) {
     return BatchLogId();
   }
-  const Result<std::string> text = read_record(database, RecordKey::kBatchLogId);
-  QFENCE_RETURN_IF_ERROR(text);
-  const auto id = parse_unsigned(*text);
-  if (!id) {
-    return make_error(ErrorCode::kCorruptData, "the id of raft.log is not a decimal number");
-  }
-  return BatchLogId(*id);
+  return read_number(database, RecordKey::kBatchLogId).map([](std::uint64_t id) {
+    return BatchLogId(id);
+  });
 }
 
 bool has_log_end_file(Database& database, BatchLogId log_id) {
@@ -232,10 +303,7 @@ Status write_state_tables(Database& database, const WriteBatch& batch, BatchLogI
   if (!file_identity.empty()) {
     QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kFileIdentity, file_identity));
   }
-  const Result<std::string> version = read_record(database, RecordKey::kVersion);
-  QFENCE_RETURN_IF_ERROR(version);
-  QFENCE_RETURN_IF_ERROR(write_record(database, RecordKey::kVersion,
-                                      select_format(*version, get_feature_version(batch), log_id)));
+  QFENCE_RETURN_IF_ERROR(write_format(database, batch, log_id));
   for (const RecordKey key : {RecordKey::kBatchLogId, RecordKey::kEndFileLogId}) {
     QFENCE_RETURN_IF_ERROR(write_record(database, key, fmt::to_string(log_id.get_value())));
   }

@@ -8,6 +8,9 @@
 
 namespace qfence {
 
+// A snapshot is stored in rows of this size, because an SQLite value holds at most 10^9 bytes.
+inline constexpr std::size_t kSnapshotChunkBytes = std::size_t{64} << 20;
+
 Result<bool> has_state_tables(Database& database);
 // Creates the tables of an empty database for `owner`. Otherwise fails with kConflict if the
 // database has another owner or a newer format.

@@ -1,3 +1,4 @@
+#include "daemon/raft_store/state_tables.h"
 #include "unit/raft_store/state_store_fixture.h"
 
 namespace qfence {
@@ -134,6 +135,35 @@ TEST_F(StateStoreTest, WriteOfAFeatureVersionRaisesTheFormatForGood) {
     write_batch(batch);
     EXPECT_EQ(read_format(), format);
   }
+}
+
+TEST_F(StateStoreTest, KeepsTheSnapshotWhenTheFormatBecomesChunked) {
+  WriteBatch batch = make_batch(2, 0);
+  batch.entries.push_back(std::make_shared<const LogEntry>(
+      LogEntry{LogIndex(2), batch.hard_state.term, "",
+               Configuration{.voters = {HostId(1)}, .feature_version = 3}}));
+  write_batch(batch);
+  crash_and_compare();
+}
+
+TEST_F(StateStoreTest, StoresASnapshotInChunksAndDetectsAMissingOne) {
+  std::uint64_t snapshot_index = 7;
+  const auto write_snapshot = [&](std::size_t payload_bytes) {
+    WriteBatch batch = make_snapshot_batch(snapshot_index, snapshot_index + 1);
+    Snapshot snapshot = *batch.snapshot;
+    snapshot.payload.assign(payload_bytes, static_cast<char>(++snapshot_index));
+    snapshot.payload.back() = 'z';
+    batch.snapshot = std::make_shared<const Snapshot>(std::move(snapshot));
+    write_batch(batch);
+    reopen_and_compare();
+  };
+  write_snapshot(2 * kSnapshotChunkBytes + 1);
+  write_snapshot(kSnapshotChunkBytes);
+  write_snapshot(kSnapshotChunkBytes + 1);
+
+  modify_database("DELETE FROM records WHERE key = 1001");
+  EXPECT_THAT(StateStore::open_directory(directory, identity).value().corruption,
+              testing::HasSubstr("record 1001 is missing"));
 }
 
 TEST_F(StateStoreTest, ReportsACopyUntilAVerifiedWrite) {
