@@ -8,10 +8,12 @@ namespace {
 
 constexpr std::size_t kHeaderBytes = 66;
 
+// Both ends of a storage connection belong to its host.
 bool is_local(Path path) { return path.source.host_index == path.destination.host_index; }
 
 bool covers_path(const Fault& fault, Path path) {
-  return !is_local(path) && (fault.covers_link(path.source) || fault.covers_link(path.destination));
+  return is_local(path) ? fault.covers_storage && fault.hosts[path.source.host_index]
+                        : fault.covers_link(path.source) || fault.covers_link(path.destination);
 }
 
 bool cuts_path(const Fault& fault, Path path) {

@@ -56,6 +56,7 @@ struct Fault {
   HostSet hosts;
   std::bitset<kMaxLinkCount> links;
   Effect effect;
+  bool covers_storage = false;  // A Degradation also applies to the hosts' storage connections.
 
   bool covers_link(Link link) const { return hosts[link.host_index] && links[link.link_index]; }
 };

@@ -178,7 +178,8 @@ Result<std::optional<Conditions>> apply_command(std::string_view line, const Top
     const std::int64_t id = get_integer(command, "id");
     require_input(!conditions.faults.contains(id), "id={} belongs to an active fault", id);
     conditions.faults[id] = {get_hosts(command, "hosts", topology), get_links(command),
-                             std::move(effect)};
+                             std::move(effect),
+                             name == "degrade" && command.value("includes_storage", false)};
   }
   return conditions;
 } catch (const std::exception& error) {

@@ -118,6 +118,8 @@ void Stream::apply_storage_rules(const Conditions& conditions) {
   }
   if (conditions.holds_writes(route_.link.host_index)) {
     has_orphaned_writes_ = true;
+  } else if (conditions.powered_off_hosts[route_.link.host_index]) {
+    client_.is_dead = true;  // The block service sees that only when the host is on again.
   } else if (client_.is_dead || conditions.is_storage_cut(route_.link.host_index)) {
     abort_stream();
   }

@@ -87,8 +87,10 @@ class Cluster:
         for process in [process for host in hosts for process in host.kill(target)]:
             await process.wait_for_exit()
 
-    async def power_off(self, hosts: list[Host]) -> None:
-        await self.network.send_command("power_off", hosts=[host.name for host in hosts])
+    async def power_off(self, hosts: list[Host], is_silent: bool = False) -> None:
+        """With `is_silent`, the block service keeps the hosts' connections until power_on."""
+        await self.network.send_command("power_off", hosts=[host.name for host in hosts],
+                                        includes_storage=is_silent)
         await self.kill_processes(hosts, "host")
 
     async def power_on(self, hosts: list[Host]) -> None:

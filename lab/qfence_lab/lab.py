@@ -131,6 +131,7 @@ async def open_lab(scenario: Scenario, output_directory: Path, console: Console,
 def describe_inventory(scenario: Scenario) -> Table:
     return {
         "version": 1, "seed": scenario.seed, "lease_ms": scenario.lease_ms,
+        "failover_delay_ms": scenario.failover_delay_ms,
         "witness": len(scenario.voters) > len(scenario.hosts), "settings": scenario.settings,
         "storage_mode": scenario.storage["mode"], "link_count": scenario.link_count,
         "hypervisor": scenario.hypervisor, "rules": scenario.rules,

@@ -16,8 +16,9 @@ from .processes import Process, get_program_path
 from .schema import Table
 from .service import Service
 
-# A power loss is absent: the block service sees the connections of the killed VMs end.
-_STORAGE_COMMANDS = ("partition", "hold_writes", "end", "heal", "report_exits")
+# Other commands reach the storage proxies only with includes_storage. After a power_off without
+# it, the block service sees the connections of the killed VMs end.
+_STORAGE_COMMANDS = ("partition", "hold_writes", "end", "heal", "report_exits", "power_on")
 
 
 class Network:
@@ -47,7 +48,8 @@ class Network:
 
     async def send_command(self, command: str, **arguments: object) -> Table:
         """Returns once the command is in force everywhere, with the sums of the replies' counts."""
-        proxies = self.link_proxies + (self.storage_proxies if command in _STORAGE_COMMANDS else [])
+        includes_storage = command in _STORAGE_COMMANDS or arguments.get("includes_storage")
+        proxies = self.link_proxies + (self.storage_proxies if includes_storage else [])
         replies: list[Table] = await asyncio.gather(
             *(proxy.send_command({"command": command, **arguments}) for proxy in proxies))
         return {key: sum(reply[key] for reply in replies) for key in replies[0]}

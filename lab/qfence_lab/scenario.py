@@ -9,6 +9,7 @@ from .schema import Table
 WITNESS_NAME = "witness"
 LEADER_SELECTORS = ("leader", "leader-rack", "leader-quarter")
 DEFAULT_LEASE_MS = 45_000
+DEFAULT_FAILOVER_DELAY_MS = 10_000
 VMS_PER_SHARD = 1_000
 # A shard serves a recovery's opens on one core, so the first shards are smaller.
 SMALL_SHARD_COUNT = 8
@@ -69,6 +70,10 @@ class Scenario:
     @property
     def lease_ms(self) -> int:
         return int(self.settings.get("lease_ms", DEFAULT_LEASE_MS))
+
+    @property
+    def failover_delay_ms(self) -> int:
+        return int(self.settings.get("failover_delay_ms", DEFAULT_FAILOVER_DELAY_MS))
 
     @property
     def shard_count(self) -> int:

@@ -248,6 +248,27 @@ def test_storage_cut_defers_a_write_unless_its_client_dies(network, is_client_ki
     assert network.open_disk().read_data(1) == (b"\0" if is_client_killed else b"x")
 
 
+def test_power_loss_closes_no_storage_connection_until_the_host_is_on(network):
+    disk = network.open_disk()
+    network.apply_command("power_off", hosts=["a"])
+    disk.send_request(WRITE, 0, 1, b"x")
+    disk.connection.close()
+    time.sleep(0.3)
+    assert not network.service.read_rows(op="close")
+    network.apply_command("power_on", hosts=["a"])
+    wait_until(lambda: network.service.read_rows(op="close"))
+    assert not network.service.read_markers()
+
+
+def test_degradation_delays_storage_in_both_directions_if_it_includes_storage(network):
+    disk = network.open_disk()
+    network.apply_command("degrade", id=1, hosts=["a"], delay_ms=200, includes_storage=True)
+    begin_time = time.monotonic()
+    disk.send_request(WRITE, 0, 1, b"x")
+    assert disk.receive_error() == 0
+    assert time.monotonic() - begin_time >= 0.4
+
+
 def test_held_write_of_a_dead_vm_arrives_when_it_is_released(network):
     vm = network.service.start_vm(1, address=get_address("a", STORAGE_PORT))
     wait_until(network.service.read_markers)

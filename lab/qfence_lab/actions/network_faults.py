@@ -23,6 +23,7 @@ DEGRADE_FIELDS = {
     "jitter_ms": Field(expect_number(0, 600_000), 0),
     "loss_percent": Field(expect_number(0, 100), 0),
     "hold": Field(parse_boolean, None),
+    "includes_storage": Field(parse_boolean, None),
 }
 SATURATE_FIELDS = {
     "link_mbit_s": Field(expect_number(0.01, 1_000_000)),
@@ -37,7 +38,8 @@ def _validate_links(arguments: Table, scenario: Scenario) -> None:
 
 
 @register_action("blackout", COMMON_FIELDS, _validate_links)
-@register_action("degrade", COMMON_FIELDS | DEGRADE_FIELDS, _validate_links)
+@register_action("degrade", COMMON_FIELDS | DEGRADE_FIELDS, _validate_links,
+                 lambda arguments: ["storage_proxy"] if arguments.get("includes_storage") else [])
 @register_action("saturate", COMMON_FIELDS | SATURATE_FIELDS, _validate_links)
 @register_action("hold_writes", {"hosts": HOSTS_FIELD, "for_s": FOR_S_FIELD},
                  list_features=lambda arguments: ["storage_proxy"])

@@ -4,19 +4,32 @@ import asyncio
 import signal
 
 from ..cluster import Cluster
+from ..errors import FieldError
 from ..preload import discard_unsynchronized_writes
 from ..processes import get_process_state, send_signal, wait_for_state
-from ..schema import Field, expect_choice, parse_strings
+from ..scenario import Scenario
+from ..schema import Field, Table, expect_choice, parse_boolean, parse_strings
 from . import FOR_S_FIELD, HOSTS_FIELD, Fault, register_action
 
 TARGET_FIELD = Field(expect_choice("host", "daemon", "watchdog"), "host")
 
 
-@register_action("crash", {"hosts": HOSTS_FIELD, "target": TARGET_FIELD},
-                 list_features=lambda arguments: ["preload"] * (arguments["target"] == "host"))
+def _validate_crash(arguments: Table, _: Scenario) -> None:
+    if arguments.get("silent") and arguments["target"] != "host":
+        raise FieldError(f"needs target=host, not target={arguments['target']}", "silent")
+
+
+def _list_crash_features(arguments: Table) -> list[str]:
+    return (["preload"] * (arguments["target"] == "host")
+            + ["storage_proxy"] * arguments.get("silent", False))
+
+
+@register_action(
+    "crash", {"hosts": HOSTS_FIELD, "target": TARGET_FIELD, "silent": Field(parse_boolean, None)},
+    _validate_crash, _list_crash_features)
 async def crash_hosts(cluster: Cluster, fault: Fault) -> None:
     if fault.row["target"] == "host":
-        await cluster.power_off(fault.hosts)
+        await cluster.power_off(fault.hosts, fault.row.get("silent", False))
         await asyncio.gather(*(asyncio.to_thread(discard_unsynchronized_writes, host)
                                for host in fault.hosts))
     elif fault.row["target"] == "daemon":

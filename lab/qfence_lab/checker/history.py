@@ -11,6 +11,7 @@ from ..evidence import NS_PER_MS, NS_PER_S, Evidence, LeaseRow, PlacementRow
 from ..schema import Table
 from ..writer_log import NEVER_NS, Instance
 from .connectivity import Connectivity, Interval, get_fault_interval
+from .short_lease import ShortLease
 
 FENCE_MARGIN_NS = 500 * NS_PER_MS
 Row = TypeVar("Row")
@@ -37,6 +38,15 @@ class History:
         sources = [self.evidence.inventory, *self.evidence.get_faults("set"),
                    *self.evidence.cluster_events]
         return int(max(source.get("lease_ms", 0) for source in sources)) * NS_PER_MS
+
+    @cached_property
+    def short_lease(self) -> ShortLease | None:
+        """That of the run's least failover delay, if it is shorter than the lease."""
+        sources = [self.evidence.inventory, *self.evidence.get_faults("set")]
+        leases = [ShortLease(source["failover_delay_ms"] * NS_PER_MS) for source in sources
+                  if source.get("failover_delay_ms")]
+        return min((lease for lease in leases if lease.length_ns < self.longest_lease_ns),
+                   default=None)
 
     @cached_property
     def placements(self) -> list[PlacementRow]:

@@ -2,14 +2,14 @@
 
 from collections import Counter
 
-from ..evidence import NS_PER_MS, Evidence
+from ..evidence import NS_PER_MS, NS_PER_S, Evidence
 from ..percentiles import compute_percentiles
 from ..schema import Table
 from .cascade import check_cascade
 from .durability import check_durability
 from .history import History
 from .minority import check_minority
-from .outages import find_outages
+from .outages import Outage, find_outages
 from .reads import check_read_contents, check_read_order, check_reads_after_margin
 from .recovery import check_recovery
 from .self_fencing import check_self_fencing
@@ -74,7 +74,7 @@ def compute_summary(history: History, is_strict: bool = False) -> Table:
 def _summarize_outages(history: History) -> Table:
     evidence = history.evidence
     outages = find_outages(history)
-    downtimes_ms = [(outage.old.disk, outage.downtime_ns / NS_PER_MS)
+    downtimes_ms = [(outage, outage.downtime_ns / NS_PER_MS)
                     for outage in outages if outage.downtime_ns is not None]
     return {
         "recovered_vm_count": len(downtimes_ms),
@@ -82,9 +82,18 @@ def _summarize_outages(history: History) -> Table:
         "unrecovered_vms": sorted(outage.old.disk for outage in outages if not outage.new),
         "downtime_ms": compute_percentiles(downtime_ms for _, downtime_ms in downtimes_ms),
         "overhead_ms": compute_percentiles(
-            downtime_ms - evidence.inventory["lease_ms"]
-            - evidence.vms.get(name, {}).get("boot_ms", 0) for name, downtime_ms in downtimes_ms),
+            downtime_ms - _get_applied_lease_ms(history, outage)
+            - evidence.vms.get(outage.old.disk, {}).get("boot_ms", 0)
+            for outage, downtime_ms in downtimes_ms),
     }
+
+
+def _get_applied_lease_ms(history: History, outage: Outage) -> float:
+    short_lease = history.short_lease
+    # A renewal can be sent while the lab applies the fault.
+    if short_lease and outage.deadline_ns - outage.fault_ns < short_lease.length_ns + NS_PER_S:
+        return short_lease.length_ns / NS_PER_MS
+    return float(history.evidence.inventory["lease_ms"])
 
 
 def _summarize_requests(evidence: Evidence) -> Table:

@@ -64,7 +64,7 @@ def check_freeze_causes(history: History, timeline: Timeline) -> Iterator[str]:
     for row in evidence.host_events:
         if row["event"] == "frozen" and row["time_ns"] < evidence.end_ns and not (
                 timeline.may_lose_lease(row["host"], row["time_ns"] - history.longest_lease_ns,
-                                        row["time_ns"] + history.clock_skew_ns)):
+                                        row["time_ns"] + history.clock_skew_ns, is_freeze=True)):
             yield (f"no fault explains the freeze of {row['host']} at "
                    f"{evidence.format_time(row['time_ns'])}")
 

@@ -12,7 +12,7 @@ NETWORK_ACTIONS = ("partition", "blackout", "degrade", "saturate")
 FAULT_ACTIONS = (*NETWORK_ACTIONS, "crash", "pause", "kill_vm")
 MODELED_ACTIONS = (*FAULT_ACTIONS, "restart", "heal", "request", "load", "poll", "set",
                    "disk_fault", "end")
-MODELED_SETTINGS = {"admission_control", "lease_ms", "renewal_mode"}
+MODELED_SETTINGS = {"admission_control", "failover_delay_ms", "lease_ms", "renewal_mode"}
 COMMON_KEYS = {"event_index", "at_s", "action", "via", "begin_ns", "applied_ns"}
 MAX_FSYNC_DELAY_MS = 5000  # A disk_fault up to this delay excuses nothing.
 NO_END_ROW = {"begin_ns": NEVER_NS, "applied_ns": NEVER_NS}

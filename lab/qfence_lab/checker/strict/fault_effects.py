@@ -17,6 +17,7 @@ def check_fault_effects(history: History, timeline: Timeline) -> Iterator[str]:
     for condition in timeline.conditions:
         begin_ns, end_ns = condition.get_inner_interval()
         kills_vms = condition.action == "crash" and condition.target == "host"
+        closes_sockets = kills_vms and not condition.row.get("silent")
         if condition.target == "host":
             begin_ns += IN_FLIGHT_NS
         elif not condition.row.get("storage"):
@@ -30,7 +31,7 @@ def check_fault_effects(history: History, timeline: Timeline) -> Iterator[str]:
                                          end_ns - history.clock_skew_ns) > allowed_count:
                     yield (f"{instance} wrote during the {condition.action} at "
                            f"{evidence.format_time(condition.row['begin_ns'])}")
-                if kills_vms and instance.open_ns < condition.row["begin_ns"] and (
+                if closes_sockets and instance.open_ns < condition.row["begin_ns"] and (
                         instance.close_ns > begin_ns + NS_PER_S and not history.clock_skew_ns):
                     yield f"{instance} has no close row by {evidence.format_time(begin_ns)}"
 

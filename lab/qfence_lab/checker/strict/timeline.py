@@ -21,6 +21,8 @@ STALL_GRACE_NS = 25 * NS_PER_S  # After it regains a majority, a voter suspects 
 # lease: (blackout, one-way delay) that must fence nobody.
 TOLERANCES_NS = {8 * NS_PER_S: (6 * NS_PER_S, 1.5 * NS_PER_S),
                  45 * NS_PER_S: (38 * NS_PER_S, 5 * NS_PER_S)}
+# The lab's watchdog has a device's stop budget where the short lease can apply.
+DEVICE_BLACKOUT_LOSS_NS = 5 * NS_PER_S
 INJECTION_SLACK_NS = NS_PER_S // 10  # By which an outer interval may exceed its for_s.
 
 
@@ -96,8 +98,10 @@ class Timeline:
         return any(condition.row.get("storage")
                    for condition in self.select_conditions(host, begin_ns, end_ns))
 
-    def may_lose_lease(self, host: str, begin_ns: int, end_ns: int) -> bool:
-        """Whether the faults within the interval exceed what a lease must tolerate."""
+    def may_lose_lease(self, host: str, begin_ns: int, end_ns: int,
+                       is_freeze: bool = False) -> bool:
+        """Whether the faults within the interval exceed what a lease must tolerate: without a
+        freeze if `is_freeze`, and otherwise without the end of its incarnation."""
         lease_ns = self._history.longest_lease_ns
         blackout_limit_ns, delay_limit_ns = TOLERANCES_NS.get(
             lease_ns, (lease_ns * 0.7, lease_ns / 9))
@@ -105,6 +109,12 @@ class Timeline:
                       if condition.target in ("host", "watchdog") and condition.action != "reset"]
         if any(condition.action == "crash" for condition in own_faults):
             return True
+        if short_lease := self._history.short_lease:
+            blackout_limit_ns -= DEVICE_BLACKOUT_LOSS_NS
+            if own_faults or self._was_storage_disturbed(host, begin_ns, end_ns):
+                blackout_limit_ns = (short_lease.unpaused_silence_ns if is_freeze or own_faults
+                                     else short_lease.failover_delay_ns)
+                delay_limit_ns = min(delay_limit_ns, 1.5 * NS_PER_S)
         pauses = [condition.get_outer_interval() for condition in own_faults]
         index = self._indexes[host]
         cut_ns = delay_ns = 0
@@ -116,6 +126,10 @@ class Timeline:
         # A cut also costs the round trip before it and the one after it.
         return delay_ns > delay_limit_ns or (
             cut_ns > 0 and cut_ns + 4 * delay_ns > blackout_limit_ns + INJECTION_SLACK_NS)
+
+    def _was_storage_disturbed(self, host: str, begin_ns: int, end_ns: int) -> bool:
+        return any(condition.row.get("storage") or condition.row.get("includes_storage")
+                   for condition in self.select_conditions(host, begin_ns, end_ns))
 
     def get_grace_end_ns(self, time_ns: int) -> int:
         """Returns when a majority of the voters must have ended the grace periods that began by
