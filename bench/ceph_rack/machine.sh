@@ -66,14 +66,13 @@ start_libvirt() {
   done
 }
 
-start_qfence() { # VERSION HOST_INDEX
+start_qfence() { # VERSION HOST_INDEX [WATCHDOG_OPTION...]
   select_version "$1"
   [[ -d $work_directory/qfence ]] || cp -aT "$version_directory/hosts/h$2" "$work_directory/qfence"
   chmod -R go= "$work_directory/qfence"
   cd "$work_directory"
   /usr/bin/python3 -c 'import time; print(time.time() - time.monotonic())' >boot_time
-  # In version 0.4.0, qfence-watchdog has the stand-in timer.
-  "$(command -v qfence-lab-watchdog || command -v qfence-watchdog)" --host "h$2" --stand-in \
+  qfence-lab-watchdog --host "h$2" --stand-in "${@:3}" \
     --lab-guests --runtime-directory "$PWD/watchdog" --state-directory "$PWD/qfence/fence" \
     --lease-log leases.csv --event-log watchdog-events.jsonl >watchdog.log 2>&1 &
   # With sched_autogroup_enabled, this session gets about the CPUWeight of qfenced.service.
@@ -88,14 +87,15 @@ start_vms() { # VERSION
   until qfence --json host list | jq -en 'input.hosts | all(.state == "online")' >/dev/null; do
     sleep 1
   done
-  [[ $(qfence --version) == *0.4.0* ]] ||
-    qfence datastore add vms --type rbd --pool vms --monitors "$monitor_address:3300" \
-      --keyring "$prepared_directory/qfence.keyring" --wait
+  qfence datastore add vms --type rbd --pool vms --monitors "$monitor_address:3300" \
+    --keyring "$prepared_directory/qfence.keyring" --wait
   qfence vm apply "$prepared_directory/vms.toml" --wait >/dev/null
   qfence status
 }
 
 launch_guests() { run_module floor --uri "$libvirt_uri" --monitor "$monitor_address" "$@"; }
+
+sample_machine() { run_module sample "$@" >"$work_directory/samples.jsonl"; }
 
 record_writes() { # VERSION OPTION...
   select_version "$1"
