@@ -13,10 +13,11 @@ os.environ.setdefault("PYTHONPATH", str(ROOT / "lab"))
 
 
 def pytest_collection_modifyitems(config, items):
-    """Starts the long tests first, and mixes those that compute with those that wait for timers."""
+    """Starts the groups and the long tests first, and those that run alone last. Mixes the rest."""
     if hasattr(config, "workerinput"):
-        items.sort(key=lambda item: (not item.get_closest_marker("long"),
+        items.sort(key=lambda item: (bool(item.get_closest_marker("exclusive")),
                                      not item.get_closest_marker("xdist_group"),
+                                     not item.get_closest_marker("long"),
                                      zlib.crc32(item.nodeid.encode())))
 
 
@@ -27,7 +28,10 @@ def shared_directory(tmp_path_factory, worker_id):
     return directory if worker_id == "master" else directory.parent
 
 
-def pytest_configure(config):
-    """The scheduler divides the CPU among sessions, so workers that share one starve each other."""
-    if hasattr(config, "workerinput"):
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    """The scheduler divides the CPU among sessions, and nice values count only within one. Workers
+    with deadlines therefore get one each, and computations share that of ./run test."""
+    if (hasattr(item.config, "workerinput") and not item.get_closest_marker("cpu_bound")
+            and os.getsid(0) != os.getpid()):
         os.setsid()
