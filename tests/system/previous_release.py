@@ -1,67 +1,89 @@
-"""Builds the programs of an earlier release from the git history, once."""
+"""The programs of the previous release, from which a live upgrade works.
+
+As a script, builds them from the git history unless they exist, and prints their directory.
+"""
 
 import fcntl
 import os
+import shutil
 import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from qfence_lab.limits import count_cores
-
-COMMITS = {"0.4.0": "f6dcdb1", "0.5.0": "cbfa4e4"}
-# Each may name an existing build of its release.
-VARIABLES = {"0.4.0": "QFENCE_PREVIOUS_BIN_DIRECTORY", "0.5.0": "QFENCE_0_5_0_BIN_DIRECTORY"}
-PROGRAMS = {"0.4.0": ["qfenced", "qfence", "qfence-watchdog", "qfence-simvm", "qfence-blockd"]}
-PROGRAMS["0.5.0"] = [*PROGRAMS["0.4.0"], "qfence-lab-watchdog", "qfence-libvirt", "qfence-storage"]
-
-
-def run_command(*arguments, **options):
-    return subprocess.run(list(map(str, arguments)), capture_output=True, check=True, **options)
-
-
-def build_programs(directory, release):
-    """Returns the directory of the programs. They are not optimized, to build faster."""
-    if not os.environ.get("QFENCE_BUILD_PREVIOUS_RELEASE"):
-        pytest.skip("the build takes 20 CPU-minutes; set QFENCE_BUILD_PREVIOUS_RELEASE=1, as in CI")
-    try:
-        archive = run_command("git", "archive", COMMITS[release],
-                              cwd=Path(__file__).parents[2]).stdout
-    except (OSError, subprocess.CalledProcessError):
-        pytest.skip(f"release {release} is not in this checkout; run `git fetch --unshallow`")
-    run_command("tar", "--extract", "--directory", directory, input=archive)
-    run_command("cmake", "-S", directory, "-B", directory / "build", "-G", "Ninja",
-                "-DCMAKE_BUILD_TYPE=None")
-    run_command("nice", "ninja", "-C", directory / "build", "-j", count_cores(), *PROGRAMS[release])
-    return directory / "build" / "bin"
-
-
-def provide_bin_directory(current_directory, release="0.4.0"):
-    """Returns a directory with the PROGRAMS of `release`, and this build's other programs."""
-    directory = current_directory.parent / f"release-{release}"
-    bin_directory = directory / "bin"
-    bin_directory.mkdir(parents=True, exist_ok=True)
-    with open(directory / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (bin_directory / "qfenced").exists():
-            built = Path(os.environ.get(VARIABLES[release]) or
-                         build_programs(directory, release))
-            if release == "0.4.0":  # It has one watchdog, for hosts and for the lab.
-                (bin_directory / "qfence-lab-watchdog").symlink_to(built / "qfence-watchdog")
-            for name in reversed(PROGRAMS[release]):
-                (bin_directory / name).symlink_to(built / name)
-        for path in (*current_directory.iterdir(), current_directory.parent / "lib"):
-            link = directory / path.relative_to(current_directory.parent)
-            if not link.is_symlink():
-                link.symlink_to(path)
-    return bin_directory
+RELEASE = "0.6.0"
+COMMIT = "ca6f95ab"
+PROGRAMS = ["qfenced", "qfence", "qfence-watchdog", "qfence-lab-watchdog", "qfence-simvm",
+            "qfence-blockd", "qfence-libvirt", "qfence-storage", "qfence-rbd"]
+CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "qfence", COMMIT)
+RELEASED_BIN_DIRECTORY = Path(os.environ.get("QFENCE_0_6_0_BIN_DIRECTORY")
+                              or CACHE_DIRECTORY / "bin").absolute()
 
 
 @contextmanager
-def use_release(release):
-    """Processes that start in this context run the programs of `release`."""
-    directory = provide_bin_directory(Path(os.environ["QFENCE_BIN_DIRECTORY"]), release)
+def lock_directory(directory):
+    directory.mkdir(parents=True, exist_ok=True)
+    with open(directory / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield lock
+
+
+def build_programs():
+    """The programs are not optimized, to build faster. Their directory appears atomically, and
+    nothing of an interrupted build is reused."""
+    with lock_directory(CACHE_DIRECTORY) as lock:
+        if RELEASED_BIN_DIRECTORY.exists():
+            return
+        if RELEASED_BIN_DIRECTORY.parent != CACHE_DIRECTORY:
+            raise FileNotFoundError(f"QFENCE_0_6_0_BIN_DIRECTORY={RELEASED_BIN_DIRECTORY}")
+        source_directory = CACHE_DIRECTORY / "source"
+        shutil.rmtree(source_directory, ignore_errors=True)
+        source_directory.mkdir()
+        job_count = os.environ.get("QFENCE_JOBS") or str(len(os.sched_getaffinity(0)))
+        for command in (
+                ["git", "-C", Path(__file__).resolve().parents[2], "archive", COMMIT,
+                 "--output", source_directory / "source.tar"],
+                ["tar", "--extract", "--file", "source.tar"],
+                ["cmake", "-B", "build", "-G", "Ninja", "-DCMAKE_BUILD_TYPE=None"],
+                ["nice", "ninja", "--quiet", "-C", "build", "-j", job_count, *PROGRAMS]):
+            # A build that outlives this process keeps the lock.
+            subprocess.run(command, cwd=source_directory, check=True, stdout=2,
+                           pass_fds=[lock.fileno()])
+        os.sync()
+        (source_directory / "build" / "bin").rename(RELEASED_BIN_DIRECTORY)
+        shutil.rmtree(source_directory)
+
+
+def provide_bin_directory(current_directory):
+    """Returns a directory with the released PROGRAMS, and this build's other programs."""
+    if not RELEASED_BIN_DIRECTORY.exists():
+        if not os.environ.get("QFENCE_BUILD_PREVIOUS_RELEASE"):
+            pytest.skip(f"release {RELEASE} is not built; run {__file__}, or set "
+                        "QFENCE_BUILD_PREVIOUS_RELEASE=1")
+        build_programs()
+    directory = current_directory.parent / f"release-{RELEASE}"
+    targets = {directory / "bin" / path.name: path for path in current_directory.iterdir()}
+    targets |= {directory / "bin" / name: RELEASED_BIN_DIRECTORY / name for name in PROGRAMS}
+    targets[directory / "lib"] = current_directory.parent / "lib"
+    with lock_directory(directory):
+        (directory / "bin").mkdir(exist_ok=True)
+        for link, target in targets.items():
+            if not link.is_symlink() or link.readlink() != target:
+                link.unlink(missing_ok=True)
+                link.symlink_to(target)
+    return directory / "bin"
+
+
+@contextmanager
+def use_previous_release():
+    """Processes that start in this context run the released programs."""
+    directory = provide_bin_directory(Path(os.environ["QFENCE_BIN_DIRECTORY"]))
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setenv("QFENCE_BIN_DIRECTORY", str(directory))
         yield
+
+
+if __name__ == "__main__":
+    build_programs()
+    print(RELEASED_BIN_DIRECTORY)

@@ -1,13 +1,10 @@
 """Requests that arrive while a guest's memory is being transferred."""
 
 import os
-from pathlib import Path
-
-import pytest
 
 from known_issue import check_promise, mark_known_issue, mark_slow
 from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
-from previous_release import provide_bin_directory
+from previous_release import use_previous_release
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
@@ -33,9 +30,7 @@ def begin_slow_migration(lab):
 
 @mark_slow
 def test_guest_of_the_previous_release_obeys_a_cancellation(start_lab):
-    previous = provide_bin_directory(Path(os.environ["QFENCE_BIN_DIRECTORY"]), "0.5.0")
-    with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setenv("QFENCE_BIN_DIRECTORY", str(previous))
+    with use_previous_release():
         lab = start_lab_with_guest(start_lab)
     pids = find_pids(lab, "db")
     for host in lab.hosts:

@@ -1,16 +1,13 @@
-"""Builds the earlier releases, so that no compiler runs beside a cluster of the upgrade tests."""
-
-import os
-from pathlib import Path
+"""Builds the previous release, so that no compiler runs beside a cluster of the upgrade tests."""
 
 import pytest
 
-from previous_release import COMMITS, provide_bin_directory, run_command
+from direct_cluster import run_program
+from previous_release import RELEASE, use_previous_release
 
 
-@pytest.mark.parametrize("release", COMMITS)
 @pytest.mark.cpu_bound
 @pytest.mark.long
-def test_commit_builds_the_named_release(release):
-    directory = provide_bin_directory(Path(os.environ["QFENCE_BIN_DIRECTORY"]), release)
-    assert release in run_command(directory / "qfenced", "--version", text=True).stdout
+def test_commit_builds_the_named_release():
+    with use_previous_release():
+        assert run_program("qfenced", "--version").stdout.strip() == RELEASE

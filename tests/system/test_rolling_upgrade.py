@@ -1,4 +1,4 @@
-"""Clusters and files of the earlier releases, with their real programs."""
+"""Clusters and files of the previous release, with its real programs."""
 
 import itertools
 import os
@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 
 from direct_cluster import open_direct_cluster
-from previous_release import COMMITS, provide_bin_directory
+from previous_release import provide_bin_directory, use_previous_release
 from qfence_lab.fleet import make_small_fleet
+from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
 
 MAX_ELECTION_COUNT = 60
@@ -18,15 +19,10 @@ MAX_COMPACTION_ENTRY_COUNT = 10_000
 CURRENT = os.environ["QFENCE_BIN_DIRECTORY"]
 
 
-@pytest.fixture(params=COMMITS)
-def release(request):
-    return request.param
-
-
 @pytest.fixture
-def previous(monkeypatch, release):
+def previous(monkeypatch):
     """The directory of the previous release's programs, which new processes then use."""
-    directory = str(provide_bin_directory(Path(CURRENT), release))
+    directory = str(provide_bin_directory(Path(CURRENT)))
     monkeypatch.setenv("QFENCE_BIN_DIRECTORY", directory)
     return directory
 
@@ -38,10 +34,7 @@ def list_vm_records(lab, via):
 
 
 class MixedCluster:
-    """Request load changes the VMs busy-N only. The watchdogs stay at the previous release.
-
-    From 32 hosts on, a leader of that release uses rack relays.
-    """
+    """Request load changes the VMs busy-N only. The watchdogs stay at the previous release."""
 
     def __init__(self, start_lab, monkeypatch, renewal_mode, further_vm_groups=(),
                  hosts_per_rack=8):
@@ -103,7 +96,7 @@ class MixedCluster:
 @pytest.mark.parametrize("renewal_mode", ["all_to_all", "aggregated"])
 def test_rolling_upgrade_fences_only_crashed_hosts(start_lab, monkeypatch, previous, renewal_mode):
     cluster = MixedCluster(start_lab, monkeypatch, renewal_mode)
-    cluster.upgrade_hosts(cluster.list_live_hosts()[1::2])  # Includes each rack's first relay.
+    cluster.upgrade_hosts(cluster.list_live_hosts()[1::2])
     for is_upgraded in (False, True, False):
         cluster.elect_leader(is_upgraded)
         cluster.crash_follower_and_recover()
@@ -135,7 +128,7 @@ def test_each_version_installs_the_snapshot_of_each_version(start_lab, monkeypat
 
 
 def test_feature_version_rises_with_the_last_host_and_ends_downgrades(
-        start_lab, monkeypatch, previous, release):
+        start_lab, monkeypatch, previous):
     cluster = MixedCluster(start_lab, monkeypatch, "all_to_all", hosts_per_rack=1)
     lab = cluster.lab
     last_host, downgraded_host, *other_hosts = cluster.list_live_hosts()
@@ -146,7 +139,7 @@ def test_feature_version_rises_with_the_last_host_and_ends_downgrades(
     cluster.start_daemon(downgraded_host)
 
     def set_newer_setting():
-        return lab.send_request("PATCH", "/v1/settings", {"trust_intact_disks": False}, via=via)
+        return lab.send_request("PATCH", "/v1/settings", {"failover_delay_ms": 0}, via=via)
 
     def assert_replicas_agree():
         wait_until(lambda: all(list_vm_records(lab, host) == list_vm_records(lab, "leader")
@@ -155,23 +148,20 @@ def test_feature_version_rises_with_the_last_host_and_ends_downgrades(
     for is_upgraded, vm in ((False, "vm-1"), (True, "vm-2")):
         cluster.elect_leader(is_upgraded)
         assert lab.send_request("POST", f"/v1/vms/{vm}/relocate", {}, via=via).is_ok
-        response = set_newer_setting()
-        assert (b"needs feature_version=1" in response.content if release == "0.4.0"
-                else response.is_ok)
+        assert b"needs feature_version=3" in set_newer_setting().content
         assert_replicas_agree()
-        assert (lab.get_json("/v1/status", via)["feature_version"]["current"]
-                == list(COMMITS).index(release))
+        assert lab.get_json("/v1/status", via)["feature_version"]["current"] == 2
     wait_until(lambda: set(lab.get_json("/v1/status", via)["feature_version"]["outdated_hosts"])
                == {last_host, downgraded_host})
 
     cluster.upgrade_hosts([downgraded_host, last_host])
     wait_until(lambda: set_newer_setting().is_ok)
-    wait_until(lambda: lab.get_json("/v1/status", last_host)["feature_version"]["current"] == 2)
+    wait_until(lambda: lab.get_json("/v1/status", last_host)["feature_version"]["current"] == 3)
     assert_replicas_agree()
     cluster.stop_daemon(last_host)
     result = subprocess.run([f"{previous}/qfenced", "--config", lab.hosts[last_host].config_path],
                             capture_output=True, text=True, timeout=30)
-    assert "it has format version 3" in result.stderr
+    assert "it has format version 4" in result.stderr
     cluster.start_daemon(last_host)
     assert not lab.stop().get_fenced_hosts()
 
@@ -193,13 +183,39 @@ def test_files_of_a_cluster_that_lost_power_open_whole(start_lab, monkeypatch, p
                == {"vm-2"})
 
 
-def test_status_names_a_leader_of_an_earlier_release(start_lab, monkeypatch, previous):
-    lab = start_lab(make_small_fleet(3, vm_count=0, lease_ms=None))
+def start_mixed_lab(start_lab):
+    """Returns a lab of the previous release, and its one upgraded host, a follower."""
+    with use_previous_release():
+        lab = start_lab(make_small_fleet(3, vm_count=1, lease_ms=None))
     host = next(host for host in lab.hosts if host != lab.get_leader())
-    monkeypatch.setenv("QFENCE_BIN_DIRECTORY", CURRENT)
     lab.inject("crash", hosts=[host], target="daemon")
     lab.inject("restart", hosts=[host])
     wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
+    return lab, host
+
+
+def test_retries_report_the_stored_request_through_each_release(start_lab):
+    lab, upgraded_host = start_mixed_lab(start_lab)
+    spec = {"name": "db", "memory_mib": 16, "vcpus": 1, "enabled": False,
+            "libvirt_xml": make_domain_xml("db", """<disk type='file'>
+                <driver name='qemu' type='raw' cache='none' io='threads'/>
+                <source file='/images/db'/><target dev='vda'/></disk>""")}
+
+    def send_until_answered(host):
+        return wait_until(lambda: 200 <= (exchange := lab.send_request(
+            "POST", "/v1/vms", spec, host, {"Idempotency-Key": "add"})).status < 500 and exchange)
+
+    assert send_until_answered(upgraded_host).is_ok
+    assert send_until_answered(min(set(lab.hosts) - {upgraded_host})).is_ok
+
+    command = ["vm", "set", "vm-1", "--endpoint", lab.hosts[upgraded_host].api_address]
+    first_change = [*command, "--priority", 7, "--idempotency-key", "first"]
+    for arguments in (first_change, [*command, "--max-restart", 9], first_change):
+        assert lab.run_cli(*arguments).returncode == 0
+
+
+def test_status_names_a_leader_of_the_previous_release(start_lab):
+    lab, host = start_mixed_lab(start_lab)
     wait_until(lambda: set(lab.get_json("/v1/status", host)["feature_version"]["outdated_hosts"])
                >= {lab.get_leader()} - {host}, 20)
 
