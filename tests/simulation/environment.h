@@ -55,7 +55,7 @@ struct Environment {
   Duration min_hang_time = 1s;
   std::map<std::string, VmFault> vm_faults;  // By VM name.
   std::set<VmId> released_vms;               // Their domains run without a watchdog.
-  HostSet outdated_hosts;                    // Their next daemon supports only feature version 0.
+  HostSet outdated_hosts;                    // Their next daemon is of the previous release.
   // By name. A host can be fenced and removed by entries that a daemon applies in one step.
   std::map<std::string, HostId> host_ids;
   bool numbers_device_reports = false;  // A supervisor of version 0.5.0 does not.

@@ -50,13 +50,10 @@ SimulationOptions draw_options(std::uint64_t seed) {
               .pacing = random.draw_percent(50) ? PacingOptions{5ms} : PacingOptions()}};
 }
 
-// A fifth of the runs upgrade from 0.4.0, which lacks service links and cannot pause every guest.
 SimulationOptions add_upgrade_or_links(SimulationOptions options) {
   const std::size_t percentile = Random(options.seed).draw_index(100);
-  if (percentile < 20) {
-    options.is_upgrade = true;
-    options.pauses_on_lease_loss = false;
-  } else if (percentile < 45) {
+  options.is_upgrade = percentile < 20;
+  if (percentile >= 15 && percentile < 40) {
     options.link_count = 2;
     options.service_links = 0b01;
   }
@@ -138,8 +135,9 @@ class RandomRun {
     QFENCE_REQUIRE(
         cluster_.get_state().get_revision() >= environment_.requests.get_acknowledged_revision(),
         "P4: the log ends before an acknowledged revision");
-    QFENCE_REQUIRE(cluster_.get_state().has_feature_version(1),
-                   "upgrade: every host is upgraded, but the cluster has feature_version=0");
+    QFENCE_REQUIRE(cluster_.get_state().has_feature_version(kFeatureVersion),
+                   "upgrade: every host is upgraded, but the cluster lacks feature_version={}",
+                   kFeatureVersion);
     return true;
   }
 

@@ -35,6 +35,7 @@ SimulatedCluster::SimulatedCluster(const SimulationOptions& options)
   founding.set_cluster_id("simulation");
   founding.set_cluster_name("simulation");
   founding.mutable_settings()->set_lease_ms(to_milliseconds(options.lease));
+  founding.mutable_settings()->set_failover_delay_ms(to_milliseconds(options.failover_delay));
   if (options.uses_aggregated_rounds) {
     founding.mutable_settings()->set_renewal_mode(cluster_pb::Settings::AGGREGATED);
   }

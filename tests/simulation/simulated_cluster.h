@@ -14,13 +14,15 @@ struct SimulationOptions {
   std::size_t host_count = 5;  // Includes the witness, which is the last host.
   bool has_witness = false;
   Duration lease = 8s;
+  Duration failover_delay{};  // 0 keeps every host on the long lease.
   bool pauses_on_lease_loss = false;
   bool uses_aggregated_rounds = false;
   DaemonOptions daemon;
   bool is_tracing = false;
   std::size_t link_count = 1;
   LinkSet service_links;
-  bool is_upgrade = false;  // The cluster starts at feature version 0, with outdated hosts.
+  bool is_upgrade =
+      false;  // The cluster starts at the previous feature version, with outdated hosts.
 };
 
 inline constexpr Resources kSimulatedHostCapacity{16384, 16};

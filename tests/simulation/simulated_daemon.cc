@@ -48,10 +48,14 @@ SimulatedDaemon::SimulatedDaemon(Environment& environment, HostId host,
 void SimulatedDaemon::start_process() {
   Random& random = environment_.random;
   is_outdated_ = environment_.outdated_hosts[host_.get_value()];
-  node_.emplace(
-      NodeOptions{host_, random.draw_bits(), options_.snapshot_entry_count, options_.rack_relays,
-                  options_.pacing, is_outdated_ ? 0 : kFeatureVersion},
-      disk_, watchdog_.get_mark(), get_now());
+  node_.emplace(NodeOptions{.self = host_,
+                            .random_seed = random.draw_bits(),
+                            .snapshot_entry_count = options_.snapshot_entry_count,
+                            .rack_relays = options_.rack_relays,
+                            .pacing = options_.pacing,
+                            .supported_feature_version =
+                                is_outdated_ ? kPreviousFeatureVersion : kFeatureVersion},
+                disk_, watchdog_.get_mark(), get_now());
   lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits()}, get_now(), grant_record_);
   lease_engine_->resume_renewals(watchdog_status_, get_now());
   checked_index_ = {};
@@ -134,12 +138,13 @@ void SimulatedDaemon::run_node_step() {
   }
   if (output.has_state_changed) {
     QFENCE_REQUIRE(
-        !node_->get_state().has_feature_version(1) || environment_.outdated_hosts.none() ||
+        !node_->get_state().has_feature_version(kFeatureVersion) ||
+            environment_.outdated_hosts.none() ||
             std::ranges::none_of(node_->get_state().get_hosts(),
                                  [&](const Host& host) {
                                    return environment_.outdated_hosts.test(host.id.get_value());
                                  }),
-        "upgrade: feature_version=1 is committed before every voter supports it");
+        "upgrade: feature_version={} is committed before every voter supports it", kFeatureVersion);
     keyring_.update_members(node_->get_state());
     lease_engine_->set_applied_index(node_->get_state().get_revision());
     environment_.requests.record_commits(node_->get_raft(), checked_index_);

@@ -11,15 +11,16 @@ ClusterState make_previous_version_state(const ClusterState& state) {
   *entry.add_commands()->mutable_update_settings()->mutable_settings() = state.get_settings();
   restrict_to_feature_version(ClusterState(), entry);
   StateData data = state.get_data();
-  data.metadata.get_mutable().feature_version = 0;
+  data.metadata.get_mutable().feature_version = kPreviousFeatureVersion;
   data.metadata.get_mutable().settings = entry.commands(0).update_settings().settings();
   return ClusterState(std::move(data));
 }
 
 // This finds a path around the feature gate. The gate's own schema has directed tests.
 void require_previous_version_content(HostId host, const WriteBatch& batch) {
-  QFENCE_REQUIRE(get_feature_version(batch) == 0,
-                 "upgrade: host {} stores feature_version=1, which it does not support", host);
+  QFENCE_REQUIRE(get_feature_version(batch) <= kPreviousFeatureVersion,
+                 "upgrade: host {} stores feature_version={}, which it does not support", host,
+                 get_feature_version(batch));
   const ClusterState previous_version_state;
   for (const LogEntryPointer& log_entry : batch.entries) {
     const cluster_pb::Entry entry = decode_entry(*log_entry);

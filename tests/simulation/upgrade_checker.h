@@ -6,10 +6,13 @@
 
 namespace qfence {
 
-// Returns `state` as 0.4.0 would have founded it: with feature version 0, and no newer setting.
+inline constexpr std::uint32_t kPreviousFeatureVersion = kFeatureVersion - 1;
+
+// Returns `state` as the previous release would have founded it, with no newer setting.
 ClusterState make_previous_version_state(const ClusterState& state);
 
-// Throws if `host`, which stands for a daemon of 0.4.0, is to store something that it would skip.
+// Throws if `host`, which stands for the previous release, is to store something that it would
+// skip.
 void require_previous_version_content(HostId host, const WriteBatch& batch);
 
 }  // namespace qfence

@@ -45,9 +45,13 @@ cluster_pb::Command Workload::make_inventory_command() const {
 
 void Workload::submit_random_request() {
   const HostId via = random_.draw_element(cluster_.get_voters());
-  // During an upgrade, the feature gate must withhold most of them.
-  const bool is_fleet_step = kind_ == WorkloadKind::kFleet ||
-                             (cluster_.get_options().is_upgrade && random_.draw_percent(30));
+  const bool is_fleet_step = kind_ == WorkloadKind::kFleet;
+  if (cluster_.get_options().is_upgrade && random_.draw_percent(5)) {
+    cluster_pb::Command command;  // The feature gate must refuse it until the upgrade is complete.
+    command.mutable_update_settings()->mutable_settings()->set_failover_delay_ms(
+        to_milliseconds(cluster_.get_options().failover_delay));
+    cluster_.submit_change(via, command);
+  }
   if (random_.draw_percent(15)) {
     cluster_.get_host(random_.draw_element(cluster_.get_voters())).get_watchdog().snapshot_guest();
   }
