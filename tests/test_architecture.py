@@ -13,12 +13,13 @@ PURE_LIBRARIES = """
     core/agent core/log core/routing
     core/leader core/node""".split()
 ADAPTERS = """
-    base/os images security watchdog/protocol watchdog/transport daemon/host daemon/storage config
-    daemon/transport daemon/raft_store daemon/api storage_helper cli/client cli/inventory
-    cli/setup""".split()
+    base/os base/tls images security watchdog/protocol watchdog/transport slots slots/writer
+    daemon/host daemon/storage config daemon/transport daemon/raft_store daemon/api storage_helper
+    cli/client cli/inventory cli/setup""".split()
 # Nothing includes a program.
 PROGRAMS = """
-    daemon watchdog libvirt cli blockd storage_helper/kernel storage_helper/rbd""".split()
+    daemon watchdog libvirt cli blockd storage_helper/block storage_helper/kernel
+    storage_helper/rbd""".split()
 LIBRARIES = PURE_LIBRARIES + ADAPTERS + PROGRAMS
 # Add a header only if it gives no access to sockets, threads or files.
 PURE_HEADERS = set("""

@@ -26,7 +26,8 @@ class BlockService:
             directory.mkdir(parents=True, exist_ok=True)
             self.shards[index] = Service(
                 [get_program_path("qfence-blockd"), "--directory", directory, "--mode", self._mode,
-                 "--listen", self.addresses[index], "--disk-size-mib", 1, "--log-max-mib", 0],
+                 "--listen", self.addresses[index], "--disk-size-mib", 1, "--log-max-mib", 0,
+                 "--slots-in-audit-mode"],
                 directory / "blockd.log")
         for index in stopped_indexes:
             await self.shards[index].read_line()

@@ -7,8 +7,8 @@
 
 #include "base/os/event_poller.h"
 #include "base/time.h"
+#include "base/tls/tls_filter.h"
 #include "blockd/nbd_session.h"
-#include "blockd/tls_filter.h"
 
 namespace qfence::blockd {
 

@@ -46,6 +46,10 @@ void DiskHandle::claim_service(std::uint64_t epoch, Callback completion) {
   store_.await_durable_owner(disk, bind_to_lifetime(std::move(completion)));
 }
 
+void DiskHandle::execute_slot_request(const nbd::SlotRequest& request, SlotCompletion completion) {
+  store_.get_slots().execute_request(request, bind_to_lifetime(std::move(completion)));
+}
+
 void DiskHandle::read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) {
   const auto data = std::make_shared<std::string>(length, '\0');
   if (image_->read_cached_range(offset, *data)) {

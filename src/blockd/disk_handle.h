@@ -23,6 +23,7 @@ class DiskHandle final : public ExportBackend {
   void open_export(const nbd::ExportName& name, OpenCompletion completion) override;
   bool has_image(const std::string& disk) const override { return store_.has_image(disk); }
   void claim_service(std::uint64_t epoch, Callback completion) override;
+  void execute_slot_request(const nbd::SlotRequest& request, SlotCompletion completion) override;
   void read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) override;
   void write_range(std::uint64_t offset, std::string_view data, IoCompletion completion) override;
   void flush_data(IoCompletion completion) override;

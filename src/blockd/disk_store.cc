@@ -23,11 +23,12 @@ Status DiskStore::open_directory() {
     return make_error(ErrorCode::kConflict, "{} is in use by another qfence-blockd",
                       directory_.string());
   }
-  const Result<OwnerSlots> owners = epoch_file_.open_file(directory_ / "epochs");
+  const Result<OwnerRecords> owners = epoch_file_.open_file(directory_ / "epochs");
   QFENCE_RETURN_IF_ERROR(owners);
-  for (const auto& [slot_index, owner] : *owners) {
-    disks_[owner.disk] = {.owner = owner, .durable_epoch = owner.epoch, .slot_index = slot_index};
-    last_slot_index_ = slot_index;
+  for (const auto& [record_index, owner] : *owners) {
+    disks_[owner.disk] = {
+        .owner = owner, .durable_epoch = owner.epoch, .record_index = record_index};
+    last_record_index_ = record_index;
     generation_ = std::max(generation_, nbd::get_generation(owner.epoch));
   }
   return {};
@@ -69,12 +70,12 @@ Result<std::shared_ptr<DiskImage>> DiskStore::open_image(Disk& disk) {
 void DiskStore::set_owner(Disk& disk, const nbd::ExportName& owner) {
   QFENCE_CHECK(owner.epoch > disk.owner.epoch, "disk {}: new epoch={} must exceed epoch={}",
                owner.disk, owner.epoch, disk.owner.epoch);
-  if (disk.slot_index == 0) {
-    disk.slot_index = ++last_slot_index_;
+  if (disk.record_index == 0) {
+    disk.record_index = ++last_record_index_;
   }
   disk.owner = owner;
   generation_ = std::max(generation_, nbd::get_generation(owner.epoch));
-  uncommitted_owners_[disk.slot_index] = owner;
+  uncommitted_owners_[disk.record_index] = owner;
   start_commit();
 }
 
@@ -95,13 +96,14 @@ void DiskStore::flush_disk(Disk& disk, Callback callback) {
 
 std::vector<int> DiskStore::get_descriptors() const {
   return {commit_worker_.get_descriptor(), flush_workers_.get_descriptor(),
-          read_workers_.get_descriptor()};
+          read_workers_.get_descriptor(), slots_.get_descriptor()};
 }
 
 Status DiskStore::run_completions() {
   commit_worker_.run_completions();
   flush_workers_.run_completions();
   read_workers_.run_completions();
+  slots_.run_completions();
   return commit_status_;
 }
 
@@ -114,14 +116,14 @@ void DiskStore::start_commit() {
     return;
   }
   is_committing_ = true;
-  const auto owners = std::make_shared<const OwnerSlots>(std::exchange(uncommitted_owners_, {}));
+  const auto owners = std::make_shared<const OwnerRecords>(std::exchange(uncommitted_owners_, {}));
   const auto finish_commit = [this, owners](const Status& status) {
     if (!status) {
       commit_status_ = make_error(ErrorCode::kSystem, "{}: {}", (directory_ / "epochs").string(),
                                   status.error().message);
       return;
     }
-    for (const auto& [slot_index, owner] : *owners) {
+    for (const auto& [record_index, owner] : *owners) {
       disks_.at(owner.disk).durable_epoch = owner.epoch;
     }
     is_committing_ = false;

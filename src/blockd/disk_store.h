@@ -9,6 +9,7 @@
 
 #include "blockd/disk_image.h"
 #include "blockd/epoch_file.h"
+#include "blockd/slot_table.h"
 #include "blockd/worker_pool.h"
 #include "formats/nbd/epoch_generation.h"
 
@@ -19,7 +20,7 @@ using Callback = std::function<void()>;
 struct Disk {
   nbd::ExportName owner;            // Invariant: owner.epoch never decreases.
   std::uint64_t durable_epoch = 0;  // At most owner.epoch.
-  std::size_t slot_index = 0;       // In the epoch file; 0 until the disk has an owner.
+  std::size_t record_index = 0;     // In the epoch file; 0 until the disk has an owner.
   std::weak_ptr<DiskImage> image;
   bool has_durable_name = false;
   bool is_flushing = false;
@@ -28,8 +29,9 @@ struct Disk {
   std::vector<Callback> next_flush_callbacks;
 };
 
-// The service's directory: images and their owners. Only the event loop's thread may call it.
-// Owners, flushes and uncached reads have separate threads, so none queues behind another kind.
+// The service's directory: images, their owners, and slots. Only the event loop's thread may call
+// it. Owners, slots, flushes and uncached reads have separate threads, so none queues behind
+// another kind.
 class DiskStore {
  public:
   DiskStore(std::filesystem::path directory, std::uint64_t default_disk_size);
@@ -38,6 +40,8 @@ class DiskStore {
   Status open_directory();
   // Fails if the loaded owners are no longer those of the directory; the service must then exit.
   Status check_directory() const { return epoch_file_.check_path(); }
+  // open_directory does not open them.
+  SlotTable& get_slots() { return slots_; }
 
   // The result stays valid for the store's lifetime.
   Result<Disk*> get_disk(const std::string& name);
@@ -75,12 +79,13 @@ class DiskStore {
   std::uint64_t default_disk_size_;
   FileDescriptor image_directory_;
   EpochFile epoch_file_;
+  SlotTable slots_;
   std::unordered_map<std::string, Disk> disks_;
-  std::size_t last_slot_index_ = 0;
+  std::size_t last_record_index_ = 0;
   std::uint64_t generation_ = 0;  // The highest of any owner.
 
   // Group commit: owners set while one commit runs share the next one.
-  OwnerSlots uncommitted_owners_;
+  OwnerRecords uncommitted_owners_;
   std::vector<Callback> commit_callbacks_;
   bool is_committing_ = false;
   Status commit_status_;

@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "formats/nbd/export_name.h"
+#include "formats/nbd/slot_option.h"
 
 namespace qfence::blockd {
 
@@ -17,6 +18,7 @@ class ExportBackend {
   using IoCompletion = std::function<void(std::uint32_t nbd_error)>;
   // `data` is valid only during the call, and only without an error.
   using ReadCompletion = std::function<void(std::uint32_t nbd_error, std::string_view data)>;
+  using SlotCompletion = std::function<void(const Result<SlotValues>&)>;
 
   virtual ~ExportBackend() = default;
 
@@ -26,6 +28,7 @@ class ExportBackend {
   virtual bool has_image(const std::string& disk) const = 0;
   // Refuses the generations before that of `epoch` from now on. Completes once that is durable.
   virtual void claim_service(std::uint64_t epoch, std::function<void()> completion) = 0;
+  virtual void execute_slot_request(const nbd::SlotRequest& request, SlotCompletion completion) = 0;
 
   // Preconditions: an open has succeeded, and the range lies within the export.
   virtual void read_range(std::uint64_t offset, std::uint32_t length,

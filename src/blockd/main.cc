@@ -17,6 +17,7 @@ struct Arguments {
   std::string directory;
   std::string listen_address = "127.0.0.1:10809";
   std::string mode = "enforce";
+  bool has_slots_in_audit_mode = false;
   std::string log_path;
   std::uint64_t log_max_mib = 64;
   std::uint64_t disk_size_mib = 1024;
@@ -33,6 +34,10 @@ void define_options(CLI::App& parser, Arguments& arguments) {
   parser.add_option("--mode", arguments.mode, "Whether stale epochs are rejected or only logged")
       ->check(CLI::IsMember({"enforce", "audit"}))
       ->capture_default_str();
+  // Gains the short lease on a shard that rejects no stale writer. It is off because an early start
+  // then has one barrier only. Turn it on to test that barrier alone (journal/slot-stores.md).
+  parser.add_flag("--slots-in-audit-mode", arguments.has_slots_in_audit_mode,
+                  "For tests: keep slots with --mode audit, so that VMs start early unfenced");
   parser.add_option("--log", arguments.log_path, "Writer log; default DIRECTORY/writes.csv");
   parser
       .add_option("--log-max-mib", arguments.log_max_mib,
@@ -59,6 +64,7 @@ Result<ServerOptions> make_server_options(const Arguments& arguments) {
                         .log_path = arguments.log_path,
                         .log_max_bytes = arguments.log_max_mib << 20,
                         .mode = arguments.mode == "audit" ? Mode::kAudit : Mode::kEnforce,
+                        .has_slots_in_audit_mode = arguments.has_slots_in_audit_mode,
                         .default_disk_size = arguments.disk_size_mib << 20,
                         .tls_directory = arguments.tls_directory};
   if (const char* state_directory = std::getenv("STATE_DIRECTORY")) {

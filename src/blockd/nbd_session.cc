@@ -88,7 +88,8 @@ std::size_t NbdSession::handle_option(std::string_view input) {
   const auto magic = take_integer<std::uint64_t>(input);
   const auto option = take_integer<std::uint32_t>(input);
   const auto length = take_integer<std::uint32_t>(input);
-  if (magic != nbd::kOptionMagic || length > nbd::kMaxOptionBytes) {
+  if (magic != nbd::kOptionMagic ||
+      length > (option == nbd::kOptionSlots ? nbd::kMaxSlotOptionBytes : nbd::kMaxOptionBytes)) {
     phase_ = Phase::kClosed;
     return 0;
   }
@@ -151,12 +152,29 @@ void NbdSession::execute_option(std::uint32_t option, std::string_view data) {
     append_option_reply(option, backend_.has_image(std::string(data))
                                     ? nbd::kReplyAck
                                     : nbd::kReplyErrorUnknownExport);
+  } else if (option == nbd::kOptionSlots) {
+    execute_slot_request(data);
   } else if (option == nbd::kOptionList) {
     // The list is empty because clients construct export names.
     append_option_reply(option, data.empty() ? nbd::kReplyAck : nbd::kReplyErrorInvalid);
   } else {
     append_option_reply(option, nbd::kReplyErrorUnsupported);
   }
+}
+
+void NbdSession::execute_slot_request(std::string_view data) {
+  const std::optional<nbd::SlotRequest> request = nbd::decode_slot_request(data);
+  if (!request) {
+    append_option_reply(nbd::kOptionSlots, nbd::kReplyErrorInvalid,
+                        "the slot request has an invalid length, cluster id or operation");
+    return;
+  }
+  is_waiting_ = true;
+  backend_.execute_slot_request(*request, [this](const Result<SlotValues>& values) {
+    append_option_reply(nbd::kOptionSlots, values ? nbd::kReplySlots : nbd::kReplyErrorPolicy,
+                        values ? nbd::encode_slot_values(*values) : values.error().message);
+    finish_operation();
+  });
 }
 
 void NbdSession::start_tls(std::string_view data) {

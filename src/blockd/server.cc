@@ -26,7 +26,7 @@ Server::Server(ServerOptions options)
 
 Result<SocketAddress> Server::start_listening() {
   if (!options_.tls_directory.empty()) {
-    const Result<TlsContext> context = load_tls_context(options_.tls_directory);
+    const Result<TlsContext> context = load_tls_context(options_.tls_directory, TlsRole::kServer);
     QFENCE_RETURN_IF_ERROR(context);
     tls_context_ = *context;
   } else if (options_.allowed_networks.empty() && !is_loopback_address(options_.listen_address)) {
@@ -42,6 +42,7 @@ Result<SocketAddress> Server::start_listening() {
   set_socket_option(listener_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
   set_socket_option(listener_.get(), IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   QFENCE_RETURN_IF_ERROR(open_store());
+  open_slots();
   QFENCE_RETURN_IF_ERROR(log_.open_file(options_.log_path, options_.log_max_bytes));
   poller_.add_descriptor(listener_.get(), EPOLLIN);
   for (const int descriptor : store_.get_descriptors()) {
@@ -73,10 +74,24 @@ Status Server::open_store() {
   return is_recorded ? Status() : write_file_atomically(record_path, epoch_path);
 }
 
+// A marked slot lets a VM start early, which needs a storage that rejects its previous writer.
+void Server::open_slots() {
+  SlotTable& slots = store_.get_slots();
+  if (options_.mode == Mode::kAudit && !options_.has_slots_in_audit_mode) {
+    slots.refuse_operations({ErrorCode::kConflict,
+                             "--mode audit rejects no stale writer, so it has no slots; use --mode "
+                             "enforce"});
+  } else if (const Status status = slots.open_file(options_.directory / "slots"); !status) {
+    fmt::print(stderr, "slots are refused: {}\n", status.error().message);
+  }
+}
+
 Status Server::serve_clients(int stop_descriptor) {
   poller_.add_descriptor(stop_descriptor, EPOLLIN);
   while (true) {
-    const std::span<const epoll_event> events = poller_.wait_for_events(kMaintenanceInterval);
+    const MonotonicTime wait_time = read_monotonic_time();
+    const std::span<const epoll_event> events = poller_.wait_for_events(
+        std::min(kMaintenanceInterval, store_.get_slots().start_due_commit(wait_time) - wait_time));
     const MonotonicTime now = read_monotonic_time();
     for (const epoll_event& event : events) {
       if (event.data.fd == stop_descriptor) {

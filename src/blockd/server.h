@@ -16,6 +16,7 @@ struct ServerOptions {
   std::filesystem::path log_path;
   std::uint64_t log_max_bytes = 0;  // 0 disables rotation.
   Mode mode = Mode::kEnforce;
+  bool has_slots_in_audit_mode = false;
   std::uint64_t default_disk_size = 0;
   std::vector<IpNetwork> allowed_networks;  // Empty admits every client address.
   std::filesystem::path tls_directory;      // Empty disables TLS.
@@ -35,6 +36,7 @@ class Server {
 
  private:
   Status open_store();
+  void open_slots();
   Status handle_event(const epoll_event& event, MonotonicTime now);
   void accept_clients();
   bool is_client_allowed(const SocketAddress& address) const;

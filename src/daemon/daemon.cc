@@ -97,7 +97,7 @@ Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, Opened
       runtime_(std::move(runtime)),
       own_mark_(runtime_ ? std::nullopt
                          : std::optional(open_boot_mark_file(config.mark_directory))),
-      storage_helpers_(config.runtime ? config.runtime->program_directory : ""),
+      storage_helpers_(config.runtime.value_or(HostRuntimeOptions())),
       block_service_claimer_(config.runtime ? config.runtime->storage_addresses
                                             : std::vector<std::string>()),
       node_(make_node_options(config, keyring->get_self()), store.state,

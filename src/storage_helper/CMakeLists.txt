@@ -1,1 +1,1 @@
-qfence_add_library(storage_helper qfence_storage qfence_watchdog_protocol Threads::Threads)
+qfence_add_library(storage_helper qfence_slots qfence_storage qfence_watchdog_protocol Threads::Threads)

@@ -1,9 +1,12 @@
 #include "storage_helper/driver.h"
 
-#include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+
+#include "base/os/task_queue.h"
 #include "base/os/threads.h"
+#include "core/storage/slot_messages.h"
 #include "watchdog/protocol/packet_socket.h"
 
 namespace qfence {
@@ -21,10 +24,18 @@ Status dispatch_request(StorageDriver& driver, const Request& request, storage_p
       return driver.fence(request, reply);
     case Request::kTest:
       return driver.test(request, reply);
+    case Request::kSlots:
+      return make_error(ErrorCode::kInvalidArgument, "datastore {} has no slots",
+                        request.spec().name());
     case Request::KIND_NOT_SET:
       break;
   }
   return make_error(ErrorCode::kInvalidArgument, "the request is unknown to this storage helper");
+}
+
+void send_reply(const storage_pb::Reply& reply) {
+  const std::string packet = reply.SerializeAsString();
+  ::send(STDIN_FILENO, packet.data(), packet.size(), MSG_NOSIGNAL);
 }
 
 void answer_request(StorageDriver& driver, const Request& request) {
@@ -36,8 +47,7 @@ void answer_request(StorageDriver& driver, const Request& request) {
     reply.set_is_misconfigured(status.error().code != ErrorCode::kSystem &&
                                status.error().code != ErrorCode::kNotFound);
   }
-  const std::string packet = reply.SerializeAsString();
-  ::send(STDIN_FILENO, packet.data(), packet.size(), MSG_NOSIGNAL);
+  send_reply(reply);
   if (status && (request.has_fence() || request.has_inspect())) {
     driver.release_locks(request);
   }
@@ -47,7 +57,16 @@ void answer_request(StorageDriver& driver, const Request& request) {
 
 int run_storage_helper(const DriverFactory& make_driver) {
   std::unique_ptr<StorageDriver> driver;
-  for (pollfd input{.fd = STDIN_FILENO, .events = POLLIN}; ::poll(&input, 1, -1) != 0;) {
+  std::unique_ptr<SlotStore> slot_store;
+  while (true) {
+    const std::vector<int> descriptors = wait_until_readable(
+        {STDIN_FILENO, slot_store ? slot_store->get_descriptor() : -1}, MonotonicTime::max());
+    if (slot_store) {
+      slot_store->handle_events();
+    }
+    if (std::ranges::count(descriptors, STDIN_FILENO) == 0) {
+      continue;
+    }
     Request request;
     const std::string packet = receive_packet(STDIN_FILENO).value_or("");
     if (packet.empty() || !request.ParseFromString(packet)) {
@@ -55,6 +74,16 @@ int run_storage_helper(const DriverFactory& make_driver) {
     }
     if (!driver) {
       driver = make_driver(request.spec());
+    }
+    if (request.has_slots() && !slot_store) {
+      slot_store = driver->open_slot_store(request.cluster_id());
+    }
+    if (request.has_slots() && slot_store) {
+      slot_store->start_operations(list_slot_operations(request.slots()),
+                                   [id = request.id()](const Result<SlotValues>& values) {
+                                     send_reply(make_slots_reply(id, values));
+                                   });
+      continue;
     }
     start_thread("request",
                  std::function<void()>([&driver, request] { answer_request(*driver, request); }))

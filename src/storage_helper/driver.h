@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "core/storage/storage_helper.pb.h"
+#include "slots/slot_store.h"
 
 namespace qfence {
 
@@ -21,6 +22,10 @@ class StorageDriver {
   // Runs after the reply to a successful fence or inspection, because safety does not depend on it.
   virtual void release_locks(const storage_pb::Request& /*request*/) {}
   virtual Status test(const storage_pb::Request& request, storage_pb::Reply& reply) = 0;
+  // Returns nullptr if this type of datastore has no slots. Does not block.
+  virtual std::unique_ptr<SlotStore> open_slot_store(const std::string& /*cluster_id*/) {
+    return nullptr;
+  }
 };
 
 using DriverFactory =

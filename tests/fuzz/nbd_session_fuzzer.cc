@@ -22,6 +22,9 @@ class CheckingBackend final : public ExportBackend {
   void claim_service(std::uint64_t /*epoch*/, std::function<void()> completion) override {
     completion();
   }
+  void execute_slot_request(const nbd::SlotRequest& request, SlotCompletion completion) override {
+    completion(SlotValues(request.operations.size()));
+  }
   void read_range(std::uint64_t offset, std::uint32_t length, ReadCompletion completion) override {
     completion(check_range(offset, length), std::string(length, '\0'));
   }

@@ -69,6 +69,9 @@ class CephCluster:
         with suppress(rados.ObjectNotFound):
             self._pool.remove_object("qfence_claim")
 
+    def list_objects(self, prefix):
+        return [entry.key for entry in self._pool.list_objects() if entry.key.startswith(prefix)]
+
     def list_images(self):
         return rbd.RBD().list(self._pool)
 
@@ -120,7 +123,7 @@ cluster_addr = 127.0.0.1
         self.monitor = self._start_daemon("ceph-mon", "a")
         self.run_command("ceph", "osd", "new", osd_id)
         self.run_command("ceph-osd", "-i", "0", "--mkfs", "--osd-uuid", osd_id)
-        self._start_daemon("ceph-osd", "0")
+        self.osd = self._start_daemon("ceph-osd", "0")
 
     def _start_daemon(self, program, name):
         process = self._stack.enter_context(subprocess.Popen(

@@ -1,1 +1,1 @@
-qfence_add_library(storage_client qfence_host qfence_storage)
+qfence_add_library(storage_client qfence_host qfence_slots qfence_storage)

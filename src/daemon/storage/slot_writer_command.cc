@@ -9,7 +9,7 @@ std::string get_storage_program(const storage_pb::Request& request,
   const std::filesystem::path directory =
       program_directory.empty() ? std::filesystem::read_symlink("/proc/self/exe").parent_path()
                                 : std::filesystem::absolute(program_directory);
-  if (request.datastore() == 0) {
+  if (request.datastore() == 0 && !request.has_test()) {
     return directory / "qfence-slots";
   }
   const bool is_rbd = request.spec().type() == cluster_pb::DatastoreSpec::RBD;
@@ -34,7 +34,6 @@ std::vector<std::string> make_slot_writer_command(const storage_pb::Request& req
     append_option("tls-directory", options.storage_tls_directory.string());
     return command;
   }
-  append_option("datastore", request.datastore());
   append_option("pool", request.spec().pool());
   append_option("user", request.spec().user());
   append_option("keyring", request.spec().keyring());

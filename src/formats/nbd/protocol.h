@@ -47,9 +47,13 @@ constexpr std::uint32_t kOptionGo = 7;
 constexpr std::uint32_t kOptionClaim = 0x71660001;
 // Our extension. Its data is a disk's name; the reply is kReplyErrorUnknownExport without an image.
 constexpr std::uint32_t kOptionFindDisk = 0x71660002;
+// Our extension; see slot_option.h. Its only reply is kReplySlots, or an error.
+constexpr std::uint32_t kOptionSlots = 0x71660003;
+constexpr std::uint32_t kMaxSlotOptionBytes = 1 << 18;
 
 constexpr std::uint32_t kReplyAck = 1;
 constexpr std::uint32_t kReplyInfo = 3;
+constexpr std::uint32_t kReplySlots = 0x71660003;
 constexpr std::uint32_t kReplyErrorBit = 1U << 31;
 constexpr std::uint32_t kReplyErrorUnsupported = kReplyErrorBit + 1;
 constexpr std::uint32_t kReplyErrorPolicy = kReplyErrorBit + 2;

@@ -43,19 +43,20 @@ Status check_ceph_result(std::int64_t result, std::string_view operation) {
                     operation, std::generic_category().message(static_cast<int>(-result)));
 }
 
-Result<std::shared_ptr<CephClient>> CephClient::connect(const cluster_pb::DatastoreSpec& spec) {
+Result<std::shared_ptr<CephClient>> CephClient::connect(const cluster_pb::DatastoreSpec& spec,
+                                                        Options options) {
   auto client = std::make_shared<CephClient>();
   client->pool_name_ = spec.pool();
   QFENCE_RETURN_IF_ERROR(
       check_ceph_result(::rados_create(&client->cluster_, spec.user().c_str()), "load librados"));
-  std::map<std::string, std::string> options{{"client_mount_timeout", "5"},
-                                             {"rados_mon_op_timeout", "10"},
-                                             {"rados_osd_op_timeout", "10"},
-                                             {"ms_async_op_threads", "1"},
-                                             {"log_file", ""},
-                                             {"admin_socket", ""},
-                                             {"log_to_stderr", "false"},
-                                             {"err_to_stderr", "false"}};
+  options.insert({{"client_mount_timeout", "5"},
+                  {"rados_mon_op_timeout", "10"},
+                  {"rados_osd_op_timeout", "10"},
+                  {"ms_async_op_threads", "1"},
+                  {"log_file", ""},
+                  {"admin_socket", ""},
+                  {"log_to_stderr", "false"},
+                  {"err_to_stderr", "false"}});
   if (!spec.monitors().empty()) {
     options["mon_host"] = fmt::to_string(fmt::join(spec.monitors(), ","));
   }

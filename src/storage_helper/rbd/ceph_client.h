@@ -3,6 +3,7 @@
 #include <rados/librados.h>
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,8 +20,11 @@ Status check_ceph_result(std::int64_t result, std::string_view operation);
 class CephClient {
  public:
   using Pool = std::unique_ptr<void, decltype(&::rados_ioctx_destroy)>;
+  using Options = std::map<std::string, std::string>;
 
-  static Result<std::shared_ptr<CephClient>> connect(const cluster_pb::DatastoreSpec& spec);
+  // `options` override Ceph's configuration and this class's timeouts.
+  static Result<std::shared_ptr<CephClient>> connect(const cluster_pb::DatastoreSpec& spec,
+                                                     Options options = {});
   CephClient() = default;
   CephClient(const CephClient&) = delete;
   ~CephClient();

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "storage_helper/claim.h"
 #include "storage_helper/rbd/ceph_client.h"
+#include "storage_helper/rbd/rbd_slot_store.h"
 
 namespace qfence {
 namespace {
@@ -262,6 +263,10 @@ class RbdDriver : public StorageDriver {
     const Status status = test_image_fence(**client, spec_, name, reply);
     const int removal_result = ::rbd_remove(pool->get(), name.c_str());
     return status ? check_ceph_result(removal_result, "remove image " + name) : status;
+  }
+
+  std::unique_ptr<SlotStore> open_slot_store(const std::string& cluster_id) override {
+    return make_rbd_slot_store(spec_, cluster_id);
   }
 
  private:

@@ -1,0 +1,3 @@
+find_package(OpenSSL REQUIRED)
+
+qfence_add_library(tls qfence_base OpenSSL::SSL)

@@ -1,0 +1,1 @@
+qfence_add_program(qfence-slots qfence_slot_writer)
