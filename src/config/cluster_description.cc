@@ -64,6 +64,22 @@ cluster_pb::HostSpec read_host(TomlReader& reader, std::set<std::string>& used_v
   return host;
 }
 
+cluster_pb::RackSettings read_rack(TomlReader& reader, const cluster_pb::Founding& founding) {
+  cluster_pb::RackSettings rack;
+  reader.require_key("name");
+  reader.require_key("failover_delay_ms");
+  rack.set_name(reader.get_string("name"));
+  rack.set_failover_delay_ms(reader.get_integer("failover_delay_ms", 0, UINT32_MAX));
+  if (std::ranges::count(founding.hosts(), rack.name(), &cluster_pb::HostSpec::rack) == 0) {
+    reader.reject_key("name", fmt::format("\"{}\" is the rack of no host", rack.name()));
+  }
+  if (std::ranges::count(founding.racks(), rack.name(), &cluster_pb::RackSettings::name) != 0) {
+    reader.reject_key("name", fmt::format("\"{}\" is used twice", rack.name()));
+  }
+  reader.check_status("failover_delay_ms", validate_rack_settings(rack));
+  return rack;
+}
+
 // Validates a partial daemon configuration where it stands, because a copy has no line numbers.
 Status validate_daemon_table(toml::table* table, const std::filesystem::path& path) {
   if (table == nullptr) {
@@ -128,6 +144,7 @@ Result<ClusterDescription> load_cluster_description(const std::filesystem::path&
   const toml::table& settings = reader.get_table("settings");
   const toml::table& daemon_defaults = reader.get_table("daemon");
   const std::vector<const toml::table*> host_tables = reader.get_tables("hosts");
+  const std::vector<const toml::table*> rack_tables = reader.get_tables("racks");
   if (host_tables.size() > kMaxHostCount) {
     reader.reject_key(
         "hosts", fmt::format("has {} entries; the limit is {}", host_tables.size(), kMaxHostCount));
@@ -145,6 +162,12 @@ Result<ClusterDescription> load_cluster_description(const std::filesystem::path&
     QFENCE_RETURN_IF_ERROR(
         validate_daemon_table((*table)["hosts"][index]["daemon"].as_table(), path));
     description.daemon_configs.push_back(merge_daemon_config(daemon, daemon_defaults, host));
+  }
+  for (const toml::table* rack_table : rack_tables) {
+    TomlReader rack_reader(*rack_table, path);
+    cluster_pb::RackSettings rack = read_rack(rack_reader, founding);
+    QFENCE_RETURN_IF_ERROR(rack_reader.finish_reading());
+    *founding.add_racks() = std::move(rack);
   }
   return description;
 }

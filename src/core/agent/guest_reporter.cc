@@ -32,12 +32,10 @@ cluster_pb::GuestCondition read_condition(const InstanceReport& report) {
   return condition;
 }
 
-// Returns 0 if `devices` has no number, or if the state cannot store it.
-std::uint64_t get_device_sequence(const ClusterState& state, const std::string& devices) {
+// Returns 0 if `devices` has no number.
+std::uint64_t get_device_sequence(const std::string& devices) {
   constexpr std::string_view kPrefix = guest_attribute::kDeviceSequencePrefix;
-  return state.has_feature_version(2) && devices.starts_with(kPrefix)
-             ? std::strtoull(&devices[kPrefix.size()], nullptr, 10)
-             : 0;
+  return devices.starts_with(kPrefix) ? std::strtoull(&devices[kPrefix.size()], nullptr, 10) : 0;
 }
 
 InstanceAttributes make_guest_attributes(const ClusterState& state, const Host& host,
@@ -50,7 +48,7 @@ InstanceAttributes make_guest_attributes(const ClusterState& state, const Host& 
   const bool was_hung = vm.failure_detail->starts_with(failure_prefix::kGuestHung);
   InstanceAttributes attributes;
   attributes.emplace(guest_attribute::kFollowsDevices, "1");
-  attributes.emplace(guest_attribute::kFollowsJobPhases, state.has_feature_version(2) ? "1" : "0");
+  attributes.emplace(guest_attribute::kFollowsJobPhases, "1");
   attributes.emplace(guest_attribute::kRestartsGuest, spec.ha() ? "1" : "0");
   attributes.emplace(guest_attribute::kLostStorage, has_lost_storage(state, vm, host) ? "1" : "0");
   attributes.emplace(guest_attribute::kGuestTimeout, std::to_string(spec.guest_timeout_ms()));
@@ -94,7 +92,7 @@ InstanceReport classify_stop(InstanceReport report) {
 GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const Vm& vm,
                             const std::optional<InstanceReport>& report) {
   GuestUpdate update;
-  if (vm.spec->libvirt_xml().empty() || !state.has_feature_version(1)) {
+  if (vm.spec->libvirt_xml().empty()) {
     return update;
   }
   update.attributes = make_guest_attributes(state, host, vm);
@@ -113,7 +111,7 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
     const Result<std::string> xml = compute_followed_xml(state, vm, devices);
     // An equal definition is not enough: an earlier report may be in flight, or committed beyond
     // this host's state. The commit of this one bars and replaces it.
-    const std::uint64_t sequence = get_device_sequence(state, devices);
+    const std::uint64_t sequence = get_device_sequence(devices);
     if (!xml) {
       guest.mutable_condition()->set_problem(sanitize_text(xml.error().message));
     } else if (*xml == vm.spec->libvirt_xml() && sequence == stored_condition.device_sequence()) {

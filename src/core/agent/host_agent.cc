@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/agent/host_identity.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/local_disk_pins.h"
 #include "formats/domain_xml/secrets.h"
@@ -11,13 +12,6 @@ namespace qfence {
 namespace {
 
 constexpr Duration kMinResendInterval = 750ms;
-
-template <typename Message>
-Message& identify_host(Message* message, const Host& host) {
-  message->set_host(host.id.get_value());
-  message->set_incarnation(host.incarnation.get_value());
-  return *message;
-}
 
 // QEMU's errors quote its arguments, and a read-only token can read a failure's text.
 void redact_failure(const ClusterState& state, cluster_pb::Command& command) {
@@ -96,15 +90,24 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
   if (now < next_wakeup_) {
     return output;
   }
-  next_wakeup_ = MonotonicTime::max();
-  if (const WatchdogPolicy policy = make_policy(state); policy != sent_policy_) {
+  const Host* host = state.find_host(self_);
+  ShortLeaseOutput short_lease;
+  if (host != nullptr) {
+    short_lease = short_lease_agent_.take_output(
+        state, *host, is_bound_to(*host) ? &watchdog_.short_lease : nullptr, now);
+  }
+  next_wakeup_ = short_lease.next_wakeup;
+  if (const WatchdogPolicy policy = make_policy(state, std::move(short_lease.policy));
+      policy != sent_policy_) {
     output.watchdog_policy = sent_policy_ = policy;
   }
-  const Host* host = state.find_host(self_);
   if (host == nullptr) {
     return output;
   }
   output.leader_commands = make_membership_commands(state, *host);
+  if (short_lease.command) {
+    output.leader_commands.push_back(std::move(*short_lease.command));
+  }
   // In a stall the loss of the storage cannot be committed, and no other host could take a launch.
   if (!leader.is_set() || watchdog_.phase == WatchdogPhase::kFrozen) {
     vm_agent_.restart_launch_timeouts();
@@ -119,14 +122,10 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
   if (is_bound_to(*host) && host->state == HostState::kOnline &&
       watchdog_.phase != WatchdogPhase::kFrozen) {
     vm_agent_.set_lost_claims(datastore_agent_.list_lost_claims());
+    vm_agent_.set_deferred_vms(std::move(short_lease.deferred_vms));
     AgentOutput agent_output =
         vm_agent_.reconcile_instances(state, *host, get_launch_limit(hypervisor_.core_count), now);
     output.instance_commands = std::move(agent_output.instance_commands);
-    for (InstanceCommand& command : output.instance_commands) {
-      if (!watchdog_.forwards_attributes) {
-        command.attributes.clear();  // The supervisor would wait for them in vain.
-      }
-    }
     for (cluster_pb::Command& command : agent_output.reports) {
       redact_failure(state, command);
     }
@@ -135,7 +134,7 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
         state, *host, leader, vm_agent_.list_opened_vms(state, self_), now);
     output.storage_requests = std::move(storage_output.requests);
     std::ranges::move(storage_output.reports, std::back_inserter(output.leader_commands));
-    next_wakeup_ = std::min(agent_output.next_wakeup, storage_output.next_wakeup);
+    next_wakeup_ = std::min({next_wakeup_, agent_output.next_wakeup, storage_output.next_wakeup});
   }
   remove_recently_sent(output.leader_commands, round_trip, now);
   return output;
@@ -147,7 +146,8 @@ bool HostAgent::is_bound_to(const Host& host) const {
          watchdog_.join_token == host.join_token;
 }
 
-WatchdogPolicy HostAgent::make_policy(const ClusterState& state) const {
+WatchdogPolicy HostAgent::make_policy(const ClusterState& state,
+                                      ShortLeasePolicy short_lease) const {
   const Host* host = state.find_host(self_);
   if (host == nullptr ||
       (watchdog_.incarnation.is_set() && watchdog_.join_token != host->join_token)) {
@@ -156,7 +156,9 @@ WatchdogPolicy HostAgent::make_policy(const ClusterState& state) const {
             .is_revoked = true,
             .revocation_reason = "the cluster has no record of this incarnation"};
   }
-  return state.get_watchdog_policy(self_);
+  WatchdogPolicy policy = state.get_watchdog_policy(self_);
+  policy.short_lease = std::move(short_lease);
+  return policy;
 }
 
 std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const ClusterState& state,
@@ -177,7 +179,7 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
   const std::uint64_t generation = state.get_arm_generation();
   const bool is_online = is_bound_to(host) && host.state == HostState::kOnline;
   // After a reboot, this revokes the previous incarnation without waiting for the voters.
-  const bool needs_revocation = host.state == HostState::kOnline && state.has_feature_version(1);
+  const bool needs_revocation = host.state == HostState::kOnline;
   if ((is_unbound && (host.may_be_disarmed || needs_revocation)) ||
       (is_online && watchdog_.arm_generation == generation &&
        host.acknowledged_arm_generation < generation)) {
@@ -190,10 +192,9 @@ std::vector<cluster_pb::Command> HostAgent::make_membership_commands(const Clust
     identify_host(commands.emplace_back().mutable_report_storage(), host)
         .set_is_reachable(has_storage_);
   }
-  if (is_online && state.has_feature_version(1) &&
-      (host.is_hypervisor_unresponsive == hypervisor_.is_responsive ||
-       (*host.offers != hypervisor_.offers &&
-        *host.offers != merge_local_offers(state, host.id, hypervisor_.offers)))) {
+  if (is_online && (host.is_hypervisor_unresponsive == hypervisor_.is_responsive ||
+                    (*host.offers != hypervisor_.offers &&
+                     *host.offers != merge_local_offers(state, host.id, hypervisor_.offers)))) {
     auto& report = identify_host(commands.emplace_back().mutable_report_hypervisor(), host);
     report.set_is_responsive(hypervisor_.is_responsive);
     report.mutable_offers()->Assign(hypervisor_.offers.begin(), hypervisor_.offers.end());

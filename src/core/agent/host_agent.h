@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/agent/short_lease_agent.h"
 #include "core/agent/vm_agent.h"
 #include "core/state/cluster_state.h"
 #include "core/storage/datastore_agent.h"
@@ -28,7 +29,9 @@ struct HostAgentOutput {
 // the VM agent, and repeats each report to the leader until the committed state reflects it.
 class HostAgent {
  public:
-  explicit HostAgent(HostId self) : self_(self) {}
+  // shard_count: of the block service, in this host's configuration.
+  explicit HostAgent(HostId self, std::uint32_t shard_count = 0)
+      : self_(self), short_lease_agent_(shard_count) {}
 
   void handle_watchdog_reconnect();
   void handle_watchdog_status(const WatchdogStatus& status);
@@ -52,7 +55,7 @@ class HostAgent {
  private:
   void schedule_update() { next_wakeup_ = {}; }
   bool is_bound_to(const Host& host) const;
-  WatchdogPolicy make_policy(const ClusterState& state) const;
+  WatchdogPolicy make_policy(const ClusterState& state, ShortLeasePolicy short_lease) const;
   std::vector<cluster_pb::Command> make_membership_commands(const ClusterState& state,
                                                             const Host& host) const;
   void remove_recently_sent(std::vector<cluster_pb::Command>& commands, Duration round_trip,
@@ -65,6 +68,7 @@ class HostAgent {
   std::optional<WatchdogPolicy> sent_policy_;
   VmAgent vm_agent_;
   DatastoreAgent datastore_agent_;
+  ShortLeaseAgent short_lease_agent_;
   bool has_storage_ = true;
   bool is_shutting_down_ = false;
   std::map<std::string, MonotonicTime> send_times_;  // By serialized command.

@@ -34,7 +34,7 @@ struct InstanceCommand {
   // kRun; see block_service_disks.h.
   std::vector<std::string> opened_exports;
   std::vector<std::string> contested_exports;
-  InstanceAttributes attributes;  // For the driver; see WatchdogStatus::forwards_attributes.
+  InstanceAttributes attributes;  // For the driver.
   // For the event log: the agent has sent this goal before, or the watchdog has the instance.
   bool is_repeated = false;
 };

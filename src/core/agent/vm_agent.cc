@@ -14,7 +14,6 @@
 #include "core/state/guests/migration_abort.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/guest_attributes.h"
-#include "formats/domain_xml/host_offers.h"
 
 namespace qfence {
 namespace {
@@ -34,16 +33,6 @@ Duration get_shutdown_timeout(const Vm& vm) {
   const Duration timeout = from_milliseconds(vm.get_latest_spec().shutdown_timeout_ms());
   return vm.cause == VmCause::kServiceLinkLost ? std::min(timeout, kServiceHandoverShutdownTimeout)
                                                : timeout;
-}
-
-// A watchdog of version 0.4.0 forwards no progress, so each attempt of a slow launch would be
-// killed. Below feature version 1 no VM has that cause, and the leader would revoke a host that
-// waits longer.
-Duration get_launch_timeout(const Host& host, const Vm& vm) {
-  return vm.cause == VmCause::kStartTimedOut &&
-                 has_offer_entry(*host.offers, "", kLackedAttributesOffer)
-             ? 4 * kLaunchTimeout
-             : kLaunchTimeout;
 }
 
 InstanceCommand make_command(const ClusterState& state, const Host& host, const Vm& vm,
@@ -108,11 +97,6 @@ class VmAgent::Reconciliation {
       report.stop_cause = StopCause::kStorageUnavailable;
       report.detail = "it was killed, because another cluster has claimed its datastore";
     }
-    if (report.stop_cause > StopCause::kLeaseLost && !state_.has_feature_version(1)) {
-      if (std::exchange(report.stop_cause, StopCause::kStartFailed) != StopCause::kDiskLocked) {
-        report.detail.insert(0, failure_prefix::kHostFailure);
-      }
-    }
     output_.reports.push_back(make_report_command(host_.id, host_.incarnation, report));
     return true;
   }
@@ -146,7 +130,6 @@ class VmAgent::Reconciliation {
       desired.goal = InstanceGoal::kReceive;
     }
     instance.progress_time = instance.progress_time.value_or(now_);
-    instance.launch_timeout = get_launch_timeout(host_, vm);
     const bool is_new_kill =
         !instance.kill_time && (instance.has_lost_claim || is_kill_due(vm, desired, instance));
     if (is_new_kill) {
@@ -185,7 +168,7 @@ class VmAgent::Reconciliation {
 
   // Tells the leader that this agent works, and why the operation has not ended.
   void report_if_overdue(const Vm& vm, const DesiredInstance& desired, const Instance& instance) {
-    if (!desired.is_confirmation_pending || !state_.has_feature_version(1)) {
+    if (!desired.is_confirmation_pending) {
       return;
     }
     const InstanceReport report{vm.id, desired.epoch, InstancePhase::kOverdue, StopCause::kNone,
@@ -215,7 +198,7 @@ class VmAgent::Reconciliation {
              check_deadline(instance.goal_time + get_shutdown_timeout(vm));
     }
     if (desired.is_confirmation_pending && instance.get_phase() == InstancePhase::kStarting &&
-        check_deadline(*instance.progress_time + instance.launch_timeout)) {
+        check_deadline(*instance.progress_time + kLaunchTimeout)) {
       QFENCE_PROBE("node_launch_timed_out");
       return true;
     }
@@ -243,7 +226,7 @@ class VmAgent::Reconciliation {
       return fmt::format(
           "its launch made no progress for {} ms and its exit is not verified, so it is pinned to "
           "host {} until it exits or the host is reset",
-          to_milliseconds(instance.launch_timeout), host_.get_name());
+          to_milliseconds(kLaunchTimeout), host_.get_name());
     }
     return fmt::format("its start on host {} has taken more than {} ms; {}", host_.get_name(),
                        to_milliseconds(kOverdueStartTime),
@@ -281,8 +264,8 @@ void VmAgent::handle_report(const InstanceReport& report) {
   instance->report = report;
   if (report.phase == InstancePhase::kStopped) {
     instance->report->stop_cause = StopCause::kStartTimedOut;
-    instance->report->detail = fmt::format("the launch made no progress for {} ms",
-                                           to_milliseconds(instance->launch_timeout));
+    instance->report->detail =
+        fmt::format("the launch made no progress for {} ms", to_milliseconds(kLaunchTimeout));
   } else {
     instance->report->phase = InstancePhase::kStarting;
   }
@@ -341,7 +324,12 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
     pass.update_goal(vm, *desired, *instance);
     const bool is_launch =
         desired->goal == InstanceGoal::kRun && instance->get_phase() == InstancePhase::kStarting;
-    if (is_launch && !instance->is_commanded && !instance->report) {
+    const bool is_new = !instance->is_commanded && !instance->report;
+    if (is_new && deferred_vms_.contains(id) &&
+        (is_launch || desired->goal == InstanceGoal::kReceive)) {
+      continue;
+    }
+    if (is_new && is_launch) {
       waiting_vms.push_back(&vm);
     } else {
       pass.send_goal(vm, *desired, *instance);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "core/agent/instance_command.h"
@@ -44,6 +45,8 @@ class VmAgent {
   void set_lost_claims(std::vector<DatastoreId> datastores) {
     lost_claims_ = std::move(datastores);
   }
+  // No launch or migration target of these VMs begins.
+  void set_deferred_vms(std::set<VmId> ids) { deferred_vms_ = std::move(ids); }
   bool has_instance(VmId vm) const { return instances_.contains(vm); }
   // The VMs whose current instance runs on `host`, or is paused before its first instruction.
   std::vector<VmId> list_opened_vms(const ClusterState& state, HostId host) const;
@@ -63,7 +66,6 @@ class VmAgent {
     InstanceAttributes sent_attributes;
     // Of the first command or the latest progress report; unset until the next reconciliation.
     std::optional<MonotonicTime> progress_time;
-    Duration launch_timeout = kLaunchTimeout;
     std::optional<MonotonicTime> kill_time;
     bool has_launch_timed_out = false;
     bool has_lost_claim = false;
@@ -78,6 +80,7 @@ class VmAgent {
 
   std::map<VmId, Instance> instances_;  // The highest epoch of each VM.
   std::vector<DatastoreId> lost_claims_;
+  std::set<VmId> deferred_vms_;
 };
 
 }  // namespace qfence

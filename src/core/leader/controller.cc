@@ -7,6 +7,7 @@
 #include "core/placement/rebalancer.h"
 #include "core/state/commands.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/short_lease.h"
 
 namespace qfence {
 namespace {
@@ -33,7 +34,8 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
   }
   return (command.has_report_storage() || command.has_report_datastore() ||
           command.has_report_hypervisor() || command.has_leave() ||
-          command.has_acknowledge_arming()) &&
+          command.has_acknowledge_arming() || command.has_enable_short_lease() ||
+          command.has_disable_short_lease() || command.has_report_long_lease()) &&
          !ClusterState(state)
               .apply_speculatively(command, state.get_cluster_time_ms())
               .changed_hosts.empty();
@@ -161,6 +163,9 @@ void Controller::add_lease_decisions(const ClusterState& applied, const LeaseRep
       report.sole_lease_generation == raft_.get_latest_configuration().configuration.generation &&
       state.has_feature_version(1)) {
     commands.emplace_back().mutable_expire_longer_leases();
+  }
+  if (has_expired_hold(state, times.cluster_time_ms)) {
+    commands.emplace_back().mutable_expire_holds();
   }
 }
 

@@ -39,7 +39,7 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
       router_(options.self, raft_, options.random_seed),
       rack_router_(options.self, raft_, options.rack_relays, router_),
       requests_(options.random_seed | 1, raft_, clock_),
-      agent_(options.self),
+      agent_(options.self, options.shard_count),
       view_builder_(options.self, raft_),
       leadership_transfer_(options.self, raft_),
       leader_time_(now) {

@@ -218,6 +218,9 @@ bool can_reduce_headroom(const ClusterState& state, const Command& command) {
     case Command::kConfirmPoweredOff:
     case Command::kExpectDisk:
     case Command::kSetLease:
+    case Command::kSetRack:
+    case Command::kHoldHosts:
+    case Command::kEndHold:
     case Command::kDisarm:
     case Command::kArm:
     case Command::kCreateApiToken:

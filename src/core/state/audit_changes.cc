@@ -94,6 +94,7 @@ Json get_host_values(const Host* host) {
   Json values = convert_to_json(*host->spec);
   values["draining"] = host->is_drained;
   values["retired"] = host->is_retired;
+  values["held"] = host->hold_end_ms != 0;
   return values;
 }
 
@@ -102,6 +103,19 @@ Json get_cluster_values(const ClusterState& state) {
   values["disarmed"] = state.is_disarmed();
   values["has_webhook"] = !state.get_data().metadata->webhook.url().empty();
   return values;
+}
+
+void add_rack_changes(const ClusterState& before, const ClusterState& after, ChangeTable& table) {
+  std::map<std::string, std::array<cluster_pb::RackSettings, 2>> versions;
+  for (const ClusterState* state : {&before, &after}) {
+    for (const auto& [name, rack] : state->get_data().metadata->racks) {
+      cluster_pb::RackSettings& version = versions[name][state == &after ? 1 : 0] = rack;
+      version.clear_name();
+    }
+  }
+  for (const auto& [name, racks] : versions) {
+    table.add_object("rack", name, convert_to_json(racks[0]), convert_to_json(racks[1]));
+  }
 }
 
 // `get_definition` returns the message of an element, which has a name.
@@ -150,6 +164,7 @@ std::string AuditBaseline::encode_changes(const ClusterState& after,
   if (&before.get_settings() != &after.get_settings()) {
     table.add_object("cluster", after.get_cluster_name(), get_cluster_values(before),
                      get_cluster_values(after));
+    add_rack_changes(before, after, table);
   }
   if (&before.get_rule_set() != &after.get_rule_set()) {
     add_definitions("rule", before.get_rule_set().rules, after.get_rule_set().rules,

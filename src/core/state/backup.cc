@@ -111,6 +111,15 @@ std::string encode_backup(const ClusterState& state,
     if (host.is_drained) {
       backup.add_drained_hosts(host.get_name());
     }
+    if (host.is_held(state.get_cluster_time_ms())) {
+      cluster_pb::Backup::Hold& hold = *backup.add_holds();
+      hold.set_host(host.get_name());
+      hold.set_end_wall_time_ms(state.get_wall_time_ms() + host.hold_end_ms -
+                                state.get_cluster_time_ms());
+    }
+  }
+  for (const auto& [name, rack] : state.get_data().metadata->racks) {
+    *backup.add_racks() = rack;
   }
   backup.set_webhook_origin(get_url_origin(state.get_data().metadata->webhook.url()));
   Epoch highest_epoch = state.get_data().epoch_floor;

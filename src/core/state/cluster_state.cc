@@ -7,6 +7,7 @@
 #include "core/state/audit_changes.h"
 #include "core/state/commands.h"
 #include "core/state/commands/handlers.h"
+#include "core/state/commands/short_lease_handlers.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
 #include "core/state/guests/guest_status.h"
@@ -113,6 +114,20 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.report_hypervisor());
     case Command::kReportInstance:
       return apply_command(transaction, command.report_instance());
+    case Command::kEnableShortLease:
+      return apply_command(transaction, command.enable_short_lease());
+    case Command::kDisableShortLease:
+      return apply_command(transaction, command.disable_short_lease());
+    case Command::kReportLongLease:
+      return apply_command(transaction, command.report_long_lease());
+    case Command::kSetRack:
+      return apply_command(transaction, command.set_rack());
+    case Command::kHoldHosts:
+      return apply_command(transaction, command.hold_hosts());
+    case Command::kEndHold:
+      return apply_command(transaction, command.end_hold());
+    case Command::kExpireHolds:
+      return apply_command(transaction, command.expire_holds());
     case Command::kExpireLongerLeases:
       return apply_command(transaction, command.expire_longer_leases());
     case Command::kPlanAction:

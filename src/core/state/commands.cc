@@ -64,6 +64,13 @@ std::string get_raw_subject(const Command& command) {
     case Command::kUndrainHost:
       return fmt::format("{}{}", command.undrain_host().host(),
                          fmt::join(command.undrain_host().selectors(), " "));
+    case Command::kSetRack:
+      return command.set_rack().ShortDebugString();
+    case Command::kHoldHosts:
+      return fmt::format("{} for {} ms", fmt::join(command.hold_hosts().selectors(), " "),
+                         command.hold_hosts().duration_ms());
+    case Command::kEndHold:
+      return fmt::format("{}", fmt::join(command.end_hold().selectors(), " "));
     case Command::kAddHost:
       return command.add_host().host().name();
     case Command::kRetireHost:

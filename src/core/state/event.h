@@ -36,6 +36,11 @@ enum class ClusterEventKind : std::uint8_t {
   kDatastoreRestored,
   kStorageFenced,
   kStorageFenceFailed,
+  kShortLeaseEnabled,
+  kShortLeaseDisabled,
+  kShortLeaseExpired,  // An early Fenced. kHostFenced follows once the host has no VM.
+  kHoldStarted,
+  kHoldEnded,
 };
 
 // One committed change. Every replica produces the same events in the same order.

@@ -23,6 +23,7 @@ Result<ClusterState> make_founding_state(const cluster_pb::Founding& founding,
                                  .settings = get_default_settings(),
                                  .credentials = founding.cluster_credentials(),
                                  .feature_version = kFeatureVersion};
+  data.metadata.get_mutable().settings.set_failover_delay_ms(0);
   ClusterState state(std::move(data));
   cluster_pb::Command command;
   *command.mutable_update_settings()->mutable_settings() = founding.settings();
@@ -35,6 +36,10 @@ Result<ClusterState> make_founding_state(const cluster_pb::Founding& founding,
   QFENCE_RETURN_IF_ERROR(apply_founding_command(state, command));
   for (const cluster_pb::HostSpec& host : founding.hosts()) {
     *command.mutable_add_host()->mutable_host() = host;
+    QFENCE_RETURN_IF_ERROR(apply_founding_command(state, command));
+  }
+  for (const cluster_pb::RackSettings& rack : founding.racks()) {
+    *command.mutable_set_rack() = rack;
     QFENCE_RETURN_IF_ERROR(apply_founding_command(state, command));
   }
   for (const cluster_pb::ApiToken& token : founding.api_tokens()) {

@@ -44,7 +44,8 @@ struct ShortLeaseRecord {
   SlotGeneration generation;
   ShortLeasePhase phase = ShortLeasePhase::kDisabled;
   std::uint32_t length_ms = 0;
-  CopyOnWrite<std::vector<SlotStoreId>> stores;
+  CopyOnWrite<std::vector<SlotStoreId>> stores;            // Ascending. Empty in kDisabled.
+  CopyOnWrite<cluster_pb::LongLeaseCause> reported_cause;  // NONE outside kDisabled.
 };
 
 // Times are cluster time.
@@ -73,6 +74,7 @@ struct Host {
   std::int64_t earliest_fence_ms = 0;  // A fence margin after may_be_disarmed was last cleared.
 
   ShortLeaseRecord short_lease;
+  std::int64_t hold_end_ms = 0;  // 0 without a hold. It outlasts an incarnation.
 
   std::uint32_t recent_fence_count = 0;
   std::int64_t quarantine_end_ms = 0;
@@ -91,6 +93,7 @@ struct Host {
   bool may_be_fenced(std::int64_t cluster_time_ms) const {
     return state == HostState::kRevoked && !may_be_disarmed && cluster_time_ms >= earliest_fence_ms;
   }
+  bool is_held(std::int64_t cluster_time_ms) const { return cluster_time_ms < hold_end_ms; }
   bool is_quarantined(std::int64_t cluster_time_ms) const {
     return cluster_time_ms < quarantine_end_ms;
   }

@@ -12,13 +12,16 @@ namespace qfence {
 using cluster_pb::AffectedVm;
 using cluster_pb::HostFailure;
 
-std::uint64_t IncidentLog::add_failure(HostFailure failure, std::int64_t grouping_window_ms) {
+std::uint64_t IncidentLog::add_failure(HostFailure failure, std::int64_t grouping_window_ms,
+                                       bool compares_faults) {
   failure.set_id(1);
   failure.set_incident_id(1);
   if (!failures_->empty()) {
     const HostFailure& first = *list_incidents().back().front();
     const bool is_grouped =
-        failure.revoked_time_ms() - first.revoked_time_ms() <= grouping_window_ms;
+        failure.revoked_time_ms() - first.revoked_time_ms() <= grouping_window_ms ||
+        (compares_faults &&
+         std::abs(failure.fault_time_ms() - first.fault_time_ms()) <= grouping_window_ms);
     failure.set_id(failures_->back()->id() + 1);
     failure.set_incident_id(first.incident_id() + (is_grouped ? 0 : 1));
   }
@@ -161,10 +164,11 @@ void record_host_failure(Transaction& transaction, const Host& host,
       affected_ids.push_back(id);
     }
   }
-  // The revocations of hosts that fail together are at most half a lease apart.
+  // The revocations of hosts that fail together are at most half a lease apart, unless only some
+  // are on the short lease.
   StateData& data = transaction.get_data();
-  const std::uint64_t failure_id =
-      data.incidents.add_failure(std::move(failure), state.get_settings().lease_ms() / 2);
+  const std::uint64_t failure_id = data.incidents.add_failure(
+      std::move(failure), state.get_settings().lease_ms() / 2, state.has_feature_version(3));
   for (const VmId id : affected_ids) {
     data.vms.get_mutable(id.get_value()).failure_id = failure_id;
   }
@@ -176,7 +180,9 @@ void record_host_fence(Transaction& transaction, const Host& host,
   if (failure == nullptr) {
     return;
   }
-  failure->set_fenced_time_ms(transaction.get_time_ms());
+  if (command.is_early()) {
+    failure->set_early_fence_time_ms(transaction.get_time_ms());
+  }
   if (command.has_time_since_renewal_ms()) {
     // A host can renew until it learns of its revocation.
     const std::int64_t elapsed_ms = std::max<std::int64_t>(
@@ -188,8 +194,11 @@ void record_host_fence(Transaction& transaction, const Host& host,
   }
   // The fence follows the last renewal by at least a lease and the margin. That bounds the fault of
   // a host which the leader still heard.
-  const std::int64_t latest_fault_ms = transaction.get_time_ms() - to_milliseconds(kFenceMargin) -
-                                       transaction.get_state().get_settings().lease_ms();
+  const std::uint32_t lease_ms = command.is_early()
+                                     ? host.short_lease.length_ms
+                                     : transaction.get_state().get_settings().lease_ms();
+  const std::int64_t latest_fault_ms =
+      transaction.get_time_ms() - to_milliseconds(kFenceMargin) - lease_ms;
   const std::int64_t error_ms =
       std::max<std::int64_t>(0, failure->fault_time_ms() - latest_fault_ms);
   failure->set_fault_time_ms(failure->fault_time_ms() - error_ms);

@@ -28,8 +28,10 @@ class IncidentLog {
   static constexpr std::size_t kMaxVmCount = 20'000;
 
   // Assigns the ids, and returns failure.id. The failure belongs to the latest incident if its
-  // revocation follows that incident's first one within grouping_window_ms.
-  std::uint64_t add_failure(cluster_pb::HostFailure failure, std::int64_t grouping_window_ms);
+  // revocation, or with compares_faults its fault, is within grouping_window_ms of that incident's
+  // first one.
+  std::uint64_t add_failure(cluster_pb::HostFailure failure, std::int64_t grouping_window_ms,
+                            bool compares_faults = false);
   // The record of host.incarnation, or nullptr.
   cluster_pb::HostFailure* find_mutable_failure(const Host& host);
   void mark_host_removed(const Host& host);
@@ -63,6 +65,7 @@ bool has_clock_gap(const ClusterState& state, const cluster_pb::HostFailure& fai
 // Adds the host, which is being revoked, and its enabled VMs to an incident.
 void record_host_failure(Transaction& transaction, const Host& host,
                          std::int64_t time_since_fault_ms);
+// Dates the host's fault from its first Fenced.
 void record_host_fence(Transaction& transaction, const Host& host,
                        const cluster_pb::Fenced& command);
 // Call after each change of a VM that has a failure_id.

@@ -39,6 +39,18 @@ std::string_view find_violation(const ClusterState& state, const Vm& vm) {
   return {};
 }
 
+std::string_view find_short_lease_violation(const Host& host) {
+  const ShortLeaseRecord& record = host.short_lease;
+  if (record.phase != ShortLeasePhase::kDisabled &&
+      (!record.generation.is_set() || record.length_ms == 0 || record.stores->empty())) {
+    return "its short lease lacks a generation, a length or a slot";
+  }
+  if (record.phase >= ShortLeasePhase::kMarked && host.state < HostState::kRevoked) {
+    return "its slots are marked, but it is not revoked";
+  }
+  return {};
+}
+
 std::string_view find_violation(const ClusterState& state, const Host& host) {
   Resources total;
   for (const VmId id : *host.vm_ids) {
@@ -63,7 +75,7 @@ std::string_view find_violation(const ClusterState& state, const Host& host) {
       host.incarnation.is_set() == (host.state == HostState::kNew)) {
     return "its incarnation does not match its state";
   }
-  return {};
+  return find_short_lease_violation(host);
 }
 
 template <typename Record>

@@ -130,6 +130,16 @@ std::string_view get_event_name(ClusterEventKind kind) {
       return "storage_fenced";
     case ClusterEventKind::kStorageFenceFailed:
       return "storage_fence_failed";
+    case ClusterEventKind::kShortLeaseEnabled:
+      return "short_lease_enabled";
+    case ClusterEventKind::kShortLeaseDisabled:
+      return "short_lease_disabled";
+    case ClusterEventKind::kShortLeaseExpired:
+      return "short_lease_expired";
+    case ClusterEventKind::kHoldStarted:
+      return "hold_started";
+    case ClusterEventKind::kHoldEnded:
+      return "hold_ended";
   }
   return "unknown";
 }

@@ -1,6 +1,7 @@
 #include "core/state/record_codec.h"
 
 #include "core/state/record_fields.h"
+#include "core/state/short_lease.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -53,7 +54,8 @@ QFENCE_DEFINE_FIELDS(Host, cluster_pb::StoredHost, id, state, incarnation, join_
                      joined_revision, revoked_revision, state_since_ms, is_drained, is_retired,
                      is_leaving, leaving_since_ms, has_storage, is_hypervisor_unresponsive,
                      storage_changed_ms, acknowledged_arm_generation, may_be_disarmed,
-                     earliest_fence_ms, recent_fence_count, quarantine_end_ms);
+                     earliest_fence_ms, recent_fence_count, quarantine_end_ms, hold_end_ms);
+QFENCE_DEFINE_FIELDS(ShortLeaseRecord, cluster_pb::StoredShortLease, generation, phase, length_ms);
 QFENCE_DEFINE_FIELDS(ClusterMetadata, cluster_pb::StoredMetadata, cluster_id, cluster_name,
                      longest_lease_ms, rebalance_mode, feature_version, arm_generation, is_disarmed,
                      credentials, credentials_version);
@@ -67,6 +69,34 @@ Record decode_plain_record(const auto& stored) {
   Record record;
   decode_fields(stored, record);
   return record;
+}
+
+void encode_short_lease(const ShortLeaseRecord& record, cluster_pb::StoredHost& stored_host) {
+  const bool has_cause = record.reported_cause->kind() != cluster_pb::LongLeaseCause::NONE;
+  if (!record.generation.is_set() && !has_cause) {
+    return;
+  }
+  cluster_pb::StoredShortLease& stored = *stored_host.mutable_short_lease();
+  encode_fields(record, stored);
+  *stored.mutable_stores() = encode_slot_stores(*record.stores);
+  if (has_cause) {
+    *stored.mutable_reported_cause() = *record.reported_cause;
+  }
+}
+
+Status decode_short_lease(const cluster_pb::StoredShortLease& stored, ShortLeaseRecord& record) {
+  QFENCE_RETURN_IF_ERROR(
+      validate_enum("short lease phase", stored.phase(), ShortLeasePhase::kExpired));
+  QFENCE_RETURN_IF_ERROR(validate_enum("long lease cause", stored.reported_cause().kind(),
+                                       cluster_pb::LongLeaseCause::Kind_MAX));
+  decode_fields(stored, record);
+  if (!stored.stores().empty()) {
+    record.stores.get_mutable() = decode_slot_stores(stored.stores());
+  }
+  if (stored.has_reported_cause()) {
+    record.reported_cause.get_mutable() = stored.reported_cause();
+  }
+  return {};
 }
 
 }  // namespace
@@ -121,6 +151,7 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
 void encode_record(const Host& host, cluster_pb::StoredHost& stored) {
   encode_fields(host, stored);
   stored.mutable_offers()->Assign(host.offers->begin(), host.offers->end());
+  encode_short_lease(host.short_lease, stored);
   *stored.mutable_spec() = *host.spec;
   stored.set_memory_mib(host.capacity.memory_mib);
   stored.set_vcpus(host.capacity.vcpus);
@@ -135,8 +166,10 @@ Result<Host> decode_record(const cluster_pb::StoredHost& stored) {
   QFENCE_RETURN_IF_ERROR(validate_range("state_since_ms", stored.state_since_ms(), 0, kMaxTimeMs));
   QFENCE_RETURN_IF_ERROR(
       validate_range("storage_changed_ms", stored.storage_changed_ms(), 0, kMaxTimeMs));
+  QFENCE_RETURN_IF_ERROR(validate_range("hold_end_ms", stored.hold_end_ms(), 0, 2 * kMaxTimeMs));
   Host host;
   decode_fields(stored, host);
+  QFENCE_RETURN_IF_ERROR(decode_short_lease(stored.short_lease(), host.short_lease));
   if (!stored.offers().empty()) {
     host.offers.get_mutable().assign(stored.offers().begin(), stored.offers().end());
   }
@@ -154,6 +187,9 @@ void encode_record(const ClusterMetadata& metadata, cluster_pb::StoredMetadata& 
   if (metadata.webhook.ByteSizeLong() > 0) {
     *stored.mutable_webhook() = metadata.webhook;
   }
+  for (const auto& [name, rack] : metadata.racks) {
+    *stored.add_racks() = rack;
+  }
   stored.mutable_api_tokens()->Assign(metadata.api_tokens.begin(), metadata.api_tokens.end());
   stored.mutable_removed_credentials()->Assign(metadata.removed_credentials.begin(),
                                                metadata.removed_credentials.end());
@@ -166,6 +202,10 @@ Result<ClusterMetadata> decode_record(const cluster_pb::StoredMetadata& stored) 
   decode_fields(stored, metadata);
   metadata.settings = stored.settings();
   metadata.webhook = stored.webhook();
+  for (const cluster_pb::RackSettings& rack : stored.racks()) {
+    QFENCE_RETURN_IF_ERROR(validate_rack_settings(rack));
+    metadata.racks[rack.name()] = rack;
+  }
   metadata.api_tokens.assign(stored.api_tokens().begin(), stored.api_tokens().end());
   metadata.join_tokens.assign(stored.join_tokens().begin(), stored.join_tokens().end());
   metadata.removed_credentials.assign(stored.removed_credentials().begin(),

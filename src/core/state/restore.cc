@@ -240,6 +240,21 @@ ClusterState restore_placement(const ClusterState& state, const cluster_pb::Back
   return ClusterState(std::move(data));
 }
 
+// A rack that the new cluster's description configures keeps those settings.
+void restore_racks_and_holds(const cluster_pb::Backup& backup, StateData& data) {
+  for (const cluster_pb::RackSettings& rack : backup.racks()) {
+    data.metadata.get_mutable().racks.emplace(rack.name(), rack);
+  }
+  for (const cluster_pb::Backup::Hold& hold : backup.holds()) {
+    if (const Host* host = data.find_host(hold.host());
+        host != nullptr && hold.end_wall_time_ms() > data.wall_time_ms) {
+      data.hosts.get_mutable(host->id.get_value()).hold_end_ms =
+          data.cluster_time_ms +
+          std::min<std::int64_t>(hold.end_wall_time_ms() - data.wall_time_ms, kMaxHoldMs);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> list_unclaimable_vms(const cluster_pb::Backup& backup) {
@@ -282,6 +297,8 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
   }
   cluster_pb::Founding merged = founding;
   *merged.mutable_settings() = backup.settings();
+  // A backup without this setting is of a cluster that used only the long lease.
+  merged.mutable_settings()->set_failover_delay_ms(backup.settings().failover_delay_ms());
   if (!founding.settings().service_links().empty()) {
     merged.mutable_settings()->clear_service_links();
   }
@@ -301,6 +318,7 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
   const Result<ClusterState> founded = make_founding_state(merged, wall_time_ms);
   QFENCE_RETURN_IF_ERROR(founded);
   StateData data = founded->get_data();
+  restore_racks_and_holds(backup, data);
   data.epoch_floor = epoch_floor;
   data.restore_wait_end_ms =
       std::max(backup.longest_lease_ms(), merged.settings().lease_ms()) + kRestoreMarginMs +

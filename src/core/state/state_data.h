@@ -42,6 +42,7 @@ struct ClusterMetadata {
   // Every voter supports this version. It never decreases.
   std::uint32_t feature_version = 0;
   cluster_pb::Webhook webhook;
+  std::map<std::string, cluster_pb::RackSettings> racks;  // By name. Only those with a setting.
 };
 
 inline constexpr std::size_t kAuditCapacity = 4096;

@@ -84,6 +84,16 @@ Status validate_addresses(const cluster_pb::HostSpec& spec) {
                                     : validate_address("api_address", spec.api_address());
 }
 
+Status validate_failover_delay_ms(std::uint32_t delay_ms) {
+  if (const std::int64_t max_delay_ms = to_milliseconds(kMaximumLease);
+      delay_ms != 0 && (delay_ms < kMinFailoverDelayMs || delay_ms > max_delay_ms)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "failover_delay_ms={} must be between {} and {}, or 0 for the long lease",
+                      delay_ms, kMinFailoverDelayMs, max_delay_ms);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status validate_name(std::string_view field, std::string_view name) {
@@ -182,7 +192,7 @@ Status validate_settings(const Settings& settings) {
   merged.MergeFrom(settings);
   return combine_checks(
       "cluster", "settings",
-      {validate_lease_ms(merged.lease_ms()),
+      {validate_lease_ms(merged.lease_ms()), validate_failover_delay_ms(merged.failover_delay_ms()),
        validate_range("on_lease_loss", merged.on_lease_loss(), 0, Settings::LeaseLossAction_MAX),
        validate_range("renewal_mode", merged.renewal_mode(), 0, Settings::RenewalMode_MAX),
        validate_range("max_starts_per_host", merged.max_starts_per_host(), 0, kMaxVmCount),
@@ -194,6 +204,12 @@ Status validate_settings(const Settings& settings) {
        validate_service_links(merged, kMaxLinkCount),
        validate_range("service_link_timeout_ms", merged.service_link_timeout_ms(), 5000, kHourMs),
        validate_range("max_migrations_per_host", merged.max_migrations_per_host(), 1, 64)});
+}
+
+Status validate_rack_settings(const cluster_pb::RackSettings& rack) {
+  QFENCE_RETURN_IF_ERROR(validate_name("rack", rack.name()));
+  return combine_checks("rack", rack.name(),
+                        {validate_failover_delay_ms(rack.failover_delay_ms())});
 }
 
 cluster_pb::VmSpec fill_vm_defaults(const cluster_pb::VmSpec& spec) {

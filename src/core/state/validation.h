@@ -25,6 +25,11 @@ inline constexpr std::size_t kMaxIdempotencyKeyBytes = 128;
 inline constexpr std::uint64_t kMaxMemoryMib = 1U << 30U;
 inline constexpr std::uint32_t kMaxVcpus = 1'000'000;
 inline constexpr std::uint32_t kMaxPriority = 1000;
+// Leaves a 1 s watchdog device 1 s for the write of its slot.
+inline constexpr std::uint32_t kMinFailoverDelayMs = 4500;
+inline constexpr std::uint32_t kRecommendedFailoverDelayMs = 10'000;
+inline constexpr std::uint32_t kMinHoldMs = 1000;
+inline constexpr std::uint32_t kMaxHoldMs = 7 * 24 * 3'600'000;
 // Ids index tables and bitmaps, and are never reused.
 inline constexpr std::uint64_t kMaxId = 100'000'000;
 // Adding a duration to a time up to this bound cannot overflow.
@@ -42,6 +47,7 @@ Status validate_host_spec(const cluster_pb::HostSpec& spec);
 Status validate_rule(const cluster_pb::Rule& rule);
 // Checks the fields that are set.
 Status validate_settings(const cluster_pb::Settings& settings);
+Status validate_rack_settings(const cluster_pb::RackSettings& rack);
 
 // Sets each unset optional field, except `enabled`, to its default.
 cluster_pb::VmSpec fill_vm_defaults(const cluster_pb::VmSpec& spec);

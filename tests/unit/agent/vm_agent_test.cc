@@ -1,6 +1,5 @@
 #include "core/agent/vm_agent.h"
 
-#include "core/state/founding.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "unit/state/cluster_fixture.h"
 
@@ -172,30 +171,6 @@ TEST_F(VmAgentTest, TimedOutStartKeepsTheDiskThatItsGuestSwitchedTo) {
        .attributes = {{std::string(guest_attribute::kDevices), make_xml("/overlay")}}});
   commit_reports();
   EXPECT_THAT(get_vm("guest").spec->libvirt_xml(), HasSubstr("/overlay"));
-}
-
-TEST(VmAgentUpgradeTest, TimedOutStartMovesToAnotherHostAtFeatureVersionZero) {
-  const std::vector<cluster_pb::HostSpec> hosts = make_uniform_hosts(2, 1, {8192, 16});
-  cluster_pb::Founding founding;
-  founding.set_cluster_id("upgrade");
-  founding.mutable_hosts()->Assign(hosts.begin(), hosts.end());
-  StateData data = make_founding_state(founding, 1).value().get_data();
-  data.metadata.get_mutable().feature_version = 0;
-  ClusterModel model(ClusterState{std::move(data)});
-  model.add_vm("db", {1024, 1}, 500, "r1-h1");
-  model.run_planner();
-  VmAgent agent;
-  const auto reconcile_instances = [&](Duration time) {
-    return agent.reconcile_instances(model.get_state(), model.get_host("r1-h1"), 8,
-                                     MonotonicTime(time));
-  };
-  reconcile_instances(1s);
-  ASSERT_TRUE(reconcile_instances(1s + kLaunchTimeout).instance_commands.at(0).is_forced);
-  agent.handle_report({model.get_vm("db").id, model.get_vm("db").epoch, InstancePhase::kStopped});
-  model.execute(reconcile_instances(1min).reports.at(0));
-  EXPECT_EQ(model.get_vm("db").cause, VmCause::kStartFailed);
-  model.settle();
-  EXPECT_EQ(model.locate_vm("db"), "r2-h1");
 }
 
 TEST_F(VmAgentTest, ForcedDisableEndsAShutdown) {

@@ -33,7 +33,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   // The settings that the previous version lacked get their defaults, except the short lease, which
   // stays off in an upgraded cluster until the operator sets a delay.
   cluster_pb::Settings settings = get_default_settings();
-  settings.clear_failover_delay_ms();
+  if (command.version() >= 3) {
+    settings.set_failover_delay_ms(0);
+  }
   settings.MergeFrom(metadata.settings);
   metadata.settings = std::move(settings);
   if (reaches_version_2 && !metadata.webhook.url().empty()) {

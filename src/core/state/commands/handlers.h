@@ -52,7 +52,6 @@ Status apply_command(Transaction& transaction, const cluster_pb::FinishRebalance
 // incarnation_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::Join& command);
 Status apply_command(Transaction& transaction, const cluster_pb::Revoke& command);
-Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command);
 Status apply_command(Transaction& transaction, const cluster_pb::Leave& command);
 Status apply_command(Transaction& transaction, const cluster_pb::ReportStorage& command);
 Status apply_command(Transaction& transaction, const cluster_pb::ReportHypervisor& command);
@@ -61,6 +60,12 @@ void revoke_host(Transaction& transaction, HostId host_id, std::string_view reas
                  std::int64_t time_since_fault_ms = 0);
 // Cancels every relocation, migration and delayed start whose destination is the host.
 void release_reservations(Transaction& transaction, HostId host_id);
+
+// fence_handlers.cc
+Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command);
+// After an early Fenced of the host, releases each of its VMs that has no FenceGap, and fences the
+// host if none remains. Otherwise it does nothing.
+void release_covered_vms(Transaction& transaction, HostId host_id);
 
 // arming_handlers.cc
 Status apply_command(Transaction& transaction, const cluster_pb::Disarm& command);

@@ -1,4 +1,4 @@
-// The life of an incarnation: Join, Leave, storage reports, Revoke and Fenced.
+// The life of an incarnation: Join, Leave, storage reports and Revoke.
 
 #include <algorithm>
 #include <cstdlib>
@@ -7,9 +7,8 @@
 #include "base/text.h"
 #include "core/state/commands/handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
-#include "core/state/datastores/storage_fence.h"
 #include "core/state/local_disk_pins.h"
-#include "core/state/rules/constraints.h"
+#include "core/state/short_lease.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 
@@ -81,15 +80,24 @@ void forgive_cluster_wide_outage(Transaction& transaction) {
   }
 }
 
-// Returns the start of the failure that a fence at the current time belongs to.
-std::int64_t open_failure_window(Transaction& transaction) {
-  StateData& data = transaction.get_data();
-  if (data.cluster_time_ms >= data.failure_window_end_ms) {
-    data.failure_window_start_ms = data.cluster_time_ms;
-    data.failure_window_end_ms =
-        data.cluster_time_ms + get_detection_time_ms(transaction.get_state());
+// The slots of a generation are marked, so the short lease applies to the revoked incarnation.
+Status apply_marked_revoke(Transaction& transaction, const cluster_pb::Revoke& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId host_id(command.host());
+  const Host* host = state.find_host(host_id);
+  if (host == nullptr || host->incarnation != Incarnation(command.incarnation()) ||
+      host->short_lease.generation != SlotGeneration(command.marked_generation()) ||
+      !may_mark_slots(state, *host, transaction.get_time_ms())) {
+    return make_error(ErrorCode::kConflict,
+                      "marked_generation={} of incarnation {} of host id {} is not enabled",
+                      command.marked_generation(), command.incarnation(), host_id);
   }
-  return data.failure_window_start_ms;
+  const bool is_online = host->state == HostState::kOnline;
+  transaction.get_mutable_host(host_id).short_lease.phase = ShortLeasePhase::kMarked;
+  if (is_online) {
+    revoke_host(transaction, host_id, command.reason(), command.time_since_renewal_ms());
+  }
+  return {};
 }
 
 }  // namespace
@@ -158,6 +166,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::Join& command) 
   host.joined_revision = state.get_revision();
   host.capacity = get_capacity(*host.spec, command);
   host.is_leaving = false;
+  host.short_lease = {};
   host.is_hypervisor_unresponsive = false;
   host.may_be_disarmed = state.is_disarmed();
   host.acknowledged_arm_generation = state.is_disarmed() ? 0 : state.get_arm_generation();
@@ -173,6 +182,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::Join& command) 
 }
 
 Status apply_command(Transaction& transaction, const cluster_pb::Revoke& command) {
+  if (command.marked_generation() != 0) {
+    return apply_marked_revoke(transaction, command);
+  }
   const ClusterState& state = transaction.get_state();
   const HostId host_id(command.host());
   QFENCE_RETURN_IF_ERROR(
@@ -183,45 +195,6 @@ Status apply_command(Transaction& transaction, const cluster_pb::Revoke& command
                       host_id);
   }
   revoke_host(transaction, host_id, command.reason(), command.time_since_renewal_ms());
-  return {};
-}
-
-Status apply_command(Transaction& transaction, const cluster_pb::Fenced& command) {
-  const ClusterState& state = transaction.get_state();
-  const HostId host_id(command.host());
-  QFENCE_RETURN_IF_ERROR(
-      check_incarnation(state, host_id, Incarnation(command.incarnation()), HostState::kRevoked));
-  if (const Host& current = *state.find_host(host_id);
-      !current.may_be_fenced(transaction.get_time_ms())) {
-    QFENCE_PROBE("fenced_refused_for_disarmed_host");
-    return make_error(
-        ErrorCode::kConflict,
-        "cannot fence host {} at cluster_time_ms={}: may_be_disarmed={}, earliest_fence_ms={}",
-        current.get_name(), transaction.get_time_ms(), current.may_be_disarmed,
-        current.earliest_fence_ms);
-  }
-  Host& host = transaction.get_mutable_host(host_id);
-  host.state = HostState::kFenced;
-  host.state_since_ms = transaction.get_time_ms();
-  FenceRecord& fence = host.fences.get_mutable().back();
-  fence.fenced_revision = state.get_revision();
-  fence.fenced_wall_time_ms = state.get_wall_time_ms();
-  record_host_fence(transaction, host, command);
-  transaction.emit_host_event(ClusterEventKind::kHostFenced, host_id, fence.revocation_reason);
-  const std::int64_t failure_start_ms = open_failure_window(transaction);
-  for (const VmId id : std::vector(*host.vm_ids)) {
-    transaction.update_vm(id, [&](Vm& vm) {
-      if (vm.host == host_id) {
-        if (state.has_feature_version(2)) {
-          keep_stopped_without_ha(vm);
-        }
-        handle_host_fenced(vm, get_fence_io_drain_ms(state, vm), transaction.get_time_ms());
-        vm.queued_since_ms = failure_start_ms;
-      } else {
-        finish_migration_abort(vm, transaction.get_time_ms());
-      }
-    });
-  }
   return {};
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "core/state/commands/handlers.h"
+#include "core/state/commands/short_lease_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
@@ -199,6 +201,9 @@ Status define_datastore(Transaction& transaction, const DatastoreSpec& spec, boo
     return {};
   }
   const DatastoreId id = existing != nullptr ? existing->id : table.last_id.get_next();
+  if (existing != nullptr && !std::ranges::equal(existing->spec.monitors(), stored.monitors())) {
+    disable_short_leases(transaction, id);
+  }
   table.last_id = std::max(table.last_id, id);
   Datastore& datastore = get_mutable_datastore(transaction, id);
   datastore.id = id;
@@ -280,9 +285,13 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportDatastore
   if (command.has_instance()) {
     return record_inspection(transaction, datastore->id, host, command.instance());
   }
-  return command.has_fence_result()
-             ? apply_fence_result(transaction, datastore->id, host, command.fence_result())
-             : apply_health(transaction, datastore->id, host, command.health());
+  if (!command.has_fence_result()) {
+    return apply_health(transaction, datastore->id, host, command.health());
+  }
+  QFENCE_RETURN_IF_ERROR(
+      apply_fence_result(transaction, datastore->id, host, command.fence_result()));
+  release_covered_vms(transaction, HostId(command.fence_result().host()));
+  return {};
 }
 
 Status erase_excluded_attachments(Transaction& transaction, HostId host_id) {

@@ -94,7 +94,7 @@ void confirm_instance(Transaction& transaction, const Vm& vm, DatastoreId id,
   auto& awaited = *record.mutable_awaited_datastores();
   awaited.erase(std::remove(awaited.begin(), awaited.end(), id.get_value()), awaited.end());
   record.set_earliest_start_ms(std::max(record.earliest_start_ms(), excluded_ms));
-  // With a short lease, Fenced precedes the confirmation.
+  // With a low lease_ms, Fenced precedes the confirmation.
   const std::int64_t io_drain_end_ms = record.earliest_start_ms();
   if (!vm.host.is_set() && find_excluded_instance(state, vm) != nullptr &&
       io_drain_end_ms < vm.io_drain_end_ms) {
@@ -365,6 +365,10 @@ bool has_storage_barrier(const ClusterState& state, const Vm& vm) {
                   !datastore.get_attachment(vm.host).is_registering() &&
                   (!state.has_feature_version(2) || table.list_unit_aliases(datastore).empty());
          });
+}
+
+bool is_instance_excluded(const ClusterState& state, const Vm& vm) {
+  return find_excluded_instance(state, vm) != nullptr;
 }
 
 std::int64_t get_fence_io_drain_ms(const ClusterState& state, const Vm& vm) {

@@ -21,6 +21,7 @@ void DefinitionIndex::index_vm(const Vm& vm) {
                 list_required_offers(spec.libvirt_xml()),
                 list_pool_needs(vm.spec->libvirt_xml(), vm.spec->memory_mib())};
   definition.server_exports = list_server_exports(spec);
+  definition.storage_profile = derive_storage_profile(*vm.spec);
   definition.backing_offers = list_backing_offers(spec.libvirt_xml());
   for (WritableDisk& disk : list_writable_disks(spec.libvirt_xml(), spec.name(), false)) {
     definition.top_images.push_back(std::move(disk.identity));
@@ -87,6 +88,11 @@ const PoolAmounts& DefinitionIndex::get_pool_needs(VmId id, bool is_latest) cons
   }
   return is_latest && definition->pending_pool_needs ? *definition->pending_pool_needs
                                                      : definition->pool_needs;
+}
+
+StorageProfile DefinitionIndex::get_storage_profile(const Vm& vm) const {
+  const Definition* definition = definitions_.find(vm.id.get_value());
+  return definition != nullptr ? definition->storage_profile : derive_storage_profile(*vm.spec);
 }
 
 std::set<std::string> DefinitionIndex::collect_required_offers() const {

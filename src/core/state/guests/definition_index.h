@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/state/containers/chunked_map.h"
+#include "core/state/guests/storage_profile.h"
 #include "core/state/vm.h"
 #include "formats/domain_xml/definition.h"
 #include "formats/domain_xml/host_offers.h"
@@ -39,6 +40,8 @@ class DefinitionIndex {
   std::vector<std::string> get_server_exports(VmId id) const;
   // The result of list_pool_needs() for the VM's latest definition, or else for Vm::spec.
   const PoolAmounts& get_pool_needs(VmId id, bool is_latest) const;
+  // The result of derive_storage_profile() for Vm::spec.
+  StorageProfile get_storage_profile(const Vm& vm) const;
 
  private:
   struct Definition {
@@ -50,6 +53,7 @@ class DefinitionIndex {
     std::vector<std::string> server_exports;
     std::vector<BackingOffer> backing_offers;
     std::vector<std::string> top_images;
+    StorageProfile storage_profile;
   };
 
   ChunkedTable<Definition> definitions_;  // By VM id. Omits a VM without libvirt_xml.
