@@ -42,11 +42,8 @@ Reply open_existing_disk(NbdClient& client, Options& options) {
   nbd::ExportName name = options.export_name;
   name.must_exist = true;
   Reply reply = open_until_answered(client, options.server, name);
-  if (reply.is_name_unknown) {  // The shard runs release 0.5.0 or an earlier one.
-    return open_until_answered(client, options.server, options.export_name);
-  }
   for (const SocketAddress& shard : options.shards) {
-    if (reply.is_name_unknown || reply.payload == nbd::describe_missing_image(name.disk)) {
+    if (reply.payload == nbd::describe_missing_image(name.disk)) {
       options.server = shard;
       reply = open_until_answered(client, shard, name);
     }

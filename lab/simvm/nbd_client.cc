@@ -65,7 +65,7 @@ Reply NbdClient::negotiate_export(std::string_view export_name) {
       if (send_bytes(nbd::encode_option(nbd::kOptionAbort, ""))) {
         receive_bytes(header, nbd::kOptionReplyHeaderBytes);
       }
-      return {Outcome::kRefused, payload, type == nbd::kReplyErrorUnknownExport};
+      return {Outcome::kRefused, payload};
     }
   }
   return {};

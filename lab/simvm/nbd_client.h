@@ -13,8 +13,7 @@ enum class Outcome { kAccepted, kRefused, kDisconnected };
 
 struct Reply {
   Outcome outcome = Outcome::kDisconnected;
-  std::string payload;           // The data of a read, or the server's reason for a refused open.
-  bool is_name_unknown = false;  // The server cannot parse the export name.
+  std::string payload;  // The data of a read, or the server's reason for a refused open.
 };
 
 // A blocking NBD client with one request in flight and no timeouts. libnbd is not used because its

@@ -47,8 +47,6 @@ struct WatchdogStatus {
   // renews nothing, because grants that the watchdog never learns of would only delay the recovery
   // after its reset.
   bool is_unresponsive = false;
-  // False for a watchdog of version 0.4.0, which discards InstanceAttributes in both directions.
-  bool forwards_attributes = false;
   std::string device_error;  // Why keepalives fail. The watchdog accepts no lease meanwhile.
   Duration min_lease{};  // Set by the daemon: the shortest lease that the device permits, or zero.
   ShortLeaseStatus short_lease;

@@ -32,6 +32,7 @@ struct ChildProcess::LaunchMemory {
   pid_t parent_pid = 0;
   int socket = -1;
   int lock_descriptor = -1;
+  int cgroup_descriptor = -1;
   alignas(16) std::array<char, 4096> stack{};
 };
 
@@ -43,6 +44,8 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) int ChildProcess:
   const auto* memory = static_cast<const LaunchMemory*>(launch_memory);
   if (::syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL, 0, 0, 0) == 0 &&
       ::syscall(SYS_getppid) == memory->parent_pid &&
+      (memory->cgroup_descriptor < 0 ||
+       ::syscall(SYS_write, memory->cgroup_descriptor, "0", 1) == 1) &&
       ::syscall(SYS_dup3, memory->socket, STDIN_FILENO, 0) >= 0 &&
       ::syscall(SYS_dup3, memory->socket, STDOUT_FILENO, 0) >= 0 &&
       ::syscall(SYS_dup3, memory->lock_descriptor, kInheritedLockDescriptor, 0) >= 0 &&
@@ -54,7 +57,7 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) int ChildProcess:
 }
 
 Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& arguments,
-                                          int lock_descriptor) {
+                                          int lock_descriptor, int cgroup_descriptor) {
   if (arguments.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the launch request names no program");
   }
@@ -74,6 +77,7 @@ Result<ChildProcess> ChildProcess::launch(const std::vector<std::string>& argume
   memory.parent_pid = ::getpid();
   memory.socket = child_socket.get();
   memory.lock_descriptor = lock_descriptor;
+  memory.cgroup_descriptor = cgroup_descriptor;
 
   int pidfd = -1;
   const pid_t pid = ::clone_process(execute_program, memory.stack.end(),

@@ -15,9 +15,10 @@ class ChildProcess {
  public:
   // Returns without waiting for the execve, which may have to read a stalled disk. The child
   // inherits lock_descriptor as descriptor 3, and exits with status 127 if the execve fails.
+  // Unless cgroup_descriptor is negative, it first joins the cgroup of that cgroup.procs file.
   // Preconditions: the caller is the main thread, and lock_descriptor exceeds 3.
-  static Result<ChildProcess> launch(const std::vector<std::string>& arguments,
-                                     int lock_descriptor);
+  static Result<ChildProcess> launch(const std::vector<std::string>& arguments, int lock_descriptor,
+                                     int cgroup_descriptor = -1);
 
   const Process& get_process() const { return process_; }
   int get_socket() const { return socket_.get(); }

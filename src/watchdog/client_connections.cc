@@ -18,9 +18,6 @@ std::vector<WatchdogMessage> ClientConnections::receive_messages(int descriptor)
     return {};
   }
   std::vector<WatchdogMessage> messages = position->second.exchange_messages();
-  if (!messages.empty() && std::holds_alternative<WatchdogInfo>(messages.front())) {
-    position->second.upgrade_protocol();
-  }
   if (position->second.has_ended()) {
     subscribers_.erase(descriptor);
     channels_.erase(position);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 #include <tuple>
 
@@ -92,8 +93,9 @@ void WatchdogRecorder::record_status(const WatchdogStatus& status, bool is_shutt
   if (status_.join_token != 0) {
     record_phase(status, is_shutting_down);
   }
+  // The obstacles of the short lease also change during a stop.
+  has_recorded_reset_ &= status.phase == status_.phase;
   status_ = status;
-  has_recorded_reset_ = false;
 }
 
 // A reset leaves no time to write, so the file always holds what is true if the host resets now.
@@ -123,10 +125,16 @@ void WatchdogRecorder::record_phase(const WatchdogStatus& status, bool is_shutti
                     status.incarnation));
   } else if (has_entered(kLeased)) {
     if (status_.phase == kFrozen) {
-      append_event("thawed", status.is_disarmed ? "the host is disarmed" : "the lease was renewed");
+      append_event("thawed",
+                   status.is_disarmed ? "the host is disarmed" : "the lease was extended");
     }
     store_fence_reason(fmt::format("incarnation {}: {}", status.incarnation, kUnknownEnd));
   }
+}
+
+void WatchdogRecorder::record_short_lease_event(const ShortLeaseEvent& event) {
+  constexpr std::array kNames{"short_lease_enabled", "slot_won", "short_lease_disabled"};
+  append_event(kNames.at(static_cast<std::size_t>(event.kind)), event.reason);
 }
 
 void WatchdogRecorder::record_filter_state(bool is_sealed) {

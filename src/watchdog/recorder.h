@@ -24,10 +24,11 @@ class WatchdogRecorder {
   // effect.
   void record_extension(const LeaseExtension& extension);
   void record_status(const WatchdogStatus& status, bool is_shutting_down);
+  void record_short_lease_event(const ShortLeaseEvent& event);
   void record_filter_state(bool is_sealed);
   // Precondition: the VMs are being frozen.
   void record_instance_with_pending_io(const InstanceAction& action);
-  // Writes at most one row for each status.
+  // Writes at most one row for each phase.
   void record_imminent_reset();
   void append_event(std::string_view event, const std::string& reason);
 

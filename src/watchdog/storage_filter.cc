@@ -1,7 +1,9 @@
 #include "watchdog/storage_filter.h"
 
 #include <bpf/bpf.h>
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <tuple>
@@ -31,6 +33,34 @@ constexpr Duration kInstallTimeout = 60s;
 constexpr Duration kResealInterval = 5s;
 constexpr Duration kFilterRetryInterval = 200ms;
 
+// Creates a cgroup below this process's, appends its pattern to `patterns`, and opens its
+// cgroup.procs. A socket belongs to the cgroup of its creator, so no guest's connection is in it.
+Result<FileDescriptor> create_slot_writer_cgroup(std::vector<std::string>& patterns) {
+  constexpr std::string_view kPrefix = "\n0::/";
+  constexpr std::ptrdiff_t kMaxLevel = 4;  // kMaxCgroupLevel of the BPF program.
+  const std::string table = "\n" + read_file("/proc/self/cgroup", 1 << 16).value_or("");
+  const std::size_t row_index = table.find(kPrefix);
+  if (row_index == std::string::npos) {
+    return make_error(ErrorCode::kConflict, "qfence-watchdog is in no cgroup of version 2");
+  }
+  const std::size_t path_index = row_index + kPrefix.size();
+  const std::filesystem::path cgroup =
+      std::filesystem::path(table.substr(path_index, table.find('\n', path_index) - path_index)) /
+      "slot-writers";
+  if (std::ranges::distance(cgroup) > kMaxLevel) {
+    return make_error(ErrorCode::kConflict, "the cgroup {} has more than {} levels",
+                      cgroup.string(), kMaxLevel);
+  }
+  const std::filesystem::path directory = "/sys/fs/cgroup" / cgroup;
+  ::mkdir(directory.c_str(), 0755);
+  FileDescriptor processes(::open((directory / "cgroup.procs").c_str(), O_WRONLY | O_CLOEXEC));
+  if (!processes.is_open()) {
+    return make_errno_error("create the cgroup " + directory.string());
+  }
+  patterns.push_back(cgroup);
+  return processes;
+}
+
 }  // namespace
 
 Result<StorageFilter> StorageFilter::install(const std::filesystem::path& script,
@@ -39,6 +69,7 @@ Result<StorageFilter> StorageFilter::install(const std::filesystem::path& script
   StorageFilter filter;
   filter.arguments_ = {script, ""};
   filter.arguments_.insert(filter.arguments_.end(), exempt_cgroups.begin(), exempt_cgroups.end());
+  filter.slot_writer_cgroup_ = create_slot_writer_cgroup(filter.arguments_);
   filter.lock_descriptor_ = lock_descriptor;
   Result<ChildProcess> child = filter.launch_script("install");
   QFENCE_RETURN_IF_ERROR(child);

@@ -38,6 +38,8 @@ class StorageFilter {
   // While this is true, check_seal() must be polled.
   bool is_changing() const { return task_.valid() && !is_goal_reached_; }
   bool is_open() const { return !is_closed_; }
+  // The cgroup.procs file of the slot writers' cgroup, whose sockets pass the filter.
+  const Result<FileDescriptor>& get_slot_writer_cgroup() const { return slot_writer_cgroup_; }
 
  private:
   enum class Goal { kNone, kSeal, kDisconnect };
@@ -51,6 +53,7 @@ class StorageFilter {
   std::vector<std::string> arguments_;  // The script, a command and the cgroup patterns.
   int lock_descriptor_ = -1;
   FileDescriptor deadline_map_;
+  Result<FileDescriptor> slot_writer_cgroup_;
   bool is_pinned_ = false;
   bool is_closed_ = false;
   bool should_discard_ = false;

@@ -13,6 +13,7 @@
 #include "watchdog/client_connections.h"
 #include "watchdog/instance_process.h"
 #include "watchdog/protocol/packet_socket.h"
+#include "watchdog/slot_writers.h"
 #include "watchdog/suspend_detector.h"
 
 namespace qfence {
@@ -27,7 +28,12 @@ std::uint64_t generate_seed() {
   return std::uniform_int_distribution<std::uint64_t>()(device);
 }
 
-// Connects WatchdogCore to the clients, the VM processes, the reset timer and the storage filter.
+int get_slot_writer_cgroup(const Result<StorageFilter>& filter) {
+  return filter && filter->get_slot_writer_cgroup() ? filter->get_slot_writer_cgroup()->get() : -1;
+}
+
+// Connects WatchdogCore to the clients, the VM processes, the slot writers, the reset timer and the
+// storage filter.
 class MainLoop {
  public:
   MainLoop(WatchdogPlatform& platform, Result<StorageFilter>& filter,
@@ -72,7 +78,7 @@ class MainLoop {
 
   // Each exit and each step of a freeze is an event, so no VM is polled.
   Duration get_timeout() const {
-    if (has_new_input_) {
+    if (has_new_input_ || slot_writers_.has_answers()) {
       return 0s;
     }
     const MonotonicTime now = read_monotonic_time();
@@ -94,6 +100,7 @@ class MainLoop {
     for (const WatchdogMessage& message : clients_.receive_messages(descriptor)) {
       handle_message(descriptor, message);
     }
+    slot_writers_.handle_descriptor(descriptor);
     const auto position = std::ranges::find_if(
         instances_, [&](const auto& entry) { return entry.second->has_descriptor(descriptor); });
     if (position != instances_.end()) {
@@ -171,6 +178,9 @@ class MainLoop {
     core_.handle_filter_state(is_sealed);
     recorder_.record_filter_state(is_sealed);
     const MonotonicTime now = read_monotonic_time();
+    for (const SlotWriterAnswer& answer : slot_writers_.take_answers()) {
+      core_.handle_slot_answer(answer, now);
+    }
     const WatchdogOutput output = core_.take_output(now);
     if (!output.extensions.empty()) {
       recorder_.record_extension(output.extensions.back());
@@ -182,6 +192,13 @@ class MainLoop {
     }
     for (const InstanceAction& action : output.actions) {
       perform_action(action);
+    }
+    if (output.slot_writers) {
+      slot_writers_.set_writers(*output.slot_writers);
+    }
+    slot_writers_.send_requests(output.slot_requests, now);
+    for (const ShortLeaseEvent& event : output.short_lease_events) {
+      recorder_.record_short_lease_event(event);
     }
     const WatchdogPhase phase = core_.get_status().phase;
     for (auto& [key, instance] : instances_) {
@@ -256,6 +273,7 @@ class MainLoop {
   ClientConnections clients_;
   FileDescriptor signals_;
   Instances instances_;
+  SlotWriters slot_writers_{poller_, get_slot_writer_cgroup(filter_)};
   MonotonicTime instance_wakeup_time_ = MonotonicTime::max();
   SuspendDetector suspend_detector_;
   bool is_shutting_down_ = false;

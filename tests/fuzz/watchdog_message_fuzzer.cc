@@ -4,13 +4,10 @@
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view packet(reinterpret_cast<const char*>(data), size);
   if (const auto message = qfence::decode_watchdog_message(packet)) {
-    const auto version = static_cast<qfence::ProtocolVersion>(packet[0]);
-    const std::string encoded = qfence::encode_watchdog_message(*message, version);
-    // Only kExtensible has missing and unknown fields, which the first encoding normalizes.
-    QFENCE_CHECK(version != qfence::ProtocolVersion::kFixed || encoded == packet,
-                 "a packet of {} bytes does not encode to itself", size);
+    const std::string encoded = qfence::encode_watchdog_message(*message);
+    // The first encoding normalizes missing and unknown fields.
     const auto decoded = qfence::decode_watchdog_message(encoded);
-    QFENCE_CHECK(decoded && qfence::encode_watchdog_message(*decoded, version) == encoded,
+    QFENCE_CHECK(decoded && qfence::encode_watchdog_message(*decoded) == encoded,
                  "a message of {} bytes does not decode to itself", encoded.size());
   }
   return 0;

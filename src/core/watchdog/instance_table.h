@@ -15,9 +15,7 @@ namespace qfence {
 struct LaunchSpec {
   std::vector<std::string> arguments;  // arguments[0] is an absolute path.
   bool is_guest = false;  // The program supervises a QEMU process instead of being the VM itself.
-  // Read only by a watchdog of version 0.4.0, whose freeze is safe only on storage with epochs.
-  bool permits_unverified_freeze = true;
-  std::string input;  // The first packet on the program's standard input. It may hold secrets.
+  std::string input;      // The first packet on the program's standard input. It may hold secrets.
 };
 
 // The desired state of one instance. Requests are idempotent.

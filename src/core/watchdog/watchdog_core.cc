@@ -29,7 +29,6 @@ WatchdogCore::WatchdogCore(const WatchdogCoreConfig& config)
       short_lease_(get_short_stop_budget(config), config.reset_latency) {
   status_.stop_budget = long_stop_budget_;
   status_.last_fence_reason = config.last_fence_reason;
-  status_.forwards_attributes = true;
 }
 
 void WatchdogCore::handle_earlier_instances_gone() { are_earlier_instances_gone_ = true; }

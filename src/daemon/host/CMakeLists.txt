@@ -1,1 +1,1 @@
-qfence_add_library(host qfence_lease qfence_state_proto qfence_domain_xml qfence_nbd qfence_watchdog_protocol)
+qfence_add_library(host qfence_lease qfence_storage_proto qfence_domain_xml qfence_nbd qfence_watchdog_protocol)

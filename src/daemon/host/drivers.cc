@@ -52,7 +52,6 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
   const cluster_pb::VmSpec& spec = *command.spec;
   LaunchSpec launch{.arguments = make_libvirt_arguments(options, "run"),
                     .is_guest = true,
-                    .permits_unverified_freeze = spec.storage_enforces_epochs(),
                     .input = spec.libvirt_xml() + "\n"};
   append_option(launch, "--name", spec.name());
   append_option(launch, "--memory-mib", spec.memory_mib());

@@ -2,7 +2,6 @@
 
 #include <sys/timerfd.h>
 
-#include <algorithm>
 #include <map>
 
 #include "base/os/clock.h"
@@ -11,6 +10,7 @@
 #include "daemon/host/drivers.h"
 #include "daemon/host/hypervisor_probe.h"
 #include "daemon/host/mark_file.h"
+#include "daemon/host/slot_writer_command.h"
 #include "daemon/host/storage_monitor.h"
 #include "daemon/host/watchdog_client.h"
 #include "formats/domain_xml/host_offers.h"
@@ -54,7 +54,15 @@ class WatchdogHostRuntime : public HostRuntime {
   void store_last_persisted_state(const LastPersistedRaftState& mark) override {
     mark_file_.write_mark(mark);
   }
-  void send_policy(const WatchdogPolicy& policy) override { watchdog_.send_message(policy); }
+  void send_policy(const WatchdogPolicy& policy) override {
+    WatchdogPolicy completed_policy = policy;
+    for (SlotWriterSpec& slot : completed_policy.short_lease.slots) {
+      storage_pb::Request request;
+      request.ParseFromString(slot.request);
+      slot.command = make_slot_writer_command(request, options_);
+    }
+    watchdog_.send_message(completed_policy);
+  }
   void send_command(const InstanceCommand& command) override {
     if (!command.active_disks.empty()) {
       write_active_disks(get_active_disks_path(options_), command.active_disks);
@@ -74,7 +82,7 @@ class WatchdogHostRuntime : public HostRuntime {
     output.capacity = take_change(published_capacity_, capacity_.get_capacity());
     output.is_storage_reachable =
         take_change<bool>(published_storage_health_, storage_.get_health().has_value());
-    const std::vector<std::string> offers = list_offers();
+    const std::vector<std::string> offers = hypervisor_.get_offers();
     if (!published_hypervisor_ ||
         published_hypervisor_->is_responsive != hypervisor_.is_responsive() ||
         published_hypervisor_->offers != offers) {
@@ -87,16 +95,6 @@ class WatchdogHostRuntime : public HostRuntime {
   }
 
  private:
-  std::vector<std::string> list_offers() {
-    std::vector<std::string> offers = hypervisor_.get_offers();
-    if (const WatchdogStatus status = get_status();
-        !offers.empty() && status.join_token != 0 && !status.forwards_attributes) {
-      offers.emplace(std::ranges::lower_bound(offers, kLackedAttributesOffer),
-                     kLackedAttributesOffer);
-    }
-    return offers;
-  }
-
   void schedule_tick(Duration delay) {
     const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
     ::timerfd_settime(timer_.get(), 0, &setting, nullptr);

@@ -11,7 +11,6 @@ Status WatchdogClient::open_connection(const std::string& member_identity) {
   QFENCE_RETURN_IF_ERROR(socket);
   channel_.emplace(std::move(*socket), poller_);
   is_ping_pending_ = false;
-  send_message(WatchdogInfo());
   send_message(Subscription{member_identity});
   return {};
 }
@@ -48,7 +47,7 @@ std::vector<InstanceReport> WatchdogClient::exchange_messages() {
     } else if (const auto* status = std::get_if<WatchdogStatus>(&message)) {
       status_ = *status;
       if (info_ && info_->extra_stop_budget > 0s) {
-        status_->min_lease = derive_min_lease(get_reset_latency(*info_), info_->extra_stop_budget,
+        status_->min_lease = derive_min_lease(info_->reset_latency, info_->extra_stop_budget,
                                               info_->min_stop_budget);
       }
     } else if (const auto* report = std::get_if<InstanceReport>(&message)) {

@@ -10,7 +10,7 @@ MessageChannel::MessageChannel(FileDescriptor socket, EventPoller& poller)
 }
 
 void MessageChannel::send_message(const WatchdogMessage& message) {
-  std::string packet = encode_watchdog_message(message, version_);
+  std::string packet = encode_watchdog_message(message);
   if (std::holds_alternative<InstanceRequest>(message)) {
     std::erase(unsent_packets_, packet);
   }
@@ -28,13 +28,9 @@ std::vector<WatchdogMessage> MessageChannel::exchange_messages() {
     if (!packet) {
       break;
     }
-    const bool is_extensible = packet->starts_with(static_cast<char>(ProtocolVersion::kExtensible));
-    if (is_extensible) {
-      upgrade_protocol();
-    }
     if (std::optional<WatchdogMessage> message = decode_watchdog_message(*packet)) {
       messages.push_back(std::move(*message));
-    } else if (!is_extensible) {
+    } else if (!packet->starts_with(kProtocolVersion)) {
       has_ended_ = true;
     }
   }

@@ -21,8 +21,6 @@ class MessageChannel {
   void send_message(const WatchdogMessage& message);
   // Call it when the socket is ready. Sends queued messages, and returns the received ones.
   std::vector<WatchdogMessage> exchange_messages();
-  // Sends ProtocolVersion::kExtensible from now on. Receiving such a packet has the same effect.
-  void upgrade_protocol() { version_ = ProtocolVersion::kExtensible; }
   // True once the peer has closed the connection or sent an invalid packet.
   bool has_ended() const { return has_ended_; }
 
@@ -32,7 +30,6 @@ class MessageChannel {
   FileDescriptor socket_;
   EventPoller& poller_;
   std::deque<std::string> unsent_packets_;
-  ProtocolVersion version_ = ProtocolVersion::kFixed;
   bool is_full_ = false;
   bool has_ended_ = false;
 };

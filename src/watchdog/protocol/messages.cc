@@ -3,7 +3,6 @@
 #include "watchdog/protocol/messages.h"
 
 #include <algorithm>
-#include <charconv>
 #include <tuple>
 #include <type_traits>
 
@@ -13,20 +12,35 @@ namespace {
 template <typename Value, typename Type>
 concept Is = std::same_as<std::remove_const_t<Value>, Type>;
 
+// Occupies the byte of a field that only 0.6.0 reads, and must read as true.
+struct RetiredFlag {};
+constexpr RetiredFlag kRetiredFlag;
+
+auto tie_fields(Is<SlotStoreId> auto& value) {
+  return std::tie(value.datastore, value.shard_index);
+}
+auto tie_fields(Is<SlotWriterSpec> auto& value) { return std::tie(value.store, value.command); }
+auto tie_fields(Is<ShortLeasePolicy> auto& value) {
+  return std::tie(value.failover_delay, value.slots, value.disabled_through);
+}
+auto tie_fields(Is<ShortLeaseStatus> auto& value) {
+  return std::tie(value.generation, value.is_in_force, value.length, value.stores, value.obstacle,
+                  value.obstacle_detail);
+}
 auto tie_fields(Is<Subscription> auto& value) { return std::tie(value.member_identity); }
 auto tie_fields(Is<Ping> auto& /*value*/) { return std::tie(); }
 auto tie_fields(Is<WatchdogPolicy> auto& value) {
   return std::tie(value.join_token, value.incarnation, value.is_revoked, value.revocation_reason,
-                  value.arm_generation, value.is_disarmed, value.pauses_on_lease_loss);
+                  value.arm_generation, value.is_disarmed, value.pauses_on_lease_loss,
+                  value.short_lease);
 }
 auto tie_fields(Is<LeaseExtension> auto& value) {
-  return std::tie(value.incarnation, value.deadline, value.stop_budget);
+  return std::tie(value.incarnation, value.deadline, value.stop_budget, value.send_time);
 }
 auto tie_fields(Is<InstanceRequest> auto& value) {
   return std::tie(value.incarnation, value.vm, value.epoch, value.goal, value.launch.arguments,
-                  value.launch.is_guest, value.launch.permits_unverified_freeze, value.launch.input,
-                  value.target_epoch, value.send_arguments, value.is_forced, value.attributes,
-                  value.has_lost_storage);
+                  value.launch.is_guest, kRetiredFlag, value.launch.input, value.target_epoch,
+                  value.send_arguments, value.is_forced, value.attributes, value.has_lost_storage);
 }
 auto tie_fields(Is<WatchdogInfo> auto& value) {
   return std::tie(value.accepts_guests, value.device, value.extra_stop_budget,
@@ -38,7 +52,7 @@ auto tie_fields(Is<AbandonedLease> auto& value) {
 auto tie_fields(Is<WatchdogStatus> auto& value) {
   return std::tie(value.phase, value.join_token, value.incarnation, value.abandoned_lease,
                   value.arm_generation, value.is_disarmed, value.stop_budget,
-                  value.last_fence_reason, value.forwards_attributes, value.device_error);
+                  value.last_fence_reason, kRetiredFlag, value.device_error, value.short_lease);
 }
 auto tie_fields(Is<InstanceReport> auto& value) {
   return std::tie(value.vm, value.epoch, value.phase, value.stop_cause, value.detail,
@@ -57,32 +71,11 @@ auto tie_fields(std::pair<std::string, std::string>& value) {
   return std::tie(value.first, value.second);
 }
 
-// The number of leading fields that ProtocolVersion::kFixed has. These never change.
-template <typename Value>
-constexpr std::size_t kFixedFieldCount = 0;
-template <>
-constexpr std::size_t kFixedFieldCount<Subscription> = 1;
-template <>
-constexpr std::size_t kFixedFieldCount<WatchdogPolicy> = 7;
-template <>
-constexpr std::size_t kFixedFieldCount<LeaseExtension> = 3;
-template <>
-constexpr std::size_t kFixedFieldCount<InstanceRequest> = 11;
-template <>
-constexpr std::size_t kFixedFieldCount<WatchdogInfo> = 3;
-template <>
-constexpr std::size_t kFixedFieldCount<AbandonedLease> = 2;
-template <>
-constexpr std::size_t kFixedFieldCount<WatchdogStatus> = 8;
-template <>
-constexpr std::size_t kFixedFieldCount<InstanceReport> = 5;
-template <>
-constexpr std::size_t kFixedFieldCount<LastPersistedRaftState> = 6;
-
-// The highest value of each type that is encoded as one byte. Version 0.4.0 refuses a higher value
-// of the first five, so add a field instead of an enumerator.
+// The highest value of each type that is encoded as one byte. An older peer skips a message with a
+// higher value, so add a field instead of an enumerator.
 constexpr std::tuple kMaxValues(true, WatchdogPhase::kFrozen, InstanceGoal::kSend,
-                                InstancePhase::kStopped, StopCause::kStartTimedOut);
+                                InstancePhase::kStopped, StopCause::kStartTimedOut,
+                                WatchdogObstacle::kPolicyChanged);
 
 template <typename Value>
 concept Record = requires(Value value) { tie_fields(value); };
@@ -93,38 +86,25 @@ concept Sequence = requires(Value value) { value.size(); };
 template <typename Value>
 concept Optional = requires(Value value) { value.has_value(); };
 
-// Calls `visit` for each field of `record` that `version` has.
 template <typename Value>
-void visit_fields(Value& record, ProtocolVersion version, const auto& visit) {
-  std::size_t index = 0;
-  const auto visit_if_present = [&](auto& field) {
-    if (version != ProtocolVersion::kFixed ||
-        index++ < kFixedFieldCount<std::remove_const_t<Value>>) {
-      visit(field);
-    }
-  };
-  std::apply([&](auto&... fields) { (visit_if_present(fields), ...); }, tie_fields(record));
-}
-
-template <typename Value>
-void encode_value(const Value& value, ProtocolVersion version, std::string& output) {
+void encode_value(const Value& value, std::string& output) {
   if constexpr (Record<Value>) {
     std::string fields;
-    visit_fields(value, version, [&](const auto& field) { encode_value(field, version, fields); });
-    if (version != ProtocolVersion::kFixed) {
-      encode_value(static_cast<std::uint32_t>(fields.size()), version, output);
-    }
+    std::apply([&](const auto&... field) { (encode_value(field, fields), ...); },
+               tie_fields(value));
+    encode_value(static_cast<std::uint32_t>(fields.size()), output);
     output += fields;
+  } else if constexpr (std::same_as<Value, RetiredFlag>) {
+    encode_value(true, output);
   } else if constexpr (Enumerated<Value>) {
     output.push_back(static_cast<char>(value));
   } else if constexpr (Sequence<Value>) {
-    encode_value(static_cast<std::uint32_t>(value.size()), version, output);
-    std::ranges::for_each(value,
-                          [&](const auto& element) { encode_value(element, version, output); });
+    encode_value(static_cast<std::uint32_t>(value.size()), output);
+    std::ranges::for_each(value, [&](const auto& element) { encode_value(element, output); });
   } else if constexpr (Optional<Value>) {
-    encode_value(value.has_value(), version, output);
+    encode_value(value.has_value(), output);
     if (value) {
-      encode_value(*value, version, output);
+      encode_value(*value, output);
     }
   } else {
     static_assert(std::has_unique_object_representations_v<Value>);
@@ -134,46 +114,39 @@ void encode_value(const Value& value, ProtocolVersion version, std::string& outp
 
 // Removes `value` from the front of `input`. Returns false if it is truncated or out of range.
 template <typename Value>
-bool decode_value(std::string_view& input, ProtocolVersion version, Value& value) {
+bool decode_value(std::string_view& input, Value& value) {
   std::uint32_t size = 0;
   if constexpr (Record<Value>) {
-    bool is_valid = true;
-    if (version == ProtocolVersion::kFixed) {
-      visit_fields(value, version, [&](auto& field) {
-        is_valid = is_valid && decode_value(input, version, field);
-      });
-      return is_valid;
-    }
-    if (!decode_value(input, version, size) || size > input.size()) {
+    if (!decode_value(input, size) || size > input.size()) {
       return false;
     }
     std::string_view fields = input.substr(0, size);
     input.remove_prefix(size);
-    visit_fields(value, version, [&](auto& field) {
-      is_valid = is_valid && (fields.empty() || decode_value(fields, version, field));
-    });
-    return is_valid;
+    return std::apply(
+        [&](auto&... field) { return ((fields.empty() || decode_value(fields, field)) && ...); },
+        tie_fields(value));
+  } else if constexpr (std::same_as<Value, const RetiredFlag>) {
+    bool flag = false;
+    return decode_value(input, flag);
   } else if constexpr (Enumerated<Value>) {
     std::uint8_t number = 0;
-    const bool is_complete = decode_value(input, version, number);
+    const bool is_complete = decode_value(input, number);
     value = static_cast<Value>(number);
     return is_complete && number <= static_cast<std::uint8_t>(std::get<Value>(kMaxValues));
   } else if constexpr (std::same_as<Value, InstanceAttributes>) {
     std::vector<std::pair<std::string, std::string>> entries;
-    const bool is_valid = decode_value(input, version, entries);
+    const bool is_valid = decode_value(input, entries);
     value.insert(entries.begin(), entries.end());
     return is_valid;
   } else if constexpr (Sequence<Value>) {
-    if (!decode_value(input, version, size) || size > input.size()) {
+    if (!decode_value(input, size) || size > input.size()) {
       return false;
     }
     value.resize(size);
-    return std::ranges::all_of(
-        value, [&](auto& element) { return decode_value(input, version, element); });
+    return std::ranges::all_of(value, [&](auto& element) { return decode_value(input, element); });
   } else if constexpr (Optional<Value>) {
     bool has_value = false;
-    return decode_value(input, version, has_value) &&
-           (!has_value || decode_value(input, version, value.emplace()));
+    return decode_value(input, has_value) && (!has_value || decode_value(input, value.emplace()));
   } else {
     if (input.size() < sizeof(value)) {
       return false;
@@ -184,60 +157,38 @@ bool decode_value(std::string_view& input, ProtocolVersion version, Value& value
 }
 
 template <std::size_t kIndex = 0>
-bool decode_alternative(std::size_t type_index, std::string_view& input, ProtocolVersion version,
-                        WatchdogMessage& message) {
+bool decode_alternative(std::size_t type_index, std::string_view& input, WatchdogMessage& message) {
   if constexpr (kIndex == std::variant_size_v<WatchdogMessage>) {
     return false;
   } else {
-    return type_index == kIndex
-               ? decode_value(input, version, message.emplace<kIndex>())
-               : decode_alternative<kIndex + 1>(type_index, input, version, message);
+    return type_index == kIndex ? decode_value(input, message.emplace<kIndex>())
+                                : decode_alternative<kIndex + 1>(type_index, input, message);
   }
 }
 
 }  // namespace
 
-// In version 0.4.0 it equals extra_stop_budget. Version 0.5.0 adds the shortest time to a reset,
-// which follows from the number of whole device timeouts in extra_stop_budget.
-Duration get_reset_latency(const WatchdogInfo& info) {
-  constexpr std::string_view kTimeoutPrefix = ", timeout ";
-  const std::size_t prefix_index = info.device.rfind(kTimeoutPrefix);
-  int timeout_s = 0;
-  if (prefix_index != std::string::npos) {
-    std::from_chars(info.device.data() + prefix_index + kTimeoutPrefix.size(),
-                    info.device.data() + info.device.size(), timeout_s);
-  }
-  if (info.reset_latency > 0s || timeout_s <= 0) {
-    return std::max(info.reset_latency, info.extra_stop_budget);
-  }
-  const std::chrono::seconds timeout(timeout_s);
-  switch (info.extra_stop_budget / timeout) {
-    case 1:
-    case 3:
-      return info.extra_stop_budget + timeout;
-    case 2:
-      return info.extra_stop_budget + 2 * timeout;
-    default:
-      return info.extra_stop_budget;
-  }
-}
-
-std::string encode_watchdog_message(const WatchdogMessage& message, ProtocolVersion version) {
-  std::string packet{static_cast<char>(version), static_cast<char>(message.index())};
-  std::visit([&](const auto& value) { encode_value(value, version, packet); }, message);
+std::string encode_watchdog_message(const WatchdogMessage& message) {
+  std::string packet{kProtocolVersion, static_cast<char>(message.index())};
+  std::visit([&](const auto& value) { encode_value(value, packet); }, message);
   return packet;
 }
 
 std::optional<WatchdogMessage> decode_watchdog_message(std::string_view packet) {
-  if (packet.size() < 2) {
+  // The daemon of 0.6.0 sends its lease extensions and first requests, and writes the mark file, in
+  // this version. It lacks the length prefix, and none of these records contains another.
+  constexpr char kUnprefixedVersion = 1;
+  if (packet.size() < 2 || (packet[0] != kProtocolVersion && packet[0] != kUnprefixedVersion)) {
     return std::nullopt;
   }
-  const auto version = static_cast<ProtocolVersion>(packet[0]);
-  const auto type_index = static_cast<std::uint8_t>(packet[1]);
-  packet.remove_prefix(2);
+  std::string record;
+  if (packet[0] == kUnprefixedVersion) {
+    encode_value(static_cast<std::uint32_t>(packet.size() - 2), record);
+  }
+  record += packet.substr(2);
+  std::string_view input = record;
   WatchdogMessage message;
-  if ((version == ProtocolVersion::kFixed || version == ProtocolVersion::kExtensible) &&
-      decode_alternative(type_index, packet, version, message) && packet.empty()) {
+  if (decode_alternative(static_cast<std::uint8_t>(packet[1]), input, message) && input.empty()) {
     return message;
   }
   return std::nullopt;

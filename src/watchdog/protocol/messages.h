@@ -24,19 +24,14 @@ struct Subscription {
 // The watchdog sends it back to a subscriber.
 struct Ping {};
 
-// A client sends an empty one first, to offer ProtocolVersion::kExtensible. Version 0.4.0 ignores
-// it.
 struct WatchdogInfo {
   bool accepts_guests = false;
   std::string device;  // Empty for the stand-in timer.
   Duration extra_stop_budget{};
-  std::string storage_filter_error =
-      "qfence-watchdog 0.4.0 is still running";  // Empty if it works.
+  std::string storage_filter_error;  // Empty if it works.
   Duration min_stop_budget{};
-  Duration reset_latency{};  // Zero from versions 0.4.0 and 0.5.0; use get_reset_latency().
+  Duration reset_latency{};
 };
-
-Duration get_reset_latency(const WatchdogInfo& info);
 
 using WatchdogMessage =
     std::variant<Subscription, WatchdogPolicy, LeaseExtension, InstanceRequest, WatchdogInfo,
@@ -46,18 +41,11 @@ using WatchdogMessage =
 // A watchdog removes it before it accepts connections.
 constexpr std::string_view kMarkFileName = "mark";
 
-enum class ProtocolVersion : std::uint8_t {
-  // That of version 0.4.0, which closes the connection after an unknown field or type.
-  kFixed = 1,
-  // Each record has a length prefix. A missing field keeps its default, an unknown field is
-  // skipped, and so is a whole message with an unknown type or enumerator.
-  kExtensible = 2,
-};
+// Each record has a length prefix. A missing field keeps its default, an unknown field is skipped,
+// and so is a whole message with an unknown type or enumerator.
+constexpr char kProtocolVersion = 2;
 
-// With kFixed, omits the fields that version 0.4.0 lacks.
-std::string encode_watchdog_message(const WatchdogMessage& message,
-                                    ProtocolVersion version = ProtocolVersion::kFixed);
-// Accepts both versions.
+std::string encode_watchdog_message(const WatchdogMessage& message);
 std::optional<WatchdogMessage> decode_watchdog_message(std::string_view packet);
 
 }  // namespace qfence

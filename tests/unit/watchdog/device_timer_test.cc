@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "watchdog/protocol/messages.h"
-
 namespace qfence {
 namespace {
 
@@ -17,18 +15,6 @@ TEST(DeviceTimerTest, OnlyKnownDriversGetSmallerStopBudget) {
     const TimerProperties properties = derive_device_properties(identity, timeout);
     EXPECT_EQ(properties.reset_latency, latency) << identity;
     EXPECT_EQ(properties.extra_stop_budget, budget) << identity;
-  }
-}
-
-TEST(DeviceTimerTest, ResetLatencyFollowsFromTheInfoOfThePreviousRelease) {
-  for (const char* identity : {"IPMI", "iTCO_wdt", "wdat_wdt"}) {
-    for (auto timeout = 1s; timeout <= 60s; ++timeout) {
-      const TimerProperties properties = derive_device_properties(identity, timeout);
-      const WatchdogInfo info{
-          .device = fmt::format("/dev/watchdog ({}, timeout {} s)", identity, timeout.count()),
-          .extra_stop_budget = properties.extra_stop_budget};
-      EXPECT_EQ(get_reset_latency(info), properties.reset_latency) << info.device;
-    }
   }
 }
 

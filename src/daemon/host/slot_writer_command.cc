@@ -1,4 +1,4 @@
-#include "daemon/storage/slot_writer_command.h"
+#include "daemon/host/slot_writer_command.h"
 
 #include <fmt/format.h>
 
