@@ -21,6 +21,11 @@ class LabPlatform : public WatchdogPlatform {
         ->description("Use a kernel timer that kills this process and its VMs")
         ->required();
     app.add_flag("--lab-guests", accepts_guests_, "Permit QEMU guests; unsafe outside the lab");
+    // It lets a benchmark recover QEMU guests on the short lease without a storage filter. It is
+    // off because a stall of a few seconds then kills each guest that cannot drain. See
+    // journal/short-lease-watchdog.md.
+    app.add_flag("--waive-storage-filter", waives_storage_filter_,
+                 "Permit the short lease with --lab-guests, although a freeze can kill them");
     app.add_option("--pending-lease-log", pending_lease_log_,
                    "Copy each row that is still queued for --lease-log to this file on tmpfs")
         ->envname("QFENCE_PENDING_LEASE_LOG");
@@ -52,6 +57,7 @@ class LabPlatform : public WatchdogPlatform {
   }
 
   bool accepts_guests() const override { return accepts_guests_; }
+  bool checks_guest_freeze() const override { return accepts_guests_ && !waives_storage_filter_; }
 
   void observe_extension(const LeaseExtension& extension) override {
     if (lease_log_) {
@@ -86,6 +92,7 @@ class LabPlatform : public WatchdogPlatform {
  private:
   WatchdogOptions& options_;
   bool accepts_guests_ = false;
+  bool waives_storage_filter_ = false;
   std::filesystem::path pending_lease_log_;
   int vm_nice_increment_ = 0;
   std::filesystem::path batched_log_path_;

@@ -186,7 +186,12 @@ void InstanceProcess::thaw_instance() {
   send_signal(SIGCONT);
   child_.get_process().send_signal(SIGCONT);
   send_line("thaw");
-  permit_creation();
+}
+
+std::optional<StoragePath> InstanceProcess::get_guest_storage_path() const {
+  return is_creation_requested_ || is_creating_guest_ || guest_.is_open()
+             ? std::optional(freeze_.path)
+             : std::nullopt;
 }
 
 void InstanceProcess::permit_creation() {
@@ -277,7 +282,8 @@ bool InstanceProcess::handle_line(std::string_view line, FileDescriptor& /*attac
   } else if (keyword == "create") {
     freeze_.path = parse_storage_path(argument);
     is_creation_requested_ = true;
-    permit_creation();
+  } else if (keyword == "freeze_hazard") {
+    freeze_hazard_ = argument;
   } else if (keyword == "helper" && is_guest_ && !helper_.is_open()) {
     if (const Status status =
             attach_process(std::atoi(argument.c_str()), helper_, helper_kill_pipe_);

@@ -30,6 +30,14 @@ class InstanceProcess {
   // report is verified, and is the last one.
   std::vector<InstanceReport> collect_reports();
   FreezeProgress get_freeze_progress() const { return freeze_; }
+  VmId get_vm() const { return report_.vm; }
+  // Empty unless a guest exists, or its child has asked to create one.
+  std::optional<StoragePath> get_guest_storage_path() const;
+  // Why the child would have the guest killed in a freeze, or empty.
+  const std::string& get_freeze_hazard() const { return freeze_hazard_; }
+  bool is_creation_requested() const { return is_creation_requested_; }
+  // Answers a `create`, unless the instance is frozen or killed.
+  void permit_creation();
   // Undoes a SIGCONT that another process has sent to a frozen instance.
   void repeat_stop_signal() const;
   virtual MonotonicTime get_wakeup_time() const { return discard_retry_time_; }
@@ -65,8 +73,6 @@ class InstanceProcess {
   // returns false while the kernel still has such writes.
   void prepare_guest_sockets();
   bool discard_writes_after_crash();
-  // Answers a `create`, unless the instance is frozen or killed.
-  void permit_creation();
   void send_signal(int signal_number);
   std::vector<InstanceReport> read_lines();
   Status attach_process(pid_t pid, Process& process, KillPipe& kill_pipe);
@@ -92,6 +98,7 @@ class InstanceProcess {
   // Advances with each freeze and thaw, so that a late answer to an earlier freeze is ignored.
   std::uint64_t freeze_sequence_ = 0;
   FreezeProgress freeze_;
+  std::string freeze_hazard_;
   StopCause stop_cause_ = StopCause::kStartFailed;
   std::string stop_detail_;
 };

@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "core/watchdog/watchdog_core.h"
 #include "watchdog/client_connections.h"
+#include "watchdog/freeze_safety.h"
 #include "watchdog/instance_process.h"
 #include "watchdog/protocol/packet_socket.h"
 #include "watchdog/slot_writers.h"
@@ -171,6 +172,24 @@ class MainLoop {
     }
   }
 
+  void report_freeze_obstacle(MonotonicTime now) {
+    if (core_.has_failover_delay()) {
+      freeze_safety_.update_routes(now);
+    }
+    for (const auto& [key, instance] : instances_) {
+      if (std::optional<ShortLeaseObstacle> obstacle = freeze_safety_.find_obstacle(*instance)) {
+        core_.handle_freeze_obstacle(std::move(*obstacle));
+        return;
+      }
+    }
+    core_.handle_freeze_obstacle(freeze_safety_.get_filter_obstacle());
+  }
+
+  // A guest that would make a freeze unsafe waits for the Disable that its obstacle causes.
+  bool may_create_guest(const InstanceProcess& instance) const {
+    return !core_.get_status().short_lease.is_in_force || !freeze_safety_.find_obstacle(instance);
+  }
+
   void apply_output() {
     has_new_input_ = false;
     core_.handle_device_error(timer_.get_error());
@@ -178,6 +197,7 @@ class MainLoop {
     core_.handle_filter_state(is_sealed);
     recorder_.record_filter_state(is_sealed);
     const MonotonicTime now = read_monotonic_time();
+    report_freeze_obstacle(now);
     for (const SlotWriterAnswer& answer : slot_writers_.take_answers()) {
       core_.handle_slot_answer(answer, now);
     }
@@ -207,6 +227,8 @@ class MainLoop {
         schedule_wakeup(*instance);
       } else if (phase == WatchdogPhase::kFrozen) {
         instance->repeat_stop_signal();
+      } else if (instance->is_creation_requested() && may_create_guest(*instance)) {
+        instance->permit_creation();
       }
     }
     if (output.status) {
@@ -273,6 +295,7 @@ class MainLoop {
   ClientConnections clients_;
   FileDescriptor signals_;
   Instances instances_;
+  FreezeSafety freeze_safety_{filter_, platform_.checks_guest_freeze()};
   SlotWriters slot_writers_{poller_, get_slot_writer_cgroup(filter_)};
   MonotonicTime instance_wakeup_time_ = MonotonicTime::max();
   SuspendDetector suspend_detector_;

@@ -22,6 +22,8 @@ class WatchdogPlatform {
   virtual Result<std::unique_ptr<ResetTimer>> open_timer(WatchdogRecorder& recorder) = 0;
 
   virtual bool accepts_guests() const { return true; }
+  // Whether the short lease needs a freeze that is safe for QEMU guests.
+  virtual bool checks_guest_freeze() const { return true; }
   virtual void observe_extension(const LeaseExtension& /*extension*/) {}  // Before its effect.
   virtual void observe_status(const WatchdogStatus& /*status*/) {}        // After its actions.
   virtual std::unique_ptr<InstanceProcess> adopt_child(const InstanceRequest& request,

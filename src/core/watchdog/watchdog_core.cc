@@ -15,6 +15,9 @@ constexpr int kArmTimeoutInStopBudgets = 8;
 // For the exit of killed VMs that can write nothing. QEMU frees about 4 GiB of memory a second, and
 // an iSCSI session without multipath fails its requests after a replacement_timeout of 120 s.
 constexpr Duration kQuiescentExitTimeout = 180s;
+// A host that freezes on the short lease could not write its slots, so a guest that has not drained
+// at once is unlikely to. The rest of the stop budget is for sealing the filter.
+constexpr Duration kShortIoDrainTimeout = 250ms;
 
 Duration get_short_stop_budget(const WatchdogCoreConfig& config) {
   return (config.min_stop_budget > 0s ? config.min_stop_budget : kDefaultShortStopBudget) +
@@ -195,6 +198,8 @@ std::optional<MonotonicTime> WatchdogCore::get_next_wakeup() const {
   std::optional<MonotonicTime> wakeup = io_drain_deadline_ ? io_drain_deadline_ : arm_timeout_;
   if (status_.phase == WatchdogPhase::kLeased && !status_.is_disarmed) {
     wakeup = get_stop_time();
+  } else if (status_.phase == WatchdogPhase::kFrozen && early_block_time_ && io_drain_deadline_) {
+    wakeup = std::min(*early_block_time_, *io_drain_deadline_);
   }
   if (const auto short_lease_wakeup = short_lease_.get_next_wakeup(lease_, output_time_)) {
     return std::min(*short_lease_wakeup, wakeup.value_or(*short_lease_wakeup));
@@ -267,6 +272,9 @@ void WatchdogCore::handle_lease_loss(MonotonicTime now) {
   } else if (status_.phase == WatchdogPhase::kLeased) {
     start_reset_timer(now);
     status_.phase = WatchdogPhase::kFrozen;
+    early_block_time_ = short_lease_.get_status().is_in_force
+                            ? std::optional(now + kShortIoDrainTimeout)
+                            : std::nullopt;
     instances_.freeze_all();
   }
 }
@@ -290,6 +298,12 @@ bool WatchdogCore::is_quiescent() const {
 }
 
 void WatchdogCore::verify_freeze(MonotonicTime now) {
+  if (early_block_time_ && now >= *early_block_time_) {
+    early_block_time_.reset();
+    if (io_drain_deadline_ && instances_.are_all_quiescent(/*sealed_path=*/StoragePath::kNfs)) {
+      io_drain_deadline_ = now;
+    }
+  }
   if (take_io_drain_timeout(now)) {
     blocked_path_ = instances_.get_pending_io_path();
     instances_.block_instances_with_pending_io();

@@ -92,6 +92,8 @@ class WatchdogCore {
   WatchdogOutput take_output(MonotonicTime now);
   std::optional<MonotonicTime> get_next_wakeup() const;
 
+  bool has_failover_delay() const { return policy_.short_lease.failover_delay.has_value(); }
+
   // What a daemon receives when it connects.
   const WatchdogStatus& get_status() const { return status_; }
   std::vector<InstanceReport> get_reports() const { return instances_.get_reports(); }
@@ -132,6 +134,8 @@ class WatchdogCore {
   // The time by which the timer has reset the host. Empty while the timer is off.
   std::optional<MonotonicTime> enforced_deadline_;
   std::optional<MonotonicTime> io_drain_deadline_;  // Of a freeze or a stop.
+  // Of a freeze on the short lease. It replaces io_drain_deadline_ if no guest would be killed.
+  std::optional<MonotonicTime> early_block_time_;
   MonotonicTime abandon_time_;
   // The highest path of the instances that rely on the filter. kUnfiltered leaves the filter open.
   StoragePath blocked_path_ = StoragePath::kUnfiltered;

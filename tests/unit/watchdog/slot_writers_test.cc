@@ -25,7 +25,7 @@ class WatchdogSlotWritersTest : public WatchdogFixture {
   }
 
   // The stores are two shards of the block service.
-  void start_host_with_slots(const std::string& extra_option = "--lab-guests") {
+  void start_host_with_slots(const std::string& extra_option = "--stand-in") {
     policy.pauses_on_lease_loss = true;
     policy.short_lease = {.failover_delay = 10s, .slots = {{{0, 0}}, {{0, 1}}}};
     start_watchdog(extra_option);
@@ -77,6 +77,13 @@ TEST_F(WatchdogSlotWritersTest, FailingChildIsReportedAndRestarted) {
   EXPECT_EQ(status.short_lease.obstacle, WatchdogObstacle::kSlotFailed);
   write_slot_writer(kAnsweringWriter);
   EXPECT_TRUE(renew_until_in_force());
+}
+
+TEST_F(WatchdogSlotWritersTest, HostThatAcceptsGuestsNeedsStorageFilter) {
+  write_slot_writer(kAnsweringWriter);
+  start_host_with_slots("--lab-guests");
+  EXPECT_TRUE(renew_until(
+      [&] { return status.short_lease.obstacle == WatchdogObstacle::kNoStorageFilter; }));
 }
 
 TEST_F(WatchdogSlotWritersTest, HungChildIsReplacedAndMalformedAnswerIsError) {

@@ -336,7 +336,7 @@ TEST_F(WatchdogGuestTest, CrashIsNotReportedWhileTheKernelHasUnsentWrites) {
     std::ofstream(directory / "reconnect").close();
     const bool has_exited = driver.wait_for_exit(20s);
     const MonotonicTime end_time = read_monotonic_time() + 1500ms;
-    wait_until([&] { return read_monotonic_time() > end_time; });
+    std::ignore = wait_until([&] { return read_monotonic_time() > end_time; });
     const bool was_withheld = reports.at(1).phase == InstancePhase::kRunning;
     ::shutdown(listener.get(), SHUT_RDWR);  // Resets the connections that it has not accepted.
     const bool was_reported = wait_for_vm_phase(InstancePhase::kStopped);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <map>
 
 #include "core/watchdog/watchdog_core.h"
@@ -58,6 +59,10 @@ class WatchdogShortLeaseTest : public testing::Test {
     for (const LeaseExtension& extension : output.extensions) {
       EXPECT_GT(extension.deadline, logged_deadline);
       logged_deadline = extension.deadline;
+    }
+    if (std::ranges::count(output.actions, InstanceOperation::kBlock, &InstanceAction::operation) !=
+        0) {
+      block_time = now;
     }
     const std::vector<SlotWriterRequest> requests = output.slot_requests;
     for (const SlotWriterRequest& request : requests) {
@@ -135,6 +140,7 @@ class WatchdogShortLeaseTest : public testing::Test {
   MonotonicTime now{100s};
   MonotonicTime send_time;
   MonotonicTime logged_deadline;
+  MonotonicTime block_time;
   Duration lease = 45s;
   WatchdogPolicy policy{
       .incarnation = kBoundIncarnation,
@@ -160,6 +166,19 @@ TEST_F(WatchdogShortLeaseTest, TotalSilenceFreezesAndResetsBeforeShortDeadline) 
   run_for(60s);
   EXPECT_EQ(logged_deadline, send_time + 11500ms);
   EXPECT_EQ(output.reset_time, send_time + 5s);
+}
+
+TEST_F(WatchdogShortLeaseTest, FilterIsSealedEarlyUnlessThatWouldKillAGuest) {
+  for (const auto& [path, io_drain_time] :
+       {std::pair{StoragePath::kProcessTcp, 250ms}, {StoragePath::kUnfiltered, 1250ms}}) {
+    slots = {};
+    start_host();
+    set_storage_reachable(false);
+    expect_freeze_at_age(5500ms);
+    core->handle_freeze_progress(kRunningVm, Epoch(1), {.path = path});
+    run_for(io_drain_time);
+    EXPECT_EQ(block_time, now);
+  }
 }
 
 TEST_F(WatchdogShortLeaseTest, StandInTimerTakesBudgetOfDefaultDevice) {
