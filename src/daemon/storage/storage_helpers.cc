@@ -5,7 +5,7 @@
 #include <array>
 
 #include "core/storage/slot_messages.h"
-#include "daemon/storage/slot_writer_command.h"
+#include "daemon/host/slot_writer_command.h"
 #include "slots/block_slot_store.h"
 #include "watchdog/protocol/packet_socket.h"
 
