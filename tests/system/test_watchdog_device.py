@@ -158,6 +158,21 @@ def test_guest_with_storage_in_tunnel_never_counts_as_frozen(run_guest):
     assert was_reset and get_last_remaining_ms(output) > 500
 
 
+def test_slot_writer_passes_the_filter_that_blocks_a_guest_on_the_short_lease(run_guest):
+    output, was_reset = run_guest("block_on_short_lease")
+    assert "is_in_force true" in output, output
+    stall, remainder = output.split('"blocked"')[1].split("stall ended")
+    # The first report may be of bytes that had arrived before the seal.
+    assert "storage" not in stall.split("remaining_ms", 2)[2]
+    assert re.search("slot_won.*thawed.*storage written", remainder, re.DOTALL), remainder
+    assert "vm stopped" not in output and not was_reset
+
+
+def test_guest_with_storage_in_tunnel_keeps_the_long_lease(run_guest):
+    output, _ = run_guest("block_on_short_lease_with_tunnel")
+    assert "is_in_force false a freeze would reset the host" in output, output
+
+
 def test_interface_with_ingress_qdisc_is_sealed_without_reset(run_guest):
     output, was_reset = run_guest("block_with_ingress")
     assert '"blocked"' in output and not was_reset

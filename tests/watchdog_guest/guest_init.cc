@@ -1,6 +1,7 @@
 // Process 1 of a QEMU guest with an emulated watchdog device. It plays the daemon, applies the
 // fault named on the kernel command line, and prints the time left until the lease deadline. Its
-// output ends when the device resets the guest. Run by the watchdog, it is also the VM.
+// output ends when the device resets the guest. Run by the watchdog, it is also the VM and
+// the slot writer.
 
 #include <fcntl.h>
 #include <sched.h>
@@ -12,6 +13,7 @@
 #include <array>
 #include <csignal>
 #include <cstdlib>
+#include <sstream>
 #include <thread>
 
 #include "base/check.h"
@@ -30,6 +32,7 @@ constexpr Duration kLease = 10s;
 constexpr Duration kStopBudget = 2s;
 constexpr Incarnation kIncarnation{1};
 constexpr const char* kStorageAddress = "127.0.0.1:10809";
+constexpr const char* kWinPermitPath = "/tmp/may-win";
 
 void load_module(const std::string& name, const char* parameters = "") {
   const FileDescriptor module(::open(("/" + name + ".ko").c_str(), O_RDONLY));
@@ -72,7 +75,7 @@ void prepare_guest(std::string_view fault) {
   if (fault == "block_with_ingress") {
     run_shell("/bin/tc qdisc add dev lo ingress");
   }
-  if (fault == "block_with_tunnel") {
+  if (fault.ends_with("with_tunnel")) {
     load_module("tun");
     run_shell(
         "/bin/ip tuntap add vpn mode tun && /bin/ip address add 192.0.2.1/24 dev vpn && "
@@ -98,8 +101,9 @@ class GuestHost {
   void send_policy() { client_.send_message(policy); }
 
   void renew_lease(Duration duration, Duration stop_budget) {
-    deadline_ = read_monotonic_time() + duration;
-    client_.send_message(LeaseExtension{kIncarnation, deadline_, stop_budget});
+    const MonotonicTime now = read_monotonic_time();
+    deadline_ = now + duration;
+    client_.send_message(LeaseExtension{kIncarnation, deadline_, stop_budget, now});
   }
 
   void request_vm() {
@@ -142,6 +146,11 @@ class GuestHost {
         }
       }
     }
+  }
+
+  void print_short_lease() const {
+    const ShortLeaseStatus& status = client_.get_status()->short_lease;
+    fmt::print(stderr, "is_in_force {} {}\n", status.is_in_force, status.obstacle_detail);
   }
 
   void signal_watchdog(int signal_number) { watchdog_->get_process().send_signal(signal_number); }
@@ -213,6 +222,18 @@ void run_blocked_freeze(GuestHost& host, std::string_view fault) {
   }
 }
 
+// The guest never drains. Its slot can be won only once the filter is sealed.
+void run_short_lease(GuestHost& host, std::string_view fault) {
+  host.print_progress(4s, InstancePhase::kStopped);
+  host.print_short_lease();
+  if (!fault.ends_with("with_tunnel")) {
+    host.print_progress(13s);
+    fmt::print(stderr, "stall ended\n");
+    QFENCE_CHECK(write_file_atomically(kWinPermitPath, "").has_value(), "{}", kWinPermitPath);
+    host.print_progress(5s);
+  }
+}
+
 void run_fault(std::string_view fault) {
   GuestHost host;
   const bool is_blocked = fault.starts_with("block");
@@ -221,12 +242,21 @@ void run_fault(std::string_view fault) {
     host.listen_as_storage();
     host.policy.pauses_on_lease_loss = true;
   }
+  const bool has_short_lease = fault.starts_with("block_on_short_lease");
+  if (has_short_lease) {
+    host.lease = 45s;
+    host.policy.short_lease = {.failover_delay = 10s,
+                               .slots = {{.command = {"/init", "slot", "writer"}}}};
+  }
   if (has_mock_bmc || fault.starts_with("itco")) {
     host.lease = 18s;
   }
-  host.start_watchdog(fault == "slow_device" ? 30 : has_mock_bmc ? 0 : 1);
+  host.start_watchdog(fault == "slow_device" ? 30 : has_mock_bmc || has_short_lease ? 0 : 1);
   host.request_vm();
   host.print_progress(kLease, InstancePhase::kRunning);
+  if (has_short_lease) {
+    return run_short_lease(host, fault);
+  }
   if (is_blocked) {
     return run_blocked_freeze(host, fault);
   }
@@ -259,6 +289,31 @@ void run_fault(std::string_view fault) {
     std::ignore = ::connect(socket.get(), &address.generic, address.get_length());
     while (::send(socket.get(), "x", 1, MSG_NOSIGNAL) == 1) {
       std::this_thread::sleep_for(100ms);
+    }
+  }
+}
+
+// Each request needs a new TCP connection, whose server is this process too.
+[[noreturn]] void run_slot_writer() {
+  const SocketAddress address = *parse_socket_address("127.0.0.1:10810");
+  const FileDescriptor listener = open_tcp_listener(address).value();
+  while (true) {
+    std::istringstream words(receive_packet(STDIN_FILENO).value_or(""));
+    std::string operation;
+    std::string id;
+    std::string generation;
+    if (!(words >> operation >> id)) {
+      std::this_thread::sleep_for(10ms);
+      continue;
+    }
+    const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+    const bool is_connected = ::connect(socket.get(), &address.generic, address.get_length()) == 0;
+    const bool is_win = static_cast<bool>(words >> generation);
+    if (!is_connected || (is_win && !std::filesystem::exists(kWinPermitPath))) {
+      send_packet(STDOUT_FILENO, id + " error the storage is unreachable\n");
+    } else {
+      send_packet(STDOUT_FILENO,
+                  fmt::format("{} ok {}\n", id, is_win ? generation + " alive" : "0 none"));
     }
   }
 }
@@ -302,6 +357,9 @@ int main(int argument_count, char** /*arguments*/) try {
     fmt::print(stderr, "survived\n");
     std::this_thread::sleep_for(std::chrono::milliseconds(100));
     return ::reboot(RB_POWER_OFF);
+  }
+  if (fault != nullptr && argument_count == 3) {
+    qfence::run_slot_writer();
   }
   if (fault != nullptr && argument_count == 2) {
     qfence::run_vm(fault);
