@@ -41,6 +41,9 @@ NodeOptions make_node_options(const DaemonConfig& config, HostId self) {
   if (config.rack_relay_min_voter_count != 0) {
     options.rack_relays.min_voter_count = config.rack_relay_min_voter_count;
   }
+  if (config.runtime) {
+    options.shard_count = config.runtime->storage_addresses.size();
+  }
   return options;
 }
 

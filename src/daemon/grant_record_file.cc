@@ -37,7 +37,7 @@ static_assert(std::is_trivially_copyable_v<GrantFileHeader> &&
 static_assert(sizeof(GrantFileHeader) == 160 && sizeof(HostGrants) == 80,
               "increase kGrantRecordVersion");
 
-// Follows the hosts. Version 0.5.0 neither reads nor writes it, so both versions share the rest.
+// Follows the hosts.
 struct GrantFileTrailer {
   std::uint64_t checksum = 0;  // Of GrantFileHeader::checksum and of `handover`.
   HandoverRecord handover;

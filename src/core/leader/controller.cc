@@ -12,8 +12,6 @@
 namespace qfence {
 namespace {
 
-// A report this old predates a stall of the leader, and its suspects may have renewed since.
-constexpr Duration kMaxReportAge = 1s;
 // Bounds the leader's share of time in the planner under a stream of requests.
 constexpr Duration kPlanIntervalPerItem = 25us;
 constexpr Duration kMoveCheckRetryInterval = 1s;
@@ -53,6 +51,7 @@ Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied,
                  return raft.get_last_follower_contact(host) >
                         now - 2 * raft.get_election_timeout();
                }),
+      slot_marker_(self, term_),
       self_(self) {}
 
 void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
@@ -111,8 +110,10 @@ void Controller::append_entries(const ClusterState& applied,
   CommandList commands;
   if (is_report_new) {
     add_lease_decisions(applied, *report, times, commands);
+    slot_marker_.handle_report(log_.get_state(), *report, times);
     fence_append_time_ = times.now;
   }
+  slot_marker_.advance_candidates(log_.get_state(), *report, times, commands);
   if (times.now >= fence_append_time_) {
     const std::size_t previous_count = commands.size();
     fence_append_time_ = add_fences(log_.get_state(), *report, times, commands);
@@ -152,7 +153,7 @@ void Controller::add_lease_decisions(const ClusterState& applied, const LeaseRep
                                      const LeaderTimes& times, CommandList& commands) {
   const ClusterState& state = log_.get_state();
   monitor_.handle_report(applied, report, health_, &state);
-  if (times.now - report.time <= kMaxReportAge) {
+  if (times.now - report.time <= kMaxLeaseReportAge) {
     add_revocations(state, report.revocable, report, commands);
     add_revocations(
         state, select_revocations(state, monitor_.get_unresponsive_hosts(), times.cluster_time_ms),
@@ -160,8 +161,7 @@ void Controller::add_lease_decisions(const ClusterState& applied, const LeaseRep
   }
   // Without this entry, a voter would assume a former, longer lease after every reboot.
   if (state.get_data().metadata->longest_lease_ms > state.get_settings().lease_ms() &&
-      report.sole_lease_generation == raft_.get_latest_configuration().configuration.generation &&
-      state.has_feature_version(1)) {
+      report.sole_lease_generation == raft_.get_latest_configuration().configuration.generation) {
     commands.emplace_back().mutable_expire_longer_leases();
   }
   if (has_expired_hold(state, times.cluster_time_ms)) {
@@ -171,7 +171,8 @@ void Controller::add_lease_decisions(const ClusterState& applied, const LeaseRep
 
 MonotonicTime Controller::get_next_wakeup() const {
   return raft_.can_propose()
-             ? std::min({plan_time_, fence_append_time_, requests_.get_next_wakeup()})
+             ? std::min({plan_time_, fence_append_time_, requests_.get_next_wakeup(),
+                         slot_marker_.get_next_wakeup()})
              : MonotonicTime::max();
 }
 

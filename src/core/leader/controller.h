@@ -10,6 +10,7 @@
 #include "core/leader/leader_log.h"
 #include "core/leader/progress_monitor.h"
 #include "core/leader/request_queue.h"
+#include "core/leader/slot_marker.h"
 
 namespace qfence {
 
@@ -32,6 +33,7 @@ class Controller {
   LeaderLog& get_log() { return log_; }
   RequestQueue& get_request_queue() { return requests_; }
   ProgressMonitor& get_progress_monitor() { return monitor_; }
+  SlotMarker& get_slot_marker() { return slot_marker_; }
   MonotonicTime get_next_wakeup() const;
 
  private:
@@ -46,6 +48,7 @@ class Controller {
   RequestQueue requests_;
   HealthMonitor health_;
   ProgressMonitor monitor_;
+  SlotMarker slot_marker_;
   std::shared_ptr<const LeaseReport> handled_report_;
   std::vector<cluster_pb::Command> reports_;
   std::map<std::pair<HostId, std::uint64_t>, std::int64_t> report_send_times_ns_;  // By join token.

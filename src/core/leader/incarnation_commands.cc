@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/lease/timers.h"
-
 namespace qfence {
 namespace {
 
@@ -16,32 +14,34 @@ const Host* find_incarnation(const ClusterState& state, HostId id, Incarnation i
 }
 
 // 0 for a host that this one still hears.
-std::uint32_t get_time_since_renewal_ms(const ClusterState& state, const LeaseReport& report,
-                                        HostId host) {
+std::uint32_t get_time_since_renewal_ms(const LeaseReport& report, HostId host) {
   const std::size_t index = host.get_value();
-  if (index >= report.hosts.size() || !report.hosts[index].estimated_fence_time) {
+  if (index >= report.hosts.size() || !report.hosts[index].last_grant_time) {
     return 0;
   }
-  const MonotonicTime renewal_time = report.hosts[index].last_renewal_time.value_or(
-      *report.hosts[index].estimated_fence_time - kFenceMargin -
-      from_milliseconds(state.get_settings().lease_ms()));
+  const MonotonicTime renewal_time =
+      report.hosts[index].last_renewal_time.value_or(*report.hosts[index].last_grant_time);
   return to_milliseconds(std::clamp<Duration>(report.time - renewal_time, 0s, 24h));
 }
 
 }  // namespace
 
+cluster_pb::Revoke make_revocation(const RevocableIncarnation& revocable,
+                                   const LeaseReport& report) {
+  cluster_pb::Revoke revoke;
+  revoke.set_host(revocable.host.get_value());
+  revoke.set_incarnation(revocable.incarnation.get_value());
+  revoke.set_reason(revocable.reason);
+  revoke.set_time_since_renewal_ms(get_time_since_renewal_ms(report, revocable.host));
+  return revoke;
+}
+
 void add_revocations(const ClusterState& state, const std::vector<RevocableIncarnation>& revocable,
                      const LeaseReport& report, CommandList& commands) {
-  for (const auto& [id, incarnation, reason] : revocable) {
-    const Host* host = find_incarnation(state, id, incarnation);
+  for (const RevocableIncarnation& entry : revocable) {
+    const Host* host = find_incarnation(state, entry.host, entry.incarnation);
     if (host != nullptr && host->state == HostState::kOnline && !state.is_disarmed()) {
-      cluster_pb::Revoke& revoke = *commands.emplace_back().mutable_revoke();
-      revoke.set_host(id.get_value());
-      revoke.set_incarnation(incarnation.get_value());
-      revoke.set_reason(reason);
-      if (state.has_feature_version(1)) {
-        revoke.set_time_since_renewal_ms(get_time_since_renewal_ms(state, report, id));
-      }
+      *commands.emplace_back().mutable_revoke() = make_revocation(entry, report);
     }
   }
 }
@@ -51,7 +51,8 @@ MonotonicTime add_fences(const ClusterState& state, const LeaseReport& report,
   std::vector<FenceableIncarnation> fences = report.fenceable;
   std::erase_if(fences, [&](const FenceableIncarnation& fence) {
     const Host* host = find_incarnation(state, fence.host, fence.incarnation);
-    return host == nullptr || !host->may_be_fenced(times.cluster_time_ms);
+    return host == nullptr || !host->may_be_fenced(times.cluster_time_ms) ||
+           (fence.is_early && host->short_lease.phase != ShortLeasePhase::kMarked);
   });
   std::ranges::stable_sort(fences, {}, &FenceableIncarnation::fence_time);
 
@@ -69,9 +70,9 @@ MonotonicTime add_fences(const ClusterState& state, const LeaseReport& report,
     cluster_pb::Fenced& fenced = *commands.emplace_back().mutable_fenced();
     fenced.set_host(fence.host.get_value());
     fenced.set_incarnation(fence.incarnation.get_value());
-    if (const std::size_t index = fence.host.get_value(); state.has_feature_version(2) &&
-                                                          index < report.hosts.size() &&
-                                                          report.hosts[index].last_renewal_time) {
+    fenced.set_is_early(fence.is_early);
+    if (const std::size_t index = fence.host.get_value();
+        index < report.hosts.size() && report.hosts[index].last_renewal_time) {
       fenced.set_time_since_renewal_ms(to_milliseconds(
           std::max<Duration>(times.now - *report.hosts[index].last_renewal_time, 0s)));
     }

@@ -12,6 +12,9 @@ namespace qfence {
 
 using CommandList = std::vector<cluster_pb::Command>;
 
+cluster_pb::Revoke make_revocation(const RevocableIncarnation& revocable,
+                                   const LeaseReport& report);
+
 // Adds a Revoke to `commands` for each of `revocable` that is still online.
 void add_revocations(const ClusterState& state, const std::vector<RevocableIncarnation>& revocable,
                      const LeaseReport& report, CommandList& commands);

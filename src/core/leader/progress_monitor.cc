@@ -152,8 +152,7 @@ void ProgressMonitor::find_unresponsive_hosts(const ClusterState& state, const H
         goal == InstanceGoal::kStop && vm.cause != VmCause::kStorageLost &&
         vm.cause != VmCause::kServiceLinkLost &&
         hosts_.get_value(host).highest_applied_index >= operation.revision;
-    // Before feature version 1 no agent reports an overdue operation, so its absence means nothing.
-    Duration waiting_time = state.has_feature_version(1) ? operation.waiting_time : Duration();
+    Duration waiting_time = operation.waiting_time;
     Duration timeout = kResponseTimeout + operation.permitted_time;
     // The timer that expires first decides.
     if (const Duration stall_timeout = may_be_shutting_down ? timeout : kResponseTimeout;

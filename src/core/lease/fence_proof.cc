@@ -9,6 +9,13 @@ namespace qfence {
 
 using lease_pb::Observation;
 
+bool FenceProver::GrantBounds::lower_bounds(const GrantBounds& other) {
+  const bool has_decreased = other.expiry < expiry || other.send_time < send_time;
+  expiry = std::min(expiry, other.expiry);
+  send_time = std::min(send_time, other.send_time);
+  return has_decreased;
+}
+
 bool FenceProver::is_unfenced(HostId host, Incarnation incarnation) const {
   const LeaseHostView host_view = context_.view->get_host(host);
   return host_view.state != IncarnationState::kNone && host_view.incarnation == incarnation;
@@ -31,17 +38,21 @@ void FenceProver::record_configuration(MonotonicTime now) {
     // An earlier daemon saw this configuration, or a later one, committed.
     older_lease_expiry = std::min(older_lease_expiry, context_.record.scalars.older_lease_expiry);
   }
+  const GrantBounds older_leases{older_lease_expiry, std::min(now, older_lease_expiry)};
   // No lease precedes the founding configuration, so it is covered without having been seen.
   const std::uint64_t known_generation =
       history_.empty() ? 1 : history_.back().configuration.generation;
   if (view.committed.generation > known_generation + 1) {
     QFENCE_PROBE("lease_configuration_skipped");
-    uncovered_lease_expiry_ = std::max(uncovered_lease_expiry_, older_lease_expiry);
+    uncovered_leases_ = {std::max(uncovered_leases_.expiry, older_leases.expiry),
+                         std::max(uncovered_leases_.send_time, older_leases.send_time)};
   }
+  // No lease, long or short, exceeds kMaximumLease.
   std::erase_if(history_, [&](const CommittedConfiguration& entry) {
-    return entry.configuration.generation <= 1 || entry.older_lease_expiry + kFenceMargin < now;
+    return entry.configuration.generation <= 1 ||
+           entry.older_leases.send_time + kMaximumLease + kFenceMargin < now;
   });
-  history_.push_back({view.committed, older_lease_expiry});
+  history_.push_back({view.committed, older_leases});
   for (auto& [host, proof] : proofs_) {
     proof.is_outdated = true;
   }
@@ -52,24 +63,26 @@ void FenceProver::handle_report(HostId voter, const lease_pb::VoterReport& repor
   for (const Observation& observation : report.observations()) {
     const HostId host(observation.host());
     const Incarnation incarnation(observation.incarnation());
-    if (observation.kind() == Observation::NO_USABLE_LEASE || !is_unfenced(host, incarnation)) {
+    if (observation.kind() == Observation::NO_USABLE_LEASE ||
+        observation.kind() == Observation::SILENCE || !is_unfenced(host, incarnation)) {
       continue;
     }
     Proof& proof = proofs_[host];
     proof.incarnation = incarnation;
     // The report's time in transit only makes this bound later.
     const MonotonicTime bound = now + from_milliseconds(observation.remaining_ms());
+    const GrantBounds bounds{bound, observation.has_time_since_grant_ms()
+                                        ? now - from_milliseconds(observation.time_since_grant_ms())
+                                        : kDistantFuture};
     if (observation.kind() == Observation::FINAL_DEADLINE && bound < proof.final_deadline) {
       QFENCE_PROBE("lease_final_deadline_reported");
       proof.final_deadline = bound;
       proof.is_outdated = true;
-    } else if (observation.kind() == Observation::GRANT_EXPIRY &&
-               bound < proof.grant_expiries[voter].value_or(kDistantFuture)) {
-      proof.grant_expiries[voter] = bound;
-      proof.is_outdated = true;
+    } else if (observation.kind() == Observation::GRANT_EXPIRY) {
+      proof.is_outdated |= proof.grants[voter].lower_bounds(bounds);
     } else if (observation.kind() == Observation::CONDITIONAL_GRANT_EXPIRY) {
       proof.conditional_expiries[voter] = {LogIndex(observation.revoke_index()),
-                                           Term(observation.revoke_term()), bound};
+                                           Term(observation.revoke_term()), bounds};
       proof.is_outdated = true;
     }
   }
@@ -85,30 +98,38 @@ void FenceProver::resolve_conditional_expiries(HostId host, Proof& proof) const 
     if (report.revoke_term == view.term &&
         report.revoke_index == view.get_host(host).revoke_index) {
       QFENCE_PROBE("lease_conditional_expiry_counted");
-      std::optional<MonotonicTime>& expiry = proof.grant_expiries[voter];
-      expiry = std::min(expiry.value_or(kDistantFuture), report.expiry);
+      proof.grants[voter].lower_bounds(report.bounds);
     }
   }
 }
 
-MonotonicTime FenceProver::find_deadline_bound(const Proof& proof) const {
-  const auto find_majority_expiry = [&](const LeaseConfiguration& configuration) {
-    const auto get_expiry = [&](HostId voter) {
-      return proof.grant_expiries.get_value(voter).value_or(kDistantFuture);
-    };
-    return find_majority_value(configuration, get_expiry, std::less<>());
+MonotonicTime FenceProver::find_bound(const Proof& proof,
+                                      MonotonicTime GrantBounds::* field) const {
+  const auto find_majority_bound = [&](const LeaseConfiguration& configuration) {
+    const auto get_bound = [&](HostId voter) { return proof.grants.get_value(voter).*field; };
+    return find_majority_value(configuration, get_bound, std::less<>());
   };
   MonotonicTime bound =
-      std::max(find_majority_expiry(history_.back().configuration), uncovered_lease_expiry_);
+      std::max(find_majority_bound(history_.back().configuration), uncovered_leases_.*field);
   for (const CommittedConfiguration& earlier : std::span(history_).first(history_.size() - 1)) {
     const MonotonicTime earlier_bound =
-        std::min(find_majority_expiry(earlier.configuration), earlier.older_lease_expiry);
+        std::min(find_majority_bound(earlier.configuration), earlier.older_leases.*field);
     if (earlier_bound > bound) {
       QFENCE_PROBE("lease_proof_waits_for_earlier_configuration");
       bound = earlier_bound;
     }
   }
-  return std::min(bound, proof.final_deadline);
+  return bound;
+}
+
+MonotonicTime FenceProver::find_deadline_bound(const Proof& proof) const {
+  return std::min(find_bound(proof, &GrantBounds::expiry), proof.final_deadline);
+}
+
+MonotonicTime FenceProver::get_early_fence_time(HostId host, const Proof& proof) const {
+  const LeaseHostView host_view = context_.view->get_host(host);
+  const MonotonicTime early_time = proof.send_time + host_view.short_lease + kFenceMargin;
+  return host_view.is_marked && early_time < proof.fence_time ? early_time : kDistantFuture;
 }
 
 void FenceProver::update_fence_times() {
@@ -118,6 +139,7 @@ void FenceProver::update_fence_times() {
       resolve_conditional_expiries(host, proof);
       // A complete proof stays valid, so later configuration changes cannot postpone the fence.
       proof.fence_time = std::min(proof.fence_time, find_deadline_bound(proof) + kFenceMargin);
+      proof.send_time = std::min(proof.send_time, find_bound(proof, &GrantBounds::send_time));
       proof.is_outdated = false;
     }
   }
@@ -133,6 +155,10 @@ std::vector<FenceableIncarnation> FenceProver::find_fenceable(MonotonicTime now)
                    proof.incarnation, refused_through);
       fenceable.push_back({host, proof.incarnation, proof.fence_time});
     }
+    if (const MonotonicTime early_time = get_early_fence_time(host, proof);
+        early_time - kFenceLookahead <= now && context_.is_leader()) {
+      fenceable.push_back({host, proof.incarnation, early_time, true});
+    }
   }
   return fenceable;
 }
@@ -140,7 +166,9 @@ std::vector<FenceableIncarnation> FenceProver::find_fenceable(MonotonicTime now)
 MonotonicTime FenceProver::find_next_fence_time(MonotonicTime now) const {
   MonotonicTime next_time = kDistantFuture;
   for (const auto& [host, proof] : proofs_) {
-    for (const MonotonicTime time : {proof.fence_time - kFenceLookahead, proof.fence_time}) {
+    const MonotonicTime early_time = get_early_fence_time(host, proof);
+    for (const MonotonicTime time : {early_time - kFenceLookahead, early_time,
+                                     proof.fence_time - kFenceLookahead, proof.fence_time}) {
       next_time = time > now ? std::min(next_time, time) : next_time;
     }
   }

@@ -63,8 +63,7 @@ struct GrantTimes {
 // record before it sends a grant or an extension. spec/grant_record.pml checks it.
 struct GrantRecord {
   struct Scalars {
-    // False while a daemon that keeps no record, version 0.4.0, could still run here and grant.
-    bool is_complete = false;
+    bool is_complete = false;  // False in an empty record.
     MonotonicTime update_time;
     MonotonicTime unrecorded_until;  // The start time of the daemon that created the record.
     StallHistory stall;

@@ -9,6 +9,11 @@ using lease_pb::Observation;
 
 namespace {
 
+// The hosts of one rack fall silent within this interval, and so share one report.
+constexpr Duration kSilenceBatchWindow = 20ms;
+// The time from a silence report to a marked Revoke, beyond which an early fence is not expected.
+constexpr Duration kExpectedMarkTime = 1s;
+
 void start_incarnation(HostGrants& record, Incarnation incarnation,
                        MonotonicTime acquisition_deadline) {
   QFENCE_CHECK(incarnation > record.incarnation, "incarnation={} must exceed the recorded {}",
@@ -90,6 +95,7 @@ bool LeaseGrantor::handle_renewal(const RenewalRequest& request, MonotonicTime n
   record.was_reported &= !request.holds_lease;
   if (context_.view->may_grant) {
     record.grant_expiry = std::max(record.grant_expiry, now - request.age + context_.timers.lease);
+    has_changed_ |= get_silence_time(request.host) <= now;
     std::optional<MonotonicTime>& grant_time = context_.record.grant_times.hosts[request.host];
     grant_time = std::max(grant_time.value_or(kDistantPast), now - request.age);
   }
@@ -201,6 +207,32 @@ MonotonicTime LeaseGrantor::get_grant_expiry(HostId host) const {
       assumed_expiry_.value_or(context_.record.scalars.unrecorded_until + context_.timers.lease));
 }
 
+MonotonicTime LeaseGrantor::get_grant_time(HostId host) const {
+  const GrantTimes& times = context_.record.grant_times;
+  return std::max(times.hosts.get_value(host), times.unrecorded_until).value_or(kDistantFuture);
+}
+
+// A total silence begins up to one renewal interval after the last renewal, and the next renewal
+// follows its end within a retry interval. An aggregated one may also wait for its round.
+MonotonicTime LeaseGrantor::get_silence_time(HostId host) const {
+  const std::optional<Duration> delay = context_.view->get_host(host).failover_delay;
+  return delay ? get_grant_time(host) + *delay + (context_.uses_aggregated_rounds() ? 2s : 1s)
+               : kDistantFuture;
+}
+
+bool LeaseGrantor::is_silent(HostId host, MonotonicTime now, MonotonicTime& next_change) const {
+  if (const MonotonicTime silence_time = get_silence_time(host); now < silence_time) {
+    next_change = std::min(next_change, silence_time + kSilenceBatchWindow);
+    return false;
+  }
+  if (grace_.defers_suspicion(records_.get_value(host), now)) {
+    QFENCE_PROBE("lease_silence_deferred_after_stall");
+    next_change = std::min(next_change, now + context_.timers.retry_interval);
+    return false;
+  }
+  return true;
+}
+
 ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) {
   const LeaseView& view = *context_.view;
   ObservationSet result;
@@ -214,8 +246,9 @@ ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) {
       continue;
     }
     const auto add_observation = [&](Observation::Kind kind, MonotonicTime time) {
-      QFENCE_CHECK(kind == Observation::NO_USABLE_LEASE || kind == Observation::FINAL_DEADLINE ||
-                       host_view.incarnation <= host_view.refused_through,
+      const bool is_expiry =
+          kind == Observation::GRANT_EXPIRY || kind == Observation::CONDITIONAL_GRANT_EXPIRY;
+      QFENCE_CHECK(!is_expiry || host_view.incarnation <= host_view.refused_through,
                    "host {}: the expiry of incarnation={} is reported, but refused_through={}",
                    host, host_view.incarnation, host_view.refused_through);
       Observation& observation = result.observations.emplace_back();
@@ -224,6 +257,10 @@ ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) {
       observation.set_kind(kind);
       // The lower limit bounds the interval over which clocks drift.
       observation.set_remaining_ms(encode_milliseconds(std::max(time - now, -kFenceMargin)));
+      if (is_expiry) {
+        observation.set_time_since_grant_ms(
+            std::min(now - get_grant_time(host), kMaximumLease + kFenceMargin) / 1ms);
+      }
       if (const HostGrants& grants = records_.get_value(host);
           grants.incarnation == host_view.incarnation && grants.leased_renewal_time > now - 500h) {
         observation.set_time_since_renewal_ms(to_milliseconds(now - grants.leased_renewal_time));
@@ -242,6 +279,9 @@ ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) {
       result.observations.back().set_revoke_term(view.term.get_value());
     } else if (now < record.get_suspicion_time()) {
       result.next_change = std::min(result.next_change, record.get_suspicion_time());
+      if (is_silent(host, now, result.next_change)) {
+        add_observation(Observation::SILENCE, now);
+      }
     } else if (view.pauses_on_lease_loss && grace_.defers_suspicion(record, now)) {
       QFENCE_PROBE("lease_suspicion_deferred_after_stall");
       result.next_change = std::min(result.next_change, now + context_.timers.retry_interval);
@@ -258,11 +298,21 @@ ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) {
   return result;
 }
 
-MonotonicTime LeaseGrantor::estimate_fence_time(HostId host) const {
+// A voter cannot know whether a silent host has won its slot, until the Revoke fails to arrive.
+MonotonicTime LeaseGrantor::estimate_fence_time(HostId host, MonotonicTime now) const {
   const HostGrants& record = records_.get_value(host);
-  const bool is_abandoned =
-      record.abandoned_incarnation == context_.view->get_host(host).incarnation;
-  return (is_abandoned ? record.final_deadline : get_grant_expiry(host)) + kFenceMargin;
+  const LeaseHostView host_view = context_.view->get_host(host);
+  MonotonicTime deadline = record.abandoned_incarnation == host_view.incarnation
+                               ? record.final_deadline
+                               : get_grant_expiry(host);
+  const MonotonicTime short_deadline = get_grant_time(host) + host_view.short_lease;
+  if (host_view.is_marked) {
+    deadline = std::min(deadline, short_deadline);
+  } else if (const MonotonicTime mark_time = get_silence_time(host) + kExpectedMarkTime;
+             host_view.failover_delay && now < mark_time && !grace_.defers_suspicion(record, now)) {
+    deadline = std::min(deadline, std::max(short_deadline, mark_time - kFenceMargin));
+  }
+  return deadline + kFenceMargin;
 }
 
 }  // namespace qfence

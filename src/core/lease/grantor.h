@@ -38,7 +38,9 @@ class LeaseGrantor {
   // True once after each renewal or view that may have changed the observations.
   bool take_change_flag() { return std::exchange(has_changed_, false); }
   // When the host could be fenced if every voter had this voter's record.
-  MonotonicTime estimate_fence_time(HostId host) const;
+  MonotonicTime estimate_fence_time(HostId host, MonotonicTime now) const;
+  // An upper bound of the time of this voter's last grant to `host`.
+  MonotonicTime get_grant_time(HostId host) const;
 
  private:
   // A pause in the reports of a suspected host that renews again.
@@ -56,6 +58,10 @@ class LeaseGrantor {
   MonotonicTime get_return_time(HostId host, MonotonicTime now) const;
   void update_usable_lease(HostGrants& record, const RenewalRequest& request, MonotonicTime now);
   MonotonicTime get_grant_expiry(HostId host) const;
+  // When a host on the short lease is reported as silent; kDistantFuture for any other host.
+  MonotonicTime get_silence_time(HostId host) const;
+  // Lowers next_change to the time at which the result can change.
+  bool is_silent(HostId host, MonotonicTime now, MonotonicTime& next_change) const;
 
   LeaseContext& context_;
   const VoterContact& contact_;

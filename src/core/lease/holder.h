@@ -34,6 +34,9 @@ class LeaseHolder {
   // Set if the recorded grants advance the deadline or the send time.
   std::optional<LeaseExtension> take_extension(MonotonicTime now);
 
+  std::optional<MonotonicTime> get_send_time() const { return extension_.send_time; }
+  // This method and the following ones refer to the long lease, also while a short one is in force:
+  // voters would otherwise suspect a frozen host, and the leader revoke it without a mark.
   // When the watchdog stops the VMs. kDistantPast until this run has obtained a lease.
   MonotonicTime get_stop_time() const;
   // The time until the watchdog stops the VMs. Empty without a usable lease obtained by this run.

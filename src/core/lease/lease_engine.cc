@@ -25,6 +25,9 @@ class LeaseEngine::Implementation {
                    .watchdog = watchdog,
                    .renewal_mode = record.scalars.renewal_mode,
                    .pauses_on_lease_loss = record.scalars.pauses_on_lease_loss};
+    if (watchdog.short_lease.is_in_force) {
+      view.min_failover_delay = watchdog.short_lease.length;  // An upper bound.
+    }
     view.hosts.resize(context_.options.self.get_value() + 1);
     view.hosts.back().refused_through = record.scalars.own_refused_through;
     handle_view(std::make_shared<const LeaseView>(std::move(view)), now);
@@ -34,7 +37,7 @@ class LeaseEngine::Implementation {
     if (view->committed.voters.empty()) {
       return;
     }
-    context_.timers = derive_lease_timers(view->committed.lease);
+    context_.timers = derive_lease_timers(view->committed.lease, view->min_failover_delay);
     context_.all_voters.clear();
     std::ranges::set_union(view->committed.voters, view->latest.voters,
                            std::back_inserter(context_.all_voters));
@@ -123,7 +126,7 @@ class LeaseEngine::Implementation {
   void record_view() {
     const LeaseView& view = *context_.view;
     GrantRecord& record = context_.record;
-    record.scalars.is_complete |= view.are_all_voters_upgraded;
+    record.scalars.is_complete = true;
     record.scalars.longest_lease = view.longest_lease;
     record.scalars.renewal_mode = view.renewal_mode;
     record.scalars.pauses_on_lease_loss = view.pauses_on_lease_loss;

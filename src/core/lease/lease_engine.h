@@ -32,8 +32,8 @@ struct [[nodiscard]] LeaseOutput {
   bool has_record_changed = false;          // See LeaseEngine::get_record.
   std::optional<LeaseExtension> extension;  // For the watchdog.
   std::vector<LeaseDatagram> datagrams;
-  // For the node. Set at once if `revocable`, `fenceable` or the quorum changed or a silent host
-  // returned, and otherwise about once in each renewal interval.
+  // For the node. Set at once if `revocable`, `fenceable`, `silent` or the quorum changed or a
+  // silent host returned, and otherwise about once in each renewal interval.
   std::shared_ptr<const LeaseReport> report;
 };
 

@@ -10,7 +10,8 @@
 namespace qfence {
 
 struct LeaseHostReport {
-  bool is_unreachable = false;  // Not heard here for LeaseTimers::silence_timeout.
+  Duration silence{};  // Since it was last heard, here or by a voter that relayed its health.
+  bool is_unreachable = false;  // `silence` has reached LeaseTimers::unreachable_timeout.
   bool is_reached = false;      // It is one of LeaseReport::reached_voter_count, if it is a voter.
   // Not heard; it counts as not silent only because this daemon just started or resumed, or it just
   // joined.
@@ -29,12 +30,13 @@ struct LeaseHostReport {
   LogIndex applied_index;
   // The least usable lease that the host had left within the last one to two minutes.
   std::optional<Duration> min_remaining_lease;
-  std::optional<Duration> tolerated_blackout;  // See LeaseHolder. 0.4.0 does not announce it.
+  std::optional<Duration> tolerated_blackout;  // See LeaseHolder.
   std::optional<Duration>
       min_lease;  // Of its watchdog device. Empty until it announces its health.
   // Set for an unfenced incarnation that is silent or revoked. In this host's clock.
   std::optional<MonotonicTime> estimated_fence_time;
   std::optional<MonotonicTime> last_renewal_time;  // Likewise, if a voter has reported it.
+  std::optional<MonotonicTime> last_grant_time;    // Likewise; an upper bound, of this voter.
 };
 
 struct RevocableIncarnation {
@@ -45,6 +47,15 @@ struct RevocableIncarnation {
   bool operator==(const RevocableIncarnation&) const = default;
 };
 
+struct SilentIncarnation {
+  HostId host;
+  Incarnation incarnation;
+
+  auto operator<=>(const SilentIncarnation&) const = default;
+};
+
+// A report this old predates a stall of the leader, and its suspects may have renewed since.
+constexpr Duration kMaxLeaseReportAge = 1s;
 // A complete fence proof is reported this long before its fence_time, so the leader can prepare.
 constexpr Duration kFenceLookahead = 1s;
 
@@ -53,6 +64,7 @@ struct FenceableIncarnation {
   Incarnation incarnation;
   // When its deadline and the fence margin have passed, in this host's clock. Never increases.
   MonotonicTime fence_time;
+  bool is_early = false;  // The deadline is that of its marked short lease.
 
   bool operator==(const FenceableIncarnation&) const = default;
 };
@@ -79,6 +91,8 @@ struct LeaseReport {
   // Set on the leader only. An entry stays until the view shows the incarnation revoked or fenced.
   std::vector<RevocableIncarnation> revocable;  // A majority knows of no usable lease.
   std::vector<FenceableIncarnation> fenceable;  // Fenced must not commit before fence_time.
+  // Ascending. On the short lease, and unheard by a majority for longer than its failover delay.
+  std::vector<SilentIncarnation> silent;
 };
 
 }  // namespace qfence

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/host_runtime.h"
@@ -48,6 +49,10 @@ struct LeaseHostView {
   // kRevoked: the entry that revoked `incarnation`. kActive: an uncommitted Revoke of it from the
   // leader of LeaseView::term, if both the entry and that term are durable here.
   LogIndex revoke_index;
+  // Set while a generation of the short lease is enabled, and the host's slots may be marked.
+  std::optional<Duration> failover_delay;
+  Duration short_lease{};  // The length of an enabled or marked generation, or zero.
+  bool is_marked = false;  // Its Revoke named that generation, and no early Fenced has followed.
 
   bool operator==(const LeaseHostView&) const = default;
 };
@@ -68,10 +73,9 @@ struct LeaseView {
   WatchdogStatus watchdog;           // Default-constructed while the watchdog is not connected.
   RenewalMode renewal_mode = RenewalMode::kAutomatic;
   bool pauses_on_lease_loss = false;
+  std::optional<Duration> min_failover_delay;  // Of all hosts, enabled or not.
   std::vector<std::uint32_t> service_links;
   Duration service_link_timeout{};
-  // The feature version that excludes version 0.4.0 from this cluster is committed and stored.
-  bool are_all_voters_upgraded = false;
   Term term;                            // Raft's current term.
   bool sends_stall_heartbeats = false;  // This host leads, and its StallNotice is active.
 

@@ -34,13 +34,17 @@ void PeerHealth::handle_view(const LeaseView& previous, MonotonicTime now) {
   }
 }
 
-// silence_timeout counts from start_time at the earliest, because the view may be stale.
+// It counts from start_time at the earliest, because the view may be stale.
+Duration PeerHealth::get_silence(const Peer& peer, MonotonicTime now) const {
+  return now - std::max(peer.alive_time, context_.start_time);
+}
+
 bool PeerHealth::is_unreachable(const Peer& peer, MonotonicTime now) const {
-  return now - std::max(peer.alive_time, context_.start_time) >= context_.timers.silence_timeout;
+  return get_silence(peer, now) >= context_.timers.unreachable_timeout;
 }
 
 bool PeerHealth::is_stale(HostId host, MonotonicTime now) const {
-  return now - peers_.get_value(host).alive_time >= context_.timers.silence_timeout;
+  return now - peers_.get_value(host).alive_time >= context_.timers.unreachable_timeout;
 }
 
 void PeerHealth::raise_alive_time(Peer& peer, MonotonicTime alive_time, MonotonicTime now) {
@@ -143,7 +147,7 @@ void PeerHealth::send_query(const std::vector<HostId>& recipients, MonotonicTime
       context_.uses_aggregated_rounds() && std::ranges::any_of(hosts, [&](HostId host) {
         return context_.view->get_host(host).may_be_disarmed &&
                now - peers_.get_value(host).direct_contact_time >=
-                   context_.timers.silence_timeout / 2;
+                   context_.timers.unreachable_timeout / 2;
       });
   context_.send_datagram(asks_all_voters ? context_.all_voters : recipients, std::move(datagram));
 }
@@ -215,7 +219,8 @@ LeaseHostReport PeerHealth::build_host_report(HostId host, MonotonicTime now) co
   const Peer& peer = peers_.get_value(host);
   const bool is_joining =
       was_joining_since(host, peer.contact_time - context_.timers.renewal_interval);
-  LeaseHostReport report{.is_unreachable = is_unreachable(peer, now),
+  LeaseHostReport report{.silence = get_silence(peer, now),
+                         .is_unreachable = is_unreachable(peer, now),
                          .is_presumed_alive = !peer.has_heartbeat,
                          .lacks_lease = peer.has_heartbeat && !peer.holds_lease && !is_joining};
   if (!peer.has_health) {

@@ -26,7 +26,7 @@ class PeerHealth {
                      Duration delay);
   // For a renewal in an aggregated round, which carries no other health.
   void record_heartbeat(HostId host, bool holds_lease, MonotonicTime time, Duration delay);
-  // True unless the host is known to have been alive within the last silence_timeout.
+  // True unless the host is known to have been alive within the last unreachable_timeout.
   bool is_stale(HostId host, MonotonicTime now) const;
   Duration get_contact_duration(HostId host) const {
     return peers_.get_value(host).contact.get_duration();
@@ -79,6 +79,7 @@ class PeerHealth {
     MonotonicTime joining_announcement_time = kDistantPast;
   };
 
+  Duration get_silence(const Peer& peer, MonotonicTime now) const;
   bool is_unreachable(const Peer& peer, MonotonicTime now) const;
   void raise_alive_time(Peer& peer, MonotonicTime alive_time, MonotonicTime now);
   bool may_relay_health(HostId host, MonotonicTime now) const;

@@ -16,7 +16,8 @@ void RenewalSender::handle_view(const LeaseView& previous, MonotonicTime now) {
   if (view.watchdog.incarnation != previous.watchdog.incarnation ||
       view.watchdog.is_unresponsive != previous.watchdog.is_unresponsive ||
       view.watchdog.abandoned_lease != previous.watchdog.abandoned_lease ||
-      view.committed.lease != previous.committed.lease || view.may_grant != previous.may_grant) {
+      view.committed.lease != previous.committed.lease || view.may_grant != previous.may_grant ||
+      view.min_failover_delay != previous.min_failover_delay) {
     due_time_ = now;
   }
 }
@@ -43,12 +44,16 @@ Duration RenewalSender::get_regular_interval() const {
 
 // remaining lease / 8, between retry_interval and the regular interval: a congested network gets
 // little extra load, and a renewal follows the end of the longest tolerated blackout within
-// retry_interval.
+// retry_interval. On the short lease, every overdue renewal is that urgent.
 Duration RenewalSender::choose_interval(MonotonicTime now) const {
   if (holder_.is_acquiring(now)) {
     return 2 * context_.timers.retry_interval;
   }
   const std::optional<Duration> remaining_lease = holder_.get_remaining_lease(now);
+  if (remaining_lease && context_.view->watchdog.short_lease.is_in_force &&
+      now >= get_overdue_time()) {
+    return context_.timers.retry_interval;
+  }
   return remaining_lease ? std::clamp(*remaining_lease / 8, context_.timers.retry_interval,
                                       get_regular_interval())
                          : get_regular_interval();
@@ -149,10 +154,13 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
 // first datagram from any peer then triggers a renewal with all voters.
 std::vector<HostId> RenewalSender::select_voters(MonotonicTime now) {
   const std::vector<HostId>& voters = context_.all_voters;
+  const WatchdogStatus& watchdog = context_.view->watchdog;
+  const bool is_frozen_on_short_lease =
+      watchdog.phase == WatchdogPhase::kFrozen && watchdog.short_lease.is_in_force;
   is_broadcast_deferred_ =
       !has_peer_contact_ && now >= get_overdue_time() &&
       (now < context_.schedule.get_next_slot_time(get_regular_interval(), broadcast_time_) ||
-       (has_announced_send_only_ && !has_announced_lease_)) &&
+       (has_announced_send_only_ && !has_announced_lease_) || is_frozen_on_short_lease) &&
       voters.size() > 2 * kIsolatedRetryVoterCount;
   if (!is_broadcast_deferred_) {
     broadcast_time_ = now;

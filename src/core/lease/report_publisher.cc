@@ -30,7 +30,8 @@ bool LeaseReportPublisher::update_decisions(MonotonicTime now) {
     last_evaluation_time_ = now;
     next_evaluation_time_ = kDistantFuture;
     const auto previous = std::exchange(revocable_, suspicions_.find_revocable(now));
-    has_changed = previous != revocable_;
+    const auto previous_silent = std::exchange(silent_, suspicions_.find_silent(now));
+    has_changed = previous != revocable_ || previous_silent != silent_;
     prover_.update_fence_times();
     next_fence_time_ = now;
   }
@@ -58,7 +59,7 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::take_report(bool has_se
                                                                      MonotonicTime now) {
   const bool is_periodic =
       has_sent_renewal && now - report_time_ >= context_.timers.renewal_interval * 3 / 4;
-  if (is_periodic) {
+  if (is_periodic || (!silent_.empty() && now >= get_return_report_time())) {
     next_evaluation_time_ = now;
   }
   const bool have_decisions_changed = update_decisions(now);
@@ -106,6 +107,7 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicT
       .stall_heartbeat = stall_heartbeat_,
       .revocable = revocable_,
       .fenceable = fenceable_,
+      .silent = silent_,
   });
   const MonotonicTime oldest_time = now - get_contact_timeout() + 1ns;
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
@@ -117,7 +119,8 @@ std::shared_ptr<const LeaseReport> LeaseReportPublisher::build_report(MonotonicT
     const IncarnationState state = view.get_host(host).state;
     if (state == IncarnationState::kRevoked ||
         (state == IncarnationState::kActive && host_report.is_unreachable)) {
-      host_report.estimated_fence_time = grantor_.estimate_fence_time(host);
+      host_report.estimated_fence_time = grantor_.estimate_fence_time(host, now);
+      host_report.last_grant_time = grantor_.get_grant_time(host);
       host_report.last_renewal_time = renewal_times_.find_last_renewal(host);
     }
   }

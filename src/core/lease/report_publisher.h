@@ -28,7 +28,7 @@ class LeaseReportPublisher {
   MonotonicTime get_older_lease_expiry() const { return prover_.get_older_lease_expiry(); }
 
  private:
-  // Returns true if revocable_ or fenceable_ changed.
+  // Returns true if revocable_, silent_ or fenceable_ changed.
   bool update_decisions(MonotonicTime now);
   MonotonicTime get_return_report_time() const;
   Duration get_contact_timeout() const;
@@ -47,6 +47,7 @@ class LeaseReportPublisher {
 
   std::vector<RevocableIncarnation> revocable_;
   std::vector<FenceableIncarnation> fenceable_;
+  std::vector<SilentIncarnation> silent_;
   StallHeartbeat stall_heartbeat_;
   bool is_stall_heartbeat_new_ = false;
   bool has_quorum_ = false;

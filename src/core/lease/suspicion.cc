@@ -27,6 +27,7 @@ void SuspicionTable::handle_report(HostId voter, const lease_pb::VoterReport& re
   for (auto entry = suspects_.lower_bound(HostId(report.first_host()));
        entry != suspects_.end() && entry->first <= HostId(report.last_host()); ++entry) {
     entry->second.report_times[voter].reset();
+    entry->second.silence_report_times[voter].reset();
   }
   for (const Observation& observation : report.observations()) {
     const HostId host(observation.host());
@@ -40,13 +41,28 @@ void SuspicionTable::handle_report(HostId voter, const lease_pb::VoterReport& re
     }
     suspect.is_abandoned |= observation.kind() == Observation::FINAL_DEADLINE;
     suspect.last_report_time = now;
-    suspect.report_times[voter] = now;
+    const bool is_silence = observation.kind() == Observation::SILENCE;
+    (is_silence ? suspect.silence_report_times : suspect.report_times)[voter] = now;
   }
+}
+
+bool SuspicionTable::has_majority(const ReportTimes& report_times, MonotonicTime now) const {
+  const std::optional<MonotonicTime> contact_start = contact_.get_contact_start(now);
+  if (!contact_start) {
+    return false;
+  }
+  // Reports that arrive right after an outage of this host may have been queued during it.
+  const MonotonicTime oldest_valid_time =
+      std::max(*contact_start + context_.timers.retry_interval, now - get_report_lifetime());
+  const LeaseConfiguration& configuration = context_.view->committed;
+  const std::size_t report_count = std::ranges::count_if(configuration.voters, [&](HostId voter) {
+    return report_times.get_value(voter) >= oldest_valid_time;
+  });
+  return report_count >= configuration.get_majority();
 }
 
 bool SuspicionTable::has_lost_lease(HostId host, const Suspect& suspect, MonotonicTime now) const {
   const LeaseView& view = *context_.view;
-  const std::optional<MonotonicTime> contact_start = contact_.get_contact_start(now);
   // The voters learn of a first lease, and retract, up to one round trip later than this host.
   const bool is_joining = peers_.was_joining_since(
       host, now - context_.timers.silence_timeout - contact_.get_round_trip());
@@ -55,20 +71,19 @@ bool SuspicionTable::has_lost_lease(HostId host, const Suspect& suspect, Monoton
   const bool is_arming = view.get_host(host).may_be_disarmed ||
                          now - peers_.get_arm_time(host) <
                              context_.timers.get_grant_period() + 2 * contact_.get_round_trip();
-  if (is_arming || !contact_start || peers_.claims_lease(host, now) || is_joining) {
-    return false;
+  return !is_arming && !is_joining && !peers_.claims_lease(host, now) &&
+         has_majority(suspect.report_times, now);
+}
+
+std::vector<SilentIncarnation> SuspicionTable::find_silent(MonotonicTime now) const {
+  std::vector<SilentIncarnation> silent;
+  for (const auto& [host, suspect] : suspects_) {
+    if (context_.is_leader() && peers_.is_stale(host, now) &&
+        has_majority(suspect.silence_report_times, now)) {
+      silent.push_back({host, suspect.incarnation});
+    }
   }
-  // Reports that arrive right after an outage of this host may have been queued during it. Voters
-  // of version 0.4.0 have no StallGrace, so the leader gives frozen hosts the time to renew.
-  const Duration grace_period = view.pauses_on_lease_loss && !view.are_all_voters_upgraded
-                                    ? context_.timers.lease / 2 + 2 * contact_.get_round_trip()
-                                    : context_.timers.retry_interval;
-  const MonotonicTime oldest_valid_time =
-      std::max(*contact_start + grace_period, now - get_report_lifetime());
-  const std::size_t report_count = std::ranges::count_if(view.committed.voters, [&](HostId voter) {
-    return suspect.report_times.get_value(voter) >= oldest_valid_time;
-  });
-  return report_count >= view.committed.get_majority();
+  return silent;
 }
 
 std::vector<RevocableIncarnation> SuspicionTable::find_revocable(MonotonicTime now) {

@@ -19,13 +19,17 @@ class SuspicionTable {
   void handle_report(HostId voter, const lease_pb::VoterReport& report, MonotonicTime now);
   // Also discards obsolete records. O(suspected hosts * voters).
   std::vector<RevocableIncarnation> find_revocable(MonotonicTime now);
+  // Call after find_revocable.
+  std::vector<SilentIncarnation> find_silent(MonotonicTime now) const;
 
  private:
+  using ReportTimes = HostTable<std::optional<MonotonicTime>>;  // By voter; empty once retracted.
   struct Suspect {
     Incarnation incarnation;
     bool is_abandoned = false;
     MonotonicTime last_report_time;
-    HostTable<std::optional<MonotonicTime>> report_times;  // By voter; empty once retracted.
+    ReportTimes report_times;
+    ReportTimes silence_report_times;  // They never count toward a revocation without a mark.
   };
   struct ReportPosition {
     std::uint64_t run_id = 0;
@@ -34,6 +38,7 @@ class SuspicionTable {
 
   bool is_active(HostId host, Incarnation incarnation) const;
   Duration get_report_lifetime() const;
+  bool has_majority(const ReportTimes& report_times, MonotonicTime now) const;
   bool has_lost_lease(HostId host, const Suspect& suspect, MonotonicTime now) const;
 
   const LeaseContext& context_;

@@ -4,17 +4,27 @@
 
 namespace qfence {
 
-LeaseTimers derive_lease_timers(Duration lease) {
+LeaseTimers derive_lease_timers(Duration lease, std::optional<Duration> failover_delay) {
   const Duration renewal_interval = std::min<Duration>(lease / 16, 1s);
-  return {
+  LeaseTimers timers{
       .lease = lease,
       .stop_budget = std::min<Duration>(lease / 8, 5s),
       .renewal_interval = renewal_interval,
       .retry_interval = renewal_interval / 4,
       .round_interval = std::min<Duration>(lease / 32, 625ms),
       .silence_timeout = lease / 4,
+      .unreachable_timeout = lease / 4,
       .contact_timeout = std::min<Duration>(lease / 5, 2s),
   };
+  if (failover_delay) {
+    constexpr Duration kShortLeaseInterval = 500ms;
+    timers.renewal_interval = std::min(timers.renewal_interval, kShortLeaseInterval);
+    timers.round_interval = std::min(timers.round_interval, kShortLeaseInterval);
+    // The plan that follows an early fence must know of every silent host.
+    timers.unreachable_timeout =
+        std::min(timers.unreachable_timeout, std::max<Duration>(*failover_delay / 2, 2s));
+  }
+  return timers;
 }
 
 Duration derive_tolerated_blackout(const LeaseTimers& timers, Duration usable_lease) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -19,12 +20,13 @@ constexpr Duration kRemainingLeaseWindow = 60s;
 
 struct LeaseTimers {
   Duration lease{};
-  Duration stop_budget{};       // The watchdog stops the VMs this long before the deadline.
-  Duration renewal_interval{};  // Between renewals while they are granted promptly.
-  Duration retry_interval{};    // Between renewals when the lease is about to run out.
-  Duration round_interval{};    // Between aggregated renewals.
-  Duration silence_timeout{};   // A host that was not heard for this long is silent.
-  Duration contact_timeout{};   // A voter that did not answer for this long is not reached.
+  Duration stop_budget{};          // The watchdog stops the VMs this long before the deadline.
+  Duration renewal_interval{};     // Between renewals while they are granted promptly.
+  Duration retry_interval{};       // Between renewals when the lease is about to run out.
+  Duration round_interval{};       // Between aggregated renewals.
+  Duration silence_timeout{};      // A gap of this length ends a period of contact.
+  Duration unreachable_timeout{};  // A host that was not heard for this long gets no VM.
+  Duration contact_timeout{};      // A voter that did not answer for this long is not reached.
 
   Duration get_usable_lease() const { return lease - stop_budget; }
   // No delay that a lease survives hides a majority for this long.
@@ -33,8 +35,8 @@ struct LeaseTimers {
   Duration get_grant_period() const { return 2 * renewal_interval + retry_interval; }
 };
 
-// Precondition: validate_lease_ms accepts `lease`.
-LeaseTimers derive_lease_timers(Duration lease);
+// Precondition: validate_lease_ms accepts `lease`. `failover_delay` is the cluster's shortest one.
+LeaseTimers derive_lease_timers(Duration lease, std::optional<Duration> failover_delay = {});
 
 // `usable_lease` is the lease less the stop budget and three round trips.
 Duration derive_tolerated_blackout(const LeaseTimers& timers, Duration usable_lease);

@@ -6,6 +6,7 @@
 
 #include "base/instrumentation.h"
 #include "core/log/entry_codec.h"
+#include "core/state/short_lease.h"
 
 namespace qfence {
 namespace {
@@ -40,6 +41,21 @@ Incarnation get_newest_revoked_incarnation(const Host& host) {
                                           : host.incarnation;
 }
 
+void add_short_lease(const ClusterState& state, const Host& host, LeaseView& view) {
+  const std::optional<Duration> delay = get_failover_delay(state, host);
+  if (delay) {
+    view.min_failover_delay = std::min(view.min_failover_delay.value_or(*delay), *delay);
+  }
+  LeaseHostView& host_view = view.hosts[host.id.get_value()];
+  if (may_mark_slots(state, host, state.get_cluster_time_ms())) {
+    host_view.failover_delay = delay;
+  }
+  host_view.is_marked = host.short_lease.phase == ShortLeasePhase::kMarked;
+  if (host_view.failover_delay || host_view.is_marked) {
+    host_view.short_lease = from_milliseconds(host.short_lease.length_ms);
+  }
+}
+
 }  // namespace
 
 LeaseViewBuilder::LeaseViewBuilder(HostId self, const RaftNode& raft)
@@ -49,16 +65,12 @@ LeaseViewBuilder::LeaseViewBuilder(HostId self, const RaftNode& raft)
 
 std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState& state,
                                                              const WatchdogStatus& watchdog) {
-  if (!upgrade_revision_ && state.has_feature_version(1)) {
-    upgrade_revision_ = state.get_revision();
-  }
   update_appended_revokes();
   if (!is_outdated_ && view_->term == raft_.get_term() &&
       view_->may_grant != raft_.is_recovering() && view_->leader == raft_.get_last_known_leader() &&
       view_->has_leader == raft_.get_leader().is_set() && view_->watchdog == watchdog &&
       latest_configuration_ == raft_.get_latest_configuration().position &&
       committed_configuration_ == raft_.get_committed_configuration().position &&
-      view_->are_all_voters_upgraded == is_upgrade_stored() &&
       (!awaits_durability_ || durable_commit_index_ == get_durable_commit_index()) &&
       (!stored_last_index_.is_set() || applied_index_ == raft_.get_commit_index())) {
     return nullptr;
@@ -84,7 +96,6 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
       .service_links = {state.get_settings().service_links().begin(),
                         state.get_settings().service_links().end()},
       .service_link_timeout = from_milliseconds(state.get_settings().service_link_timeout_ms()),
-      .are_all_voters_upgraded = is_upgrade_stored(),
       .term = raft_.get_term(),
       .sends_stall_heartbeats = sends_stall_heartbeats_};
   view.longest_lease = std::max({view.committed.lease, view.latest.lease,
@@ -104,11 +115,6 @@ std::shared_ptr<const LeaseView> LeaseViewBuilder::take_view(const ClusterState&
 LogIndex LeaseViewBuilder::get_durable_commit_index() const {
   return std::min(raft_.get_durable_index(),
                   raft_.is_term_durable() ? raft_.get_commit_index() : durable_commit_index_);
-}
-
-bool LeaseViewBuilder::is_upgrade_stored() const {
-  return (view_ && view_->are_all_voters_upgraded) ||
-         (upgrade_revision_ && *upgrade_revision_ <= get_durable_commit_index());
 }
 
 void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
@@ -131,6 +137,7 @@ void LeaseViewBuilder::add_hosts(const ClusterState& state, LeaseView& view) {
         .may_be_disarmed = host.may_be_disarmed,
         .join_token = host.join_token,
         .revoke_index = host.state == HostState::kRevoked ? host.revoked_revision : LogIndex()};
+    add_short_lease(state, host, view);
   }
 }
 

@@ -35,14 +35,12 @@ class LeaseViewBuilder {
   void update_appended_revokes();
   void add_appended_revokes(LeaseView& view) const;
   LogIndex get_durable_commit_index() const;
-  bool is_upgrade_stored() const;
   void add_hosts(const ClusterState& state, LeaseView& view);
   void refuse_stored_revocations(ClusterState state, LeaseView& view) const;
 
   HostId self_;
   const RaftNode& raft_;
-  LogIndex stored_last_index_;                // Unset once the applied index has passed it.
-  std::optional<LogIndex> upgrade_revision_;  // A revision that has feature version 1.
+  LogIndex stored_last_index_;  // Unset once the applied index has passed it.
   bool is_outdated_ = true;
   bool sends_stall_heartbeats_ = false;
   bool awaits_durability_ = false;

@@ -89,6 +89,10 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
     }
   } else if (envelope.has_silence_answer() && controller_) {
     controller_->get_request_queue().handle_silence_answer(origin, envelope.silence_answer());
+  } else if (envelope.has_slot_request()) {
+    slot_executor_.handle_request(origin, envelope.slot_request(), get_state());
+  } else if (envelope.has_slot_reply() && controller_) {
+    controller_->get_slot_marker().handle_reply(envelope.slot_reply(), now);
   }
 }
 
@@ -132,6 +136,7 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
        requests_.take_proposals(get_state(), applier_.get_position(), voters, now)) {
     send_proposal(std::move(proposal), now);
   }
+  send_slot_replies(now);
   if (controller_) {
     run_controller({now, clock_.get_time_ms(now), wall_time_ms});
     output.admission_check = controller_->get_request_queue().take_admission_check();
@@ -140,6 +145,8 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
     process_raft_output(now, output);
   }
 
+  std::ranges::move(slot_executor_.take_storage_requests(),
+                    std::back_inserter(output.storage_requests));
   update_shutdown(voters.has_majority(), now);
   router_.update_routes(voters.has_majority(), now);
   output.outcomes = requests_.take_outcomes(applier_.get_position(), voters, now);
@@ -330,6 +337,14 @@ void Node::send_proposal(node_pb::Proposal proposal, MonotonicTime now) {
   }
 }
 
+void Node::send_slot_replies(MonotonicTime now) {
+  for (auto& [leader, reply] : slot_executor_.take_replies()) {
+    node_pb::Envelope envelope;
+    *envelope.mutable_slot_reply() = std::move(reply);
+    send_envelope(leader, std::move(envelope), now);
+  }
+}
+
 void Node::run_controller(const LeaderTimes& times) {
   controller_->get_progress_monitor().handle_agent_run_id(options_.self, agent_run_id_);
   controller_->append_entries(get_state(), report_, times);
@@ -345,6 +360,12 @@ void Node::run_controller(const LeaderTimes& times) {
       send_envelope(voter, envelope, times.now);
     }
   }
+  for (auto& [executor, request] : controller_->get_slot_marker().take_requests()) {
+    node_pb::Envelope envelope;
+    *envelope.mutable_slot_request() = std::move(request);
+    send_envelope(executor, std::move(envelope), times.now);
+  }
+  send_slot_replies(times.now);
   transfer_leadership_if_ineligible(times.now);
 }
 

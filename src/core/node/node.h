@@ -15,6 +15,7 @@
 #include "core/log/entry_applier.h"
 #include "core/node/leadership_transfer.h"
 #include "core/node/lease_view_builder.h"
+#include "core/node/slot_executor.h"
 #include "core/raft/raft_node.h"
 #include "core/routing/node_types.h"
 #include "core/routing/rack_router.h"
@@ -108,8 +109,10 @@ class Node {
   }
   void handle_storage_health(bool is_reachable) { agent_.handle_storage_health(is_reachable); }
   void handle_storage_reply(storage_pb::Reply reply) {
-    claim_guard_.handle_storage_reply(reply);
-    agent_.handle_storage_reply(std::move(reply));
+    if (!slot_executor_.handle_storage_reply(reply)) {
+      claim_guard_.handle_storage_reply(reply);
+      agent_.handle_storage_reply(std::move(reply));
+    }
   }
   // Call before the first watchdog status, if the hypervisor detects a capacity.
   void handle_hypervisor_status(const HypervisorStatus& status) {
@@ -165,6 +168,7 @@ class Node {
   void guard_frozen_guests(MonotonicTime now, NodeOutput& output);
   void run_agent(MonotonicTime now, NodeOutput& output);
   void send_proposal(node_pb::Proposal proposal, MonotonicTime now);
+  void send_slot_replies(MonotonicTime now);
   void run_controller(const LeaderTimes& times);
   void transfer_leadership_if_ineligible(MonotonicTime now);
   bool compact_log_if_due();
@@ -186,6 +190,7 @@ class Node {
   RequestTracker requests_;
   HostAgent agent_;
   ClaimGuard claim_guard_;  // Runs until agent_ first does.
+  SlotExecutor slot_executor_{options_.self, options_.shard_count};
   bool has_run_agent_ = false;
   std::uint32_t agent_run_id_ = static_cast<std::uint32_t>(options_.random_seed);
   MonotonicTime stall_notice_expiry_ = MonotonicTime::min();

@@ -297,18 +297,11 @@ class RestartedEngineTest : public LeaseEngineTest {
 };
 
 TEST_F(RestartedEngineTest, ReportsTheRecordedExpiry) {
-  view.are_all_voters_upgraded = true;
   grant_and_restart();
   EXPECT_EQ(get_reported_expiry_ms(), 5000);
 }
 
-TEST_F(RestartedEngineTest, AssumesAGrantWhileAnOlderVersionCouldHaveRun) {
-  grant_and_restart();
-  EXPECT_EQ(get_reported_expiry_ms(), 8000);
-}
-
 TEST_F(RestartedEngineTest, RenewsButGrantsNothingBeforeTheFirstView) {
-  view.are_all_voters_upgraded = true;
   grant_and_restart();
   const lease_pb::Renewal renewal = take_datagram(lease_pb::Datagram::kRenewal).renewal();
   lease_pb::Grant grant;
@@ -321,7 +314,6 @@ TEST_F(RestartedEngineTest, RenewsButGrantsNothingBeforeTheFirstView) {
 }
 
 TEST_F(RestartedEngineTest, WaitsForNoLeaseOfConfigurationsThatEndedLongAgo) {
-  view.are_all_voters_upgraded = true;
   view.committed.generation = view.latest.generation = 5;
   grant_and_restart();
   view.leader = kSelf;

@@ -27,8 +27,7 @@ LeaseCluster::LeaseCluster(const LeaseClusterOptions& options)
            .leader = HostId(1),
            .has_leader = true,
            .renewal_mode = options.renewal_mode,
-           .pauses_on_lease_loss = options.pauses_on_lease_loss,
-           .are_all_voters_upgraded = true};
+           .pauses_on_lease_loss = options.pauses_on_lease_loss};
   view_.hosts.assign(hosts_.size(), {Incarnation(1), IncarnationState::kActive});
   std::vector<HostId> join_order = configuration.voters;
   std::ranges::shuffle(join_order, random_);

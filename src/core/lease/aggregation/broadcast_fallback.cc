@@ -52,7 +52,11 @@ std::optional<HostId> BroadcastFallbackTimer::find_live_collector(MonotonicTime 
 }
 
 bool BroadcastFallbackTimer::take_due_flag(MonotonicTime now) {
-  if (now < get_due_time()) {
+  if (now >= get_short_lease_due_time()) {
+    short_lease_send_time_ = now;
+    return true;
+  }
+  if (now < get_long_lease_due_time()) {
     return false;
   }
   send_time_ = now;
@@ -79,7 +83,19 @@ MonotonicTime BroadcastFallbackTimer::get_early_due_time() const {
                   get_time_before_stop(kLatestRetriesLeft));
 }
 
-MonotonicTime BroadcastFallbackTimer::get_due_time() const {
+// With 1.5 s of one-way delay, neither a round nor the slot write ends before the short lease's
+// freeze, but this renewal does. The rate limit keeps a lasting delay from causing quadratic load.
+MonotonicTime BroadcastFallbackTimer::get_short_lease_due_time() const {
+  const ShortLeaseStatus& short_lease = context_.view->watchdog.short_lease;
+  const std::optional<MonotonicTime> send_time = holder_.get_send_time();
+  if (!context_.uses_aggregated_rounds() || !short_lease.is_in_force || !send_time ||
+      *send_time < short_lease_send_time_ + short_lease.length / 2) {
+    return kDistantFuture;
+  }
+  return *send_time + std::min<Duration>(short_lease.length / 4, 2s);
+}
+
+MonotonicTime BroadcastFallbackTimer::get_long_lease_due_time() const {
   // A collector that works, and is still alive after the longest tolerated fault, finds any
   // majority.
   const bool has_working_collector =

@@ -28,10 +28,14 @@ class BroadcastFallbackTimer {
   std::optional<HostId> find_live_collector(MonotonicTime now) const;
   // True if the broadcast fallback renewal must be sent now.
   bool take_due_flag(MonotonicTime now);
-  // One to four retry intervals before the watchdog stops the VMs, or kDistantFuture.
-  MonotonicTime get_due_time() const;
+  MonotonicTime get_due_time() const {
+    return std::min(get_long_lease_due_time(), get_short_lease_due_time());
+  }
 
  private:
+  // One to four retry intervals before the watchdog stops the VMs, or kDistantFuture.
+  MonotonicTime get_long_lease_due_time() const;
+  MonotonicTime get_short_lease_due_time() const;
   MonotonicTime get_time_before_stop(int retry_interval_count) const;
   bool is_recent(MonotonicTime time) const { return time > get_time_before_stop(8); }
   bool is_enabled() const;
@@ -46,6 +50,7 @@ class BroadcastFallbackTimer {
   MonotonicTime answered_send_time_ = kDistantPast;  // Of the newest directly answered renewal.
   Duration direct_round_trip_{};                     // Of its first answer.
   MonotonicTime send_time_ = kDistantPast;
+  MonotonicTime short_lease_send_time_ = kDistantPast;
 };
 
 }  // namespace qfence

@@ -195,7 +195,6 @@ void RenewalCollector::send_aggregated_grants(const OpenRound& round, const Vote
       if (!renewal.is_refused) {
         *aggregated_grant.mutable_grant()->mutable_parameters() = group.parameters;
       }
-      aggregated_grant.set_is_health_forwarded(true);
       aggregated_grant.set_first_word(static_cast<std::uint32_t>(first_word));
       aggregated_grant.mutable_voter_bitmap()->Add(words.begin(), words.end());
       context_.send_datagram({renewal.request.host}, std::move(datagram));

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/short_lease.h"
+#include "core/lease/lease_report.h"
+#include "core/routing/node.pb.h"
+#include "core/state/cluster_state.h"
+
+namespace qfence {
+
+constexpr Duration kSlotProbeInterval = 500ms;
+constexpr Duration kSlowSlotRequestTime = 2s;
+// A healthy host with a failover delay is heard at least this often.
+constexpr Duration kMaxHeartbeatGap = 1s;
+
+using SlotBatches = std::map<SlotStoreId, storage_pb::Request::Slots>;
+using AddressedSlotRequest = std::pair<HostId, node_pb::SlotRequest>;
+
+struct SlotResult {
+  SlotStoreId store;
+  storage_pb::Request::Slots::Slot slot;
+  std::optional<storage_pb::SlotContent> content;  // Empty after an error.
+  bool is_slow = false;                            // It took over kSlowSlotRequestTime.
+};
+
+storage_pb::Request::Slots::Slot& add_slot(storage_pb::Request::Slots& batch, HostId host,
+                                           Incarnation incarnation, SlotGeneration generation);
+// For how long the host that made `report` had not heard `host`.
+Duration get_silence(const LeaseReport& report, HostId host);
+
+// Sends one term's slot requests, each to a host that reaches its store: the leader if it can, and
+// another host after a failed or slow request. The stores are independent of each other.
+class SlotRequester {
+ public:
+  SlotRequester(HostId self, Term term) : self_(self), term_(term) {}
+
+  void send_marks(const ClusterState& state, const LeaseReport& report, SlotBatches batches,
+                  MonotonicTime now);
+  // Sends the batches of the stores whose next probe is due. Returns when to call it again.
+  MonotonicTime send_due_probes(const ClusterState& state, const LeaseReport& report,
+                                SlotBatches batches, MonotonicTime now);
+  // Empty unless `reply` is the first one to a request of this term.
+  std::vector<SlotResult> handle_reply(const node_pb::SlotReply& reply, MonotonicTime now);
+  std::vector<AddressedSlotRequest> take_requests() { return std::exchange(requests_, {}); }
+
+ private:
+  struct Store {
+    std::uint32_t failure_count = 0;  // Selects the executor.
+    std::uint64_t probe_id = 0;       // Of the latest probe, until its reply.
+    std::optional<MonotonicTime> probe_time;
+  };
+  struct PendingRequest {
+    SlotStoreId store;
+    storage_pb::Request::Slots slots;
+    MonotonicTime send_time;
+  };
+
+  // Unset if no host qualifies.
+  HostId select_executor(const ClusterState& state, const LeaseReport& report,
+                         SlotStoreId store) const;
+  // Returns the request's id.
+  std::uint64_t send_request(const ClusterState& state, const LeaseReport& report,
+                             SlotStoreId store, storage_pb::Request::Slots slots,
+                             MonotonicTime now);
+
+  HostId self_;
+  Term term_;
+  std::map<SlotStoreId, Store> stores_;  // Those that are being probed.
+  std::map<std::uint64_t, PendingRequest> pending_;
+  std::uint64_t last_request_id_ = 0;
+  std::vector<AddressedSlotRequest> requests_;
+};
+
+}  // namespace qfence
