@@ -82,12 +82,12 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
 void Controller::append_entries(const ClusterState& applied,
                                 const std::shared_ptr<const LeaseReport>& report,
                                 const LeaderTimes& times) {
+  const LogIndex initial_index = raft_.get_last_index();
+  log_.raise_feature_version_if_supported(times);
   if (!raft_.can_propose()) {
     return;
   }
   log_.share_records_if_idle(applied, times.cluster_time_ms);
-  const LogIndex initial_index = raft_.get_last_index();
-  log_.raise_feature_version_if_supported(times);
   const bool is_report_new = std::exchange(handled_report_, report) != report;
   if (is_report_new) {
     const HostHealth previous_health = health_.get_health();

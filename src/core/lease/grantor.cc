@@ -60,6 +60,8 @@ void LeaseGrantor::handle_view(const LeaseView& previous, MonotonicTime now) {
   for (HostId host{1}; host.get_value() < view.hosts.size(); host = host.get_next()) {
     HostGrants& record = records_[host];
     const Incarnation incarnation = view.get_host(host).incarnation;
+    has_unreported_revocation_ |=
+        view.get_host(host).revoke_index > previous.get_host(host).revoke_index;
     if (incarnation <= record.incarnation) {
       continue;
     }
@@ -236,6 +238,7 @@ bool LeaseGrantor::is_silent(HostId host, MonotonicTime now, MonotonicTime& next
 ObservationSet LeaseGrantor::collect_observations(MonotonicTime now) {
   const LeaseView& view = *context_.view;
   ObservationSet result;
+  has_unreported_revocation_ = false;
   if (!view.may_grant) {
     return result;
   }

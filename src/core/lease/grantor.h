@@ -37,6 +37,8 @@ class LeaseGrantor {
   ObservationSet collect_observations(MonotonicTime now);
   // True once after each renewal or view that may have changed the observations.
   bool take_change_flag() { return std::exchange(has_changed_, false); }
+  // Since the previous collect_observations.
+  bool has_unreported_revocation() const { return has_unreported_revocation_; }
   // When the host could be fenced if every voter had this voter's record.
   MonotonicTime estimate_fence_time(HostId host, MonotonicTime now) const;
   // An upper bound of the time of this voter's last grant to `host`.
@@ -75,6 +77,7 @@ class LeaseGrantor {
   HostTable<Retraction> retractions_;
   MonotonicTime leader_start_time_ = kDistantFuture;  // Since when this voter follows the leader.
   bool has_changed_ = false;
+  bool has_unreported_revocation_ = false;
 };
 
 }  // namespace qfence

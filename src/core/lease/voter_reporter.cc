@@ -6,7 +6,9 @@ namespace qfence {
 
 MonotonicTime VoterReporter::get_next_wakeup() const {
   // The leases of one rack end at different times; the rate limit batches them.
-  return std::max(due_time_, send_time_ + context_.timers.retry_interval);
+  // An early fence can be due as soon as its Revoke arrives.
+  const bool is_urgent = context_.view->min_failover_delay && grantor_.has_unreported_revocation();
+  return std::max(due_time_, send_time_ + context_.timers.retry_interval / (is_urgent ? 5 : 1));
 }
 
 // The time that a report waits in the leader's socket is added to the expiries in it. All voters

@@ -415,9 +415,11 @@ void Node::handle_admission_verdict(Term term, Status verdict) {
 }
 
 // A recovery ends only once it is durable, but a host with a failing disk must still drive its VMs.
+// After a cold upgrade, the leader first raises the feature version.
 bool Node::can_run_agent() const {
   return synchronization_index_ && applier_.get_position().index >= *synchronization_index_ &&
-         (!raft_.is_recovering() || !state_disk_fault_.empty());
+         (!raft_.is_recovering() || !state_disk_fault_.empty()) &&
+         get_state().has_feature_version(2);
 }
 
 bool Node::is_synchronized() const { return can_run_agent() && !raft_.is_recovering(); }

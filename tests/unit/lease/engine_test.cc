@@ -271,6 +271,72 @@ TEST_P(ConditionalReportTest, CountsOnlyIfItsEntryRevokesAndCommitsInItsTerm) {
   EXPECT_EQ(wait_for_fence().has_value(), GetParam() == std::pair(7, 2));
 }
 
+class EarlyFenceTest : public LeaseEngineTest {
+ protected:
+  EarlyFenceTest() { publish_view(); }
+
+  void revoke_marked_peer() {
+    view.hosts[kPeer.get_value()] = {.incarnation = kFirst,
+                                     .state = IncarnationState::kRevoked,
+                                     .refused_through = kFirst,
+                                     .short_lease = 5s,
+                                     .is_marked = true};
+    publish_view();
+  }
+
+  // Each voter's last grant expires in 30 s.
+  void report_grant(const std::vector<int>& voters, std::optional<int> time_since_grant_ms) {
+    lease_pb::Datagram datagram;
+    Observation& observation = *datagram.mutable_voter_report()->add_observations();
+    observation.set_host(3);
+    observation.set_incarnation(1);
+    observation.set_kind(Observation::GRANT_EXPIRY);
+    observation.set_remaining_ms(30000);
+    if (time_since_grant_ms) {
+      observation.set_time_since_grant_ms(*time_since_grant_ms);
+    }
+    deliver_datagram(voters, datagram);
+  }
+};
+
+TEST_F(EarlyFenceTest, CountsFromLatestGrantOfMajority) {
+  revoke_marked_peer();
+  report_grant({2, 4}, 4000);
+  report_grant({5}, 1000);
+  EXPECT_EQ(wait_for_fence(), 4s + kFenceMargin);
+}
+
+TEST_F(EarlyFenceTest, NeedsMark) {
+  revoke_peer();
+  report_grant({2, 4, 5}, 4000);
+  EXPECT_EQ(wait_for_fence(), 30s + kFenceMargin);
+}
+
+TEST_F(EarlyFenceTest, IgnoresVoterWithoutGrantTime) {
+  revoke_marked_peer();
+  report_grant({2, 4}, 4000);
+  report_grant({5}, std::nullopt);
+  EXPECT_EQ(wait_for_fence(), 30s + kFenceMargin);
+}
+
+TEST_F(EarlyFenceTest, WaitsOneShortLeaseForSkippedConfiguration) {
+  view.committed.generation = 4;
+  commit_configuration({1, 2, 3, 4, 5});
+  revoke_marked_peer();
+  report_grant({2, 4, 5}, 4000);
+  EXPECT_EQ(wait_for_fence(), 5s + kFenceMargin);
+}
+
+TEST_F(LeaseEngineTest, SilenceReportsRevokeNothing) {
+  for (int count = 0; count < 8; ++count, now += 500ms) {
+    deliver_grant({2, 4}, prepare_grant());
+  }
+  report_peer({2, 4, 5}, Observation::SILENCE);
+  const auto report = engine.take_output(now).report;
+  EXPECT_THAT(report->silent, testing::ElementsAre(SilentIncarnation{kPeer, kFirst}));
+  EXPECT_THAT(report->revocable, IsEmpty());
+}
+
 class RestartedEngineTest : public LeaseEngineTest {
  protected:
   // Grants the peer a lease, and restarts 3 s later with the record that the grant required.
@@ -288,17 +354,30 @@ class RestartedEngineTest : public LeaseEngineTest {
     engine.resume_renewals(view.watchdog, now);
   }
 
-  int get_reported_expiry_ms() {
+  Observation get_reported_expiry() {
     revoke_peer();
     const lease_pb::Datagram datagram = take_datagram(lease_pb::Datagram::kVoterReport);
     const auto& observations = datagram.voter_report().observations();
-    return std::ranges::find(observations, 3U, &Observation::host)->remaining_ms();
+    return *std::ranges::find(observations, 3U, &Observation::host);
   }
 };
 
 TEST_F(RestartedEngineTest, ReportsTheRecordedExpiry) {
   grant_and_restart();
-  EXPECT_EQ(get_reported_expiry_ms(), 5000);
+  const Observation observation = get_reported_expiry();
+  EXPECT_EQ(observation.remaining_ms(), 5000);
+  EXPECT_EQ(observation.time_since_grant_ms(), 3000U);
+}
+
+TEST_F(RestartedEngineTest, AssumesGrantAtItsStartIfRecordLacksGrantTimes) {
+  grant_and_restart();
+  GrantRecord record = engine.get_record();
+  record.grant_times = {};
+  engine = LeaseEngine({.self = kSelf, .random_seed = 79}, now, record);
+  now += 1s;
+  const Observation observation = get_reported_expiry();
+  EXPECT_EQ(observation.remaining_ms(), 4000);
+  EXPECT_EQ(observation.time_since_grant_ms(), 1000U);
 }
 
 TEST_F(RestartedEngineTest, RenewsButGrantsNothingBeforeTheFirstView) {

@@ -24,10 +24,11 @@ LeaseCluster::LeaseCluster(const LeaseClusterOptions& options)
            .committed = configuration,
            .latest = configuration,
            .longest_lease = options.lease,
-           .leader = HostId(1),
+           .leader = options.leader,
            .has_leader = true,
            .renewal_mode = options.renewal_mode,
-           .pauses_on_lease_loss = options.pauses_on_lease_loss};
+           .pauses_on_lease_loss = options.pauses_on_lease_loss,
+           .min_failover_delay = options.failover_delay};
   view_.hosts.assign(hosts_.size(), {Incarnation(1), IncarnationState::kActive});
   std::vector<HostId> join_order = configuration.voters;
   std::ranges::shuffle(join_order, random_);
@@ -41,6 +42,16 @@ LeaseCluster::LeaseCluster(const LeaseClusterOptions& options)
     advance_time(Duration(random_() % (Duration(2s).count() / options.host_count)));
   }
   advance_time(options.lease / 2);
+  if (options.failover_delay) {
+    const Duration length = *options.failover_delay + 1500ms;
+    change_view([&](LeaseView& view) {
+      for (const HostId id : ids) {
+        hosts_[id.get_value()].watchdog.short_lease = {SlotGeneration(1), true, length};
+        view.hosts[id.get_value()].failover_delay = options.failover_delay;
+        view.hosts[id.get_value()].short_lease = length;
+      }
+    });
+  }
 }
 
 HostSet LeaseCluster::find_disturbed_hosts() const {
@@ -158,10 +169,20 @@ void LeaseCluster::advance_time(Duration duration) {
   now_ = end_time;
 }
 
+MonotonicTime LeaseCluster::get_deadline(const Host& host) {
+  const ShortLeaseStatus& short_lease = host.watchdog.short_lease;
+  return short_lease.is_in_force ? *host.lease->send_time + short_lease.length
+                                 : host.lease->deadline;
+}
+
+MonotonicTime LeaseCluster::get_stop_time(const Host& host) {
+  return get_deadline(host) -
+         (host.watchdog.short_lease.is_in_force ? 6s : host.lease->stop_budget);
+}
+
 void LeaseCluster::enforce_lease(HostId id) {
   Host& host = hosts_[id.get_value()];
-  if (host.watchdog.phase != WatchdogPhase::kLeased ||
-      now_ < host.lease->deadline - host.lease->stop_budget) {
+  if (host.watchdog.phase != WatchdogPhase::kLeased || now_ < get_stop_time(host)) {
     return;
   }
   host.has_lost_lease = true;
@@ -190,7 +211,7 @@ void LeaseCluster::process_output(HostId id) {
     }
   }
   if (host.watchdog.phase == WatchdogPhase::kLeased) {
-    schedule_wakeup(id, host.lease->deadline - host.lease->stop_budget);
+    schedule_wakeup(id, get_stop_time(host));
   }
   for (LeaseDatagram& datagram : output.datagrams) {
     send_datagram(id, std::move(datagram));
@@ -216,7 +237,8 @@ void LeaseCluster::send_datagram(HostId from, LeaseDatagram datagram) {
 void LeaseCluster::commit_decisions(const LeaseReport& report) {
   std::vector<FenceableIncarnation> due_fences = report.fenceable;
   std::erase_if(due_fences, [&](const auto& fenceable) { return fenceable.fence_time > now_; });
-  if (report.revocable.empty() && due_fences.empty()) {
+  const auto marked = marks_slots_ ? report.silent : std::vector<SilentIncarnation>();
+  if (report.revocable.empty() && marked.empty() && due_fences.empty()) {
     return;
   }
   change_view([&](LeaseView& view) {
@@ -225,9 +247,17 @@ void LeaseCluster::commit_decisions(const LeaseReport& report) {
       view.hosts[id.get_value()] = {incarnation, IncarnationState::kRevoked, incarnation,
                                     incarnation};
     }
+    for (const auto& [id, incarnation] : marked) {
+      hosts_[id.get_value()].revoke_time = now_;
+      LeaseHostView& host = view.hosts[id.get_value()];
+      host.state = IncarnationState::kRevoked;
+      host.refused_through = host.reportable_through = incarnation;
+      host.is_marked = true;
+      host.revoke_index = LogIndex(1);
+    }
     for (const FenceableIncarnation& fenceable : due_fences) {
       Host& host = hosts_[fenceable.host.get_value()];
-      QFENCE_CHECK(!host.lease || host.lease->deadline + kFenceMargin <= now_,
+      QFENCE_CHECK(!host.lease || get_deadline(host) + kFenceMargin <= now_,
                    "host {} is fenced before its deadline and the margin", fenceable.host);
       host.fence_time = now_;
       view.hosts[fenceable.host.get_value()].state = IncarnationState::kNone;

@@ -19,10 +19,13 @@ struct LeaseClusterOptions {
   bool pauses_on_lease_loss = false;
   std::uint64_t seed = 1;
   Duration max_wakeup_latency{};  // Each timer of an engine fires late by a random time up to this.
+  // Puts every host on the short lease, with the default device.
+  std::optional<Duration> failover_delay;
+  HostId leader{1};
 };
 
 // Lease engines in virtual time, with an ideal watchdog and an ideal log: the leader's decisions
-// reach every host's view at once. Host 1 leads. Aborts if a fence precedes a deadline.
+// reach every host's view at once. Aborts if a fence precedes a deadline.
 class LeaseCluster {
  public:
   struct Host {
@@ -67,6 +70,7 @@ class LeaseCluster {
   void set_link_mask(HostId host, HostId peer, std::uint8_t link_mask) {
     hosts_[host.get_value()].engine->set_link_mask(peer, link_mask);
   }
+  void set_marks_slots(bool marks_slots) { marks_slots_ = marks_slots; }
   void disarm_hosts(bool is_disarmed = true);
   void change_view(const std::function<void(LeaseView&)>& change);
 
@@ -81,6 +85,8 @@ class LeaseCluster {
   };
 
   void publish_view(HostId id);
+  static MonotonicTime get_deadline(const Host& host);
+  static MonotonicTime get_stop_time(const Host& host);
   void enforce_lease(HostId id);
   void process_output(HostId id);
   void send_datagram(HostId from, LeaseDatagram datagram);
@@ -97,6 +103,7 @@ class LeaseCluster {
   std::function<Duration(HostId, HostId)> get_extra_delay_;
   Duration delay_ = 1ms;
   double loss_fraction_ = 0;
+  bool marks_slots_ = true;
 };
 
 }  // namespace qfence
