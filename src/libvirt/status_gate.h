@@ -37,7 +37,7 @@ class StatusGate {
 
   SupervisedDomain& domain_;
   std::filesystem::path path_;
-  FileDescriptor lease_;
+  FileDescriptor& lease_ = domain_.get_status_lease();
   FileDescriptor unlink_watch_;
   // No lease blocks the write that follows this one, so QEMU stays stopped for as long as it hangs.
   std::optional<Write> write_;

@@ -47,6 +47,10 @@ class SupervisedDomain {
   void record_long_stop() { had_long_stop_ = true; }
   bool take_long_stop() { return std::exchange(had_long_stop_, false); }
 
+  // The file lease with which StatusGate blocks libvirtd. While it is open, the main thread must
+  // not wait for libvirtd, which may be waiting for that thread.
+  FileDescriptor& get_status_lease() { return status_lease_; }
+
   // Reports one of the texts that are not empty as the VM's problem. `name` identifies the caller.
   void set_problem(const std::string& name, const std::string& text);
 
@@ -72,6 +76,7 @@ class SupervisedDomain {
   std::string stored_xml_;
   std::string committed_xml_ = stored_xml_;
   DomainStatus status_;
+  FileDescriptor status_lease_;
   std::set<std::string> holds_;
   std::map<std::string, std::string> problems_;
   bool has_run_ = options_.is_adoption;

@@ -103,6 +103,8 @@ void wait_for_event(SupervisedDomain& domain, int wakeup_descriptor, StatusWatch
     ::malloc_trim(0);
     wait_for_event(domain, wakeup_descriptor, watch, wakeup_time);
   }
+  // libvirt 11 writes the status once more, before it answers the call that has migrated QEMU.
+  domain.get_status_lease() = {};
   for (const auto& module : modules) {
     module->handle_exit();
   }

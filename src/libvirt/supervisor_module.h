@@ -8,7 +8,8 @@
 namespace qfence {
 
 // One job of a supervisor, from the watchdog's `attached` until QEMU exits. supervisor.cc lists the
-// modules. Every method runs on the main thread, and must not block: use a LibvirtCall.
+// modules. Every method runs on the main thread. Only handle_exit() may block, because the others
+// run under the lease on the status file, for which libvirtd can be waiting: use a LibvirtCall.
 class SupervisorModule {
  public:
   virtual ~SupervisorModule() = default;
