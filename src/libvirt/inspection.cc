@@ -20,7 +20,8 @@ bool is_managed_domain(const LibvirtDomain& domain, const std::string& xml) {
          (virDomainIsPersistent(domain.get()) != 1 || has_removed_definition(domain));
 }
 
-// A start numbers the images without gaps, and each chain from the top down.
+// A start numbers the images, data files and filters without gaps, and each chain from the top
+// down.
 bool has_switched_images(const pugi::xml_document& live) {
   unsigned int image_count = 0;
   unsigned int max_index = 0;
@@ -29,6 +30,7 @@ bool has_switched_images(const pugi::xml_document& live) {
     const unsigned int top_index = disk.child("source").attribute("index").as_uint();
     // The last disk is numbered first, and an empty drive does not show its index.
     image_count += top_index == 0 && max_index == 0 ? 0 : list_chain_images(disk).size();
+    image_count += disk.select_nodes(".//dataStore | throttlefilters/throttlefilter").size();
     max_index = std::max(max_index, top_index);
     for (const pugi::xml_node image : list_backing_images(disk)) {
       const unsigned int index = image.attribute("index").as_uint(top_index);

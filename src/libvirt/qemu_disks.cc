@@ -11,16 +11,9 @@ namespace {
 unsigned int get_node_index(const nlohmann::json& node) {
   constexpr std::string_view kPrefix = "libvirt-";
   const std::string name = node.value("node-name", "");
-  return name.starts_with(kPrefix) ? std::strtoul(&name[kPrefix.size()], nullptr, 10) : 0;
-}
-
-// `statistics` is an entry of query-blockstats. A filter, such as copy-on-read, has no index.
-unsigned int find_top_index(const nlohmann::json& statistics) {
-  const nlohmann::json* node = &statistics;
-  while (get_node_index(*node) == 0 && (node->contains("parent") || node->contains("backing"))) {
-    node = &node->at(node->contains("parent") ? "parent" : "backing");
-  }
-  return get_node_index(*node);
+  const bool is_image = name.ends_with("-format") || name.ends_with("-storage");
+  return is_image && name.starts_with(kPrefix) ? std::strtoul(&name[kPrefix.size()], nullptr, 10)
+                                               : 0;
 }
 
 QemuDisk describe_image(unsigned int index, const nlohmann::json& nodes) {
@@ -81,6 +74,14 @@ Result<nlohmann::json> query_block_nodes(const QmpFunction& execute) {
     }
   }
   return execute("query-named-block-nodes", {{"flat", true}});
+}
+
+unsigned int find_top_index(const nlohmann::json& statistics) {
+  const nlohmann::json* node = &statistics;
+  while (get_node_index(*node) == 0 && (node->contains("parent") || node->contains("backing"))) {
+    node = &node->at(node->contains("parent") ? "parent" : "backing");
+  }
+  return get_node_index(*node);
 }
 
 Result<QemuDisks> query_qemu_disks(const LibvirtDomain& domain, const std::string& live_xml) {

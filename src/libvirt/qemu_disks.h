@@ -35,6 +35,10 @@ struct QemuDisk {
 // The key is the device's QOM name.
 using QemuDisks = std::map<std::string, QemuDisk>;
 
+// Returns QemuDisk::index for an entry of query-blockstats, or 0. Skips every node that is no
+// image, such as a slice, copy-on-read, or the throttle filter "libvirt-N-filter".
+unsigned int find_top_index(const nlohmann::json& statistics);
+
 // Sets only each `index`, unless find_forgotten_disks finds a disk for live_xml.
 Result<QemuDisks> query_qemu_disks(const LibvirtDomain& domain, const std::string& live_xml);
 
