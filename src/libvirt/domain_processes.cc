@@ -21,11 +21,12 @@ std::string get_uuid(const LibvirtDomain& domain) {
   return uuid.data();
 }
 
-// The UUID on the command line rules out a stale file.
+// `identifier` on the command line, such as the domain's UUID, rules out a stale file.
 Result<Process> open_domain_process(const std::filesystem::path& pid_path,
-                                    const std::string& uuid) {
+                                    const std::string& identifier) {
   Process process(std::atoi(read_file(pid_path, kMaxProcessFileBytes).value_or("").c_str()));
-  if (!process.is_open() || read_command_line(process.get_pid()).find(uuid) == std::string::npos) {
+  if (!process.is_open() ||
+      read_command_line(process.get_pid()).find(identifier) == std::string::npos) {
     return make_error(ErrorCode::kNotFound,
                       "{} does not name a process of the domain; check libvirt_pid_directory",
                       pid_path.string());
@@ -40,7 +41,7 @@ Result<TpmEmulator> read_tpm_arguments(Process process) {
   for (std::string argument; std::getline(arguments, argument, '\0');) {
     if (argument.starts_with(kPrefix)) {
       return TpmEmulator{std::move(process),
-                         argument.substr(0, argument.find(',')).substr(kPrefix.size())};
+                         {argument.substr(0, argument.find(',')).substr(kPrefix.size())}};
     }
   }
   return make_error(ErrorCode::kNotFound, "swtpm process {} has no state directory",
@@ -81,15 +82,17 @@ Duration measure_domain_cpu_time(const std::string& uuid, std::set<pid_t>& unrel
 
 // The file is ID-NAME-swtpm.pid, where libvirt may have shortened NAME.
 Result<TpmEmulator> find_tpm_emulator(const LibvirtDriverOptions& options,
-                                      const LibvirtDomain& domain) {
+                                      const LibvirtDomain& domain, const TpmLocation& source) {
+  const std::string identifier = source.path.empty() ? get_uuid(domain) : source.path.string();
   const std::filesystem::path directory = options.pid_directory / "swtpm";
   const std::string prefix = fmt::format("{}-", virDomainGetID(domain.get()));
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
     if (const std::string name = entry.path().filename();
         name.starts_with(prefix) && name.ends_with(".pid")) {
-      if (Result<Process> process = open_domain_process(entry.path(), get_uuid(domain))) {
-        return read_tpm_arguments(std::move(*process));
+      if (Result<Process> process = open_domain_process(entry.path(), identifier)) {
+        return source.path.empty() ? read_tpm_arguments(std::move(*process))
+                                   : TpmEmulator{std::move(*process), source};
       }
     }
   }

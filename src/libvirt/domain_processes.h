@@ -6,6 +6,7 @@
 
 #include "base/os/process.h"
 #include "libvirt/connection.h"
+#include "libvirt/firmware_state.h"
 #include "libvirt/options.h"
 
 namespace qfence {
@@ -22,9 +23,10 @@ Duration measure_domain_cpu_time(const std::string& uuid, std::set<pid_t>& unrel
 
 struct TpmEmulator {
   Process process;
-  std::filesystem::path state_directory;
+  TpmLocation location;
 };
+// `source` is the result of find_tpm_source() for the domain.
 Result<TpmEmulator> find_tpm_emulator(const LibvirtDriverOptions& options,
-                                      const LibvirtDomain& domain);
+                                      const LibvirtDomain& domain, const TpmLocation& source);
 
 }  // namespace qfence

@@ -61,8 +61,9 @@ Result<DomainProcesses> find_processes(const LibvirtDriverOptions& options,
                                        const LibvirtDomain& domain, const std::string& live_xml) {
   Result<Process> qemu = find_qemu_process(options, domain);
   QFENCE_RETURN_IF_ERROR(qemu);
-  Result<TpmEmulator> tpm =
-      has_persistent_tpm(live_xml) ? find_tpm_emulator(options, domain) : TpmEmulator();
+  Result<TpmEmulator> tpm = has_persistent_tpm(live_xml)
+                                ? find_tpm_emulator(options, domain, find_tpm_source(live_xml))
+                                : TpmEmulator();
   QFENCE_RETURN_IF_ERROR(tpm);
   return DomainProcesses{std::move(*qemu), std::move(*tpm)};
 }
@@ -70,7 +71,7 @@ Result<DomainProcesses> find_processes(const LibvirtDriverOptions& options,
 Process attach_processes(DomainProcesses processes, ControlChannel& control) {
   if (processes.tpm.process.is_open()) {
     ControlChannel::send_line(fmt::format("helper {}", processes.tpm.process.get_pid()));
-    start_tpm_state_guard(processes.tpm.state_directory);
+    start_tpm_state_guard(processes.tpm.location);
   }
   control.call_watchdog(fmt::format("attach {}", processes.qemu.get_pid()), "attached");
   return std::move(processes.qemu);
@@ -85,7 +86,7 @@ Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
   QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(live_xml)));
   Result<DomainProcesses> processes = find_processes(options, domain, live_xml);
   QFENCE_RETURN_IF_ERROR(processes);
-  QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.state_directory));
+  QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.location));
   return processes;
 }
 
@@ -197,8 +198,11 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   QFENCE_RETURN_IF_ERROR(
       classify_disk_check(check_disk_records(stored_xml, options.name, options.owner.epoch)));
   if (has_persistent_tpm(xml)) {
+    const TpmLocation source = find_tpm_source(xml);
     QFENCE_RETURN_IF_ERROR(
-        restore_saved_tpm_state(find_tpm_root(options.pid_directory), get_domain_uuid(xml)));
+        source.path.empty()
+            ? restore_saved_tpm_state(find_tpm_root(options.pid_directory), get_domain_uuid(xml))
+            : restore_saved_tpm_state(source));
   }
   remove_transient_overlays(xml);
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);

@@ -45,13 +45,25 @@ std::vector<std::string> list_variable_paths(const pugi::xml_document& domain) {
 
 }  // namespace
 
+TpmLocation find_tpm_source(const std::string& xml) {
+  const pugi::xml_document domain = parse_xml(xml);
+  const pugi::xml_node source =
+      domain.select_node("/domain/devices/tpm/backend[@type='emulator']/source").node();
+  if (!source) {
+    return {};
+  }
+  const std::filesystem::path path = get_attribute(source, "path");
+  return get_attribute(source, "type") == "file"
+             ? TpmLocation{path, TpmLocation::Kind::kFile}
+             : TpmLocation{(path / "").parent_path(), TpmLocation::Kind::kDirectory};
+}
+
 bool has_persistent_tpm(const std::string& xml) {
   const pugi::xml_document domain = parse_xml(xml);
   return !domain.select_nodes("/domain/devices/tpm/backend[@persistent_state='yes']").empty();
 }
 
-Status check_firmware_state(const std::string& live_xml,
-                            const std::filesystem::path& tpm_directory) {
+Status check_firmware_state(const std::string& live_xml, const TpmLocation& tpm) {
   const pugi::xml_document domain = parse_xml(live_xml);
   const std::vector<std::string> variable_paths = list_variable_paths(domain);
   for (const std::string& path : variable_paths) {
@@ -62,11 +74,14 @@ Status check_firmware_state(const std::string& live_xml,
                         path);
     }
   }
-  if (!tpm_directory.empty() && !is_on_shared_file_system(tpm_directory, domain)) {
+  if (!tpm.path.empty() && !is_on_shared_file_system(tpm.path, domain)) {
+    const std::filesystem::path directory = tpm.kind == TpmLocation::Kind::kDefault
+                                                ? tpm.path.parent_path().parent_path()
+                                                : tpm.path.parent_path();
     return make_error(ErrorCode::kInvalidArgument,
                       "a failover would lose the TPM state; mount a shared file system at {} on "
                       "every host, or set persistent_state='no'",
-                      tpm_directory.parent_path().parent_path().string());
+                      directory.string());
   }
   return {};
 }

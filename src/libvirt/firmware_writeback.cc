@@ -30,6 +30,7 @@ class FirmwareWriteback : public SupervisorModule {
       start_time_ = MonotonicTime::max();
       variable_paths_ = list_variable_files(xml);
       has_tpm_ = has_persistent_tpm(xml);
+      tpm_ = tpm_.path.empty() ? find_tpm_source(xml) : tpm_;
       if (has_tpm_ || !variable_paths_.empty()) {
         writeback_.start([this] { return flush_until_change(); });
       }
@@ -57,16 +58,21 @@ class FirmwareWriteback : public SupervisorModule {
       const Status status = flusher_.flush_variables(path);
       result = status ? result : status;
     }
-    if (has_tpm_ && tpm_directory_.empty()) {
+    if (has_tpm_ && tpm_.path.empty()) {
       const LibvirtDriverOptions& options = domain_.get_options();
       const Result<TpmEmulator> tpm =
           find_domain(options.uri, options.name).and_then([&](const LibvirtDomain& domain) {
-            return find_tpm_emulator(options, domain);
+            return find_tpm_emulator(options, domain, {});
           });
       QFENCE_RETURN_IF_ERROR(tpm);
-      tpm_directory_ = tpm->state_directory;
+      tpm_ = tpm->location;
     }
-    QFENCE_RETURN_IF_ERROR(has_tpm_ ? flusher_.flush_tpm_state(tpm_directory_) : Status());
+    if (has_tpm_) {
+      // swtpm writes a single file in place, as QEMU does the variables.
+      QFENCE_RETURN_IF_ERROR(tpm_.kind == TpmLocation::Kind::kFile
+                                 ? flusher_.flush_variables(tpm_.path)
+                                 : flusher_.flush_tpm_state(tpm_.path));
+    }
     return result;
   }
 
@@ -76,7 +82,7 @@ class FirmwareWriteback : public SupervisorModule {
   bool has_failed_ = false;
   bool has_tpm_ = false;
   std::vector<std::string> variable_paths_;
-  std::filesystem::path tpm_directory_;
+  TpmLocation tpm_;
   FirmwareFlusher flusher_;
   LibvirtCall writeback_;
 };

@@ -46,8 +46,9 @@ Status drain_domain_io(const LibvirtDomain& domain, const ExpiredFailures& expir
 }
 
 // swtpm closes its state file, which flushes it, before it waits for the next command.
-Status check_tpm_idle(const LibvirtDriverOptions& options, const LibvirtDomain& domain) {
-  const Result<TpmEmulator> tpm = find_tpm_emulator(options, domain);
+Status check_tpm_idle(const LibvirtDriverOptions& options, const LibvirtDomain& domain,
+                      const TpmLocation& source) {
+  const Result<TpmEmulator> tpm = find_tpm_emulator(options, domain, source);
   QFENCE_RETURN_IF_ERROR(tpm);
   while (tpm->process.read_state() != 'S' && !tpm->process.has_exited()) {
     std::this_thread::sleep_for(5ms);
@@ -159,10 +160,11 @@ class GuestFreezer : public SupervisorModule {
     is_pause_observed_ |= status.state == "running";
     const LibvirtDriverOptions& options = domain_.get_options();
     io_drain_.start(options, [this, &options, has_tpm = has_persistent_tpm(status.live_xml),
+                              tpm_source = find_tpm_source(status.live_xml),
                               expired_failures = write_failures_.get_expired_failures(now)](
                                  const LibvirtDomain& domain) {
       return drain_domain_io(domain, expired_failures, is_frozen_).and_then([&] {
-        return has_tpm ? check_tpm_idle(options, domain) : Status();
+        return has_tpm ? check_tpm_idle(options, domain, tpm_source) : Status();
       });
     });
   }

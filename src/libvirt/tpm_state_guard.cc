@@ -15,14 +15,48 @@
 namespace qfence {
 namespace {
 
-// Relative to ROOT/UUID.
-constexpr std::array kTpmStatePaths{"tpm2/tpm2-00.permall", "tpm1.2/tpm-00.permall"};
+constexpr std::array kTpmStateNames{"tpm2-00.permall", "tpm-00.permall"};
 
-std::filesystem::path get_saved_state_path(const std::filesystem::path& state_path) {
-  const std::filesystem::path domain_directory = state_path.parent_path().parent_path();
-  return domain_directory.parent_path() / fmt::format(".qfence-{}-{}",
-                                                      domain_directory.filename().string(),
-                                                      state_path.filename().string());
+// The file or directory that libvirt deletes.
+std::filesystem::path get_deleted_path(const TpmLocation& location) {
+  return location.kind == TpmLocation::Kind::kDefault ? location.path.parent_path() : location.path;
+}
+
+std::filesystem::path get_saved_state_path(const TpmLocation& location, const std::string& name) {
+  const std::filesystem::path deleted_path = get_deleted_path(location);
+  return deleted_path.parent_path() /
+         fmt::format(".qfence-{}-{}", deleted_path.filename().string(), name);
+}
+
+// swtpm maps a single state file, and goes on writing it after its deletion. So its copy is a hard
+// link. Returns false if the state is missing although it has one.
+bool link_state_file(const TpmLocation& location) {
+  const std::filesystem::path saved_path = get_saved_state_path(location, "link");
+  const auto create_link = [&](const std::filesystem::path& from, const std::filesystem::path& to) {
+    return call_with_owner_fallback(
+        from, [&] { return ::link(from.c_str(), to.c_str()) == 0 || errno == EEXIST; });
+  };
+  const auto state = find_file_status(location.path);
+  const auto saved = find_file_status(saved_path);
+  if (!state || !saved) {
+    return false;
+  }
+  if (!*state) {
+    return !*saved || create_link(saved_path, location.path);
+  }
+  if (S_ISREG((*state)->st_mode) && (!*saved || (*saved)->st_ino != (*state)->st_ino)) {
+    call_with_owner_fallback(saved_path, [&] { return ::unlink(saved_path.c_str()) == 0; });
+    create_link(location.path, saved_path);
+  }
+  return true;
+}
+
+tl::unexpected<Error> make_missing_state_error(const std::filesystem::path& path,
+                                               const std::filesystem::path& saved_path) {
+  return make_error(ErrorCode::kConflict,
+                    "the TPM state {} is missing, and cannot be restored; copy {} there, or "
+                    "delete that file to get a new TPM",
+                    path.string(), saved_path.string());
 }
 
 // Returns an empty string if `file` has no readable state.
@@ -36,12 +70,11 @@ std::string read_tpm_state(const FileDescriptor& file, struct stat& status) {
 }
 
 // `status` has the file's owner and mode. Returns whether `path` exists afterwards.
-bool create_tpm_state(const std::filesystem::path& path, const std::string& state,
-                      const struct stat& status) {
-  const std::filesystem::path directory = path.parent_path();
-  const std::filesystem::path domain_directory = directory.parent_path();
-  call_with_owner_fallback(domain_directory.parent_path(), [&] {
-    ::mkdir(domain_directory.c_str(), 0711);
+bool create_tpm_state(const TpmLocation& location, const std::filesystem::path& path,
+                      const std::string& state, const struct stat& status) {
+  const std::filesystem::path& directory = location.path;
+  call_with_owner_fallback(get_deleted_path(location).parent_path(), [&] {
+    ::mkdir(directory.parent_path().c_str(), 0711);
     return ::mkdir(directory.c_str(), 0700) == 0;
   });
   std::ignore = ::chown(directory.c_str(), status.st_uid, status.st_gid);
@@ -67,15 +100,37 @@ bool save_tpm_state(const std::filesystem::path& path, const std::string& state,
   });
 }
 
+Status restore_state_file(const TpmLocation& location, const char* name) {
+  const std::filesystem::path path = location.path / name;
+  const std::filesystem::path saved_path = get_saved_state_path(location, name);
+  if (find_file_status(path).value_or(std::nullopt)) {
+    return {};
+  }
+  const auto lookup = find_file_status(saved_path);
+  QFENCE_RETURN_IF_ERROR(lookup);
+  if (!*lookup) {
+    return {};
+  }
+  struct stat status{};
+  const std::string state = read_tpm_state(open_image(saved_path, O_RDONLY), status);
+  return !state.empty() && create_tpm_state(location, path, state, status)
+             ? Status()
+             : make_missing_state_error(path, saved_path);
+}
+
 }  // namespace
 
 // The next call repeats any step that fails.
 void TpmStateGuard::check_state() {
-  for (const std::filesystem::path relative_path : kTpmStatePaths) {
-    const std::filesystem::path path = directory_ / relative_path.filename();
+  if (location_.kind == TpmLocation::Kind::kFile) {
+    link_state_file(location_);
+    return;
+  }
+  for (const char* name : kTpmStateNames) {
+    const std::filesystem::path path = location_.path / name;
     const FileDescriptor file = open_image(path, O_RDONLY);
     if (!file.is_open() && errno == ENOENT && path == state_path_) {
-      create_tpm_state(path, state_, state_status_);
+      create_tpm_state(location_, path, state_, state_status_);
     }
     struct stat status{};
     if (std::string state = read_tpm_state(file, status); !state.empty()) {
@@ -85,15 +140,16 @@ void TpmStateGuard::check_state() {
     }
   }
   if (state_ != saved_state_ &&
-      save_tpm_state(get_saved_state_path(state_path_), state_, state_status_)) {
+      save_tpm_state(get_saved_state_path(location_, state_path_.filename()), state_,
+                     state_status_)) {
     saved_state_ = state_;
   }
 }
 
-void start_tpm_state_guard(const std::filesystem::path& directory) {
+void start_tpm_state_guard(const TpmLocation& location) {
   constexpr Duration kCheckInterval = 1s;
   start_thread("tpm-guard", [=](const std::stop_token& stop_token) {
-    TpmStateGuard guard(directory);
+    TpmStateGuard guard(location);
     guard.check_state();
     while (sleep_unless_stopped(stop_token, kCheckInterval)) {
       guard.check_state();
@@ -123,25 +179,21 @@ std::filesystem::path find_tpm_root(const std::filesystem::path& pid_directory) 
 }
 
 Status restore_saved_tpm_state(const std::filesystem::path& root, const std::string& uuid) {
-  for (const char* relative_path : kTpmStatePaths) {
-    const std::filesystem::path path = root / uuid / relative_path;
-    const std::filesystem::path saved_path = get_saved_state_path(path);
-    if (root.empty() || find_file_status(path).value_or(std::nullopt)) {
-      continue;
-    }
-    const auto lookup = find_file_status(saved_path);
-    QFENCE_RETURN_IF_ERROR(lookup);
-    if (!*lookup) {
-      continue;
-    }
-    struct stat status{};
-    const std::string state = read_tpm_state(open_image(saved_path, O_RDONLY), status);
-    if (state.empty() || !create_tpm_state(path, state, status)) {
-      return make_error(ErrorCode::kConflict,
-                        "the TPM state {} is missing, and cannot be restored; copy {} there, or "
-                        "delete that file to get a new TPM",
-                        path.string(), saved_path.string());
-    }
+  if (root.empty()) {
+    return {};
+  }
+  QFENCE_RETURN_IF_ERROR(restore_state_file({root / uuid / "tpm2"}, kTpmStateNames[0]));
+  return restore_state_file({root / uuid / "tpm1.2"}, kTpmStateNames[1]);
+}
+
+Status restore_saved_tpm_state(const TpmLocation& location) {
+  if (location.kind == TpmLocation::Kind::kFile) {
+    return link_state_file(location)
+               ? Status()
+               : make_missing_state_error(location.path, get_saved_state_path(location, "link"));
+  }
+  for (const char* name : kTpmStateNames) {
+    QFENCE_RETURN_IF_ERROR(restore_state_file(location, name));
   }
   return {};
 }
