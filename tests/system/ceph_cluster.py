@@ -105,6 +105,7 @@ mon_data_avail_crit = 0
 [osd]
 osd_data = {self.directory}/osd
 osd_objectstore = memstore
+osd_class_dir = {next(Path("/usr/lib").glob("*/rados-classes"))}
 public_addr = 127.0.0.1
 cluster_addr = 127.0.0.1
 """)

@@ -13,6 +13,11 @@ def run_virsh(lab, host, *arguments, xml=""):
         input=xml, check=True, stdout=subprocess.PIPE, text=True).stdout.split()
 
 
+def read_libvirt_version():
+    version = subprocess.run(["virsh", "--version"], check=True, stdout=subprocess.PIPE).stdout
+    return tuple(map(int, version.split(b".")))
+
+
 def create_file_guest(lab, name, cache="none"):
     """Returns the XML of a guest on a file that all hosts share, and that file."""
     path = lab.cluster.hypervisor.get_home(lab.hosts["r3-h1"]) / f"{name}.img"

@@ -13,7 +13,8 @@ import pytest
 from journal_guests import (JournalGuest, create_nbd_overlay, make_nbd_snapshot_xml,
                             make_snapshot_command, serve_nbd_export)
 from known_issue import poll_condition
-from libvirt_guests import add_vm, create_file_guest, find_pids, run_virsh, wait_for_state
+from libvirt_guests import (add_vm, create_file_guest, find_pids, read_libvirt_version, run_virsh,
+                            wait_for_state)
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from test_running_domain import get_stored_xml, start_guest, take_snapshot, wait_for_failover
@@ -73,12 +74,14 @@ def create_overlay(guest):
 
 def list_snapshot_commands(overlay):
     """The commands of a libvirtd that dies before it saves the result of its snapshot."""
+    # From version 10.0 on, a raw image has no format node.
+    top_node = "libvirt-1-storage" if read_libvirt_version() >= (10,) else "libvirt-1-format"
     return [
         ("blockdev-add", {
             "driver": "qcow2", "node-name": "libvirt-2-format", "backing": None,
             "file": {"driver": "file", "node-name": "libvirt-2-storage",
                      "filename": str(overlay)}}),
-        ("blockdev-snapshot", {"node": "libvirt-1-format", "overlay": "libvirt-2-format"})]
+        ("blockdev-snapshot", {"node": top_node, "overlay": "libvirt-2-format"})]
 
 
 def forget_snapshot(guest, overlay):
