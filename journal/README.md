@@ -7,6 +7,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 
 - [The lease protocol: revocation, voter changes and length changes](lease-protocol.md)
 - [Deleting lease mechanisms, and the recovery under delay](lease-simplification.md)
+- [The short lease in the replicated state and the host agent](early-release.md)
 - [Aggregated rounds](aggregated-rounds.md)
 - [Renewal traffic: idle cost, retries and recovery under loss](renewal-traffic.md)
 - [The grant record](grant-record.md)

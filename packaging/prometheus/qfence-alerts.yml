@@ -12,7 +12,7 @@ groups:
           max without (instance) (
             (
               label_replace(
-                {__name__=~"qfence_vms|qfence_vms_with_problem|qfence_vm_down_seconds|qfence_hosts|qfence_hosts_without_service_link|qfence_host_conditions|qfence_loss_survivable|qfence_disarmed|qfence_arming_unconfirmed_hosts|qfence_datastore_hosts|qfence_datastore_overdue_fences"},
+                {__name__=~"qfence_vms|qfence_vms_with_problem|qfence_vm_down_seconds|qfence_hosts|qfence_hosts_without_service_link|qfence_host_conditions|qfence_long_lease_hosts|qfence_loss_survivable|qfence_disarmed|qfence_arming_unconfirmed_hosts|qfence_datastore_hosts|qfence_datastore_overdue_fences"},
                 "metric", "$1", "__name__", "qfence_(.+)")
               or label_replace(
                 increase(qfence_datastore_fence_failures_total[15m]), "metric", "recent_fence_failures", "", "")
@@ -145,6 +145,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} hosts are in the condition {{ $labels.condition }}."
+
+      # The other causes follow from the configuration, or have alerts of their own.
+      - alert: QfenceHostsOnLongLease
+        expr: |
+          max by (job, cause) (
+            qfence:leader_view{metric="long_lease_hosts", cause=~"late_renewals|no_storage_filter|slot_failed|starting|unstable"}
+          ) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts would fail over late: {{ $labels.cause }}. Run qfence cluster failover."
 
       - alert: QfenceServiceLinkLost
         expr: max by (job) (qfence:leader_view{metric="hosts_without_service_link"}) > 0

@@ -133,6 +133,10 @@ Status show_backup(Invocation& invocation) {
   const std::string description = derive_cluster_description(*backup);
   Json result = summarize_backup(*backup);
   result["settings"] = convert_to_json(backup->settings());
+  result["racks"] = Json::array();
+  for (const cluster_pb::RackSettings& rack : backup->racks()) {
+    result["racks"].push_back(convert_to_json(rack));
+  }
   result["cluster_toml"] = description;
   invocation.print_result(result, invocation.has_argument("--cluster-toml")
                                       ? description

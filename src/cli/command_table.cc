@@ -9,6 +9,7 @@ namespace qfence::cli {
 std::vector<CommandGroup> get_command_groups() {
   return {{"vm", "Define, inspect and move VMs"},
           {"host", "Inspect, drain, add and remove hosts"},
+          {"rack", "Configure a rack"},
           {"rule", "Manage placement and start-order rules", {"rules"}},
           {"datastore", "Declare, inspect and test shared storage"},
           {"incident", "Inspect past outages", {"incidents"}},
@@ -28,6 +29,7 @@ std::vector<Command> get_all_commands() {
            get_inventory_commands,
            get_host_commands,
            get_maintenance_commands,
+           get_failover_commands,
            get_rule_commands,
            get_datastore_commands,
            get_cluster_commands,

@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "cli/command_table.h"
+#include "cli/failover_text.h"
 #include "cli/placement_progress.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
@@ -64,14 +65,20 @@ Status list_hosts(Invocation& invocation) {
                          make_usage_column("MEMORY", "memory_mib", format_memory),
                          make_usage_column("VCPUS", "vcpus", format_value),
                          {"SLACK", "lease_slack_ms", format_duration},
+                         {"FAILOVER", "failover", format_host_failover},
                          {"LINKS", format_links},
                          {"NOTES", format_host_notes}});
   });
 }
 
 Status show_host(Invocation& invocation) {
-  return print_resource(invocation, get_host_target(invocation),
-                        [](const Json& response) { return format_fields(response.at("host")); });
+  return print_resource(invocation, get_host_target(invocation), [](const Json& response) {
+    Json host = response.at("host");
+    if (!host.value("failover", Json()).is_null()) {
+      host["failover"] = describe_host_failover(host.at("failover"));
+    }
+    return format_fields(host);
+  });
 }
 
 Change make_host_change(const Invocation& invocation, const std::string& verb,

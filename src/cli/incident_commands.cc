@@ -66,19 +66,21 @@ std::string format_incidents(const Json& incidents) {
 }
 
 std::string format_incident(const Json& response) {
-  return fmt::format("{}\n{}\n{}", format_incidents(Json::array({response.at("incident")})),
-                     format_table(response.at("hosts"), {{"HOST", "host"},
-                                                         {"FAULT", "fault_time_ms", format_time},
-                                                         {"FENCED", "fenced_time_ms", format_time},
-                                                         {"VMS", "vm_count"},
-                                                         {"REASON", "reason"},
-                                                         {"WATCHDOG", "watchdog_reason"}}),
-                     format_table(response.at("vms"), {{"VM", "vm"},
-                                                       {"FROM", "host"},
-                                                       {"TO", "recovery_host"},
-                                                       {"OUTCOME", "outcome"},
-                                                       {"DOWNTIME", "downtime_ms", format_duration},
-                                                       {"REASON", "reason"}}));
+  return fmt::format(
+      "{}\n{}\n{}", format_incidents(Json::array({response.at("incident")})),
+      format_table(response.at("hosts"), {{"HOST", "host"},
+                                          {"FAULT", "fault_time_ms", format_time},
+                                          {"EARLY FENCE", "early_fence_time_ms", format_time},
+                                          {"FENCED", "fenced_time_ms", format_time},
+                                          {"VMS", "vm_count"},
+                                          {"REASON", "reason"},
+                                          {"WATCHDOG", "watchdog_reason"}}),
+      format_table(response.at("vms"), {{"VM", "vm"},
+                                        {"FROM", "host"},
+                                        {"TO", "recovery_host"},
+                                        {"OUTCOME", "outcome"},
+                                        {"DOWNTIME", "downtime_ms", format_duration},
+                                        {"REASON", "reason"}}));
 }
 
 // With --csv, prints `csv_keys` of each element of the response's array `list_key`.

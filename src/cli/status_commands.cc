@@ -40,11 +40,12 @@ Status show_status(Invocation& invocation) {
 
 // The verdict comes last, where it stays visible below a long table.
 std::string format_plan(const Json& plan) {
-  std::vector<Row> rows = {{"VM", "PRIORITY", "FROM", "TO"}};
+  std::vector<Row> rows = {{"VM", "PRIORITY", "FROM", "FAILOVER", "TO"}};
   for (const std::string outcome : {"placements", "queued", "stopped"}) {
     for (const Json& entry : plan.at(outcome)) {
       rows.push_back({format_value(entry.at("vm")), format_value(entry.at("priority")),
                       format_value(entry.at("from")),
+                      format_duration(entry.value("failover_ms", Json())),
                       entry.contains("to") ? format_value(entry.at("to"))
                                            : outcome + ": " + format_value(entry.at("reason"))});
     }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/failover_text.h"
 #include "cli/text_format.h"
 
 namespace qfence::cli {
@@ -84,6 +85,19 @@ Lines describe_quorum(const Json& quorum) {
   } else if (quorum.at("recovering")) {
     lines.emplace_back("this host is catching up after a restart");
   }
+  return lines;
+}
+
+Lines summarize_failover(Json failover) {
+  constexpr std::size_t kMaxNameCount = 2;
+  for (const char* key : {"long_lease_hosts", "uncovered_vms"}) {
+    for (Json& group : failover.at(key)) {
+      auto& names = group.at("names").get_ref<Json::array_t&>();
+      names.resize(std::min(names.size(), kMaxNameCount));
+    }
+  }
+  Lines lines = describe_failover(failover, false);
+  truncate_lines(lines, lines.size(), "cluster failover");
   return lines;
 }
 
@@ -237,10 +251,17 @@ std::string format_status(const Json& status) {
   add_section("Quorum", describe_quorum(status.at("quorum")));
   if (const Json blackout_ms = status.value("tolerated_blackout_ms", Json());
       !blackout_ms.is_null()) {
+    const Json network_ms = status.value("tolerated_network_blackout_ms", blackout_ms);
     add_section(
         "Blackout",
-        {fmt::format("VMs run through {}; a longer one {} them", format_duration(blackout_ms),
+        {fmt::format("VMs run through {}{}; a longer one {} them", format_duration(blackout_ms),
+                     network_ms == blackout_ms
+                         ? ""
+                         : fmt::format(", or {} with storage", format_duration(network_ms)),
                      status.at("on_lease_loss") == "pause" ? "pauses" : "kills")});
+  }
+  if (status.contains("failover") && !status.at("arming").at("disarmed")) {
+    add_section("Failover", summarize_failover(status.at("failover")));
   }
   add_section("Hosts", {format_host_counts(status.at("host_counts"))});
   add_section("VMs", {format_counts(status.at("vm_counts"))});

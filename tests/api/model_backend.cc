@@ -111,7 +111,7 @@ std::shared_ptr<const LeaseReport> ModelBackend::make_lease_report() {
                      .needed_voter_count = voter_count / 2 + 1};
   report.time = lease_report_time;
   report.hosts.resize(model.get_state().get_next_host_id().get_value(),
-                      {.min_remaining_lease = 38s});
+                      {.min_remaining_lease = 38s, .tolerated_blackout = tolerated_blackout});
   for (const HostId id : unreachable_hosts) {
     report.hosts[id.get_value()] = {.is_unreachable = true,
                                     .estimated_fence_time = MonotonicTime(30s)};

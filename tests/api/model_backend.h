@@ -35,6 +35,7 @@ class ModelBackend : public ApiBackend {
   bool ignores_preconditions = false;                     // As a leader that runs 0.4.0 does.
   bool is_behind = false;                                 // Reads fail although a majority answers.
   MonotonicTime lease_report_time;
+  std::optional<Duration> tolerated_blackout;  // What each reachable host announces.
 
  private:
   std::shared_ptr<const LeaseReport> make_lease_report();

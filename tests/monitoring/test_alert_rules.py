@@ -21,6 +21,7 @@ HEALTHY_SERIES = {
     'vms state="queued"': 0, 'vms state="error"': 0, 'hosts state="fenced"': 0,
     'loss_survivable domain="host"': 1, 'loss_survivable domain="rack"': 1,
     'host_conditions condition="link_down"': 0, 'host_conditions condition="draining"': 1,
+    'long_lease_hosts cause="held"': 2,
 }
 
 # alert: (changed series of both hosts, expected labels, expected summary)
@@ -32,6 +33,9 @@ CLUSTER_CASES = {
     "QfenceServiceLinkLost": (
         {"hosts_without_service_link": 20}, {},
         "20 hosts have lost the network of their VMs. Run qfence status."),
+    "QfenceHostsOnLongLease": (
+        {'long_lease_hosts cause="slot_failed"': 3}, {"cause": "slot_failed"},
+        "3 hosts would fail over late: slot_failed. Run qfence cluster failover."),
     "QfenceFenceOverdue": (
         {"vms_awaiting_fence": 40}, {},
         "40 VMs still wait for the fence of their host. Run qfence status."),

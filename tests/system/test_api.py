@@ -85,6 +85,10 @@ def exercise_vm_routes(send):
 def exercise_cluster_routes(send):
     send("POST", "/v1/plan", body={"fail": ["r1", "r2"]})
     send("PATCH", "/v1/settings", body=send("GET", "/v1/settings")["settings"])
+    send("PUT", "/v1/racks/{name}", "r1", {"failover_delay_ms": 20000})
+    send("POST", "/v1/cluster/hold", body={"selectors": ["r1"], "duration_ms": 60000})
+    send("GET", "/v1/failover")
+    send("POST", "/v1/cluster/unhold", body={"selectors": ["all"]})
     send("POST", "/v1/tokens", body={"name": "prometheus", "role": "read_only"})
     send("GET", "/v1/tokens")
     send("DELETE", "/v1/tokens/{name}", "prometheus")

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/setup/failover_checks.h"
 #include "security/openssl.h"
 
 namespace qfence {
@@ -142,14 +143,19 @@ std::vector<HostCheck> check_cluster(const Json& status, const Json& hosts) {
                               "`qfence vm show NAME` names the problem and its remedy"));
   if (const Json blackout_ms = status.value("tolerated_blackout_ms", Json());
       !blackout_ms.is_null()) {
+    const Json network_ms = status.value("tolerated_network_blackout_ms", blackout_ms);
     checks.push_back(
         {"blackout", true,
          fmt::format(
-             "VMs run through a blackout of {} ms; a longer one {}", blackout_ms.dump(),
+             "VMs run through a blackout of {} ms{}; a longer one {}", blackout_ms.dump(),
+             network_ms == blackout_ms
+                 ? ""
+                 : fmt::format(", or of {} ms while they reach their storage", network_ms.dump()),
              status.at("on_lease_loss") == "pause"
                  ? "pauses them"
                  : "kills them all, so `qfence cluster set on_lease_loss=pause` is recommended")});
   }
+  std::ranges::move(check_failover(status), std::back_inserter(checks));
   if (status.at("arming").at("disarmed") == true) {
     checks.push_back({"fencing", false, "the cluster is disarmed, so no VM is recovered",
                       "run `qfence cluster arm`"});

@@ -204,6 +204,9 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
   add_route("POST", "/v1/hosts/{name}/undrain", parse_undrain);
   add_route("POST", "/v1/cluster/drain", parse_drain);
   add_route("POST", "/v1/cluster/undrain", parse_undrain);
+  add_route("POST", "/v1/cluster/hold", make_parser(Command::kHoldHostsFieldNumber));
+  add_route("POST", "/v1/cluster/unhold", make_parser(Command::kEndHoldFieldNumber));
+  add_route("PUT", "/v1/racks/{name}", make_parser(Command::kSetRackFieldNumber));
   add_route("POST", "/v1/cluster/rebalance", parse_rebalancing);
   add_route("DELETE", "/v1/cluster/rebalance", make_parser(Command::kRebalanceFieldNumber));
   add_route("POST", "/v1/hosts/{name}/retire", make_parser(Command::kRetireHostFieldNumber));

@@ -35,11 +35,15 @@ Json encode_rack_fences(Incident incident, const std::string& rack) {
   const HostFailure& clock = get_first_failure(incident);
   std::vector<std::int64_t> fault_times_ms;
   std::vector<std::int64_t> revoked_times_ms;
+  std::vector<std::int64_t> early_times_ms;
   std::vector<std::int64_t> fenced_times_ms;
   for (const HostFailurePointer& failure : incident) {
     if (failure->rack() == rack) {
       fault_times_ms.push_back(to_wall_time_ms(clock, failure->fault_time_ms()));
       revoked_times_ms.push_back(to_wall_time_ms(clock, failure->revoked_time_ms()));
+      if (failure->has_early_fence_time_ms()) {
+        early_times_ms.push_back(to_wall_time_ms(clock, failure->early_fence_time_ms()));
+      }
       if (failure->has_fenced_time_ms()) {
         fenced_times_ms.push_back(to_wall_time_ms(clock, failure->fenced_time_ms()));
       }
@@ -51,6 +55,8 @@ Json encode_rack_fences(Incident incident, const std::string& rack) {
           {"fenced_count", fenced_times_ms.size()},
           {"first_fault_time_ms", std::ranges::min(fault_times_ms)},
           {"first_revoked_time_ms", std::ranges::min(revoked_times_ms)},
+          {"first_early_fence_time_ms",
+           early_times_ms.empty() ? Json() : Json(std::ranges::min(early_times_ms))},
           {"first_fenced_time_ms", has_fence ? Json(std::ranges::min(fenced_times_ms)) : Json()},
           {"last_fenced_time_ms", has_fence ? Json(std::ranges::max(fenced_times_ms)) : Json()}};
 }
@@ -126,6 +132,9 @@ Json encode_failed_host(const HostFailure& clock, const HostFailure& failure) {
           {"watchdog_reason", encode_text(failure.watchdog_reason())},
           {"fault_time_ms", to_wall_time_ms(clock, failure.fault_time_ms())},
           {"revoked_time_ms", to_wall_time_ms(clock, failure.revoked_time_ms())},
+          {"early_fence_time_ms", failure.has_early_fence_time_ms()
+                                      ? Json(to_wall_time_ms(clock, failure.early_fence_time_ms()))
+                                      : Json()},
           {"fenced_time_ms", failure.has_fenced_time_ms()
                                  ? Json(to_wall_time_ms(clock, failure.fenced_time_ms()))
                                  : Json()},

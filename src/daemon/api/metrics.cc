@@ -9,6 +9,8 @@
 #include "core/state/guests/guest_status.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
+#include "daemon/api/failover_summary.h"
+#include "daemon/api/long_lease_texts.h"
 #include "daemon/api/recovery_summary.h"
 #include "daemon/api/vm_formatter.h"
 
@@ -85,7 +87,12 @@ void add_own_host_metrics(const ClusterView& view, const Host& host, MetricSet& 
   metrics.add_sample("host_incarnation", "Increases each time this host joins.",
                      host.incarnation.get_value());
   metrics.add_sample("host_vms", "VMs assigned to this host.", host.vm_ids->size());
-  metrics.add_sample("lease_slack_seconds", "Time until this host stops its VMs unless it renews.",
+  if (const auto time = summarize_host_failover(view.get_state(), host).failover_time) {
+    metrics.add_sample("host_failover_seconds",
+                       "Time from this host's last renewal until its first VM would be released.",
+                       to_seconds(*time));
+  }
+  metrics.add_sample("lease_slack_seconds", "Usable time that remains of this host's long lease.",
                      to_seconds(view.get_own_remaining_lease()));
   if (const auto remaining_lease = view.get_lease_report(host).min_remaining_lease) {
     metrics.add_sample("lease_slack_min_seconds",
@@ -130,6 +137,23 @@ void add_fleet_metrics(const ClusterView& view, MetricSet& metrics) {
                      std::ranges::count_if(state.get_hosts(), [&](const Host& host) {
                        return view.get_lease_report(host).lacks_service_link;
                      }));
+}
+
+void add_failover_metrics(const ClusterState& state, MetricSet& metrics) {
+  using cluster_pb::LongLeaseCause;
+  FailoverSummary summary = summarize_failover(state);
+  metrics.add_sample("short_lease_hosts", "Online hosts on the short lease.",
+                     summary.short_lease_host_count);
+  for (int value = LongLeaseCause::NONE + 1; value <= LongLeaseCause::Kind_MAX; ++value) {
+    if (const auto cause = static_cast<LongLeaseCause::Kind>(value);
+        cause != LongLeaseCause::NOT_ONLINE) {
+      metrics.add_sample("long_lease_hosts", "Online hosts on the long lease, by cause.",
+                         summary.long_lease_hosts[cause].size(),
+                         {{"cause", std::string(describe_long_lease(cause).name)}});
+    }
+  }
+  metrics.add_sample("long_lease_vms", "VMs that would wait for the long lease of their host.",
+                     summary.long_lease_vm_count);
 }
 
 void add_vm_metrics(const ClusterView& view, MetricSet& metrics) {
@@ -223,6 +247,7 @@ std::string render_metrics(const ClusterView& view, const HeadroomPointer& headr
   }
   add_consensus_metrics(view, metrics);
   add_fleet_metrics(view, metrics);
+  add_failover_metrics(view.get_state(), metrics);
   add_vm_metrics(view, metrics);
   add_recovery_metrics(view, metrics);
   add_datastore_metrics(view.get_state(), metrics);

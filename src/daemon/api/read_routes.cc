@@ -9,6 +9,7 @@
 #include "core/state/vm_selection.h"
 #include "daemon/api/api_context.h"
 #include "daemon/api/datastore_documents.h"
+#include "daemon/api/failover_documents.h"
 #include "daemon/api/incident_documents.h"
 #include "daemon/api/readiness_document.h"
 #include "daemon/api/request_bodies.h"
@@ -244,6 +245,7 @@ std::vector<Route> make_read_routes(ApiContext& context) {
             {"state", "silent", "rack", "search", "limit", "cursor"});
   add_route("/v1/hosts/{name}", get_host);
   add_route("/v1/recovery", make_reader(render_recovery));
+  add_route("/v1/failover", limit_time(make_reader(render_failover)));
   add_route("/v1/incidents", limit_time(make_reader(render_incident_list)));
   add_route("/v1/incidents/{name}", limit_time([](const ClusterView& view, const RouteCall& call) {
               return render_incident(view, call.name);

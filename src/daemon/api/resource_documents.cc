@@ -3,6 +3,7 @@
 #include "core/placement/queue.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/preconditions.h"
+#include "daemon/api/failover_documents.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/vm_formatter.h"
 #include "daemon/api/vm_timeline.h"
@@ -54,6 +55,7 @@ Json encode_host(const ClusterView& view, const Host& host) {
                 {"vm_count", host.vm_ids->size()},
                 {"lease_slack_ms", encode_milliseconds(report.min_remaining_lease)},
                 {"fence_in_ms", encode_milliseconds(view.get_time_until_fence(host))},
+                {"failover", encode_host_failover(view, host)},
                 {"last_fence_reason",
                  encode_text(host.fences->empty() ? "" : describe_fence(host.fences->back()))},
                 {"api_address", host.spec->api_address()},

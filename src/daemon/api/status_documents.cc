@@ -5,6 +5,7 @@
 #include "core/state/guests/guest_status.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
+#include "daemon/api/failover_documents.h"
 #include "daemon/api/incident_documents.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/log_health.h"
@@ -14,6 +15,7 @@ namespace qfence {
 namespace {
 
 constexpr std::size_t kQueuePreviewCount = 10;
+constexpr std::size_t kFailoverNameCount = 8;
 
 Json encode_quorum(const ClusterView& view) {
   const LocalView& local = view.get_local();
@@ -60,13 +62,14 @@ Json encode_rack(const RackSummary& rack) {
 }
 
 // The minimum over the online hosts. Empty if one of them renews its lease and announces no value.
-std::optional<Duration> get_tolerated_blackout(const ClusterView& view) {
+std::optional<Duration> get_tolerated_blackout(const ClusterView& view, bool includes_storage) {
   std::vector<std::optional<Duration>> blackouts;
   for (const Host& host : view.get_state().get_hosts()) {
     const LeaseHostReport& report = view.get_lease_report(host);
     if (host.state == HostState::kOnline &&
         (report.tolerated_blackout || report.min_remaining_lease > Duration::zero())) {
-      blackouts.push_back(report.tolerated_blackout);
+      blackouts.push_back(includes_storage ? get_total_blackout(view, host)
+                                           : report.tolerated_blackout);
     }
   }
   return blackouts.empty() ? std::nullopt : std::ranges::min(blackouts);
@@ -76,6 +79,9 @@ std::string describe_failure(const Host& host) {
   if (host.may_be_disarmed) {
     return "it cannot be fenced while it may be disarmed; once it is powered off, run `qfence host "
            "confirm-off`";
+  }
+  if (host.short_lease.phase == ShortLeasePhase::kExpired) {
+    return "its short lease has ended, but no confirmed storage fence covers these VMs";
   }
   return host.state == HostState::kRevoked && !host.fences->empty()
              ? describe_fence(host.fences->back())
@@ -131,6 +137,10 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
   const ClusterState& state = view.get_state();
   const ClusterSummary summary = summarize_cluster(view);
   const RecoverySummary recovery = summarize_recovery(view);
+  const FailoverSummary failover = summarize_failover(state);
+  std::vector<std::string> warnings =
+      list_warnings(view, summary, headroom ? &headroom->headroom : nullptr);
+  std::ranges::move(list_failover_warnings(failover), std::back_inserter(warnings));
   return make_read_response(
       view,
       {{"cluster_name", state.get_cluster_name()},
@@ -141,7 +151,9 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
         view.get_state().get_settings().on_lease_loss() == cluster_pb::Settings::PAUSE ? "pause"
                                                                                        : "kill"},
        {"paused", view.is_paused()},
-       {"tolerated_blackout_ms", encode_milliseconds(get_tolerated_blackout(view))},
+       {"tolerated_blackout_ms", encode_milliseconds(get_tolerated_blackout(view, true))},
+       {"tolerated_network_blackout_ms", encode_milliseconds(get_tolerated_blackout(view, false))},
+       {"failover", encode_failover(view, failover, kFailoverNameCount)},
        {"feature_version", encode_feature_version(view)},
        {"quorum", encode_quorum(view)},
        {"state_disks", encode_state_disks(view)},
@@ -160,7 +172,7 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
        {"queue", encode_queue_preview(view)},
        {"headroom", headroom ? encode_headroom(*headroom) : Json()},
        {"problem_vms", encode_problem_vms(view.get_state())},
-       {"warnings", list_warnings(view, summary, headroom ? &headroom->headroom : nullptr)}});
+       {"warnings", warnings}});
 }
 
 HttpResponse render_prediction(const ClusterView& view, const FailurePrediction& prediction) {
@@ -177,6 +189,9 @@ HttpResponse render_prediction(const ClusterView& view, const FailurePrediction&
                 {"from", encode_host_name(placement.source)}};
     if (placement.state == VmState::kStarting) {
       row["to"] = encode_host_name(placement.destination);
+      if (std::ranges::count(prediction.failed_hosts, vm.host) != 0) {
+        row["failover_ms"] = encode_milliseconds(get_failover_time(view.get_state(), vm));
+      }
       fields["placements"].push_back(std::move(row));
     } else {
       row["reason"] = placement.reason;

@@ -9,6 +9,8 @@
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/rules/constraints.h"
+#include "daemon/api/failover_summary.h"
+#include "daemon/api/long_lease_texts.h"
 #include "formats/json/json.h"
 
 namespace qfence {
@@ -79,6 +81,11 @@ std::string explain_vm(const ClusterView& view, const Vm& vm) {
     return text;
   }
   std::string reason = explain_vm_state(view.get_state(), view.get_health(), vm);
+  if (const FenceGap gap = find_vm_gap(view.get_state(), vm);
+      gap != FenceGap::kNone && view.is_on_failed_host(vm)) {
+    reason += fmt::format("; the short lease does not release it while {}",
+                          describe_long_lease(gap).reason);
+  }
   if (vm.awaits_start() && !vm.failure_detail->empty()) {
     reason += fmt::format("; {}: {}", describe_cause(vm.cause), *vm.failure_detail);
   }
@@ -109,6 +116,9 @@ std::string VmFormatter::format_vm(const Vm& vm) {
   }
   if (const Host* target = state.find_host(vm.target_host); target != nullptr && vm.host.is_set()) {
     text += R"(,"target_host":)" + quote_name(target->get_name());
+  }
+  if (const FenceGap gap = find_vm_gap(state, vm); gap != FenceGap::kNone) {
+    text += R"(,"long_lease_reason":)" + quote_json_string(describe_long_lease(gap).reason);
   }
   if (vm.is_overdue()) {
     text += R"(,"overdue":true)";

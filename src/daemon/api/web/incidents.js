@@ -22,7 +22,8 @@ async function loadIncident(id) {
     createScrollingTable(['Host', 'Fault', 'Fenced after', 'Reason'], hosts.map((host) => [
       host.host,
       formatTime(host.fault_time_ms),
-      host.fenced_time_ms === null ? 'not fenced' : formatDuration(host.fenced_time_ms - host.fault_time_ms),
+      [host.fenced_time_ms === null ? 'not fenced' : formatDuration(host.fenced_time_ms - host.fault_time_ms),
+        host.early_fence_time_ms && createDetail(`short lease ended after ${formatDuration(host.early_fence_time_ms - host.fault_time_ms)}`)],
       [createDetail(host.reason), createDetail(host.watchdog_reason)],
     ])),
     createScrollingTable(['VM', 'From', 'Outcome', 'Downtime', 'To'], vms.map((vm) =>

@@ -50,6 +50,7 @@ function renderHeader() {
   getElement('dashboard').classList.toggle('unknown', !isCurrent);
   getElement('rebalance').disabled = !isCurrent;
   getElement('readiness').disabled = !isCurrent;
+  getElement('failover-delay').disabled = !isCurrent || isReadOnly;
 }
 
 // Without a quorum, the serving host still knows whether it is paused.

@@ -1,6 +1,7 @@
 // The parts of the page that show GET /v1/status.
 
 import { createBadge, createBanner, createButton, createDetail, createElement, createScrollingTable, createTable, createText, getElement, updateChildren } from './dom.js';
+import { createFailover } from './failover.js';
 import { formatCount, formatDuration, formatQuantity, formatResources } from './format.js';
 import { filterVms } from './vms.js';
 
@@ -99,6 +100,7 @@ export function renderStatus(status) {
   updateChildren(getElement('banners'), status.warnings.map((text, index) =>
     createBanner(status.arming.disarmed && index === 0 ? 'bad' : 'warning', text)));
   updateChildren(getElement('overview'), createStatistics(status));
+  updateChildren(getElement('failover'), createFailover(status));
   updateChildren(getElement('queue'), createQueue(status));
   updateChildren(getElement('down-vms'), createDownVms(status));
   updateChildren(getElement('datastores'), createDatastores(status));

@@ -2,13 +2,13 @@
 
 import { sendRequest } from './api.js';
 import { createBadge, createBanner, createDetail, createScrollingTable, createText, getElement } from './dom.js';
-import { formatCount, formatQuantity, formatTime, splitNames } from './format.js';
+import { formatCount, formatDuration, formatQuantity, formatTime, splitNames } from './format.js';
 
 function createPrediction({ revision, failed_hosts: failedHosts, quorum_survives: hasQuorum, placements, queued, stopped }) {
   const listUnplaced = (vms, state) => vms.map((row) => [row.vm, row.from, [createBadge(state), createDetail(row.reason)]]);
   const rows = [
     ...listUnplaced(queued, 'queued'), ...listUnplaced(stopped, 'stopped'),
-    ...placements.map((row) => [row.vm, row.from, row.to]),
+    ...placements.map((row) => [row.vm, row.from, [row.to, row.failover_ms && createDetail(`released after ${formatDuration(row.failover_ms)}`)]]),
   ];
   return [
     !hasQuorum && createBanner('bad', 'No majority would remain, so every VM stops. Given a majority:'),

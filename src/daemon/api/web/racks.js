@@ -5,6 +5,7 @@ import { readLocal } from './api.js';
 import { createChangeButton } from './changes.js';
 import { closeDialog, showLiveDialog } from './dialogs.js';
 import { createButton, createElement, createPropertyList, createText, getElement } from './dom.js';
+import { createFailoverButtons, describeHostFailover } from './failover.js';
 import { formatDuration, formatMemory, formatQuantity, getPercent } from './format.js';
 import { confirmDrain, confirmLabels, confirmUndrain, listHosts } from './maintenance.js';
 import { runPlan } from './plan.js';
@@ -35,9 +36,11 @@ function classifyHost(host) {
     [host.quarantined, 'warning', 'quarantined'],
     [host.disarmed, 'warning', 'disarmed'],
     [host.links.length > 1 && host.links.some((link) => !link.up), 'warning', 'link down'],
+    [host.failover?.long_lease?.is_fault, 'warning', 'long lease'],
     [host.lease_slack_ms === 0, 'warning', 'lease regained'],
     [(host.lease_slack_ms ?? Infinity) < LOW_SLACK_FRACTION * view.status.lease_ms, 'warning', `slack ${formatDuration(host.lease_slack_ms)}`],
     [host.draining || host.leaving, 'notice', host.vm_count > 0 ? 'draining' : 'drained'],
+    [host.failover?.hold, 'notice', 'held'],
   ];
   return conditions.find(([applies]) => applies)?.slice(1) ?? ['good', 'online'];
 }
@@ -55,7 +58,8 @@ async function loadRackDetails(name) {
     createElement('div', { className: 'controls' },
       createNavigationButton('Plan its loss', () => runPlan(name)),
       createChangeButton('Drain', `racks/${name}`, revision, () => confirmDrain('rack', name), hosts.some((host) => !host.draining)),
-      createChangeButton('Undrain', `racks/${name}`, revision, () => confirmUndrain('rack', name), hosts.some((host) => host.draining))),
+      createChangeButton('Undrain', `racks/${name}`, revision, () => confirmUndrain('rack', name), hosts.some((host) => host.draining)),
+      ...createFailoverButtons('rack', name, revision)),
   ];
 }
 
@@ -72,6 +76,7 @@ async function loadHostDetails(name) {
   return [createPropertyList({
     State: `${classifyHost(host)[1]}, incarnation ${host.incarnation}${host.leader ? ', leader' : ''}`,
     'Pending fence': fence?.reason,
+    Failover: describeHostFailover(host.failover),
     Rack: host.rack,
     Labels: host.labels.join(', '),
     VMs: `${host.vm_count}${fence && !needsConfirmation(fence) ? `, ${describeVmsOfFailingHost(host)}` : ''}`,
@@ -85,7 +90,8 @@ async function loadHostDetails(name) {
     createNavigationButton('Plan its loss', () => runPlan(name)),
     createChangeButton('Label', `hosts/${name}`, revision, () => confirmLabels(name)),
     createChangeButton(host.draining ? 'Undrain' : 'Drain', `hosts/${name}`, revision,
-      () => (host.draining ? confirmUndrain('host', name) : confirmDrain('host', name))))];
+      () => (host.draining ? confirmUndrain('host', name) : confirmDrain('host', name))),
+    ...createFailoverButtons('host', name, revision))];
 }
 
 function updateLayout(hosts) {

@@ -32,6 +32,7 @@ function mergeRacks(racks) {
     name: `${racks.length} racks`,
     first_fault_time_ms: getEarliest('first_fault_time_ms'),
     first_revoked_time_ms: getEarliest('first_revoked_time_ms'),
+    first_early_fence_time_ms: getEarliest('first_early_fence_time_ms'),
     first_fenced_time_ms: getEarliest('first_fenced_time_ms'),
     last_fenced_time_ms: Math.max(...listValues('last_fenced_time_ms')),
     fenced_count: listValues('fenced_count').reduce((sum, count) => sum + count, 0),
@@ -43,6 +44,7 @@ function listMilestones({ racks, progress }) {
     ...(racks.length > MAX_LISTED_RACK_COUNT ? [mergeRacks(racks)] : racks).flatMap((rack) => [
       [rack.first_fault_time_ms, 'fault', `first host of ${rack.name}`, 'bad'],
       [rack.first_revoked_time_ms, 'revoked', `first host of ${rack.name}`, 'bad'],
+      [rack.first_early_fence_time_ms !== rack.first_fenced_time_ms && rack.first_early_fence_time_ms, 'short lease ended', `first host of ${rack.name}`, 'inactive'],
       [rack.first_fenced_time_ms, 'fenced', `first host of ${rack.name}`, 'inactive'],
       [rack.fenced_count > 1 && rack.last_fenced_time_ms, 'fenced', `${rack.fenced_count} hosts of ${rack.name}`, 'inactive'],
     ]),

@@ -39,7 +39,8 @@ async function loadExplanation(name) {
   const [{ vm, rules, history, revision }, readiness] = await Promise.all([readLocal(`vms/${name}/explain`), loadVmReadiness(name)]);
   return [
     createPropertyList({
-      State: createStateBadge(vm), Host: vm.host, Reason: vm.reason, Problem: vm.problem, Tags: vm.tags?.join(', '), Rules: rules.join(', '),
+      State: createStateBadge(vm), Host: vm.host, Reason: vm.reason, Problem: vm.problem, 'Waits for the long lease': vm.long_lease_reason,
+      Tags: vm.tags?.join(', '), Rules: rules.join(', '),
       'Other hosts that can start it': readiness,
     }),
     createElement('div', { className: 'scroll' }, createEventTable(history)),
