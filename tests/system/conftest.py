@@ -37,7 +37,7 @@ from qfence_lab.toml_files import format_toml
 
 LARGE_LAB_HOST_COUNT = min(40, 12 * count_cores())
 LARGE_LAB_VM_COUNT = 200 * count_cores()
-CORES_PER_LARGE_LAB = 16
+CORES_PER_LARGE_LAB = 8  # One uses 3 on average, and 7 under a flood of requests.
 
 
 def acquire_slot(slot, indexes):

@@ -34,6 +34,7 @@ def assert_all_vms_running(evidence):
 
 
 @pytest.mark.large_lab
+@pytest.mark.long
 def test_tolerates_repeated_blackouts(run_lab):
     faults = [("blackout", [selector], {})
               for selector in ("r1-h1", "leader", "r2", "all", "all", "all")]
@@ -41,6 +42,7 @@ def test_tolerates_repeated_blackouts(run_lab):
 
 
 @pytest.mark.large_lab
+@pytest.mark.long
 def test_tolerates_sudden_delays_and_saturated_links(run_lab):
     faults = [("degrade", hosts, {"delay_ms": 1500}) for hosts in (["all"], ["leader", "r3"])]
     faults += [("saturate", hosts, {"link_mbit_s": 1000, "buffer_ms": buffer_ms})
@@ -89,6 +91,7 @@ def test_tolerates_mass_boot_and_request_flood(run_lab):
     (8000, 25, "saturate", {"link_mbit_s": 1000, "buffer_ms": 300}),
     (None, 122, "degrade", {"delay_ms": 5000, "loss_percent": 30})])
 @pytest.mark.large_lab
+@pytest.mark.long
 def test_recovers_rack_that_dies_during_congestion(run_lab, lease_ms, for_s, action, keys):
     evidence = run_lab(make_fleet(lease_ms=lease_ms), duration_s=for_s + 6, events=[
         make_event(0, action, hosts=["all"], for_s=for_s, **keys),
