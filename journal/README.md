@@ -32,6 +32,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 
 - [The watchdog's processes, timers and files](watchdog.md)
 - [A watchdog protocol that can change](watchdog-protocol.md)
+- [The watchdog's side of the short lease](short-lease-watchdog.md)
 - [The device's share of the stop budget](device-stop-budget.md)
 - [Pause or kill on the loss of a lease](pause-mode.md)
 - [A freeze that is verified](verified-freeze.md)

@@ -7,6 +7,7 @@
 #include "base/os/clock.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/domain_processes.h"
+#include "libvirt/guest_freezer.h"
 #include "libvirt/libvirt_call.h"
 #include "libvirt/storage_prediction.h"
 #include "libvirt/supervised_domain.h"
@@ -60,7 +61,11 @@ bool contains_any(std::string_view text, std::initializer_list<std::string_view>
 Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                                     const std::string& xml) {
   const std::string uuid = get_domain_uuid(xml);
-  const auto path_index = static_cast<std::size_t>(predict_storage_path(options.uri, xml));
+  const StoragePath path = predict_storage_path(options.uri, xml);
+  ControlChannel::send_line("freeze_hazard " + find_definition_freeze_hazard(xml, [path] {
+                              return path >= StoragePath::kFileTcp;
+                            }));
+  const auto path_index = static_cast<std::size_t>(path);
   control.call_watchdog(fmt::format("create {}", kStoragePathNames.at(path_index)), "proceed");
   control.send_attribute(guest_attribute::kLaunchProgress, "creating the domain");
   LibvirtDomain domain;

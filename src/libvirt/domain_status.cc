@@ -52,6 +52,7 @@ std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_
       .reason = get_attribute(root, "reason"),
       .async_job = async_job == "none" ? "" : async_job,
       .live_xml = format_node(root.child("domain")),
+      .has_block_job = !root.child("blockjobs").child("blockjob").empty(),
       .has_ready_job =
           !root.select_nodes("blockjobs/blockjob[disk/@mirror='yes' and @state!='running']")
                .empty(),

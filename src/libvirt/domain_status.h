@@ -18,6 +18,7 @@ struct DomainStatus {
   std::string reason;     // Such as "user", "ioerror" or "panicked".
   std::string async_job;  // Such as "migration out", "backup" or "dump". Empty if there is none.
   std::string live_xml;   // The <domain> element.
+  bool has_block_job = false;
   bool has_ready_job = false;  // A block copy or active commit is ready to pivot, or is ending.
   std::string new_job;         // The name of a block job that QEMU is about to start, or empty.
   std::string new_job_base;    // The image that it will write, if it is a commit.

@@ -111,22 +111,48 @@ class GuestFreezer : public SupervisorModule {
     continue_io_drain(now);
     continue_thaw();
     watch_for_successor();
+    report_freeze_hazard(now);
     return std::min(sample_time, check_locks(status.reason == "ioerror", now));
   }
 
  private:
+  bool has_shared_locks() const { return !list_locked_descriptors(domain_.get_qemu()).empty(); }
+
+  // Tells the watchdog in advance when begin_freeze() or finish_io_drain() would kill the guest.
+  void report_freeze_hazard(MonotonicTime now) {
+    const DomainStatus& status = domain_.get_status();
+    // A migration target takes its locks when it first runs.
+    if (status.live_xml != inspected_xml_ || domain_.has_run() != had_run_) {
+      inspected_xml_ = status.live_xml;
+      had_run_ = domain_.has_run();
+      definition_hazard_ =
+          find_definition_freeze_hazard(status.live_xml, [this] { return has_shared_locks(); });
+    }
+    std::string hazard = definition_hazard_;
+    const bool has_job = status.has_block_job ||
+                         (!status.async_job.empty() && !status.async_job.starts_with("migration"));
+    if ((has_job || write_failures_.may_refuse_io_drain(now)) && has_shared_locks()) {
+      hazard = has_job ? "it has a block job or a backup on a file server"
+                       : "a write to its file server has failed recently";
+    }
+    if (std::exchange(reported_hazard_, hazard) != hazard) {
+      ControlChannel::send_line("freeze_hazard " + hazard);
+    }
+  }
+
   void begin_freeze(const std::string& sequence) {
     sequence_ = sequence;
     is_frozen_ = true;
     is_io_drain_due_ = true;
     domain_.set_hold(kFreezeHold, true);
     is_blocked_ = false;
-    has_shared_locks_ = !list_locked_descriptors(domain_.get_qemu()).empty();
+    has_shared_locks_ = has_shared_locks();
     const std::string& xml = domain_.get_status().live_xml;
     image_paths_ = list_image_files(xml);
-    if (image_paths_.empty() &&
-        ((has_shared_locks_ && !has_only_shareable_files(xml)) || has_persistent_tpm(xml))) {
-      exit_with_line("error cannot freeze: no successor could ask for the guest's file locks");
+    if (const std::string hazard =
+            find_definition_freeze_hazard(xml, [this] { return has_shared_locks_; });
+        !hazard.empty()) {
+      exit_with_line("error cannot freeze: " + hazard);
     }
   }
 
@@ -243,6 +269,10 @@ class GuestFreezer : public SupervisorModule {
   bool is_clock_due_ = false;
   bool is_pause_observed_ = false;  // See WriteFailureTracker::update().
   std::vector<std::string> image_paths_;
+  std::string inspected_xml_;  // This and had_run_ are the inputs of definition_hazard_.
+  bool had_run_ = false;
+  std::string definition_hazard_;
+  std::optional<std::string> reported_hazard_;
   WriteFailureTracker write_failures_{domain_};
   MonotonicTime lock_check_time_ = MonotonicTime::max();
   LibvirtCall io_drain_;
@@ -252,6 +282,14 @@ class GuestFreezer : public SupervisorModule {
 };
 
 }  // namespace
+
+std::string find_definition_freeze_hazard(const std::string& xml,
+                                          const std::function<bool()>& has_shared_locks) {
+  return list_image_files(xml).empty() &&
+                 (has_persistent_tpm(xml) || (!has_only_shareable_files(xml) && has_shared_locks()))
+             ? "no successor could ask for the guest's file locks"
+             : "";
+}
 
 std::unique_ptr<SupervisorModule> make_guest_freezer(SupervisedDomain& domain) {
   return std::make_unique<GuestFreezer>(domain);

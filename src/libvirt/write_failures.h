@@ -35,6 +35,11 @@ class WriteFailureTracker {
   MonotonicTime update(bool is_pause_observed, MonotonicTime now);
 
   bool has_recent_failure(MonotonicTime now) const { return now < failure_expiry_; }
+  // Also while a pause leaves the `io-status` of an old failure undated.
+  bool may_refuse_io_drain(MonotonicTime now) const {
+    return has_recent_failure(now) ||
+           (failure_expiry_ != MonotonicTime() && now < io_status_expiry_);
+  }
   ExpiredFailures get_expired_failures(MonotonicTime now) const;
 
  private:

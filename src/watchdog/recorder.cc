@@ -133,7 +133,7 @@ void WatchdogRecorder::record_phase(const WatchdogStatus& status, bool is_shutti
 }
 
 void WatchdogRecorder::record_short_lease_event(const ShortLeaseEvent& event) {
-  constexpr std::array kNames{"short_lease_enabled", "slot_won", "short_lease_disabled"};
+  constexpr std::array kNames{"generation_began", "slot_won", "generation_disabled"};
   append_event(kNames.at(static_cast<std::size_t>(event.kind)), event.reason);
 }
 

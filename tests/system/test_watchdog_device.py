@@ -173,6 +173,15 @@ def test_guest_with_storage_in_tunnel_keeps_the_long_lease(run_guest):
     assert "is_in_force false a freeze would reset the host" in output, output
 
 
+@pytest.mark.parametrize("cause, detail", [("unfiltered_guest", "the filter cannot block"),
+                                           ("hazard", "it has a TPM")])
+def test_guest_with_unsafe_freeze_is_created_after_the_disable(run_guest, cause, detail):
+    output, _ = run_guest(f"block_on_short_lease_with_{cause}")
+    before_disable, after_disable = re.split(f"is_in_force true a freeze .*{detail}", output)
+    assert "created" not in before_disable
+    assert "created" in after_disable and "is_in_force false" in after_disable
+
+
 def test_interface_with_ingress_qdisc_is_sealed_without_reset(run_guest):
     output, was_reset = run_guest("block_with_ingress")
     assert '"blocked"' in output and not was_reset

@@ -120,11 +120,15 @@ class GuestHost {
     policy.join_token = client_.get_status()->join_token;
     send_policy();
     renew_lease(lease, kStopBudget);
+    launch_guest(VmId(1), {"/init", "vm"});
+  }
+
+  void launch_guest(VmId vm, const std::vector<std::string>& arguments) {
     client_.send_message(InstanceRequest{kIncarnation,
-                                         VmId(1),
+                                         vm,
                                          Epoch(1),
                                          InstanceGoal::kRun,
-                                         {.arguments = {"/init", "vm"}, .is_guest = true}});
+                                         {.arguments = arguments, .is_guest = true}});
   }
 
   // With `phase`, renews the lease until a report of it arrives, and then returns.
@@ -226,7 +230,20 @@ void run_blocked_freeze(GuestHost& host, std::string_view fault) {
 void run_short_lease(GuestHost& host, std::string_view fault) {
   host.print_progress(4s, InstancePhase::kStopped);
   host.print_short_lease();
-  if (!fault.ends_with("with_tunnel")) {
+  if (fault.ends_with("unfiltered_guest") || fault.ends_with("hazard")) {
+    host.launch_guest(VmId(2),
+                      {"/bin/bash", "-c",
+                       fmt::format("{}; read -n 1; echo created >/dev/console; read -n 1",
+                                   fault.ends_with("hazard")
+                                       ? "echo freeze_hazard it has a TPM; echo create process_tcp"
+                                       : "echo create unfiltered")});
+    host.print_progress(2s, InstancePhase::kStopped);
+    host.print_short_lease();
+    host.policy.short_lease.disabled_through = SlotGeneration(1);
+    host.send_policy();
+    host.print_progress(1s, InstancePhase::kStopped);
+    host.print_short_lease();
+  } else if (!fault.ends_with("with_tunnel")) {
     host.print_progress(13s);
     fmt::print(stderr, "stall ended\n");
     QFENCE_CHECK(write_file_atomically(kWinPermitPath, "").has_value(), "{}", kWinPermitPath);

@@ -60,7 +60,7 @@ TEST_F(WatchdogSlotWritersTest, OneChildServesAllShardsAndDiesWithTheWatchdog) {
   EXPECT_THAT(read_text("requests"), testing::StartsWith("create 1\nprobe 3\n"));
   ASSERT_TRUE(
       wait_until([&] { return read_text("events").find("slot_won") != std::string::npos; }));
-  EXPECT_THAT(read_text("events"), HasSubstr("short_lease_enabled"));
+  EXPECT_THAT(read_text("events"), HasSubstr("generation_began"));
 
   const Process writer = find_process("writer.pid");
   writer.send_signal(SIGSTOP);
