@@ -33,10 +33,14 @@ void measure_phase(LeaseCluster& cluster, std::string_view name, std::chrono::se
   std::fflush(stdout);
 }
 
-void measure_all_phases(const LeaseClusterOptions& options) {
-  LeaseCluster cluster(options);
+void print_phase_header() {
   fmt::print("{:44}{:>10}{:>10}{:>12}\n", "datagrams/s sent and received by one host", "mean",
              "busiest", "hosts lost");
+}
+
+void measure_all_phases(const LeaseClusterOptions& options) {
+  LeaseCluster cluster(options);
+  print_phase_header();
   // The longest rotation of the collectors takes 16 s.
   const auto idle_duration = options.renewal_mode == RenewalMode::kAggregated ? 16s : 2s;
   measure_phase(cluster, "idle", idle_duration);
@@ -109,6 +113,42 @@ void measure_all_limits(const LeaseClusterOptions& options) {
   }
 }
 
+// The slots are marked at once, so this is the lease engine's share of an early recovery.
+void measure_early_fence(const LeaseClusterOptions& options, std::string_view name,
+                         const std::function<HostSet(const LeaseCluster&)>& select_hosts) {
+  constexpr int kPhaseCount = 5;
+  Duration longest_time{};
+  for (int phase = 0; phase < kPhaseCount; ++phase) {
+    LeaseCluster cluster(options);
+    cluster.advance_time(phase * 600ms);
+    const MonotonicTime crash_time = cluster.get_time();
+    const HostSet hosts = select_hosts(cluster);
+    std::ranges::for_each(hosts, [&](HostId host) { cluster.crash_host(host); });
+    for (const HostId host : hosts) {
+      while (!cluster.get_host(host).fence_time) {
+        cluster.advance_time(1s);
+      }
+      longest_time = std::max(longest_time, *cluster.get_host(host).fence_time - crash_time);
+    }
+  }
+  fmt::print("{:44}{:10} ms\n", name, to_milliseconds(longest_time));
+  std::fflush(stdout);
+}
+
+void measure_short_lease(const LeaseClusterOptions& options) {
+  LeaseCluster idle_cluster(options);
+  print_phase_header();
+  measure_phase(idle_cluster, "idle", 16s);
+  measure_early_fence(options, "last fence after the crash of a quarter", [&](const LeaseCluster&) {
+    return make_host_range(options.host_count * 3 / 4 + 1, options.host_count);
+  });
+  measure_early_fence(options, "the same of all collector candidates",
+                      [](const LeaseCluster& cluster) {
+                        const std::vector<HostId> candidates = cluster.find_candidates();
+                        return HostSet(candidates.begin(), candidates.end());
+                      });
+}
+
 }  // namespace
 }  // namespace qfence
 
@@ -124,8 +164,18 @@ int main(int argc, char** argv) try {
                   "Instead find the tolerated blackout and delay at this lease_ms")
       ->check(CLI::Range(qfence::to_milliseconds(qfence::kMinimumLease),
                          qfence::to_milliseconds(qfence::kMaximumLease)));
+  int failover_delay_ms = 0;
+  application
+      .add_option("--failover-delay", failover_delay_ms,
+                  "Instead time the early fence at this failover_delay_ms and the default lease")
+      ->check(CLI::Range(10'000, 30'000));
   CLI11_PARSE(application, argc, argv);
-  if (limit_lease_ms == 0) {
+  if (failover_delay_ms != 0) {
+    options.lease = qfence::kDefaultLease;
+    options.pauses_on_lease_loss = true;
+    options.failover_delay = qfence::from_milliseconds(failover_delay_ms);
+    qfence::measure_short_lease(options);
+  } else if (limit_lease_ms == 0) {
     qfence::measure_all_phases(options);
   } else {
     options.lease = qfence::from_milliseconds(limit_lease_ms);

@@ -27,9 +27,6 @@ void SlotMarker::handle_report(const ClusterState& state, const LeaseReport& rep
                                const LeaderTimes& times) {
   std::map<HostId, Candidate> previous = std::exchange(candidates_, {});
   for (const Host& host : state.get_hosts()) {
-    if (get_silence(report, host.id) < kMaxHeartbeatGap && host.state != HostState::kRevoked) {
-      continue;
-    }
     const std::optional<Duration> delay = get_failover_delay(state, host);
     if (!delay || !is_markable(state, host, times) ||
         (get_silence(report, host.id) < *delay / 4 && host.state != HostState::kRevoked)) {

@@ -12,6 +12,8 @@ namespace {
 
 // A daemon answers a slot request within 10 s.
 constexpr Duration kSlotReplyTimeout = 15s;
+// In a cluster with a failover delay, a healthy host is heard at least this often.
+constexpr Duration kMaxHeartbeatGap = 1s;
 
 }  // namespace
 
@@ -30,8 +32,9 @@ Duration get_silence(const LeaseReport& report, HostId host) {
 
 // During an outage of a datastore it is available nowhere, and any host may be the first to reach
 // it again.
-HostId SlotRequester::select_executor(const ClusterState& state, const LeaseReport& report,
-                                      SlotStoreId store) const {
+std::vector<HostId> SlotRequester::list_executors(const ClusterState& state,
+                                                  const LeaseReport& report,
+                                                  SlotStoreId store) const {
   const Datastore* datastore = get_datastores(state).find_datastore(DatastoreId(store.datastore));
   std::vector<HostId> attached_hosts;
   std::vector<HostId> available_hosts;
@@ -49,21 +52,30 @@ HostId SlotRequester::select_executor(const ClusterState& state, const LeaseRepo
       available_hosts.push_back(host.id);
     }
   }
-  const std::vector<HostId>& hosts = available_hosts.empty() ? attached_hosts : available_hosts;
-  const auto entry = stores_.find(store);
-  const std::uint32_t failure_count = entry != stores_.end() ? entry->second.failure_count : 0;
-  if (failure_count == 0 && std::ranges::count(hosts, self_) != 0) {
-    return self_;
+  return available_hosts.empty() ? attached_hosts : available_hosts;
+}
+
+void SlotRequester::update_executor(Store& store, std::vector<HostId> hosts) {
+  if (std::exchange(store.has_executor_failed, false) && hosts.size() > 1) {
+    std::erase(hosts, store.executor);
+  }
+  if (const HostId preferred = store.executor.is_set() ? store.executor : self_;
+      std::ranges::count(hosts, preferred) != 0) {
+    store.executor = preferred;
+    return;
   }
   QFENCE_PROBE("slot_request_delegated");
-  return hosts.empty() ? HostId() : hosts[get_sample_index(failure_count, hosts.size())];
+  // Consecutive delegates are far apart, so they are rarely in one rack.
+  store.executor =
+      hosts.empty() ? HostId() : hosts[get_sample_index(++delegation_count_, hosts.size())];
 }
 
 std::uint64_t SlotRequester::send_request(const ClusterState& state, const LeaseReport& report,
                                           SlotStoreId store, storage_pb::Request::Slots slots,
                                           MonotonicTime now) {
   const std::uint64_t id = ++last_request_id_;
-  if (const HostId executor = select_executor(state, report, store); executor.is_set()) {
+  update_executor(stores_[store], list_executors(state, report, store));
+  if (const HostId executor = stores_[store].executor; executor.is_set()) {
     node_pb::SlotRequest& request = requests_.emplace_back(executor, node_pb::SlotRequest()).second;
     request.set_term(term_.get_value());
     request.set_id(id);
@@ -95,7 +107,7 @@ MonotonicTime SlotRequester::send_due_probes(const ClusterState& state, const Le
       return *store.probe_time + (store.probe_id != 0 ? kSlowSlotRequestTime : kSlotProbeInterval);
     };
     if (!store.probe_time || now >= get_due_time()) {
-      store.failure_count += store.probe_id != 0 ? 1 : 0;
+      store.has_executor_failed |= store.probe_id != 0;
       store.probe_id = send_request(state, report, id, std::move(slots), now);
       store.probe_time = now;
     }
@@ -115,7 +127,7 @@ std::vector<SlotResult> SlotRequester::handle_reply(const node_pb::SlotReply& re
   if (const auto store = stores_.find(request.store);
       store != stores_.end() && store->second.probe_id == reply.id()) {
     store->second.probe_id = 0;
-    store->second.failure_count += has_contents ? 0 : 1;
+    store->second.has_executor_failed = !has_contents;
   }
   for (int index = 0; index < request.slots.slots_size(); ++index) {
     results.push_back({.store = request.store,

@@ -15,8 +15,6 @@ namespace qfence {
 
 constexpr Duration kSlotProbeInterval = 500ms;
 constexpr Duration kSlowSlotRequestTime = 2s;
-// A healthy host with a failover delay is heard at least this often.
-constexpr Duration kMaxHeartbeatGap = 1s;
 
 using SlotBatches = std::map<SlotStoreId, storage_pb::Request::Slots>;
 using AddressedSlotRequest = std::pair<HostId, node_pb::SlotRequest>;
@@ -50,8 +48,9 @@ class SlotRequester {
 
  private:
   struct Store {
-    std::uint32_t failure_count = 0;  // Selects the executor.
-    std::uint64_t probe_id = 0;       // Of the latest probe, until its reply.
+    HostId executor;  // Of the latest request.
+    bool has_executor_failed = false;
+    std::uint64_t probe_id = 0;  // Of the latest probe, until its reply.
     std::optional<MonotonicTime> probe_time;
   };
   struct PendingRequest {
@@ -60,9 +59,10 @@ class SlotRequester {
     MonotonicTime send_time;
   };
 
-  // Unset if no host qualifies.
-  HostId select_executor(const ClusterState& state, const LeaseReport& report,
-                         SlotStoreId store) const;
+  std::vector<HostId> list_executors(const ClusterState& state, const LeaseReport& report,
+                                     SlotStoreId store) const;
+  // `hosts` is the result of list_executors. Leaves the executor unset if it is empty.
+  void update_executor(Store& store, std::vector<HostId> hosts);
   // Returns the request's id.
   std::uint64_t send_request(const ClusterState& state, const LeaseReport& report,
                              SlotStoreId store, storage_pb::Request::Slots slots,
@@ -73,6 +73,7 @@ class SlotRequester {
   std::map<SlotStoreId, Store> stores_;  // Those that are being probed.
   std::map<std::uint64_t, PendingRequest> pending_;
   std::uint64_t last_request_id_ = 0;
+  std::uint32_t delegation_count_ = 0;
   std::vector<AddressedSlotRequest> requests_;
 };
 

@@ -154,13 +154,12 @@ std::vector<HostId> RenewalSender::send_due_renewal(MonotonicTime now) {
 // first datagram from any peer then triggers a renewal with all voters.
 std::vector<HostId> RenewalSender::select_voters(MonotonicTime now) {
   const std::vector<HostId>& voters = context_.all_voters;
-  const WatchdogStatus& watchdog = context_.view->watchdog;
-  const bool is_frozen_on_short_lease =
-      watchdog.phase == WatchdogPhase::kFrozen && watchdog.short_lease.is_in_force;
+  // A failover delay adds only samples.
+  const Duration broadcast_interval = derive_lease_timers(context_.timers.lease).renewal_interval;
   is_broadcast_deferred_ =
       !has_peer_contact_ && now >= get_overdue_time() &&
-      (now < context_.schedule.get_next_slot_time(get_regular_interval(), broadcast_time_) ||
-       (has_announced_send_only_ && !has_announced_lease_) || is_frozen_on_short_lease) &&
+      (now < context_.schedule.get_next_slot_time(broadcast_interval, broadcast_time_) ||
+       (has_announced_send_only_ && !has_announced_lease_)) &&
       voters.size() > 2 * kIsolatedRetryVoterCount;
   if (!is_broadcast_deferred_) {
     broadcast_time_ = now;

@@ -1,0 +1,1 @@
+qfence_add_unit_test(leader qfence_node qfence_cluster_model)
