@@ -1,5 +1,6 @@
 #include "daemon/status_log.h"
 
+#include "daemon/api/log_health.h"
 #include "daemon/log.h"
 
 namespace qfence {
@@ -23,6 +24,10 @@ void StatusLog::log_changes(const LocalView& view) {
     write_log(LogLevel::kInfo, leader_.is_set() ? "leader changed" : "no leader",
               {{"leader", leader != nullptr ? leader->get_name() : ""},
                {"term", view.node.raft.term.get_value()}});
+  }
+  if (update_value(ignored_voters_, view.node.raft.ignored_voters) && !ignored_voters_.empty()) {
+    const ClusterView cluster(view, MonotonicTime(), true);
+    write_log(LogLevel::kError, describe_ignored_voters(cluster.list_host_names(ignored_voters_)));
   }
   const LeaseReport& lease = *view.lease;
   if (update_value(has_quorum_, lease.needed_voter_count > 0 &&

@@ -6,13 +6,15 @@
 
 namespace qfence {
 
-// Logs each change of the leader, the quorum, the recovery and the watchdog's phase.
+// Logs each change of the leader, the quorum, the ignored voters, the recovery and the watchdog's
+// phase.
 class StatusLog {
  public:
   void log_changes(const LocalView& view);
 
  private:
   HostId leader_;
+  std::vector<HostId> ignored_voters_;
   bool has_quorum_ = false;
   bool is_synchronized_ = false;
   std::optional<WatchdogPhase> watchdog_phase_;

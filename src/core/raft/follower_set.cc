@@ -61,9 +61,11 @@ Status FollowerSet::validate_configuration(const Configuration& configuration) c
                       "voter {} has not reported support for feature_version={}", outdated.front(),
                       configuration.feature_version);
   }
-  // A voter can use no quorum of a configuration that it lacks.
+  // A voter can use no quorum of a configuration that it lacks. After a cold upgrade, it has
+  // no lease to lose, and a refusal would stop every other entry.
   for (const auto& [follower, replicator] : replicators_) {
-    if (configuration.has_voter(follower) && replicator.is_stalled()) {
+    if (configuration.has_voter(follower) && replicator.is_stalled() &&
+        !context_.is_cold_upgrade()) {
       return make_error(
           ErrorCode::kConflict,
           "cannot change the configuration: voter {} answers, but has received no entry for {} ms, "
@@ -249,7 +251,8 @@ bool FollowerSet::is_replication_stalled(Duration timeout) const {
 std::vector<HostId> FollowerSet::list_outdated_voters(std::uint32_t feature_version,
                                                       std::size_t max_count) const {
   std::vector<HostId> voters;
-  if (feature_version <= context_.get_configuration().feature_version) {
+  if (feature_version <= context_.get_configuration().feature_version ||
+      context_.is_cold_upgrade()) {
     return voters;
   }
   for (const auto& [follower, replicator] : replicators_) {

@@ -143,10 +143,16 @@ void require_feature_version(std::uint32_t version, raft_pb::Message& request) {
   }
 }
 
+std::optional<std::uint32_t> get_required_feature_version(const raft_pb::Message& message) {
+  if (!message.has_append_request() && !message.has_snapshot_request()) {
+    return std::nullopt;
+  }
+  return std::max<int>(message.trust() - raft_pb::VERIFIED, 0);
+}
+
 bool is_well_formed(const raft_pb::Message& message, std::uint32_t supported_feature_version) {
-  const bool is_leader_request = message.has_append_request() || message.has_snapshot_request();
   const std::uint32_t max_trust =
-      raft_pb::VERIFIED + (is_leader_request ? supported_feature_version : 0);
+      raft_pb::VERIFIED + (get_required_feature_version(message) ? supported_feature_version : 0);
   return message.term() < kMaxCounter && static_cast<std::uint32_t>(message.trust()) <= max_trust &&
          (!message.has_append_request() ||
           is_valid_append(message.append_request(), message.term())) &&

@@ -23,6 +23,8 @@ void insert_payload(const PayloadPointer& payload, raft_pb::Message& message);
 bool expects_response(const raft_pb::Message& message);
 // Makes each recipient that supports only lower versions discard a leader's `request`.
 void require_feature_version(std::uint32_t version, raft_pb::Message& request);
+// The `version` of that call. Empty unless `message` is a leader's request.
+std::optional<std::uint32_t> get_required_feature_version(const raft_pb::Message& message);
 // Whether `message` satisfies the invariants on which its handlers rely.
 bool is_well_formed(const raft_pb::Message& message, std::uint32_t supported_feature_version);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "core/raft/election_backoff.h"
@@ -37,6 +38,12 @@ struct RaftContext {
   bool has_only_founding_state() const { return log.get_last_position().term == kFoundingTerm; }
   bool accepts_bare_majority() const { return now < override_expiry; }
   QuorumCounter make_quorum_counter() const;
+  // Whether `feature_version` is too old for a rolling upgrade.
+  bool is_obsolete(std::uint32_t feature_version) const {
+    return feature_version + 1 < options.supported_feature_version;
+  }
+  // If so, only upgraded voters count, and a leader raises the version before any other entry.
+  bool is_cold_upgrade() const { return is_obsolete(get_configuration().feature_version); }
 
   // Also the retransmission interval. It does not depend on the round trip: requests are pipelined.
   // It grows with the voter count to bound the idle CPU of the leader.
@@ -90,6 +97,7 @@ struct RaftContext {
   std::uint64_t last_round;
   std::vector<HostId> outdated_voters;  // As of the latest round of the leader.
   DiskFaults disk_faults;               // Likewise.
+  std::set<HostId> ignored_peers;       // By their latest messages.
   HostId last_leader;
   Term last_leader_term;
   std::optional<MonotonicTime> last_leader_contact;

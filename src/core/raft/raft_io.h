@@ -19,7 +19,9 @@ struct PacingOptions {
 struct RaftOptions {
   HostId self;
   std::uint64_t random_seed = 0;  // Must differ in each run of a daemon: boot ids derive from it.
-  std::uint32_t supported_feature_version = 0;  // The highest Configuration::feature_version.
+  // The highest Configuration::feature_version. A peer may support one less, but only in a cluster
+  // that has reached that version. The messages of any other outdated peer are ignored.
+  std::uint32_t supported_feature_version = 0;
   // Limits a snapshot chunk and a batch of entries. A larger entry is sent alone.
   std::size_t max_message_bytes = std::size_t{512} * 1024;
   // Entries kept in memory before the snapshot, for followers that lag slightly.
@@ -89,7 +91,8 @@ struct RaftStatus {
   // While the configuration's feature version is below the leader's supported one: some of the
   // voters that have not reported that support in this term.
   std::vector<HostId> outdated_voters;
-  DiskFaults disk_faults;  // As the leader last knew them.
+  std::vector<HostId> ignored_voters;  // See RaftOptions::supported_feature_version.
+  DiskFaults disk_faults;              // As the leader last knew them.
 };
 
 }  // namespace qfence

@@ -32,6 +32,17 @@ WriteBatch make_write_batch(RaftContext& context) {
   return batch;
 }
 
+// See spec/feature_version.pml. A voter with an empty disk cannot know the cluster's version.
+bool is_from_unsupported_peer(const RaftContext& context, const raft_pb::Message& message) {
+  if (message.supported_feature_version() >= context.options.supported_feature_version) {
+    return false;
+  }
+  const std::optional<std::uint32_t> leader_version = get_required_feature_version(message);
+  return context.is_obsolete(message.supported_feature_version()) ||
+         (leader_version ? context.is_obsolete(*leader_version)
+                         : context.is_cold_upgrade() && context.log.get_last_index().is_set());
+}
+
 tl::unexpected<Error> make_not_leader_error(HostId self) {
   return make_error(ErrorCode::kNoQuorum, "voter {} is not a leader with a quorum; retry", self);
 }
@@ -64,9 +75,16 @@ RaftNode::RaftNode(const RaftOptions& options, const StoredState& stored,
 RaftNode::~RaftNode() = default;
 
 void RaftNode::handle_message(HostId from, const raft_pb::Message& message, MonotonicTime now) {
-  components_->context.now = now;
-  if (from.is_set() && from != components_->context.options.self &&
-      is_well_formed(message, components_->context.options.supported_feature_version)) {
+  RaftContext& context = components_->context;
+  context.now = now;
+  if (!from.is_set() || from == context.options.self ||
+      !is_well_formed(message, context.options.supported_feature_version)) {
+    return;
+  }
+  if (is_from_unsupported_peer(context, message)) {
+    context.ignored_peers.insert(from);
+  } else {
+    context.ignored_peers.erase(from);
     components_->roles.handle_message(from, message);
   }
 }
@@ -118,9 +136,10 @@ Result<LogIndex> RaftNode::propose(std::string payload, MonotonicTime now) {
 
 Result<LogIndex> RaftNode::propose_configuration(Configuration configuration, std::string payload,
                                                  MonotonicTime now) {
-  components_->context.now = now;
-  if (!can_propose()) {
-    return make_not_leader_error(components_->context.options.self);
+  RaftContext& context = components_->context;
+  context.now = now;
+  if (!is_active_leader() || context.is_obsolete(configuration.feature_version)) {
+    return make_not_leader_error(context.options.self);
   }
   if (!can_change_configuration()) {
     return make_error(ErrorCode::kConflict,
@@ -201,12 +220,16 @@ void RaftNode::set_expected_stall(Duration duration) {
 
 bool RaftNode::is_leader() const { return get_leader() == components_->context.options.self; }
 
-bool RaftNode::can_propose() const {
+bool RaftNode::is_active_leader() const {
   return is_leader() && !components_->roles.get_leader_role()->is_transferring();
 }
 
+bool RaftNode::can_propose() const {
+  return is_active_leader() && !components_->context.is_cold_upgrade();
+}
+
 bool RaftNode::can_change_configuration() const {
-  return can_propose() && components_->roles.get_leader_role()->has_committed_in_term() &&
+  return is_active_leader() && components_->roles.get_leader_role()->has_committed_in_term() &&
          get_latest_configuration().position.index <= get_commit_index();
 }
 
@@ -279,6 +302,10 @@ RaftStatus RaftNode::get_status() const {
                     .cold_start = candidate.get_cold_start_status(),
                     .outdated_voters = context.outdated_voters,
                     .disk_faults = context.disk_faults};
+  std::ranges::copy_if(
+      context.ignored_peers, std::back_inserter(status.ignored_voters), [&](HostId peer) {
+        return context.get_voters().empty() || context.get_configuration().has_voter(peer);
+      });
   if (is_leader()) {
     status.role = RaftRole::kLeader;
   } else if (const std::optional<Leader>& leader = components_->roles.get_leader_role()) {

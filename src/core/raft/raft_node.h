@@ -61,14 +61,15 @@ class RaftNode {
 
   // False while no quorum responds to a leader. It can become true again in the same term.
   bool is_leader() const;
-  // is_leader(), and no transfer is in progress.
+  // is_active_leader(), and the feature version need not be raised first, as after a cold upgrade.
   bool can_propose() const;
-  // can_propose(), an entry of this term is committed, and so is the latest configuration.
+  // is_active_leader(), an entry of this term is committed, and so is the latest configuration.
   bool can_change_configuration() const;
   // A responsive follower has received none of the data that it lacks since `time`, but not yet for
   // so long that propose_configuration() refuses.
   bool is_replication_undecided_since(MonotonicTime time) const;
   // can_change_configuration(), and every voter supports a version above the configuration's.
+  // After a cold upgrade, the voters that are absent or ignored do not matter.
   bool can_raise_feature_version() const;
   // Unset if no leader with a quorum sent a request within the election timeout.
   HostId get_leader() const;
@@ -99,6 +100,10 @@ class RaftNode {
 
  private:
   struct Components;
+
+  // is_leader(), and no transfer is in progress.
+  bool is_active_leader() const;
+
   std::unique_ptr<Components> components_;
 };
 

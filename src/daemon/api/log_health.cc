@@ -5,7 +5,7 @@
 namespace qfence {
 namespace {
 
-// A leader of an earlier release names no voter, and is itself outdated.
+// A leader of the previous release names no voter, and is itself outdated.
 std::vector<std::string> list_outdated_hosts(const ClusterView& view) {
   const RaftStatus& raft = view.get_local().node.raft;
   const bool is_leader_outdated = !view.get_state().has_feature_version(kFeatureVersion) &&
@@ -29,6 +29,13 @@ Json encode_state_disks(const ClusterView& view) {
           {"local_error", node.state_disk_fault.empty() ? Json() : Json(node.state_disk_fault)}};
 }
 
+std::string describe_ignored_voters(const std::vector<std::string>& names) {
+  return fmt::format(
+      "qfence {} forms no cluster with these hosts, which run a release before 0.6.0 or have not "
+      "completed the upgrade to it: {}; shut down their VMs, and upgrade them cold",
+      QFENCE_VERSION, format_names(names));
+}
+
 std::vector<std::string> list_log_warnings(const ClusterView& view) {
   const NodeStatus& node = view.get_local().node;
   const DiskFaults& faults = node.raft.disk_faults;
@@ -42,7 +49,9 @@ std::vector<std::string> list_log_warnings(const ClusterView& view) {
   if (!node.state_disk_fault.empty()) {
     warnings.push_back("this host's state disk: " + node.state_disk_fault);
   }
-  if (!view.get_state().has_feature_version(kFeatureVersion)) {
+  if (!node.raft.ignored_voters.empty()) {
+    warnings.push_back(describe_ignored_voters(view.list_host_names(node.raft.ignored_voters)));
+  } else if (!view.get_state().has_feature_version(kFeatureVersion)) {
     const std::vector<std::string> names = list_outdated_hosts(view);
     warnings.push_back(
         fmt::format("new features are off until every host runs qfence {}; upgrade or remove: {}",
