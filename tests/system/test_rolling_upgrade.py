@@ -220,6 +220,16 @@ def test_status_names_a_leader_of_the_previous_release(start_lab):
                >= {lab.get_leader()} - {host}, 20)
 
 
+def test_previous_cli_refuses_a_backup_of_this_release(start_lab, tmp_path):
+    lab = start_lab(make_small_fleet(1, vm_count=0))
+    assert lab.run_cli("cluster", "backup", tmp_path / "backup").returncode == 0
+    with use_previous_release():
+        result = lab.run_cli("cluster", "restore", lab.cluster.work_directory / "cluster.toml",
+                             "--backup", tmp_path / "backup", "--output", tmp_path / "restored",
+                             "--old-hosts-are-stopped")
+    assert "format_version=3" in result.stderr and not (tmp_path / "restored").exists()
+
+
 def test_upgraded_cli_waits_for_a_drain(start_lab, monkeypatch, previous):
     lab = start_lab(make_small_fleet(3, vm_count=3, lease_ms=None))
     monkeypatch.setenv("QFENCE_BIN_DIRECTORY", CURRENT)

@@ -50,7 +50,7 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .target_epoch = desired.migration_epoch,
           .migration_bandwidth_mib_s = desired.migration_bandwidth_mib_s,
           .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>(),
-          .opened_exports = list_opened_exports(state, vm),
+          .opened_exports = *vm.opened_exports,
           .contested_exports = list_foreign_exports(state, vm)};
 }
 

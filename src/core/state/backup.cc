@@ -1,37 +1,23 @@
 #include "core/state/backup.h"
 
 #include <algorithm>
-#include <set>
 
 #include "core/state/checksum.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/local_disk_pins.h"
+#include "core/state/migration/old_backups.h"
+#include "core/state/migration/version_2.h"
 #include "core/state/stored_message.h"
 
 namespace qfence {
 namespace {
 
-constexpr std::uint32_t kBackupFormatVersion = 2;
-
-// Releases up to 0.5.0 read only version 1, and ignore the fields that they do not know. They must
-// refuse a backup if they could then start a VM without its datastore, or where or when it must
-// not.
-std::uint32_t select_format_version(const cluster_pb::Backup& backup) {
-  const bool has_newer_constraints =
-      !backup.datastores().empty() || !backup.inactive_vms().empty() ||
-      !backup.drained_hosts().empty() ||
-      std::ranges::any_of(backup.local_disks(),
-                          [](const auto& disk) { return !disk.directory().empty(); }) ||
-      std::ranges::any_of(backup.rules(), [](const cluster_pb::Rule& rule) {
-        return !rule.tags().empty() || !rule.labels().empty() || is_spread_rule(rule);
-      });
-  return has_newer_constraints ? kBackupFormatVersion : 1;
-}
+// A release ignores the fields that it does not know, so it must refuse the backups of later ones.
+constexpr std::uint32_t kBackupFormatVersion = 3;
 
 // A restore ends every instance, so an adoption or release in progress has an unknown outcome.
-// Precondition: `vm` is the last of backup.vms().
 void record_inactive_vm(const ClusterState& state, const Vm& vm, cluster_pb::Backup& backup) {
   const bool is_unadopted = vm.origin == InstanceOrigin::kAdoption;
   const auto add_record = [&](bool is_error, VmCause cause, const std::string& failure_detail) {
@@ -41,8 +27,6 @@ void record_inactive_vm(const ClusterState& state, const Vm& vm, cluster_pb::Bac
     record.set_cause(static_cast<std::uint32_t>(cause));
     record.set_failure_detail(failure_detail);
     record.set_is_unadopted(is_unadopted);
-    record.set_is_enabled(vm.is_enabled);
-    backup.mutable_vms()->rbegin()->set_enabled(false);
   };
   if (!vm.is_active()) {
     if (vm.is_enabled || is_unadopted || !vm.failure_detail->empty()) {
@@ -65,20 +49,6 @@ cluster_pb::LocalDisk select_local_disk(const ClusterState& state, const Vm& vm)
   return !state.has_feature_version(2) && host.is_set()
              ? infer_local_disk_pin(state, vm)
              : find_local_disk(state, vm).value_or(cluster_pb::LocalDisk());
-}
-
-void restore_enabled_flags(cluster_pb::Backup& backup) {
-  std::set<std::string> names;
-  for (const cluster_pb::Backup::InactiveVm& record : backup.inactive_vms()) {
-    if (record.is_enabled()) {
-      names.insert(record.name());
-    }
-  }
-  for (cluster_pb::VmSpec& spec : *backup.mutable_vms()) {
-    if (names.contains(spec.name())) {
-      spec.set_enabled(true);
-    }
-  }
 }
 
 // Below feature version 2, each disk counts that is not pending, unless the VM has had no instance.
@@ -143,8 +113,7 @@ std::string encode_backup(const ClusterState& state,
   for (const Datastore& datastore : state.get_data().datastore_table.datastores) {
     *backup.add_datastores() = datastore.spec;
   }
-  // Below feature version 2, a host may still run an earlier release or return to it.
-  backup.set_format_version(state.has_feature_version(2) ? select_format_version(backup) : 1);
+  backup.set_format_version(kBackupFormatVersion);
   backup.set_checksum(compute_checksum(backup));
   return backup.SerializeAsString();
 }

@@ -1,6 +1,5 @@
 #include "core/state/local_disk_pins.h"
 
-#include <ranges>
 #include <set>
 
 #include "core/state/rules/eligibility.h"
@@ -9,10 +8,6 @@
 
 namespace qfence {
 namespace {
-
-bool is_reported_as_local(const cluster_pb::LocalDisk& disk) {
-  return !disk.directory().empty() && !disk.is_presumed();
-}
 
 bool was_written(const Vm& vm, const std::string& image) {
   return std::ranges::count(vm.local_disk->written_images(), image) != 0;
@@ -33,26 +28,13 @@ void add_written_images(const ClusterState& state, const Vm& vm, cluster_pb::Loc
   disk.mutable_written_images()->Assign(images.begin(), images.end());
 }
 
-HostId get_latest_host(const Vm& vm) { return vm.host.is_set() ? vm.host : vm.previous_host; }
+}  // namespace
 
-// A start can have failed because its host lacks the disk. Returns an unset id if the VM's history
-// has such a start, and no longer its last run.
-HostId find_last_running_host(const Vm& vm) {
-  bool has_start = false;
-  bool has_ended_start = false;
-  for (const VmTransition& transition : std::views::reverse(vm.history)) {
-    if (transition.state == VmState::kRunning) {
-      return has_start ? transition.host : get_latest_host(vm);
-    }
-    if (transition.state == VmState::kStarting) {
-      has_start = true;
-      has_ended_start |= !vm.host.is_set() || transition.epoch != vm.epoch;
-    }
-  }
-  return has_ended_start ? HostId() : get_latest_host(vm);
+bool is_reported_as_local(const cluster_pb::LocalDisk& disk) {
+  return !disk.directory().empty() && !disk.is_presumed();
 }
 
-}  // namespace
+HostId get_latest_host(const Vm& vm) { return vm.host.is_set() ? vm.host : vm.previous_host; }
 
 bool may_be_local_directory(const Host& host, std::string_view offer) {
   if (get_offer_kind(offer) != offer_kind::kDirectory || lacks_offer(*host.offers, offer)) {
@@ -123,15 +105,6 @@ cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& v
   return disk;
 }
 
-cluster_pb::LocalDisk infer_local_disk_pin(const ClusterState& state, const Vm& vm) {
-  // A directory that is reported as local keeps each start on its machine, also without a pin.
-  const cluster_pb::LocalDisk disk =
-      make_local_disk_pin(state, vm, state.find_host(get_latest_host(vm)));
-  return is_reported_as_local(disk)
-             ? disk
-             : make_local_disk_pin(state, vm, state.find_host(find_last_running_host(vm)));
-}
-
 std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, const Vm& vm) {
   if (uses_pinned_directory(state, vm)) {
     return *vm.local_disk;
@@ -184,27 +157,6 @@ void transfer_local_disk_pin(const ClusterState& state, Vm& vm) {
 void pin_local_disks(Transaction& transaction, HostId host) {
   for (const VmId id : transaction.get_state().get_vm_ids(host)) {
     pin_local_disk(transaction.get_state(), transaction.get_data().vms.get_mutable(id.get_value()));
-  }
-}
-
-void pin_all_local_disks(Transaction& transaction) {
-  const ClusterState& state = transaction.get_state();
-  std::vector<std::pair<VmId, cluster_pb::LocalDisk>> pins;
-  for (const Vm& vm : state.get_vms()) {
-    if (get_latest_host(vm).is_set() && !uses_pinned_directory(state, vm)) {
-      pins.emplace_back(vm.id, infer_local_disk_pin(state, vm));
-    }
-  }
-  for (auto& [id, disk] : pins) {
-    if (!disk.directory().empty()) {
-      transaction.get_data().vms.get_mutable(id.get_value()).local_disk.get_mutable() =
-          std::move(disk);
-    }
-  }
-  std::vector<HostId> hosts;
-  std::ranges::transform(state.get_hosts(), std::back_inserter(hosts), &Host::id);
-  for (const HostId host : hosts) {
-    release_unsafe_reservations(transaction, host);
   }
 }
 

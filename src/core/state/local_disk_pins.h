@@ -7,6 +7,8 @@
 
 namespace qfence {
 
+bool is_reported_as_local(const cluster_pb::LocalDisk& disk);
+HostId get_latest_host(const Vm& vm);
 // Whether `offer` is a directory that `host` reports neither as shared nor as missing.
 bool may_be_local_directory(const Host& host, std::string_view offer);
 // Whether a backing image in the VM's pinned directory has been its top image, as before a
@@ -20,8 +22,6 @@ std::optional<cluster_pb::LocalDisk> find_local_disk(const ClusterState& state, 
 // The pin of a VM that last ran on `host`, which is null if it has left the cluster.
 cluster_pb::LocalDisk make_local_disk_pin(const ClusterState& state, const Vm& vm,
                                           const Host* host);
-// The pin of a VM that has had a host, but only below feature version 2.
-cluster_pb::LocalDisk infer_local_disk_pin(const ClusterState& state, const Vm& vm);
 
 // Updates vm.local_disk if the VM runs.
 void pin_local_disk(const ClusterState& state, Vm& vm);
@@ -30,9 +30,6 @@ void pin_local_disk(const ClusterState& state, Vm& vm);
 void transfer_local_disk_pin(const ClusterState& state, Vm& vm);
 // Calls pin_local_disk() for each VM of `host`.
 void pin_local_disks(Transaction& transaction, HostId host);
-// Pins each VM to the host on which it last ran, whatever its state, and releases the reservations
-// that the pins forbid. For the end of an upgrade.
-void pin_all_local_disks(Transaction& transaction);
 // Releases the reservations on `host` for VMs whose disks its latest offers no longer share.
 // A migration continues, because its target may have opened them.
 void release_unsafe_reservations(Transaction& transaction, HostId host);

@@ -10,6 +10,7 @@
 #include "core/state/founding.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/local_disk_pins.h"
+#include "core/state/migration/old_backups.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/nbd/epoch_generation.h"
@@ -29,12 +30,6 @@ void restore_inactive_vm(const cluster_pb::Backup::InactiveVm& record, bool is_e
       vm,
       record.cause() < kVmCauseCount ? static_cast<VmCause>(record.cause()) : VmCause::kDisabled,
       record.failure_detail());
-}
-
-// Releases up to 0.5.0 record no inactive VM. Any of their VMs with ha=false may have failed, and
-// the loss of the cluster has ended the instances of the others.
-bool may_be_inactive(const cluster_pb::Backup& backup, const cluster_pb::VmSpec& spec) {
-  return backup.host_ids().empty() && !spec.ha();
 }
 
 // Omits the checks of a new definition: a VM that an earlier release accepted must not prevent the
@@ -166,27 +161,6 @@ void warn_of_inactive_vms(const ClusterState& state, const WarningSink& report_w
     report_warning(
         fmt::format("these VMs stay stopped until `qfence vm enable`: {}", format_names(names)));
   }
-}
-
-// The last host that the backup records, which 0.4.0 never does, or else the only one that the VM's
-// rules permitted. Empty if there is neither.
-std::string infer_last_host(const cluster_pb::Backup& backup, int vm_index) {
-  if (vm_index < backup.last_hosts_size() && !backup.last_hosts(vm_index).empty()) {
-    return backup.last_hosts(vm_index);
-  }
-  std::vector<const cluster_pb::HostSpec*> hosts;
-  for (const cluster_pb::HostSpec& host : backup.hosts()) {
-    if (!host.is_witness()) {
-      hosts.push_back(&host);
-    }
-  }
-  for (const cluster_pb::Rule& rule : backup.rules()) {
-    if (rule.kind() == cluster_pb::Rule::REQUIRED_LOCATION &&
-        std::ranges::count(rule.vms(), backup.vms(vm_index).name()) != 0) {
-      std::erase_if(hosts, [&](const auto* host) { return !matches_location(rule, *host); });
-    }
-  }
-  return hosts.size() == 1 ? hosts.front()->name() : "";
 }
 
 cluster_pb::LocalDisk restore_local_disk(const ClusterState& state,

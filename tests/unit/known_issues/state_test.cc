@@ -79,17 +79,6 @@ TEST_F(StateKnownIssueTest, VmThatNeverRanHasNoPinAfterTheRestoreOfABackupOf050)
       "in a backup of 0.5.0, a VM that never ran equals one whose last host was removed");
 }
 
-TEST_F(StateKnownIssueTest, VmOnALocalPoolHasAPinDuringAnUpgrade) {
-  start_vm("db", "r1-h1", 1024,
-           make_definition("<disk type='volume'><source pool='default' volume='db'/></disk>"));
-  StateData data = get_state().get_data();
-  data.metadata.get_mutable().feature_version = 1;
-  data.vms.get_mutable(get_vm("db").id.get_value()).local_disk = {};
-  const ClusterState state(std::move(data));
-  CHECK_KNOWN_ISSUE(may_boot_other_copy(state, *state.find_vm("db"), *state.find_host("r2-h1")),
-                    "replicas of 0.5.0 know no local pool");
-}
-
 TEST_F(StateKnownIssueTest, UpgradeEndsOneOfTwoWritersOfAnExport) {
   StateData data = restore_on_same_hosts(encode_backup(get_state())).value().get_data();
   data.metadata.get_mutable().feature_version = 1;

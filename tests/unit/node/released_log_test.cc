@@ -1,13 +1,14 @@
 // Each release replays the files in its directory logs-RELEASE; never regenerate them. Each is a
 // sequence of length-delimited BytesValue messages: a snapshot, the payloads of the following log
 // entries, and the snapshot after them. simulated-N is the log of its simulator's seed N, and
-// the others hold random requests and faults. A failure means that a change of apply() lacks its
-// condition on has_feature_version().
+// the others hold random requests and faults, or the entries of the unit test that they name. A
+// failure means that a change of apply() lacks its condition on has_feature_version().
 
 #include <google/protobuf/util/delimited_message_util.h>
 #include <google/protobuf/wrappers.pb.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <fstream>
 #include <span>
 
@@ -18,8 +19,8 @@
 namespace qfence {
 namespace {
 
-std::vector<std::string> read_records(const std::string& name) {
-  std::ifstream file(fmt::format("{}/logs-{}.bin", QFENCE_RELEASED_LOG_DIRECTORY, name));
+std::vector<std::string> read_records(const std::filesystem::path& path) {
+  std::ifstream file(path);
   google::protobuf::io::IstreamInputStream input(&file);
   std::vector<std::string> records;
   google::protobuf::BytesValue record;
@@ -43,38 +44,49 @@ std::string describe_snapshot(const std::string& bytes) {
   return snapshot.DebugString();
 }
 
-using ReleasedLogTest = testing::TestWithParam<const char*>;
+struct ReleasedLogs {
+  const char* directory;
+  std::size_t file_count;
+};
+
+class ReleasedLogTest : public testing::TestWithParam<ReleasedLogs> {
+ protected:
+  static void visit_logs(const std::function<void(const std::vector<std::string>&)>& visit) {
+    std::size_t file_count = 0;
+    for (const auto& file : std::filesystem::directory_iterator(GetParam().directory)) {
+      SCOPED_TRACE(file.path());
+      const std::vector<std::string> records = read_records(file.path());
+      ASSERT_GT(records.size(), 2U);
+      visit(records);
+      ++file_count;
+    }
+    EXPECT_EQ(file_count, GetParam().file_count);
+  }
+};
 
 TEST_P(ReleasedLogTest, SnapshotsDecodeWithoutLoss) {
-  const std::vector<std::string> records = read_records(GetParam());
-  ASSERT_GT(records.size(), 100U);
-  for (const std::string& snapshot : {records.front(), records.back()}) {
-    EXPECT_TRUE(ClusterState::decode_snapshot(snapshot).value().encode_snapshot() == snapshot);
-  }
+  visit_logs([](const std::vector<std::string>& records) {
+    for (const std::string& snapshot : {records.front(), records.back()}) {
+      EXPECT_TRUE(ClusterState::decode_snapshot(snapshot).value().encode_snapshot() == snapshot);
+    }
+  });
 }
 
 TEST_P(ReleasedLogTest, EntriesReplayToTheSameState) {
-  const std::vector<std::string> records = read_records(GetParam());
-  ASSERT_GT(records.size(), 100U);
-  ClusterState state = ClusterState::decode_snapshot(records.front()).value();
-  for (const std::string& payload : std::span(records).subspan(1, records.size() - 2)) {
-    state.apply(state.get_revision().get_next(), decode_entry({.payload = payload}));
-  }
-  EXPECT_EQ(describe_snapshot(state.encode_snapshot()), describe_snapshot(records.back()));
+  visit_logs([](const std::vector<std::string>& records) {
+    ClusterState state = ClusterState::decode_snapshot(records.front()).value();
+    for (const std::string& payload : std::span(records).subspan(1, records.size() - 2)) {
+      state.apply(state.get_revision().get_next(), decode_entry({.payload = payload}));
+    }
+    EXPECT_EQ(describe_snapshot(state.encode_snapshot()), describe_snapshot(records.back()));
+  });
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, ReleasedLogTest,
-                         testing::Values("0.4.0/random-1", "0.4.0/random-2", "0.4.0/random-3",
-                                         "0.4.0/simulated-7", "0.4.0/simulated-11",
-                                         "0.4.0/simulated-13", "0.4.0/simulated-15",
-                                         "0.4.0/simulated-23", "0.4.0/simulated-27",
-                                         "0.4.0/simulated-31", "0.4.0/simulated-35"));
-INSTANTIATE_TEST_SUITE_P(FeatureVersion1Files, ReleasedLogTest,
-                         testing::Values("0.5.0/random-589", "0.5.0/simulated-102",
-                                         "0.5.0/simulated-122", "0.5.0/simulated-129",
-                                         "0.5.0/simulated-202", "0.5.0/simulated-208",
-                                         "0.5.0/simulated-229", "0.5.0/simulated-249",
-                                         "0.5.0/simulated-273"));
+INSTANTIATE_TEST_SUITE_P(
+    Releases, ReleasedLogTest,
+    testing::Values(ReleasedLogs{QFENCE_RELEASED_LOG_DIRECTORY "/logs-0.4.0", 11},
+                    ReleasedLogs{QFENCE_RELEASED_LOG_DIRECTORY "/logs-0.5.0", 9},
+                    ReleasedLogs{QFENCE_EXTRACTED_LOG_DIRECTORY "/logs-0.6.0", 487}));
 
 }  // namespace
 }  // namespace qfence

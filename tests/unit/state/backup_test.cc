@@ -28,10 +28,6 @@ class BackupTest : public ClusterFixture {
                                                                    restored.get_vm("db").id);
     EXPECT_TRUE(desired && desired->is_adoption);
   }
-
-  std::uint32_t get_format_version() const {
-    return decode_backup(encode_backup(get_state())).value().format_version();
-  }
 };
 
 TEST_F(BackupTest, VmWithoutHaStaysStoppedAfterItsHostFailed) {
@@ -67,22 +63,6 @@ TEST_F(BackupTest, BackupOfAnEarlierReleaseStartsOnlyHaVms) {
   EXPECT_EQ(restored.locate_vm("manual"), "r1-h1");
 }
 
-TEST_F(BackupTest, EarlierReleasesReadAnInactiveVmAsDisabled) {
-  start_vm("db", "r1-h1", 1024, "max_restart: 0 max_relocate: 0");
-  start_vm("healthy", "r1-h2");
-  crash_vm("db");
-  StateData data = get_state().get_data();
-  data.metadata.get_mutable().feature_version = 1;
-  const std::string bytes = encode_backup(ClusterState(std::move(data)));
-  cluster_pb::Backup stored;
-  ASSERT_TRUE(stored.ParseFromString(bytes));
-  EXPECT_FALSE(stored.vms(0).enabled());
-  EXPECT_TRUE(stored.vms(1).enabled());
-  const ClusterModel restored(restore_on_same_hosts(bytes).value());
-  EXPECT_TRUE(restored.get_vm("db").is_enabled);
-  EXPECT_EQ(restored.locate_vm("db"), "error");
-}
-
 TEST_F(BackupTest, VmInErrorKeepsItsState) {
   start_vm("db", "r1-h1", 1024, "max_restart: 0 max_relocate: 0");
   crash_vm("db");
@@ -102,17 +82,6 @@ TEST_F(BackupTest, AdoptedVmIsLaunched) {
   begin_adoption();
   settle();
   EXPECT_EQ(restore_and_settle().locate_vm("db"), "r2-h1");
-}
-
-TEST_F(BackupTest, EarlierReleasesRefuseABackupWithADatastore) {
-  start_vm("db", "r1-h1");
-  EXPECT_EQ(get_format_version(), 1U);
-  execute("apply_vms { datastores { name: 'vms' type: SHARED path: '/vms' } }");
-  EXPECT_EQ(get_format_version(), 2U);
-  StateData data = get_state().get_data();
-  data.metadata.get_mutable().feature_version = 1;
-  EXPECT_EQ(decode_backup(encode_backup(ClusterState(std::move(data)))).value().format_version(),
-            1U);
 }
 
 TEST_F(BackupTest, DatastoreThatLostAllItsHostsGetsNoOthers) {

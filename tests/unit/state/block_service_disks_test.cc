@@ -95,15 +95,17 @@ TEST_F(BlockServiceDisksTest, BackupDuringAnUpgradeCountsNoPendingDisk) {
   EXPECT_THAT(*restored.find_vm("new")->opened_exports, testing::IsEmpty());
 }
 
-TEST_F(BlockServiceDisksTest, SoleDiskOfAVmThatHasRunCountsAsOpenedDuringAnUpgrade) {
+TEST_F(BlockServiceDisksTest, SoleDiskOfAVmThatHasRunCountsAsOpenedAfterAnUpgrade) {
   start_vm("db", "r1-h1", 1024, make_definition({"system"}));
   execute("apply_vms { vms { name: 'new' memory_mib: 1 vcpus: 1 } }");
   StateData data = get_state().get_data();
   data.metadata.get_mutable().feature_version = 1;
   data.vms.get_mutable(get_vm("db").id.get_value()).opened_exports = {};
-  const ClusterState state(std::move(data));
-  EXPECT_THAT(list_opened_exports(state, *state.find_vm("db")), testing::ElementsAre("system"));
-  EXPECT_THAT(list_opened_exports(state, *state.find_vm("new")), testing::IsEmpty());
+  ClusterState state(std::move(data));
+  ASSERT_TRUE(
+      state.apply_speculatively(parse_command("raise_feature_version { version: 3 }"), 0).status);
+  EXPECT_THAT(*state.find_vm("db")->opened_exports, testing::ElementsAre("system"));
+  EXPECT_THAT(*state.find_vm("new")->opened_exports, testing::IsEmpty());
 }
 
 TEST_F(BlockServiceDisksTest, UpgradeRecordsTheDisksOfAVmThatIsStopping) {

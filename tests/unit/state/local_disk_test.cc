@@ -68,10 +68,6 @@ TEST_F(LocalDiskTest, ClusterIsRestored) {
   EXPECT_EQ(restored.locate_vm("db"), "r2-h1");
 }
 
-TEST_F(LocalDiskTest, EarlierReleasesRefuseTheBackup) {
-  EXPECT_EQ(decode_backup(encode_backup(get_state())).value().format_version(), 2U);
-}
-
 TEST_F(LocalDiskTest, HostThatMountsTheDirectoryRemotelyMayStartTheVm) {
   submit_for_host("report_hypervisor", "r1-h2",
                   "is_responsive: true offers: ['shared directory /images', 'boot-id r1-h2']");

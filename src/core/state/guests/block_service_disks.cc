@@ -31,42 +31,18 @@ bool has_foreign_claim(const ClusterState& state, const Vm& vm, const std::strin
       [&](const auto& claim) { return claim.first != vm.id && !claim.second.is_shareable; });
 }
 
+}  // namespace
+
 // A stand-in VM has one disk, with the VM's name.
 std::vector<std::string> list_shard_exports(const Vm& vm) {
   return vm.spec->libvirt_xml().empty() ? std::vector{vm.get_name()}
                                         : list_claimed_exports(*vm.spec, false);
 }
 
-// Failed starts can displace every earlier transition from the history, and a restore keeps none.
-bool may_have_run(const Vm& vm) {
-  return vm.history.size() == kVmHistoryCapacity ||
-         (vm.previous_host.is_set() && !vm.epoch.is_set()) ||
-         std::ranges::count(vm.history, VmState::kRunning, &VmTransition::state) != 0;
-}
-
-bool has_instance_run(const Vm& vm) {
-  return vm.state == VmState::kRunning || vm.state == VmState::kMigrating ||
-         (vm.host.is_set() && std::ranges::any_of(vm.history, [&](const VmTransition& transition) {
-            return transition.state == VmState::kRunning && transition.epoch == vm.epoch;
-          }));
-}
-
-}  // namespace
-
 void record_opened_exports(Vm& vm) {
   if (std::vector<std::string> names = list_shard_exports(vm); names != *vm.opened_exports) {
     vm.opened_exports.get_mutable() = std::move(names);
   }
-}
-
-std::vector<std::string> list_opened_exports(const ClusterState& state, const Vm& vm) {
-  if (state.has_feature_version(2)) {
-    return *vm.opened_exports;
-  }
-  const std::vector<std::string> names = list_shard_exports(vm);
-  return has_instance_run(vm) || (names.size() == 1 && may_have_run(vm))
-             ? names
-             : std::vector<std::string>();
 }
 
 std::vector<std::string> list_server_exports(const cluster_pb::VmSpec& spec) {

@@ -11,12 +11,10 @@ namespace qfence {
 
 class ClusterState;
 
+std::vector<std::string> list_shard_exports(const Vm& vm);
 // Sets Vm::opened_exports to the disks of Vm::spec. A shard creates any image that it lacks, so
 // only this record tells a new disk from one whose shard a host no longer lists.
 void record_opened_exports(Vm& vm);
-// The disks that a start of `vm` must not create. Below feature version 2 nothing is recorded, and
-// the definition of a VM that does not run may have a new disk, so only a sole one then counts.
-std::vector<std::string> list_opened_exports(const ClusterState& state, const Vm& vm);
 
 // The exports that `spec` writes on a server that it names. Only a host knows if that is a shard.
 std::vector<std::string> list_server_exports(const cluster_pb::VmSpec& spec);

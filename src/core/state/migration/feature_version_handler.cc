@@ -1,8 +1,5 @@
-#include <map>
-
 #include "core/state/commands/handlers.h"
-#include "core/state/guests/block_service_disks.h"
-#include "core/state/local_disk_pins.h"
+#include "core/state/migration/version_2.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -17,16 +14,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   // A cold upgrade skips versions.
   const bool reaches_version_2 =
       !transaction.get_state().has_feature_version(2) && command.version() >= 2;
-  std::map<VmId, std::vector<std::string>> opened_exports;
-  for (const Vm& vm : transaction.get_state().get_vms()) {
-    if (auto names = list_opened_exports(transaction.get_state(), vm);
-        reaches_version_2 && !names.empty()) {
-      opened_exports[vm.id] = std::move(names);
-    }
-  }
-  for (auto& [id, names] : opened_exports) {
-    transaction.get_data().vms.get_mutable(id.get_value()).opened_exports.get_mutable() =
-        std::move(names);
+  if (reaches_version_2) {
+    infer_opened_exports(transaction);
   }
   ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
   metadata.feature_version = command.version();
