@@ -3,6 +3,7 @@
 import errno
 import random
 import socket
+from collections.abc import Sequence
 
 from .errors import LabError
 
@@ -16,17 +17,17 @@ _HOSTS_PER_OCTET = 250
 
 
 class Subnet:
-    def __init__(self) -> None:
+    def __init__(self, octets: Sequence[int] = range(16, 255)) -> None:
         # An abstract socket name is visible to all users and is released when the lab dies.
         self._reservation = socket.socket(socket.AF_UNIX)
-        for self._octet in random.SystemRandom().sample(range(16, 255), k=239):
+        for self._octet in random.SystemRandom().sample(octets, k=len(octets)):
             try:
                 self._reservation.bind(f"\0qfence-lab-subnet-{self._octet}")
                 return
             except OSError as error:
                 if error.errno != errno.EADDRINUSE:
                     raise
-        raise LabError("all 239 loopback networks are in use by other labs")
+        raise LabError(f"all {len(octets)} loopback networks are in use by other labs")
 
     def release(self) -> None:
         self._reservation.close()

@@ -65,6 +65,8 @@ def provide_bin_directory(current_directory):
     directory = current_directory.parent / f"release-{RELEASE}"
     targets = {directory / "bin" / path.name: path for path in current_directory.iterdir()}
     targets |= {directory / "bin" / name: RELEASED_BIN_DIRECTORY / name for name in PROGRAMS}
+    targets[directory / "bin/qfence-blockd"] = Path(__file__).resolve().with_name("previous_blockd")
+    targets[directory / "bin/qfence-blockd-released"] = RELEASED_BIN_DIRECTORY / "qfence-blockd"
     targets[directory / "lib"] = current_directory.parent / "lib"
     with lock_directory(directory):
         (directory / "bin").mkdir(exist_ok=True)

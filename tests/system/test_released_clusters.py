@@ -1,0 +1,123 @@
+"""The state directories and backups that each release wrote open whole."""
+
+import shutil
+
+import pytest
+
+from known_issue import check_promise, mark_known_issue
+from qfence_lab.fleet import make_small_fleet
+from qfence_lab.live import wait_until
+from released_clusters import FENCED_HOST, RELEASES, extract_archive, get_report, use_subnet_of
+from test_datastore_takeover import restore_backup
+from test_datastores import run_checked
+
+
+def create_images(lab, report):
+    for name in report["vms"]:
+        lab.cluster.block_service.get_image_path(name).touch()
+
+
+def assert_contains(actual, expected):
+    """A later release may add fields."""
+    if isinstance(expected, dict):
+        for key, value in expected.items():
+            assert_contains(actual[key], value)
+    elif isinstance(expected, list):
+        for actual_element, element in zip(actual, expected, strict=True):
+            assert_contains(actual_element, element)
+    else:
+        assert actual == expected
+
+
+def select_fields(records, *keys):
+    return {name: {key: record[key] for key in keys} for name, record in records.items()}
+
+
+def get_vms(report, key="vm"):
+    return {name: response[key] for name, response in report["vms"].items()}
+
+
+def assert_same_definitions(report, recorded):
+    assert report["vms"].keys() == recorded["vms"].keys()
+    specs = {name: {key: value for key, value in spec.items() if key != "initial_hosts"}
+             for name, spec in get_vms(recorded, "spec").items()}  # A restore drops them.
+    assert_contains(get_vms(report, "spec"), specs)
+    assert_contains(report["rules"], recorded["rules"])
+    assert_contains(report["settings"], recorded["settings"])
+    assert not report["settings"].get("failover_delay_ms")
+
+
+def wait_for_restarts(lab, recorded, via):
+    epochs = {name: vm["epoch"] for name, vm in get_vms(recorded).items()
+              if vm["state"] == "running"}
+    wait_until(lambda: all(vm["state"] == "running" and vm["epoch"] > epochs[name]
+                           for name, vm in lab.get_vms(via).items() if name in epochs))
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_cold_start_replays_the_state_directories(start_lab, tmp_path, release):
+    recorded = extract_archive(release, tmp_path)
+    with use_subnet_of(release):
+        lab = start_lab(make_small_fleet(vm_count=0))
+    lab.inject("crash", hosts=["all"])
+    for host in lab.hosts.values():
+        shutil.rmtree(host.state_directory)
+        # The checker must not take the lab's first cluster for the history of the recorded one.
+        host.lease_log_path.unlink()
+        host.event_log_path.unlink()
+    shutil.copytree(tmp_path / "cluster", lab.cluster.cluster_directory, dirs_exist_ok=True)
+    del lab.cluster.client  # The next one reads the recorded CA certificate and token.
+    create_images(lab, recorded)
+
+    hosts = [host for host in lab.hosts if host != FENCED_HOST]
+    lab.inject("restart", hosts=hosts)
+    # The daemons may detect that their state directories are copies.
+    wait_until(lambda: lab.run_cli("cluster", "accept-bare-majority").returncode == 0
+               or lab.send_request("GET", "/readyz", via="r1").is_ok)
+    wait_for_restarts(lab, recorded, "r1")
+    # Only a rolling upgrade waits for the absent voter.
+    assert (lab.get_json("/v1/status", "r1")["feature_version"]["current"]
+            == (2 if release == "0.6.0" else 3))
+
+    lab.inject("restart", hosts=[FENCED_HOST])
+    wait_until(lambda: lab.get_hosts("r1")[FENCED_HOST]["state"] == "online"
+               and lab.get_json("/v1/status", "r1")["feature_version"]["current"] == 3)
+    inactive_vms = {name: vm for name, vm in get_vms(recorded).items()
+                    if vm["state"] != "running"}
+    vm_records = []
+    for host in lab.hosts:
+        report = get_report(lab, host)
+        assert_same_definitions(report, recorded)
+        assert_contains(report["audit"], recorded["audit"])
+        assert_contains(get_vms(report), select_fields(inactive_vms, "state", "epoch"))
+        assert_contains(report["hosts"], select_fields(recorded["hosts"], "rack", "draining"))
+        vm_records.append(select_fields(get_vms(report), "state", "host", "epoch"))
+    assert vm_records == vm_records[:1] * len(lab.hosts)
+
+
+def restore_release(start_lab, directory, release):
+    recorded = extract_archive(release, directory)
+    lab = start_lab(make_small_fleet(vm_count=0))
+    create_images(lab, recorded)
+    restore_backup(lab, directory / "restored", "--old-state-is-erased")
+    return lab, recorded
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_restore_starts_the_vms_that_ran(start_lab, tmp_path, release):
+    lab, recorded = restore_release(start_lab, tmp_path, release)
+    wait_for_restarts(lab, recorded, "r1")
+    report = get_report(lab, "r1")
+    assert_same_definitions(report, recorded)
+    assert ("images" in run_checked(lab, "datastore", "list")) == (release != "0.4.0")
+    vms = get_vms(report)
+    assert vms["manual-1"]["state"] == vms["vm-3"]["state"] == "stopped"
+    assert release in ("0.4.0", "0.5.0") or vms["failed-1"]["state"] == "error"
+    run_checked(lab, "vm", "enable", "manual-1", "--wait")
+
+
+@mark_known_issue("a backup of 0.5.0 does not record that a VM is in the error state")
+def test_restore_of_an_earlier_backup_starts_no_failed_vm(start_lab, tmp_path):
+    lab, recorded = restore_release(start_lab, tmp_path, "0.5.0")
+    assert get_vms(recorded)["failed-1"]["state"] == "error"
+    check_promise(lab.get_vms("r1")["failed-1"]["state"] == "error")
