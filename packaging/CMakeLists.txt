@@ -44,7 +44,8 @@ majority leases, watchdog self-fencing and storage fencing.")
 set(CPACK_DEBIAN_QFENCE_PACKAGE_DEPENDS "bpftool, iproute2")
 set(CPACK_DEBIAN_QFENCE_PACKAGE_SUGGESTS "libvirt-daemon-system, qemu-system-x86, qfence-lab")
 set(CPACK_DEBIAN_QFENCE_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_BINARY_DIR}/conffiles
-    ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+    ${CMAKE_CURRENT_SOURCE_DIR}/debian/preinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+    ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
 
 set(CPACK_DEBIAN_LAB_PACKAGE_NAME qfence-lab)
 set(CPACK_DEBIAN_LAB_DESCRIPTION
