@@ -12,14 +12,12 @@ void CredentialCall::respond_with_message(const google::protobuf::Message& messa
 
 void CredentialCall::commit_command(cluster_pb::Command command,
                                     const std::string& keys_tag) const {
-  // A leader that runs 0.5.0 refuses an entity tag for these commands.
-  const std::string if_match = get_state().has_feature_version(2) ? keys_tag : "";
   backend.submit_change(
       {std::move(command),
        route_call->actor,
        route_call->request.idempotency_key,
        kFeatureVersion,
-       {route_call->token_hash, if_match}},
+       {route_call->token_hash, keys_tag}},
       [call = route_call](const Result<LogIndex>& result) {
         call->respond(result.map([](LogIndex revision) {
           return HttpResponse{.body = format_json_object({{"revision", revision.get_value()}})};

@@ -61,12 +61,7 @@ Status set_trusted_authorities(const CredentialCall& call) {
       verify_certificate_chain(call.keys.get_keyring()->get_active_key().pem, document->pem()));
   cluster_pb::Command command;
   command.mutable_set_cluster_credentials()->set_credentials(document->pem());
-  const std::string& if_match = call.route_call->request.if_match;
-  if (!call.get_state().has_feature_version(2) &&
-      call.get_state().get_cluster_credentials() != document->pem()) {
-    QFENCE_RETURN_IF_ERROR(check_preconditions(call.get_state(), command, {.if_match = if_match}));
-  }
-  call.commit_command(std::move(command), if_match);
+  call.commit_command(std::move(command), call.route_call->request.if_match);
   return {};
 }
 

@@ -78,17 +78,14 @@ class WebhookSender {
     if (!has_failed_) {
       pending_since_.reset();
     }
-    const bool is_new_message =
-        stores_undelivered_message() && notification->conditions.SerializeAsString() !=
-                                            webhook.undelivered_conditions().SerializeAsString();
+    const bool is_new_message = notification->conditions.SerializeAsString() !=
+                                webhook.undelivered_conditions().SerializeAsString();
     if (!stop.stop_requested() && (error.empty() || error != webhook.error() || is_new_message)) {
       record_outcome(webhook, *notification, error);
     }
   }
 
  private:
-  bool stores_undelivered_message() { return backend_.get_local_state()->has_feature_version(2); }
-
   // Also sets `webhook`. The view is dropped before the message is sent.
   std::optional<Notification> find_due_notification(MonotonicTime now,
                                                     cluster_pb::Webhook& webhook) {
@@ -140,7 +137,7 @@ class WebhookSender {
     record.set_delivered_count(webhook.delivered_count());
     *record.mutable_notified() = notification.conditions;
     record.set_error(error);
-    if (!error.empty() && stores_undelivered_message()) {
+    if (!error.empty()) {
       record.set_undelivered_body(notification.body);
     }
     const auto completion = std::make_shared<std::promise<void>>();

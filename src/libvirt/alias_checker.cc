@@ -55,7 +55,7 @@ struct ResolutionQueue {
   }
 };
 
-// A daemon of version 0.5.0 writes only the list for a start.
+// Until a daemon has had a current state since the boot, only the list for a start exists.
 std::filesystem::path find_disk_list(const LibvirtDriverOptions& options) {
   const std::filesystem::path path = options.lock_directory.parent_path() / kCurrentDisksFileName;
   std::error_code error;

@@ -16,7 +16,6 @@ class MigrationReceiver : public SupervisorModule {
     if (line != "resume" || !domain_.is_standby()) {
       return;
     }
-    // A daemon of version 0.5.0 does not set it.
     if (const std::string devices =
             domain_.get_control().get_attribute(guest_attribute::kSourceDevices);
         !devices.empty()) {
@@ -30,20 +29,7 @@ class MigrationReceiver : public SupervisorModule {
     domain_.request_resume(true);
   }
 
-  // A source of version 0.5.0 or earlier, whose marker has no name, ignores a cancellation. It
-  // keeps the guest if the target ends before its job does.
-  MonotonicTime update(MonotonicTime /*now*/) override {
-    const DomainStatus& status = domain_.get_status();
-    if (domain_.is_standby() && status.async_job == "migration in" &&
-        domain_.get_control().get_attribute(guest_attribute::kCancelledMigration) ==
-            std::to_string(domain_.get_options().owner.epoch.get_value()) &&
-        parse_xml(status.live_xml)
-            .select_nodes("/domain/metadata/qfence:instance[@name]")
-            .empty()) {
-      exit_with_line("error the migration was cancelled");
-    }
-    return MonotonicTime::max();
-  }
+  MonotonicTime update(MonotonicTime /*now*/) override { return MonotonicTime::max(); }
 
  private:
   SupervisedDomain& domain_;

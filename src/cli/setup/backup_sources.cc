@@ -12,32 +12,18 @@ namespace qfence {
 namespace {
 
 bool is_newer_backup(const cluster_pb::Backup& left, const cluster_pb::Backup& right) {
-  // Release 0.4.0 reports no term, and only committed entries.
-  if (!left.has_source() || !right.has_source()) {
-    return left.revision() > right.revision();
-  }
   return std::pair(left.source().last_term(), left.revision()) >
          std::pair(right.source().last_term(), right.revision());
 }
 
-struct BackupAnswer {
-  cluster_pb::Backup::Source source;
-  cluster_pb::HostSpec host;  // The answering host's own record; empty if it has none.
-};
-
 // A removed host still answers, and another may have taken its name and its address.
-void count_answer(const BackupAnswer& answer, NewestBackup& newest) {
+void count_answer(const cluster_pb::Backup::Source& source, NewestBackup& newest) {
   const cluster_pb::Backup& backup = newest.backup;
-  const bool has_ids =
-      answer.source.host_id() != 0 && backup.host_ids_size() == backup.hosts_size();
-  for (int index = 0; index < backup.hosts_size(); ++index) {
-    const cluster_pb::HostSpec& host = backup.hosts(index);
-    if (has_ids ? backup.host_ids(index) == answer.source.host_id()
-                : host.name() == answer.host.name() &&
-                      host.api_address() == answer.host.api_address()) {
-      newest.answering_hosts.insert(host.name());
-      if (has_ids && answer.source.is_log_verified()) {
-        newest.verified_hosts.insert(host.name());
+  for (int index = 0; index < std::min(backup.hosts_size(), backup.host_ids_size()); ++index) {
+    if (backup.host_ids(index) == source.host_id()) {
+      newest.answering_hosts.insert(backup.hosts(index).name());
+      if (source.is_log_verified()) {
+        newest.verified_hosts.insert(backup.hosts(index).name());
       }
     }
   }
@@ -74,7 +60,7 @@ class BackupCollector {
       return make_error(failure.error().code, "none of {} endpoints returned a backup: {}",
                         queried_endpoints.size(), failure.error().message);
     }
-    for (const BackupAnswer& answer : answers_) {
+    for (const cluster_pb::Backup::Source& answer : answers_) {
       count_answer(answer, newest_);
     }
     return std::move(newest_);
@@ -89,13 +75,9 @@ class BackupCollector {
     const std::lock_guard lock(mutex_);
     Result<cluster_pb::Backup> backup = decode_backup(*bytes);
     QFENCE_RETURN_IF_ERROR(backup);
-    answers_.push_back({.source = backup->source()});
+    answers_.push_back(backup->source());
     for (const cluster_pb::HostSpec& host : backup->hosts()) {
       endpoints_.insert(host.api_address());
-      if (backup->has_source() ? host.name() == backup->source().host()
-                               : host.api_address() == endpoint) {
-        answers_.back().host = host;
-      }
     }
     if (newest_.bytes.empty() || is_newer_backup(*backup, newest_.backup)) {
       newest_.bytes = std::move(*bytes);
@@ -107,7 +89,7 @@ class BackupCollector {
   ClientConfig config_;
   std::mutex mutex_;  // Guards the members below while requests run.
   std::set<std::string> endpoints_;
-  std::vector<BackupAnswer> answers_;
+  std::vector<cluster_pb::Backup::Source> answers_;
   NewestBackup newest_;
 };
 

@@ -129,13 +129,9 @@ Status commit_membership(ApiClient& client, const std::string& secret, const Can
   request.set_proof(hash_token(secret));
   request.set_commit(true);
   request.set_feature_version(kFeatureVersion);
-  Result<std::string> body = post_message(client, "/v1/join", request);
-  if (!body && body.error().code == ErrorCode::kInvalidArgument) {
-    request.clear_feature_version();  // A 0.4.0 daemon refuses the field.
-    body = post_message(client, "/v1/join", request);
-  }
   const Result<security_pb::JoinResponse> response =
-      body.and_then(decode_message_json<security_pb::JoinResponse>);
+      post_message(client, "/v1/join", request)
+          .and_then(decode_message_json<security_pb::JoinResponse>);
   if (response) {
     return write_host_directory(directory, daemon_config, response->members(), candidate.key);
   }

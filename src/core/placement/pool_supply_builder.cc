@@ -53,8 +53,7 @@ void PoolSupplyBuilder::append_needs(const PoolAmounts& amounts, std::vector<Poo
 }
 
 std::optional<std::uint32_t> PoolSupplyBuilder::add_pool(const std::string& pool) {
-  if (!state_.has_feature_version(1) ||
-      std::ranges::all_of(state_.get_hosts(), [&](const Host& host) {
+  if (std::ranges::all_of(state_.get_hosts(), [&](const Host& host) {
         return get_pool_capacity(host, pool) == kUnlimitedPool;
       })) {
     return std::nullopt;

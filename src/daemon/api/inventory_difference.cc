@@ -46,9 +46,7 @@ InventoryDifference compare_inventory(const ClusterState& state,
       stored = vm->get_latest_spec();
       stored.set_enabled(vm->is_enabled);
       applied.set_enabled(spec.has_enabled() ? spec.enabled() : vm->is_enabled);
-      if (state.has_feature_version(2)) {
-        std::ignore = keep_device_revision(*vm, applied);
-      }
+      std::ignore = keep_device_revision(*vm, applied);
     }
     compare_definition("vm", vm != nullptr ? &stored : nullptr, applied, difference.vms,
                        difference.fields);

@@ -31,10 +31,8 @@ std::set<std::uint64_t> take_new_fences(const ClusterState& state, NotifiedCondi
     if (failure->has_fenced_time_ms() || failure->is_host_removed()) {
       fenced_ids.insert(failure->id());
       conditions.set_last_failure_id(std::max(conditions.last_failure_id(), failure->id()));
-    } else if (state.has_feature_version(2)) {
-      unfenced_ids.push_back(failure->id());
     } else {
-      break;
+      unfenced_ids.push_back(failure->id());
     }
   }
   std::erase_if(unfenced_ids, [&](std::uint64_t id) { return id > conditions.last_failure_id(); });
@@ -115,8 +113,7 @@ void add_vm_event(const ClusterView& view, NotifiedConditions& conditions, Json&
   const std::set<std::uint64_t> ids = collect_unrecovered_vms(view, conditions);
   const bool was_pending = conditions.is_recovery_pending();
   const bool is_recovering = has_vm_awaiting_restart(view);
-  conditions.set_is_recovery_pending((was_pending || !events.empty()) &&
-                                     view.get_state().has_feature_version(2) && is_recovering);
+  conditions.set_is_recovery_pending((was_pending || !events.empty()) && is_recovering);
   const bool has_recovery_ended = was_pending && !conditions.is_recovery_pending();
   if ((is_recovering && ids.empty()) ||
       (!has_recovery_ended && std::ranges::equal(ids, conditions.unrecovered_vms()))) {
@@ -226,9 +223,7 @@ std::optional<Notification> compose_notification(const ClusterView& view,
   Json events = Json::array();
   add_fence_events(state, conditions, events);
   add_vm_event(view, conditions, events);
-  if (state.has_feature_version(2)) {
-    add_past_error_event(state, webhook.notified(), conditions, events);
-  }
+  add_past_error_event(state, webhook.notified(), conditions, events);
   if (headroom != nullptr) {
     conditions.set_lacks_host_headroom(add_headroom_event(
         "host", headroom->host_shortfalls, conditions.lacks_host_headroom(), events));

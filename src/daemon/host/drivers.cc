@@ -74,12 +74,7 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
   if (spec.storage_enforces_epochs()) {
     launch.arguments.emplace_back("--storage-enforces-epochs");
   }
-  // Below feature version 2, which this attribute signals, a local pool pins no VM to its host. A
-  // refresh could then find another host's obsolete copy.
-  if (const auto feature = command.attributes.find(std::string(guest_attribute::kFollowsJobPhases));
-      feature != command.attributes.end() && feature->second == "1") {
-    launch.arguments.emplace_back("--refresh-pools");
-  }
+  launch.arguments.emplace_back("--refresh-pools");
   if (command.goal == InstanceGoal::kReceive) {
     append_option(launch, "--standby", get_migration_uri(options));
   } else if (command.is_adoption) {

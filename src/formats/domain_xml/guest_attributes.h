@@ -24,7 +24,7 @@ inline constexpr std::string_view kForeignMigration = "foreign_migration";
 // definition, and the daemon sets the same value once the committed definition reflects it.
 inline constexpr std::string_view kDevices = "devices";
 // The supervisor starts that value with this text and the number of changes that it has seen, so
-// that no acknowledgement fits a later value. A supervisor of version 0.5.0 does not.
+// that no acknowledgement fits a later value.
 inline constexpr std::string_view kDeviceSequencePrefix = "<domain sequence=\"";
 
 // The supervisor sets "paused" when QEMU has opened its disks and has not run. The daemon sets "0"
@@ -68,8 +68,7 @@ inline constexpr std::string_view kRestartsGuest = "restarts_guest";
 
 }  // namespace qfence::guest_attribute
 
-// The supervisor's error text starts with one of these if the cause lies outside the VM. They are
-// no attributes, so that a watchdog of version 0.4.0 forwards them too.
+// The supervisor's error text starts with one of these if the cause lies outside the VM.
 namespace qfence::failure_prefix {
 
 inline constexpr std::string_view kDiskLocked = "[disk locked] ";
