@@ -146,10 +146,7 @@ class Host:
         pending_log = os.memfd_create("pending-leases")
         arguments = [*self._hypervisor.get_watchdog_arguments(),
                      *list_watchdog_arguments(self.directory)]
-        # In upgrade tests, version 0.4.0 has the stand-in timer in its production watchdog.
-        has_lab_program = get_program_path("qfenced").with_name("qfence-lab-watchdog").exists()
-        name = "qfence-lab-watchdog" if has_lab_program else "qfence-watchdog"
-        process = self._start_program(name, arguments, pending_log, {
+        process = self._start_program("qfence-lab-watchdog", arguments, pending_log, {
             "QFENCE_PENDING_LEASE_LOG": "/proc/self/fd/1",
             "QFENCE_VM_NICE_INCREMENT": str(vm_nice_increment)})
         process.exit_status.add_done_callback(

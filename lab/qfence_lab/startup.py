@@ -120,7 +120,7 @@ async def _wait_for_boot_ids(cluster: Cluster) -> None:
     for host in (host for host in cluster.list_members() if not host.spec.is_witness):
         while True:
             body = (await _send_until_ok(cluster, "GET", f"/v1/hosts/{host.name}")).parse_body()
-            if "offers" not in body or "boot-id" in body["offers"]:  # Release 0.4.0 has no offers.
+            if "boot-id" in body["offers"]:
                 break
             await _wait_before_retry(cluster, deadline_s, f"{host.name} has not listed its offers")
 
