@@ -69,15 +69,15 @@ void ShortLeaseSwitch::handle_answer(const SlotWriterAnswer& answer, MonotonicTi
 
 void ShortLeaseSwitch::update_generation(const LeaseDeadline& lease, bool are_vms_permitted,
                                          MonotonicTime now) {
+  const bool is_eligible = policy_timers_ && !policy_.slots.empty();
   ShortLeaseObstacle obstacle;
   if (status_.is_in_force) {
     obstacle = find_reason_to_disable(lease);
     if (now >= *lease.get_send_time() + get_deadline_mode(lease).timers->get_late_age()) {
       slots_.begin_win(status_.generation, now);
     }
-  } else if (!policy_timers_ || policy_.slots.empty()) {
-    slots_.set_writers({});
-  } else if (obstacle = find_host_obstacle(lease); obstacle.kind != kNone) {
+  } else if (obstacle = is_eligible ? find_host_obstacle(lease) : ShortLeaseObstacle();
+             !is_eligible || obstacle.kind != kNone) {
     slots_.set_writers({});
   } else {
     slots_.set_writers(policy_.slots);
