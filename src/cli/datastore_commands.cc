@@ -2,7 +2,6 @@
 #include <thread>
 
 #include "base/os/clock.h"
-#include "base/os/task_queue.h"
 #include "cli/command_table.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
@@ -159,17 +158,12 @@ Status test_datastore(Invocation& invocation) {
                       "--scratch-disk is for type scsi; the test of {} creates its own",
                       request.spec().name());
   }
-  StorageHelpers helpers({});
-  helpers.send_request(request);
-  wait_until_readable({helpers.get_poll_descriptor()}, read_monotonic_time() + kTestTimeout);
-  const std::vector<storage_pb::Reply> replies = helpers.take_replies();
-  if (replies.empty() || !replies[0].error().empty()) {
+  const Result<storage_pb::Reply> reply = run_storage_request(request, kTestTimeout);
+  if (!reply) {
     return make_error(ErrorCode::kConflict, "the test of datastore {} failed: {}",
-                      request.spec().name(),
-                      replies.empty() ? "the storage does not answer" : replies[0].error());
+                      request.spec().name(), reply.error().message);
   }
-  const std::vector<std::string> findings(replies[0].findings().begin(),
-                                          replies[0].findings().end());
+  const std::vector<std::string> findings(reply->findings().begin(), reply->findings().end());
   invocation.print_result({{"findings", findings}},
                           fmt::format("datastore {} passed:\n  {}\n", request.spec().name(),
                                       fmt::join(findings, "\n  ")));

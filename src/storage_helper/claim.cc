@@ -28,8 +28,7 @@ std::string remove_mark(const std::string& token) {
 
 // Returns `token` as the requesting cluster writes it.
 std::string mark_token(const std::string& token, const storage_pb::Request& request) {
-  return request.probe().marks_token() ? remove_mark(token) + kMarkSeparator + request.cluster_id()
-                                       : token;
+  return remove_mark(token) + kMarkSeparator + request.cluster_id();
 }
 
 std::optional<ClaimContent> parse_claim(const std::string& text) {
@@ -64,11 +63,7 @@ bool is_successor_claim(const ClaimContent& claim, const storage_pb::Request& re
     return true;
   }
   // A later restore that found no claim names only the cluster of its backup.
-  if (probe.restore_epoch() != 0) {
-    return claim.restore_epoch >= probe.restore_epoch();
-  }
-  // Without a mark, the token is all that a takeover by version 0.5.0 keeps.
-  return !probe.marks_token() && remove_mark(claim.token) == remove_mark(probe.claim_token());
+  return probe.restore_epoch() != 0 && claim.restore_epoch >= probe.restore_epoch();
 }
 
 std::string format_claim(const ClaimContent& claim, const storage_pb::Request& request) {

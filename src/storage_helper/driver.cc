@@ -24,6 +24,8 @@ Status dispatch_request(StorageDriver& driver, const Request& request, storage_p
       return driver.fence(request, reply);
     case Request::kTest:
       return driver.test(request, reply);
+    case Request::kDescribe:
+      return driver.describe(reply);
     case Request::kSlots:
       return make_error(ErrorCode::kInvalidArgument, "datastore {} has no slots",
                         request.spec().name());

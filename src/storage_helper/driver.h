@@ -22,6 +22,7 @@ class StorageDriver {
   // Runs after the reply to a successful fence or inspection, because safety does not depend on it.
   virtual void release_locks(const storage_pb::Request& /*request*/) {}
   virtual Status test(const storage_pb::Request& request, storage_pb::Reply& reply) = 0;
+  virtual Status describe(storage_pb::Reply& /*reply*/) { return {}; }
   // Returns nullptr if this type of datastore has no slots. Does not block.
   virtual std::unique_ptr<SlotStore> open_slot_store(const std::string& /*cluster_id*/) {
     return nullptr;

@@ -5,6 +5,7 @@ import selectors
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ import block_service as nbd
 from block_service import BlockService, receive_exactly, split_address
 from ceph_cluster import POOL, start_ceph_cluster
 from certificates import create_certificates
+from previous_release import RELEASED_BIN_DIRECTORY
 from qfence_lab.live import wait_until
 from storage_programs import SlotWriter, decode_reply, encode_request, start_with_socket
 
@@ -55,6 +57,11 @@ class BlockStore:
         return (self.service.directory / "slots").read_text().count(" c1/")
 
 
+def format_spec(ceph):
+    return (f'datastore: 1 spec {{type: RBD pool: "{POOL}" user: "qfence" '
+            f'keyring: "{ceph.keyring_path}" monitors: "{ceph.monitor_address}"}}')
+
+
 class CephStore:
     def __init__(self, stack, ceph):
         self.stack, self.ceph, self.cluster_id = stack, ceph, uuid.uuid4().hex
@@ -70,9 +77,8 @@ class CephStore:
         slots = " ".join(f"slots {{should_mark: {kind == MARK} host: {host} incarnation: "
                          f"{incarnation} generation: {generation}}}"
                          for kind, host, incarnation, generation in operations)
-        self._helper.send(encode_request(f"""id: 1 datastore: 1 cluster_id: "{self.cluster_id}"
-            spec {{type: RBD pool: "{POOL}" user: "qfence" keyring: "{self.ceph.keyring_path}"
-                   monitors: "{self.ceph.monitor_address}"}} slots {{{slots}}}"""))
+        self._helper.send(encode_request(
+            f'id: 1 cluster_id: "{self.cluster_id}" {format_spec(self.ceph)} slots {{{slots}}}'))
         contents = re.findall(r'slots {(?: generation: (\d+) winner: (\w+))?(?: error: "(.*?)")? }',
                               decode_reply(self._helper.recv(1 << 20)))
         return [f"error {error}" if error else f"ok {generation or 0} {winner.lower() or 'none'}"
@@ -193,6 +199,33 @@ def test_ceph_win_outlasts_the_timeouts_of_its_clients(pool):
     finally:
         pool.ceph.osd.send_signal(signal.SIGCONT)
     assert writer.wait_for_answer(win) == "ok 1 alive"
+
+
+@uses_ceph
+def test_concurrent_fences_fail_separately(stack, ceph):
+    ceph.run_command("ceph", "osd", "blocklist", "add", "127.9.0.2:0/1", 60)
+    _, helper = start_with_socket(stack, "qfence-rbd")
+    addresses = ["127.9.0.1:0/1", "127.9.0.2:0/1", "invalid", "127.9.0.1:0/1", "127.9.0.3:0/1"]
+    requests = [encode_request(f'id: {index} {format_spec(ceph)} fence {{images {{clients: '
+                               f'["{address}", "127.9.1.{index}:0/1"]}}}}')
+                for index, address in enumerate(addresses, 1)]
+    for request in requests:
+        helper.send(request)
+    replies = sorted(decode_reply(helper.recv(4096)) for _ in requests)
+    assert [replies[0], *replies[3:]] == ["id: 1", "id: 4", "id: 5"]
+    assert "127.9.0.2:0/1 expires early" in replies[1]
+    assert "Invalid argument" in replies[2]
+    assert {"127.9.0.1:0/1", "127.9.0.3:0/1", "127.9.1.5:0/1"} <= set(ceph.get_blocklist())
+
+
+def test_shard_of_the_previous_release_refuses_slots(stack, tmp_path):
+    process = stack.enter_context(subprocess.Popen(
+        [RELEASED_BIN_DIRECTORY / "qfence-blockd", "--directory", tmp_path,
+         "--listen", "127.0.0.2:0"], stdout=subprocess.PIPE))
+    stack.callback(process.kill)
+    address = nbd.read_line(process).split()[-1]
+    assert SlotWriter(stack, "qfence-slots", f"--server={address}").run_request("create") == (
+        f"error shard 0 at {address}: it has no slots; upgrade its qfence-blockd")
 
 
 def test_slots_survive_a_kill_and_a_win_waits_for_the_restart(shard):

@@ -1,2 +1,2 @@
 qfence_add_library(setup qfence_client qfence_config qfence_host qfence_lease qfence_raft_store
-                   Threads::Threads)
+                   qfence_storage_client Threads::Threads)

@@ -4,6 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "daemon/storage/storage_helpers.h"
+#include "formats/json/proto_json.h"
+
 namespace qfence {
 namespace {
 
@@ -53,7 +56,47 @@ void check_datastore(const Json& datastore, std::int64_t lease_ms, std::vector<H
   }
 }
 
+std::string describe_osd_detection(const storage_pb::Reply& reply) {
+  // The shortest that were measured (journal/where-the-time-goes.md).
+  constexpr std::uint32_t kShortIntervalS = 1;
+  constexpr std::uint32_t kShortGraceS = 6;
+  const std::uint32_t interval_s = reply.osd_heartbeat_interval_s();
+  const std::uint32_t grace_s = reply.osd_heartbeat_grace_s();
+  const std::string finding = fmt::format(
+      "Ceph needs about {} s to notice a silent OSD (osd_heartbeat_interval={}, "
+      "osd_heartbeat_grace={}), and its writes, slots and recoveries stall at least that long",
+      interval_s + grace_s, interval_s, grace_s);
+  return interval_s + grace_s <= kShortIntervalS + kShortGraceS
+             ? finding
+             : fmt::format(
+                   "{}; if OSDs share a rack with hosts, `ceph config set global "
+                   "osd_heartbeat_interval {}` and `ceph config set global osd_heartbeat_grace {}` "
+                   "shorten that",
+                   finding, kShortIntervalS, kShortGraceS);
+}
+
 }  // namespace
+
+std::vector<HostCheck> check_ceph_timeouts(const Json& response) {
+  constexpr Duration kTimeout = 5s;
+  std::vector<HostCheck> checks;
+  for (const Json& datastore : response.at("datastores")) {
+    storage_pb::Request request;
+    request.mutable_describe();
+    if (datastore.at("spec").at("type") != "rbd" ||
+        !convert_from_json(datastore.at("spec"), *request.mutable_spec())) {
+      continue;
+    }
+    // The datastore's health is another check, and this host or user may have no key.
+    const Result<storage_pb::Reply> reply = run_storage_request(request, kTimeout);
+    checks.push_back(
+        {"datastores", true,
+         request.spec().name() + ": " +
+             (reply ? describe_osd_detection(*reply)
+                    : "Ceph's failure detection time is unknown: " + reply.error().message)});
+  }
+  return checks;
+}
 
 std::vector<HostCheck> check_datastores(const Json& response, Duration lease) {
   std::vector<HostCheck> checks;

@@ -41,7 +41,7 @@ void add_readiness_checks(const Json& vms, std::vector<HostCheck>& checks) {
   }
 }
 
-Result<ClusterFacts> inspect_cluster(ApiClient* client) {
+Result<ClusterFacts> inspect_cluster(bool is_on_host, ApiClient* client) {
   const Result<Json> status = client->fetch_freshest_status();
   QFENCE_RETURN_IF_ERROR(status);
   const Result<Json> hosts = client->fetch_json({.target = "/v1/hosts?stale=true"});
@@ -58,6 +58,9 @@ Result<ClusterFacts> inspect_cluster(ApiClient* client) {
     const Result<Json> datastores = client->fetch_json({.target = "/v1/datastores?stale=true"});
     QFENCE_RETURN_IF_ERROR(datastores);
     std::ranges::move(check_datastores(*datastores, facts.lease), std::back_inserter(facts.checks));
+    if (is_on_host) {
+      std::ranges::move(check_ceph_timeouts(*datastores), std::back_inserter(facts.checks));
+    }
     const Result<Json> readiness = client->fetch_json({.target = "/v1/readiness?stale=true"});
     QFENCE_RETURN_IF_ERROR(readiness);
     add_readiness_checks(readiness->at("vms"), facts.checks);
@@ -153,7 +156,8 @@ std::vector<HostCheck> check_local_host(const std::filesystem::path& config_path
 std::vector<HostCheck> run_doctor_checks(
     const Result<ApiClient*>& client,
     const std::optional<std::filesystem::path>& daemon_config_path) {
-  Result<ClusterFacts> facts = client.and_then(inspect_cluster);
+  Result<ClusterFacts> facts =
+      client.and_then(std::bind_front(inspect_cluster, daemon_config_path.has_value()));
   if (!facts) {
     facts = ClusterFacts{.checks = {{"cluster", false, facts.error().message,
                                      "start qfenced, and check the client configuration"}}};

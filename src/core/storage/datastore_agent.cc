@@ -25,6 +25,7 @@ constexpr Duration kInspectionInterval = 10s;
 // supervisor of version 0.5.0 does not number its reports, so only this interval reveals that.
 constexpr Duration kReinspectionInterval = 60s;
 constexpr Duration kFenceInterval = 2s;
+constexpr Duration kMinRetryInterval = 100ms;
 // A Ceph monitor commits about once a second, and elects a leader within 5 s.
 constexpr Duration kFenceTimeout = 8s;
 constexpr std::size_t kBackupFencerCount = 2;
@@ -136,7 +137,6 @@ storage_pb::Request make_storage_request(const ClusterState& state, const Host& 
 void set_claim_fields(const ClusterState& state, const Datastore& datastore,
                       storage_pb::Request::Probe& probe) {
   probe.set_claim_token(datastore.claim_token);
-  probe.set_marks_token(state.has_feature_version(2));
   const std::uint64_t epoch_floor = state.get_data().epoch_floor.get_value();
   probe.set_restore_epoch(nbd::get_generation(epoch_floor) != 0 ? epoch_floor : 0);
 }
@@ -155,6 +155,11 @@ void DatastoreAgent::handle_reply(storage_pb::Reply reply) {
       task.request_id = 0;
       if (reply.error().empty() || reply.is_misconfigured()) {
         task.missed_round_count = 0;
+      }
+      // A start awaits a fence or an inspection, so their retries begin early, and then back off.
+      if (!reply.error().empty() && std::get<TaskKind>(key) != TaskKind::kProbe) {
+        const Duration backoff = std::max(task.request_time - task.first_time, kMinRetryInterval);
+        task.next_time = std::min(task.next_time, task.request_time + backoff);
       }
       task.reply = std::move(reply);
       task.reply_loss_count = task.request_loss_count;
@@ -226,6 +231,7 @@ storage_pb::Request* DatastoreAgent::start_request(Round& round, const Datastore
     return nullptr;
   }
   task.request_id = ++last_request_id_;
+  task.request_time = round.now;
   storage_pb::Request& request =
       round.output.requests.emplace_back(make_storage_request(round.state, round.host, datastore));
   request.set_id(task.request_id);
@@ -263,8 +269,7 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
   }
   std::optional<Attachment> attachment =
       derive_attachment(committed, task.reply, task.missed_round_count);
-  if (attachment && attachment->health() == Attachment::AVAILABLE &&
-      round.state.has_feature_version(2)) {
+  if (attachment && attachment->health() == Attachment::AVAILABLE) {
     attachment->set_confirmed_loss_count(task.reply_loss_count);
     attachment->set_is_released(is_scsi && !datastore.spec.fencing() && task.reply &&
                                 (committed.is_released() || !task.reply->has_unregistered_path()));

@@ -43,6 +43,7 @@ class DatastoreAgent {
     std::uint64_t request_id = 0;            // Set while a reply is outstanding.
     std::optional<storage_pb::Reply> reply;  // The latest one.
     MonotonicTime first_time;
+    MonotonicTime request_time;  // Of the latest request.
     MonotonicTime next_time;
     // Probes count rounds, not time, so that a pause of the daemon is not mistaken for a loss.
     int missed_round_count = 0;

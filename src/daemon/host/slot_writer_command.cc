@@ -9,7 +9,7 @@ std::string get_storage_program(const storage_pb::Request& request,
   const std::filesystem::path directory =
       program_directory.empty() ? std::filesystem::read_symlink("/proc/self/exe").parent_path()
                                 : std::filesystem::absolute(program_directory);
-  if (request.datastore() == 0 && !request.has_test()) {
+  if (request.spec().type() == cluster_pb::DatastoreSpec::TYPE_UNSPECIFIED) {
     return directory / "qfence-slots";
   }
   const bool is_rbd = request.spec().type() == cluster_pb::DatastoreSpec::RBD;

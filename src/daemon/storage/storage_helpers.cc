@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "base/os/clock.h"
 #include "core/storage/slot_messages.h"
 #include "daemon/host/slot_writer_command.h"
 #include "slots/block_slot_store.h"
@@ -111,6 +112,19 @@ std::vector<storage_pb::Reply> StorageHelpers::take_replies() {
   }
   reply_tasks_.run_tasks();
   return std::exchange(replies_, {});
+}
+
+Result<storage_pb::Reply> run_storage_request(const storage_pb::Request& request,
+                                              Duration timeout) {
+  StorageHelpers helpers({});
+  helpers.send_request(request);
+  wait_until_readable({helpers.get_poll_descriptor()}, read_monotonic_time() + timeout);
+  std::vector<storage_pb::Reply> replies = helpers.take_replies();
+  if (replies.empty() || !replies[0].error().empty()) {
+    return make_error(ErrorCode::kConflict, "{}",
+                      replies.empty() ? "the storage does not answer" : replies[0].error());
+  }
+  return std::move(replies[0]);
 }
 
 }  // namespace qfence

@@ -47,4 +47,7 @@ class StorageHelpers {
   std::vector<storage_pb::Reply> replies_;
 };
 
+// Runs one request in a new helper, which lies beside the running executable. Blocks.
+Result<storage_pb::Reply> run_storage_request(const storage_pb::Request& request, Duration timeout);
+
 }  // namespace qfence

@@ -2,36 +2,11 @@
 
 #include <fmt/ranges.h>
 
-#include <cstring>
-#include <ctime>
-#include <map>
-#include <nlohmann/json.hpp>
-#include <sstream>
+#include <array>
 
-#include "base/os/threads.h"
+#include "base/integer_parser.h"
 
 namespace qfence {
-namespace {
-
-// A command returns after the monitors' next commit, up to a second later, so they are concurrent.
-constexpr std::size_t kMaxConcurrentCommands = 128;
-
-// Each line of `osd blocklist ls` is "ADDRESS 2031-01-08T19:44:19.000000+0000".
-std::map<std::string, std::time_t> parse_expiry_times(const std::string& listing) {
-  std::map<std::string, std::time_t> expiry_times;
-  std::istringstream fields(listing);
-  for (std::string address, expiry; fields >> address >> expiry;) {
-    std::tm time{};
-    if (const char* fraction = ::strptime(expiry.c_str(), "%Y-%m-%dT%H:%M:%S", &time)) {
-      ::strptime(fraction + std::strspn(fraction, ".0123456789"), "%z", &time);
-      const long offset_s = time.tm_gmtoff;  // timegm() resets it.
-      expiry_times[address] = ::timegm(&time) - offset_s;
-    }
-  }
-  return expiry_times;
-}
-
-}  // namespace
 
 Status check_ceph_result(std::int64_t result, std::string_view operation) {
   if (result >= 0) {
@@ -52,6 +27,9 @@ Result<std::shared_ptr<CephClient>> CephClient::connect(const cluster_pb::Datast
   options.insert({{"client_mount_timeout", "5"},
                   {"rados_mon_op_timeout", "10"},
                   {"rados_osd_op_timeout", "10"},
+                  // By default a client keeps a dead monitor for 30 to 40 s, and so would a fence.
+                  {"mon_client_ping_interval", "2"},
+                  {"mon_client_ping_timeout", "4"},
                   {"ms_async_op_threads", "1"},
                   {"log_file", ""},
                   {"admin_socket", ""},
@@ -99,49 +77,23 @@ Result<std::string> CephClient::get_address() const {
   return text;
 }
 
-Result<std::string> CephClient::run_monitor_command(const std::string& command) const {
+std::uint32_t CephClient::get_integer_option(const char* name) const {
+  std::array<char, 32> text{};
+  ::rados_conf_get(cluster_, name, text.data(), text.size());
+  return parse_unsigned<std::uint32_t>(text.data()).value_or(0);
+}
+
+Result<std::string> CephClient::run_monitor_command(const std::string& command,
+                                                    std::string_view name) const {
   const char* argument = command.c_str();
   char* output = nullptr;
   std::size_t output_size = 0;
   const int result =
       ::rados_mon_command(cluster_, &argument, 1, "", 0, &output, &output_size, nullptr, nullptr);
   const std::unique_ptr<char, decltype(&::rados_buffer_free)> owner(output, ::rados_buffer_free);
-  return check_ceph_result(result, "run `osd blocklist`").map([&] {
+  return check_ceph_result(result, fmt::format("run `{}`", name)).map([&] {
     return std::string(std::string_view(output, output_size));
   });
-}
-
-Status CephClient::blocklist_clients(const std::vector<std::string>& clients,
-                                     std::chrono::seconds duration) const {
-  for (std::size_t first = 0; first < clients.size(); first += kMaxConcurrentCommands) {
-    std::vector<std::future<Status>> results;
-    for (std::size_t index = first;
-         index < std::min(clients.size(), first + kMaxConcurrentCommands); ++index) {
-      const nlohmann::json command{{"prefix", "osd blocklist"},
-                                   {"blocklistop", "add"},
-                                   {"addr", clients[index]},
-                                   {"expire", static_cast<double>(duration.count())}};
-      results.push_back(run_async("blocklist", [this, text = command.dump()] {
-        return run_monitor_command(text).map([](const std::string& /*output*/) {});
-      }));
-    }
-    for (std::future<Status>& result : results) {
-      QFENCE_RETURN_IF_ERROR(result.get());
-    }
-  }
-  // An entry keeps the expiry of its first addition, although the reply shows the new one. librbd
-  // adds an entry of one hour when it breaks a lock.
-  const Result<std::string> listing = run_monitor_command(R"({"prefix": "osd blocklist ls"})");
-  QFENCE_RETURN_IF_ERROR(listing);
-  std::map<std::string, std::time_t> expiry_times = parse_expiry_times(*listing);
-  for (const std::string& client : clients) {
-    if (expiry_times[client] < std::time(nullptr) + duration.count() / 2) {
-      return make_error(
-          ErrorCode::kConflict, "the blocklist entry of client {} {}", client,
-          expiry_times[client] == 0 ? "is missing" : "expires early, and Ceph cannot extend it");
-    }
-  }
-  return {};
 }
 
 Status CephClient::fetch_latest_map() const {

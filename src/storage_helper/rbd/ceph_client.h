@@ -2,11 +2,9 @@
 
 #include <rados/librados.h>
 
-#include <chrono>
 #include <map>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 #include "core/state/datastore.pb.h"
@@ -32,15 +30,15 @@ class CephClient {
   Result<Pool> open_pool(const std::string& namespace_name = {}) const;
   // This instance, as "IP:0/NONCE".
   Result<std::string> get_address() const;
-  // Succeeds once the monitors list each of `clients` for at least half of `duration`.
-  Status blocklist_clients(const std::vector<std::string>& clients,
-                           std::chrono::seconds duration) const;
-  // Makes later operations carry a map that has the entries, which the OSD then fetches first.
+  // Returns 0 if Ceph has no such option.
+  std::uint32_t get_integer_option(const char* name) const;
+  // `command` is JSON, and `name` is for error messages. Returns the output.
+  Result<std::string> run_monitor_command(const std::string& command, std::string_view name) const;
+  // Makes later operations carry a map that has the blocklist's entries, which the OSD then fetches
+  // first.
   Status fetch_latest_map() const;
 
  private:
-  Result<std::string> run_monitor_command(const std::string& command) const;
-
   rados_t cluster_ = nullptr;
   std::string pool_name_;
 };

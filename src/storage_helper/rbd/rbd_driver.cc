@@ -5,11 +5,13 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <semaphore>
 #include <span>
 
 #include "base/os/threads.h"
 #include "base/time.h"
 #include "storage_helper/claim.h"
+#include "storage_helper/rbd/blocklist.h"
 #include "storage_helper/rbd/ceph_client.h"
 #include "storage_helper/rbd/rbd_slot_store.h"
 
@@ -25,6 +27,8 @@ constexpr const char* kLockName = "rbd_lock";
 // A frozen writer that wakes after its entry has expired takes the lock again.
 constexpr std::chrono::years kBlocklistDuration{10};
 constexpr std::chrono::hours kTestBlocklistDuration{1};
+// A rack's locks must not fill the OSDs' queues ahead of the guests' I/O and the slots.
+constexpr std::ptrdiff_t kMaxConcurrentLockBreaks = 64;
 constexpr std::size_t kMaxWatcherCount = 64;
 constexpr std::size_t kMaxTextBytes = 256;
 constexpr std::size_t kMaxClaimBytes = 4096;
@@ -134,9 +138,10 @@ Result<cluster_pb::RbdImage> inspect_image(const CephClient& client, const std::
 }
 
 // Acts only if the lock's owner is one of image.clients(). librbd would wait 30 s for its watch to
-// expire, then blocklist it, also for a second time, and wait for another map.
+// expire, then blocklist it, also for a second time, and wait for another map. `blocklist`
+// is null if the clients are blocklisted already.
 Status break_lock(const CephClient& client, const cluster_pb::RbdImage& image,
-                  bool is_blocklisted = true) {
+                  Blocklist* blocklist = nullptr) {
   const Result<CephClient::Pool> pool = client.open_pool(image.namespace_name());
   QFENCE_RETURN_IF_ERROR(pool);
   const Result<ImageLock> lock = read_image_lock(pool->get(), image.id());
@@ -144,8 +149,8 @@ Status break_lock(const CephClient& client, const cluster_pb::RbdImage& image,
   if (!has_client(image, lock->client)) {
     return {};
   }
-  if (!is_blocklisted) {
-    QFENCE_RETURN_IF_ERROR(client.blocklist_clients({lock->client}, kBlocklistDuration));
+  if (blocklist != nullptr) {
+    QFENCE_RETURN_IF_ERROR(blocklist->add_clients(client, {lock->client}));
     QFENCE_RETURN_IF_ERROR(client.fetch_latest_map());
   }
   return check_ceph_result(::rados_break_lock(pool->get(), lock->object.c_str(), kLockName,
@@ -153,13 +158,12 @@ Status break_lock(const CephClient& client, const cluster_pb::RbdImage& image,
                            "break the lock");
 }
 
-Status blocklist_images(const CephClient& client, const cluster_pb::StorageFence& fence,
-                        std::chrono::seconds duration) {
+std::vector<std::string> list_clients(const cluster_pb::StorageFence& fence) {
   std::vector<std::string> clients;
   for (const cluster_pb::RbdImage& image : fence.images()) {
     clients.insert(clients.end(), image.clients().begin(), image.clients().end());
   }
-  return client.blocklist_clients(clients, duration);
+  return clients;
 }
 
 // A second client instance stands for a guest.
@@ -183,7 +187,8 @@ Status test_image_fence(const CephClient& client, const cluster_pb::DatastoreSpe
   QFENCE_RETURN_IF_ERROR(record);
   *fence.add_images() = *record;
   reply.add_findings(fmt::format("client {} wrote the scratch image {}", record->clients(0), name));
-  QFENCE_RETURN_IF_ERROR(blocklist_images(client, fence, kTestBlocklistDuration));
+  QFENCE_RETURN_IF_ERROR(
+      Blocklist(kTestBlocklistDuration).add_clients(client, list_clients(fence)));
   QFENCE_RETURN_IF_ERROR(client.fetch_latest_map());
   QFENCE_RETURN_IF_ERROR(break_lock(client, *record));
   reply.add_findings("it was blocklisted, and the entry was read back");
@@ -231,7 +236,7 @@ class RbdDriver : public StorageDriver {
 
   Status fence(const Request& request, Reply& /*reply*/) override {
     return get_client().and_then([&](const std::shared_ptr<CephClient>& client) {
-      return blocklist_images(*client, request.fence(), kBlocklistDuration);
+      return blocklist_.add_clients(*client, list_clients(request.fence()));
     });
   }
 
@@ -244,8 +249,15 @@ class RbdDriver : public StorageDriver {
     std::vector<std::future<Status>> results;
     for (const cluster_pb::RbdImage& image :
          is_fence ? request.fence().images() : request.inspect().previous_images()) {
-      results.push_back(
-          run_async("break_lock", [&] { return break_lock(**client, image, is_fence); }));
+      results.push_back(run_async("break_lock", [&] {
+        if (!is_fence) {
+          return break_lock(**client, image, &blocklist_);
+        }
+        lock_break_permits_.acquire();
+        const Status status = break_lock(**client, image);
+        lock_break_permits_.release();
+        return status;
+      }));
     }
   }
 
@@ -265,6 +277,13 @@ class RbdDriver : public StorageDriver {
     return status ? check_ceph_result(removal_result, "remove image " + name) : status;
   }
 
+  Status describe(Reply& reply) override {
+    return get_client().map([&](const std::shared_ptr<CephClient>& client) {
+      reply.set_osd_heartbeat_interval_s(client->get_integer_option("osd_heartbeat_interval"));
+      reply.set_osd_heartbeat_grace_s(client->get_integer_option("osd_heartbeat_grace"));
+    });
+  }
+
   std::unique_ptr<SlotStore> open_slot_store(const std::string& cluster_id) override {
     return make_rbd_slot_store(spec_, cluster_id);
   }
@@ -280,6 +299,8 @@ class RbdDriver : public StorageDriver {
   }
 
   const cluster_pb::DatastoreSpec spec_;
+  Blocklist blocklist_{kBlocklistDuration};
+  std::counting_semaphore<> lock_break_permits_{kMaxConcurrentLockBreaks};
   std::mutex mutex_;
   std::shared_ptr<CephClient> client_;
 };

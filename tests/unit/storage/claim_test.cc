@@ -16,7 +16,6 @@ class ClaimTest : public testing::Test {
     request.mutable_spec()->set_take_over_from(predecessor);
     request.mutable_probe()->set_restore_epoch(restore_epoch);
     request.mutable_probe()->set_claim_token(tokens[cluster_id]);
-    request.mutable_probe()->set_marks_token(marks_token);
     reply.Clear();
     const bool has_claim = check_claim(record, request, reply).has_value();
     if (has_claim) {
@@ -30,7 +29,6 @@ class ClaimTest : public testing::Test {
     content = cluster_id + " " + token.substr(0, token.find_first_of(" \n")) + "\n";
   }
 
-  bool marks_token = true;
   std::optional<std::string> content;
   std::map<std::string, std::string> tokens;  // By cluster id.
   storage_pb::Reply reply;
@@ -105,14 +103,8 @@ TEST_F(ClaimTest, TakeoverByThePreviousReleaseIsRecognized) {
 }
 
 TEST_F(ClaimTest, UpgradeMarksTheClaimAndKeepsTheReportedToken) {
-  marks_token = false;
-  ASSERT_TRUE(probe_claim("old"));
-  EXPECT_EQ(content, "old host-0\n");
-  take_over_as_previous_release("new");
-  EXPECT_FALSE(probe_claim("old"));
-  EXPECT_TRUE(reply.is_claim_lost());
-  content = "old host-0\n";
-  marks_token = true;
+  content = "old host-0\n";  // As 0.5.0 wrote it.
+  tokens["old"] = "host-0";
   for (int probe_index = 0; probe_index < 2; ++probe_index) {
     ASSERT_TRUE(probe_claim("old"));
     EXPECT_EQ(content, "old host-0@old\n");

@@ -206,6 +206,25 @@ TEST_F(DatastoreAgentTest, AliasOfAnEarlierReleaseNeitherReleasesNorReadmits) {
   EXPECT_TRUE(output.requests[0].probe().excluded_units().contains("san"));
 }
 
+TEST_F(DatastoreAgentTest, FailedFenceIsRepeatedEarlyAndThenBacksOff) {
+  start_guest();
+  revoke_host("r1-h1");
+  const std::int64_t begin_ms = get_time_ms();
+  std::vector<std::int64_t> attempt_times_ms;
+  edit_reply = [&](const Request& request, Reply& reply) {
+    if (request.has_fence() && request.spec().name() == "san") {
+      attempt_times_ms.push_back(get_time_ms() - begin_ms);
+      reply.set_error("EIO");
+    }
+    return true;
+  };
+  for (; get_time_ms() < begin_ms + 8000; advance_time(50)) {
+    run_agent("r3-h1");
+  }
+  EXPECT_THAT(attempt_times_ms,
+              testing::ElementsAre(0, 100, 200, 400, 800, 1600, 3200, 5200, 7200));
+}
+
 TEST_F(DatastoreAgentTest, FenceIncludesTheClientOfAReopenedImage) {
   std::vector<std::string> clients{"first"};
   edit_reply = [&](const Request& /*request*/, Reply& reply) {
