@@ -212,6 +212,14 @@ def test_test_command_and_wrong_keyring(start_lab, ceph):
     assert "Ceph rejected its next write" in result.stdout, result.stderr
     assert ceph.list_images() == images
 
+    def run_doctor():
+        config_path = next(lab.hosts["r1-h1"].directory.rglob("qfenced.toml"))
+        return lab.run_cli("doctor", "--daemon-config", config_path).stdout
+    assert re.search("about 26 s to notice a silent OSD.*osd_heartbeat_grace 6`", run_doctor())
+    ceph.run_command("ceph", "config", "set", "global", "osd_heartbeat_grace", 30)
+    assert "about 36 s to notice a silent OSD" in run_doctor()
+    ceph.run_command("ceph", "config", "rm", "global", "osd_heartbeat_grace")
+
     assert lab.run_cli("datastore", "set", "ceph", "--keyring", "/missing").returncode == 0
     wait_until(lambda: "unusable on r1-h1, r2-h1, r3-h1: cannot connect to Ceph as client.qfence "
                "with the keyring /missing" in lab.run_cli("datastore", "list").stdout)

@@ -5,7 +5,6 @@ import selectors
 import signal
 import socket
 import struct
-import subprocess
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +17,7 @@ import block_service as nbd
 from block_service import BlockService, receive_exactly, split_address
 from ceph_cluster import POOL, start_ceph_cluster
 from certificates import create_certificates
-from previous_release import RELEASED_BIN_DIRECTORY
+from previous_release import use_previous_release
 from qfence_lab.live import wait_until
 from storage_programs import SlotWriter, decode_reply, encode_request, start_with_socket
 
@@ -214,18 +213,15 @@ def test_concurrent_fences_fail_separately(stack, ceph):
     replies = sorted(decode_reply(helper.recv(4096)) for _ in requests)
     assert [replies[0], *replies[3:]] == ["id: 1", "id: 4", "id: 5"]
     assert "127.9.0.2:0/1 expires early" in replies[1]
-    assert "Invalid argument" in replies[2]
+    assert "cannot run `osd blocklist`" in replies[2]
     assert {"127.9.0.1:0/1", "127.9.0.3:0/1", "127.9.1.5:0/1"} <= set(ceph.get_blocklist())
 
 
 def test_shard_of_the_previous_release_refuses_slots(stack, tmp_path):
-    process = stack.enter_context(subprocess.Popen(
-        [RELEASED_BIN_DIRECTORY / "qfence-blockd", "--directory", tmp_path,
-         "--listen", "127.0.0.2:0"], stdout=subprocess.PIPE))
-    stack.callback(process.kill)
-    address = nbd.read_line(process).split()[-1]
-    assert SlotWriter(stack, "qfence-slots", f"--server={address}").run_request("create") == (
-        f"error shard 0 at {address}: it has no slots; upgrade its qfence-blockd")
+    with use_previous_release():
+        shard = BlockStore(stack, tmp_path)
+    assert shard.start_writer().run_request("create") == (
+        f"error shard 0 at {shard.service.address}: it has no slots; upgrade its qfence-blockd")
 
 
 def test_slots_survive_a_kill_and_a_win_waits_for_the_restart(shard):
