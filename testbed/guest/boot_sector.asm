@@ -66,10 +66,12 @@ write_record:
     mov dl, 0x80
     int 0x13
     adc dword [ERROR_COUNT], 0
+%ifndef IS_BUSY
     mov cx, 5
 .wait_for_tick:
     hlt
     loop .wait_for_tick
+%endif
     jmp write_record
 
 retry_read:

@@ -2,13 +2,14 @@
 
 import csv
 import json
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import pairwise
+from itertools import chain, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
-from qfence_lab.evidence import NS_PER_MS, NS_PER_S, Evidence
+from qfence_lab.evidence import NS_PER_MS, NS_PER_S, Evidence, PlacementRow
 from qfence_lab.json_lines import parse_rows
 from qfence_lab.schema import Table
 
@@ -46,7 +47,7 @@ class Run:
 
     def find_violations(self) -> dict[str, Iterable[str]]:
         return {"P1": self.find_second_writers(),
-                "P2": self.find_writes_without_lease(),
+                "P2": chain(self.find_writes_without_lease(), self.find_early_starts()),
                 "P3": self.find_late_recoveries(),
                 "no_lost_write": self.find_lost_writes(),
                 "no_collateral_damage": self.find_collateral_damage(),
@@ -76,16 +77,54 @@ class Run:
                     break
 
     def find_writes_without_lease(self) -> Iterator[str]:
-        """A lease ends at most lease_ms after its host has lost the majority."""
+        """A lease ends at most lease_ms after its host has lost the majority, and at the
+        latest deadline that its watchdog has logged, unless a scenario disabled that watchdog."""
         lease_ns = self.evidence.inventory["lease_ms"] * NS_PER_MS
+        format_time = self.evidence.format_time
         for fault in self.evidence.faults:
             for host in fault["hosts"] if fault.get("cuts_majority") else ():
                 end_ns = self._find_fault_end_ns(fault, host)
                 for disk, writes in self.writes.items():
-                    if times := [write.time_ns for write in writes if write.host == host
-                                 and fault["applied_ns"] + lease_ns < write.time_ns < end_ns]:
-                        yield (f"{disk}: {host} wrote at {self.evidence.format_time(times[-1])}, "
+                    times_ns = [write.time_ns for write in writes if write.host == host
+                                and fault["applied_ns"] < write.time_ns < end_ns]
+                    if times_ns and times_ns[-1] > fault["applied_ns"] + lease_ns:
+                        yield (f"{disk}: {host} wrote at {format_time(times_ns[-1])}, "
                                "more than a lease after it lost the majority")
+                    elif late_ns := self._find_write_after_deadline(host, times_ns):
+                        yield f"{disk}: {host} wrote at {format_time(late_ns)}, after its deadline"
+
+    def find_early_starts(self) -> Iterator[str]:
+        """While a host is off or cut off, a VM that it ran until then starts elsewhere only after
+        the host's deadline."""
+        for fault in self.evidence.faults:
+            for host in fault["hosts"] if fault.get("cuts_majority") or (
+                    fault["action"], fault.get("target")) == ("crash", "host") else ():
+                end_ns = self._find_fault_end_ns(fault, host)
+                previous_rows: dict[str, PlacementRow] = {}
+                for row in self.evidence.placements:
+                    if row.time_ns < fault["applied_ns"]:
+                        previous_rows[row.vm] = row
+                    elif row.time_ns < end_ns and row.state == "starting" and row.host != host:
+                        previous = previous_rows.pop(row.vm, row)
+                        deadline_ns = self._get_deadline_ns(host, row.time_ns)
+                        if (previous.host, previous.state) == (host, "running") and (
+                                row.time_ns < (deadline_ns or 0)):
+                            yield (f"{row.vm} was started on {row.host} at "
+                                   f"{self.evidence.format_time(row.time_ns)}, before the deadline "
+                                   f"{self.evidence.format_time(deadline_ns or 0)} of {host}")
+
+    def _get_deadline_ns(self, host: str, time_ns: int) -> int | None:
+        """Returns the latest deadline that `host` had logged by `time_ns`."""
+        leases = self.evidence.leases.get(host, [])
+        index = bisect_right(leases, time_ns, key=lambda lease: lease.time_ns)
+        return leases[index - 1].deadline_ns if index else None
+
+    def _find_write_after_deadline(self, host: str, times_ns: list[int]) -> int | None:
+        if any(fault.get("disables_self_fencing") and host in fault["hosts"]
+               for fault in self.evidence.faults):
+            return None
+        return next((time_ns for time_ns in times_ns
+                     if time_ns > (self._get_deadline_ns(host, time_ns) or time_ns)), None)
 
     def find_late_recoveries(self) -> Iterator[str]:
         for row in self.interruptions:
@@ -179,6 +218,9 @@ class Run:
                     (change.time_ns for change in self.evidence.placements if change.vm == disk
                      and change.state == state and change.epoch > previous.epoch),
                     default=write.time_ns))
+            if deadline_ns := self._get_deadline_ns(
+                    previous.host, int(origin["begin_ns"] + row["start_issued_s"] * NS_PER_S)):
+                row["deadline_s"] = get_offset_s(deadline_ns)
             # A start is repeated while the previous instance's lock lasts.
             row["last_start_issued_s"] = get_offset_s(max(
                 (change.time_ns for change in self.evidence.placements if change.vm == disk

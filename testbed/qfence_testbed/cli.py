@@ -67,7 +67,10 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
         command.add_argument("--storage", choices=STORAGE_TYPES, default="nfs")
         command.add_argument("--output", type=Path, metavar="DIR", help="absent or empty")
         command.add_argument("--hosts", dest="host_count", type=int, choices=range(1, 6), default=3)
-        command.add_argument("--vms", dest="vm_count", type=int, choices=range(10), default=3)
+        command.add_argument("--vms", dest="vm_count", type=int, choices=range(31), default=3,
+                             metavar="N", help="default 3; a host holds about 12")
+        command.add_argument("--busy", dest="are_guests_busy", action="store_true",
+                             help="the guests write without a pause, and so use a core each")
         command.add_argument("--vcpus", dest="vcpu_count", type=int, choices=range(1, 9),
                              default=Options.vcpu_count, help="of each host")
         command.add_argument("--links", dest="link_count", type=int, choices=(1, 2), default=1,

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import shutil
 import threading
 import time
@@ -17,6 +18,9 @@ from .storage import SERVER
 from .system import RUNTIME_DIRECTORY, log_progress, map_concurrently, run_command
 from .testbed import CLUSTER_DIRECTORY, PROGRAM_DIRECTORY, Testbed
 
+# The image forwards this file. The daemon's events, the watchdog's, and its lease log share it.
+_EVENT_LOG_PATH = "/run/qfence-events.jsonl"
+
 
 def deploy_cluster(testbed: Testbed) -> None:
     """Returns once every VM writes."""
@@ -25,7 +29,7 @@ def deploy_cluster(testbed: Testbed) -> None:
     disk_directory = RUNTIME_DIRECTORY / "disks"
     disk_directory.mkdir()
     for name in testbed.storage.disk_names:
-        guests.create_disk(disk_directory / name)
+        guests.create_disk(disk_directory / name, testbed.options.are_guests_busy)
     (testbed.work_directory / "records.csv").touch()
     create_networks([machine.index for machine in (*testbed.hosts, SERVER)])
 
@@ -78,9 +82,13 @@ def _boot_host(testbed: Testbed, host: Machine, image_directory: Path) -> None:
 def _record_events(testbed: Testbed, host: Machine) -> None:
     """Each host has its own clock, so a row gets the time of its arrival."""
     for line in host.follow_event_log():
+        if re.fullmatch(rb"\d+,[^,]*,\d+,\d+\s*", line):
+            with (testbed.work_directory / f"{host.name}-leases.csv").open("a") as file:
+                print(time.monotonic_ns(), line.decode().strip(), sep=",", file=file)
+            continue
         for row in parse_rows(line):
-            append_row(testbed.work_directory / f"{host.name}-events.jsonl",
-                       row | {"time_ns": time.monotonic_ns()})
+            row = {"type": "watchdog"} | row | {"time_ns": time.monotonic_ns()}
+            append_row(testbed.work_directory / f"{host.name}-events.jsonl", row)
             if row["type"] != "stage" and row.get("vm") in (None, "", *testbed.vm_names):
                 log_progress("  " + " ".join(
                     str(row[key]) for key in ("vm", "state", "host", "event", "reason")
@@ -132,14 +140,14 @@ def _install_libvirt_certificates(host: Machine) -> None:
 def _found_cluster(testbed: Testbed) -> None:
     service_links = ["service_links = [0]"] if testbed.options.link_count > 1 else []
     lines = ['name = "production"', "[settings]", *service_links, *testbed.options.settings,
-             "[daemon]", 'event_log = "/run/qfence-events.jsonl"']
+             "[daemon]", f'event_log = "{_EVENT_LOG_PATH}"']
     if not testbed.options.has_datastores:
         lines.append(f"storage_probe_paths = {json.dumps(testbed.storage.probe_paths)}")
     for host in testbed.hosts:
         addresses = [f"{get_address(network, host.index)}:7400"
                      for network in testbed.link_networks]
         lines += ["[[hosts]]", f'name = "{host.name}"', f'rack = "r{host.index}"',
-                  "memory_mib = 2048", "vcpus = 9",
+                  "memory_mib = 2048", f"vcpus = {max(9, testbed.options.vm_count)}",
                   f"addresses = {json.dumps(addresses)}",
                   f'api_address = "{get_address("management", host.index)}:7401"']
     path = testbed.work_directory / "cluster.toml"
@@ -148,9 +156,11 @@ def _found_cluster(testbed: Testbed) -> None:
                 "--output", CLUSTER_DIRECTORY)
 
     def start_host(host: Machine) -> None:
+        options = (f"--device /dev/watchdog --host {host.name} --event-log {_EVENT_LOG_PATH} "
+                   f"--lease-log {_EVENT_LOG_PATH}")
         if timeout_s := testbed.options.device_timeout_s:
-            host.write_file("/etc/default/qfence", 'QFENCE_WATCHDOG_OPTIONS='
-                            f'"--device /dev/watchdog --device-timeout-s {timeout_s}"\n')
+            options += f" --device-timeout-s {timeout_s}"
+        host.write_file("/etc/default/qfence", f'QFENCE_WATCHDOG_OPTIONS="{options}"\n')
         host.copy_files(CLUSTER_DIRECTORY / "hosts" / host.name, "/etc/qfence")
         host.run_script("mv /etc/qfence/state /var/lib/qfence; sync; "
                         "systemctl enable --now qfenced; sync")

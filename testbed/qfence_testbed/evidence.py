@@ -3,10 +3,11 @@
 import csv
 import json
 from collections import defaultdict
+from collections.abc import Iterable
 from itertools import pairwise
 from pathlib import Path
 
-from qfence_lab.evidence import Evidence, PlacementRow
+from qfence_lab.evidence import Evidence, LeaseRow, PlacementRow
 from qfence_lab.merge import merge_logs
 from qfence_lab.schema import Table
 
@@ -14,16 +15,35 @@ from .records import Record, read_records
 
 _COLUMNS = ("time_ns", "op", "disk", "host", "instance", "epoch", "result", "sequence",
             "error_count")
+_NEARBY_ROW_COUNT = 20
 
 
 def write_evidence(directory: Path, inventory: Table) -> None:
     (directory / "inventory.json").write_text(json.dumps(inventory, indent=1) + "\n")
     (directory / "faults.jsonl").touch()
     merge_logs(directory)
-    (directory / "leases.csv").unlink()  # Only the lab's stand-in watchdog writes its rows.
+    _write_leases(directory / "leases.csv", directory.glob("work/*-leases.csv"))
     records = [record for record in read_records(directory / "work/records.csv")
                if record.time_ns <= inventory["end_ns"]]
     _write_rows(directory / "writes.csv", records, Evidence(directory).placements)
+
+
+def _write_leases(path: Path, sources: Iterable[Path]) -> None:
+    """A source's rows are a time of arrival and a row of the lease log, in its host's clock. The
+    nearby row of the same incarnation that arrived soonest gives that clock's offset."""
+    leases = []
+    for source in sources:
+        with source.open() as file:
+            rows = [(int(arrival_ns), LeaseRow(int(time_ns), host, int(incarnation), int(end_ns)))
+                    for arrival_ns, time_ns, host, incarnation, end_ns in csv.reader(file)]
+        for index, (_, lease) in enumerate(rows):
+            offset_ns = min(arrival_ns - other.time_ns for arrival_ns, other
+                            in rows[max(0, index - _NEARBY_ROW_COUNT):index + _NEARBY_ROW_COUNT]
+                            if other.incarnation == lease.incarnation)
+            leases.append(lease._replace(time_ns=lease.time_ns + offset_ns,
+                                         deadline_ns=lease.deadline_ns + offset_ns))
+    with path.open("w") as file:
+        csv.writer(file, lineterminator="\n").writerows([LeaseRow._fields, *sorted(leases)])
 
 
 def _write_rows(path: Path, records: list[Record], placements: list[PlacementRow]) -> None:

@@ -13,9 +13,10 @@ _NAME_OFFSET = 400
 _KERNEL_DIRECTORY = "/var/lib/libvirt/images/linux"
 
 
-def create_disk(path: Path) -> None:
+def create_disk(path: Path, is_busy: bool = False) -> None:
     """Writes a boot sector that puts the file's name into its records."""
-    run_command("nasm", "-o", path, SOURCE_DIRECTORY / "guest/boot_sector.asm")
+    run_command("nasm", *["-DIS_BUSY"] * is_busy, "-o", path,
+                SOURCE_DIRECTORY / "guest/boot_sector.asm")
     with path.open("r+b") as file:
         file.seek(_NAME_OFFSET)
         file.write(path.name.encode())

@@ -22,6 +22,7 @@ class Options:
     trusts_abort: bool = False
     nfs_lease_s: int = 90
     guest: str = "boot-sector"
+    are_guests_busy: bool = False  # A boot sector writes without a pause.
     has_spare_disk: bool = False
     has_control_launch: bool = False
     seed: int = 1

@@ -18,10 +18,12 @@ _RUN_TIMEOUT_S = 1400
 # Each case is a storage type, scenarios, and further options. The longest come first.
 SUITES = {
     "quick": [f"{case} --vcpus 1" for case in (
-        "iscsi cluster-stall power-loss --stall-s 50", "ceph restarts power-loss",
+        "iscsi cluster-stall power-loss --stall-s 50", "ceph restarts early-power-loss",
         "nfs power-loss --nfs-lease-s 45", "ceph negative-control")],
     "full": [
         "nfs uefi-guest", "nfs virsh --nfs-lease-s 45",
+        "ceph minority-silences slot-wins total-silence early-isolation early-power-loss",
+        "ceph minority-silences total-silence early-isolation --vms 18 --busy",
         "iscsi linux-guest", "iscsi guest-clock", "nfs nfs-lock-expiry", "nfs nfs-delegation",
         *(f"{storage} random --seed {seed} --vcpus 2"
           for seed, storage in enumerate(STORAGE_TYPES, 1)),

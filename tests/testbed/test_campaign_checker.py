@@ -48,7 +48,7 @@ def test_daemon_crash_during_stall_excuses_nothing(tmp_path, daemon_action, daem
     assert find_damage(tmp_path, daemon_action, daemon_end_s, is_restarted) == expected_messages
 
 
-def make_run(directory, write_times_s, faults, events=(), reads=(), initial_version="0.6.0"):
+def make_run(directory, write_times_s, faults, events=(), reads=()):
     """One instance of vm1 runs on h1, and the run ends at 200 s."""
     (directory / "work").mkdir()
     (directory / "work/records.csv").write_text("".join(
@@ -61,20 +61,28 @@ def make_run(directory, write_times_s, faults, events=(), reads=(), initial_vers
     write_evidence(directory, {
         "lease_ms": 45000, "start_ns": 0, "end_ns": 200 * NS_PER_S, "witness": False,
         "hosts": [{"name": name} for name in HOSTS], "vms": [{"name": "vm1"}],
-        "scenario_failures": [], "initial_version": initial_version})
+        "scenario_failures": []})
     return CampaignRun(directory)
 
 
-@pytest.mark.parametrize("initial_version, reboot_s, is_pause_excused", [
-    ("0.4.0", 10, True), ("0.4.0", 50, False), ("0.5.0", 10, False)])
-def test_only_watchdog_of_0_4_may_pause_in_28_s_blackout(tmp_path, initial_version, reboot_s,
-                                                         is_pause_excused):
-    run = make_run(tmp_path, (*range(60, 131), *range(158, 200)), [
-        *make_fault(0, reboot_s, reboot_s + 5, action="crash", hosts=["h1"], target="host"),
-        *make_fault(1, 30, 31, action="upgrade", hosts=["h1"], target="daemon"),
-        *make_fault(2, 128, 156, action="blackout", hosts=["h1"], cuts_majority=True)],
-        initial_version=initial_version)
-    assert len(list(run.find_collateral_damage())) == (0 if is_pause_excused else 1)
+def test_pause_in_28_s_blackout_is_a_violation(tmp_path):
+    run = make_run(tmp_path, (*range(60, 131), *range(158, 200)),
+                   make_fault(0, 128, 156, action="blackout", hosts=["h1"], cuts_majority=True))
+    assert len(list(run.find_collateral_damage())) == 1
+
+
+@pytest.mark.parametrize("has_short_lease, cuts_storage, end_s, is_excused", [
+    (True, True, 112, True), (True, True, 106, False), (True, False, 112, False),
+    (False, True, 112, False)])
+def test_only_total_silence_on_the_short_lease_excuses_an_early_revocation(
+        tmp_path, has_short_lease, cuts_storage, end_s, is_excused):
+    events = [{"time_ns": time_s * NS_PER_S, "type": "host", "host": "h2", "event": event,
+               "reason": ""} for time_s, event in (
+        (1, "joined"), *[(5, "short_lease_enabled")] * has_short_lease, (111, "revoked"))]
+    run = make_run(tmp_path, range(1, 200), make_fault(
+        0, 100, end_s, action="blackout", hosts=["h2"], cuts_majority=True, storage=cuts_storage),
+        events)
+    assert len(list(run.find_collateral_damage())) == (0 if is_excused else 1)
 
 
 @pytest.mark.parametrize("read_times_s, expected_issues", [([71], ["known-B1"]), ([71, 73], [])])

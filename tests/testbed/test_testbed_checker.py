@@ -21,15 +21,20 @@ def make_writes(instance, begin_s, end_s, first_sequence, error_count=0):
 
 
 def check_writes(directory, writes, restartable_instances=(OLD,), host_events=(),
-                 nfs_reset_hosts=()):
-    """h1 loses the majority at 10 s, h2 starts the VM at 56 s, and the run ends at 200 s."""
+                 nfs_reset_hosts=(), leases=()):
+    """h1 loses the majority at 10 s, h2 starts the VM at 56 s, and the run ends at 200 s.
+    `leases` are h1's times of arrival, times of logging and deadlines; its clock is 500 s ahead."""
     (directory / "work").mkdir()
+    (directory / "work/h1-leases.csv").write_text("".join(
+        f"{arrival_s * NS_PER_S},{(time_s + 500) * NS_PER_S},h1,1,{(deadline_s + 500) * NS_PER_S}\n"
+        for arrival_s, time_s, deadline_s in leases))
     (directory / "work/records.csv").write_text("".join(
         f"{int(time_s * NS_PER_S)},vm1,{instance},{sequence},{error_count}\n"
         for time_s, instance, sequence, error_count in sorted(writes)))
     starts = [{"time_ns": time_s * NS_PER_S, "type": "vm", "revision": epoch, "vm": "vm1",
-               "host": f"h{epoch}", "state": "starting", "epoch": epoch}
-              for time_s, epoch in ((0, 1), (56, 2))]
+               "host": f"h{epoch}", "state": state, "epoch": epoch}
+              for time_s, epoch, state in ((0, 1, "starting"), (1, 1, "running"),
+                                           (56, 2, "starting"))]
     (directory / "work/h2-events.jsonl").write_text(
         "".join(json.dumps(row) + "\n" for row in (*starts, *host_events)))
     (directory / "faults.jsonl").write_text(json.dumps({
@@ -69,6 +74,17 @@ def test_recovery_passes_and_is_timed_from_its_fault(tmp_path):
     (BEFORE + make_writes(NEW, 70, 200, 40, error_count=1), {"no_collateral_damage"})])
 def test_each_violation_is_found(tmp_path, writes, expected_checks):
     assert get_violated_checks(check_writes(tmp_path, writes)) == expected_checks
+
+
+@pytest.mark.parametrize("leases, expected_text", [
+    ([(9, 9, 20), (20, 19, 30), (35, 29, 55)], ""),
+    ([(9, 9, 38)], "vm1: h1 wrote at 34.0"),
+    ([(9, 9, 20), (22, 22, 55)], "vm1: h1 wrote at 16.0"),
+    ([(9, 9, 40), (39, 39, 57)], "vm1 was started on h2 at 51.0")])
+def test_logged_deadline_bounds_writes_and_starts(tmp_path, leases, expected_text):
+    violations = check_writes(tmp_path, BEFORE + AFTER, leases=leases)["violations"]["P2"]
+    assert len(violations) == bool(expected_text)
+    assert "".join(violations).startswith(expected_text)
 
 
 def test_restart_of_a_healthy_vm_is_a_violation(tmp_path):

@@ -17,6 +17,9 @@ from .load import OVERSIZED_VM_NAMES
 
 # The storage timeout is 30 s. A probe that was already late when the cut began shortens it.
 _TOLERATED_STORAGE_LOSS_S = 25
+# 2 s below the documented values, for an emulated host to answer again.
+_TOLERATED_BLACKOUT_S = 33
+_TOLERATED_SILENCE_S = 8  # Of the cluster network and the storage together, on the short lease.
 _DAEMON_START_NS = 10 * NS_PER_S  # From `systemctl is-active` until the daemon votes.
 _DAEMON_RESTART_LIMIT_S = 15  # From a daemon's crash until `systemctl is-active`.
 # Longer than an emulated boot, and than the 11 s after which a host counts as silent.
@@ -59,16 +62,6 @@ class CampaignRun(Run):
             "P5": self._find_minority_changes(),
             "true_reports": [*self._find_false_states(), *self._find_false_incidents()]}
 
-    def _get_tolerated_blackout_s(self, host: str, time_ns: int) -> int:
-        """2 s below the documented value, for an emulated host to answer again. A host that began
-        with 0.4.0 runs that watchdog until its first boot after the upgrade."""
-        upgrade_ns = min((row["applied_ns"] for row in self.evidence.get_faults("upgrade")
-                          if host in row["hosts"]), default=time_ns)
-        has_rebooted = any(item.stops_host and item.outer.start > upgrade_ns
-                           for item in self._select_conditions(host, upgrade_ns, time_ns))
-        began_with_0_4 = self.evidence.inventory.get("initial_version", "").startswith("0.4.")
-        return 24 if began_with_0_4 and not has_rebooted else 33
-
     @cached_property
     def _history(self) -> History:
         evidence = Evidence(self.evidence.directory)
@@ -110,6 +103,13 @@ class CampaignRun(Run):
         hosts = self._list_hosts(time_ns, lambda item: item.cuts_majority)
         return host in hosts or 2 * len(hosts) >= len(self.evidence.hosts)
 
+    def _may_have_short_lease(self, host: str, begin_ns: int, end_ns: int) -> bool:
+        def find_last_ns(event: str, time_ns: int) -> int:
+            return max((event_ns for event_ns in self._history.get_event_times(host, event)
+                        if event_ns < time_ns), default=0)
+        return find_last_ns("short_lease_enabled", end_ns) > find_last_ns(
+            "short_lease_disabled", begin_ns)
+
     def _may_lose_vms(self, host: str, begin_ns: int, end_ns: int) -> bool:
         """Whether `host` had a fault of its own, and more than it must tolerate, in the interval.
         A stall of every host takes no VM from a host without one, even if its daemon restarts."""
@@ -120,7 +120,11 @@ class CampaignRun(Run):
         return bool(own) and (
             any(item.stops_host for item in own)
             or sum(self._may_lack_majority(host, time_ns)
-                   for time_ns in seconds) >= self._get_tolerated_blackout_s(host, begin_ns)
+                   for time_ns in seconds) >= _TOLERATED_BLACKOUT_S
+            or self._may_have_short_lease(host, begin_ns, end_ns) and sum(
+                self._may_lack_majority(host, time_ns)
+                and host in self._list_hosts(time_ns, lambda item: item.cuts_storage)
+                for time_ns in seconds) >= _TOLERATED_SILENCE_S
             or sum(host in self._list_hosts(time_ns, lambda item: item.cuts_storage)
                    for time_ns in seconds) >= _TOLERATED_STORAGE_LOSS_S)
 
@@ -171,7 +175,7 @@ class CampaignRun(Run):
         lease_seconds = range(begin_ns - self._history.longest_lease_ns, write.time_ns, NS_PER_S)
         needs_majority = migration_ends_ns or sum(
             self._may_lack_majority(host, time_ns) for time_ns in lease_seconds
-        ) >= self._get_tolerated_blackout_s(host, begin_ns) or any(
+        ) >= _TOLERATED_BLACKOUT_S or any(
             row["vm"] == vm and row["op"] in ("snapshot", "hot-plug")
             and row["invoke_ns"] < write.time_ns and begin_ns < row["complete_ns"] + 5 * NS_PER_S
             for row in self.evidence.operations)
@@ -294,13 +298,10 @@ class CampaignRun(Run):
         if not self.evidence.final:
             return
         incidents = self.evidence.final["incidents"]
-        # 0.4.0 records none.
-        begin_ns = max((row["applied_ns"] + _REPORT_DELAY_NS
-                        for row in self.evidence.get_faults("upgrade")), default=0)
         for host in self.evidence.hosts:
             count = sum(row["host"] == host for incident in incidents for row in incident["hosts"])
             times_ns = self._history.get_event_times(host, "revoked")
-            if not sum(time_ns > begin_ns for time_ns in times_ns) <= count <= len(times_ns):
+            if count != len(times_ns):
                 yield f"{host} was revoked {len(times_ns)} times, but is in {count} incidents"
         for vm in (vm for incident in incidents for vm in incident["vms"]):
             downtime_s = vm["downtime_ms"] * NS_PER_MS / NS_PER_S

@@ -86,7 +86,7 @@ def _hang_watchdog(testbed: Testbed) -> None:
 
 def disable_self_fencing(testbed: Testbed, host: Machine) -> None:
     host.send_command("watchdog-set-action", {"action": "none"})
-    with testbed.record_fault("pause", [host], target="watchdog"):
+    with testbed.record_fault("pause", [host], target="watchdog", disables_self_fencing=True):
         host.run_script("""
             systemctl kill --kill-whom=main --signal=STOP qfence-watchdog qfenced
             for id in $(bpftool cgroup show /sys/fs/cgroup | awk '/egress/ { print $1 }'); do

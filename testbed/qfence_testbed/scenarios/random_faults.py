@@ -38,7 +38,6 @@ def _inject_random_faults(testbed: Testbed) -> None:
 def _upgrade_during_faults(testbed: Testbed) -> None:
     """the same with two faults a round, during a rolling upgrade from --previous-package"""
     with _Campaign(testbed).record_clients() as campaign:
-        # 0.4.0 kills every VM when the majority is lost, and does not follow a snapshot.
         for names in (["h1"], ["h2", "h3"], ["h4", "h5"]):
             campaign.run_round(HOST_FAULT_WEIGHTS, 2, names, ["migrate", "relocate"])
         install_cli(Path(testbed.options.package))

@@ -16,7 +16,7 @@ from ..evidence import write_evidence
 from ..launch_control import compare_launches, list_late_restarts
 from ..machine import Machine
 from ..options import Options
-from ..system import CommandError, log_progress, map_concurrently, run_command
+from ..system import CommandError, log_progress, map_concurrently
 from ..testbed import Testbed
 
 Function = Callable[[Testbed], None]
@@ -89,8 +89,6 @@ def run_scenarios(testbed: Testbed, names: list[str]) -> bool:
                 for name in testbed.vm_names],
         "options": dataclasses.asdict(testbed.options), "scenario_failures": testbed.failures,
         "restartable_instances": testbed.restartable_instances,
-        "initial_version": run_command("dpkg-deb", "--field", testbed.options.get_initial_package(),
-                                       "Version").strip(),
         "nfs_reset_hosts": testbed.nfs_reset_hosts,
         "resettable_hosts": sorted(testbed.resettable_hosts)})
     summary = check_run(testbed.output_directory, SCENARIOS[names[0]].run_type)
