@@ -34,8 +34,8 @@ AliasMonitor::AliasMonitor(const LibvirtDriverOptions& options, const std::strin
     : options_(options) {
   // The start has removed each <mirror>.
   for (WritableDisk& image : list_disk_images(stored_xml, options_.name, false)) {
-    if (image.role == ImageRole::kSource) {
-      images_.insert(std::move(image));
+    if (image.role == ImageRole::kSource || (image.is_secondary && image.is_written())) {
+      images_.insert({std::move(image.identity), image.is_shareable});
     }
   }
   passed_images_ = images_;

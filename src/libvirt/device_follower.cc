@@ -20,6 +20,21 @@ constexpr Duration kHotPlugStopTimeout = kCommitTimeout + 200ms;
 constexpr Duration kCallRetryInterval = 500ms;
 constexpr Duration kSecureRetryInterval = 10s;
 
+// libvirt also opens a data file that only an image's header names, and no VM has claimed.
+std::string describe_unclaimed_data_file(const std::string& xml, const std::string& devices) {
+  const std::vector<WritableDisk> claims = list_disk_images(xml, "", false);
+  for (const WritableDisk& image : list_disk_images(devices, "", false)) {
+    if (image.is_secondary && image.is_written() &&
+        std::ranges::count(claims, image.identity, &WritableDisk::identity) == 0) {
+      return fmt::format(
+          "libvirt_xml omits the data file {}, so another VM could be given it; add a <dataStore> "
+          "to the disk's <source>",
+          image.identity);
+    }
+  }
+  return {};
+}
+
 class DeviceFollower : public SupervisorModule {
  public:
   explicit DeviceFollower(SupervisedDomain& domain)
@@ -96,8 +111,9 @@ class DeviceFollower : public SupervisorModule {
       change_time_ = now;
       // An earlier report may be committed, also if this one undoes it.
       has_uncommitted_disks_ |= !list_changed_disks(committed_xml_, devices_).empty();
-      has_sent_devices_ |=
-          follow_devices(committed_xml_, committed_xml_, devices_) != committed_xml_;
+      const std::string followed_xml = follow_devices(committed_xml_, committed_xml_, devices_);
+      has_sent_devices_ |= followed_xml != committed_xml_;
+      domain_.set_problem("unclaimed", describe_unclaimed_data_file(followed_xml, devices_));
       is_committed_ = !has_sent_devices_;
       secure_time_ = {};
       if (has_uncommitted_disks_) {

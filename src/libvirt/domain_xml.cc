@@ -107,7 +107,7 @@ void set_shared_storage_defaults(pugi::xml_node disk) {
     set_attribute(driver, "cache", get_direct_cache_mode(disk));
   }
   set_default_error_policy(driver);
-  if (!disk.child("source").attribute("protocol")) {
+  if (has_host_file(disk)) {
     set_attribute(driver, "io", "native");
   }
 }

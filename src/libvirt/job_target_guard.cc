@@ -147,7 +147,7 @@ void JobTargetGuard::add_network_targets() {
   document.child("domain").remove_child("os");  // The UEFI variables have the same role.
   for (const WritableDisk& image :
        list_disk_images(format_node(document.child("domain")), domain_.get_options().name, false)) {
-    if (image.role == ImageRole::kAuxiliary && !image.is_resolvable()) {
+    if (image.role == ImageRole::kAuxiliary && !image.is_secondary && !image.is_resolvable()) {
       network_targets_.insert(image);
       if (!previous_targets.contains(image)) {
         unchecked_targets_.push_back({image});

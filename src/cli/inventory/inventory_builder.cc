@@ -6,6 +6,7 @@
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "core/state/guests/definition_index.h"
+#include "core/state/state_data.h"
 #include "core/state/validation.h"
 #include "formats/domain_xml/spelling.h"
 
@@ -54,13 +55,33 @@ Status InventoryBuilder::check_libvirt_xml(std::size_t line, const cluster_pb::V
       checked = make_uuid_conflict(uuid, owner->second);
     }
   }
-  if (!checked) {
-    return make_error(checked.error().code, "VM {}: {}", vm.name(), checked.error().message);
+  if (const Status status = checked.and_then([&](const auto&) { return claim_disks(vm); });
+      !status) {
+    return make_error(status.error().code, "VM {}: {}", vm.name(), status.error().message);
   }
   for (const std::string& correction : checked->corrections) {
     inventory_.corrections.push_back(
         fmt::format("{}:{}: VM {}: {}", source_name_, line, vm.name(), sanitize_text(correction)));
   }
+  return {};
+}
+
+// As an empty cluster would, in which no VM has run.
+Status InventoryBuilder::claim_disks(const cluster_pb::VmSpec& vm) {
+  if (vm_lines_.contains(vm.name())) {
+    return {};  // The repeated name is the error.
+  }
+  const VmId id(claimant_names_.size() + 1);
+  const WritableDiskSet disks = collect_disk_images(vm);
+  for (const WritableDisk& disk : disks) {
+    if (const VmId other =
+            disk_claims_.find_conflict(id, disk, kFeatureVersion, [](VmId) { return false; });
+        other.is_set()) {
+      return make_disk_conflict(disk, claimant_names_[other.get_value() - 1]);
+    }
+  }
+  disk_claims_.add_claims(id, disks);
+  claimant_names_.push_back(vm.name());
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "cli/inventory/inventory.h"
+#include "core/state/disk_claims.h"
 
 namespace qfence {
 
@@ -36,8 +37,11 @@ class InventoryBuilder {
 
  private:
   Status check_libvirt_xml(std::size_t line, const cluster_pb::VmSpec& vm);
+  Status claim_disks(const cluster_pb::VmSpec& vm);
 
   std::unordered_map<std::string, std::string> names_by_uuid_;
+  DiskClaims disk_claims_;
+  std::vector<std::string> claimant_names_;  // VM id n of disk_claims_ has the index n - 1.
   using LinesByName = std::unordered_map<std::string, std::size_t>;
 
   std::string source_name_;

@@ -34,22 +34,23 @@ std::vector<ActiveDisk> list_claimed_disks(const ClusterState& state) {
 }
 
 const Vm* find_conflicting_vm(const ClusterState& state, VmId id, const WritableDisk& disk) {
-  const auto claims = state.get_data().disk_claims.list_claims(disk.identity);
-  // An image that the VM already writes must not block its snapshots, or its own export.
-  const bool is_new_writer = state.has_feature_version(2) && disk.is_written() &&
-                             std::ranges::none_of(claims, [&](const auto& claim) {
-                               return claim.first == id && claim.second.is_written() &&
-                                      claim.second.is_shareable == disk.is_shareable;
-                             });
-  for (const auto& [claimant, claim] : claims) {
-    const Vm* other = state.find_vm(claimant);
-    if (claimant != id && disk.excludes(claim) &&
-        ((disk.is_top_image() && claim.is_top_image()) ||
-         (is_new_writer && (claim.is_written() || other->epoch.is_set())))) {
-      return other;
+  const StateData& data = state.get_data();
+  return state.find_vm(data.disk_claims.find_conflict(
+      id, disk, data.metadata->feature_version,
+      [&](VmId claimant) { return state.find_vm(claimant)->epoch.is_set(); }));
+}
+
+std::string describe_secondary_conflict(const ClusterState& state, const Vm& vm) {
+  const StateData& data = state.get_data();
+  for (const WritableDisk& disk : data.definition_index.get_images(vm.id)) {
+    for (const auto& [claimant, claim] : data.disk_claims.list_claims(disk.identity)) {
+      if (claimant != vm.id && (disk.is_secondary || claim.is_secondary) && claim.is_written() &&
+          disk.excludes(claim)) {
+        return make_disk_conflict(disk, state.find_vm(claimant)->get_name()).value().message;
+      }
     }
   }
-  return nullptr;
+  return {};
 }
 
 }  // namespace qfence

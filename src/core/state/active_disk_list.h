@@ -16,4 +16,8 @@ std::vector<ActiveDisk> list_claimed_disks(const ClusterState& state);
 // too.
 const Vm* find_conflicting_vm(const ClusterState& state, VmId id, const WritableDisk& disk);
 
+// Names a VM that writes the same secondary storage as `vm`, which the state accepted below feature
+// version 3. Empty if there is none.
+std::string describe_secondary_conflict(const ClusterState& state, const Vm& vm);
+
 }  // namespace qfence

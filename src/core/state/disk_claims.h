@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -17,7 +18,7 @@ using WritableDiskSet = std::set<WritableDisk>;
 WritableDiskSet collect_writable_disks(const cluster_pb::VmSpec& spec,
                                        const cluster_pb::VmSpec* pending_spec = nullptr);
 
-// Also returns their job targets, backing images and UEFI variables.
+// Also returns their job targets, backing images, UEFI variables and secondary storage.
 WritableDiskSet collect_disk_images(const cluster_pb::VmSpec& spec,
                                     const cluster_pb::VmSpec* pending_spec = nullptr);
 
@@ -29,11 +30,18 @@ class DiskClaims {
   void remove_claims(VmId vm, const WritableDiskSet& disks);
   std::vector<std::pair<VmId, WritableDisk>> list_claims(const std::string& identity) const;
   std::vector<std::pair<VmId, WritableDisk>> list_claims() const;
+  // Returns a VM whose claim keeps `vm` from using `disk`, or an unset id. A VM's backing images
+  // count only if has_run holds for it.
+  VmId find_conflict(VmId vm, const WritableDisk& disk, std::uint32_t feature_version,
+                     const std::function<bool(VmId)>& has_run) const;
 
  private:
-  using Claims = std::set<std::tuple<VmId, bool, ImageRole>>;  // With WritableDisk::is_shareable.
+  // With WritableDisk::is_shareable and is_secondary.
+  using Claims = std::set<std::tuple<VmId, bool, ImageRole, bool>>;
 
   ChunkedMap<Claims> claims_;  // By WritableDisk::identity.
 };
+
+tl::unexpected<Error> make_disk_conflict(const WritableDisk& disk, const std::string& other_vm);
 
 }  // namespace qfence

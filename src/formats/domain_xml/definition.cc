@@ -97,16 +97,55 @@ Status check_other_writers(const pugi::xml_document& document, bool storage_enfo
   }
   if (std::ranges::any_of(document.select_nodes("/domain/*/*[local-name()='arg']"),
                           is_storage_option) ||
-      document.select_node("/domain/devices/disk[@type='vhostuser']")) {
+      document.select_node("/domain/devices/disk[@type='vhostuser' or @type='vhostvdpa']")) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "libvirt_xml: a vhostuser disk, or a disk on the QEMU command line, cannot be "
+        "libvirt_xml: a vhostuser or vhostvdpa disk, or a disk on the QEMU command line, cannot be "
         "fenced; use a <disk> of type file, block or network");
   }
   return {};
 }
 
+// Refuses what identify_source() cannot name, so that a new feature of libvirt is never ignored.
+// `image` is a writable <disk>, or <nvram>.
+Status check_source_kinds(pugi::xml_node image) {
+  static const pugi::xpath_query sources(
+      ".//source[not(parent::reservations or ancestor::privateData)]");
+  constexpr std::array kParents{"disk", "nvram", "backingStore", "mirror", "dataStore"};
+  constexpr std::array kTypes{"file", "block", "volume", "network"};
+  for (const pugi::xpath_node& source : image.select_nodes(sources)) {
+    const pugi::xml_node parent = source.parent();
+    const std::string name = parent.name();
+    const std::string type = parent.attribute("type").as_string("file");
+    if (std::ranges::count(kParents, name) == 0 || std::ranges::count(kTypes, type) == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "libvirt_xml: the <source> of <{:.64} type='{:.64}'> cannot be fenced, or "
+                        "compared with other VMs' disks; use a <disk> of type file, block, volume "
+                        "or network",
+                        name, type);
+    }
+  }
+  return {};
+}
+
+Status check_data_stores(pugi::xml_node disk, const DefinitionContext& context) {
+  for (const pugi::xml_node image : list_chain_images(disk)) {
+    const pugi::xml_node data_store = get_data_store(image);
+    if (data_store && (is_block_service_disk(data_store, false) ||
+                       (image == disk && context.storage_enforces_epochs))) {
+      return make_disk_error(disk,
+                             "a <dataStore> has no epoch; use an image without a data file, or "
+                             "storage other than the block service");
+    }
+  }
+  return {};
+}
+
 Status check_disk(pugi::xml_node disk, const DefinitionContext& context) {
+  if (is_writable(disk)) {
+    QFENCE_RETURN_IF_ERROR(check_source_kinds(disk));
+    QFENCE_RETURN_IF_ERROR(check_data_stores(disk, context));
+  }
   if (is_block_service_disk(disk, context.storage_enforces_epochs)) {
     return check_export(disk, context.name);
   }
@@ -166,13 +205,14 @@ Status check_firmware(const pugi::xml_document& document, const DefinitionContex
   if (context.storage_enforces_epochs &&
       document.select_node(
           "/domain/os/nvram | /domain/os[(@firmware='efi' or loader/@type='pflash') and "
-          "not(loader/@stateless='yes')] | "
+          "not(loader/@stateless='yes')] | /domain/devices/pstore | "
           "/domain/devices/tpm/backend[@type='emulator' and not(@persistent_state='no')]")) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "UEFI variables and TPM state have no epoch; set storage_enforces_epochs = false");
+        "a <pstore>, UEFI variables and TPM state have no epoch; set storage_enforces_epochs = "
+        "false");
   }
-  return {};
+  return check_source_kinds(document.child("domain").child("os").child("nvram"));
 }
 
 // The address depends only on `seed`, so applying an inventory again changes nothing. Its 32
@@ -215,8 +255,7 @@ void correct_disk_modes(pugi::xml_node disk, std::vector<std::string>& correctio
     correct_mode("cache", get_direct_cache_mode(disk),
                  "the host's page cache outlives a fenced VM");
   }
-  if (driver.attribute("io") && get_attribute(driver, "io") != "native" &&
-      !disk.child("source").attribute("protocol")) {
+  if (driver.attribute("io") && get_attribute(driver, "io") != "native" && has_host_file(disk)) {
     correct_mode("io", "native", "only then does QEMU's exit wait for its writes");
   }
 }

@@ -116,6 +116,16 @@ std::vector<pugi::xml_node> list_chain_images(pugi::xml_node disk) {
   return images;
 }
 
+pugi::xml_node get_data_store(pugi::xml_node image) {
+  return image.child("source").child("dataStore");
+}
+
+bool has_host_file(pugi::xml_node disk) {
+  const pugi::xml_node data_source = get_data_store(disk).child("source");
+  return !disk.child("source").attribute("protocol") ||
+         (data_source && !data_source.attribute("protocol"));
+}
+
 std::string get_disk_format(pugi::xml_node disk) {
   return disk.child("driver").attribute("type").as_string("raw");
 }

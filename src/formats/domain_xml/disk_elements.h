@@ -41,6 +41,10 @@ std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document);
 std::vector<pugi::xml_node> list_backing_images(pugi::xml_node disk);
 // Returns `disk` and its backing images. A function that reads a disk's <source> accepts each.
 std::vector<pugi::xml_node> list_chain_images(pugi::xml_node disk);
+// Returns the element for the external data file of a qcow2 image, which has a <source> too.
+pugi::xml_node get_data_store(pugi::xml_node image);
+// Whether the disk's top image, or its data file, is opened through the host's kernel.
+bool has_host_file(pugi::xml_node disk);
 std::string get_disk_format(pugi::xml_node disk);
 bool is_writable(pugi::xml_node disk);
 // Whether other domains may use the source of a writable disk.

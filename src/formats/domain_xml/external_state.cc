@@ -22,4 +22,11 @@ bool has_default_tpm(const std::string& xml) {
               .empty();
 }
 
+bool has_secondary_storage(const std::string& xml) {
+  static const pugi::xpath_query writers(
+      "/domain/devices/disk[not(readonly or @device='cdrom')]//dataStore | "
+      "/domain/devices/tpm/backend/source | /domain/devices/pstore");
+  return writers.evaluate_boolean(parse_xml(xml));
+}
+
 }  // namespace qfence

@@ -5,6 +5,33 @@
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
+namespace {
+
+// Ignores an empty identity.
+void add_secondary_storage(std::vector<WritableDisk>& disks, std::string identity, bool is_shared,
+                           ImageRole role = ImageRole::kAuxiliary) {
+  if (!identity.empty()) {
+    disks.push_back({std::move(identity), is_shared, role, true});
+  }
+}
+
+void add_device_storage(std::vector<WritableDisk>& disks, const pugi::xml_document& document) {
+  static const pugi::xpath_query paths(
+      "/domain/devices/tpm/backend[@type='emulator']/source/@path | /domain/devices/pstore/path | "
+      "/domain/os/loader[@type='pflash' and @readonly='no']");
+  static const pugi::xpath_query units(
+      "/domain/devices/hostdev[not(readonly)]/source[@protocol='iscsi']");
+  for (const pugi::xpath_node& match : document.select_nodes(paths)) {
+    const std::filesystem::path path =
+        match.attribute() ? match.attribute().value() : match.node().child_value();
+    add_secondary_storage(disks, path.is_absolute() ? path.lexically_normal() : "", false);
+  }
+  for (const pugi::xpath_node& source : document.select_nodes(units)) {
+    add_secondary_storage(disks, identify_source(source.node()), is_shareable(source.parent()));
+  }
+}
+
+}  // namespace
 
 std::vector<WritableDisk> list_disk_images(const std::string& xml, const std::string& vm_name,
                                            bool storage_enforces_epochs) {
@@ -19,6 +46,9 @@ std::vector<WritableDisk> list_disk_images(const std::string& xml, const std::st
     } else if (std::string identity = identify_source(image.child("source")); !identity.empty()) {
       disks.push_back({std::move(identity), is_shared, role});
     }
+    const bool is_written = WritableDisk{.role = role}.is_written();
+    add_secondary_storage(disks, identify_source(get_data_store(image).child("source")), is_shared,
+                          is_written ? ImageRole::kAuxiliary : ImageRole::kBacking);
   };
   for (const pugi::xml_node disk : list_disks(document)) {
     if (!is_writable(disk)) {
@@ -40,6 +70,7 @@ std::vector<WritableDisk> list_disk_images(const std::string& xml, const std::st
   if (const std::filesystem::path path = variables.child_value(); path.is_absolute()) {
     disks.push_back({path.lexically_normal(), false, ImageRole::kAuxiliary});
   }
+  add_device_storage(disks, document);
   return disks;
 }
 

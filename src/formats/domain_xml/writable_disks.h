@@ -9,7 +9,7 @@ namespace qfence {
 enum class ImageRole {
   kSource,     // The top image of a writable disk.
   kTransient,  // The same of a <transient> disk, whose writes go to a temporary overlay.
-  kAuxiliary,  // The target of a block job, or the UEFI variables.
+  kAuxiliary,  // The target of a block job, the UEFI variables, or other written storage.
   kBacking,    // Below a source. Several VMs may read it, and only a block commit writes it.
 };
 
@@ -17,6 +17,9 @@ struct WritableDisk {
   std::string identity;  // A normalized path, or "PROTOCOL:NAME".
   bool is_shareable = false;
   ImageRole role = ImageRole::kSource;
+  // An image's <dataStore>, a TPM's <source>, a <pstore>, a writable <loader> or an iSCSI
+  // <hostdev>. The replicated state ignores these below feature version 3.
+  bool is_secondary = false;
 
   bool is_path() const { return identity.starts_with('/'); }
   bool is_volume() const { return identity.starts_with("volume:"); }

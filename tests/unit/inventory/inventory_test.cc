@@ -36,6 +36,22 @@ TEST(CsvInventoryTest, ReadsSpreadsheetDialectsAlike) {
   }
 }
 
+TEST(CsvInventoryTest, DefinitionsFailIfTwoVmsWriteOneDisk) {
+  const auto describe_definitions = [](const std::string& disk_content) {
+    const auto load_xml = [&](const std::string&) -> Result<std::string> {
+      return "<domain><devices><disk><source file='/a'/>" + disk_content +
+             "</disk></devices></domain>";
+    };
+    const Status status =
+        parse_csv_inventory("name,memory_mib,vcpus,libvirt_xml_file\na,1,1,x\nb,1,1,x", "f",
+                            load_xml)
+            .and_then([](const Inventory& inventory) { return inventory.definition_status; });
+    return status ? "valid" : status.error().message;
+  };
+  EXPECT_THAT(describe_definitions(""), HasSubstr("f:3: VM b: disk /a is also writable by VM a"));
+  EXPECT_EQ(describe_definitions("<shareable/>"), "valid");
+}
+
 TEST(CsvInventoryTest, NamesEveryBadRowByItsLine) {
   const std::string message = parse_csv(
       "name,memory_mib,vcpus,notes\na,1,1,\"two\nlines\"\n\nb,x,\na,1,1\nc,1,1,d,e\nTotal,3,3\n\"d,"

@@ -144,6 +144,14 @@ TEST_F(DatastoreTest, TpmThatIsPersistentByDefaultHasNoBarrier) {
   EXPECT_FALSE(has_storage_barrier(get_state(), get_vm("db")));
 }
 
+TEST_F(DatastoreTest, ImageWithADataFileHasNoBarrier) {
+  start_vm("db", "r1-h1", 1024,
+           make_definition("<disk><source protocol='rbd' name='vms/db'><dataStore>"
+                           "<source file='/srv2/db.raw'/></dataStore></source></disk>"));
+  ASSERT_TRUE(inspect_guest());
+  EXPECT_FALSE(has_storage_barrier(get_state(), get_vm("db")));
+}
+
 TEST_F(DatastoreTest, InspectionAfterRevokeIsRefused) {
   start_vm("db", "r1-h1", 1024, make_definition(rbd_disk_));
   revoke_host("r1-h1");
@@ -288,6 +296,8 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values("<disk><source file='/srv/uninspected.img'/></disk>",
                     "<disk><source file='/srv2/undeclared.img'/></disk>",
                     "<disk><source protocol='rbd' name='vms/quorum'/><shareable/></disk>",
+                    "<tpm><backend type='external'><source path='/run/tpm'/></backend></tpm>",
+                    "<pstore><path>/srv2/pstore.raw</path></pstore>",
                     "<tpm><backend type='emulator' persistent_state='yes'/></tpm>"));
 
 }  // namespace

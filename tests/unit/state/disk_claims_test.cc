@@ -1,4 +1,5 @@
 #include "core/state/active_disk_list.h"
+#include "core/state/guests/guest_status.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -35,6 +36,71 @@ TEST_F(DiskClaimsTest, RefusesSecondVmUnderEachSpellingOfDisk) {
     EXPECT_THAT(get_refusal(make_command("copy", spellings[index].second)),
                 AllOf(HasSubstr("VM copy"), HasSubstr("VM " + name)));
   }
+}
+
+class SecondaryStorageTest
+    : public ClusterFixture,
+      public testing::WithParamInterface<std::pair<const char*, const char*>> {
+ protected:
+  const std::string owner_ = make_command("owner", GetParam().first);
+  const std::string copy_ = make_command("copy", GetParam().second);
+};
+
+TEST_P(SecondaryStorageTest, HasOneWriterInEitherOrder) {
+  ClusterModel reversed = *this;
+  execute(owner_);
+  EXPECT_THAT(get_refusal(copy_), HasSubstr("also writable by VM owner"));
+  reversed.execute(copy_);
+  EXPECT_FALSE(reversed.submit(owner_).status);
+}
+
+TEST_P(SecondaryStorageTest, ConflictFromFeatureVersion2BecomesAProblemOfBothVms) {
+  StateData data = get_state().get_data();
+  data.metadata.get_mutable().feature_version = 2;
+  data.hosts = {};
+  data.host_ids = {};
+  ClusterModel model{ClusterState(std::move(data))};
+  model.execute(owner_);
+  model.execute(copy_);
+  model.execute("raise_feature_version { version: 3 }");
+  EXPECT_THAT(describe_problem(model.get_state(), model.get_vm("owner")), HasSubstr("VM copy"));
+  EXPECT_THAT(describe_problem(model.get_state(), model.get_vm("copy")), HasSubstr("VM owner"));
+  model.execute(make_command("copy", "<source file='/srv/other.img'/>"));
+  EXPECT_THAT(describe_problem(model.get_state(), model.get_vm("owner")),
+              testing::Not(HasSubstr("VM copy")));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, SecondaryStorageTest,
+    testing::Values(
+        std::pair("<source file='/b'><dataStore><source file='/srv/a.img'/></dataStore></source>",
+                  kFile),
+        std::pair("<source file='/b'><dataStore><source dev='/dev/a'/></dataStore></source>",
+                  "<source file='/c'><dataStore><source dev='/dev//a'/></dataStore></source>"),
+        std::pair("<source file='/b'/><mirror><source file='/c'><dataStore>"
+                  "<source file='/srv/a.img'/></dataStore></source></mirror>",
+                  kFile),
+        std::pair("</disk><tpm><backend type='emulator'><source type='file' path='/srv/a.img'/>"
+                  "</backend></tpm><disk>",
+                  kFile),
+        std::pair("</disk><pstore><path>/srv/a.img</path></pstore><disk>", kFile),
+        std::pair("</disk><hostdev><source protocol='iscsi' name='iqn'/></hostdev><disk>",
+                  "<source protocol='iscsi' name='iqn/0'/>")));
+
+TEST_F(DiskClaimsTest, OverlaysShareTheDataFileOfATemplate) {
+  for (const char* name : {"a", "b"}) {
+    execute(make_command(
+        name, fmt::format("<source file='/{}'/><backingStore><source file='/template'><dataStore>"
+                          "<source file='/srv/a.img'/></dataStore></source></backingStore>",
+                          name)));
+  }
+  settle();
+  EXPECT_THAT(get_refusal(make_command("writer", kFile)), HasSubstr("/srv/a.img"));
+}
+
+TEST_F(DiskClaimsTest, StoredDiskOfAnUnknownKindIsAProblem) {
+  execute(make_command("a", "</disk><disk type='nvme'><source type='pci' namespace='1'/>"));
+  EXPECT_THAT(describe_problem(get_state(), get_vm("a")), HasSubstr("<disk type='nvme'>"));
 }
 
 TEST_F(DiskClaimsTest, ConflictWithinOneRequestLeavesNoClaim) {

@@ -114,11 +114,8 @@ Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& 
 Status check_disk_claims(const ClusterState& state, VmId id, const VmSpec& spec) {
   for (const WritableDisk& disk : collect_disk_images(spec)) {
     if (const Vm* other = find_conflicting_vm(state, id, disk)) {
-      return make_error(ErrorCode::kConflict,
-                        "VM {0}: disk {1} is also writable by VM {2}; use another disk, stop {2} "
-                        "and remove the disk from its libvirt_xml first, or, outside the block "
-                        "service, mark it <shareable/> in both VMs",
-                        spec.name(), sanitize_text(disk.identity), other->get_name());
+      return make_error(ErrorCode::kConflict, "VM {}: {}", spec.name(),
+                        make_disk_conflict(disk, other->get_name()).value().message);
     }
   }
   return {};

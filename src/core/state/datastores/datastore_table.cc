@@ -89,6 +89,8 @@ void DatastoreTable::index_vm(const Vm& vm) {
     entry.current = list_disk_datastores(*this, disks);
     entry.is_fenceable = !entry.current.empty() && is_fenceable(*this, *vm.spec, disks);
     entry.has_default_tpm = entry.is_fenceable && has_default_tpm(vm.spec->libvirt_xml());
+    entry.has_secondary_storage =
+        entry.is_fenceable && has_secondary_storage(vm.spec->libvirt_xml());
     entry.required =
         vm.pending_spec
             ? list_disk_datastores(*this, collect_writable_disks(*vm.spec, vm.pending_spec.get()))

@@ -37,7 +37,8 @@ struct VmDatastores {
   std::vector<DatastoreId> required;  // Of Vm::spec and Vm::pending_spec: a destination needs them.
   // Vm::spec writes nothing but unshared disks of datastores with fencing=true.
   bool is_fenceable = false;
-  bool has_default_tpm = false;  // Overrides is_fenceable from feature version 2.
+  bool has_default_tpm = false;        // Overrides is_fenceable from feature version 2.
+  bool has_secondary_storage = false;  // Overrides is_fenceable from feature version 3.
 
   bool operator==(const VmDatastores&) const = default;
 };

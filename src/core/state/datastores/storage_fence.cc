@@ -355,7 +355,8 @@ bool awaits_inspection(const ClusterState& state, const Vm& vm) {
 bool has_storage_barrier(const ClusterState& state, const Vm& vm) {
   const DatastoreTable& table = get_datastores(state);
   const VmDatastores& datastores = table.get_vm_datastores(vm.id);
-  if (datastores.has_default_tpm && state.has_feature_version(2)) {
+  if ((datastores.has_default_tpm && state.has_feature_version(2)) ||
+      (datastores.has_secondary_storage && state.has_feature_version(3))) {
     return false;
   }
   return datastores.is_fenceable && std::ranges::all_of(datastores.current, [&](DatastoreId id) {

@@ -3,7 +3,6 @@
 #include "base/text.h"
 #include "core/state/guests/block_service_disks.h"
 #include "formats/domain_xml/host_offers.h"
-#include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
 
@@ -23,9 +22,9 @@ void DefinitionIndex::index_vm(const Vm& vm) {
   definition.server_exports = list_server_exports(spec);
   definition.storage_profile = derive_storage_profile(*vm.spec);
   definition.backing_offers = list_backing_offers(spec.libvirt_xml());
-  for (WritableDisk& disk : list_writable_disks(spec.libvirt_xml(), spec.name(), false)) {
-    definition.top_images.push_back(std::move(disk.identity));
-  }
+  definition.images = list_disk_images(spec.libvirt_xml(), spec.name(), false);
+  std::erase_if(definition.images,
+                [](const WritableDisk& image) { return image.role == ImageRole::kBacking; });
   if (vm.pending_spec) {
     definition.pending_pool_needs = list_pool_needs(spec.libvirt_xml(), spec.memory_mib());
   }
@@ -71,8 +70,18 @@ std::vector<BackingOffer> DefinitionIndex::get_backing_offers(VmId id) const {
 }
 
 std::vector<std::string> DefinitionIndex::get_top_images(VmId id) const {
+  std::vector<std::string> identities;
+  for (WritableDisk& image : get_images(id)) {
+    if (image.is_top_image()) {
+      identities.push_back(std::move(image.identity));
+    }
+  }
+  return identities;
+}
+
+std::vector<WritableDisk> DefinitionIndex::get_images(VmId id) const {
   const Definition* definition = definitions_.find(id.get_value());
-  return definition != nullptr ? definition->top_images : std::vector<std::string>();
+  return definition != nullptr ? definition->images : std::vector<WritableDisk>();
 }
 
 std::vector<std::string> DefinitionIndex::get_server_exports(VmId id) const {

@@ -11,6 +11,7 @@
 #include "formats/domain_xml/definition.h"
 #include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/resource_pools.h"
+#include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
 
@@ -36,6 +37,8 @@ class DefinitionIndex {
   std::vector<BackingOffer> get_backing_offers(VmId id) const;
   // The identities of list_writable_disks() for the VM's definition.
   std::vector<std::string> get_top_images(VmId id) const;
+  // The result of list_disk_images() for the VM's definition, without backing images.
+  std::vector<WritableDisk> get_images(VmId id) const;
   // The result of list_server_exports() for the VM's definition.
   std::vector<std::string> get_server_exports(VmId id) const;
   // The result of list_pool_needs() for the VM's latest definition, or else for Vm::spec.
@@ -52,8 +55,8 @@ class DefinitionIndex {
     std::optional<PoolAmounts> pending_pool_needs;
     std::vector<std::string> server_exports;
     std::vector<BackingOffer> backing_offers;
-    std::vector<std::string> top_images;
     StorageProfile storage_profile;
+    std::vector<WritableDisk> images;
   };
 
   ChunkedTable<Definition> definitions_;  // By VM id. Omits a VM without libvirt_xml.

@@ -147,6 +147,9 @@ std::string describe_problem(const ClusterState& state, const Vm& vm) {
         "shard; rename one of the exports",
         sanitize_text(names.front()));
   }
+  if (std::string conflict = describe_secondary_conflict(state, vm); !conflict.empty()) {
+    return conflict;
+  }
   const std::string refusal = state.get_data().definition_index.describe_refusal(vm.id);
   return refusal.empty() ? describe_missing_offer(state, vm) : refusal;
 }

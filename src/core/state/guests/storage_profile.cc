@@ -29,7 +29,7 @@ StorageProfile derive_storage_profile(const cluster_pb::VmSpec& spec) {
   }
   StorageProfile profile;
   const pugi::xml_document document = parse_xml(spec.libvirt_xml());
-  if (has_state_outside_disks(spec.libvirt_xml()) ||
+  if (has_state_outside_disks(spec.libvirt_xml()) || has_secondary_storage(spec.libvirt_xml()) ||
       document.select_node("/domain/devices/tpm/backend[not(@persistent_state='no')]")) {
     profile.gap = FenceGap::kStateOutsideDisks;
   }
