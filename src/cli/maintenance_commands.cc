@@ -6,6 +6,7 @@
 #include "base/os/clock.h"
 #include "base/text.h"
 #include "cli/command_table.h"
+#include "cli/move_outcomes.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
@@ -172,18 +173,25 @@ Status drain_hosts(Invocation& invocation) {
   if (invocation.has_argument("--wait")) {
     const auto subjects = fetch_drain_subjects(invocation);
     QFENCE_RETURN_IF_ERROR(subjects);
-    change.probe = [probe_hosts = make_drain_probe(true, subjects->host_count),
-                    probe_vms = make_inventory_probe(subjects->vms)](Invocation& caller) {
+    const ProgressProbe probe = [probe_hosts = make_drain_probe(true, subjects->host_count),
+                                 probe_vms =
+                                     make_inventory_probe(subjects->vms)](Invocation& caller) {
       const Result<Progress> progress = probe_hosts(caller);
       return progress && progress->is_complete ? probe_vms(caller) : progress;
+    };
+    change.make_probe = [probe, vms = subjects->vms](const Json& response) {
+      return add_live_migration_check(
+          probe, response, [vms](const std::string& name) { return vms.contains(name); });
     };
   }
   return execute_change(invocation, change);
 }
 
+using HomesByVm = std::map<std::string, std::string>;
+
 // Fails if a VM runs on another host than its home, and has not run there since `revision`.
-Result<Progress> probe_returned_vms(const std::map<std::string, std::string>& homes_by_vm,
-                                    std::uint64_t revision, Invocation& invocation) {
+Result<Progress> probe_returned_vms(const HomesByVm& homes_by_vm, std::uint64_t revision,
+                                    Invocation& invocation) {
   const Result<Json> list = invocation.fetch_json({.target = "/v1/vms"});
   QFENCE_RETURN_IF_ERROR(list);
   std::vector<ProgressProbe> probes;
@@ -196,28 +204,53 @@ Result<Progress> probe_returned_vms(const std::map<std::string, std::string>& ho
   return chain_probes(std::move(probes))(invocation);
 }
 
+// The VMs that the current drains of the selected hosts have moved, with those hosts.
+Result<HomesByVm> fetch_drained_vms(Invocation& invocation) {
+  const Result<Json> drains = fetch_drains(invocation);
+  QFENCE_RETURN_IF_ERROR(drains);
+  HomesByVm homes_by_vm;
+  for (const Json& drain : *drains) {
+    if (is_selected_host(invocation, drain.at("host"), drain.at("rack"))) {
+      for (const Json& name : drain.value("moved", Json::array())) {
+        homes_by_vm.emplace(name.get<std::string>(), drain.at("host").get<std::string>());
+      }
+    }
+  }
+  return homes_by_vm;
+}
+
+// A replayed response lacks returning_vms, and so does one of 0.6.0.
+ProgressProbe make_return_probe(const HomesByVm& drained_vms, const Json& response) {
+  const HomesByVm homes_by_vm = response.value("returning_vms", drained_vms);
+  EnabledByName vms;
+  for (const auto& [name, home] : homes_by_vm) {
+    vms.try_emplace(name);
+  }
+  return add_live_migration_check(
+      chain_probes({make_drain_probe(false), make_inventory_probe(vms),
+                    std::bind_front(probe_returned_vms, homes_by_vm,
+                                    response.at("revision").get<std::uint64_t>())}),
+      response, [vms](const std::string& name) { return vms.contains(name); });
+}
+
+std::string format_return_count(const Json& response) {
+  if (!response.contains("returning_vms")) {
+    return {};
+  }
+  const std::size_t count = response.at("returning_vms").size();
+  return count > 0 ? fmt::format("  {} to return\n", format_count(count, "VM"))
+                   : "  no VM returns: none is recorded as moved away by a drain of these hosts\n";
+}
+
 Status undrain_hosts(Invocation& invocation) {
   const bool restores = invocation.has_argument("--restore");
   Change change =
       make_drain_change(invocation, "undrain", restores ? Json{{"restore", true}} : Json::object());
+  change.format_details = format_return_count;
   if (restores && invocation.has_argument("--wait")) {
-    const Result<Json> drains = fetch_drains(invocation);
-    QFENCE_RETURN_IF_ERROR(drains);
-    EnabledByName vms;
-    std::map<std::string, std::string> homes_by_vm;
-    for (const Json& drain : *drains) {
-      if (is_selected_host(invocation, drain.at("host"), drain.at("rack"))) {
-        for (const Json& name : drain.value("moved", Json::array())) {
-          vms.try_emplace(name.get<std::string>());
-          homes_by_vm.emplace(name.get<std::string>(), drain.at("host").get<std::string>());
-        }
-      }
-    }
-    change.make_probe = [vms, homes_by_vm](const Json& response) {
-      return chain_probes({make_drain_probe(false), make_inventory_probe(vms),
-                           std::bind_front(probe_returned_vms, homes_by_vm,
-                                           response.at("revision").get<std::uint64_t>())});
-    };
+    const Result<HomesByVm> drained_vms = fetch_drained_vms(invocation);
+    QFENCE_RETURN_IF_ERROR(drained_vms);
+    change.make_probe = std::bind_front(make_return_probe, *drained_vms);
   }
   return execute_change(invocation, change);
 }
@@ -268,7 +301,9 @@ Result<Progress> probe_rebalancing(std::uint64_t revision, Invocation& invocatio
 }
 
 ProgressProbe make_rebalancing_probe(const Json& response) {
-  return std::bind_front(probe_rebalancing, response.at("revision").get<std::uint64_t>());
+  return add_live_migration_check(
+      std::bind_front(probe_rebalancing, response.at("revision").get<std::uint64_t>()), response,
+      [](const std::string&) { return true; });
 }
 
 Status rebalance_cluster(Invocation& invocation) {

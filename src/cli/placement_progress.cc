@@ -1,11 +1,13 @@
 #include "cli/placement_progress.h"
 
 #include <map>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/os/clock.h"
 #include "base/text.h"
+#include "cli/move_outcomes.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
 #include "formats/json/proto_json.h"
@@ -119,6 +121,8 @@ class PlacementProbe {
     return Progress{false, count + " left to move"};
   }
 
+  bool is_moved(const std::string& vm_name) const { return vm_names_.contains(vm_name); }
+
  private:
   // A VM's host, and the rules that can displace it from there.
   struct Placement {
@@ -200,7 +204,10 @@ class PlacementProbe {
 
 ProgressProbe make_placement_probe(const Json& response, RulePredicate is_affected,
                                    std::set<std::string> rule_names) {
-  return PlacementProbe(response, std::move(is_affected), std::move(rule_names));
+  const auto probe =
+      std::make_shared<PlacementProbe>(response, std::move(is_affected), std::move(rule_names));
+  return add_live_migration_check([probe](Invocation& invocation) { return (*probe)(invocation); },
+                                  response, std::bind_front(&PlacementProbe::is_moved, probe));
 }
 
 }  // namespace qfence::cli

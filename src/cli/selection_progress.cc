@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "cli/move_outcomes.h"
 #include "cli/placement_progress.h"
 #include "cli/vm_progress.h"
 
@@ -38,7 +39,15 @@ ProgressProbe make_selected_vms_probe(const std::string& verb, const cluster_pb:
   if (!vms.empty()) {
     probes.push_back(make_inventory_probe(std::move(vms)));
   }
-  return chain_probes(std::move(probes));
+  ProgressProbe probe = chain_probes(std::move(probes));
+  if (verb == "migrate") {
+    return add_live_migration_check(
+        std::move(probe), response,
+        [selected = std::set(names.begin(), names.end())](const std::string& name) {
+          return selected.contains(name);
+        });
+  }
+  return verb == "restart" ? add_displacement_warning(std::move(probe), response) : probe;
 }
 
 // The VMs that the names, patterns and tag of `request` match now.

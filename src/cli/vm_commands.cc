@@ -5,6 +5,7 @@
 #include "cli/command_table.h"
 #include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_file.h"
+#include "cli/move_outcomes.h"
 #include "cli/placement_progress.h"
 #include "cli/selection_progress.h"
 #include "cli/text_format.h"
@@ -243,7 +244,9 @@ Status move_vm(const std::string& verb, Invocation& invocation, const std::strin
   cluster_pb::MigrateVm request;  // Its fields include those of a relocation.
   QFENCE_RETURN_IF_ERROR(apply_move_options(invocation, request));
   const auto make_probe = [&](const Json& response) {
-    return make_move_probe(name, response.at("revision"), request.to());
+    return add_live_migration_check(make_move_probe(name, response.at("revision"), request.to()),
+                                    response,
+                                    [name](const std::string& other) { return other == name; });
   };
   return execute_change(invocation, {.target = get_vm_target(name) + "/" + verb,
                                      .body = format_body(request),

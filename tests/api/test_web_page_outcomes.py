@@ -24,6 +24,17 @@ MOVING_DRAIN_SCRIPT = """
         return Response.json(body);
     };"""
 
+# vm-3 has made room since the change.
+DISPLACING_FETCH_SCRIPT = """
+    const originalFetch = window.fetch;
+    window.fetch = async (url, options) => {
+        const response = await originalFetch(url, options);
+        if (!/events\\?after=\\d+$/.test(String(url))) return response;
+        const body = await response.json();
+        body.events.push({...body.events[0], vm: 'vm-3', displaced: true});
+        return Response.json(body);
+    };"""
+
 
 def test_refused_change_is_not_repeated(start_model_api):
     api = start_model_api()
@@ -62,6 +73,17 @@ def test_outdated_preview_must_be_confirmed_again(start_model_api):
         page.wait_for_text("#notifications", "in progress")
         api.send_request("POST", "/model/settle")
         page.wait_for_text("#notifications .good", f"running on {host}")
+
+
+def test_outcome_names_a_displaced_vm_that_the_preview_did_not(start_model_api):
+    api = start_model_api()
+    with open_dashboard(api.address, api.admin_token) as page:
+        page.driver.execute_script(DISPLACING_FETCH_SCRIPT)
+        select_vm(page, "vm-17")
+        page.confirm_action("#vms", "Restart")
+        page.wait_for_text("#notifications", "in progress")
+        api.send_request("POST", "/model/settle")
+        page.wait_for_text("#notifications .warning", "not in the preview: vm-3")
 
 
 def test_undrain_ends_a_drain_that_moves_vms_during_the_confirmation(start_model_api):

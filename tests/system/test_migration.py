@@ -5,10 +5,11 @@ import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 
-from libvirt_guests import find_pids, run_virsh
+from libvirt_guests import add_vm, find_pids, run_virsh
 from qfence_lab.evidence import NS_PER_S
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml, write_guest_image
@@ -62,6 +63,38 @@ def test_migration_succeeds_if_libvirtd_answers_long_after_the_source_exits(star
     wait_for_writer(lab, "vm-1", min_epoch=epoch + 1)
     source_instance, target_instance = lab.stop().instances["vm-1"]
     assert target_instance.first_marker == source_instance.last_marker + 1
+
+
+def test_source_that_dies_in_a_drain_blocks_no_status_write_and_fails_the_wait(start_lab):
+    lab = start_lab(make_document("libvirt", 3) | {"vms": []})
+    assert lab.run_cli("cluster", "set", "migration_bandwidth_mib_s=1").returncode == 0
+    write_guest_image(lab.cluster.block_service.get_image_path("vm-1"))
+    add_vm(lab, "vm-1", make_domain_xml("vm-1").replace(">16<", ">8192<"), memory_mib=8192,
+           initial_hosts=["r1"], live_migration=True)
+    wait_for_writer(lab, "vm-1")
+    hypervisor, host = lab.cluster.hypervisor, lab.hosts["r1-h1"]
+    (source_pid,) = find_pids(lab, "vm-1")
+    (status_path,) = hypervisor.get_home(host).rglob("vm-1.xml.new")
+
+    def open_status_file():
+        with suppress(BlockingIOError):
+            os.close(os.open(status_path, os.O_WRONLY | os.O_NONBLOCK))
+            return True
+
+    with ThreadPoolExecutor() as executor:
+        drain = executor.submit(lab.run_cli, "host", "drain", "r1-h1", "--wait", timeout_s=200)
+        wait_until(lambda: lab.get_vms()["vm-1"].get("migration", {}).get("transferred_mib"), 120)
+        libvirtd_pid = hypervisor.get_libvirtd_pid(host)
+        send_signal(libvirtd_pid, signal.SIGSTOP)
+        with open(os.pidfd_open(source_pid)) as source:
+            send_signal(source_pid, signal.SIGKILL)
+            assert select.select([source], [], [], 120)[0]
+        # libvirt 11 writes the status here, while the supervisor waits for its answer.
+        wait_until(open_status_file, 120)
+        assert lab.get_vms()["vm-1"]["state"] == "migrating"
+        send_signal(libvirtd_pid, signal.SIGCONT)
+    assert drain.result().returncode != 0
+    assert "the live migration of 1 VM ended in a restart" in drain.result().stderr
 
 
 @pytest.mark.parametrize("victim", ["r1-h1", "r2-h1"])

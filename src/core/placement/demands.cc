@@ -92,7 +92,7 @@ void add_returning_demands(const PlanContext& context, std::vector<Demand>& dema
   for (const VmId id : state.get_data().drained_vm_ids.list_ids()) {
     const Vm& vm = *state.find_vm(id);
     const Host* home = state.find_host(vm.drained_from);
-    if (home == nullptr || !context.is_usable(*home) ||
+    if (home == nullptr || home->is_drained || !context.is_usable(*home) ||
         !groups.insert(state.get_rule_set().get_group_representative(id)).second) {
       continue;
     }

@@ -93,7 +93,7 @@ std::vector<Departure> collect_departures(PlanContext& context) {
       const bool is_urgent = (host.is_leaving && !awaits_migration_retry(context, vm, host)) ||
                              needs_handover || lacks_storage;
       if (vm.is_movable() &&
-          (is_urgent || (host.is_drained && !is_kept_by_migration_failure(vm)))) {
+          (is_urgent || (host.has_active_drain() && !is_kept_by_migration_failure(vm)))) {
         departures.push_back({&vm, is_urgent ? DemandKind::kEvacuation : DemandKind::kVoluntary,
                               lacks_storage || has_lost_storage(state, vm, host)});
         departing_vms.set_membership(id, true);

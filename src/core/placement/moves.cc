@@ -150,7 +150,8 @@ void Mover::advance_queued_migration(const Vm& vm) {
   }
 }
 
-bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::Purpose purpose) {
+bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::Purpose purpose,
+                     bool queues_at_limit) {
   const ClusterState& state = context_->state;
   // A migration could outlast the two minutes in which a VM must have a network again.
   const bool is_handover = context_->health.service_handover_hosts.contains(demand.vm->host);
@@ -166,8 +167,8 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
   demand.visit_vms([&](const Vm& vm) {
     must_wait |= (is_live(vm) || demand.kind == DemandKind::kVoluntary) &&
                  context_->result.hints.hosts_testing_service_link.contains(destination.id);
-    must_wait |=
-        is_at_limit(vm) || (is_live(vm) && !context_->check_or_await_time(vm.backoff_end_ms));
+    must_wait |= (is_at_limit(vm) && !(queues_at_limit && is_live(vm))) ||
+                 (is_live(vm) && !context_->check_or_await_time(vm.backoff_end_ms));
   });
   if (must_wait) {
     return false;

@@ -34,9 +34,11 @@ class Mover {
 
   // Moves all VMs of `demand` or, if a limit or a back-off applies, none, and returns whether it
   // did. A move with a `purpose` is optional, and only such a move waits for the cluster's limit.
-  // The members of an affinity group beyond a limit get a queued migration.
+  // The members of an affinity group beyond a limit get a queued migration, and with
+  // queues_at_limit all VMs do.
   bool move_vms(const Demand& demand, const Host& destination,
-                cluster_pb::PlanAction::Purpose purpose = cluster_pb::PlanAction::EVACUATION);
+                cluster_pb::PlanAction::Purpose purpose = cluster_pb::PlanAction::EVACUATION,
+                bool queues_at_limit = false);
   // Evacuations do not delay the migrations that make room for a recovery.
   bool is_cluster_at_limit(
       cluster_pb::PlanAction::Purpose purpose = cluster_pb::PlanAction::REBALANCING) const;

@@ -5,8 +5,10 @@
 #include "base/instrumentation.h"
 #include "core/placement/demands.h"
 #include "core/placement/dependencies.h"
+#include "core/placement/drain_suspension.h"
 #include "core/placement/rack_recovery.h"
 #include "core/placement/rebalancer.h"
+#include "core/placement/restart_barrier.h"
 #include "core/placement/room_making.h"
 #include "core/placement/service_order.h"
 #include "core/placement/solver.h"
@@ -196,7 +198,14 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
   VmIdSet claiming_vms;
   KeptHosts claimed_hosts;
   std::vector<StartCandidate> candidates;
-  if (!demands.empty()) {
+  if (const std::optional<KeptHosts> ready_claims = continue_restart_round(context, demands)) {
+    claimed_hosts = hints.claimed_hosts;
+    for (const auto& [id, host] : *ready_claims) {
+      const Vm& vm = *state.find_vm(id);
+      candidates.push_back({get_service_order(state, vm), &vm, state.find_host(host)});
+      placed_vms.set_membership(id, true);
+    }
+  } else if (!demands.empty()) {
     ProblemBuilder builder(context);
     Placement placement = place_demands(context, builder, mover, std::move(demands), kept_hosts);
     kept_hosts = collect_kept_hosts(placement);
@@ -264,6 +273,13 @@ Plan compute_plan(const ClusterState& state, const HostHealth& health, std::int6
     rack_hints.kept_hosts = std::move(*solution);
     result = plan_placements(state, health, cluster_time_ms, rack_hints);
   }
+  suspend_needed_drains(
+      state,
+      [&](const ClusterState& trial) {
+        return plan_placements(trial, health, cluster_time_ms, hints);
+      },
+      result);
+  resume_drains(state, result);
   if (!health.hosts_without_service_link.empty() && result.commands.empty() &&
       !result.has_evacuation_claim &&
       state.count_vms(VmState::kQueued) + state.count_vms(VmState::kWaiting) > 0) {

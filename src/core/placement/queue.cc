@@ -4,6 +4,7 @@
 
 #include "core/placement/cluster_restart.h"
 #include "core/placement/dependencies.h"
+#include "core/placement/restart_barrier.h"
 #include "core/placement/service_order.h"
 #include "core/placement/start_gate.h"
 #include "core/state/datastores/storage_access.h"
@@ -30,6 +31,25 @@ std::optional<std::string> describe_dependency(const PlanContext& context, const
                          : fmt::format("in state {}", get_state_name(dependency->state)));
 }
 
+// Names a drained host on which `vm` could start; empty if there is none.
+std::string describe_drained_destination(const PlanContext& context, const Vm& vm) {
+  const ClusterState& state = context.state;
+  for (const Host& host : state.get_hosts()) {
+    if (!host.has_active_drain() || !vm.get_size().fits_in(host.get_free_resources())) {
+      continue;
+    }
+    Host undrained = host;
+    undrained.is_drained = false;
+    if (context.is_usable(undrained) &&
+        check_destination(state, {&vm.id, 1}, undrained, RuleFilter(state, vm))) {
+      return fmt::format(
+          "; it fits on the drained host {0}, which `qfence host undrain {0}` releases",
+          host.get_name());
+    }
+  }
+  return {};
+}
+
 std::string explain_queued(const PlanContext& context, const Vm& vm) {
   const ClusterState& state = context.state;
   if (ClusterRestart(context).get_wait_end_ms(vm)) {
@@ -39,6 +59,9 @@ std::string explain_queued(const PlanContext& context, const Vm& vm) {
                      "the cluster has restarted, and its hosts get up to {} ms to join again",
                      get_rejoin_wait_ms(state));
   }
+  if (PlanContext scratch = context; awaits_restart_round(scratch, vm)) {
+    return "it is placed once the other VMs of its restart have stopped, or have made room";
+  }
   if (const auto reason =
           explain_missing_destination(state, {&vm.id, 1}, RuleFilter(state, vm),
                                       [&](const Host& host) { return context.is_usable(host); })) {
@@ -46,7 +69,7 @@ std::string explain_queued(const PlanContext& context, const Vm& vm) {
         state.list_vm_ids(VmState::kMigrating),
         [&](VmId id) { return state.find_vm(id)->cause == VmCause::kDefragmented; });
     return migration_count == 0
-               ? *reason
+               ? *reason + describe_drained_destination(context, vm)
                : fmt::format("{}; {} live migrations are making room", *reason, migration_count);
   }
   return describe_dependency(context, vm)
@@ -171,6 +194,10 @@ std::vector<VmId> list_queue(const ClusterState& state) {
 std::optional<std::string> explain_blocked_move(const ClusterState& state, const HostHealth& health,
                                                 const Vm& vm) {
   if (!must_leave_host(state, vm)) {
+    if (const Host* host = state.find_host(vm.get_assigned_host());
+        host != nullptr && host->is_drain_suspended) {
+      return "the drain is suspended until the VMs of a failed host have recovered";
+    }
     return std::nullopt;
   }
   const PlanContext context{state, health, health.get_time_ms(state)};

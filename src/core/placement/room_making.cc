@@ -133,6 +133,7 @@ class RoomMaker {
   HostIndex serve_demand(std::size_t index) {
     const Demand& demand = problem_.demands[index];
     is_dry_run_ = demand.kind == DemandKind::kExpected;
+    is_restart_ = demand.vm->cause == VmCause::kRestarted;
     filter_.reset();
     if (has_moved_vm_with_rules_) {
       filter_.emplace(state_, *demand.vm, served_assumptions_);
@@ -516,7 +517,8 @@ class RoomMaker {
     if (demand.size.fits_in(unreserved_[host])) {
       unreserved_[host] -= demand.size;
       if (!is_dry_run_) {
-        mover_.move_vms(demand, *problem_.hosts[host].record, PlanAction::DEFRAGMENTATION);
+        mover_.move_vms(demand, *problem_.hosts[host].record, PlanAction::DEFRAGMENTATION,
+                        is_restart_);
       }
     }
     unplanned_[host] -= demand.size;
@@ -590,6 +592,8 @@ class RoomMaker {
   int trial_count_ = 0;
   int group_trial_count_ = 0;
   bool is_dry_run_ = false;  // The current demand claims capacity, but causes no command.
+  // The current demand's migrations are all committed now, as its preview has named them.
+  bool is_restart_ = false;
   bool has_moved_vm_with_rules_ = false;
   bool has_served_silent_host_ = false;
 };

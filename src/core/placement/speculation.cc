@@ -1,6 +1,7 @@
 #include "core/placement/speculation.h"
 
 #include "core/placement/cluster_restart.h"
+#include "core/placement/drain_suspension.h"
 #include "core/state/commands.h"
 
 namespace qfence {
@@ -11,7 +12,7 @@ constexpr int kMaxRoundCount = 48;
 constexpr int kExactRoundCount = 16;
 
 // Completes one step of each stop and move. Returns false if none is in progress. Only a
-// rebalancing and the migration limits wait for a launch.
+// rebalancing, a restart and the migration limits wait for a launch.
 bool confirm_moves(ClusterState& state, const HostHealth& health) {
   const bool is_rebalancing =
       state.get_data().metadata->rebalance_mode != cluster_pb::Rebalance::OFF;
@@ -33,7 +34,7 @@ bool confirm_moves(ClusterState& state, const HostHealth& health) {
     for (const VmId id : state.list_vm_ids(vm_state)) {
       const Vm& vm = *state.find_vm(id);
       if (vm_state != VmState::kStarting || vm.origin == InstanceOrigin::kMigration ||
-          vm.cause == VmCause::kReturned || is_rebalancing) {
+          vm.cause == VmCause::kReturned || vm.cause == VmCause::kRestarted || is_rebalancing) {
         add_report(id, state.find_host(vm.host));
         add_report(id, state.find_host(vm.target_host));
       }
@@ -104,8 +105,9 @@ void settle_placements(ClusterState& state, const HostHealth& health) {
       *entry.add_commands() = std::move(command);
     }
     state.apply(state.get_revision().get_next(), entry);
-    // Only a plan without other commands uses the hosts without a service link.
-    bool needs_plan = !entry.commands().empty() && !health.hosts_without_service_link.empty();
+    // Only a plan without other commands uses the hosts without a service link, or draining ones.
+    bool needs_plan = !entry.commands().empty() &&
+                      (!health.hosts_without_service_link.empty() || may_need_draining_host(state));
     while (confirm_moves(state, health)) {
       needs_plan = true;
     }

@@ -70,6 +70,8 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.undrain_host());
     case Command::kRebalance:
       return apply_command(transaction, command.rebalance());
+    case Command::kSuspendDrain:
+      return apply_command(transaction, command.suspend_drain());
     case Command::kFinishRebalance:
       return apply_command(transaction, command.finish_rebalance());
     case Command::kAddHost:

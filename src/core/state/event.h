@@ -21,6 +21,8 @@ enum class ClusterEventKind : std::uint8_t {
   kHostLeaving,
   kHostDrained,
   kHostUndrained,
+  kDrainSuspended,
+  kDrainResumed,
   kHostQuarantined,
   kHostStorageLost,
   kHostStorageRestored,

@@ -61,6 +61,7 @@ struct Host {
   std::int64_t state_since_ms = 0;
 
   bool is_drained = false;
+  bool is_drain_suspended = false;  // It stays is_drained, but keeps and accepts VMs.
   bool is_retired = false;
   bool is_leaving = false;
   std::int64_t leaving_since_ms = 0;  // Of the latest Leave; 0 below feature version 1.
@@ -97,7 +98,8 @@ struct Host {
   bool is_quarantined(std::int64_t cluster_time_ms) const {
     return cluster_time_ms < quarantine_end_ms;
   }
-  bool is_evacuating() const { return is_drained || is_leaving || !has_storage; }
+  bool is_evacuating() const { return has_active_drain() || is_leaving || !has_storage; }
+  bool has_active_drain() const { return is_drained && !is_drain_suspended; }
   // rules/eligibility.cc has the conditions.
   bool accepts_vms() const;
 };

@@ -102,6 +102,10 @@ std::string_view get_event_name(ClusterEventKind kind) {
       return "drained";
     case ClusterEventKind::kHostUndrained:
       return "undrained";
+    case ClusterEventKind::kDrainSuspended:
+      return "drain_suspended";
+    case ClusterEventKind::kDrainResumed:
+      return "drain_resumed";
     case ClusterEventKind::kHostQuarantined:
       return "quarantined";
     case ClusterEventKind::kHostStorageLost:

@@ -51,10 +51,11 @@ QFENCE_DEFINE_FIELDS(Vm, cluster_pb::StoredVm, id, version, state, cause, origin
 QFENCE_DEFINE_FIELDS(FenceRecord, cluster_pb::StoredFence, incarnation, revocation_reason,
                      revoked_wall_time_ms, fenced_revision, fenced_wall_time_ms, watchdog_reason);
 QFENCE_DEFINE_FIELDS(Host, cluster_pb::StoredHost, id, state, incarnation, join_token,
-                     joined_revision, revoked_revision, state_since_ms, is_drained, is_retired,
-                     is_leaving, leaving_since_ms, has_storage, is_hypervisor_unresponsive,
-                     storage_changed_ms, acknowledged_arm_generation, may_be_disarmed,
-                     earliest_fence_ms, recent_fence_count, quarantine_end_ms, hold_end_ms);
+                     joined_revision, revoked_revision, state_since_ms, is_drained,
+                     is_drain_suspended, is_retired, is_leaving, leaving_since_ms, has_storage,
+                     is_hypervisor_unresponsive, storage_changed_ms, acknowledged_arm_generation,
+                     may_be_disarmed, earliest_fence_ms, recent_fence_count, quarantine_end_ms,
+                     hold_end_ms);
 QFENCE_DEFINE_FIELDS(ShortLeaseRecord, cluster_pb::StoredShortLease, generation, phase, length_ms);
 QFENCE_DEFINE_FIELDS(ClusterMetadata, cluster_pb::StoredMetadata, cluster_id, cluster_name,
                      longest_lease_ms, rebalance_mode, feature_version, arm_generation, is_disarmed,
@@ -109,6 +110,9 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   for (const HostId host : *vm.failed_hosts) {
     stored.add_failed_hosts(host.get_value());
   }
+  for (const HostId host : *vm.earlier_drain_sources) {
+    stored.add_earlier_drain_sources(host.get_value());
+  }
   if (!vm.local_disk->directory().empty()) {
     *stored.mutable_local_disk() = *vm.local_disk;
   }
@@ -129,6 +133,9 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   vm.spec = std::make_shared<const cluster_pb::VmSpec>(stored.spec());
   for (const std::uint64_t host : stored.failed_hosts()) {
     vm.failed_hosts.get_mutable().emplace_back(host);
+  }
+  for (const std::uint64_t host : stored.earlier_drain_sources()) {
+    vm.earlier_drain_sources.get_mutable().emplace_back(host);
   }
   if (stored.has_local_disk()) {
     vm.local_disk.get_mutable() = stored.local_disk();

@@ -158,8 +158,9 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   update_reservations(previous, vm);
   update_disk_claims(previous, vm);
   data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
-  if (!vm.is_enabled ||
-      (state_.has_feature_version(2) && has_return_ended(previous.state, previous.host, vm))) {
+  if (!vm.is_enabled) {
+    vm.forget_drains();
+  } else if (state_.has_feature_version(2) && has_return_ended(previous.state, previous.host, vm)) {
     vm.drained_from = {};
   }
   data_.drained_vm_ids.set_membership(vm.id, vm.drained_from.is_set());

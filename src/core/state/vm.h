@@ -129,6 +129,8 @@ struct Vm {
   std::uint32_t relocate_count = 0;
   std::uint32_t migration_bandwidth_mib_s = 0;
 
+  // Each earlier drained_from whose host was undrained without a restore, oldest first.
+  CopyOnWrite<std::vector<HostId>> earlier_drain_sources;
   CopyOnWrite<std::vector<HostId>> failed_hosts;         // Those that relocate_count counts.
   CopyOnWrite<cluster_pb::LocalDisk> local_disk;         // See local_disk_pins.h.
   CopyOnWrite<std::vector<std::string>> opened_exports;  // See block_service_disks.h.
@@ -146,6 +148,13 @@ struct Vm {
     }
     history.reserve(history.size() + 1);  // push_back would double the capacity.
     history.push_back(transition);
+  }
+
+  void forget_drains() {
+    drained_from = {};
+    if (!earlier_drain_sources->empty()) {
+      earlier_drain_sources = {};
+    }
   }
 
   const std::string& get_name() const { return spec->name(); }

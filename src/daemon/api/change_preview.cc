@@ -1,9 +1,11 @@
 #include "daemon/api/change_preview.h"
 
 #include <algorithm>
+#include <array>
 
 #include "core/placement/speculation.h"
 #include "core/state/commands.h"
+#include "core/state/rules/destinations.h"
 
 namespace qfence {
 namespace {
@@ -51,6 +53,12 @@ void complete_placements(ClusterState& state, const HostHealth& health) {
   }
 }
 
+bool is_undrained_by(const cluster_pb::UndrainHost& command, const Host& host) {
+  return std::ranges::any_of(std::array{host.get_name(), host.spec->rack()}, [&](const auto& name) {
+    return name == command.host() || std::ranges::count(command.selectors(), name) > 0;
+  });
+}
+
 }  // namespace
 
 ChangePreview preview_change(const ClusterState& state, const HostHealth& health,
@@ -89,18 +97,28 @@ std::vector<std::string> list_undrain_warnings(const ClusterState& state,
   if (!command.has_undrain_host()) {
     return warnings;
   }
-  const auto is_selected = [&](const std::string& name) {
-    return name == command.undrain_host().host() ||
-           std::ranges::count(command.undrain_host().selectors(), name) > 0;
-  };
   for (const Host& host : state.get_hosts()) {
     if (host.state != HostState::kOnline && !host.spec->is_witness() &&
-        (is_selected(host.get_name()) || is_selected(host.spec->rack()))) {
+        is_undrained_by(command.undrain_host(), host)) {
       warnings.push_back(fmt::format("host {} is {}, and accepts no VM until it has joined",
                                      host.get_name(), get_state_name(host.state)));
     }
   }
   return warnings;
+}
+
+HostsByVm list_returning_vms(const ClusterState& state, const cluster_pb::UndrainHost& command) {
+  HostsByVm hosts;
+  for (const VmId id : state.get_data().drained_vm_ids.list_ids()) {
+    const Vm& vm = *state.find_vm(id);
+    if (const Host* home = state.find_host(vm.drained_from);
+        home != nullptr && is_undrained_by(command, *home)) {
+      for (const VmId member : list_vms_moving_with(state, vm)) {
+        hosts.emplace(state.find_vm(member)->get_name(), home->get_name());
+      }
+    }
+  }
+  return hosts;
 }
 
 }  // namespace qfence

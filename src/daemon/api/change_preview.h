@@ -2,6 +2,7 @@
 
 // What the planner would do after an operator's command.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -22,5 +23,10 @@ ChangePreview preview_change(const ClusterState& state, const HostHealth& health
 // Names the hosts that `command` undrains, and that still accept no VM.
 std::vector<std::string> list_undrain_warnings(const ClusterState& state,
                                                const cluster_pb::Command& command);
+
+using HostsByVm = std::map<std::string, std::string>;
+
+// The VMs that are to return to the hosts of `command`, in the state that follows it.
+HostsByVm list_returning_vms(const ClusterState& state, const cluster_pb::UndrainHost& command);
 
 }  // namespace qfence

@@ -98,6 +98,9 @@ void record_effects(const AppliedChange& applied, const Command& command, Change
   receipt.moved_vms = list_displaced_vms(applied);
   std::ranges::move(list_undrain_warnings(applied.after, command),
                     std::back_inserter(receipt.warnings));
+  if (command.undrain_host().restore()) {
+    receipt.returning_vms = list_returning_vms(applied.after, command.undrain_host());
+  }
 }
 
 }  // namespace

@@ -65,14 +65,18 @@ Json encode_host(const ClusterView& view, const Host& host) {
 Json encode_named_event(std::string_view name, const ClusterEvent& event) {
   const bool is_vm_event = !event.vm.empty();
   const char* other_type = event.host.empty() ? "cluster" : "host";
-  return Fields{{"revision", event.revision.get_value()},
-                {"time_ms", event.wall_time_ms},
-                {"type", is_vm_event ? "vm" : other_type},
-                {"event", name},
-                {"vm", encode_text(event.vm)},
-                {"host", encode_text(event.host)},
-                {"epoch", is_vm_event ? Json(event.epoch.get_value()) : Json()},
-                {"reason", encode_text(describe_reason(event))}};
+  Json fields = Fields{{"revision", event.revision.get_value()},
+                       {"time_ms", event.wall_time_ms},
+                       {"type", is_vm_event ? "vm" : other_type},
+                       {"event", name},
+                       {"vm", encode_text(event.vm)},
+                       {"host", encode_text(event.host)},
+                       {"epoch", is_vm_event ? Json(event.epoch.get_value()) : Json()},
+                       {"reason", encode_text(describe_reason(event))}};
+  if (event.cause == VmCause::kDefragmented || event.cause == VmCause::kPreempted) {
+    fields["displaced"] = true;
+  }
+  return fields;
 }
 
 Json encode_event(const ClusterEvent& event) {

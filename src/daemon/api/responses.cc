@@ -63,6 +63,9 @@ HttpResponse make_change_response(const ChangeReceipt& receipt) {
   if (!receipt.preview.stopping_vms.empty()) {
     document["stopping_vms"] = receipt.preview.stopping_vms;
   }
+  if (receipt.returning_vms) {
+    document["returning_vms"] = *receipt.returning_vms;
+  }
   if (!receipt.token.empty() && !receipt.is_dry_run) {
     document["token"] = receipt.token;
   }

@@ -28,9 +28,10 @@ struct ChangeReceipt {
   bool is_check_skipped = false;  // `warnings` may lack one about the headroom.
   bool is_replayed = false;  // An earlier request with the same idempotency key made the change.
   std::optional<InventoryDifference> difference;
-  std::vector<std::string> moved_vms;  // Those that violate a rule because of the change.
-  ChangePreview preview;               // Of a dry run.
-  std::string token;                   // The secret of a new API token.
+  std::vector<std::string> moved_vms;      // Those that violate a rule because of the change.
+  std::optional<HostsByVm> returning_vms;  // Of an undrain with restore.
+  ChangePreview preview;                   // Of a dry run.
+  std::string token;                       // The secret of a new API token.
 };
 
 HttpResponse make_json_response(const Json& document);

@@ -8,6 +8,7 @@
 #include "core/placement/queue.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/restart_batch.h"
 #include "core/state/rules/constraints.h"
 #include "daemon/api/failover_summary.h"
 #include "daemon/api/long_lease_texts.h"
@@ -112,7 +113,8 @@ std::string VmFormatter::format_vm(const Vm& vm) {
       vm.spec->vcpus(), vm.spec->priority(), vm.spec->ha());
   if (vm.state == VmState::kQueued) {
     text += fmt::format(R"(,"queue_position":{},"waiting_ms":{})", get_queue_position(vm.id),
-                        view_.get_cluster_time_ms() - vm.queued_since_ms);
+                        view_.get_cluster_time_ms() -
+                            (is_queued_since_stop(vm) ? vm.state_since_ms : vm.queued_since_ms));
   }
   if (const Host* target = state.find_host(vm.target_host); target != nullptr && vm.host.is_set()) {
     text += R"(,"target_host":)" + quote_name(target->get_name());

@@ -1,5 +1,8 @@
 // Moves that an operator asks for: new rules, drains, returns and rebalancing.
 
+#include <array>
+#include <map>
+
 #include "cluster_model/fleet.h"
 #include "core/placement/admission.h"
 #include "core/placement/rebalancer.h"
@@ -121,15 +124,135 @@ TEST_F(MaintenanceTest, ReturnIsBlockedForAVmThatHasEnded) {
               StartsWith("it is stopped: "));
 }
 
-TEST_F(MaintenanceTest, UndrainWithoutRestoreForgetsTheVms) {
+TEST_F(MaintenanceTest, UndrainWithoutRestoreLeavesTheVmsUntilARestore) {
   start_vm("db", "r1-h1");
-  for (const char* command : {"drain_host { selectors: 'r1' }", "undrain_host { selectors: 'r1' }",
-                              "undrain_host { selectors: 'r1' restore: true }"}) {
-    execute_and_settle(command);
-  }
+  execute_and_settle("drain_host { selectors: 'r1' }");
+  execute_and_settle("undrain_host { selectors: 'r1' }");
   EXPECT_THAT(locate_vm("db"), StartsWith("r2"));
+  execute_and_settle("undrain_host { selectors: 'r1' restore: true }");
+  EXPECT_EQ(locate_vm("db"), "r1-h1");
   EXPECT_THAT(get_refusal("drain_host { selectors: ['r1', 'r9'] }"),
               HasSubstr("neither a host nor a rack"));
+}
+
+class RollingDrainTest : public MaintenanceTest {
+ protected:
+  RollingDrainTest() {
+    for (const char* host : kHosts) {
+      start_live_vms(fmt::format("{}-live", host), 3, host);
+      start_vm(fmt::format("{}-cold", host), host);
+    }
+  }
+
+  void drain_hosts_in_turn() {
+    for (const char* host : kHosts) {
+      execute_and_settle(fmt::format("drain_host {{ host: '{}' }}", host));
+      execute_and_settle(fmt::format("undrain_host {{ host: '{}' }}", host));
+    }
+  }
+
+  void restore_all_hosts() {
+    execute_and_settle("undrain_host { selectors: ['r1', 'r2'] restore: true }");
+  }
+
+  std::map<std::string, std::string> locate_vms() const {
+    std::map<std::string, std::string> hosts;
+    for (const Vm& vm : get_state().get_vms()) {
+      hosts[vm.get_name()] = locate_vm(vm.get_name());
+    }
+    return hosts;
+  }
+
+  static constexpr std::array kHosts{"r1-h1", "r1-h2", "r2-h1", "r2-h2"};
+};
+
+TEST_F(RollingDrainTest, RestoreReturnsEachVmToTheFirstHostThatItLeft) {
+  const auto origins = locate_vms();
+  drain_hosts_in_turn();
+  ASSERT_NE(locate_vms(), origins);
+  restore_all_hosts();
+  EXPECT_EQ(locate_vms(), origins);
+  restore_all_hosts();
+  EXPECT_EQ(locate_vms(), origins);
+}
+
+TEST_F(RollingDrainTest, RestoreOfOneHostAtATimeHasTheSameResult) {
+  const auto origins = locate_vms();
+  drain_hosts_in_turn();
+  for (const char* host : kHosts) {
+    execute_and_settle(fmt::format("undrain_host {{ host: '{}' restore: true }}", host));
+  }
+  for (const auto& [name, host] : locate_vms()) {
+    EXPECT_TRUE(host == origins.at(name) || explain_blocked_return(get_state(), {}, get_vm(name)))
+        << name;
+  }
+}
+
+TEST_F(RollingDrainTest, RestoreUndoesOnlyTheLatestRound) {
+  drain_hosts_in_turn();
+  execute_and_settle("rebalance { mode: WITH_RESTARTS }");
+  const auto origins = locate_vms();
+  drain_hosts_in_turn();
+  restore_all_hosts();
+  EXPECT_EQ(locate_vms(), origins);
+}
+
+TEST_F(RollingDrainTest, RestoreLeavesAVmThatAnOperatorHasMoved) {
+  execute_and_settle("drain_host { host: 'r1-h1' }");
+  execute_and_settle("migrate_vm { vm: 'r1-h1-live1' }");
+  execute_and_settle("undrain_host { host: 'r1-h1' }");
+  execute_and_settle("relocate_vm { vm: 'r1-h2-cold' to: 'r1-h1' }");
+  execute_and_settle("disable_vm { vm: 'r1-h1-cold' }");
+  execute_and_settle("enable_vm { vm: 'r1-h1-cold' }");
+  restore_all_hosts();
+  EXPECT_EQ(locate_vm("r1-h1-live2"), "r1-h1");
+  EXPECT_NE(locate_vm("r1-h1-live1"), "r1-h1");
+  EXPECT_NE(locate_vm("r1-h1-cold"), "r1-h1");
+}
+
+// r1-h1 and r1-h2 are drained. A rule keeps one VM on r1-h1, and r1-h2 is empty.
+class FailureDuringDrainTest : public MaintenanceTest {
+ protected:
+  FailureDuringDrainTest() {
+    start_vm("pinned", "r1-h1", 1024);
+    set_rule("name: 'pin' kind: REQUIRED_LOCATION vms: 'pinned' hosts: 'r1-h1'");
+    start_vm("low", "r2-h1", 4096, "priority: 1");
+    start_vm("a", "r2-h2", 4096);
+    execute_and_settle("drain_host { selectors: 'r1' }");
+  }
+};
+
+TEST_F(FailureDuringDrainTest, DrainContinuesIfTheOtherHostsSuffice) {
+  fence_host("r2-h2");
+  settle();
+  EXPECT_EQ(locate_vm("a"), "r2-h1");
+}
+
+TEST_F(FailureDuringDrainTest, UnfinishedDrainIsSuspendedBeforeAnyPreemptionAndThenResumes) {
+  update_settings("preemption: true");
+  start_vm("b", "r2-h2", 4096);
+  fence_host("r2-h2");
+  run_planner();
+  EXPECT_TRUE(get_host("r1-h1").is_drain_suspended);
+  settle();
+  EXPECT_THAT((std::vector{locate_vm("a"), locate_vm("b"), locate_vm("low")}),
+              testing::UnorderedElementsAre("r1-h1", "r2-h1", "r2-h1"));
+  EXPECT_TRUE(get_host("r1-h1").has_active_drain());
+  join_host("r2-h2");
+  settle();
+  EXPECT_THAT(count_vms_by_host(), testing::ElementsAre(1, 0, 2, 1));
+}
+
+TEST_F(FailureDuringDrainTest, FinishedDrainStaysExcludedAndIsNamedAsTheRemedy) {
+  fence_rack("r2");
+  settle();
+  EXPECT_EQ(locate_vm("a"), "r1-h1");
+  EXPECT_THAT(explain_vm("low"), HasSubstr("`qfence host undrain r1-h2`"));
+  EXPECT_THAT(explain_blocked_move(get_state(), {}, get_vm("a")).value_or(""),
+              HasSubstr("the drain is suspended"));
+  execute_and_settle("undrain_host { host: 'r1-h2' }");
+  EXPECT_EQ(locate_vm("low"), "r1-h2");
+  EXPECT_TRUE(get_host("r1-h1").has_active_drain());
 }
 
 TEST_F(MaintenanceTest, SpreadRuleSeparatesAsFarAsPossibleAndQueuesNothing) {

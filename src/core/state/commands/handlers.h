@@ -47,6 +47,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RemoveHost& com
 Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& command);
 Status apply_command(Transaction& transaction, const cluster_pb::Rebalance& command);
+Status apply_command(Transaction& transaction, const cluster_pb::SuspendDrain& command);
 Status apply_command(Transaction& transaction, const cluster_pb::FinishRebalance& command);
 
 // incarnation_handlers.cc

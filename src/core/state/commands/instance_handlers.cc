@@ -8,6 +8,7 @@
 #include "core/state/guests/guest_status.h"
 #include "core/state/guests/migration_abort.h"
 #include "core/state/local_disk_pins.h"
+#include "core/state/restart_batch.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/guest_attributes.h"
@@ -33,7 +34,7 @@ bool has_migration_target(const Vm& vm, HostId host) {
 }
 
 bool can_restart_on_host(const ClusterState& state, const Vm& vm, const Host& host) {
-  return vm.is_restarting() &&
+  return vm.is_restarting() && !(state.has_feature_version(3) && is_growth_contested(state, vm)) &&
          vm.get_latest_size().fits_in(host.get_free_resources() + vm.get_size()) &&
          RuleFilter(state, vm).find_violated_rule(host) == nullptr &&
          !find_ineligibility(state, get_host_requirements(state, vm), host);
@@ -236,6 +237,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
       keep_stopped_without_ha(vm);
     }
     apply_effect(effect, vm, host, report, has_storage, transaction.get_time_ms());
+    if (state.has_feature_version(3) && effect == ReportEffect::kStopConfirmed &&
+        vm.state == VmState::kQueued && is_queued_since_stop(vm)) {
+      vm.queued_since_ms = vm.state_since_ms;
+    }
     if (state.has_feature_version(2) && effect == ReportEffect::kInstanceFailed &&
         vm.relocate_count > vm.failed_hosts->size()) {
       vm.failed_hosts.get_mutable().push_back(host_id);

@@ -1,5 +1,8 @@
 // The operator's commands that move many VMs: drain, undrain and rebalance.
 
+#include <algorithm>
+#include <utility>
+
 #include "core/state/commands/handlers.h"
 #include "core/state/guests/guest_status.h"
 
@@ -24,11 +27,51 @@ void set_rebalance_mode(Transaction& transaction, cluster_pb::Rebalance::Mode mo
   }
 }
 
+// Returns a copy of the ids, since the caller updates the VMs.
+std::vector<VmId> list_vms_drained_earlier(const ClusterState& state,
+                                           const std::set<HostId>& hosts) {
+  std::vector<VmId> ids;
+  for (const Vm& vm : state.get_vms()) {
+    if (std::ranges::find_first_of(*vm.earlier_drain_sources, hosts) !=
+        vm.earlier_drain_sources->end()) {
+      ids.push_back(vm.id);
+    }
+  }
+  return ids;
+}
+
+// A restore undoes only the latest drain of each host that had VMs to move.
+void forget_earlier_drains(Transaction& transaction, std::set<HostId> hosts) {
+  const ClusterState& state = transaction.get_state();
+  std::erase_if(hosts, [&](HostId id) {
+    return state.find_host(id)->is_drained || state.find_host(id)->vm_ids->empty();
+  });
+  for (const VmId id : list_vms_drained_earlier(state, hosts)) {
+    transaction.update_vm(id, [&](Vm& vm) {
+      std::erase_if(vm.earlier_drain_sources.get_mutable(),
+                    [&](HostId source) { return hosts.contains(source); });
+    });
+  }
+}
+
+// A VM that several drains have moved returns to the first of `hosts` that it left.
+void resume_earlier_returns(Transaction& transaction, const std::set<HostId>& hosts) {
+  for (const VmId id : list_vms_drained_earlier(transaction.get_state(), hosts)) {
+    transaction.update_vm(id, [&](Vm& vm) {
+      std::vector<HostId>& sources = vm.earlier_drain_sources.get_mutable();
+      const auto home = std::ranges::find_first_of(sources, hosts);
+      vm.drained_from = *home;
+      sources.erase(home, sources.end());
+    });
+  }
+}
+
 }  // namespace
 
 Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& command) {
   const Result<std::set<HostId>> hosts = resolve_subjects(transaction.get_state(), command);
   QFENCE_RETURN_IF_ERROR(hosts);
+  forget_earlier_drains(transaction, *hosts);
   for (const HostId id : *hosts) {
     reset_migration_failures(transaction, id);
     if (!transaction.get_state().find_host(id)->is_drained) {
@@ -48,10 +91,14 @@ Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& co
     reset_migration_failures(transaction, id);
     Host& host = transaction.get_mutable_host(id);
     host.is_drained = false;
+    host.is_drain_suspended = false;
     host.is_retired = false;
     host.recent_fence_count = 0;
     host.quarantine_end_ms = 0;
     transaction.emit_host_event(ClusterEventKind::kHostUndrained, id);
+  }
+  if (command.restore()) {
+    resume_earlier_returns(transaction, *hosts);
   }
   for (const VmId id : state.get_data().drained_vm_ids.list_ids()) {
     const Vm& current = *state.find_vm(id);
@@ -60,8 +107,34 @@ Status apply_command(Transaction& transaction, const cluster_pb::UndrainHost& co
         ((current.host == current.drained_from && current.state != VmState::kStarting) ||
          !state.has_feature_version(2));
     if (hosts->contains(current.drained_from) && (!command.restore() || has_returned)) {
-      transaction.update_vm(id, [](Vm& vm) { vm.drained_from = {}; });
+      transaction.update_vm(id, [&](Vm& vm) {
+        const HostId source = std::exchange(vm.drained_from, {});
+        if (!has_returned && state.has_feature_version(3) &&
+            std::ranges::count(*vm.earlier_drain_sources, source) == 0) {
+          vm.earlier_drain_sources.get_mutable().push_back(source);
+        }
+      });
     }
+  }
+  return {};
+}
+
+Status apply_command(Transaction& transaction, const cluster_pb::SuspendDrain& command) {
+  const ClusterState& state = transaction.get_state();
+  const HostId id(command.host());
+  const Host* host = state.find_host(id);
+  if (host == nullptr || !host->is_drained || host->is_drain_suspended == command.is_suspended() ||
+      (command.is_suspended() && host->vm_ids->empty()) || !state.has_feature_version(3)) {
+    return make_error(ErrorCode::kConflict, "is_suspended={} is stale for the drain of host id {}",
+                      command.is_suspended(), id);
+  }
+  transaction.get_mutable_host(id).is_drain_suspended = command.is_suspended();
+  if (command.is_suspended()) {
+    transaction.emit_host_event(ClusterEventKind::kDrainSuspended, id,
+                                "the VMs of a failed host need its capacity");
+  } else {
+    transaction.emit_host_event(ClusterEventKind::kDrainResumed, id);
+    release_reservations(transaction, id);
   }
   return {};
 }

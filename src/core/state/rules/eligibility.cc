@@ -52,7 +52,7 @@ std::string_view describe_unavailability(const Host& host) {
   if (host.state != HostState::kOnline) {
     return "not online";
   }
-  if (host.is_drained) {
+  if (host.has_active_drain()) {
     return "drained";
   }
   if (host.is_leaving) {

@@ -73,14 +73,28 @@ async function storeChange({ method = 'POST', path, body, subjects }, showState)
   }
 }
 
-async function submitChange(change) {
+// Adds to the final `progress` the VMs that have made room since `revision`, and that the preview did not name.
+async function addUnnamedVms(progress, revision, preview) {
+  const named = new Set(Object.keys(EFFECTS_BY_FIELD).flatMap((field) => preview[field] ?? []));
+  const { events } = await sendRequest('GET', `events?after=${revision - 1}`);
+  const names = new Set(events.filter(({ displaced, vm }) => displaced && !named.has(vm)).map(({ vm }) => vm));
+  return names.size === 0 ? progress : {
+    ...progress,
+    severity: progress.severity === 'good' ? 'warning' : progress.severity,
+    text: `${progress.text}; also moved or stopped to make room, and not in the preview: ${[...names].join(', ')}`,
+  };
+}
+
+async function submitChange(change, preview) {
   const { verb, name, subjects, checkProgress } = change;
   const notification = createNotification();
   const showState = (severity, text, buttons) => notification.show(severity, `${verb} ${name}: ${text}`, buttons);
   showState('active', 'pending', []);
   setChangeRevision(subjects, Infinity);
+  let revision;
   try {
-    setChangeRevision(subjects, (await storeChange(change, showState)).revision);
+    ({ revision } = await storeChange(change, showState));
+    setChangeRevision(subjects, revision);
   } catch (error) {
     setChangeRevision(subjects, 0);
     showState('bad', `refused: ${error.message}`);
@@ -88,8 +102,9 @@ async function submitChange(change) {
   }
   notificationsBySubject.get(subjects.join())?.remove(); // This change supersedes the previous one.
   notificationsBySubject.set(subjects.join(), notification);
+  const checkOutcome = (progress) => (progress.isFinal ? addUnnamedVms(progress, revision, preview) : progress);
   while (notification.isShown()) {
-    const { severity, text, isFinal } = await checkProgress().catch((error) =>
+    const { severity, text, isFinal } = await checkProgress().then(checkOutcome).catch((error) =>
       ({ severity: 'warning', text: `stored, progress unknown: ${error.message}`, isFinal: error.code === 'not_found' }));
     showState(severity, text);
     if (isFinal) {
@@ -124,7 +139,7 @@ export function confirmChange(getChange, content, basis) {
   const form = createElement('div', {}, ...content);
   const preview = createElement('div');
   let previewCount = 0;
-  let shownEffects = '';
+  let shownReceipt = {};
   const refreshPreview = () => previewChange(false);
 
   // Resolves to whether the change can be confirmed.
@@ -147,24 +162,24 @@ export function confirmChange(getChange, content, basis) {
       return false;
     }
     const effects = listEffects(dryRun.value);
-    shownEffects = effects.join();
+    shownReceipt = dryRun.value;
     button.disabled = false;
     preview.replaceChildren(...[...dryRun.value.warnings, ...effects].map((text) => createBanner('warning', text)));
     return true;
   }
 
   const button = createButton(verb, async () => {
-    const confirmedEffects = shownEffects;
+    const confirmedEffects = listEffects(shownReceipt).join();
     if (!await previewChange(true)) {
       return;
     }
-    if (shownEffects !== confirmedEffects) {
+    if (listEffects(shownReceipt).join() !== confirmedEffects) {
       showOutdatedNotice();
       return;
     }
     closeDialog();
     if (subjects.every((subject) => changeRevisionsBySubject.get(subject) !== Infinity)) {
-      submitChange(getChange());
+      submitChange(getChange(), shownReceipt);
     }
   }, { className: 'primary' });
   showDialog(`${verb} ${name}`, [form, preview], button);
