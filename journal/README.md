@@ -49,6 +49,9 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [The cost of applying a recovery](cluster-apply-cost.md)
 - [The feature version](feature-version.md)
 - [Checks before a request is stored](admission.md)
+- [Storage that a VM writes beside its images](secondary-storage.md)
+- [A bulk restart and its preview](bulk-restart-order.md)
+- [Returns after several drains, and a failure during a drain](drain-history.md)
 - [Hosts report what they offer](host-offers.md)
 - [One problem and one solver for every placement](placement-solver.md)
 - [Packing in a shortage](placement-packing.md)
