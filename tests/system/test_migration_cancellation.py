@@ -8,6 +8,7 @@ from previous_release import use_previous_release
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.libvirt_hypervisor import make_domain_xml
 from qfence_lab.live import wait_until
+from test_upgraded_hosts import upgrade_daemons
 
 
 def start_lab_with_guest(start_lab):
@@ -33,11 +34,7 @@ def test_guest_of_the_previous_release_obeys_a_cancellation(start_lab):
     with use_previous_release():
         lab = start_lab_with_guest(start_lab)
     pids = find_pids(lab, "db")
-    for host in lab.hosts:
-        lab.inject("crash", hosts=[host], target="daemon")
-        lab.inject("restart", hosts=[host])
-        wait_until(lambda: lab.send_request("GET", "/readyz", via=host).is_ok)
-    wait_until(lambda: lab.get_json("/v1/status")["feature_version"]["current"] == 3)
+    upgrade_daemons(lab)
     begin_slow_migration(lab)
     assert lab.send_request("POST", "/v1/vms/db/cancel-migration").is_ok
     assert wait_for_state(lab, "db", "running")["host"] == "r1-h1"
