@@ -38,6 +38,9 @@ api_address = "127.0.0.2:7401"
     ("127.0.0.2:7400", "0.0.0.0:7400", 14, "0.0.0.0:7400"),
     ('api_address = "127.0.0.2:7401"', "", 11, "api_address is required"),
     ('"r2"', '"r2', 13, "string"),
+    ("lease_ms = 8000", "failover_delay_ms = 4499", 3, "failover_delay_ms=4499"),
+    ('2:7401"', '2:7401"\n[[racks]]\nname = "r3"\nfailover_delay_ms = 0', 17, "rack of no host"),
+    ('2:7401"', '2:7401"\n[[racks]]\nname = "r2"\nfailover_delay_ms = 1', 18, "between 4500"),
     pytest.param("lease_ms", "a." * 300_000 + "a", 3, "dots", id="deep-key"),
 ])
 def test_bad_description_names_the_line_and_writes_nothing(

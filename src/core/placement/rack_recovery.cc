@@ -49,6 +49,16 @@ std::set<HostId> find_recovering_rack(const ClusterState& state, const Plan& pla
 using Waves = std::map<LogIndex, std::vector<VmId>, std::greater<>>;
 constexpr LogIndex kQueuedWave{UINT64_MAX};
 
+// After an early Fenced, the VMs of one host leave it in several entries.
+LogIndex get_release_revision(const Vm& vm, const Host& host) {
+  const auto release = std::ranges::find_if(vm.history, [&](const VmTransition& transition) {
+    return transition.revision > host.revoked_revision && transition.host != host.id;
+  });
+  return host.short_lease.phase == ShortLeasePhase::kExpired && release != vm.history.end()
+             ? release->revision
+             : host.fences->back().fenced_revision;
+}
+
 Waves collect_waves(const ClusterState& state, const std::set<HostId>& rack) {
   Waves waves;
   for (const Vm& vm : state.get_vms()) {
@@ -56,8 +66,7 @@ Waves collect_waves(const ClusterState& state, const std::set<HostId>& rack) {
       continue;
     }
     if (const Host& host = *state.find_host(vm.previous_host); !host.fences->empty()) {
-      waves[is_queued_by_fence(vm) ? kQueuedWave : host.fences->back().fenced_revision].push_back(
-          vm.id);
+      waves[is_queued_by_fence(vm) ? kQueuedWave : get_release_revision(vm, host)].push_back(vm.id);
     }
   }
   return waves;

@@ -50,7 +50,8 @@ LongLeaseText describe_long_lease(cluster_pb::LongLeaseCause::Kind cause) {
               "check the cluster links and the storage latency; its watchdog logs each reason",
               /*is_fault=*/true};
     default:
-      return {"starting", "it is about to begin the short lease"};
+      return {"starting", "its watchdog has not begun the short lease yet",
+              "if this lasts, drain the host and restart qfence-watchdog, which may predate 0.7.0"};
   }
 }
 

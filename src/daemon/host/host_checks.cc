@@ -34,7 +34,7 @@ HostCheck check_device(const WatchdogInfo& info, const WatchdogStatus& status, D
   const Duration blackout = derive_tolerated_blackout(derive_lease_timers(lease), lease - budget);
   return {"watchdog", true,
           fmt::format("{} is in use, with a stop budget of {} ms; this host's VMs run through a "
-                      "blackout of {} ms",
+                      "blackout of {} ms on the long lease",
                       info.device, budget_ms, to_milliseconds(blackout))};
 }
 
