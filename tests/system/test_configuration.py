@@ -54,6 +54,16 @@ def test_bad_description_names_the_line_and_writes_nothing(
     assert not (tmp_path / "output").exists()
 
 
+def test_rack_delay_of_the_description_reaches_the_cluster(direct_cluster):
+    path = direct_cluster.write_description(1)
+    rack = direct_cluster.describe_host(1)["rack"]
+    path.write_text(f'{path.read_text()}\n[[racks]]\nname = "{rack}"\nfailover_delay_ms = 20000\n')
+    direct_cluster.get_json("cluster", "init", path, "--output", direct_cluster.directory)
+    direct_cluster.start_hosts(1)
+    direct_cluster.wait_for_hosts(1)
+    assert direct_cluster.get_json("cluster", "failover")["racks"][0]["failover_delay_ms"] == 20000
+
+
 def test_init_protects_secrets_and_never_overwrites_them(direct_cluster):
     direct_cluster.initialize_hosts(1)
     paths = [direct_cluster.directory / name
