@@ -86,3 +86,8 @@ and high priorities finish no earlier than the rest.
 | qfence's own processes take 14% of a core | Computing | Profile the supervisors. |
 | 800 boots move 330 GB, in no order of priority | Storage | Admit boots by priority. |
 | At 2,000 hosts a commit takes 1.2 s | Waiting | Profile the leader, after the above. |
+
+# After the short lease
+
+**The question for separate machines:** does the leader's rack start within 13 s on Ceph, where 800 clients must be blocklisted between the revocation and the starts, and does
+any busy two-core host pause or lose its VMs without a fault, now that a freeze follows 5 s of silence? One machine cannot run 3,200 QEMU guests, and the block service needs no fence.
