@@ -106,7 +106,7 @@ active [GENERATION_COUNT] proctype SlotAndLog() {
        is_enabled = false
      }
   :: d_step {
-       IS_SENT(revoke_proposals) && IS_ENABLED && !is_revoked && !is_cluster_disarmed ->
+       IS_SENT(revoke_proposals) && IS_ENABLED && !is_cluster_disarmed ->  /* Also after a plain Revoke. */
        is_revoked = true;
        is_marked = true
      }

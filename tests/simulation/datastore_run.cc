@@ -13,18 +13,13 @@
 namespace qfence {
 namespace {
 
-cluster_pb::DatastoreSpec make_datastore_spec(cluster_pb::DatastoreSpec::Type type,
-                                              Random& random) {
+cluster_pb::DatastoreSpec make_scsi_spec(Random& random) {
   cluster_pb::DatastoreSpec spec;
-  spec.set_name(cluster_pb::DatastoreSpec::Type_Name(type));
-  spec.set_type(type);
-  if (type == cluster_pb::DatastoreSpec::RBD) {
-    spec.set_pool("vms");
-  } else {
-    spec.set_path("/dev/mapper/lun");
-    spec.set_volume_group("vms");
-    spec.set_trust_abort(random.draw_percent(50));
-  }
+  spec.set_name("SCSI");
+  spec.set_type(cluster_pb::DatastoreSpec::SCSI);
+  spec.set_path("/dev/mapper/lun");
+  spec.set_volume_group("vms");
+  spec.set_trust_abort(random.draw_percent(50));
   return spec;
 }
 
@@ -65,7 +60,7 @@ class DatastoreRun {
     for (std::size_t index = 0; index < 2 * cluster_.get_options().host_count; ++index) {
       cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
           make_vm_spec(fmt::format("vm{}", index), 512);
-      spec.set_libvirt_xml(storages_.at(index % 2).make_domain_xml(spec.name()));
+      spec.set_libvirt_xml(make_domain_xml(storages_.at(index % 2).get_spec(), spec.name()));
       spec.set_max_restart(100);
     }
     const Status status =
@@ -97,7 +92,7 @@ class DatastoreRun {
     const Vm vm = draw_vm();
     const bool needs_drain =
         !storages_.back().get_spec().trust_abort() &&
-        vm.spec->libvirt_xml() == storages_.back().make_domain_xml(vm.get_name());
+        vm.spec->libvirt_xml() == make_domain_xml(storages_.back().get_spec(), vm.get_name());
     cluster_.get_host(vm.host).cut_power();
     const auto is_fenced = [&] {
       return cluster_.get_state().find_host(vm.host)->state == HostState::kFenced;
@@ -244,8 +239,7 @@ class DatastoreRun {
   Random& random_ = environment_.random;
   // In the order of their ids.
   std::array<SimulatedStorage, 2> storages_{
-      {{cluster_, make_datastore_spec(cluster_pb::DatastoreSpec::RBD, random_)},
-       {cluster_, make_datastore_spec(cluster_pb::DatastoreSpec::SCSI, random_)}}};
+      {{cluster_, make_rbd_spec()}, {cluster_, make_scsi_spec(random_)}}};
 };
 
 }  // namespace

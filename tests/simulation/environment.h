@@ -9,16 +9,16 @@
 #include <string>
 
 #include "core/routing/node_types.h"
-#include "core/storage/storage_helper.pb.h"
 #include "simulation/image_checker.h"
 #include "simulation/network.h"
 #include "simulation/request_checker.h"
+#include "simulation/short_lease_checker.h"
+#include "simulation/simulated_slots.h"
 #include "simulation/write_checker.h"
 
 namespace qfence {
 
 class SimulatedDaemon;
-using StorageReplyHandler = std::function<void(const storage_pb::Reply&)>;
 
 // Faults that follow one VM from host to host. Each operation continues when its fault ends.
 struct VmFault {
@@ -48,6 +48,8 @@ struct Environment {
   Scheduler scheduler;
   SimulatedNetwork network{scheduler, random};
   WriteChecker writes{scheduler};
+  SimulatedSlots slots{scheduler, random, writes};
+  ShortLeaseChecker short_leases{writes};
   ImageChecker images{writes};
   RequestChecker requests{scheduler};
   std::vector<SimulatedDaemon*> daemons{HostSet().size()};  // By HostId; null if never created.

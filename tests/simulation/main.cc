@@ -94,7 +94,8 @@ int main(int argc, char** argv) try {
   app.add_option("--mutant", arguments.mutant, "Enable the deliberate bug of this name");
   const std::map<std::string, qfence::RunSelection> selections{
       {"snapshots", qfence::RunSelection::kSnapshots},
-      {"service-links", qfence::RunSelection::kServiceLinks}};
+      {"service-links", qfence::RunSelection::kServiceLinks},
+      {"short-lease", qfence::RunSelection::kShortLease}};
   app.add_option_function<std::string>(
          "--only", [&](const std::string& name) { arguments.selection = selections.at(name); },
          "Give every seed this run, and no other")

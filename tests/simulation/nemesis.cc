@@ -44,6 +44,9 @@ Nemesis::Nemesis(SimulatedCluster& cluster)
   if (cluster.get_options().is_upgrade) {
     kinds_.push_back({"upgrade", &Nemesis::upgrade_hosts});
   }
+  if (cluster.get_options().failover_delay > 0s) {
+    add_short_lease_faults();
+  }
   for (const HostId host : cluster.get_voters()) {
     old_disks_[host] = cluster.get_host(host).get_daemon().get_disk();
   }
@@ -54,11 +57,18 @@ void Nemesis::prefer_delays() {
   kinds_.push_back({"delay launch", &Nemesis::delay_launch});
 }
 
-void Nemesis::inject_fault() {
+Duration Nemesis::draw_duration() {
+  if (cluster_.get_options().failover_delay > 0s && random_.draw_percent(70)) {
+    return draw_duration_near_timer();
+  }
   const Duration lease = cluster_.get_options().lease;
   const auto [minimum, maximum] = random_.draw_element<std::pair<Duration, Duration>>(
       {{1ms, 200ms}, {200ms, lease / 2}, {lease * 3 / 4, lease + 1s}, {lease, 3 * lease}});
-  const Duration duration = random_.draw_duration(minimum, maximum);
+  return random_.draw_duration(minimum, maximum);
+}
+
+void Nemesis::inject_fault() {
+  const Duration duration = draw_duration();
   const FaultKind kind = random_.draw_element(kinds_);
   const std::vector<HostId> hosts = draw_hosts();
   environment_.trace_event("FAULT {}: hosts {} for {} ms", kind.name, hosts,
@@ -73,6 +83,7 @@ void Nemesis::stop_faults() {
   upgrade_hosts(cluster_.get_voters(), 0s);
   is_stopped_ = true;
   cluster_.heal_network();
+  environment_.slots.set_rollback_percent(0);
   environment_.hung_operation_percent = 0;
   for (const HostId host : cluster_.get_voters()) {
     cluster_.get_host(host).get_daemon().set_storage_health(true);
@@ -244,6 +255,7 @@ void Nemesis::restart_on_stalled_disks(const std::vector<HostId>& hosts, Duratio
 }
 
 void Nemesis::cut_storage(const std::vector<HostId>& hosts, Duration duration) {
+  cluster_.cut_storage(hosts, duration);
   for (const HostId host : hosts) {
     SimulatedDaemon& daemon = cluster_.get_host(host).get_daemon();
     daemon.set_storage_health(false);
@@ -341,12 +353,18 @@ void Nemesis::rotate_keys(const std::vector<HostId>&, Duration duration) {
 
 void Nemesis::change_lease(const std::vector<HostId>&, Duration) {
   cluster_pb::Command command;
+  // The leader cannot refuse a lease that is too short for the device of a host that is down.
   command.mutable_set_lease()->set_lease_ms(
-      random_.draw_element<std::uint32_t>({3000, 8000, 20000}));
+      std::max(random_.draw_element<std::int64_t>({3000, 8000, 20000}),
+               to_milliseconds(get_min_lease(cluster_.get_options().device_countdown))));
   submit_command(command);
 }
 
 void Nemesis::disarm_cluster(const std::vector<HostId>&, Duration duration) {
+  if (has_confirmed_off_) {
+    return;
+  }
+  has_disarmed_ = true;
   cluster_pb::Command command;
   command.mutable_disarm();
   submit_command(command);

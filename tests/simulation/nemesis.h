@@ -54,6 +54,23 @@ class Nemesis {
   void disarm_cluster(const std::vector<HostId>& hosts, Duration duration);
   void upgrade_hosts(const std::vector<HostId>& hosts, Duration duration);
 
+  // In nemesis_short_lease.cc.
+  void add_short_lease_faults();
+  void silence_hosts(const std::vector<HostId>& hosts, Duration duration);
+  void delay_wins(const std::vector<HostId>& hosts, Duration duration);
+  void delay_marks(const std::vector<HostId>& hosts, Duration duration);
+  void cut_slot_stores(const std::vector<HostId>& hosts, Duration duration);
+  void degrade_slot_stores(const std::vector<HostId>& hosts, Duration duration);
+  void interrupt_slot_stores(const std::vector<HostId>& hosts, Duration duration);
+  void break_slot_writers(const std::vector<HostId>& hosts, Duration duration);
+  void erase_slots(const std::vector<HostId>& hosts, Duration duration);
+  void change_failover_delay(const std::vector<HostId>& hosts, Duration duration);
+  void hold_hosts(const std::vector<HostId>& hosts, Duration duration);
+  void confirm_powered_off(const std::vector<HostId>& hosts, Duration duration);
+  Duration draw_duration_near_timer();
+  HostSet draw_slot_stores();
+
+  Duration draw_duration();
   std::vector<HostId> draw_hosts();
   void submit_command(const cluster_pb::Command& command);
   // The task is skipped after stop_faults.
@@ -72,6 +89,9 @@ class Nemesis {
   std::size_t removed_host_count_ = 0;
   TrueTime end_time_{};
   bool has_restored_old_disk_ = false;
+  // One run has at most one of these.
+  bool has_disarmed_ = false;
+  bool has_confirmed_off_ = false;
   bool is_stopped_ = false;
 };
 

@@ -32,6 +32,11 @@ struct NetworkFault {
   Duration jitter{};  // Drawn for each packet, so it reorders them.
   TrueTime end_time = TrueTime::max();
   LinkSet links = kEveryLink;  // Those on which a packet is lost.
+
+  bool applies_to(HostId from, HostId to) const {
+    return (hosts[from.get_value()] && peers[to.get_value()]) ||
+           (!is_one_way && hosts[to.get_value()] && peers[from.get_value()]);
+  }
 };
 
 class SimulatedNetwork {
@@ -42,6 +47,13 @@ class SimulatedNetwork {
   bool has_several_links() const { return links_[1]; }
   void add_fault(const NetworkFault& fault) { faults_.push_back(fault); }
   void remove_faults() { faults_.clear(); }
+  // Whether a fault loses every packet on some link.
+  bool is_cut(HostId from, HostId to) const {
+    return std::ranges::any_of(faults_, [&](const NetworkFault& fault) {
+      return fault.loss_percent == 100 && fault.end_time > scheduler_.get_time() &&
+             fault.applies_to(from, to);
+    });
+  }
 
   // Sends on every link. Runs `deliver` with those that did not lose the packet, unless all did,
   // and again for a duplicate.
@@ -54,10 +66,7 @@ class SimulatedNetwork {
     bool is_duplicated = false;
     LinkSet links = links_;
     for (const NetworkFault& fault : faults_) {
-      const auto matches = [&](HostId first, HostId second) {
-        return fault.hosts[first.get_value()] && fault.peers[second.get_value()];
-      };
-      if (!matches(from, to) && (fault.is_one_way || !matches(to, from))) {
+      if (!fault.applies_to(from, to)) {
         continue;
       }
       if (random_.draw_percent(fault.loss_percent)) {

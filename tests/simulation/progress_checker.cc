@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMoveLimit = 20s;
 // From the end of one migration to the beginning of a queued one.
 constexpr Duration kQueueDelayLimit = 2s;
+// The shortest one, 6 s, less a renewal interval and a retry.
+constexpr Duration kMinRemainingShortLease = 5s;
 
 bool fits_on_some_host(const ClusterState& state, const Vm& vm) {
   return std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
@@ -27,11 +29,14 @@ bool is_named_by_rule(const ClusterState& state, const Vm& vm) {
 
 bool is_operational(SimulatedCluster& cluster, const ClusterState& state, const Host& host) {
   SimulatedHost& machine = cluster.get_host(host.id);
+  const Duration half_lease = from_milliseconds(state.get_settings().lease_ms()) / 2;
+  const Duration min_remaining_lease = cluster.get_options().failover_delay > 0s
+                                           ? std::min(half_lease, kMinRemainingShortLease)
+                                           : half_lease;
   return machine.is_recovered() && !host.may_be_disarmed && !host.is_leaving && host.has_storage &&
          machine.get_daemon().find_node()->get_state().get_revision() == state.get_revision() &&
          cluster.get_environment().writes.get_deadline(host.id, host.incarnation) >
-             cluster.get_environment().get_time() +
-                 from_milliseconds(state.get_settings().lease_ms()) / 2;
+             cluster.get_environment().get_time() + min_remaining_lease;
 }
 
 void trace_hosts(SimulatedCluster& cluster) {

@@ -8,6 +8,8 @@
 #include "simulation/nemesis.h"
 #include "simulation/progress_checker.h"
 #include "simulation/service_link_run.h"
+#include "simulation/short_lease_progress.h"
+#include "simulation/simulated_storage.h"
 #include "simulation/violation.h"
 #include "simulation/workload.h"
 
@@ -60,13 +62,45 @@ SimulationOptions add_upgrade_or_links(SimulationOptions options) {
   return options;
 }
 
+// Most of these have the shortest delay, which costs the least virtual time.
+SimulationOptions add_short_lease(SimulationOptions options) {
+  Random random(options.seed ^ 0x5107);
+  using Timers = std::tuple<Duration, Duration, Duration>;
+  std::tie(options.lease, options.failover_delay, options.device_countdown) =
+      random.draw_element<Timers>({{10s, 4500ms, 1s},
+                                   {10s, 4500ms, 1s},
+                                   {16s, 4500ms, 1s},
+                                   {12s, 4500ms, 0s},
+                                   {16s, 4500ms, 3s},
+                                   {20s, 10s, 0s},
+                                   {20s, 10s, 3s},
+                                   {45s, 10s, random.draw_element<Duration>({3s, 3s, 6s})}});
+  options.pauses_on_lease_loss = true;
+  options.has_rbd_datastore = random.draw_percent(35);
+  options.daemon.shard_count = random.draw_index(2) + (options.has_rbd_datastore ? 0 : 1);
+  return options;
+}
+
 class RandomRun {
  public:
   explicit RandomRun(const SimulationOptions& options, WorkloadKind kind = WorkloadKind::kVms)
       : cluster_(options),
         environment_(cluster_.get_environment()),
         kind_(kind),
-        workload_(cluster_, kind) {}
+        workload_(cluster_, kind) {
+    environment_.handle_storage_request = [this](const storage_pb::Request& request,
+                                                 const StorageReplyHandler& respond) {
+      if (request.has_spec()) {
+        storage_.handle_request(request, respond);
+      }
+    };
+    environment_.trace_event(
+        "run with lease_ms={} failover_delay_ms={} device_countdown_ms={} shards={} rbd={} "
+        "upgrade={}",
+        to_milliseconds(options.lease), to_milliseconds(options.failover_delay),
+        to_milliseconds(options.device_countdown), options.daemon.shard_count,
+        options.has_rbd_datastore, options.is_upgrade);
+  }
 
   void run_phases() {
     settle_cluster(cluster_, {}, "the start");
@@ -97,9 +131,13 @@ class RandomRun {
  private:
   void inject_faults(Nemesis& nemesis) {
     Random& random = environment_.random;
-    const Duration lease = cluster_.get_options().lease;
-    const Duration max_step = lease / random.draw_element<int>({8, 16, 64});
-    const std::size_t fault_percent = random.draw_element<std::size_t>({5, 15, 30});
+    const SimulationOptions& options = cluster_.get_options();
+    // A generation needs a few seconds without a fault.
+    const Duration time_scale =
+        options.failover_delay > 0s ? 2 * options.failover_delay : options.lease;
+    const Duration max_step = time_scale / random.draw_element<int>({8, 16, 64});
+    const std::size_t fault_percent =
+        random.draw_element<std::size_t>({5, 15, 30}) / (options.failover_delay > 0s ? 2 : 1);
     for (int step = 0; step < 120; ++step) {
       if (random.draw_percent(fault_percent)) {
         nemesis.inject_fault();
@@ -184,6 +222,7 @@ class RandomRun {
 
   void lose_minority() {
     Random& random = environment_.random;
+    wait_for_short_leases(cluster_);
     const std::vector<HostId> voters = cluster_.get_voters();
     const std::vector<HostId> lost =
         random.draw_subset(voters, 1 + random.draw_index((voters.size() - 1) / 2));
@@ -194,8 +233,13 @@ class RandomRun {
     environment_.trace_event("LOSE hosts {}, kind {}", lost, kind);
     if (kind == 0) {
       cluster_.partition_hosts(lost);
+      if (random.draw_percent(50)) {
+        cluster_.cut_storage(lost);
+        require_early_fences(cluster_, lost);
+      }
     } else if (kind == 1) {
       std::ranges::for_each(lost, [&](HostId host) { cluster_.get_host(host).cut_power(); });
+      require_early_fences(cluster_, lost);
     } else {
       const HostSet senders = kind == 2 ? lost_set : ~lost_set;
       environment_.network.add_fault({.hosts = senders, .peers = ~senders, .is_one_way = true});
@@ -246,6 +290,7 @@ class RandomRun {
   Environment& environment_;
   WorkloadKind kind_;
   Workload workload_;
+  SimulatedStorage storage_{cluster_, make_rbd_spec()};
 };
 
 std::uint64_t run_snapshots(const SimulationOptions& options) {
@@ -268,13 +313,17 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection sele
                to_milliseconds(options.daemon.max_fsync_time));
   }
   try {
-    if (selection != RunSelection::kAll) {
+    if (selection == RunSelection::kSnapshots || selection == RunSelection::kServiceLinks) {
       return {options.host_count, "",
               selection == RunSelection::kSnapshots ? run_snapshots(options)
                                                     : run_service_link_faults(options)};
     }
-    RandomRun run(add_upgrade_or_links(options));
+    const bool has_short_lease = selection == RunSelection::kShortLease || seed % 5 < 3;
+    RandomRun run(add_upgrade_or_links(has_short_lease ? add_short_lease(options) : options));
     run.run_phases();
+    if (selection == RunSelection::kShortLease) {
+      return {options.host_count, "", run.get_fingerprint()};
+    }
     if (seed % kLocalFaultSeedInterval == 1) {
       RandomRun(options, WorkloadKind::kFleet).run_phases();
     }

@@ -7,6 +7,15 @@
 
 namespace qfence {
 
+ShortLeaseTimers get_short_lease_timers(const SimulationOptions& options) {
+  const WatchdogCoreConfig config = make_watchdog_config(options.device_countdown);
+  return derive_short_lease_timers(options.failover_delay,
+                                   options.device_countdown > 0s
+                                       ? config.min_stop_budget + config.extra_stop_budget
+                                       : kDefaultShortStopBudget,
+                                   config.reset_latency);
+}
+
 cluster_pb::HostSpec make_host_spec(HostId id, std::size_t link_count) {
   cluster_pb::HostSpec spec;
   spec.set_name(fmt::format("h{}", id));
@@ -53,6 +62,7 @@ SimulatedCluster::SimulatedCluster(const SimulationOptions& options)
     environment_.outdated_hosts[index] = options.is_upgrade;
     if (options.has_witness && index == options.host_count) {
       spec.set_is_witness(true);
+      environment_.slots.set_witness(HostId(index));
       spec.clear_rack();
       spec.clear_memory_mib();
       spec.clear_vcpus();
@@ -137,14 +147,22 @@ void SimulatedCluster::partition_hosts(const std::vector<HostId>& hosts, Duratio
   }
 }
 
+void SimulatedCluster::cut_storage(const std::vector<HostId>& hosts, Duration duration) {
+  environment_.slots.get_network().add_fault(
+      {.hosts = make_host_set(hosts), .end_time = environment_.get_time() + duration});
+}
+
 void SimulatedCluster::heal_network() {
+  environment_.slots.get_network().remove_faults();
   environment_.network.remove_faults();
   environment_.requests.record_heal();
   isolation_end_times_.clear();
 }
 
 SimulatedHost& SimulatedCluster::get_host(HostId id) {
-  return hosts_.try_emplace(id, environment_, id, kSimulatedHostCapacity, options_.daemon)
+  return hosts_
+      .try_emplace(id, environment_, id, kSimulatedHostCapacity, options_.daemon,
+                   options_.device_countdown)
       .first->second;
 }
 

@@ -16,14 +16,19 @@ struct SimulationOptions {
   Duration lease = 8s;
   Duration failover_delay{};  // 0 keeps every host on the long lease.
   bool pauses_on_lease_loss = false;
+  Duration device_countdown{};  // Of each host's watchdog device. 0 selects the lab's timer.
   bool uses_aggregated_rounds = false;
   DaemonOptions daemon;
   bool is_tracing = false;
   std::size_t link_count = 1;
   LinkSet service_links;
+  bool has_rbd_datastore = false;  // Of a random run. Most of its guests have their disk there.
   bool is_upgrade =
       false;  // The cluster starts at the previous feature version, with outdated hosts.
 };
+
+// Precondition: options.failover_delay is not 0.
+ShortLeaseTimers get_short_lease_timers(const SimulationOptions& options);
 
 inline constexpr Resources kSimulatedHostCapacity{16384, 16};
 
@@ -50,6 +55,9 @@ class SimulatedCluster {
 
   // Cuts `hosts` off from all others, in both directions.
   void partition_hosts(const std::vector<HostId>& hosts, Duration duration = 1000h);
+  // Cuts `hosts` off from every shard and datastore.
+  void cut_storage(const std::vector<HostId>& hosts, Duration duration = 1000h);
+  // Ends the faults of the cluster network and of the storage network.
   void heal_network();
   // The machine of a host that was added later is created powered off, with an empty disk.
   SimulatedHost& get_host(HostId id);

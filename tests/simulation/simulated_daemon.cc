@@ -53,6 +53,7 @@ void SimulatedDaemon::start_process() {
                             .snapshot_entry_count = options_.snapshot_entry_count,
                             .rack_relays = options_.rack_relays,
                             .pacing = options_.pacing,
+                            .shard_count = options_.shard_count,
                             .supported_feature_version =
                                 is_outdated_ ? kPreviousFeatureVersion : kFeatureVersion},
                 disk_, watchdog_.get_mark(), get_now());
@@ -149,6 +150,7 @@ void SimulatedDaemon::run_node_step() {
     lease_engine_->set_applied_index(node_->get_state().get_revision());
     environment_.requests.record_commits(node_->get_raft(), checked_index_);
     environment_.requests.record_state(host_, node_->get_state());
+    environment_.short_leases.record_state(node_->get_state());
     environment_.images.record_state(node_->get_state());
     checked_index_ = node_->get_raft().get_commit_index();
   }
@@ -173,12 +175,16 @@ void SimulatedDaemon::run_node_step() {
     watchdog_.send_command(command);
   }
   for (const storage_pb::Request& request : output.storage_requests) {
-    environment_.handle_storage_request(
-        request, [this, start_count = start_count_](const storage_pb::Reply& reply) {
-          if (start_count == start_count_) {
-            node_thread_.run_task([this, reply] { node_->handle_storage_reply(reply); });
-          }
-        });
+    const auto respond = [this, start_count = start_count_](const storage_pb::Reply& reply) {
+      if (start_count == start_count_) {
+        node_thread_.run_task([this, reply] { node_->handle_storage_reply(reply); });
+      }
+    };
+    if (request.has_slots()) {
+      environment_.slots.send_request(host_, request, respond);
+    } else {
+      environment_.handle_storage_request(request, respond);
+    }
   }
   node_thread_.request_wakeup(clock_.to_true_time(node_->get_next_wakeup()));
 }

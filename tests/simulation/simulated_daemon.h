@@ -16,6 +16,7 @@ struct DaemonOptions {
   Duration max_fsync_time = 5ms;
   RackRelayOptions rack_relays;
   PacingOptions pacing;
+  std::uint32_t shard_count = 0;  // Of the block service.
 };
 
 // The production Node and LeaseEngine on two threads, and a state disk that loses unsynced writes.

@@ -8,14 +8,16 @@ namespace qfence {
 class SimulatedHost {
  public:
   SimulatedHost(Environment& environment, HostId id, Resources capacity,
-                const DaemonOptions& options)
+                const DaemonOptions& options, Duration device_countdown)
       : environment_(environment),
-        watchdog_(environment, id, capacity, clock_,
+        watchdog_(environment, id, capacity, device_countdown, clock_,
                   {[this] { cut_power(); },
                    [this](const auto& status, const auto& reports) {
                      daemon_.handle_watchdog_output(status, reports);
                    }}),
-        daemon_(environment, id, options, clock_, watchdog_) {}
+        daemon_(environment, id, options, clock_, watchdog_) {
+    daemon_.set_min_lease(get_min_lease(device_countdown));
+  }
 
   // Starts whatever is down. Each boot draws a clock rate at one of the drift bounds, or exact.
   void start_processes() {

@@ -5,12 +5,25 @@
 #include "simulation/violation.h"
 
 namespace qfence {
+namespace {
 
-std::string SimulatedStorage::make_domain_xml(const std::string& vm) const {
+constexpr Duration kUnreachableTimeout = 2s;
+
+}  // namespace
+
+cluster_pb::DatastoreSpec make_rbd_spec() {
+  cluster_pb::DatastoreSpec spec;
+  spec.set_name("RBD");
+  spec.set_type(cluster_pb::DatastoreSpec::RBD);
+  spec.set_pool("vms");
+  return spec;
+}
+
+std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm) {
   return fmt::format("<domain><devices><disk><source {}/{}'/></disk></devices></domain>",
-                     spec_.type() == cluster_pb::DatastoreSpec::RBD
-                         ? "protocol='rbd' name='" + spec_.pool()
-                         : "dev='/dev/" + spec_.volume_group(),
+                     spec.type() == cluster_pb::DatastoreSpec::RBD
+                         ? "protocol='rbd' name='" + spec.pool()
+                         : "dev='/dev/" + spec.volume_group(),
                      vm);
 }
 
@@ -28,6 +41,11 @@ void SimulatedStorage::handle_request(const storage_pb::Request& request,
   storage_pb::Reply timeout;
   timeout.set_id(request.id());
   timeout.set_error("timed out");
+  if (!environment_.slots.is_reachable(HostId(request.host()),
+                                       {.datastore = request.datastore()})) {
+    environment_.scheduler.schedule_task(kUnreachableTimeout, [=] { respond(timeout); });
+    return;
+  }
   if (request.has_fence() && random.draw_percent(2 * fault_percent_)) {
     environment_.scheduler.schedule_task(delay, [=] { respond(timeout); });  // It has no effect.
     return;
@@ -98,7 +116,8 @@ void SimulatedStorage::register_key(const Key& key) {
 void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage_pb::Reply& reply) {
   const ClusterState& state = cluster_.get_state();
   const Key victim{HostId(fence.host()), Incarnation(fence.incarnation())};
-  if (const Host& host = *state.find_host(victim.first); host.incarnation != victim.second) {
+  if (const Host* host = state.find_host(victim.first);
+      host != nullptr && host->incarnation != victim.second) {
     QFENCE_PROBE("storage_fence_after_join");
   }
   const bool is_scsi = spec_.type() == cluster_pb::DatastoreSpec::SCSI;
@@ -115,14 +134,16 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
           });
       const bool is_preempted = is_scsi && writer.host == victim.first &&
                                 writer.incarnation <= victim.second &&
-                                vm.spec->libvirt_xml() == make_domain_xml(vm.get_name());
+                                vm.spec->libvirt_xml() == make_domain_xml(spec_, vm.get_name());
       if (!is_listed && !is_preempted) {
         continue;
       }
-      const Host& host = *state.find_host(writer.host);
-      QFENCE_REQUIRE(host.incarnation != writer.incarnation || host.state != HostState::kOnline ||
+      const Host* host = state.find_host(writer.host);
+      QFENCE_REQUIRE(host == nullptr || host->incarnation != writer.incarnation ||
+                         host->state != HostState::kOnline ||
                          environment_.vm_faults[vm.get_name()].has_queued_write,
-                     "cascade: a storage fence hits {} on healthy host {}", vm.get_name(), host.id);
+                     "cascade: a storage fence hits {} on healthy host {}", vm.get_name(),
+                     writer.host);
       if (is_listed || (spec_.trust_abort() && reply.is_abort_acknowledged())) {
         environment_.writes.record_exclusion(vm.get_name(), writer.epoch);
         continue;

@@ -9,6 +9,10 @@
 
 namespace qfence {
 
+cluster_pb::DatastoreSpec make_rbd_spec();
+// Of a guest whose one disk is on the datastore `spec`.
+std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm);
+
 // One Ceph pool or SCSI logical unit, with the helpers of all hosts. A request that was sent takes
 // effect even if its sender has died or was deposed meanwhile.
 class SimulatedStorage {
@@ -17,7 +21,6 @@ class SimulatedStorage {
       : cluster_(cluster), environment_(cluster.get_environment()), spec_(std::move(spec)) {}
 
   const cluster_pb::DatastoreSpec& get_spec() const { return spec_; }
-  std::string make_domain_xml(const std::string& vm) const;
   void handle_request(const storage_pb::Request& request, const StorageReplyHandler& respond);
 
   // The host's requests wait until the end.

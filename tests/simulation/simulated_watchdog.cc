@@ -1,6 +1,7 @@
 #include "simulation/simulated_watchdog.h"
 
 #include "base/instrumentation.h"
+#include "core/lease/timers.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "simulation/violation.h"
 
@@ -18,18 +19,43 @@ constexpr Duration kMaxUndrainedLandingDelay = 10s;
 
 }  // namespace
 
+WatchdogCoreConfig make_watchdog_config(Duration countdown) {
+  if (countdown == 0s) {
+    return {};
+  }
+  return {.reset_latency = 2 * countdown + 500ms,
+          .extra_stop_budget = countdown + 500ms,
+          .min_stop_budget = 2500ms};
+}
+
+Duration get_min_lease(Duration countdown) {
+  const WatchdogCoreConfig config = make_watchdog_config(countdown);
+  return countdown == 0s ? 0s
+                         : derive_min_lease(config.reset_latency, config.extra_stop_budget,
+                                            config.min_stop_budget);
+}
+
 SimulatedWatchdog::SimulatedWatchdog(Environment& environment, HostId host, Resources capacity,
-                                     const DriftingClock& clock, Callbacks callbacks)
+                                     Duration device_countdown, const DriftingClock& clock,
+                                     Callbacks callbacks)
     : environment_(environment),
       host_(host),
       capacity_(capacity),
+      device_countdown_(device_countdown),
       clock_(clock),
       callbacks_(std::move(callbacks)),
-      thread_(environment.scheduler, [this] { run_step(); }) {}
+      thread_(environment.scheduler, [this] { run_step(); }),
+      slot_writers_(environment, [this](const SlotWriterAnswer& answer) {
+        thread_.post_task(kSocketDelay,
+                          [this, answer] { core_->handle_slot_answer(answer, get_now()); });
+      }) {}
 
 void SimulatedWatchdog::start_process() {
-  core_.emplace(WatchdogCoreConfig{.seed = environment_.random.draw_bits()});
+  WatchdogCoreConfig config = make_watchdog_config(device_countdown_);
+  config.seed = environment_.random.draw_bits();
+  core_.emplace(config);
   thread_.set_alive(true);
+  slot_writers_.set_alive(true);
   has_earlier_instances_ = true;
   for (const auto& [key, process] : processes_) {
     perform_action({InstanceOperation::kKill, {.vm = key.first, .epoch = key.second}});
@@ -38,13 +64,21 @@ void SimulatedWatchdog::start_process() {
 }
 
 void SimulatedWatchdog::kill_process() {
+  if (has_open_device()) {
+    schedule_reset(environment_.get_time() + device_countdown_);  // The exit is a keepalive.
+  }
   thread_.set_alive(false);
+  slot_writers_.set_alive(false);
   mark_.reset();
 }
 
 // The daemon's hypervisor driver marks a watchdog that does not answer its pings.
 void SimulatedWatchdog::pause_process(Duration duration) {
+  if (has_open_device()) {
+    schedule_reset(std::min(reset_time_, environment_.get_time() + device_countdown_));
+  }
   thread_.pause_for(duration);
+  thread_.run_task([] {});  // The first keepalive after the pause.
   environment_.scheduler.schedule_task(kPingTimeout, [this] {
     if (thread_.is_alive() && thread_.is_paused()) {
       WatchdogStatus status = core_->get_status();
@@ -167,6 +201,7 @@ void SimulatedWatchdog::run_step() {
     core_->handle_earlier_instances_gone();
   }
   core_->handle_filter_state(is_filter_sealed_);
+  core_->handle_freeze_obstacle(find_freeze_obstacle());
   const WatchdogOutput output = core_->take_output(get_now());
   for (const LeaseExtension& extension : output.extensions) {
     const TrueTime deadline = clock_.to_true_time(extension.deadline);
@@ -179,9 +214,15 @@ void SimulatedWatchdog::run_step() {
   }
   if (output.status) {
     const WatchdogStatus& status = *output.status;
-    environment_.trace_event("host {} watchdog phase={} incarnation={} disarmed={} reason='{}'",
-                             host_, static_cast<int>(status.phase), status.incarnation,
-                             status.is_disarmed, status.last_fence_reason);
+    environment_.trace_event(
+        "host {} watchdog phase={} incarnation={} disarmed={} generation={} in_force={} "
+        "obstacle='{}' reason='{}'",
+        host_, static_cast<int>(status.phase), status.incarnation, status.is_disarmed,
+        status.short_lease.generation, status.short_lease.is_in_force,
+        status.short_lease.obstacle_detail, status.last_fence_reason);
+    if (status.incarnation.is_set()) {
+      environment_.short_leases.record_status(host_, status.incarnation, status.short_lease);
+    }
     if (status.is_disarmed) {
       disarmed_generation_ = status.arm_generation;
     } else if (status.phase == WatchdogPhase::kUnbound ||
@@ -192,12 +233,19 @@ void SimulatedWatchdog::run_step() {
   }
   if (!has_earlier_instances_) {
     set_filter(output.block_time && *output.block_time <= get_now());
-  } else if (is_filter_closed_ && reset_time_ > environment_.get_time() + kMaxResetLatency) {
+  } else if (is_filter_closed_ &&
+             reset_time_ > environment_.get_time() + device_countdown_ + kMaxResetLatency) {
     // A successor that finds the filter closed sends no keepalive.
     set_reset_timer(get_now());
   }
   for (const InstanceAction& action : output.actions) {
     perform_action(action);
+  }
+  if (output.slot_writers) {
+    slot_writers_.set_writers(*output.slot_writers);
+  }
+  for (const SlotWriterRequest& request : output.slot_requests) {
+    slot_writers_.send_request(request);
   }
   if (output.status || !output.reports.empty()) {
     callbacks_.notify_daemon(output.status, output.reports);
@@ -207,10 +255,30 @@ void SimulatedWatchdog::run_step() {
   }
 }
 
+ShortLeaseObstacle SimulatedWatchdog::find_freeze_obstacle() const {
+  const bool is_unsafe = std::ranges::any_of(processes_, [](const auto& entry) {
+    const Process& process = entry.second;
+    return !process.spec->libvirt_xml().empty() &&
+           (process.path == StoragePath::kUnfiltered || process.path == StoragePath::kFileTcp);
+  });
+  return is_unsafe ? ShortLeaseObstacle{WatchdogObstacle::kUnsafeFreeze, "a guest's storage path"}
+                   : ShortLeaseObstacle();
+}
+
+// A new watchdog opens it once its predecessor's VMs are gone.
+bool SimulatedWatchdog::has_open_device() const {
+  return device_countdown_ > 0s && thread_.is_alive() && !has_earlier_instances_;
+}
+
+// `reset_time` is that of a device's last keepalive.
 void SimulatedWatchdog::set_reset_timer(std::optional<MonotonicTime> reset_time) {
-  const TrueTime time =
-      reset_time ? clock_.to_true_time(*reset_time) + kMaxResetLatency : TrueTime::max();
-  if (std::exchange(reset_time_, time) == time || !reset_time) {
+  schedule_reset(reset_time
+                     ? clock_.to_true_time(*reset_time) + device_countdown_ + kMaxResetLatency
+                     : TrueTime::max());
+}
+
+void SimulatedWatchdog::schedule_reset(TrueTime time) {
+  if (std::exchange(reset_time_, time) == time || time == TrueTime::max()) {
     return;
   }
   environment_.scheduler.schedule_task(
@@ -317,6 +385,8 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
       if (environment_.vm_faults[process.spec->name()].has_queued_write) {
         process.is_executing = false;
         update_writing(key, process, 1000h);
+        // Only a fence of its live host can exclude it.
+        environment_.writes.record_exit(process.spec->name(), key.second);
       }
       return schedule_after_fault(key, &VmFault::survives_kill, draw_operation_time(100ms), stop);
     case InstanceOperation::kFreeze:
@@ -365,7 +435,9 @@ void SimulatedWatchdog::launch_process(const InstanceRequest& request) {
       entry != request.attributes.end()) {
     launched.min_uptime = from_milliseconds(std::stoll(entry->second));
   }
-  if (request.launch.is_guest) {
+  if (spec->libvirt_xml().find("protocol='rbd'") != std::string::npos) {
+    launched.path = StoragePath::kProcessTcp;
+  } else if (request.launch.is_guest) {
     launched.path = environment_.random.draw_element<StoragePath>(
         {StoragePath::kUnfiltered, StoragePath::kProcessTcp, StoragePath::kKernelTcp,
          StoragePath::kFileTcp});
@@ -444,11 +516,12 @@ void SimulatedWatchdog::update_writing(ProcessKey key, Process& process, Duratio
   environment_.trace_event("host {} {} epoch={} writing={}", host_, process.spec->name(),
                            key.second, is_writing);
   if (is_writing) {
-    environment_.writes.record_first_write(process.spec->name(), host_, process.incarnation,
-                                           key.second);
+    environment_.writes.record_first_write(
+        process.spec->name(), host_, process.incarnation, key.second,
+        process.spec->libvirt_xml().empty() || process.spec->storage_enforces_epochs());
     check_deadline();
   } else {
-    environment_.writes.record_last_write(process.spec->name(), landing_delay);
+    environment_.writes.record_last_write(process.spec->name(), key.second, landing_delay);
   }
 }
 
@@ -460,6 +533,7 @@ void SimulatedWatchdog::end_process(ProcessKey key, StopCause cause, const std::
   }
   process.is_executing = false;
   update_writing(key, process);
+  environment_.writes.record_exit(process.spec->name(), key.second);
   report_phase(key, InstancePhase::kStopped, cause, detail);
   processes_.erase(key);
 }

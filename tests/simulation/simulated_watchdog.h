@@ -12,8 +12,15 @@
 #include "core/state/resources.h"
 #include "core/watchdog/watchdog_core.h"
 #include "simulation/environment.h"
+#include "simulation/simulated_slot_writers.h"
 
 namespace qfence {
+
+// The timers of a device that resets the host `countdown` after its last keepalive. With a
+// countdown of 0, those of the lab's timer, which resets it at the requested time.
+WatchdogCoreConfig make_watchdog_config(Duration countdown);
+// The shortest lease that this device permits. 0 for the lab's timer.
+Duration get_min_lease(Duration countdown);
 
 // The production WatchdogCore with a reset timer and VM processes. Like QEMU under a hardware
 // watchdog, the VMs outlive the watchdog process, and so does the timer.
@@ -26,7 +33,7 @@ class SimulatedWatchdog {
   };
 
   SimulatedWatchdog(Environment& environment, HostId host, Resources capacity,
-                    const DriftingClock& clock, Callbacks callbacks);
+                    Duration device_countdown, const DriftingClock& clock, Callbacks callbacks);
 
   void start_process();
   void kill_process();
@@ -41,6 +48,7 @@ class SimulatedWatchdog {
   // No launch finishes meanwhile.
   void set_hypervisor_hung(bool is_hung) { is_hypervisor_hung_ = is_hung; }
   SimulatedThread& get_thread() { return thread_; }
+  SimulatedSlotWriters& get_slot_writers() { return slot_writers_; }
 
   // Messages from the daemon. They arrive also if the daemon dies meanwhile.
   void send_connect();
@@ -74,6 +82,9 @@ class SimulatedWatchdog {
   MonotonicTime get_now() const { return clock_.to_local_time(environment_.get_time()); }
   void run_step();
   void set_reset_timer(std::optional<MonotonicTime> reset_time);
+  void schedule_reset(TrueTime time);
+  bool has_open_device() const;
+  ShortLeaseObstacle find_freeze_obstacle() const;
   void set_filter(bool should_close);
   void report_freeze(ProcessKey key, const Process& process);
   void check_deadline() const;
@@ -96,9 +107,11 @@ class SimulatedWatchdog {
   Environment& environment_;
   HostId host_;
   Resources capacity_;
+  Duration device_countdown_;
   const DriftingClock& clock_;
   Callbacks callbacks_;
   SimulatedThread thread_;
+  SimulatedSlotWriters slot_writers_;
   std::optional<WatchdogCore> core_;
   std::optional<LastPersistedRaftState> mark_;
   std::map<VmId, std::shared_ptr<const cluster_pb::VmSpec>> specs_;

@@ -3,6 +3,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "base/check.h"
+#include "simulation/simulated_storage.h"
 
 namespace qfence {
 
@@ -20,6 +21,11 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadKind kind)
       spec.set_libvirt_xml("<domain/>");
       spec.set_shutdown_timeout_ms(1000);
     }
+    if (cluster.get_options().has_rbd_datastore && random_.draw_percent(50)) {
+      spec.set_libvirt_xml(make_domain_xml(make_rbd_spec(), spec.name()));
+      spec.set_storage_enforces_epochs(false);
+      spec.set_shutdown_timeout_ms(1000);
+    }
     if (kind == WorkloadKind::kFleet) {
       spec.add_tags(fmt::format("tag{}", random_.draw_index(3)));
       if (!spec.libvirt_xml().empty()) {
@@ -34,6 +40,9 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadKind kind)
 cluster_pb::Command Workload::make_inventory_command() const {
   cluster_pb::Command command;
   command.mutable_apply_vms()->mutable_vms()->Add(specs_.begin(), specs_.end());
+  if (cluster_.get_options().has_rbd_datastore) {
+    *command.mutable_apply_vms()->add_datastores() = make_rbd_spec();
+  }
   // As `qfence vm export` does. XML that predates a snapshot would be refused.
   for (cluster_pb::VmSpec& spec : *command.mutable_apply_vms()->mutable_vms()) {
     if (const Vm* vm = cluster_.get_state().find_vm(spec.name())) {

@@ -28,12 +28,22 @@ class WriteChecker {
 
   void record_launch(const std::string& disk, Epoch epoch);
   void record_first_write(const std::string& disk, HostId host, Incarnation incarnation,
-                          Epoch epoch);
-  void record_last_write(const std::string& disk, Duration landing_delay);
+                          Epoch epoch, bool storage_enforces_epochs);
+  void record_last_write(const std::string& disk, Epoch epoch, Duration landing_delay);
+  // The instance's watchdog has seen it end, so a successor need not wait for the deadline.
+  void record_exit(const std::string& disk, Epoch epoch) { exits_.emplace(disk, epoch); }
   // The storage rejects the instance from now on, also its writes in flight.
   void record_exclusion(const std::string& disk, Epoch epoch) { exclusions_.emplace(disk, epoch); }
   void record_deadline(HostId host, Incarnation incarnation, TrueTime deadline);
   void record_fence(HostId host, Incarnation incarnation);
+  // A store has lost the incarnation's `alive`, so its deadline may follow its fence. For its
+  // instances, the checker then requires a storage fence instead: an exclusion, or enforced epochs.
+  void record_lost_win(HostId host, Incarnation incarnation) {
+    lost_wins_.emplace(host, incarnation);
+  }
+  bool has_lost_win(HostId host, Incarnation incarnation) const {
+    return lost_wins_.contains({host, incarnation});
+  }
 
   std::vector<WriterRecord> get_writers(const std::string& disk) const;
   // Null unless an instance can write now.
@@ -42,12 +52,17 @@ class WriteChecker {
   const std::set<std::pair<HostId, Incarnation>>& get_fences() const { return fences_; }
 
  private:
+  void check_succession(const std::string& disk, WriterRecord& previous, const WriterRecord& next,
+                        bool storage_enforces_epochs);
+
   const Scheduler& scheduler_;
   std::set<std::pair<std::string, Epoch>> launches_;
   std::set<std::pair<std::string, Epoch>> exclusions_;
+  std::set<std::pair<std::string, Epoch>> exits_;
   std::map<std::string, std::vector<WriterRecord>> writers_;
   std::map<std::pair<HostId, Incarnation>, TrueTime> deadlines_;
   std::set<std::pair<HostId, Incarnation>> fences_;
+  std::set<std::pair<HostId, Incarnation>> lost_wins_;
 };
 
 }  // namespace qfence
