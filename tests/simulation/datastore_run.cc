@@ -28,9 +28,7 @@ class DatastoreRun {
   explicit DatastoreRun(const SimulationOptions& options) : cluster_(options) {
     environment_.handle_storage_request = [this](const storage_pb::Request& request,
                                                  const StorageReplyHandler& respond) {
-      if (request.has_spec()) {
-        storages_.at(request.datastore() - 1).handle_request(request, respond);
-      }
+      storages_.at(request.datastore() - 1).handle_request(request, respond);
     };
   }
 

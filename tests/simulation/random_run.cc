@@ -88,12 +88,8 @@ class RandomRun {
         environment_(cluster_.get_environment()),
         kind_(kind),
         workload_(cluster_, kind) {
-    environment_.handle_storage_request = [this](const storage_pb::Request& request,
-                                                 const StorageReplyHandler& respond) {
-      if (request.has_spec()) {
-        storage_.handle_request(request, respond);
-      }
-    };
+    environment_.handle_storage_request =
+        std::bind_front(&SimulatedStorage::handle_request, &storage_);
     environment_.trace_event(
         "run with lease_ms={} failover_delay_ms={} device_countdown_ms={} shards={} rbd={} "
         "upgrade={}",

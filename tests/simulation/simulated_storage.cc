@@ -33,6 +33,9 @@ void SimulatedStorage::cut_host(HostId host, Duration duration) {
 
 void SimulatedStorage::handle_request(const storage_pb::Request& request,
                                       const StorageReplyHandler& respond) {
+  if (!request.has_spec()) {
+    return;  // It only ends a helper.
+  }
   Random& random = environment_.random;
   const bool is_late = random.draw_percent(fault_percent_);
   const bool is_reply_lost = random.draw_percent(fault_percent_);

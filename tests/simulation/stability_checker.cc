@@ -24,10 +24,18 @@ void StabilityChecker::exempt_host(HostId host) {
 }
 
 void StabilityChecker::require_stability(std::string_view cause) {
+  require_same_instances(cause);
+  for (const auto& [name, expected] : writers_) {
+    QFENCE_REQUIRE(cluster_.get_environment().writes.find_active_writer(name)->first_write_time ==
+                       expected.first_write_time,
+                   "cascade: {} paused healthy VM {} on host {}", cause, name, expected.host);
+  }
+}
+
+void StabilityChecker::require_same_instances(std::string_view cause) {
   for (const auto& [name, expected] : writers_) {
     const WriterRecord* writer = cluster_.get_environment().writes.find_active_writer(name);
-    QFENCE_REQUIRE(writer != nullptr && writer->epoch == expected.epoch &&
-                       writer->first_write_time == expected.first_write_time,
+    QFENCE_REQUIRE(writer != nullptr && writer->epoch == expected.epoch,
                    "cascade: {} stopped healthy VM {} on host {}", cause, name, expected.host);
   }
   for (const auto& [id, incarnation] : incarnations_) {

@@ -20,6 +20,8 @@ class StabilityChecker {
   // Each other VM that wrote at construction must have written without interruption since, and each
   // other host must have kept its incarnation. `cause` names the fault in the error message.
   void require_stability(std::string_view cause);
+  // The same, except that a VM may have been paused.
+  void require_same_instances(std::string_view cause);
 
  private:
   SimulatedCluster& cluster_;

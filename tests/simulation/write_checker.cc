@@ -12,7 +12,7 @@ constexpr Duration kMinTrueMargin = 405ms;
 }  // namespace
 
 void WriteChecker::record_launch(const std::string& disk, Epoch epoch) {
-  const bool is_new = launches_.emplace(disk, epoch).second;
+  const bool is_new = launch_times_.try_emplace({disk, epoch}, scheduler_.get_time()).second;
   QFENCE_REQUIRE(is_new, "P1: epoch {} of {} started a second instance", epoch, disk);
 }
 

@@ -48,6 +48,9 @@ class WriteChecker {
   std::vector<WriterRecord> get_writers(const std::string& disk) const;
   // Null unless an instance can write now.
   const WriterRecord* find_active_writer(const std::string& disk) const;
+  TrueTime get_launch_time(const std::string& disk, Epoch epoch) const {
+    return launch_times_.at({disk, epoch});
+  }
   TrueTime get_deadline(HostId host, Incarnation incarnation) const;
   const std::set<std::pair<HostId, Incarnation>>& get_fences() const { return fences_; }
 
@@ -56,7 +59,7 @@ class WriteChecker {
                         bool storage_enforces_epochs);
 
   const Scheduler& scheduler_;
-  std::set<std::pair<std::string, Epoch>> launches_;
+  std::map<std::pair<std::string, Epoch>, TrueTime> launch_times_;
   std::set<std::pair<std::string, Epoch>> exclusions_;
   std::set<std::pair<std::string, Epoch>> exits_;
   std::map<std::string, std::vector<WriterRecord>> writers_;

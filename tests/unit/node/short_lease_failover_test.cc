@@ -1,0 +1,77 @@
+// How soon the VMs of a host that is silent on both networks start elsewhere.
+
+#include "unit/node/short_lease_cluster.h"
+
+namespace qfence {
+namespace {
+
+class ShortLeaseFailoverTest : public testing::TestWithParam<ShortLeaseLayout> {
+ protected:
+  static FaultScope get_scope() { return std::get<FaultScope>(GetParam()); }
+  static std::int64_t get_limit_ms() {
+    return get_scope() == FaultScope::kFollower ? 12500 : 13000;
+  }
+};
+
+TEST_P(ShortLeaseFailoverTest, RecoversFromAPowerLossOnTheBlockServiceAndOnCeph) {
+  for (const SimulationOptions& options : list_layout_options(GetParam())) {
+    ShortLeaseCluster cluster(options);
+    cluster.add_rbd_guests();
+    EXPECT_LE(cluster.measure_failover_ms(cluster.select_hosts(get_scope())), get_limit_ms())
+        << "seed=" << options.seed;
+  }
+}
+
+TEST_P(ShortLeaseFailoverTest, RecoversTheVmsOfLiveHostsBehindADeadSwitch) {
+  for (const SimulationOptions& options : list_layout_options(GetParam())) {
+    ShortLeaseCluster cluster(options);
+    const std::vector<HostId> hosts = cluster.select_hosts(get_scope());
+    std::vector<std::string> vms;
+    std::ranges::transform(hosts, std::back_inserter(vms), &RunningCluster::get_vm_name);
+    cluster.silence_hosts(hosts);
+    EXPECT_LE(to_milliseconds(cluster.measure_recovery(vms)), get_limit_ms())
+        << "seed=" << options.seed;
+    EXPECT_EQ(cluster.list_interrupted_hosts(), hosts);
+  }
+}
+
+TEST_P(ShortLeaseFailoverTest, TakesThreeSecondsMoreWithIpmi) {
+  for (SimulationOptions options : list_layout_options(GetParam())) {
+    options.device_countdown = 6s;
+    ShortLeaseCluster cluster(options);
+    EXPECT_LE(cluster.measure_failover_ms(cluster.select_hosts(get_scope())), get_limit_ms() + 3000)
+        << "seed=" << options.seed;
+  }
+}
+
+TEST_P(ShortLeaseFailoverTest, RecoversWithinSevenSecondsAtTheFastestSetting) {
+  for (SimulationOptions options : list_layout_options(GetParam())) {
+    options.failover_delay = 4500ms;
+    options.device_countdown = 1s;
+    ShortLeaseCluster cluster(options);
+    EXPECT_LE(cluster.measure_failover_ms(cluster.select_hosts(get_scope())), 7000)
+        << "seed=" << options.seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, ShortLeaseFailoverTest, combine_layouts(), get_layout_name);
+
+TEST(ShortLeaseWitnessTest, RecoversASiteAlsoIfTheWitnessWinsTheElection) {
+  std::size_t witness_win_count = 0;
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    SimulationOptions options = make_short_lease_options(seed);
+    options.has_witness = true;
+    ShortLeaseCluster cluster(options);
+    bool has_witness_led = false;
+    cluster.get_environment().observe_message = [&](HostId, const PeerMessage&) {
+      has_witness_led |= cluster.find_leader() == HostId(options.host_count);
+    };
+    EXPECT_LE(cluster.measure_failover_ms(cluster.select_hosts(FaultScope::kLeaderSite)), 13000)
+        << "seed=" << seed;
+    witness_win_count += has_witness_led ? 1 : 0;
+  }
+  EXPECT_GT(witness_win_count, 0U);
+}
+
+}  // namespace
+}  // namespace qfence
