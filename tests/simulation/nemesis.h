@@ -57,6 +57,7 @@ class Nemesis {
   // In nemesis_short_lease.cc.
   void add_short_lease_faults();
   void silence_hosts(const std::vector<HostId>& hosts, Duration duration);
+  void outlast_short_lease(const std::vector<HostId>& hosts, Duration duration);
   void delay_wins(const std::vector<HostId>& hosts, Duration duration);
   void delay_marks(const std::vector<HostId>& hosts, Duration duration);
   void cut_slot_stores(const std::vector<HostId>& hosts, Duration duration);

@@ -25,8 +25,9 @@ void Nemesis::add_short_lease_faults() {
                     std::back_inserter(kinds_));
   if (random_.draw_percent(15)) {
     environment_.trace_event("the stores lose acknowledged wins");
-    environment_.slots.set_rollback_percent(70);
-    kinds_.insert(kinds_.end(), 2, {"partition", &Nemesis::partition_hosts});
+    environment_.slots.set_rollback_percent(90);
+    kinds_.insert(kinds_.end(), 1 + kinds_.size() / 3,
+                  {"long partition", &Nemesis::outlast_short_lease});
   }
 }
 
@@ -58,17 +59,25 @@ void Nemesis::silence_hosts(const std::vector<HostId>& hosts, Duration duration)
   cluster_.cut_storage(hosts, random_.draw_percent(60) ? duration : draw_duration_near_timer());
 }
 
-// The hosts' requests reach some stores around the time of the mark, or their answers do.
+void Nemesis::outlast_short_lease(const std::vector<HostId>& hosts, Duration duration) {
+  partition_hosts(hosts, duration + get_short_lease_timers(cluster_.get_options()).length);
+}
+
+// The hosts' requests reach only some stores, around the time of the mark; or their answers do.
 void Nemesis::delay_wins(const std::vector<HostId>& hosts, Duration duration) {
   const SimulationOptions& options = cluster_.get_options();
   const Duration mark_delay =
       options.failover_delay + 1s - get_short_lease_timers(options).get_late_age();
+  const TrueTime end_time = environment_.get_time() + options.failover_delay + 2s;
+  const HostSet stores = draw_slot_stores();
+  environment_.slots.get_network().add_fault(
+      {.hosts = make_host_set(hosts), .peers = ~stores, .end_time = end_time});
   NetworkFault fault{.hosts = make_host_set(hosts),
-                     .peers = draw_slot_stores(),
+                     .peers = stores,
                      .is_one_way = true,
                      .loss_percent = 0,
                      .delay = mark_delay + random_.draw_duration(-1s, 1s),
-                     .end_time = environment_.get_time() + options.failover_delay + 2s};
+                     .end_time = end_time};
   if (random_.draw_percent(30)) {
     std::swap(fault.hosts, fault.peers);
   }

@@ -112,7 +112,9 @@ class RandomRun {
       nemesis.prefer_delays();
       environment_.numbers_device_reports = environment_.random.draw_percent(75);
     }
+    storage_.set_fault_percent(environment_.random.draw_element<std::size_t>({0, 0, 5, 30}));
     inject_faults(nemesis);
+    storage_.set_fault_percent(0);
     if (heal_faults(nemesis)) {
       lose_minority();
     }

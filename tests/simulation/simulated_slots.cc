@@ -37,14 +37,14 @@ void SimulatedSlots::erase_slots(HostId host) {
 }
 
 template <typename Operation, typename Handler>
-void SimulatedSlots::call_store(HostId sender, SlotStoreId store, Operation operation,
-                                Handler respond) {
+void SimulatedSlots::call_store(HostId sender, SlotStoreId store, Duration delay,
+                                Operation operation, Handler respond) {
   if (sender == witness_) {
     return;
   }
   const HostId address = get_address(store);
   network_.send_packet(sender, address, [=, this](LinkSet) {
-    scheduler_.schedule_task(random_.draw_duration(0s, kMaxWriteTime), [=, this] {
+    scheduler_.schedule_task(delay + random_.draw_duration(0s, kMaxWriteTime), [=, this] {
       network_.send_packet(address, sender,
                            [respond, result = operation()](LinkSet) { respond(result); });
     });
@@ -62,7 +62,8 @@ SimulatedSlots::Content SimulatedSlots::compare_and_write(const Key& key, const 
     return slot->second;
   }
   if (change.winner() == Content::ALIVE && random_.draw_percent(rollback_percent_)) {
-    scheduler_.schedule_task(random_.draw_duration(0s, 3s), [this, key, previous = slot->second] {
+    const Duration delay = random_.draw_percent(70) ? 0s : random_.draw_duration(0s, 3s);
+    scheduler_.schedule_task(delay, [this, key, previous = slot->second] {
       QFENCE_PROBE("slot_rolled_back");
       writes_.record_lost_win(key.host, key.incarnation);
       slots_[key] = previous;
@@ -74,7 +75,7 @@ SimulatedSlots::Content SimulatedSlots::compare_and_write(const Key& key, const 
 void SimulatedSlots::send_write(const Key& key, bool should_create, const Content& change,
                                 const std::function<void(const Content&)>& respond) {
   call_store(
-      key.host, key.store,
+      key.host, key.store, 0s,
       [=, this, erasure_count = erasure_counts_[key.host]] {
         if (should_create && erasure_count == erasure_counts_[key.host]) {
           slots_.try_emplace(key);
@@ -108,7 +109,9 @@ void SimulatedSlots::send_request(HostId sender, const storage_pb::Request& requ
     }
     return reply;
   };
-  call_store(sender, store, execute_request, respond_once);
+  const bool has_mark =
+      std::ranges::any_of(request.slots().slots(), &storage_pb::Request::Slots::Slot::should_mark);
+  call_store(sender, store, has_mark ? mark_delays_[store] : 0s, execute_request, respond_once);
 }
 
 }  // namespace qfence

@@ -36,8 +36,10 @@ class SimulatedSlots {
   // This host never reaches a store.
   void set_witness(HostId host) { witness_ = host; }
   bool is_reachable(HostId host, SlotStoreId store) const;
-  // This share of the acknowledged wins is rolled back within a few seconds.
+  // This share of the acknowledged wins is rolled back, mostly at once.
   void set_rollback_percent(std::size_t percent) { rollback_percent_ = percent; }
+  // Only the requests that mark a slot in `store` take this much longer.
+  void set_mark_delay(SlotStoreId store, Duration delay) { mark_delays_[store] = delay; }
   // The stores lose every slot of `host`, and its creations that are in flight.
   void erase_slots(HostId host);
 
@@ -53,7 +55,8 @@ class SimulatedSlots {
 
  private:
   template <typename Operation, typename Handler>
-  void call_store(HostId sender, SlotStoreId store, Operation operation, Handler respond);
+  void call_store(HostId sender, SlotStoreId store, Duration delay, Operation operation,
+                  Handler respond);
   Content compare_and_write(const Key& key, const Content& change);
 
   Scheduler& scheduler_;
@@ -62,6 +65,7 @@ class SimulatedSlots {
   SimulatedNetwork network_;
   HostId witness_;
   std::size_t rollback_percent_ = 0;
+  std::map<SlotStoreId, Duration> mark_delays_;
   std::map<Key, Content> slots_;
   std::map<HostId, std::uint64_t> erasure_counts_;
 };

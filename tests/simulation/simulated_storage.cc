@@ -19,8 +19,10 @@ cluster_pb::DatastoreSpec make_rbd_spec() {
   return spec;
 }
 
-std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm) {
-  return fmt::format("<domain><devices><disk><source {}/{}'/></disk></devices></domain>",
+std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm,
+                            bool has_nvram) {
+  return fmt::format("<domain>{}<devices><disk><source {}/{}'/></disk></devices></domain>",
+                     has_nvram ? fmt::format("<os><nvram>/nvram/{}</nvram></os>", vm) : "",
                      spec.type() == cluster_pb::DatastoreSpec::RBD
                          ? "protocol='rbd' name='" + spec.pool()
                          : "dev='/dev/" + spec.volume_group(),
@@ -49,7 +51,7 @@ void SimulatedStorage::handle_request(const storage_pb::Request& request,
     environment_.scheduler.schedule_task(kUnreachableTimeout, [=] { respond(timeout); });
     return;
   }
-  if (request.has_fence() && random.draw_percent(2 * fault_percent_)) {
+  if (request.has_fence() && (ignores_fences_ || random.draw_percent(2 * fault_percent_))) {
     environment_.scheduler.schedule_task(delay, [=] { respond(timeout); });  // It has no effect.
     return;
   }
@@ -147,6 +149,10 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
                          environment_.vm_faults[vm.get_name()].has_queued_write,
                      "cascade: a storage fence hits {} on healthy host {}", vm.get_name(),
                      writer.host);
+      if (vm.spec->libvirt_xml().find("<nvram>") != std::string::npos &&
+          environment_.writes.has_lost_win(writer.host, writer.incarnation)) {
+        continue;  // It can still write that file.
+      }
       if (is_listed || (spec_.trust_abort() && reply.is_abort_acknowledged())) {
         environment_.writes.record_exclusion(vm.get_name(), writer.epoch);
         continue;

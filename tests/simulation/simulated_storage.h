@@ -10,8 +10,9 @@
 namespace qfence {
 
 cluster_pb::DatastoreSpec make_rbd_spec();
-// Of a guest whose one disk is on the datastore `spec`.
-std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm);
+// Of a guest whose one disk is on the datastore `spec`. No storage fence covers an NVRAM file.
+std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm,
+                            bool has_nvram = false);
 
 // One Ceph pool or SCSI logical unit, with the helpers of all hosts. A request that was sent takes
 // effect even if its sender has died or was deposed meanwhile.
@@ -29,6 +30,8 @@ class SimulatedStorage {
   void add_path(HostId host) { hosts_with_new_path_.insert(host); }
   // This share of the requests arrives up to a minute late, and the same share loses its reply.
   void set_fault_percent(std::size_t percent) { fault_percent_ = percent; }
+  // Every fence times out without an effect.
+  void set_ignores_fences(bool ignores_fences) { ignores_fences_ = ignores_fences; }
 
  private:
   using Key = std::pair<HostId, Incarnation>;
@@ -42,6 +45,7 @@ class SimulatedStorage {
   cluster_pb::DatastoreSpec spec_;
   std::map<HostId, TrueTime> cut_end_times_;
   std::size_t fault_percent_ = 0;
+  bool ignores_fences_ = false;
   std::set<Key> keys_;
   std::set<HostId> hosts_with_new_path_;
 };

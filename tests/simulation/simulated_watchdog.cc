@@ -205,6 +205,9 @@ void SimulatedWatchdog::run_step() {
   const WatchdogOutput output = core_->take_output(get_now());
   for (const LeaseExtension& extension : output.extensions) {
     const TrueTime deadline = clock_.to_true_time(extension.deadline);
+    QFENCE_REQUIRE(
+        get_now() < extension.deadline - make_watchdog_config(device_countdown_).reset_latency,
+        "P2: host {} logs a deadline that permits no keepalive", host_);
     environment_.writes.record_deadline(host_, extension.incarnation, deadline);
     environment_.scheduler.schedule_task(deadline - environment_.get_time(),
                                          [this] { check_deadline(); });

@@ -22,7 +22,8 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadKind kind)
       spec.set_shutdown_timeout_ms(1000);
     }
     if (cluster.get_options().has_rbd_datastore && random_.draw_percent(50)) {
-      spec.set_libvirt_xml(make_domain_xml(make_rbd_spec(), spec.name()));
+      spec.set_libvirt_xml(
+          make_domain_xml(make_rbd_spec(), spec.name(), /*has_nvram=*/random_.draw_percent(30)));
       spec.set_storage_enforces_epochs(false);
       spec.set_shutdown_timeout_ms(1000);
     }

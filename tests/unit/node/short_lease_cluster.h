@@ -67,8 +67,8 @@ class ShortLeaseCluster : public RunningCluster {
     wait_for_generations();
   }
 
-  // Gives each host N the guest "guestN" on a Ceph pool. `extra_xml` extends its definition.
-  void add_rbd_guests(const std::string& extra_xml = "") {
+  // Gives each host N the guest "guestN" on a Ceph pool.
+  void add_rbd_guests(bool has_nvram = false) {
     cluster_pb::Command command;
     *command.mutable_apply_vms()->add_datastores() = make_rbd_spec();
     commit_change(find_leader(), command);
@@ -77,13 +77,14 @@ class ShortLeaseCluster : public RunningCluster {
       cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
           make_vm_spec(get_guest_name(host), 1024);
       spec.add_initial_hosts(make_host_spec(host).name());
-      spec.set_libvirt_xml(
-          make_domain_xml(make_rbd_spec(), spec.name()).insert(std::size("<domain"), extra_xml));
+      spec.set_libvirt_xml(make_domain_xml(make_rbd_spec(), spec.name(), has_nvram));
     }
     commit_change(find_leader(), command);
     advance_time(8s);
     wait_for_generations();
   }
+
+  SimulatedStorage& get_rbd_storage() { return storage_; }
 
   static std::string get_guest_name(HostId initial_host) {
     return fmt::format("guest{}", initial_host);
@@ -141,7 +142,6 @@ class ShortLeaseCluster : public RunningCluster {
     return to_milliseconds(measure_recovery(vms));
   }
 
- private:
   void wait_for_generations() {
     const auto is_enabled = [&](HostId id) {
       return is_on_short_lease(*this, get_host_record(id));
@@ -152,6 +152,7 @@ class ShortLeaseCluster : public RunningCluster {
     advance_time(get_environment().random.draw_duration(1s, 2s));
   }
 
+ private:
   SimulatedStorage storage_{*this, make_rbd_spec()};
 };
 

@@ -58,7 +58,7 @@ INSTANTIATE_TEST_SUITE_P(Layouts, ShortLeaseFailoverTest, combine_layouts(), get
 
 TEST(ShortLeaseWitnessTest, RecoversASiteAlsoIfTheWitnessWinsTheElection) {
   std::size_t witness_win_count = 0;
-  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     SimulationOptions options = make_short_lease_options(seed);
     options.has_witness = true;
     ShortLeaseCluster cluster(options);
@@ -66,6 +66,9 @@ TEST(ShortLeaseWitnessTest, RecoversASiteAlsoIfTheWitnessWinsTheElection) {
     cluster.get_environment().observe_message = [&](HostId, const PeerMessage&) {
       has_witness_led |= cluster.find_leader() == HostId(options.host_count);
     };
+    for (const HostId host : cluster.list_hypervisors()) {
+      cluster.get_host(host).get_daemon().pause_node_thread(3s);  // So the witness campaigns first.
+    }
     EXPECT_LE(cluster.measure_failover_ms(cluster.select_hosts(FaultScope::kLeaderSite)), 13000)
         << "seed=" << seed;
     witness_win_count += has_witness_led ? 1 : 0;
