@@ -8,6 +8,7 @@ and compares each outcome with the preview. The table counts the clusters with a
 
 | Design | Without preemption | With preemption |
 |---|---|---|
+| 0.6.0 (the final test, which also compares the moves of the restarted VMs) | 436 of 1,000 | 516 of 1,000 |
 | One barrier: nothing is placed until all stops have ended; migrations beyond the limits are queued; claims bind | 8 of 300 | 10 of 300 |
 | Rounds: no new decision until the previous round's migrations and starts have ended, but a VM starts on its claim at once | 3 of 300 | 3 of 300 |
 | A VM that shrinks also gives up a contested host | 0 of 1,000 | 1 of 1,000 |

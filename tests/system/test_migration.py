@@ -1,11 +1,13 @@
 """Live migration with both drivers: one writer throughout, and the VM ends up running."""
 
 import os
+import re
 import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -65,6 +67,12 @@ def test_migration_succeeds_if_libvirtd_answers_long_after_the_source_exits(star
     assert target_instance.first_marker == source_instance.last_marker + 1
 
 
+def find_lease_holder(path):
+    inode = path.stat().st_ino if path.exists() else None
+    match = re.search(rf"LEASE +ACTIVE +READ +(\d+) \S+:{inode} ", Path("/proc/locks").read_text())
+    return match and int(match[1])
+
+
 def test_source_that_dies_in_a_drain_blocks_no_status_write_and_fails_the_wait(start_lab):
     lab = start_lab(make_document("libvirt", 3) | {"vms": []})
     assert lab.run_cli("cluster", "set", "migration_bandwidth_mib_s=1").returncode == 0
@@ -75,6 +83,7 @@ def test_source_that_dies_in_a_drain_blocks_no_status_write_and_fails_the_wait(s
     hypervisor, host = lab.cluster.hypervisor, lab.hosts["r1-h1"]
     (source_pid,) = find_pids(lab, "vm-1")
     (status_path,) = hypervisor.get_home(host).rglob("vm-1.xml.new")
+    supervisor_pid = wait_until(lambda: find_lease_holder(status_path))
 
     def open_status_file():
         with suppress(BlockingIOError):
@@ -90,9 +99,11 @@ def test_source_that_dies_in_a_drain_blocks_no_status_write_and_fails_the_wait(s
             send_signal(source_pid, signal.SIGKILL)
             assert select.select([source], [], [], 120)[0]
         # libvirt 11 writes the status here, while the supervisor waits for its answer.
-        wait_until(open_status_file, 120)
-        assert lab.get_vms()["vm-1"]["state"] == "migrating"
+        with open(os.pidfd_open(supervisor_pid)) as supervisor:
+            wait_until(open_status_file, 120)
+            has_supervisor_exited = bool(select.select([supervisor], [], [], 1)[0])
         send_signal(libvirtd_pid, signal.SIGCONT)
+    assert not has_supervisor_exited
     assert drain.result().returncode != 0
     assert "the live migration of 1 VM ended in a restart" in drain.result().stderr
 

@@ -243,6 +243,14 @@ TEST_F(FailureDuringDrainTest, UnfinishedDrainIsSuspendedBeforeAnyPreemptionAndT
   EXPECT_THAT(count_vms_by_host(), testing::ElementsAre(1, 0, 2, 1));
 }
 
+TEST_F(FailureDuringDrainTest, RepeatedDrainEndsASuspensionThatHelpsNoFurtherVm) {
+  fence_rack("r2");
+  settle();
+  ASSERT_TRUE(get_host("r1-h1").is_drain_suspended);
+  execute_and_settle("drain_host { host: 'r1-h1' }");
+  EXPECT_TRUE(get_host("r1-h1").has_active_drain());
+}
+
 TEST_F(FailureDuringDrainTest, FinishedDrainStaysExcludedAndIsNamedAsTheRemedy) {
   fence_rack("r2");
   settle();

@@ -74,8 +74,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::DrainHost& comm
   forget_earlier_drains(transaction, *hosts);
   for (const HostId id : *hosts) {
     reset_migration_failures(transaction, id);
-    if (!transaction.get_state().find_host(id)->is_drained) {
-      transaction.get_mutable_host(id).is_drained = true;
+    if (!transaction.get_state().find_host(id)->has_active_drain()) {
+      Host& host = transaction.get_mutable_host(id);
+      host.is_drained = true;
+      host.is_drain_suspended = false;  // The planner suspends it again only if that helps.
       transaction.emit_host_event(ClusterEventKind::kHostDrained, id);
       release_reservations(transaction, id);
     }
