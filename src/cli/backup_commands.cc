@@ -46,9 +46,8 @@ std::string_view describe_completeness(const NewestBackup& newest) {
     return "No acknowledged change is missing.";
   }
   return newest.has_majority(newest.answering_hosts)
-             ? "Acknowledged changes may be missing if a host runs 0.5.0 or earlier, or has "
-               "restarted with an "
-               "older copy of its state directory."
+             ? "Acknowledged changes may be missing if a host has restarted with an older copy of "
+               "its state directory."
              : "That is no majority, so acknowledged changes after this revision may be missing.";
 }
 

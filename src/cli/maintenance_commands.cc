@@ -36,25 +36,10 @@ Change make_drain_change(const Invocation& invocation, const std::string& verb, 
           .description = fmt::format("{} host {}", verb, fmt::join(names, ", "))};
 }
 
-// 0.4.0 lacks /v1/drains, and lists neither blocked nor moved VMs.
 Result<Json> fetch_drains(Invocation& invocation) {
-  const Result<Json> response = read_resource(invocation, "/v1/drains");
-  if (response || response.error().code != ErrorCode::kNotFound) {
-    return response.map([](const Json& body) { return body.at("drains"); });
-  }
-  const Result<Json> hosts = read_resource(invocation, "/v1/hosts");
-  QFENCE_RETURN_IF_ERROR(hosts);
-  Json drains = Json::array();
-  for (const Json& host : hosts->at("hosts")) {
-    if (host.at("draining")) {
-      drains.push_back({{"host", host.at("name")},
-                        {"rack", host.at("rack")},
-                        {"draining", true},
-                        {"remaining_vm_count", host.at("vm_count")},
-                        {"blocked", Json::array()}});
-    }
-  }
-  return drains;
+  return read_resource(invocation, "/v1/drains").map([](const Json& body) {
+    return body.at("drains");
+  });
 }
 
 // Complete when no VM has yet to leave, or to return to, the selected hosts. It fails once only

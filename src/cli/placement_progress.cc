@@ -156,7 +156,7 @@ class PlacementProbe {
 
   bool is_displaced_by_change(const Json& vm, const Json& vms,
                               const std::vector<StoredRule>& rules) const {
-    // Releases up to 0.5.0 name none, and a VM that has begun to move may violate none.
+    // A VM that has begun to move may violate none.
     const auto violated_rules = vm.value("violated_rules", std::set<std::string>());
     // The members of an affinity group inherit each other's rules.
     const bool violates_group_rule = std::ranges::any_of(rules, [&](const StoredRule& rule) {

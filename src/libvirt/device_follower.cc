@@ -73,7 +73,7 @@ class DeviceFollower : public SupervisorModule {
       has_uncommitted_disks_ = false;
       markers_.handle_commit();
     }
-    if (!awaits_commit()) {
+    if (!has_uncommitted_disks_) {
       verifier_.report_problem();
     }
     return std::min({check_time, query_time, probe_time, stop_until_recorded(now),
@@ -84,8 +84,7 @@ class DeviceFollower : public SupervisorModule {
   // Whether a job's next phase would be recorded before the guest can write the job's image.
   bool can_record_job_phase() const {
     return gate_.is_effective() && !domain_.get_status().has_ready_job &&
-           verifier_.is_status_trusted() && !snapshot_.can_write_overlay() &&
-           domain_.get_control().get_attribute(guest_attribute::kFollowsJobPhases) == "1";
+           verifier_.is_status_trusted() && !snapshot_.can_write_overlay();
   }
 
   void observe_domain(MonotonicTime now) {
@@ -122,19 +121,14 @@ class DeviceFollower : public SupervisorModule {
     }
   }
 
-  bool awaits_commit() const {
-    return has_uncommitted_disks_ &&
-           domain_.get_control().get_attribute(guest_attribute::kFollowsDevices) == "1";
-  }
-
   // Invariant: the guest cannot write another image of a disk before the committed definition, or a
   // marker of the current image, names it or has a <mirror> without kUnreadyEpochAttribute.
   MonotonicTime stop_until_recorded(MonotonicTime now) {
     MonotonicTime wakeup_time =
         std::min(markers_.update(now), job_guard_.update(gate_.get_write_count(), now));
     bool must_stop =
-        job_guard_.must_stop_qemu() || (markers_.has_unrecorded_switch() && awaits_commit());
-    if (awaits_commit() && !markers_.has_marked_switch() &&
+        job_guard_.must_stop_qemu() || (markers_.has_unrecorded_switch() && has_uncommitted_disks_);
+    if (has_uncommitted_disks_ && !markers_.has_marked_switch() &&
         now < change_time_ + kHotPlugStopTimeout) {
       must_stop |= domain_.get_status().state == "running";
       wakeup_time = std::min(wakeup_time, change_time_ + kHotPlugStopTimeout);
@@ -144,7 +138,7 @@ class DeviceFollower : public SupervisorModule {
 
   // The guest is paused once, so that the operator can overrule it with `virsh resume`.
   MonotonicTime pause_until_committed(MonotonicTime now) {
-    const bool must_commit = awaits_commit() || aliases_.has_conflict();
+    const bool must_commit = has_uncommitted_disks_ || aliases_.has_conflict();
     domain_.set_hold("devices", must_commit);
     if (const std::optional<Status> result = suspension_.take_result(); result && *result) {
       pause_time_ = MonotonicTime::max();

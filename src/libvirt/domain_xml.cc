@@ -279,7 +279,7 @@ std::string prepare_persistent_xml(const std::string& live_xml) {
 Epoch get_managed_epoch(const std::string& xml) {
   const pugi::xml_document document = parse_xml(xml);
   const pugi::xml_node marker = document.child("domain").child("metadata").child(kMarkerElement);
-  // A clone inherits the marker. That of version 0.5.0 has no name.
+  // A clone inherits the marker. That of a guest which 0.5.0 started or migrated has no name.
   const char* name = document.child("domain").child_value("name");
   return std::string_view(marker.attribute("name").as_string(name)) == name
              ? Epoch(marker.attribute("epoch").as_ullong())

@@ -56,7 +56,7 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
                      help="of the random scenarios; default 4")
     run.add_argument("--stall-s", type=int, default=90, help="the length of a stall; default 90")
     run.add_argument("--previous-package", default="", metavar="DEB",
-                     help="the package that the upgrade scenario starts from")
+                     help="the package of 0.6.0, from which the upgrade scenarios start")
     run.add_argument("--control-launch", dest="has_control_launch", action="store_true",
                      help="after the checks, time a launch with and without the cluster")
     up = commands.add_parser("up", help="deploy a cluster, and keep it until `down` or a signal")
@@ -92,7 +92,7 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
     suite = commands.add_parser("suite", help="run the scenarios of CI, or all of them")
     suite.set_defaults(function=_run_suite)
     suite.add_argument("name", choices=SUITES)
-    suite.add_argument("--previous-package", metavar="DEB", help="adds the upgrade from it")
+    suite.add_argument("--previous-package", metavar="DEB", help="adds the upgrade from 0.6.0")
     suite.add_argument("--output", type=Path, metavar="DIR", help="absent or empty")
 
     def add_command(name: str, function: object, description: str) -> argparse.ArgumentParser:

@@ -35,9 +35,6 @@ ModelBackend::ModelBackend(int rack_count, int hosts_per_rack, int vm_count)
 }
 
 void ModelBackend::submit_observed_change(ChangeRequest request, ChangeCallback done) {
-  if (ignores_preconditions) {
-    request.preconditions = {};
-  }
   if (const auto command = std::exchange(concurrent_command, std::nullopt)) {
     model.execute(*command);
   }

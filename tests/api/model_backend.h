@@ -32,7 +32,6 @@ class ModelBackend : public ApiBackend {
   std::function<void(EventList)> publish_events;
   std::optional<cluster_pb::Command> unapplied_command;   // The next linearizable read applies it.
   std::optional<cluster_pb::Command> concurrent_command;  // Commits just before the next change.
-  bool ignores_preconditions = false;                     // As a leader that runs 0.4.0 does.
   bool is_behind = false;                                 // Reads fail although a majority answers.
   MonotonicTime lease_report_time;
   std::optional<Duration> tolerated_blackout;  // What each reachable host announces.

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from known_issue import check_promise, mark_known_issue
+from previous_release import use_previous_release
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
 from released_clusters import FENCED_HOST, RELEASES, extract_archive, get_report, use_subnet_of
@@ -54,9 +55,9 @@ def wait_for_restarts(lab, recorded, via):
                            for name, vm in lab.get_vms(via).items() if name in epochs))
 
 
-@pytest.mark.parametrize("release", RELEASES)
-def test_cold_start_replays_the_state_directories(start_lab, tmp_path, release):
-    recorded = extract_archive(release, tmp_path)
+def load_recorded_cluster(start_lab, directory, release):
+    """Returns a lab whose hosts are off and have the recorded files, and the recorded report."""
+    recorded = extract_archive(release, directory)
     with use_subnet_of(release):
         lab = start_lab(make_small_fleet(vm_count=0))
     lab.inject("crash", hosts=["all"])
@@ -65,15 +66,23 @@ def test_cold_start_replays_the_state_directories(start_lab, tmp_path, release):
         # The checker must not take the lab's first cluster for the history of the recorded one.
         host.lease_log_path.unlink()
         host.event_log_path.unlink()
-    shutil.copytree(tmp_path / "cluster", lab.cluster.cluster_directory, dirs_exist_ok=True)
+    shutil.copytree(directory / "cluster", lab.cluster.cluster_directory, dirs_exist_ok=True)
     del lab.cluster.client  # The next one reads the recorded CA certificate and token.
     create_images(lab, recorded)
+    return lab, recorded
 
-    hosts = [host for host in lab.hosts if host != FENCED_HOST]
-    lab.inject("restart", hosts=hosts)
+
+def start_without_fenced_host(lab):
+    lab.inject("restart", hosts=[host for host in lab.hosts if host != FENCED_HOST])
     # The daemons may detect that their state directories are copies.
     wait_until(lambda: lab.run_cli("cluster", "accept-bare-majority").returncode == 0
                or lab.send_request("GET", "/readyz", via="r1").is_ok)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_cold_start_replays_the_state_directories(start_lab, tmp_path, release):
+    lab, recorded = load_recorded_cluster(start_lab, tmp_path, release)
+    start_without_fenced_host(lab)
     wait_for_restarts(lab, recorded, "r1")
     # Only a rolling upgrade waits for the absent voter.
     assert (lab.get_json("/v1/status", "r1")["feature_version"]["current"]
@@ -93,6 +102,21 @@ def test_cold_start_replays_the_state_directories(start_lab, tmp_path, release):
         assert_contains(report["hosts"], select_fields(recorded["hosts"], "rack", "draining"))
         vm_records.append(select_fields(get_vms(report), "state", "host", "epoch"))
     assert vm_records == vm_records[:1] * len(lab.hosts)
+
+
+def test_daemon_refuses_a_cluster_that_is_below_feature_version_2(start_lab, tmp_path):
+    lab, recorded = load_recorded_cluster(start_lab, tmp_path, "0.5.0")
+    with use_previous_release():
+        start_without_fenced_host(lab)
+    wait_for_restarts(lab, recorded, "r1")
+    lab.inject("restart", hosts=[FENCED_HOST])
+
+    refusal = "forms no cluster with these hosts"
+    wait_until(lambda: refusal in (lab.hosts[FENCED_HOST].directory / "qfenced.log").read_text())
+    wait_until(lambda: refusal in lab.run_cli(
+        "status", "--endpoint", lab.hosts[FENCED_HOST].api_address).stdout)
+    assert lab.get_json("/v1/status", FENCED_HOST)["quorum"]["leader"] is None
+    assert lab.get_json("/v1/status", "r1")["feature_version"]["current"] == 1
 
 
 def restore_release(start_lab, directory, release):

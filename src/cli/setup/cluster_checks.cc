@@ -60,11 +60,7 @@ HostCheck check_voter_count(const Json& hosts) {
               : fmt::format("add a host, or run `qfence host remove {}`", witnesses.front())};
 }
 
-// A 0.4.0 daemon reports neither object.
 void add_log_checks(const Json& status, std::vector<HostCheck>& checks) {
-  if (!status.contains("state_disks")) {
-    return;
-  }
   checks.push_back(check_none(
       "state disks", "hosts whose state disk is full or failing",
       status.at("state_disks").at("failing_hosts"),

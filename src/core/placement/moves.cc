@@ -178,7 +178,7 @@ bool Mover::move_vms(const Demand& demand, const Host& destination, PlanAction::
       PlanAction& action = context_->add_action(
           is_live(vm) ? PlanAction::MIGRATE : PlanAction::RELOCATE, vm, &destination);
       action.set_purpose(purpose);
-      action.set_is_queued(state.has_feature_version(2) && is_live(vm) && is_at_limit(vm));
+      action.set_is_queued(is_live(vm) && is_at_limit(vm));
       if (!action.is_queued()) {
         migration_counts_[vm.host] += is_live(vm) ? 1 : 0;
         ++move_count_;

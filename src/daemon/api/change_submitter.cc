@@ -7,7 +7,6 @@
 #include "daemon/api/definition_checks.h"
 #include "daemon/api/inventory_errors.h"
 #include "daemon/api/patch_checks.h"
-#include "daemon/api/release_checks.h"
 #include "daemon/api/request_retries.h"
 
 namespace qfence {
@@ -39,12 +38,7 @@ Status check_against_state(const ClusterState& state, const ChangeRequest& reque
   if (request.command.has_set_rule()) {
     QFENCE_RETURN_IF_ERROR(validate_rule(request.command.set_rule().rule()));
   }
-  QFENCE_RETURN_IF_ERROR(check_releasable(state, request.command));
-  QFENCE_RETURN_IF_ERROR(check_empty_fields(state, request.command, call.request.body));
-  // A leader that runs 0.4.0 ignores the preconditions.
-  return state.has_feature_version(1)
-             ? Status()
-             : check_preconditions(state, request.command, request.preconditions);
+  return check_empty_fields(state, request.command, call.request.body);
 }
 
 // Whether the whole cluster is taking more than 160 requests a second. A check would then add its
@@ -131,9 +125,7 @@ void ChangeSubmitter::submit_command(const RouteCallPointer& call, Command comma
     read_state(change, &ChangeSubmitter::simulate_change);
   } else if (change->request.command.has_apply_vms() || change->request.command.has_change_vms() ||
              is_patch_command(change->request.command) ||
-             change->request.command.has_release_vm() ||
-             has_fingerprint(*call, change->request.command) ||
-             !context_.backend.get_local_state()->has_feature_version(1)) {
+             has_fingerprint(*call, change->request.command)) {
     read_state(change, &ChangeSubmitter::commit_change);
   } else {
     commit_change(change);
@@ -169,13 +161,12 @@ bool ChangeSubmitter::check_change(const ChangePointer& change, const ClusterSta
     return true;
   };
   const std::uint64_t request_hash = compute_request_hash(call, command);
-  // Below feature version 2, the state has recorded the hash of the corrected command.
+  // A request that 0.5.0 stored has the hash of the corrected command.
   if (replay_outcome() ||
       (command.has_apply_vms() && (!correct_change(change, state) || replay_outcome()))) {
     return false;
   }
-  // A host that runs 0.5.0 would compute another hash for the retry.
-  if (!call.request.idempotency_key.empty() && state.has_feature_version(2)) {
+  if (!call.request.idempotency_key.empty()) {
     command.set_request_hash(request_hash);
   }
   if (const Status status = check_against_state(state, change->request, call); !status) {

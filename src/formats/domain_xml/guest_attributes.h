@@ -59,9 +59,9 @@ inline constexpr std::string_view kMinUptime = "min_uptime_ms";
 
 // The host has lost storage that the guest uses.
 inline constexpr std::string_view kLostStorage = "lost_storage";
-// The daemon acknowledges kDevices.
+// Always "1". Only supervisors of 0.6.0 read them, and otherwise hold no guest during a disk
+// switch.
 inline constexpr std::string_view kFollowsDevices = "follows_devices";
-// The cluster stores a change of a <mirror>'s kUnreadyEpochAttribute before it acknowledges it.
 inline constexpr std::string_view kFollowsJobPhases = "follows_job_phases";
 // VmSpec.ha.
 inline constexpr std::string_view kRestartsGuest = "restarts_guest";

@@ -51,8 +51,6 @@ inline constexpr std::string_view kOptionalFilePrefix = "optional:";
 // Precedes an ancestor of a directory whose name no offer can hold. No host probes it, so it is
 // shared only below a directory that is reported as shared.
 inline constexpr std::string_view kTruncatedDirectoryPrefix = "truncated:";
-// Reported by a host whose watchdog forwards no attributes to its guests' supervisors.
-inline constexpr std::string_view kLackedAttributesOffer = "no watchdog-feature attributes";
 
 // What the cluster asks a host to probe.
 struct OfferQueries {

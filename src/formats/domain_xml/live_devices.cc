@@ -25,7 +25,7 @@ bool has_switched_image(const DeviceChange& change, const std::string& vm_name, 
 }
 
 // A child of the <domain> of extract_devices(): the ejection of its media will have a
-// kRemovedSourceElement. A supervisor of version 0.5.0 sends neither.
+// kRemovedSourceElement. A report that 0.5.0 stored has neither.
 constexpr const char* kTrackedMediaElement = "tracked-media";
 
 bool is_interface_update(const DeviceChange& change) {

@@ -1,4 +1,3 @@
-#include "formats/domain_xml/host_offers.h"
 #include "unit/api/api_assertions.h"
 
 namespace qfence {
@@ -13,19 +12,6 @@ TEST(ChangeOutcomeTest, ResponseNamesTheSelectionAtTheEntrysPositionInTheLog) {
       request_json(api, "POST /v1/vms/change", R"({"action": "disable", "tag": "web"})");
   EXPECT_FALSE(api.backend.model.get_vm("vm-2").is_enabled);
   EXPECT_EQ(response["selected"], Json::array({"vm-1", "vm-2"}));
-}
-
-TEST(ChangeOutcomeTest, ReleaseUnderAWatchdogWithoutAttributesIsRefused) {
-  ApiHarness api;
-  ClusterModel& model = api.backend.model;
-  ASSERT_TRUE(
-      model
-          .submit_for_host("report_hypervisor", model.locate_vm("vm-1"),
-                           fmt::format("is_responsive: true offers: '{}'", kLackedAttributesOffer))
-          .status);
-  EXPECT_THAT(api.send_request("POST /v1/vms/vm-1/release"), is_refusal(409, "watchdog of 0.4.0"));
-  EXPECT_THAT(api.send_request("POST /v1/vms/change", R"({"action": "release", "vms": ["vm-*"]})"),
-              is_refusal(409, "watchdog of 0.4.0"));
 }
 
 TEST(ChangeOutcomeTest, DryRunOfARestartNamesEachVmThatMovesOrStops) {
