@@ -16,8 +16,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 CONFIG_PATH = Path(__file__).parents[1] / ".clang-tidy"
-# The first ignores included files. The second is silenced by a definition in another file.
-SINGLE_FILE_CHECKS = "-*,misc-unused-using-decls,bugprone-forward-declaration-namespace"
+# Their findings depend on which file is the main one, or on the other files' definitions.
+SINGLE_FILE_CHECKS = ["misc-unused-using-decls", "bugprone-exception-escape",
+                      "bugprone-forward-declaration-namespace"]
 
 
 def write_units(build_directory: Path, sources: set[Path]) -> dict[Path, list[Path]]:
@@ -49,9 +50,11 @@ def list_invocations(build_directory: Path, sources: set[Path]) -> list[Sequence
     sources_by_unit = write_units(build_directory, sources)
     included_sources = {path for paths in sources_by_unit.values() for path in paths}
     units = sorted(sources_by_unit, key=lambda unit: -len(sources_by_unit[unit]))
-    return [*(["-p", unit.parent, unit] for unit in units),
+    unit_checks = ",".join(f"-{check}" for check in SINGLE_FILE_CHECKS)
+    file_checks = ",".join(["-*", *SINGLE_FILE_CHECKS])
+    return [*(["-p", unit.parent, f"--checks={unit_checks}", unit] for unit in units),
             *(["-p", build_directory, path] for path in sorted(sources - included_sources)),
-            *(["-p", build_directory, f"--checks={SINGLE_FILE_CHECKS}", path]
+            *(["-p", build_directory, f"--checks={file_checks}", path]
               for path in sorted(included_sources))]
 
 
