@@ -103,7 +103,7 @@ class BlockSlotSession final : public SlotSession {
 
   Status receive_input() {
     std::array<char, 4096> buffer;
-    while (input_.size() <= 2 * nbd::kMaxSlotOptionBytes) {
+    while (input_.size() <= std::size_t{2} * nbd::kMaxSlotOptionBytes) {
       const ssize_t byte_count = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
       if (byte_count == 0) {
         return make_error(ErrorCode::kSystem,

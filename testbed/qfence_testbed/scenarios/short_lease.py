@@ -1,5 +1,6 @@
 """The short lease on Ceph, with failover_delay_ms=10000 unless another delay is set."""
 
+import math
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -19,7 +20,7 @@ _OBSERVATION_S = 10
 
 def _wait_for_short_leases(testbed: Testbed) -> None:
     if not testbed.query_qfence("cluster", "settings")["settings"].get("failover_delay_ms"):
-        testbed.run_qfence("cluster", "set", "--failover-delay-ms", 10_000)
+        testbed.run_qfence("cluster", "set", "failover_delay_ms=10000")
     wait_until(lambda: all(host["failover"]["lease"] == "short"
                            for host in testbed.query_qfence("host", "list")["hosts"]),
                "every host is on the short lease", 120)
@@ -31,8 +32,12 @@ def _collect_events(testbed: Testbed) -> Iterator[list[Table]]:
     events: list[Table] = []
     begin_ns = time.monotonic_ns()
     yield events
-    events += [row for path in testbed.work_directory.glob("*-events.jsonl")
-               for row in parse_rows(path.read_bytes()) if row["time_ns"] > begin_ns]
+    rows = [row for path in testbed.work_directory.glob("*-events.jsonl")
+            for row in parse_rows(path.read_bytes())]
+    # A new leader logs earlier changes again.
+    last_revision = max(row.get("revision", 0) for row in rows if row["time_ns"] <= begin_ns)
+    events += [row for row in rows
+               if row["time_ns"] > begin_ns and row.get("revision", math.inf) > last_revision]
 
 
 def _list_hosts(events: list[Table], event: str) -> list[str]:
