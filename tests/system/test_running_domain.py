@@ -104,16 +104,19 @@ def test_follows_commit_and_copy_and_refuses_start_during_copy(lab):
     wait_for_write(base)
 
 
-def test_guest_pauses_until_its_new_disk_is_committed(long_lease_lab):
-    lab = long_lease_lab
-    _, base = start_guest(lab)
-    overlay = base.with_suffix(".snap")
+def assert_guest_pauses_until_snapshot_is_committed(lab, overlay):
     lab.inject("crash", hosts=["r1"], target="daemon")
     take_snapshot(lab, overlay)
     wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", "db") == ["paused"])
     lab.inject("restart", hosts=["r1"])
     wait_until(lambda: str(overlay) in get_stored_xml(lab))
     wait_for_write(overlay)
+
+
+def test_guest_pauses_until_its_new_disk_is_committed(long_lease_lab):
+    lab = long_lease_lab
+    _, base = start_guest(lab)
+    assert_guest_pauses_until_snapshot_is_committed(lab, base.with_suffix(".snap"))
     wait_until(lambda: not list(base.parent.glob("*.qfence-switch")))
 
 
