@@ -191,19 +191,37 @@ void LeaseViewBuilder::add_appended_revokes(LeaseView& view) const {
   }
 }
 
-// A daemon that skips recovery grants before it learns the commit index. Its previous run may have
-// reported a revocation that is stored but not applied yet, so it refuses every stored one.
 // Several commands revoke, so the entries are applied to a copy instead of being inspected.
-void LeaseViewBuilder::refuse_stored_revocations(ClusterState state, LeaseView& view) const {
-  const LogIndex last_index = std::min(stored_last_index_, raft_.get_last_index());
+void LeaseViewBuilder::scan_stored_entries(ClusterState state, LogIndex last_index) {
+  stored_revocations_.clear();
   for (LogIndex index = applied_index_.get_next(); index <= last_index; index = index.get_next()) {
     for (const HostId id : state.apply(index, decode_entry(raft_.get_entry(index))).changed_hosts) {
       if (const Host* host = state.find_host(id);
           host != nullptr && host->state != HostState::kOnline) {
-        QFENCE_PROBE("node_stored_revocation_refused");
-        view.hosts.resize(std::max(view.hosts.size(), id.get_value() + 1));
-        view.hosts[id.get_value()].refused_through = get_newest_revoked_incarnation(*host);
+        stored_revocations_.push_back({index, id, get_newest_revoked_incarnation(*host)});
       }
+    }
+  }
+}
+
+// A daemon that skips recovery grants before it learns the commit index. Its previous run may have
+// reported a revocation that is stored but not applied yet, so it refuses every stored one.
+// Each term needs a new view. A scan for each could outlast the election, and so repeat for good.
+void LeaseViewBuilder::refuse_stored_revocations(const ClusterState& state, LeaseView& view) {
+  const LogIndex last_index = std::min(stored_last_index_, raft_.get_last_index());
+  if (last_index <= applied_index_) {
+    return;
+  }
+  // Two logs that agree in one position agree in all entries up to it.
+  const LogPosition position{raft_.get_entry(last_index).term, last_index};
+  if (std::exchange(scanned_stored_entry_, position) != position) {
+    scan_stored_entries(state, last_index);
+  }
+  for (const auto& [index, host, refused_through] : stored_revocations_) {
+    if (index > applied_index_) {
+      QFENCE_PROBE("node_stored_revocation_refused");
+      view.hosts.resize(std::max(view.hosts.size(), host.get_value() + 1));
+      view.hosts[host.get_value()].refused_through = refused_through;
     }
   }
 }

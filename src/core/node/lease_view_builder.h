@@ -31,16 +31,25 @@ class LeaseViewBuilder {
     Incarnation incarnation;
   };
 
+  struct StoredRevocation {
+    LogIndex index;
+    HostId host;
+    Incarnation refused_through;
+  };
+
   bool is_uncommitted(LogIndex index, Term term) const;
   void update_appended_revokes();
   void add_appended_revokes(LeaseView& view) const;
   LogIndex get_durable_commit_index() const;
   void add_hosts(const ClusterState& state, LeaseView& view);
-  void refuse_stored_revocations(ClusterState state, LeaseView& view) const;
+  void scan_stored_entries(ClusterState state, LogIndex last_index);
+  void refuse_stored_revocations(const ClusterState& state, LeaseView& view);
 
   HostId self_;
   const RaftNode& raft_;
-  LogIndex stored_last_index_;  // Unset once the applied index has passed it.
+  LogIndex stored_last_index_;                        // Unset once the applied index has passed it.
+  std::vector<StoredRevocation> stored_revocations_;  // In the entries up to scanned_stored_entry_.
+  LogPosition scanned_stored_entry_;
   bool is_outdated_ = true;
   bool sends_stall_heartbeats_ = false;
   bool awaits_durability_ = false;
