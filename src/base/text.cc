@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstdint>
+#include <cstring>
 #include <numeric>
 #include <span>
 
@@ -19,7 +21,15 @@ std::string sanitize_text(std::string_view text, std::size_t max_length) {
 
 bool is_valid_utf8(std::string_view text) {
   constexpr std::array<char32_t, 5> kMinCodePointByLength{0, 0, 0x80, 0x800, 0x10000};
+  constexpr std::uint64_t kNonAsciiBits = 0x8080'8080'8080'8080;
   while (!text.empty()) {
+    if (std::uint64_t word = 0; text.size() >= sizeof word) {
+      std::memcpy(&word, text.data(), sizeof word);
+      if ((word & kNonAsciiBits) == 0) {
+        text.remove_prefix(sizeof word);
+        continue;
+      }
+    }
     const auto first_byte = static_cast<unsigned char>(text.front());
     const std::size_t length = std::countl_one(first_byte);
     if (length == 1 || length > 4 || length > text.size()) {

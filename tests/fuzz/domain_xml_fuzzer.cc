@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "formats/domain_xml/active_disks.h"
+#include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/live_devices.h"
 #include "formats/domain_xml/resource_pools.h"
@@ -19,9 +20,9 @@ void read_definition(const std::string& xml) {
   std::ignore = prepare_target_xml(xml, owner, owner);
   std::ignore = check_definition(xml, context);
   std::ignore = get_domain_uuid(xml);
-  std::ignore = list_required_offers(xml);
+  std::ignore = list_required_offers(parse_xml(xml));
   std::ignore = list_writable_disks(xml, context.name, context.storage_enforces_epochs);
-  for (const auto& [pool, amount] : list_pool_needs(xml, context.memory_mib)) {
+  for (const auto& [pool, amount] : list_pool_needs(parse_xml(xml), context.memory_mib)) {
     QFENCE_CHECK(amount > 0, "the need of {} is {}", pool, amount);
   }
 }

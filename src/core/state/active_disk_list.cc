@@ -5,10 +5,11 @@
 namespace qfence {
 namespace {
 
-bool is_active_disk(const Vm& vm, const WritableDisk& disk) {
+bool is_active_disk(const ClusterState& state, const Vm& vm, const WritableDisk& disk) {
   // A disk that only the pending definition names is not open, and must not block another VM.
   return disk.is_resolvable() && vm.get_assigned_host().is_set() &&
-         (!vm.pending_spec || collect_disk_images(*vm.spec).contains(disk));
+         (!vm.pending_spec ||
+          state.get_data().definition_index.get_current_summary(vm.id).claims.contains(disk));
 }
 
 }  // namespace
@@ -16,7 +17,7 @@ bool is_active_disk(const Vm& vm, const WritableDisk& disk) {
 std::vector<ActiveDisk> list_active_disks(const ClusterState& state) {
   std::vector<ActiveDisk> disks;
   for (auto& [id, disk] : state.get_data().disk_claims.list_claims()) {
-    if (const Vm& vm = *state.find_vm(id); is_active_disk(vm, disk)) {
+    if (const Vm& vm = *state.find_vm(id); is_active_disk(state, vm, disk)) {
       disks.push_back({vm.get_name(), std::move(disk)});
     }
   }
@@ -27,7 +28,7 @@ std::vector<ActiveDisk> list_claimed_disks(const ClusterState& state) {
   std::vector<ActiveDisk> disks;
   for (auto& [id, disk] : state.get_data().disk_claims.list_claims()) {
     const Vm& vm = *state.find_vm(id);
-    const bool is_active = is_active_disk(vm, disk);
+    const bool is_active = is_active_disk(state, vm, disk);
     disks.push_back({vm.get_name(), std::move(disk), is_active});
   }
   return disks;

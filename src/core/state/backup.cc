@@ -54,7 +54,7 @@ cluster_pb::LocalDisk select_local_disk(const ClusterState& state, const Vm& vm)
 // Below feature version 2, each disk counts that is not pending, unless the VM has had no instance.
 void record_used_exports(const ClusterState& state, Vm vm, cluster_pb::Backup& backup) {
   if (!state.has_feature_version(2) && (vm.epoch.is_set() || vm.previous_host.is_set())) {
-    record_opened_exports(vm);
+    record_opened_exports(state.get_data().definition_index, vm);
   }
   backup.add_opened_exports()->mutable_names()->Assign(vm.opened_exports->begin(),
                                                        vm.opened_exports->end());

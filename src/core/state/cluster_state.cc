@@ -160,7 +160,10 @@ Status apply_vm_changes(Transaction& transaction, const Command& request) {
       if (index < hints.suggested_hosts_size()) {
         command.mutable_move_hints()->set_suggested_host(hints.suggested_hosts(index++));
       }
-      QFENCE_RETURN_IF_ERROR(dispatch_command(transaction, command));
+      QFENCE_RETURN_IF_ERROR(
+          command.has_apply_vms()
+              ? apply_command(transaction, std::move(*command.mutable_apply_vms()))
+              : dispatch_command(transaction, command));
     }
     return {};
   });

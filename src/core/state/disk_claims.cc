@@ -5,42 +5,13 @@
 #include "base/text.h"
 
 namespace qfence {
-namespace {
 
-WritableDiskSet collect_from_specs(const cluster_pb::VmSpec& spec,
-                                   const cluster_pb::VmSpec* pending_spec,
-                                   decltype(list_disk_images)& list_images) {
-  WritableDiskSet disks;
-  for (const cluster_pb::VmSpec* source : {&spec, pending_spec}) {
-    if (source != nullptr) {
-      const std::vector<WritableDisk> listed =
-          list_images(source->libvirt_xml(), source->name(), source->storage_enforces_epochs());
-      disks.insert(listed.begin(), listed.end());
-    }
-  }
-  return disks;
+WritableDiskSet collect_writable_disks(const cluster_pb::VmSpec& spec) {
+  return summarize_definition(spec)->collect_writable_disks();
 }
 
-}  // namespace
-
-WritableDiskSet collect_writable_disks(const cluster_pb::VmSpec& spec,
-                                       const cluster_pb::VmSpec* pending_spec) {
-  return collect_from_specs(spec, pending_spec, list_writable_disks);
-}
-
-WritableDiskSet collect_disk_images(const cluster_pb::VmSpec& spec,
-                                    const cluster_pb::VmSpec* pending_spec) {
-  WritableDiskSet images = collect_from_specs(spec, pending_spec, list_disk_images);
-  // Only a host knows whether an NBD server is a shard of the block service. The added claim is
-  // shareable, so that exports of one name on two other servers do not conflict.
-  for (const WritableDisk& image : WritableDiskSet(images)) {
-    const std::size_t server_index = image.identity.find('@');
-    if (image.is_written() && !image.is_secondary && image.identity.starts_with("nbd:") &&
-        server_index != std::string::npos && image.identity[server_index + 1] != '/') {
-      images.insert({image.identity.substr(0, server_index), true, ImageRole::kAuxiliary});
-    }
-  }
-  return images;
+WritableDiskSet collect_disk_images(const cluster_pb::VmSpec& spec) {
+  return summarize_definition(spec)->claims;
 }
 
 void DiskClaims::add_claims(VmId vm, const WritableDiskSet& disks) {

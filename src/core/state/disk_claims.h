@@ -7,20 +7,14 @@
 
 #include "base/result.h"
 #include "core/state/containers/chunked_map.h"
+#include "core/state/guests/definition_summary.h"
 #include "core/state/vm.h"
-#include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
 
-using WritableDiskSet = std::set<WritableDisk>;
-
-// Returns the writable disks in the libvirt_xml of `spec` and, if it is not null, of pending_spec.
-WritableDiskSet collect_writable_disks(const cluster_pb::VmSpec& spec,
-                                       const cluster_pb::VmSpec* pending_spec = nullptr);
-
-// Also returns their job targets, backing images, UEFI variables and secondary storage.
-WritableDiskSet collect_disk_images(const cluster_pb::VmSpec& spec,
-                                    const cluster_pb::VmSpec* pending_spec = nullptr);
+// These parse libvirt_xml. For a stored VM, DefinitionIndex has the results.
+WritableDiskSet collect_writable_disks(const cluster_pb::VmSpec& spec);
+WritableDiskSet collect_disk_images(const cluster_pb::VmSpec& spec);  // DefinitionSummary::claims.
 
 // The VMs that may write each disk. Fencing and epochs order only the instances of one VM, so a
 // disk has one writer only if one VM names it.

@@ -1,6 +1,7 @@
 #include "core/state/transaction.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/check.h"
@@ -78,16 +79,23 @@ bool has_return_ended(VmState previous_state, HostId previous_host, const Vm& vm
 
 }  // namespace
 
-void index_vm(StateData& data, const Vm& vm) {
+void index_vm(StateData& data, const Vm& vm, std::span<const SummarizedSpec> summaries) {
   data.vm_ids.get_mutable(vm.get_name()) = vm.id;
-  data.disk_claims.add_claims(vm.id, collect_disk_images(*vm.spec, vm.pending_spec.get()));
-  data.datastore_table.index_vm(vm);
-  data.definition_index.index_vm(vm);
+  data.definition_index.index_vm(vm, summaries);
+  const VmDefinitions& definitions = data.definition_index.get_definitions(vm.id);
+  data.disk_claims.add_claims(vm.id, definitions.collect_claims());
+  data.datastore_table.index_vm(vm.id, definitions);
   set_state_membership(data, vm.state, vm.id, true);
   data.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
   data.drained_vm_ids.set_membership(vm.id, vm.drained_from.is_set());
   count_size(data, vm.get_size(), vm.is_enabled, 1);
   add_reservations(data, vm);
+}
+
+const DefinitionSummary& Transaction::summarize_spec(
+    VmId id, std::shared_ptr<const cluster_pb::VmSpec> spec) {
+  summarized_spec_ = data_.definition_index.summarize_spec(id, std::move(spec));
+  return *summarized_spec_.summary;
 }
 
 VmId Transaction::insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec) {
@@ -98,7 +106,7 @@ VmId Transaction::insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec) {
   vm.origin = vm.spec->adopt_host().empty() ? InstanceOrigin::kLaunch : InstanceOrigin::kAdoption;
   vm.highest_epoch = data_.epoch_floor;
   vm.io_drain_end_ms = data_.io_drain_floor_ms;
-  index_vm(data_, vm);
+  index_vm(data_, vm, {&summarized_spec_, 1});
   return vm.id;
 }
 
@@ -139,8 +147,10 @@ void Transaction::append_event(ClusterEvent event) {
 void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   const bool is_new = vm.version == 0;
   ++vm.version;
+  std::optional<VmDefinitions> previous_definitions;
   if (vm.spec != previous.spec || vm.pending_spec != previous.pending_spec) {
-    data_.definition_index.index_vm(vm);
+    previous_definitions = data_.definition_index.get_definitions(vm.id);
+    data_.definition_index.index_vm(vm, {&summarized_spec_, 1});
     // The reservation was checked for the previous definition.
     if (vm.state == VmState::kWaiting &&
         !find_exhausted_pool(state_, {&vm.id, 1}, *state_.find_host(vm.target_host)).empty()) {
@@ -150,13 +160,15 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   if (state_.has_feature_version(2)) {
     fit_target_to_latest_spec(previous, vm);
     if (vm.state == VmState::kRunning && (previous.state != vm.state || vm.spec != previous.spec)) {
-      record_opened_exports(vm);
+      record_opened_exports(data_.definition_index, vm);
     }
   }
   check_vm_transition(previous.host, previous.epoch, vm);
   result_.changed_vms.push_back(vm.id);
   update_reservations(previous, vm);
-  update_disk_claims(previous, vm);
+  if (previous_definitions) {
+    update_disk_claims(previous, *previous_definitions, vm);
+  }
   data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
   if (!vm.is_enabled) {
     vm.forget_drains();
@@ -216,15 +228,18 @@ void Transaction::update_reservations(const Assignment& previous, const Vm& vm) 
   add_reservations(data_, vm);
 }
 
-void Transaction::update_disk_claims(const Assignment& previous, Vm& vm) {
-  if (vm.spec == previous.spec && vm.pending_spec == previous.pending_spec) {
+void Transaction::update_disk_claims(const Assignment& previous,
+                                     const VmDefinitions& previous_definitions, Vm& vm) {
+  const VmDefinitions& definitions = data_.definition_index.get_definitions(vm.id);
+  data_.datastore_table.index_vm(vm.id, definitions);
+  if (definitions.current.summary == previous_definitions.current.summary &&
+      definitions.latest.summary == previous_definitions.latest.summary) {
     return;
   }
-  data_.disk_claims.remove_claims(vm.id,
-                                  collect_disk_images(*previous.spec, previous.pending_spec.get()));
-  data_.disk_claims.add_claims(vm.id, collect_disk_images(*vm.spec, vm.pending_spec.get()));
-  data_.datastore_table.index_vm(vm);
-  if (collect_writable_disks(*vm.spec) == collect_writable_disks(*previous.spec)) {
+  data_.disk_claims.remove_claims(vm.id, previous_definitions.collect_claims());
+  data_.disk_claims.add_claims(vm.id, definitions.collect_claims());
+  if (definitions.current.summary->collect_writable_disks() ==
+      previous_definitions.current.summary->collect_writable_disks()) {
     return;
   }
   data_.datastore_table.instances.erase(vm.id.get_value());
@@ -261,7 +276,8 @@ void Transaction::record_transition(Vm& vm) {
 void Transaction::delete_vm(const Vm& vm) {
   emit_vm_event(ClusterEventKind::kVmRemoved, vm);
   raise_disk_floors(vm);
-  data_.disk_claims.remove_claims(vm.id, collect_disk_images(*vm.spec, vm.pending_spec.get()));
+  data_.disk_claims.remove_claims(vm.id,
+                                  data_.definition_index.get_definitions(vm.id).collect_claims());
   data_.datastore_table.erase_vm(vm.id);
   data_.definition_index.erase_vm(vm.id);
   set_state_membership(data_, vm.state, vm.id, false);

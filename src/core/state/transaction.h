@@ -51,6 +51,9 @@ class Transaction {
     return status;
   }
 
+  // Returns the summary of `spec`, a new definition of VM `id` or, if that is unset, of a new VM.
+  // Storing `spec` before the next call needs no further parse.
+  const DefinitionSummary& summarize_spec(VmId id, std::shared_ptr<const cluster_pb::VmSpec> spec);
   // Inserts a stopped VM. The caller's first update_vm() emits its first event.
   VmId insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec);
   Host& get_mutable_host(HostId id);
@@ -74,7 +77,8 @@ class Transaction {
   void finish_vm_update(const Assignment& previous, Vm& vm);
   void fit_target_to_latest_spec(const Assignment& previous, Vm& vm);
   void update_reservations(const Assignment& previous, const Vm& vm);
-  void update_disk_claims(const Assignment& previous, Vm& vm);
+  void update_disk_claims(const Assignment& previous, const VmDefinitions& previous_definitions,
+                          Vm& vm);
   void raise_disk_floors(const Vm& vm);
   void record_transition(Vm& vm);
   void emit_vm_event(ClusterEventKind kind, const Vm& vm);
@@ -84,10 +88,12 @@ class Transaction {
   const ClusterState& state_;
   StateData& data_;
   ApplyResult& result_;
+  SummarizedSpec summarized_spec_;
 };
 
-// Adds a new record of data.vms to the indexes and to its hosts' reservations.
-void index_vm(StateData& data, const Vm& vm);
+// Adds a new record of data.vms to the indexes and to its hosts' reservations. `summaries` may
+// describe its definitions.
+void index_vm(StateData& data, const Vm& vm, std::span<const SummarizedSpec> summaries = {});
 
 // Each returns kNotFound for an unknown name.
 Result<const Vm*> resolve_vm(const ClusterState& state, std::string_view name);

@@ -212,7 +212,7 @@ Status validate_rack_settings(const cluster_pb::RackSettings& rack) {
                         {validate_failover_delay_ms(rack.failover_delay_ms())});
 }
 
-cluster_pb::VmSpec fill_vm_defaults(const cluster_pb::VmSpec& spec) {
+cluster_pb::VmSpec fill_vm_defaults(cluster_pb::VmSpec spec) {
   const bool is_libvirt = !spec.libvirt_xml().empty();
   cluster_pb::VmSpec filled;
   filled.set_priority(500);
@@ -222,6 +222,9 @@ cluster_pb::VmSpec fill_vm_defaults(const cluster_pb::VmSpec& spec) {
   filled.set_write_interval_ms(250);
   filled.set_live_migration(is_libvirt);
   filled.set_shutdown_timeout_ms(is_libvirt ? 30'000 : 0);
+  if (is_libvirt) {
+    filled.mutable_libvirt_xml()->swap(*spec.mutable_libvirt_xml());
+  }
   filled.MergeFrom(spec);
   return filled;
 }

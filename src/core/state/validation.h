@@ -50,7 +50,7 @@ Status validate_settings(const cluster_pb::Settings& settings);
 Status validate_rack_settings(const cluster_pb::RackSettings& rack);
 
 // Sets each unset optional field, except `enabled`, to its default.
-cluster_pb::VmSpec fill_vm_defaults(const cluster_pb::VmSpec& spec);
+cluster_pb::VmSpec fill_vm_defaults(cluster_pb::VmSpec spec);
 cluster_pb::Settings get_default_settings();
 
 }  // namespace qfence

@@ -70,7 +70,7 @@ void set_takeover_fields(const ClusterState& state, const Datastore& datastore,
   for (const Vm& vm : state.get_vms()) {
     if (probe.sample_disks_size() < kSampleDiskCount &&
         std::ranges::binary_search(get_required_datastores(state, vm), datastore.id)) {
-      const std::vector<std::string> disks = list_inspected_disks(vm, datastore);
+      const std::vector<std::string> disks = list_inspected_disks(state, vm, datastore);
       probe.mutable_sample_disks()->Add(disks.begin(), disks.end());
     }
   }
@@ -291,7 +291,7 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
 }
 
 void DatastoreAgent::run_inspection(Round& round, const Datastore& datastore, const Vm& vm) {
-  const std::vector<std::string> disks = list_inspected_disks(vm, datastore);
+  const std::vector<std::string> disks = list_inspected_disks(round.state, vm, datastore);
   const bool is_inspected = get_datastores(round.state).is_inspected(vm, datastore.id);
   const std::uint64_t device_sequence = get_guest_status(vm).condition().device_sequence();
   const std::size_t instance_hash = std::hash<std::string>()(

@@ -24,7 +24,8 @@ std::string convert_to_lowercase(std::string text) {
 }
 
 pugi::xml_node find_uuid_element(const pugi::xml_document& document) {
-  return document.select_node("/domain/uuid | /domain/sysinfo/system/entry[@name='uuid']").node();
+  static const pugi::xpath_query query("/domain/uuid | /domain/sysinfo/system/entry[@name='uuid']");
+  return document.select_node(query).node();
 }
 
 // libvirt ignores hyphens and spaces between the digits.
@@ -84,20 +85,24 @@ Status check_other_writers(const pugi::xml_document& document, bool storage_enfo
                       "libvirt_xml: a SCSI <hostdev> has no epoch; remove it, or set "
                       "storage_enforces_epochs = false");
   }
-  if (document.select_node(
-          "/domain/devices/memory[source/path and not(@access='private' or target/readonly)]")) {
+  static const pugi::xpath_query persistent_memory(
+      "/domain/devices/memory[source/path and not(@access='private' or target/readonly)]");
+  static const pugi::xpath_query file_systems("/domain/devices/filesystem[not(readonly)]");
+  static const pugi::xpath_query arguments("/domain/*/*[local-name()='arg']");
+  static const pugi::xpath_query external_disks(
+      "/domain/devices/disk[@type='vhostuser' or @type='vhostvdpa']");
+  if (document.select_node(persistent_memory)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "libvirt_xml: a persistent <memory> device writes through the host's page "
                       "cache, which outlives a fenced VM; set access='private', or use a <disk>");
   }
-  if (document.select_node("/domain/devices/filesystem[not(readonly)]")) {
+  if (document.select_node(file_systems)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "libvirt_xml: a <filesystem> writes through the host's page cache, which "
                       "outlives a fenced VM; add <readonly/>, or mount it from inside the guest");
   }
-  if (std::ranges::any_of(document.select_nodes("/domain/*/*[local-name()='arg']"),
-                          is_storage_option) ||
-      document.select_node("/domain/devices/disk[@type='vhostuser' or @type='vhostvdpa']")) {
+  if (std::ranges::any_of(document.select_nodes(arguments), is_storage_option) ||
+      document.select_node(external_disks)) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "libvirt_xml: a vhostuser or vhostvdpa disk, or a disk on the QEMU command line, cannot be "
@@ -297,10 +302,8 @@ Status check_devices(const pugi::xml_document& document, const DefinitionContext
   return check_other_writers(document, context.storage_enforces_epochs);
 }
 
-Result<CheckedDefinition> check_definition(const std::string& xml,
-                                           const DefinitionContext& context) {
-  pugi::xml_document document;
-  QFENCE_RETURN_IF_ERROR(parse_domain(xml, document));
+Status check_document(const std::string& xml, const pugi::xml_document& document,
+                      const DefinitionContext& context) {
   QFENCE_RETURN_IF_ERROR(check_encoding(xml, document));
   if (const pugi::xml_node uuid = find_uuid_element(document);
       uuid && normalize_uuid(uuid).empty()) {
@@ -310,7 +313,14 @@ Result<CheckedDefinition> check_definition(const std::string& xml,
                       uuid.text().as_string());
   }
   QFENCE_RETURN_IF_ERROR(check_devices(document, context));
-  QFENCE_RETURN_IF_ERROR(check_obsolete_images(document));
+  return check_obsolete_images(document);
+}
+
+Result<CheckedDefinition> check_definition(const std::string& xml,
+                                           const DefinitionContext& context) {
+  pugi::xml_document document;
+  QFENCE_RETURN_IF_ERROR(parse_domain(xml, document));
+  QFENCE_RETURN_IF_ERROR(check_document(xml, document, context));
   std::vector<std::string> corrections = repair_devices(document);
   assign_mac_addresses(document, context.name, corrections);
   for (const pugi::xml_node disk : list_disks(document)) {
@@ -332,9 +342,13 @@ std::string derive_uuid(const std::string& vm_name) {
   return to_string(generate_uuid("urn:qfence:vm:" + vm_name));
 }
 
+std::string get_start_uuid(const pugi::xml_document& document, const std::string& vm_name) {
+  const std::string uuid = normalize_uuid(find_uuid_element(document));
+  return uuid.empty() ? derive_uuid(vm_name) : uuid;
+}
+
 std::string get_start_uuid(const std::string& xml, const std::string& vm_name) {
-  const std::string uuid = get_domain_uuid(xml);
-  return uuid.empty() && !xml.empty() ? derive_uuid(vm_name) : uuid;
+  return xml.empty() ? "" : get_start_uuid(parse_xml(xml), vm_name);
 }
 
 tl::unexpected<Error> make_uuid_conflict(const std::string& uuid, const std::string& other_vm) {

@@ -29,6 +29,9 @@ struct CheckedDefinition {
 Result<CheckedDefinition> check_definition(const std::string& xml,
                                            const DefinitionContext& context);
 
+// The checks of check_definition(). `document` is the result of parsing `xml`, and has a <domain>.
+Status check_document(const std::string& xml, const pugi::xml_document& document,
+                      const DefinitionContext& context);
 // Fails if the domain exceeds `context`, or has a writer that no change of a mode can fence.
 Status check_devices(const pugi::xml_document& document, const DefinitionContext& context);
 
@@ -41,6 +44,7 @@ std::string get_domain_uuid(const std::string& xml);
 std::string derive_uuid(const std::string& vm_name);
 // Returns the one of these two that the VM starts with, or an empty string if `xml` is empty.
 std::string get_start_uuid(const std::string& xml, const std::string& vm_name);
+std::string get_start_uuid(const pugi::xml_document& document, const std::string& vm_name);
 
 tl::unexpected<Error> make_uuid_conflict(const std::string& uuid, const std::string& other_vm);
 

@@ -95,7 +95,8 @@ const char* get_direct_cache_mode(pugi::xml_node disk) {
 // libvirt reads every <devices> element, not only the first.
 std::vector<pugi::xml_node> list_disks(const pugi::xml_document& document) {
   std::vector<pugi::xml_node> disks;
-  for (const pugi::xpath_node& match : document.select_nodes("/domain/devices/disk")) {
+  static const pugi::xpath_query query("/domain/devices/disk");
+  for (const pugi::xpath_node& match : document.select_nodes(query)) {
     disks.push_back(match.node());
   }
   return disks;

@@ -1,15 +1,15 @@
 #pragma once
 
-#include <string>
+#include <pugixml.hpp>
 
 namespace qfence {
 
 // Whether the domain can write storage other than its <disk> elements: UEFI variables, TPM state, a
-// shared directory, persistent memory or a host device. True if `xml` is malformed.
-bool has_state_outside_disks(const std::string& xml);
+// shared directory, persistent memory or a host device.
+bool has_state_outside_disks(const pugi::xml_document& document);
 // Whether the domain has a TPM whose state a start makes persistent, which the above omits.
-bool has_default_tpm(const std::string& xml);
+bool has_default_tpm(const pugi::xml_document& document);
 // Whether it writes a data file, a TPM's <source> or a <pstore>, which the above omit too.
-bool has_secondary_storage(const std::string& xml);
+bool has_secondary_storage(const pugi::xml_document& document);
 
 }  // namespace qfence

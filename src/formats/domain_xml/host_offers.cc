@@ -53,28 +53,31 @@ std::string describe_cpu_model(const pugi::xml_node& domain) {
 std::string get_device_path(const pugi::xml_node& device) {
   const pugi::xml_node source = device.child("source");
   const pugi::xml_node address = source.child("address");
-  const std::string kind = fmt::format("{} {}", device.name(), get_attribute(device, "type"));
-  if ((kind == "hostdev pci" || kind == "interface hostdev") &&
+  const auto has_kind = [&](std::string_view name, std::string_view type) {
+    return device.name() == name && device.attribute("type").value() == type;
+  };
+  if ((has_kind("hostdev", "pci") || has_kind("interface", "hostdev")) &&
       !address.attribute("slot").empty()) {
     return fmt::format("/sys/bus/pci/devices/{:04x}:{:02x}:{:02x}.{:x}",
                        address.attribute("domain").as_uint(), address.attribute("bus").as_uint(),
                        address.attribute("slot").as_uint(),
                        address.attribute("function").as_uint());
   }
-  if (kind == "hostdev mdev") {
+  if (has_kind("hostdev", "mdev")) {
     return "/sys/bus/mdev/devices/" + get_uuid_or_usage(address);
   }
-  if (kind == "interface direct") {
+  if (has_kind("interface", "direct")) {
     return "/sys/class/net/" + get_attribute(source, "dev");
   }
-  return kind == "disk block" ? get_attribute(source, "dev") : "";
+  return has_kind("disk", "block") ? get_attribute(source, "dev") : "";
 }
 
 // Empty for a disk that is neither a file nor a pool's volume.
 std::string describe_disk_directory(const pugi::xml_node& disk) {
   const pugi::xml_node source = disk.child("source");
   if (const std::filesystem::path file = get_attribute(source, "file"); file.is_absolute()) {
-    const bool is_optional = source.select_node("self::*[@startupPolicy != 'mandatory']");
+    static const pugi::xpath_query optional("self::*[@startupPolicy != 'mandatory']");
+    const bool is_optional = source.select_node(optional);
     return is_optional ? std::string(kOptionalFilePrefix) + file.native()
                        : file.parent_path().native();
   }
@@ -109,11 +112,9 @@ std::string describe_device(const pugi::xml_node& device) {
   return path.empty() ? "" : fmt::format("{} {}", offer_kind::kDevice, path);
 }
 
-std::vector<std::string> list_required_offers(const std::string& xml) {
-  pugi::xml_document document;
-  if (!document.load_buffer(xml.data(), xml.size())) {
-    return {};
-  }
+std::vector<std::string> list_required_offers(const pugi::xml_document& document) {
+  static const pugi::xpath_query volumes("disk[@type='volume']/source[not(@startupPolicy)]");
+  static const pugi::xpath_query secrets("disk//secret");
   std::vector<std::string> offers;
   const auto add_offer = [&](std::string_view kind, std::string_view name) {
     if (!name.empty()) {
@@ -132,11 +133,10 @@ std::vector<std::string> list_required_offers(const std::string& xml) {
       add_offer(offer_kind::kBridge, source.attribute("bridge").value());
     }
   }
-  for (const pugi::xpath_node& source :
-       devices.select_nodes("disk[@type='volume']/source[not(@startupPolicy)]")) {
+  for (const pugi::xpath_node& source : devices.select_nodes(volumes)) {
     add_offer(offer_kind::kPool, source.node().attribute("pool").value());
   }
-  for (const pugi::xpath_node& secret : devices.select_nodes("disk//secret")) {
+  for (const pugi::xpath_node& secret : devices.select_nodes(secrets)) {
     add_offer(offer_kind::kSecret, get_uuid_or_usage(secret.node()));
   }
   const pugi::xml_node domain = document.child("domain");
@@ -163,8 +163,7 @@ std::vector<std::string> list_required_offers(const std::string& xml) {
   return normalize_offers(std::move(offers));
 }
 
-std::vector<BackingOffer> list_backing_offers(const std::string& xml) {
-  const pugi::xml_document document = parse_xml(xml);
+std::vector<BackingOffer> list_backing_offers(const pugi::xml_document& document) {
   std::vector<BackingOffer> offers;
   for (const pugi::xml_node disk : list_disks(document)) {
     for (pugi::xml_node image = disk.child("backingStore"); image && is_writable(disk);

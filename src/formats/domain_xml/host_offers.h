@@ -62,14 +62,14 @@ inline std::string_view get_offer_kind(std::string_view offer) {
   return offer.substr(0, offer.find(' '));
 }
 
-// The offers without which the domain cannot start, ascending. Empty if `xml` is malformed.
-std::vector<std::string> list_required_offers(const std::string& xml);
+// The offers without which the domain cannot start, ascending.
+std::vector<std::string> list_required_offers(const pugi::xml_document& document);
 struct BackingOffer {
   std::string image;  // A result of identify_source().
   std::string offer;
 };
 // The directory offers that the backing images of its writable disks would have as top images.
-std::vector<BackingOffer> list_backing_offers(const std::string& xml);
+std::vector<BackingOffer> list_backing_offers(const pugi::xml_document& document);
 // The offer that a child of <devices> cannot start without, or an empty string.
 std::string describe_device(const pugi::xml_node& device);
 

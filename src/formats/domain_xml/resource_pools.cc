@@ -50,11 +50,8 @@ std::string format_page_pool(std::uint64_t page_kib) {
                        : fmt::format("{} of {} KiB", kDefaultPagePool, page_kib);
 }
 
-PoolAmounts list_pool_needs(const std::string& xml, std::uint64_t memory_mib) {
-  pugi::xml_document document;
-  if (!document.load_buffer(xml.data(), xml.size())) {
-    return {};
-  }
+PoolAmounts list_pool_needs(const pugi::xml_document& document, std::uint64_t memory_mib) {
+  static const pugi::xpath_query devices("devices/hostdev | devices/interface[@type='hostdev']");
   const pugi::xml_node domain = document.child("domain");
   const pugi::xml_node pages = domain.first_element_by_path("memoryBacking/hugepages");
   PoolAmounts needs;
@@ -74,8 +71,7 @@ PoolAmounts list_pool_needs(const std::string& xml, std::uint64_t memory_mib) {
                memory.empty() ? memory_mib << 10 : read_kib(memory.text().as_ullong(), memory));
   }
   add_memory(std::string(kOrdinaryMemoryPool), memory_mib << 10);
-  for (const pugi::xpath_node& entry :
-       domain.select_nodes("devices/hostdev | devices/interface[@type='hostdev']")) {
+  for (const pugi::xpath_node& entry : domain.select_nodes(devices)) {
     // Several USB devices can have one product id; an address selects one of them.
     const pugi::xml_node source = entry.node().child("source");
     if (const std::string offer = describe_device(entry.node());

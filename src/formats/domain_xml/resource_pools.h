@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <limits>
 #include <map>
+#include <pugixml.hpp>
 #include <string>
 #include <string_view>
 
@@ -20,7 +21,7 @@ inline constexpr std::uint32_t kUnlimitedPool = std::numeric_limits<std::uint32_
 // kDefaultPagePool if page_kib is 0.
 std::string format_page_pool(std::uint64_t page_kib);
 
-// Each amount is positive. Empty if `xml` is malformed.
-PoolAmounts list_pool_needs(const std::string& xml, std::uint64_t memory_mib);
+// Each amount is positive.
+PoolAmounts list_pool_needs(const pugi::xml_document& document, std::uint64_t memory_mib);
 
 }  // namespace qfence

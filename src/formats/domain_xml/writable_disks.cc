@@ -39,6 +39,12 @@ std::vector<WritableDisk> list_disk_images(const std::string& xml, const std::st
   if (xml.empty() || !document.load_string(xml.c_str())) {
     return {};
   }
+  return list_disk_images(document, vm_name, storage_enforces_epochs);
+}
+
+std::vector<WritableDisk> list_disk_images(const pugi::xml_document& document,
+                                           const std::string& vm_name,
+                                           bool storage_enforces_epochs) {
   std::vector<WritableDisk> disks;
   const auto add_image = [&](pugi::xml_node image, bool is_shared, ImageRole role) {
     if (is_block_service_disk(image, storage_enforces_epochs)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <compare>
+#include <pugixml.hpp>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,9 @@ struct WritableDisk {
 // Returns every image that a domain can write, or nothing if `xml` is malformed. Performs no I/O,
 // so two aliases of one disk, such as symbolic links, have different identities.
 std::vector<WritableDisk> list_disk_images(const std::string& xml, const std::string& vm_name,
+                                           bool storage_enforces_epochs);
+std::vector<WritableDisk> list_disk_images(const pugi::xml_document& document,
+                                           const std::string& vm_name,
                                            bool storage_enforces_epochs);
 // Returns only the top images, each with ImageRole::kSource.
 std::vector<WritableDisk> list_writable_disks(const std::string& xml, const std::string& vm_name,

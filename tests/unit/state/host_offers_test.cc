@@ -7,6 +7,7 @@
 #include "core/placement/what_if.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/rules/resource_pools.h"
+#include "formats/domain_xml/disk_elements.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -45,18 +46,19 @@ class HostOffersTest : public ClusterFixture {
 };
 
 TEST(RequiredOffersTest, FollowFromTheDefinition) {
-  EXPECT_EQ(list_required_offers(R"(<domain><os><type machine='q35'>hvm</type></os><devices>
+  EXPECT_EQ(
+      list_required_offers(parse_xml(R"(<domain><os><type machine='q35'>hvm</type></os><devices>
       <interface type='network'><source network='dmz'/></interface>
       <interface type='bridge'><source bridge='br0'/></interface>
       <interface type='bridge'><source bridge='ovs0'/><virtualport type='openvswitch'/></interface>
       <disk type='volume'><source pool='fast' volume='a'/></disk>
       <disk type='volume'><source pool='iso' volume='b' startupPolicy='optional'/></disk>
       <disk><auth><secret uuid='ABCDEF00-0000-0000-0000-000000000001'/></auth></disk>
-      <disk><source><auth><secret usage='ceph'/></auth></source></disk></devices></domain>)"),
-            (std::vector<std::string>{"bridge br0", "directory pool:fast", "directory pool:iso",
-                                      "machine-type q35", "network dmz",
-                                      "secret abcdef00-0000-0000-0000-000000000001", "secret ceph",
-                                      "storage-pool fast"}));
+      <disk><source><auth><secret usage='ceph'/></auth></source></disk></devices></domain>)")),
+      (std::vector<std::string>{"bridge br0", "directory pool:fast", "directory pool:iso",
+                                "machine-type q35", "network dmz",
+                                "secret abcdef00-0000-0000-0000-000000000001", "secret ceph",
+                                "storage-pool fast"}));
 }
 
 TEST_F(HostOffersTest, VmRecoversOnAHostThatHasNotListedTheKind) {
@@ -114,7 +116,7 @@ TEST_F(HostOffersTest, VmIsQueuedUntilAHostOffersItsNetwork) {
 }
 
 TEST(PoolNeedsTest, FollowFromTheNumaCellsAndDevices) {
-  EXPECT_EQ(list_pool_needs(R"(<domain><memoryBacking><hugepages>
+  EXPECT_EQ(list_pool_needs(parse_xml(R"(<domain><memoryBacking><hugepages>
       <page size='1' unit='G' nodeset='0-2,^1'/><page size='2048' nodeset='1'/></hugepages>
       </memoryBacking><cpu><numa><cell memory='1' unit='GiB'/><cell memory='512' unit='MiB'/>
       <cell id='2' memory='2' unit='GiB'/><cell id='3' memory='262144'/></numa></cpu><devices>
@@ -123,7 +125,7 @@ TEST(PoolNeedsTest, FollowFromTheNumaCellsAndDevices) {
       <interface type='hostdev'><source><address bus='0x3' slot='0x10'/></source></interface>
       <hostdev type='usb'><source><vendor id='0x1'/><product id='0x2'/></source></hostdev>
       <hostdev type='usb'><source><vendor id='0x1'/><product id='0x3'/><address bus='1'
-      device='2'/></source></hostdev></devices></domain>)",
+      device='2'/></source></hostdev></devices></domain>)"),
                             4096),
             (PoolAmounts{{"device /sys/bus/pci/devices/0000:03:10.0", 1},
                          {"huge pages of 1048576 KiB", 3072},

@@ -7,7 +7,7 @@
 namespace qfence {
 
 // inventory_handlers.cc
-Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command);
+Status apply_command(Transaction& transaction, cluster_pb::ApplyVms command);
 Status apply_command(Transaction& transaction, const cluster_pb::RemoveVm& command);
 Status remove_vms(Transaction& transaction, const std::vector<VmId>& ids);
 

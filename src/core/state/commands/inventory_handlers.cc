@@ -1,5 +1,8 @@
 // Adding, changing and removing VM definitions.
 
+#include <google/protobuf/util/message_differencer.h>
+
+#include <optional>
 #include <unordered_set>
 
 #include "base/text.h"
@@ -18,6 +21,7 @@ namespace qfence {
 namespace {
 
 using cluster_pb::VmSpec;
+using SpecPointer = std::shared_ptr<const VmSpec>;
 using NameSet = std::unordered_set<std::string_view>;
 
 NameSet collect_selectors(const ClusterState& state) {
@@ -111,46 +115,48 @@ Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& 
   return {};
 }
 
-Status check_disk_claims(const ClusterState& state, VmId id, const VmSpec& spec) {
-  for (const WritableDisk& disk : collect_disk_images(spec)) {
+Status check_disk_claims(Transaction& transaction, VmId id, const SpecPointer& spec) {
+  const ClusterState& state = transaction.get_state();
+  for (const WritableDisk& disk : transaction.summarize_spec(id, spec).claims) {
     if (const Vm* other = find_conflicting_vm(state, id, disk)) {
-      return make_error(ErrorCode::kConflict, "VM {}: {}", spec.name(),
+      return make_error(ErrorCode::kConflict, "VM {}: {}", spec->name(),
                         make_disk_conflict(disk, other->get_name()).value().message);
     }
   }
   return {};
 }
 
-std::shared_ptr<const VmSpec> make_stored_spec(const VmSpec& spec) {
-  auto stored = std::make_shared<VmSpec>(fill_vm_defaults(spec));
-  stored->clear_enabled();
-  return stored;
-}
-
 // An instance keeps its size and domain definition; the other fields apply at once.
-void replace_spec(Vm& vm, const std::shared_ptr<const VmSpec>& spec) {
+void replace_spec(Vm& vm, const SpecPointer& spec) {
   const Resources reserved_size = vm.get_size();
-  auto effective = std::make_shared<VmSpec>(*spec);
-  if (vm.host.is_set()) {
+  if (vm.host.is_set() && !have_equal_domains(*vm.spec, *spec)) {
+    auto effective = std::make_shared<VmSpec>(*spec);
     effective->set_memory_mib(vm.spec->memory_mib());
     effective->set_vcpus(vm.spec->vcpus());
     effective->set_libvirt_xml(vm.spec->libvirt_xml());
     effective->set_storage_enforces_epochs(vm.spec->storage_enforces_epochs());
+    vm.spec = std::move(effective);
+    vm.pending_spec = spec;
+  } else {
+    vm.spec = spec;
+    vm.pending_spec = nullptr;
   }
-  vm.pending_spec = effective->SerializeAsString() == spec->SerializeAsString() ? nullptr : spec;
-  vm.spec = std::move(effective);
   if (!vm.get_size().fits_in(reserved_size)) {
     release_target(vm);
   }
 }
 
-Status change_vm(Transaction& transaction, const Vm& existing, VmSpec spec) {
-  if (transaction.get_state().has_feature_version(2)) {
-    QFENCE_RETURN_IF_ERROR(keep_device_revision(existing, spec));
+Status change_vm(Transaction& transaction, const Vm& existing, SpecPointer stored,
+                 std::optional<bool> enabled) {
+  if (transaction.get_state().has_feature_version(2) &&
+      stored->libvirt_xml() != existing.get_latest_spec().libvirt_xml()) {
+    auto revised = std::make_shared<VmSpec>(*stored);
+    QFENCE_RETURN_IF_ERROR(keep_device_revision(existing, *revised));
+    stored = std::move(revised);
   }
+  const VmSpec& spec = *stored;
   const VmId id = existing.id;
-  const bool is_toggled = spec.has_enabled() && spec.enabled() != existing.is_enabled;
-  const std::shared_ptr<const VmSpec> stored = make_stored_spec(spec);
+  const bool is_toggled = enabled && *enabled != existing.is_enabled;
   // A corrected definition must not leave the error of the previous one.
   const bool is_retry = existing.state == VmState::kError && existing.is_enabled && !is_toggled &&
                         transaction.get_state().has_feature_version(1) &&
@@ -160,7 +166,7 @@ Status change_vm(Transaction& transaction, const Vm& existing, VmSpec spec) {
                                !existing.host.is_set() && !spec.adopt_host().empty() &&
                                spec.adopt_host() != existing.spec->adopt_host();
   const bool is_enabled = existing.is_enabled != is_toggled;
-  if (stored->SerializeAsString() != existing.get_latest_spec().SerializeAsString()) {
+  if (!google::protobuf::util::MessageDifferencer::Equals(spec, existing.get_latest_spec())) {
     const ClusterState& state = transaction.get_state();
     const bool was_pinned = state.has_feature_version(2) && uses_pinned_directory(state, existing);
     transaction.update_vm(id, [&](Vm& vm) { replace_spec(vm, stored); });
@@ -180,13 +186,25 @@ Status change_vm(Transaction& transaction, const Vm& existing, VmSpec spec) {
   return {};
 }
 
-Status create_vm(Transaction& transaction, const VmSpec& spec) {
-  const VmId id = transaction.insert_vm(make_stored_spec(spec));
-  if (!spec.has_enabled() || spec.enabled()) {
+Status create_vm(Transaction& transaction, SpecPointer stored, bool is_enabled) {
+  const VmId id = transaction.insert_vm(std::move(stored));
+  if (is_enabled) {
     return activate_vm(transaction, id, VmCause::kAdded);
   }
   transaction.update_vm(id, [](Vm& vm) { disable_vm(vm, VmCause::kAdded); });
   return {};
+}
+
+// Moves libvirt_xml from `spec` into the state.
+Status store_vm(Transaction& transaction, VmSpec spec) {
+  const auto enabled = spec.has_enabled() ? std::optional(spec.enabled()) : std::nullopt;
+  spec.clear_enabled();
+  const auto stored = std::make_shared<const VmSpec>(fill_vm_defaults(std::move(spec)));
+  const Vm* existing = transaction.get_state().find_vm(stored->name());
+  QFENCE_RETURN_IF_ERROR(
+      check_disk_claims(transaction, existing != nullptr ? existing->id : VmId(), stored));
+  return existing != nullptr ? change_vm(transaction, *existing, stored, enabled)
+                             : create_vm(transaction, stored, enabled.value_or(true));
 }
 
 Status replace_labels(Transaction& transaction, const cluster_pb::HostLabels& labels) {
@@ -204,7 +222,7 @@ Status replace_labels(Transaction& transaction, const cluster_pb::HostLabels& la
   return {};
 }
 
-Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+Status apply_definitions(Transaction& transaction, cluster_pb::ApplyVms& command) {
   const ClusterState previous_state = transaction.get_state();
   QFENCE_RETURN_IF_ERROR(
       remove_vms(transaction, list_pruned_vms(transaction.get_state(), command)));
@@ -219,12 +237,8 @@ Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& c
   for (const cluster_pb::DatastoreSpec& spec : command.datastores()) {
     QFENCE_RETURN_IF_ERROR(define_datastore(transaction, spec, command.create_only()));
   }
-  for (const VmSpec& spec : command.vms()) {
-    const Vm* existing = transaction.get_state().find_vm(spec.name());
-    QFENCE_RETURN_IF_ERROR(check_disk_claims(transaction.get_state(),
-                                             existing != nullptr ? existing->id : VmId(), spec));
-    QFENCE_RETURN_IF_ERROR(existing != nullptr ? change_vm(transaction, *existing, spec)
-                                               : create_vm(transaction, spec));
+  for (VmSpec& spec : *command.mutable_vms()) {
+    QFENCE_RETURN_IF_ERROR(store_vm(transaction, std::move(spec)));
   }
   QFENCE_RETURN_IF_ERROR(merge_rules(transaction, {command.rules().begin(), command.rules().end()},
                                      command.create_only()));
@@ -234,7 +248,7 @@ Status apply_definitions(Transaction& transaction, const cluster_pb::ApplyVms& c
 
 }  // namespace
 
-Status apply_command(Transaction& transaction, const cluster_pb::ApplyVms& command) {
+Status apply_command(Transaction& transaction, cluster_pb::ApplyVms command) {
   QFENCE_RETURN_IF_ERROR(check_definitions(transaction.get_state(), command));
   // Disks, adoptions and rules are checked against the changed state, so a refusal rolls back.
   return transaction.apply_atomically([&] { return apply_definitions(transaction, command); });

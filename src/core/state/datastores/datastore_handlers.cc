@@ -24,7 +24,7 @@ tl::unexpected<Error> make_unknown_datastore_error(const std::string& name) {
 void reindex_vm_datastores(Transaction& transaction) {
   StateData& data = transaction.get_data();
   for (const Vm& vm : data.vms) {
-    data.datastore_table.index_vm(vm);
+    data.datastore_table.index_vm(vm.id, data.definition_index.get_definitions(vm.id));
   }
 }
 

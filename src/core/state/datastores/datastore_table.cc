@@ -4,9 +4,7 @@
 #include <set>
 
 #include "core/state/datastores/datastore_spec.h"
-#include "core/state/disk_claims.h"
 #include "core/state/validation.h"
-#include "formats/domain_xml/external_state.h"
 
 namespace qfence {
 namespace {
@@ -22,7 +20,7 @@ std::vector<DatastoreId> list_disk_datastores(const DatastoreTable& table,
   return {ids.begin(), ids.end()};
 }
 
-bool is_fenceable(const DatastoreTable& table, const cluster_pb::VmSpec& spec,
+bool is_fenceable(const DatastoreTable& table, const DefinitionSummary& summary,
                   const WritableDiskSet& disks) {
   return std::ranges::all_of(
              disks,
@@ -30,7 +28,7 @@ bool is_fenceable(const DatastoreTable& table, const cluster_pb::VmSpec& spec,
                const Datastore* datastore = table.find_disk_datastore(disk.identity);
                return datastore != nullptr && datastore->spec.fencing() && !disk.is_shareable;
              }) &&
-         !has_state_outside_disks(spec.libvirt_xml());
+         !summary.has_state_outside_disks;
 }
 
 }  // namespace
@@ -82,24 +80,23 @@ bool DatastoreTable::is_inspected(const Vm& vm, DatastoreId datastore) const {
                                                  &cluster_pb::Inspection::datastore) != 0;
 }
 
-void DatastoreTable::index_vm(const Vm& vm) {
+void DatastoreTable::index_vm(VmId vm, const VmDefinitions& definitions) {
   VmDatastores entry;
   if (!datastores.empty()) {
-    const WritableDiskSet disks = collect_writable_disks(*vm.spec);
+    const DefinitionSummary& summary = *definitions.current.summary;
+    const WritableDiskSet disks = summary.collect_writable_disks();
     entry.current = list_disk_datastores(*this, disks);
-    entry.is_fenceable = !entry.current.empty() && is_fenceable(*this, *vm.spec, disks);
-    entry.has_default_tpm = entry.is_fenceable && has_default_tpm(vm.spec->libvirt_xml());
-    entry.has_secondary_storage =
-        entry.is_fenceable && has_secondary_storage(vm.spec->libvirt_xml());
-    entry.required =
-        vm.pending_spec
-            ? list_disk_datastores(*this, collect_writable_disks(*vm.spec, vm.pending_spec.get()))
-            : entry.current;
+    entry.is_fenceable = !entry.current.empty() && is_fenceable(*this, summary, disks);
+    entry.has_default_tpm = entry.is_fenceable && summary.has_default_tpm;
+    entry.has_secondary_storage = entry.is_fenceable && summary.has_secondary_storage;
+    entry.required = definitions.latest.summary != definitions.current.summary
+                         ? list_disk_datastores(*this, definitions.collect_writable_disks())
+                         : entry.current;
   }
   if (entry.required.empty()) {
-    vm_datastores.erase(vm.id.get_value());
-  } else if (entry != get_vm_datastores(vm.id)) {
-    vm_datastores.get_mutable(vm.id.get_value()) = std::move(entry);
+    vm_datastores.erase(vm.get_value());
+  } else if (entry != get_vm_datastores(vm)) {
+    vm_datastores.get_mutable(vm.get_value()) = std::move(entry);
   }
 }
 

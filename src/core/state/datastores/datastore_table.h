@@ -6,6 +6,7 @@
 #include "base/result.h"
 #include "core/state/containers/chunked_table.h"
 #include "core/state/datastore.pb.h"
+#include "core/state/guests/definition_index.h"
 #include "core/state/vm.h"
 
 namespace qfence {
@@ -64,7 +65,7 @@ struct DatastoreTable {
   bool is_inspected(const Vm& vm, DatastoreId datastore) const;
 
   // Call after each change of the VM's definitions.
-  void index_vm(const Vm& vm);
+  void index_vm(VmId vm, const VmDefinitions& definitions);
   void erase_vm(VmId vm);
 
   cluster_pb::StoredDatastoreTable encode() const;

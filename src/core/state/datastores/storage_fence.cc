@@ -151,9 +151,11 @@ Datastore& get_mutable_datastore(Transaction& transaction, DatastoreId id) {
   return transaction.get_data().datastore_table.datastores.get_mutable(id.get_value());
 }
 
-std::vector<std::string> list_inspected_disks(const Vm& vm, const Datastore& datastore) {
+std::vector<std::string> list_inspected_disks(const ClusterState& state, const Vm& vm,
+                                              const Datastore& datastore) {
   std::vector<std::string> disks;
-  for (const WritableDisk& disk : collect_writable_disks(*vm.spec)) {
+  for (const WritableDisk& disk :
+       state.get_data().definition_index.get_current_summary(vm.id).collect_writable_disks()) {
     if (!disk.is_shareable && contains_disk(datastore.spec, disk.identity)) {
       disks.push_back(disk.identity);
     }
@@ -183,8 +185,9 @@ Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
        report.device_sequence() != get_guest_status(*vm).condition().device_sequence()) ||
       (get_datastores(state).is_inspected(*vm, id) &&
        !has_reopened_image(state, *vm, report.images())) ||
-      !std::ranges::equal(report.disks(),
-                          list_inspected_disks(*vm, *get_datastores(state).find_datastore(id)))) {
+      !std::ranges::equal(
+          report.disks(),
+          list_inspected_disks(state, *vm, *get_datastores(state).find_datastore(id)))) {
     return make_error(ErrorCode::kConflict, "the inspection of VM id {} at epoch {} is stale",
                       report.vm(), report.epoch());
   }

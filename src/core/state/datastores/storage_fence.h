@@ -14,7 +14,8 @@ namespace qfence {
 Datastore& get_mutable_datastore(Transaction& transaction, DatastoreId id);
 
 // The unshared disks that the current definition of `vm` writes on `datastore`.
-std::vector<std::string> list_inspected_disks(const Vm& vm, const Datastore& datastore);
+std::vector<std::string> list_inspected_disks(const ClusterState& state, const Vm& vm,
+                                              const Datastore& datastore);
 // Whether one of `images` has none of the clients that are recorded for the instance of `vm`.
 bool has_reopened_image(const ClusterState& state, const Vm& vm,
                         const google::protobuf::RepeatedPtrField<cluster_pb::RbdImage>& images);

@@ -8,23 +8,6 @@
 namespace qfence {
 namespace {
 
-constexpr std::string_view kExportPrefix = "nbd:";
-
-// collect_disk_images() adds a shareable claim without the server for each export on a named one.
-std::vector<std::string> list_claimed_exports(const cluster_pb::VmSpec& spec, bool has_server) {
-  std::vector<std::string> names;
-  if (spec.libvirt_xml().find("nbd") == std::string::npos) {
-    return names;
-  }
-  for (const WritableDisk& disk : collect_disk_images(spec)) {
-    if (disk.is_shareable == has_server && disk.identity.starts_with(kExportPrefix) &&
-        disk.identity.find('@') == std::string::npos) {
-      names.push_back(disk.identity.substr(kExportPrefix.size()));
-    }
-  }
-  return names;
-}
-
 bool has_foreign_claim(const ClusterState& state, const Vm& vm, const std::string& identity) {
   return std::ranges::any_of(
       state.get_data().disk_claims.list_claims(identity),
@@ -34,19 +17,15 @@ bool has_foreign_claim(const ClusterState& state, const Vm& vm, const std::strin
 }  // namespace
 
 // A stand-in VM has one disk, with the VM's name.
-std::vector<std::string> list_shard_exports(const Vm& vm) {
+std::vector<std::string> list_shard_exports(const DefinitionIndex& index, const Vm& vm) {
   return vm.spec->libvirt_xml().empty() ? std::vector{vm.get_name()}
-                                        : list_claimed_exports(*vm.spec, false);
+                                        : index.get_current_summary(vm.id).shard_exports;
 }
 
-void record_opened_exports(Vm& vm) {
-  if (std::vector<std::string> names = list_shard_exports(vm); names != *vm.opened_exports) {
+void record_opened_exports(const DefinitionIndex& index, Vm& vm) {
+  if (std::vector<std::string> names = list_shard_exports(index, vm); names != *vm.opened_exports) {
     vm.opened_exports.get_mutable() = std::move(names);
   }
-}
-
-std::vector<std::string> list_server_exports(const cluster_pb::VmSpec& spec) {
-  return list_claimed_exports(spec, true);
 }
 
 std::vector<std::string> list_contested_exports(const ClusterState& state, const Vm& vm) {
@@ -62,7 +41,8 @@ std::vector<std::string> list_foreign_exports(const ClusterState& state, const V
   if (vm.spec->libvirt_xml().find("<backingStore") == std::string::npos) {
     return names;
   }
-  for (const WritableDisk& disk : collect_disk_images(*vm.spec)) {
+  for (const WritableDisk& disk :
+       state.get_data().definition_index.get_current_summary(vm.id).claims) {
     if (disk.role == ImageRole::kBacking && disk.identity.starts_with(kExportPrefix) &&
         has_foreign_claim(state, vm, disk.identity)) {
       names.push_back(disk.identity.substr(kExportPrefix.size()));

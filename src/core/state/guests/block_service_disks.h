@@ -3,22 +3,24 @@
 // What the state knows about a libvirt VM's disks on the block service, by their names.
 
 #include <string>
+#include <string_view>
 #include <vector>
 
-#include "core/state/vm.h"
+#include "core/state/guests/definition_index.h"
 
 namespace qfence {
 
 class ClusterState;
 
-std::vector<std::string> list_shard_exports(const Vm& vm);
+inline constexpr std::string_view kExportPrefix = "nbd:";  // Of a WritableDisk::identity.
+
+std::vector<std::string> list_shard_exports(const DefinitionIndex& index, const Vm& vm);
 // Sets Vm::opened_exports to the disks of Vm::spec. A shard creates any image that it lacks, so
 // only this record tells a new disk from one whose shard a host no longer lists.
-void record_opened_exports(Vm& vm);
+void record_opened_exports(const DefinitionIndex& index, Vm& vm);
 
-// The exports that `spec` writes on a server that it names. Only a host knows if that is a shard.
-std::vector<std::string> list_server_exports(const cluster_pb::VmSpec& spec);
-// Those of the VM that have the name of another VM's disk. Only releases up to 0.5.0 store one.
+// Those of the VM's DefinitionSummary::server_exports that have the name of another VM's disk. Only
+// releases up to 0.5.0 store one.
 std::vector<std::string> list_contested_exports(const ClusterState& state, const Vm& vm);
 // Those, and the backing images of the VM that another VM has too. A start must own none of them.
 std::vector<std::string> list_foreign_exports(const ClusterState& state, const Vm& vm);

@@ -1,51 +1,76 @@
 #include "core/state/guests/definition_index.h"
 
-#include "base/text.h"
-#include "core/state/guests/block_service_disks.h"
-#include "formats/domain_xml/host_offers.h"
+#include <algorithm>
 
 namespace qfence {
 
-void DefinitionIndex::index_vm(const Vm& vm) {
-  erase_vm(vm.id);
-  const cluster_pb::VmSpec& spec = vm.get_latest_spec();
-  if (spec.libvirt_xml().empty()) {
+WritableDiskSet VmDefinitions::collect_claims() const {
+  WritableDiskSet claims = current.summary->claims;
+  claims.insert(latest.summary->claims.begin(), latest.summary->claims.end());
+  return claims;
+}
+
+WritableDiskSet VmDefinitions::collect_writable_disks() const {
+  WritableDiskSet disks = current.summary->collect_writable_disks();
+  disks.merge(latest.summary->collect_writable_disks());
+  return disks;
+}
+
+void DefinitionIndex::index_vm(const Vm& vm, std::span<const SummarizedSpec> candidates) {
+  if (vm.spec->libvirt_xml().empty() && vm.get_latest_spec().libvirt_xml().empty()) {
+    erase_vm(vm.id);
     return;
   }
-  const Result<CheckedDefinition> checked =
-      check_definition(spec.libvirt_xml(), get_definition_context(spec));
-  Definition& definition = definitions_.get_mutable(vm.id.get_value());
-  definition = {get_start_uuid(spec.libvirt_xml(), spec.name()),
-                checked ? "" : sanitize_text(checked.error().message),
-                list_required_offers(spec.libvirt_xml()),
-                list_pool_needs(vm.spec->libvirt_xml(), vm.spec->memory_mib())};
-  definition.server_exports = list_server_exports(spec);
-  definition.storage_profile = derive_storage_profile(*vm.spec);
-  definition.backing_offers = list_backing_offers(spec.libvirt_xml());
-  definition.images = list_disk_images(spec.libvirt_xml(), spec.name(), false);
-  std::erase_if(definition.images,
-                [](const WritableDisk& image) { return image.role == ImageRole::kBacking; });
-  if (vm.pending_spec) {
-    definition.pending_pool_needs = list_pool_needs(spec.libvirt_xml(), spec.memory_mib());
-  }
-  if (!definition.uuid.empty()) {
-    vms_by_uuid_.get_mutable(definition.uuid).insert(vm.id);
-  }
+  SummarizedSpec current = summarize_spec(vm.id, vm.spec, candidates);
+  SummarizedSpec latest =
+      vm.pending_spec ? summarize_spec(vm.id, vm.pending_spec, candidates) : current;
+  replace_uuid(vm.id, latest.summary->uuid);
+  definitions_.get_mutable(vm.id.get_value()) = {std::move(current), std::move(latest)};
 }
 
 void DefinitionIndex::erase_vm(VmId id) {
-  const Definition* definition = definitions_.find(id.get_value());
-  if (definition == nullptr) {
+  replace_uuid(id, "");
+  definitions_.erase(id.get_value());
+}
+
+void DefinitionIndex::replace_uuid(VmId id, const std::string& uuid) {
+  const std::string& previous_uuid = get_latest_summary(id).uuid;
+  if (uuid == previous_uuid) {
     return;
   }
-  if (const std::string& uuid = definition->uuid; !uuid.empty()) {
-    std::set<VmId>& ids = vms_by_uuid_.get_mutable(uuid);
+  if (!previous_uuid.empty()) {
+    std::set<VmId>& ids = vms_by_uuid_.get_mutable(previous_uuid);
     ids.erase(id);
     if (ids.empty()) {
-      vms_by_uuid_.erase(uuid);
+      vms_by_uuid_.erase(previous_uuid);
     }
   }
-  definitions_.erase(id.get_value());
+  if (!uuid.empty()) {
+    vms_by_uuid_.get_mutable(uuid).insert(id);
+  }
+}
+
+SummarizedSpec DefinitionIndex::summarize_spec(VmId id,
+                                               std::shared_ptr<const cluster_pb::VmSpec> spec,
+                                               std::span<const SummarizedSpec> candidates) const {
+  const VmDefinitions& known = get_definitions(id);
+  for (const std::span specs :
+       {candidates, std::span(&known.latest, 1), std::span(&known.current, 1)}) {
+    for (const SummarizedSpec& other : specs) {
+      if (other.describes(*spec)) {
+        return {std::move(spec), other.summary};
+      }
+    }
+  }
+  SummaryPointer summary = summarize_definition(*spec);
+  return {std::move(spec), std::move(summary)};
+}
+
+const VmDefinitions& DefinitionIndex::get_definitions(VmId id) const {
+  static const SummarizedSpec stand_in{.summary = summarize_definition({})};
+  static const VmDefinitions stand_in_definitions{stand_in, stand_in};
+  const VmDefinitions* definitions = definitions_.find(id.get_value());
+  return definitions != nullptr ? *definitions : stand_in_definitions;
 }
 
 VmId DefinitionIndex::find_other_vm(const std::string& uuid, VmId vm) const {
@@ -59,68 +84,38 @@ VmId DefinitionIndex::find_other_vm(const std::string& uuid, VmId vm) const {
   return {};
 }
 
-std::vector<std::string> DefinitionIndex::get_required_offers(VmId id) const {
-  const Definition* definition = definitions_.find(id.get_value());
-  return definition != nullptr ? definition->required_offers : std::vector<std::string>();
-}
-
-std::vector<BackingOffer> DefinitionIndex::get_backing_offers(VmId id) const {
-  const Definition* definition = definitions_.find(id.get_value());
-  return definition != nullptr ? definition->backing_offers : std::vector<BackingOffer>();
-}
-
 std::vector<std::string> DefinitionIndex::get_top_images(VmId id) const {
   std::vector<std::string> identities;
-  for (WritableDisk& image : get_images(id)) {
+  for (const WritableDisk& image : get_images(id)) {
     if (image.is_top_image()) {
-      identities.push_back(std::move(image.identity));
+      identities.push_back(image.identity);
     }
   }
   return identities;
 }
 
-std::vector<WritableDisk> DefinitionIndex::get_images(VmId id) const {
-  const Definition* definition = definitions_.find(id.get_value());
-  return definition != nullptr ? definition->images : std::vector<WritableDisk>();
-}
-
-std::vector<std::string> DefinitionIndex::get_server_exports(VmId id) const {
-  const Definition* definition = definitions_.find(id.get_value());
-  return definition != nullptr ? definition->server_exports : std::vector<std::string>();
-}
-
 const PoolAmounts& DefinitionIndex::get_pool_needs(VmId id, bool is_latest) const {
-  static const PoolAmounts no_needs;
-  const Definition* definition = definitions_.find(id.get_value());
-  if (definition == nullptr) {
-    return no_needs;
-  }
-  return is_latest && definition->pending_pool_needs ? *definition->pending_pool_needs
-                                                     : definition->pool_needs;
-}
-
-StorageProfile DefinitionIndex::get_storage_profile(const Vm& vm) const {
-  const Definition* definition = definitions_.find(vm.id.get_value());
-  return definition != nullptr ? definition->storage_profile : derive_storage_profile(*vm.spec);
+  // As in 0.6.0, an instance needs nothing if its pending definition has no libvirt_xml.
+  const DefinitionSummary& latest = get_latest_summary(id);
+  return (is_latest || latest.uuid.empty() ? latest : get_current_summary(id)).pool_needs;
 }
 
 std::set<std::string> DefinitionIndex::collect_required_offers() const {
   std::set<std::string> offers;
-  for (const Definition& definition : definitions_) {
-    offers.insert(definition.required_offers.begin(), definition.required_offers.end());
+  for (const VmDefinitions& definitions : definitions_) {
+    const std::vector<std::string>& required_offers = definitions.latest.summary->required_offers;
+    offers.insert(required_offers.begin(), required_offers.end());
   }
   return offers;
 }
 
 std::string DefinitionIndex::describe_refusal(VmId id) const {
-  const Definition* definition = definitions_.find(id.get_value());
-  if (definition == nullptr) {
-    return {};
-  }
-  return definition->refusal.empty() && find_other_vm(definition->uuid, id).is_set()
+  const DefinitionSummary& summary = get_latest_summary(id);
+  return summary.refusal.empty() && !summary.uuid.empty() &&
+                 find_other_vm(summary.uuid, id).is_set()
              ? fmt::format("another VM also has the UUID {}, and no host can run both; change one",
-                           definition->uuid)
-             : definition->refusal;
+                           summary.uuid)
+             : summary.refusal;
 }
 
 }  // namespace qfence

@@ -1,65 +1,74 @@
 #pragma once
 
-#include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "core/state/containers/chunked_map.h"
-#include "core/state/guests/storage_profile.h"
+#include "core/state/guests/definition_summary.h"
 #include "core/state/vm.h"
-#include "formats/domain_xml/definition.h"
-#include "formats/domain_xml/host_offers.h"
-#include "formats/domain_xml/resource_pools.h"
-#include "formats/domain_xml/writable_disks.h"
 
 namespace qfence {
 
-inline DefinitionContext get_definition_context(const cluster_pb::VmSpec& spec) {
-  return {spec.name(), spec.memory_mib(), spec.vcpus(), spec.storage_enforces_epochs()};
-}
+struct VmDefinitions {
+  SummarizedSpec current;  // Of Vm::spec.
+  SummarizedSpec latest;   // Of Vm::get_latest_spec().
 
-// What follows from the latest libvirt_xml of each VM. No snapshot holds it.
+  // Each returns the union over both definitions.
+  WritableDiskSet collect_claims() const;
+  WritableDiskSet collect_writable_disks() const;
+};
+
+// The summaries of each VM's definitions. No snapshot holds them.
 class DefinitionIndex {
  public:
-  // Replaces what is known about `vm`.
-  void index_vm(const Vm& vm);
+  // Replaces what is known about `vm`. It parses only a definition that neither the VM's previous
+  // ones nor `candidates` describe.
+  void index_vm(const Vm& vm, std::span<const SummarizedSpec> candidates = {});
   void erase_vm(VmId id);
+  // Parses `spec` unless a definition of VM `id` or one of `candidates` describes it.
+  SummarizedSpec summarize_spec(VmId id, std::shared_ptr<const cluster_pb::VmSpec> spec,
+                                std::span<const SummarizedSpec> candidates = {}) const;
 
+  // For a stand-in VM, the summaries are set and the specs are null.
+  const VmDefinitions& get_definitions(VmId id) const;
+  const DefinitionSummary& get_current_summary(VmId id) const {
+    return *get_definitions(id).current.summary;
+  }
   // Returns a VM other than `vm` whose domain has `uuid`, or an unset id.
   VmId find_other_vm(const std::string& uuid, VmId vm) const;
   // Why a start from the VM's definition would be refused; empty if it would not.
   std::string describe_refusal(VmId id) const;
-  // The result of list_required_offers() for the VM's definition.
-  std::vector<std::string> get_required_offers(VmId id) const;
   std::set<std::string> collect_required_offers() const;  // Of all VMs.
-  // The result of list_backing_offers() for the VM's definition.
-  std::vector<BackingOffer> get_backing_offers(VmId id) const;
-  // The identities of list_writable_disks() for the VM's definition.
-  std::vector<std::string> get_top_images(VmId id) const;
-  // The result of list_disk_images() for the VM's definition, without backing images.
-  std::vector<WritableDisk> get_images(VmId id) const;
-  // The result of list_server_exports() for the VM's definition.
-  std::vector<std::string> get_server_exports(VmId id) const;
-  // The result of list_pool_needs() for the VM's latest definition, or else for Vm::spec.
   const PoolAmounts& get_pool_needs(VmId id, bool is_latest) const;
-  // The result of derive_storage_profile() for Vm::spec.
-  StorageProfile get_storage_profile(const Vm& vm) const;
+  StorageProfile get_storage_profile(const Vm& vm) const {
+    return get_current_summary(vm.id).storage_profile;
+  }
+
+  // These return the DefinitionSummary field of the VM's latest definition.
+  const std::vector<std::string>& get_required_offers(VmId id) const {
+    return get_latest_summary(id).required_offers;
+  }
+  const std::vector<BackingOffer>& get_backing_offers(VmId id) const {
+    return get_latest_summary(id).backing_offers;
+  }
+  const std::vector<WritableDisk>& get_images(VmId id) const {
+    return get_latest_summary(id).images;
+  }
+  const std::vector<std::string>& get_server_exports(VmId id) const {
+    return get_latest_summary(id).server_exports;
+  }
+  // The identities of the top images among get_images().
+  std::vector<std::string> get_top_images(VmId id) const;
 
  private:
-  struct Definition {
-    std::string uuid;
-    std::string refusal;
-    std::vector<std::string> required_offers;
-    PoolAmounts pool_needs;
-    std::optional<PoolAmounts> pending_pool_needs;
-    std::vector<std::string> server_exports;
-    std::vector<BackingOffer> backing_offers;
-    StorageProfile storage_profile;
-    std::vector<WritableDisk> images;
-  };
+  const DefinitionSummary& get_latest_summary(VmId id) const {
+    return *get_definitions(id).latest.summary;
+  }
+  void replace_uuid(VmId id, const std::string& uuid);
 
-  ChunkedTable<Definition> definitions_;  // By VM id. Omits a VM without libvirt_xml.
+  ChunkedTable<VmDefinitions> definitions_;  // By VM id. Omits a VM without libvirt_xml.
   ChunkedMap<std::set<VmId>> vms_by_uuid_;
 };
 

@@ -2,8 +2,6 @@
 
 #include <cstdint>
 
-#include "core/state/records.pb.h"
-
 namespace qfence {
 
 // Why no confirmed storage fence covers everything that an instance writes.
@@ -34,7 +32,5 @@ struct StorageProfile {
   bool uses_other_disks = false;  // A disk is not.
   FenceGap gap = FenceGap::kNone;
 };
-
-StorageProfile derive_storage_profile(const cluster_pb::VmSpec& spec);
 
 }  // namespace qfence

@@ -55,7 +55,8 @@ cluster_pb::LocalDisk infer_local_disk_pin(const ClusterState& state, const Vm& 
 void infer_opened_exports(Transaction& transaction) {
   std::map<VmId, std::vector<std::string>> opened_exports;
   for (const Vm& vm : transaction.get_state().get_vms()) {
-    if (std::vector<std::string> names = list_shard_exports(vm);
+    if (std::vector<std::string> names =
+            list_shard_exports(transaction.get_data().definition_index, vm);
         !names.empty() && (has_instance_run(vm) || (names.size() == 1 && may_have_run(vm)))) {
       opened_exports[vm.id] = std::move(names);
     }

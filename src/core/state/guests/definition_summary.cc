@@ -1,0 +1,140 @@
+#include "core/state/guests/definition_summary.h"
+
+#include "base/text.h"
+#include "core/state/guests/block_service_disks.h"
+#include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/external_state.h"
+
+namespace qfence {
+namespace {
+
+// Each start gives such a disk a shard's address, and an export name with the instance's epoch.
+bool is_on_shard(pugi::xml_node disk) {
+  return is_nbd_disk(disk) && !disk.child("source").child("host");
+}
+
+FenceGap find_disk_gap(pugi::xml_node disk) {
+  if (is_shareable(disk)) {
+    return FenceGap::kShareableDisk;
+  }
+  if (disk.child("mirror") || !list_backing_images(disk).empty()) {
+    return FenceGap::kImageChain;
+  }
+  return is_nbd_disk(disk) && !is_on_shard(disk) ? FenceGap::kNamedServer : FenceGap::kNone;
+}
+
+StorageProfile derive_storage_profile(const pugi::xml_document& document, bool has_other_state) {
+  static const pugi::xpath_query tpm_backends(
+      "/domain/devices/tpm/backend[not(@persistent_state='no')]");
+  StorageProfile profile;
+  if (has_other_state || document.select_node(tpm_backends)) {
+    profile.gap = FenceGap::kStateOutsideDisks;
+  }
+  for (const pugi::xml_node disk : list_disks(document)) {
+    if (is_writable(disk) && disk.child("source")) {
+      (is_on_shard(disk) ? profile.uses_shards : profile.uses_other_disks) = true;
+      profile.gap = profile.gap == FenceGap::kNone ? find_disk_gap(disk) : profile.gap;
+    }
+  }
+  if (profile.gap == FenceGap::kNone && !profile.uses_shards && !profile.uses_other_disks) {
+    profile.gap = FenceGap::kNoDisk;
+  }
+  return profile;
+}
+
+// Only a host knows whether an NBD server is a shard of the block service. The added claim is
+// shareable, so that exports of one name on two other servers do not conflict.
+WritableDiskSet collect_claims(const std::vector<WritableDisk>& images) {
+  WritableDiskSet claims(images.begin(), images.end());
+  for (const WritableDisk& image : images) {
+    const std::size_t server_index = image.identity.find('@');
+    if (image.is_written() && !image.is_secondary && image.identity.starts_with(kExportPrefix) &&
+        server_index != std::string::npos && image.identity[server_index + 1] != '/') {
+      claims.insert({image.identity.substr(0, server_index), true, ImageRole::kAuxiliary});
+    }
+  }
+  return claims;
+}
+
+void summarize_disks(const cluster_pb::VmSpec& spec, const pugi::xml_document& document,
+                     DefinitionSummary& summary) {
+  summary.images = list_disk_images(document, spec.name(), false);
+  summary.claims =
+      collect_claims(spec.storage_enforces_epochs() ? list_disk_images(document, spec.name(), true)
+                                                    : summary.images);
+  std::erase_if(summary.images,
+                [](const WritableDisk& image) { return image.role == ImageRole::kBacking; });
+  for (const WritableDisk& claim : summary.claims) {
+    // As in 0.6.0, a protocol that is spelled with character references names no export.
+    if (claim.identity.starts_with(kExportPrefix) &&
+        claim.identity.find('@') == std::string::npos &&
+        spec.libvirt_xml().find("nbd") != std::string::npos) {
+      (claim.is_shareable ? summary.server_exports : summary.shard_exports)
+          .push_back(claim.identity.substr(kExportPrefix.size()));
+    }
+  }
+}
+
+std::string describe_refusal(const cluster_pb::VmSpec& spec, const pugi::xml_document& document,
+                             bool is_well_formed) {
+  const DefinitionContext context = get_definition_context(spec);
+  if (is_well_formed && document.child("domain") &&
+      check_document(spec.libvirt_xml(), document, context)) {
+    return {};
+  }
+  const Result<CheckedDefinition> checked = check_definition(spec.libvirt_xml(), context);
+  return checked ? "" : sanitize_text(checked.error().message);
+}
+
+}  // namespace
+
+WritableDiskSet DefinitionSummary::collect_writable_disks() const {
+  WritableDiskSet disks;
+  for (const WritableDisk& claim : claims) {
+    if (claim.is_top_image()) {
+      disks.insert({claim.identity, claim.is_shareable, ImageRole::kSource, claim.is_secondary});
+    }
+  }
+  return disks;
+}
+
+SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec) {
+  const std::string& xml = spec.libvirt_xml();
+  if (xml.empty()) {
+    static const DefinitionSummary stand_in_summary;
+    return {SummaryPointer(), &stand_in_summary};
+  }
+  auto summary = std::make_shared<DefinitionSummary>();
+  // Every replica must read as 0.6.0 does: the offers and the pools in the declared encoding, and
+  // the rest as UTF-8 up to a null byte. After a syntax error, `document` holds what precedes it.
+  pugi::xml_document document;
+  pugi::xml_parse_result result = document.load_buffer(xml.data(), xml.size());
+  if (result) {
+    summary->required_offers = list_required_offers(document);
+    summary->pool_needs = list_pool_needs(document, spec.memory_mib());
+  }
+  if (result.encoding != pugi::encoding_utf8 || xml.find('\0') != std::string::npos) {
+    result = document.load_string(xml.c_str());
+  }
+  if (result) {
+    summarize_disks(spec, document, *summary);
+    summary->has_state_outside_disks = has_state_outside_disks(document);
+  }
+  summary->uuid = get_start_uuid(document, spec.name());
+  summary->refusal = describe_refusal(spec, document, result);
+  summary->backing_offers = list_backing_offers(document);
+  summary->has_default_tpm = has_default_tpm(document);
+  summary->has_secondary_storage = has_secondary_storage(document);
+  summary->storage_profile = derive_storage_profile(
+      document, summary->has_state_outside_disks || summary->has_secondary_storage);
+  return summary;
+}
+
+bool have_equal_domains(const cluster_pb::VmSpec& left, const cluster_pb::VmSpec& right) {
+  return left.name() == right.name() && left.memory_mib() == right.memory_mib() &&
+         left.vcpus() == right.vcpus() &&
+         left.storage_enforces_epochs() == right.storage_enforces_epochs() &&
+         left.libvirt_xml() == right.libvirt_xml();
+}
+
+}  // namespace qfence

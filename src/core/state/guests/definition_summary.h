@@ -1,0 +1,67 @@
+#pragma once
+
+// The one place where the state reads a stored libvirt_xml for its indexes.
+
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/state/guests/storage_profile.h"
+#include "core/state/records.pb.h"
+#include "formats/domain_xml/definition.h"
+#include "formats/domain_xml/host_offers.h"
+#include "formats/domain_xml/resource_pools.h"
+#include "formats/domain_xml/writable_disks.h"
+
+namespace qfence {
+
+using WritableDiskSet = std::set<WritableDisk>;
+
+inline DefinitionContext get_definition_context(const cluster_pb::VmSpec& spec) {
+  return {spec.name(), spec.memory_mib(), spec.vcpus(), spec.storage_enforces_epochs()};
+}
+
+// What follows from a libvirt_xml and its DefinitionContext.
+struct DefinitionSummary {
+  std::string uuid;     // Of get_start_uuid().
+  std::string refusal;  // Of check_definition(); empty if it succeeds.
+  std::vector<std::string> required_offers;
+  std::vector<BackingOffer> backing_offers;
+  PoolAmounts pool_needs;
+  // What the domain claims: its top images, job targets, backing images, UEFI variables and
+  // secondary storage.
+  WritableDiskSet claims;
+  // Of list_disk_images() without storage_enforces_epochs, except backing images.
+  std::vector<WritableDisk> images;
+  std::vector<std::string> shard_exports;
+  // The exports that it writes on a server that it names. Only a host knows if that is a shard.
+  std::vector<std::string> server_exports;
+  StorageProfile storage_profile{.uses_shards = true};
+  // See external_state.h. The first also holds for malformed XML.
+  bool has_state_outside_disks = true;
+  bool has_default_tpm = false;
+  bool has_secondary_storage = false;
+
+  // The top images of `claims`, each with ImageRole::kSource.
+  WritableDiskSet collect_writable_disks() const;
+};
+using SummaryPointer = std::shared_ptr<const DefinitionSummary>;
+
+// Parses libvirt_xml once. All stand-in VMs share one summary.
+SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec);
+
+// Whether the two agree in all that a summary depends on, which is what an instance keeps.
+bool have_equal_domains(const cluster_pb::VmSpec& left, const cluster_pb::VmSpec& right);
+
+struct SummarizedSpec {
+  std::shared_ptr<const cluster_pb::VmSpec> spec;  // Null if there is none.
+  SummaryPointer summary;
+
+  // Whether `summary` is also that of `other`.
+  bool describes(const cluster_pb::VmSpec& other) const {
+    return spec && (spec.get() == &other || have_equal_domains(*spec, other));
+  }
+};
+
+}  // namespace qfence
