@@ -317,7 +317,8 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection sele
                                                     : run_service_link_faults(options)};
     }
     const bool has_short_lease = selection == RunSelection::kShortLease || seed % 5 < 3;
-    RandomRun run(add_upgrade_or_links(has_short_lease ? add_short_lease(options) : options));
+    options = has_short_lease ? add_short_lease(options) : options;
+    RandomRun run(add_upgrade_or_links(options));
     run.run_phases();
     if (selection == RunSelection::kShortLease) {
       return {options.host_count, "", run.get_fingerprint()};
