@@ -19,6 +19,7 @@ namespace {
 // Only these seeds add a run with local faults, datastores or the commands for a fleet.
 constexpr std::uint64_t kLocalFaultSeedInterval = 4;
 constexpr std::uint64_t kServiceLinkSeedInterval = 2 * kLocalFaultSeedInterval;
+constexpr std::size_t kMaxSmallHostCount = 9;
 
 // Large clusters are rare because their cost grows with the square of their size.
 std::size_t draw_host_count(Random& random) {
@@ -317,11 +318,15 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection sele
                                                     : run_service_link_faults(options)};
     }
     const bool has_short_lease = selection == RunSelection::kShortLease || seed % 5 < 3;
-    options = has_short_lease ? add_short_lease(options) : options;
-    RandomRun run(add_upgrade_or_links(options));
+    const SimulationOptions main_options = has_short_lease ? add_short_lease(options) : options;
+    RandomRun run(add_upgrade_or_links(main_options));
     run.run_phases();
     if (selection == RunSelection::kShortLease) {
       return {options.host_count, "", run.get_fingerprint()};
+    }
+    // The other runs last for many leases, which costs minutes with many hosts and a long one.
+    if (options.host_count <= kMaxSmallHostCount) {
+      options = main_options;
     }
     if (seed % kLocalFaultSeedInterval == 1) {
       RandomRun(options, WorkloadKind::kFleet).run_phases();

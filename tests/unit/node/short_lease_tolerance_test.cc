@@ -1,5 +1,7 @@
 // The faults that the short lease must tolerate, and the failover that follows one of them.
 
+#include <fmt/ranges.h>
+
 #include "core/state/datastores/datastore_spec.h"
 #include "simulation/stability_checker.h"
 #include "unit/node/short_lease_cluster.h"
@@ -47,8 +49,10 @@ void cut_storage(ShortLeaseCluster& cluster, const Hosts& hosts, Duration durati
   Scheduler& scheduler = cluster.get_environment().scheduler;
   for (const HostId host : hosts) {
     SimulatedDaemon& daemon = cluster.get_host(host).get_daemon();
-    scheduler.schedule_task(from_milliseconds(kStorageDetectionMs),
-                            [&] { daemon.set_storage_health(false); });
+    if (const Duration detection_time = from_milliseconds(kStorageDetectionMs);
+        detection_time < duration) {
+      scheduler.schedule_task(detection_time, [&] { daemon.set_storage_health(false); });
+    }
     scheduler.schedule_task(duration, [&] { daemon.set_storage_health(true); });
   }
 }
@@ -130,6 +134,44 @@ TEST_P(ShortLeaseToleranceTest, DelayOnBothNetworksPausesNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, ShortLeaseToleranceTest, combine_layouts(), get_layout_name);
+
+struct ToleratedFault {
+  const char* name;
+  Fault inject;
+  Duration max_duration;
+  Tolerance tolerance = Tolerance::kNoRestartOrPause;
+};
+
+TEST(ShortLeaseSequenceTest, ToleratesFaultsOfAnyLengthThatFollowEachOther) {
+  const std::vector<ToleratedFault> faults = {
+      {"total silence", cut_both_networks, 10s, Tolerance::kNoRestart},
+      {"partition", partition_hosts, 33s},
+      {"paused daemons", pause_daemons, 30s},
+      {"restarted daemons", restart_daemons, 30s},
+      {"storage loss", cut_storage, 25s},
+      {"congested cluster network", congest_cluster_network, 40s},
+      {"delay on both networks", congest_both_networks, 20s}};
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    SimulationOptions options = make_short_lease_options(seed);
+    options.host_count = seed % 3 == 0 ? 9 : 5;
+    options.uses_aggregated_rounds = seed % 2 == 0;
+    ShortLeaseCluster cluster(options);
+    Random& random = cluster.get_environment().random;
+    std::string history = fmt::format("seed={}", seed);
+    for (int step = 0; step < 4; ++step) {
+      const ToleratedFault fault = random.draw_element(faults);
+      const Hosts hosts = cluster.select_hosts(
+          random.draw_element<FaultScope>({FaultScope::kFollower, FaultScope::kLeaderRack}));
+      const Duration duration = random.draw_duration(1ms, fault.max_duration);
+      history += fmt::format("; {} of {} for {} ms", fault.name, hosts, to_milliseconds(duration));
+      SCOPED_TRACE(history);
+      expect_tolerance(cluster, hosts, fault.inject, duration, fault.tolerance);
+    }
+    const HostId victim = random.draw_element(cluster.get_voters());
+    EXPECT_LE(cluster.measure_failover_ms({victim}), 12500)
+        << history << "; victim " << victim.get_value();
+  }
+}
 
 // The fault affects every host. Of the layout's scope, only the presence of a witness matters.
 class ShortLeaseOutageTest : public testing::TestWithParam<ShortLeaseLayout> {
