@@ -20,9 +20,11 @@ from .schema import Table
 def run_demo(hypervisor: str, output_directory: Path, console: Console) -> Evidence:
     document = _make_libvirt_demo() if hypervisor == "libvirt" else _make_rack_demo(console)
     scenario = parse_scenario(document)
+    settings = (f"a lease of {scenario.lease_ms / 1000:g} s" if "lease_ms" in scenario.settings
+                else "default settings")
     console.report_progress(
         f"{len(scenario.hosts)} hosts in {len(document['hosts'])} racks run {len(scenario.vms):,} "
-        f"VMs, with a lease of {scenario.lease_ms / 1000:g} s. The leader's rack will be cut off.\n"
+        f"VMs, with {settings}. The leader's rack will be cut off.\n"
         "Storage accepts every write, so only self-fencing prevents a second writer.\n")
     evidence = run_scenario(scenario, output_directory, console,
                             lambda lab: _report_status_changes(lab, console))
@@ -35,9 +37,9 @@ def _make_rack_demo(console: Console) -> Table:
     if hosts_per_rack < FULL_HOSTS_PER_RACK:
         console.report_progress(f"This machine ({count_cores()} cores) is too small for 80 hosts "
                                 "and 3,200 VMs, so the demo runs a smaller cluster.")
-    return make_fleet(hosts_per_rack) | {"duration_s": 15, "events": [
-        make_event(0.5, "load", rate_per_s=20, vms=["dev"], for_s=13),
-        make_event(2, "partition", hosts=["leader-rack"])]}
+    return make_fleet(hosts_per_rack, lease_ms=None) | {"duration_s": 20, "events": [
+        make_event(0.5, "load", rate_per_s=20, vms=["dev"], for_s=18),
+        make_event(2, "partition", hosts=["leader-rack"], storage=True)]}
 
 
 def _make_libvirt_demo() -> Table:
