@@ -18,7 +18,7 @@ def run_cli(lab, *arguments):
 
 
 def start_short_lease_lab(start_lab):
-    lab = start_lab(make_small_fleet(3, 1, 3, lease_ms=45000, failover_delay_ms=10000))
+    lab = start_lab(make_small_fleet(3, 1, 3, lease_ms=None))
     wait_until(lambda: not get_causes(lab))
     return lab
 
@@ -71,3 +71,10 @@ def test_page_shows_and_changes_holds_and_delays(start_lab):
         page.click_button("#dialog", "Set")
         page.wait_for_text("#failover", "failover_delay_ms is 0")
     assert get_causes(lab) == {"r3-h1": "no_failover_delay"}
+
+
+def test_lease_below_the_default_delay_means_the_long_lease(start_lab):
+    lab = start_lab(make_small_fleet(3, 1, 3, lease_ms=8000))
+    assert lab.get_json("/v1/settings")["settings"]["failover_delay_ms"] == 10000
+    assert set(get_causes(lab).values()) == {"lease_too_short"}
+    assert lab.get_hosts()["r1-h1"]["failover"]["failover_ms"] == 8500

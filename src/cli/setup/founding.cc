@@ -11,6 +11,7 @@
 #include "core/state/founding.h"
 #include "core/state/restore.h"
 #include "core/state/service_links.h"
+#include "core/state/validation.h"
 #include "daemon/raft_store/state_store.h"
 #include "security/key_directory.h"
 #include "security/member_list.h"
@@ -128,6 +129,11 @@ Result<ClusterState> create_cluster(ClusterDescription description,
   }
   if (!backup) {
     QFENCE_RETURN_IF_ERROR(check_service_links(description.founding));
+    // An upgraded or restored cluster keeps its own value, which may be 0.
+    if (cluster_pb::Settings& settings = *description.founding.mutable_settings();
+        !settings.has_failover_delay_ms()) {
+      settings.set_failover_delay_ms(kRecommendedFailoverDelayMs);
+    }
   }
   const Result<Secrets> secrets = generate_secrets(description.founding);
   QFENCE_RETURN_IF_ERROR(secrets);
