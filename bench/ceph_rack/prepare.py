@@ -21,7 +21,6 @@ log_file =
 admin_socket =
 mon_cluster_log_to_file = false
 ms_bind_msgr1 = false
-osd_crush_chooseleaf_type = 0
 osd_pool_default_pg_autoscale_mode = off
 auth_allow_insecure_global_id_reclaim = false
 bluestore_block_size = 4294967296

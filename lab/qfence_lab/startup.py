@@ -16,6 +16,7 @@ from .processes import Process
 from .schema import Table
 
 STAGE_TIMEOUT_S = 120
+SHORT_LEASE_TIMEOUT_S = 10
 POLL_INTERVAL_S = 0.05
 # A new VM is queued until the planner has run, so a queue counts only once it is this stable.
 QUEUE_STABILITY_S = 1.0
@@ -42,6 +43,7 @@ async def start_cluster(cluster: Cluster, report: Callable[[str], None]) -> None
     await _register_vms(cluster)
     for host in members:
         await _send_until_ok(cluster, "GET", "/readyz", address=host.api_address)
+    await _wait_for_short_leases(cluster)
     if "stale_state" in cluster.features:
         for host in members:
             await host.save_state()
@@ -111,6 +113,17 @@ async def _wait_for_lease_reports(cluster: Cluster) -> None:
                for host in exchange.parse_body()["hosts"]):
             return
         await _wait_before_retry(cluster, deadline_s, "not every host has reported its lease")
+
+
+async def _wait_for_short_leases(cluster: Cluster) -> None:
+    """A host begins its short lease a few seconds after its join, if it is eligible at all."""
+    deadline_s = time.monotonic() + SHORT_LEASE_TIMEOUT_S
+
+    def describe_pending_hosts(status: Table) -> str | None:
+        groups = status.get("failover", {}).get("long_lease_hosts", [])
+        is_pending = any(group["cause"] in ("starting", "late_renewals") for group in groups)
+        return "short leases are pending" if is_pending and time.monotonic() < deadline_s else None
+    await _wait_for_status(cluster, describe_pending_hosts)
 
 
 async def _wait_for_boot_ids(cluster: Cluster) -> None:

@@ -112,7 +112,7 @@ ShortLeaseOutput ShortLeaseAgent::take_output(const ClusterState& state, const H
     }
   }
   ShortLeasePolicy& policy = round.output.policy;
-  policy.failover_delay = get_failover_delay(state, host);
+  policy.failover_delay = get_next_failover_delay(state, host);
   for (const SlotStoreId& store : stores) {
     policy.slots.push_back(make_writer_spec(state, host, store));
   }

@@ -44,6 +44,7 @@ struct ShortLeaseRecord {
   SlotGeneration generation;
   ShortLeasePhase phase = ShortLeasePhase::kDisabled;
   std::uint32_t length_ms = 0;
+  std::uint32_t failover_delay_ms = 0;                     // At its Enable. 0 in kDisabled.
   CopyOnWrite<std::vector<SlotStoreId>> stores;            // Ascending. Empty in kDisabled.
   CopyOnWrite<cluster_pb::LongLeaseCause> reported_cause;  // NONE outside kDisabled.
 };

@@ -56,7 +56,8 @@ QFENCE_DEFINE_FIELDS(Host, cluster_pb::StoredHost, id, state, incarnation, join_
                      is_hypervisor_unresponsive, storage_changed_ms, acknowledged_arm_generation,
                      may_be_disarmed, earliest_fence_ms, recent_fence_count, quarantine_end_ms,
                      hold_end_ms);
-QFENCE_DEFINE_FIELDS(ShortLeaseRecord, cluster_pb::StoredShortLease, generation, phase, length_ms);
+QFENCE_DEFINE_FIELDS(ShortLeaseRecord, cluster_pb::StoredShortLease, generation, phase, length_ms,
+                     failover_delay_ms);
 QFENCE_DEFINE_FIELDS(ClusterMetadata, cluster_pb::StoredMetadata, cluster_id, cluster_name,
                      longest_lease_ms, rebalance_mode, feature_version, arm_generation, is_disarmed,
                      credentials, credentials_version);

@@ -72,11 +72,16 @@ std::uint32_t get_configured_delay_ms(const ClusterState& state, const std::stri
                               : state.get_settings().failover_delay_ms();
 }
 
-std::optional<Duration> get_failover_delay(const ClusterState& state, const Host& host) {
+std::optional<Duration> get_next_failover_delay(const ClusterState& state, const Host& host) {
   if (find_cause_in_settings(state, host) != LongLeaseCause::NONE) {
     return std::nullopt;
   }
   return from_milliseconds(get_configured_delay_ms(state, host.spec->rack()));
+}
+
+std::optional<Duration> get_failover_delay(const ClusterState& state, const Host& host) {
+  const std::optional<Duration> delay = get_next_failover_delay(state, host);
+  return delay ? std::max(*delay, from_milliseconds(host.short_lease.failover_delay_ms)) : delay;
 }
 
 bool may_mark_slots(const ClusterState& state, const Host& host, std::int64_t cluster_time_ms) {

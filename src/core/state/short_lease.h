@@ -18,7 +18,10 @@ std::vector<SlotStoreId> decode_slot_stores(const StoredSlotStores& stores);
 
 // The failover_delay_ms of the rack, or else of the cluster.
 std::uint32_t get_configured_delay_ms(const ClusterState& state, const std::string& rack);
-// The total silence of `host` that is tolerated. Empty if its settings keep it on the long lease.
+// The delay for the next generation of `host`. Empty if its settings keep it on the long lease.
+std::optional<Duration> get_next_failover_delay(const ClusterState& state, const Host& host);
+// The total silence of `host` that is tolerated. A decrease applies only to the next generation,
+// because the watchdog writes its slot at a time that follows from the delay of the current one.
 std::optional<Duration> get_failover_delay(const ClusterState& state, const Host& host);
 // Whether the leader may mark the slots of `host`, once it is silent. That includes a host that was
 // revoked without a mark, such as by `host confirm-off`: its generation can no longer change.

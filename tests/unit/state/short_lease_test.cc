@@ -243,6 +243,19 @@ TEST_F(ShortLeaseTest, RackDelayReplacesTheClustersUntilItIsUnset) {
   EXPECT_EQ(get_failover_delay(get_state(), get_host("r1-h1")), 10s);
 }
 
+TEST_F(ShortLeaseTest, DecreasedDelayAppliesOnlyToTheNextGeneration) {
+  update_settings("failover_delay_ms: 30000");
+  ASSERT_TRUE(is_accepted("enable_short_lease", "generation: 1 length_ms: 31500 stores {}"));
+  update_settings("failover_delay_ms: 10000");
+  EXPECT_EQ(get_failover_delay(get_state(), get_host("r1-h1")), 30s);
+  EXPECT_EQ(get_next_failover_delay(get_state(), get_host("r1-h1")), 10s);
+
+  ASSERT_TRUE(is_accepted("enable_short_lease", "generation: 2 length_ms: 11500 stores {}"));
+  EXPECT_EQ(get_failover_delay(get_state(), get_host("r1-h1")), 10s);
+  update_settings("failover_delay_ms: 20000");
+  EXPECT_EQ(get_failover_delay(get_state(), get_host("r1-h1")), 20s);
+}
+
 TEST_F(ShortLeaseTest, HoldIsCompleteOnceAcknowledgedAndExpires) {
   EXPECT_FALSE(is_accepted("report_long_lease", "cause { kind: HELD }"));
   ASSERT_TRUE(enable(1));

@@ -101,8 +101,10 @@ Status apply_command(Transaction& transaction, const cluster_pb::EnableShortLeas
   QFENCE_RETURN_IF_ERROR(
       validate_range("length_ms", command.length_ms(), 1, to_milliseconds(kMaximumLease)));
   const HostId id = (*host)->id;
+  const std::uint32_t delay_ms =
+      get_configured_delay_ms(transaction.get_state(), (*host)->spec->rack());
   ShortLeaseRecord& record = transaction.get_mutable_host(id).short_lease;
-  record = {generation, ShortLeasePhase::kEnabled, command.length_ms()};
+  record = {generation, ShortLeasePhase::kEnabled, command.length_ms(), delay_ms};
   record.stores.get_mutable() = std::move(stores);
   transaction.emit_host_event(ClusterEventKind::kShortLeaseEnabled, id,
                               fmt::format("generation {}, {} ms", generation, command.length_ms()));
