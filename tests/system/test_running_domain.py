@@ -173,6 +173,13 @@ def test_snapshot_waits_for_the_cluster_if_no_marker_can_be_written(long_lease_l
     wait_for_write(overlay)
 
 
+def has_received_sigstop(pid):
+    """A thread takes the pending signal and stops in one step, but only once it gets a core."""
+    pending_mask = re.search(r"ShdPnd:\s(\w+)", Path(f"/proc/{pid}/status").read_text())[1]
+    return bool(int(pending_mask, 16) & 1 << (signal.SIGSTOP - 1)) or any(
+        get_process_state(thread_id) == "T" for thread_id in os.listdir(f"/proc/{pid}/task"))
+
+
 def test_guest_does_not_execute_until_its_hot_plugged_disk_is_committed(long_lease_lab):
     lab = long_lease_lab
     _, base = start_guest(lab)
@@ -180,7 +187,7 @@ def test_guest_does_not_execute_until_its_hot_plugged_disk_is_committed(long_lea
     (pid,) = find_pids(lab, "db")
     lab.inject("crash", hosts=["r1"], target="daemon")
     run_virsh(lab, "r1-h1", "attach-disk", "db", extra, "vdb")
-    assert get_process_state(pid) == "T" or run_virsh(lab, "r1-h1", "domstate", "db") == ["paused"]
+    assert has_received_sigstop(pid) or run_virsh(lab, "r1-h1", "domstate", "db") == ["paused"]
     wait_until(lambda: run_virsh(lab, "r1-h1", "domstate", "db") == ["paused"])
     lab.inject("restart", hosts=["r1"])
     wait_until(lambda: str(extra) in get_stored_xml(lab))
