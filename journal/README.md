@@ -14,6 +14,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Delayed renewals of a dead host](delayed-renewals.md)
 - [Committing a fence at the end of its margin](delayed-commit.md)
 - [The majority's side of the short lease](short-lease-majority.md)
+- [Verifying the short lease as a whole](short-lease-verification.md)
 - [The grace period after a stall](stall-grace.md)
 - [Resuming after a stall](resuming-after-stalls.md)
 - [When a host that renews its lease is revoked](revoking-renewing-hosts.md)

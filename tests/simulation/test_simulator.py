@@ -31,6 +31,7 @@ RARELY_CAUGHT_MUTANTS = {
     "short_lease_accepts_late_enable",
     "short_lease_begins_before_deadline_is_short",
     "short_lease_creates_slot_before_disable",
+    "short_lease_earlier_configuration_ignored",
     "short_lease_earlier_mark_counts",
     "short_lease_earlier_win_counts",
     "short_lease_exceeds_long_lease",

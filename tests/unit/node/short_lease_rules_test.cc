@@ -195,6 +195,46 @@ TEST(ShortLeaseRulesTest, LogRefusesAnEnableThatItsDisableHasOvertaken) {
   });
 }
 
+// The host's last lease comes from three of five voters, which are a minority of the later seven.
+TEST(ShortLeaseRulesTest, EarlyFenceCoversTheGrantsOfAnEarlierConfiguration) {
+  expect_mutant_caught("short_lease_earlier_configuration_ignored", [] {
+    ShortLeaseCluster cluster;
+    const HostId leader = cluster.find_leader();
+    const HostId host = cluster.find_follower();
+    const std::vector<HostId> new_hosts = make_host_range(6, 7);
+    drop_proposals(cluster, host);
+    cluster.cut_storage({host});
+    cluster.get_environment().network.add_fault(
+        {.hosts = make_host_set({host}),
+         .peers = make_host_set(new_hosts) | make_host_set({leader, cluster.find_follower(1)})});
+    for (const HostId new_host : new_hosts) {
+      cluster.get_host(new_host).start_processes();
+    }
+    cluster.advance_time(15s);
+    cluster.partition_hosts({host});
+    cluster.advance_time(5500ms);  // The leader changes no voter while it hears that host.
+    for (const HostId new_host : new_hosts) {
+      cluster.add_host(leader, new_host);
+    }
+    EXPECT_LT(cluster.measure_recovery({cluster.get_vm_name(host)}), 8s);
+  });
+}
+
+TEST(ShortLeaseRulesTest, HostThatMayBeDisarmedIsNotFencedEarly) {
+  ShortLeaseCluster cluster;
+  const HostId host = cluster.find_follower();
+  drop_proposals(cluster, host);
+  cluster_pb::Command command;
+  command.mutable_disarm();
+  cluster.commit_change(cluster.find_leader(), command);
+  cluster.advance_time(1s);
+  cluster.silence_hosts({host});
+  command.mutable_arm();
+  cluster.commit_change(cluster.find_leader(), command);
+  require_no_restart(cluster, 60s);
+  EXPECT_EQ(cluster.get_host_record(host).short_lease.phase, ShortLeasePhase::kEnabled);
+}
+
 // The host wins its slots and keeps running, but the stores lose that, so the leader marks them.
 HostId isolate_host_and_lose_its_wins(ShortLeaseCluster& cluster) {
   const HostId host = cluster.find_follower();
