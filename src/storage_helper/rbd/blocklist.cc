@@ -4,14 +4,12 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
+#include "base/os/clock.h"
 #include "base/os/threads.h"
 
 namespace qfence {
 namespace {
 
-// A batch closes once no call has joined it for an interval, or after the last interval.
-constexpr Duration kBatchInterval = 10ms;
-constexpr int kMaxBatchIntervalCount = 10;
 // librados has no asynchronous monitor command, so each needs a thread.
 constexpr std::size_t kMaxConcurrentCommands = 2048;
 
@@ -33,82 +31,53 @@ std::map<std::string, std::time_t> parse_expiry_times(const std::string& listing
 }  // namespace
 
 Status Blocklist::add_clients(const CephClient& client, const std::vector<std::string>& addresses) {
-  const std::shared_ptr<Batch> batch = join_batch(client, addresses);
-  const Result<Outcome>& outcome = std::shared_future(batch->outcome).get();
-  QFENCE_RETURN_IF_ERROR(outcome);
-  for (const std::string& address : addresses) {
-    if (const auto error = outcome->errors.find(address); error != outcome->errors.end()) {
-      return tl::unexpected(error->second);
+  const MonotonicTime begin_time = read_monotonic_time();
+  QFENCE_RETURN_IF_ERROR(send_commands(client, addresses));
+  const MonotonicTime commit_time = read_monotonic_time();
+  const std::lock_guard lock(mutex_);
+  // A listing from before this call could show an entry that an operator has since removed.
+  if (listing_time_ < begin_time || (listing_time_ < commit_time && !check_listing(addresses))) {
+    listing_time_ = read_monotonic_time();
+    expiry_times_ =
+        client.run_monitor_command(R"({"prefix": "osd blocklist ls"})", "osd blocklist ls")
+            .map(parse_expiry_times);
+  }
+  return check_listing(addresses);
+}
+
+Status Blocklist::send_commands(const CephClient& client,
+                                const std::vector<std::string>& addresses) const {
+  for (auto address = addresses.begin(); address != addresses.end();) {
+    std::vector<std::future<Status>> results;
+    for (; address != addresses.end() && results.size() < kMaxConcurrentCommands; ++address) {
+      const nlohmann::json command{{"prefix", "osd blocklist"},
+                                   {"blocklistop", "add"},
+                                   {"addr", *address},
+                                   {"expire", static_cast<double>(duration_.count())}};
+      results.push_back(run_async("blocklist", [&client, text = command.dump()] {
+        return client.run_monitor_command(text, "osd blocklist").map([](const std::string&) {});
+      }));
     }
-    // An entry keeps the expiry of its first addition, although the reply shows the new one. librbd
-    // adds an entry of one hour when it breaks a lock.
-    const auto entry = outcome->expiry_times.find(address);
-    const bool is_missing = entry == outcome->expiry_times.end();
+    for (std::future<Status>& result : results) {
+      QFENCE_RETURN_IF_ERROR(result.get());
+    }
+  }
+  return {};
+}
+
+// An entry keeps the expiry of its first addition, although the reply shows the new one. librbd
+// adds an entry of one hour when it breaks a lock.
+Status Blocklist::check_listing(const std::vector<std::string>& addresses) const {
+  QFENCE_RETURN_IF_ERROR(expiry_times_);
+  for (const std::string& address : addresses) {
+    const auto entry = expiry_times_->find(address);
+    const bool is_missing = entry == expiry_times_->end();
     if (is_missing || entry->second < std::time(nullptr) + duration_.count() / 2) {
       return make_error(ErrorCode::kConflict, "the blocklist entry of client {} {}", address,
                         is_missing ? "is missing" : "expires early, and Ceph cannot extend it");
     }
   }
   return {};
-}
-
-// The call that opens a batch also executes it.
-std::shared_ptr<Blocklist::Batch> Blocklist::join_batch(const CephClient& client,
-                                                        const std::vector<std::string>& addresses) {
-  std::unique_lock lock(mutex_);
-  const bool is_first = !open_batch_;
-  std::shared_ptr<Batch> batch = is_first ? open_batch_ = std::make_shared<Batch>() : open_batch_;
-  batch->addresses.insert(addresses.begin(), addresses.end());
-  if (!is_first) {
-    return batch;
-  }
-  std::size_t previous_count = 0;
-  for (int index = 0; index < kMaxBatchIntervalCount && batch->addresses.size() > previous_count;
-       ++index) {
-    previous_count = batch->addresses.size();
-    lock.unlock();
-    std::this_thread::sleep_for(kBatchInterval);
-    lock.lock();
-  }
-  open_batch_.reset();
-  lock.unlock();
-  batch->promise.set_value(send_commands(client, batch->addresses));
-  return batch;
-}
-
-Result<Blocklist::Outcome> Blocklist::send_commands(const CephClient& client,
-                                                    const std::set<std::string>& addresses) const {
-  Outcome outcome;
-  for (auto address = addresses.begin(); address != addresses.end();) {
-    // The first command starts the monitor's timer, so all threads exist before it is sent.
-    std::promise<void> start;
-    const std::shared_future<void> has_started = start.get_future();
-    std::map<std::string, std::future<Status>> results;
-    for (; address != addresses.end() && results.size() < kMaxConcurrentCommands; ++address) {
-      const nlohmann::json command{{"prefix", "osd blocklist"},
-                                   {"blocklistop", "add"},
-                                   {"addr", *address},
-                                   {"expire", static_cast<double>(duration_.count())}};
-      results[*address] = run_async("blocklist", [&client, has_started, text = command.dump()] {
-        has_started.wait();
-        return client.run_monitor_command(text, "osd blocklist").map([](const std::string&) {});
-      });
-    }
-    start.set_value();
-    for (auto& [name, result] : results) {
-      if (const Status status = result.get(); !status) {
-        outcome.errors.emplace(name, status.error());
-      }
-    }
-  }
-  if (!addresses.empty() && outcome.errors.size() == addresses.size()) {
-    return outcome;
-  }
-  return client.run_monitor_command(R"({"prefix": "osd blocklist ls"})", "osd blocklist ls")
-      .map([&](const std::string& listing) {
-        outcome.expiry_times = parse_expiry_times(listing);
-        return std::move(outcome);
-      });
 }
 
 }  // namespace qfence

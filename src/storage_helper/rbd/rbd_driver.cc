@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
-#include <semaphore>
 #include <span>
 
+#include "base/os/thread_pool.h"
 #include "base/os/threads.h"
 #include "base/time.h"
 #include "storage_helper/claim.h"
@@ -28,7 +28,7 @@ constexpr const char* kLockName = "rbd_lock";
 constexpr std::chrono::years kBlocklistDuration{10};
 constexpr std::chrono::hours kTestBlocklistDuration{1};
 // A rack's locks must not fill the OSDs' queues ahead of the guests' I/O and the slots.
-constexpr std::ptrdiff_t kMaxConcurrentLockBreaks = 64;
+constexpr std::size_t kMaxConcurrentLockBreaks = 64;
 constexpr std::size_t kMaxWatcherCount = 64;
 constexpr std::size_t kMaxTextBytes = 256;
 constexpr std::size_t kMaxClaimBytes = 4096;
@@ -242,22 +242,17 @@ class RbdDriver : public StorageDriver {
 
   void release_locks(const Request& request) override {
     const Result<std::shared_ptr<CephClient>> client = get_client();
-    const bool is_fence = request.has_fence();
-    if (!client || (is_fence && !(*client)->fetch_latest_map())) {
+    if (!client || (request.has_fence() && !(*client)->fetch_latest_map())) {
       return;
     }
+    for (const cluster_pb::RbdImage& image : request.fence().images()) {
+      get_lock_breakers().post_task(
+          [client = *client, image] { std::ignore = break_lock(*client, image); });
+    }
     std::vector<std::future<Status>> results;
-    for (const cluster_pb::RbdImage& image :
-         is_fence ? request.fence().images() : request.inspect().previous_images()) {
-      results.push_back(run_async("break_lock", [&] {
-        if (!is_fence) {
-          return break_lock(**client, image, &blocklist_);
-        }
-        lock_break_permits_.acquire();
-        const Status status = break_lock(**client, image);
-        lock_break_permits_.release();
-        return status;
-      }));
+    for (const cluster_pb::RbdImage& image : request.inspect().previous_images()) {
+      results.push_back(
+          run_async("break_lock", [&] { return break_lock(**client, image, &blocklist_); }));
     }
   }
 
@@ -298,9 +293,17 @@ class RbdDriver : public StorageDriver {
         [&](std::shared_ptr<CephClient> client) { return client_ = std::move(client); });
   }
 
+  // Most hosts never fence, and so need no such threads.
+  ThreadPool& get_lock_breakers() {
+    std::call_once(lock_breakers_flag_,
+                   [this] { lock_breakers_.emplace("break_lock", kMaxConcurrentLockBreaks); });
+    return lock_breakers_.value();
+  }
+
   const cluster_pb::DatastoreSpec spec_;
   Blocklist blocklist_{kBlocklistDuration};
-  std::counting_semaphore<> lock_break_permits_{kMaxConcurrentLockBreaks};
+  std::once_flag lock_breakers_flag_;
+  std::optional<ThreadPool> lock_breakers_;
   std::mutex mutex_;
   std::shared_ptr<CephClient> client_;
 };
