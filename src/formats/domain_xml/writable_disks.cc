@@ -24,7 +24,9 @@ void add_device_storage(std::vector<WritableDisk>& disks, const pugi::xml_docume
   for (const pugi::xpath_node& match : document.select_nodes(paths)) {
     const std::filesystem::path path =
         match.attribute() ? match.attribute().value() : match.node().child_value();
-    add_secondary_storage(disks, path.is_absolute() ? path.lexically_normal() : "", false);
+    // lexically_normal() keeps the trailing separator of a directory.
+    const std::filesystem::path normal_path = (path / "").lexically_normal().parent_path();
+    add_secondary_storage(disks, path.is_absolute() ? normal_path : "", false);
   }
   for (const pugi::xpath_node& source : document.select_nodes(units)) {
     add_secondary_storage(disks, identify_source(source.node()), is_shareable(source.parent()));

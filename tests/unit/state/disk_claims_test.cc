@@ -83,6 +83,9 @@ INSTANTIATE_TEST_SUITE_P(
         std::pair("</disk><tpm><backend type='emulator'><source type='file' path='/srv/a.img'/>"
                   "</backend></tpm><disk>",
                   kFile),
+        std::pair("</disk><tpm><backend type='emulator'><source type='dir' path='/srv/a.img/.'/>"
+                  "</backend></tpm><disk>",
+                  kFile),
         std::pair("</disk><pstore><path>/srv/a.img</path></pstore><disk>", kFile),
         std::pair("</disk><hostdev><source protocol='iscsi' name='iqn'/></hostdev><disk>",
                   "<source protocol='iscsi' name='iqn/0'/>")));
