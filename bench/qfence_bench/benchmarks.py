@@ -13,8 +13,9 @@ from qfence_lab.processes import get_program_path
 from qfence_lab.scenario import DEFAULT_LEASE_MS
 from qfence_lab.schema import Table
 
+from .failover import measure_failover, measure_fault_mix
 from .stages import measure_stages
-from .trial import SHORT_LEASE_MS, Measurement, PromiseViolation, Trial
+from .trial import FAST_LEASE_MS, Measurement, PromiseViolation, Trial
 
 P99_OVERHEAD = "overhead, p99"
 LOAD_DURATION_S = 10
@@ -41,7 +42,7 @@ def measure_planning(trial: Trial) -> Iterator[Measurement]:
 def measure_idle_cost(trial: Trial) -> Iterator[Measurement]:
     """CPU and memory of each host's daemon plus watchdog"""
     rss_target_mib = 160 if trial.is_large else 64
-    for lease_ms in (DEFAULT_LEASE_MS, SHORT_LEASE_MS):
+    for lease_ms in (DEFAULT_LEASE_MS, FAST_LEASE_MS):
         with trial.run_events([], IDLE_DURATION_S, lease_ms) as evidence:
             prefix = f"lease {lease_ms // 1000} s: "
             for key, name, unit, target in (
@@ -80,14 +81,14 @@ def measure_election(trial: Trial) -> Iterator[Measurement]:
 
 def measure_blackout(trial: Trial) -> Iterator[Measurement]:
     """drop all cluster traffic"""
-    for lease_ms, for_s in ((SHORT_LEASE_MS, 6), (DEFAULT_LEASE_MS, 38)):
+    for lease_ms, for_s in ((FAST_LEASE_MS, 6), (DEFAULT_LEASE_MS, 33)):
         event = make_event(trial.draw_fault_time(), "blackout", hosts=["all"], for_s=for_s)
         yield from _count_fences(trial, event, lease_ms, f"{for_s} s")
 
 
 def measure_delay(trial: Trial) -> Iterator[Measurement]:
     """delay all cluster traffic, one way"""
-    cases = [(SHORT_LEASE_MS, 1500, 0), (DEFAULT_LEASE_MS, 5000, 30)]
+    cases = [(FAST_LEASE_MS, 1500, 0), (DEFAULT_LEASE_MS, 5000, 30)]
     for lease_ms, delay_ms, loss_percent in cases[1:] if trial.is_large else cases:
         event = make_event(trial.draw_fault_time(), "degrade", hosts=["all"], delay_ms=delay_ms,
                            loss_percent=loss_percent, for_s=lease_ms / 1000 + 10)
@@ -184,4 +185,6 @@ BENCHMARKS: dict[str, Callable[[Trial], Iterator[Measurement]]] = {
     "recovery-polled": measure_polled_recovery,
     "recovery-delay": measure_delayed_recovery,
     "recovery": measure_recovery,
+    "fault-mix": measure_fault_mix,
+    "failover": measure_failover,
 }

@@ -4,7 +4,7 @@ import os
 import random
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from qfence_lab.runner import run_scenario
 from qfence_lab.scenario_parser import parse_scenario
 from qfence_lab.schema import Table
 
-SHORT_LEASE_MS = 8000
+FAST_LEASE_MS = 8000
 
 
 class Measurement(NamedTuple):
@@ -42,7 +42,7 @@ class Trial:
         self._keeps_evidence = keeps_evidence
         self._run_count = 0
 
-    def make_document(self, lease_ms: int = SHORT_LEASE_MS) -> Table:
+    def make_document(self, lease_ms: int = FAST_LEASE_MS) -> Table:
         rack_count = 4 if self.host_count % 25 else 25
         document = make_fleet(self.host_count // rack_count, rack_count,
                               vms_per_host=12 if self.is_large else 40, lease_ms=lease_ms)
@@ -53,13 +53,16 @@ class Trial:
         """Returns an at_s at a random phase of the lease renewals."""
         return self.random.uniform(2, 4)
 
-    @contextmanager
     def run_events(self, events: list[Table], duration_s: float,
-                   lease_ms: int = SHORT_LEASE_MS) -> Iterator[Evidence]:
+                   lease_ms: int = FAST_LEASE_MS) -> AbstractContextManager[Evidence]:
+        return self.run_document(
+            self.make_document(lease_ms) | {"events": events, "duration_s": duration_s})
+
+    @contextmanager
+    def run_document(self, document: Table) -> Iterator[Evidence]:
         """Yields checked evidence. After an error, it is kept."""
         self._run_count += 1
         directory = self.directory / str(self._run_count)
-        document = self.make_document(lease_ms) | {"events": events, "duration_s": duration_s}
         os.sync()  # Writeback of a build or an earlier run would compete with the hosts' fsyncs.
         evidence = run_scenario(parse_scenario(document), directory, Console(is_quiet=True))
         if not evidence.summary["all_held"] or evidence.summary["unexpected_exits"]:
