@@ -40,6 +40,7 @@ class Host:
         self.runtime_directory = directory / "run"
         self.event_log_path = directory / "qfenced-events.jsonl"
         self.lease_log_path = directory / "leases.csv"
+        self.launch_cost_path = directory / "launch-ms"
         self.environment: dict[str, str] = {}
         self.daemon: Process | None = None
         self.watchdog: Process | None = None
@@ -72,6 +73,8 @@ class Host:
         if not self.get_processes():  # A boot starts with an empty tmpfs.
             for path in self.runtime_directory.glob("grant-record-*"):
                 path.unlink()
+        if self.spec.launch_ms and not self.launch_cost_path.exists():
+            self.set_launch_time(self.spec.launch_ms)
         if not self.get_processes("watchdog"):
             await self._hypervisor.start_host(self)
             self.watchdog = self._start_watchdog(nice_increment)
@@ -100,6 +103,12 @@ class Host:
                 process.resume(includes_group=target == "host")
             self._signal_detached(target, signal.SIGCONT)
         return resume
+
+    def set_launch_time(self, launch_ms: int) -> None:
+        """Overwrites the file in one write, since launches in progress read and lock it."""
+        self.launch_cost_path.touch()
+        with self.launch_cost_path.open("r+") as file:
+            file.write(f"{launch_ms:010}")
 
     def sample_usage(self) -> None:
         self.daemon_meter.sample_process(self.daemon)
@@ -148,6 +157,7 @@ class Host:
                      *list_watchdog_arguments(self.directory)]
         process = self._start_program("qfence-lab-watchdog", arguments, pending_log, {
             "QFENCE_PENDING_LEASE_LOG": "/proc/self/fd/1",
+            "QFENCE_LAUNCH_COST_FILE": str(self.launch_cost_path),
             "QFENCE_VM_NICE_INCREMENT": str(vm_nice_increment)})
         process.exit_status.add_done_callback(
             lambda _: restore_pending_leases(pending_log, self.lease_log_path))

@@ -23,6 +23,7 @@ class HostSpec:
     memory_mib: int = 0
     vcpus: int = 0
     is_spare: bool = False  # Not a founder: it joins with the add_host action.
+    launch_ms: int = 0  # The host's time for each launch of a stand-in VM.
 
     @property
     def is_witness(self) -> bool:

@@ -5,12 +5,13 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from .actions import load_actions
+from .actions.launch_faults import check_launch_time
 from .errors import FieldError
 from .scenario import LEADER_SELECTORS, WITNESS_NAME, Event, HostSpec, Scenario, VmSpec
 from .schema import (MAX_DURATION_S, Field, Table, expect_array, expect_choice, expect_integer,
                      expect_number, expect_table, list_strings, parse_any_table, parse_boolean,
-                     parse_duration_s, parse_name, parse_nested, parse_string, parse_table,
-                     suggest_name)
+                     parse_duration_s, parse_launch_ms, parse_name, parse_nested, parse_string,
+                     parse_table, suggest_name)
 from .toml_files import load_toml
 
 MAX_HOST_COUNT = 4_000
@@ -41,6 +42,7 @@ HOST_FIELDS = {
     "count": Field(expect_integer(1, MAX_HOST_COUNT), 1),
     **SIZE_FIELDS,
     "spare": Field(parse_boolean, False),
+    "launch_ms": Field(parse_launch_ms, 0),
 }
 VM_FIELDS = {
     "name": Field(parse_name),
@@ -99,6 +101,8 @@ def parse_scenario(document: Table) -> Scenario:
         hypervisor=cluster["hypervisor"], daemon_options=values["daemon"],
         voters=_expand_hosts(values["hosts"]) + witnesses, vms=_expand_vms(values["vms"]),
         rules=values["rules"])
+    for index, table in enumerate(values["hosts"]):
+        parse_nested(lambda hosts: check_launch_time(hosts, scenario), table, "hosts", index)
     for index, group in enumerate(values["vms"]):
         parse_nested(lambda table: _check_references(table, VM_FIELDS, scenario),
                      group, "vms", index)
@@ -147,7 +151,7 @@ def _expand_hosts(tables: list[Table]) -> list[HostSpec]:
         for _ in range(table["count"]):
             rack_sizes[rack] += 1
             hosts.append(HostSpec(f"{rack}-h{rack_sizes[rack]}", rack, table["memory_mib"],
-                                  table["vcpus"], table["spare"]))
+                                  table["vcpus"], table["spare"], table["launch_ms"]))
     selectors = {"all", *LEADER_SELECTORS, WITNESS_NAME, *(host.name for host in hosts)}
     for index, table in enumerate(tables):
         if table["rack"] in selectors:

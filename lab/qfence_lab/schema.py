@@ -114,3 +114,4 @@ parse_api_path = make_parser(
     lambda value: isinstance(value, str) and re.fullmatch(r"/[!-~]*", value))
 MAX_DURATION_S = 7 * 86400
 parse_duration_s = expect_number(0.001, MAX_DURATION_S)
+parse_launch_ms = expect_integer(0, 1000 * MAX_DURATION_S)

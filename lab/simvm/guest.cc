@@ -9,6 +9,7 @@
 #include <tuple>
 
 #include "base/os/clock.h"
+#include "simvm/launch_cost.h"
 #include "simvm/record_ring.h"
 
 namespace qfence::simvm {
@@ -59,6 +60,7 @@ Guest::Guest(Options options) : options_(std::move(options)) {
 }
 
 void Guest::run_until_exit() {
+  spend_launch_time();
   open_disk();
   if (options_.export_name.is_standby) {
     start_standby();

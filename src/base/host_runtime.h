@@ -109,6 +109,8 @@ enum class StopCause {
   kStorageUnavailable = 7,  // A disk could not be opened or used, because its storage is down.
   kHypervisorUnavailable = 8,  // libvirtd did not answer.
   kStartTimedOut = 9,          // Set by the agent, which killed a launch that made no progress.
+  // From feature version 3. The answer to a withdrawal of an epoch that was never admitted.
+  kWithdrawn = 10,
 };
 
 // Values that the daemon and an instance's driver exchange. The watchdog forwards them and

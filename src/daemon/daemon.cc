@@ -100,6 +100,7 @@ Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, Opened
       runtime_(std::move(runtime)),
       own_mark_(runtime_ ? std::nullopt
                          : std::optional(open_boot_mark_file(config.mark_directory))),
+      cpu_sampler_(runs_libvirt_guests(config) ? std::optional(CpuSampler()) : std::nullopt),
       storage_helpers_(config.runtime.value_or(HostRuntimeOptions())),
       block_service_claimer_(config.runtime ? config.runtime->storage_addresses
                                             : std::vector<std::string>()),
@@ -324,6 +325,9 @@ void Daemon::apply_node_output() {
   const MonotonicTime now = read_monotonic_time();
   node_.set_state_disk_fault(store_ ? disk_monitor_.check_disk(*disk_, *store_, now)
                                     : kUnopenedStateFault);
+  if (const auto sample = cpu_sampler_ ? cpu_sampler_->take_sample_if_due(now) : std::nullopt) {
+    node_.handle_cpu_sample(*sample, now);
+  }
   NodeOutput output = backend_.take_node_output(now, to_milliseconds(read_clock(CLOCK_REALTIME)));
   if (output.write) {
     submit_write(std::move(*output.write));

@@ -6,6 +6,7 @@
 #include "config/daemon_config.h"
 #include "daemon/api/api_server.h"
 #include "daemon/event_log.h"
+#include "daemon/host/cpu_sampler.h"
 #include "daemon/host/host_runtime.h"
 #include "daemon/key_manager.h"
 #include "daemon/lease_thread.h"
@@ -58,9 +59,10 @@ class Daemon {
   EventLog event_log_;
   StatusLog status_log_;
   StateDiskMonitor disk_monitor_;
-  std::unique_ptr<StateStore> store_;     // For the disk thread only. Null if it did not open.
-  std::unique_ptr<HostRuntime> runtime_;  // Null on a host without a hypervisor.
-  std::optional<MarkFile> own_mark_;      // Set if runtime_ is null.
+  std::unique_ptr<StateStore> store_;      // For the disk thread only. Null if it did not open.
+  std::unique_ptr<HostRuntime> runtime_;   // Null on a host without a hypervisor.
+  std::optional<MarkFile> own_mark_;       // Set if runtime_ is null.
+  std::optional<CpuSampler> cpu_sampler_;  // Stand-in VMs share their machine with other hosts.
   StorageHelpers storage_helpers_;
   BlockServiceClaimer block_service_claimer_;
   Node node_;

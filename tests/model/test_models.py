@@ -49,6 +49,9 @@ VARIANTS = {
     "recovery": """no_recovery no_barrier barrier_of_previous_boot barrier_not_committed
                    barrier_not_stored cold_start_with_majority recovery_is_reachable
                    cold_start_is_reachable""",
+    "withdrawal": """agent_confirms epoch_not_barred admitted_epoch_confirmed
+                     stopped_epoch_confirmed withdrawal_stops_instance leader_assumes_withdrawal
+                     cause_kept_by_agent withdrawal_is_reachable refusal_is_reachable""",
     "pause": """resume_on_contact final_deadline_while_frozen no_freeze grant_after_revoke
                 resume_is_reachable""",
     "aggregation": """refusal_ignored renewal_joins_open_round answer_of_earlier_round

@@ -179,6 +179,7 @@ void SimulatedWatchdog::send_command(const InstanceCommand& command) {
                             .epoch = command.epoch,
                             .goal = command.goal};
     request.is_forced = command.is_forced;
+    request.is_withdrawal = command.is_withdrawal;
     request.attributes = command.attributes;
     request.target_epoch = command.target_epoch;
     if (command.spec) {
@@ -370,6 +371,9 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
         return schedule_effect(key, draw_operation_time(300ms),
                                [this, key](Process&) { end_process(key, StopCause::kDiskLocked); });
       }
+      if (processors_ != nullptr) {
+        return launch_on_processors(key, start_executing);
+      }
       return schedule_after_fault(key, &VmFault::hangs_launch, draw_operation_time(300ms),
                                   start_executing);
     case InstanceOperation::kLaunchStandby:
@@ -452,6 +456,17 @@ void SimulatedWatchdog::launch_process(const InstanceRequest& request) {
   QFENCE_REQUIRE(used.fits_in(capacity_),
                  "P3: host {} is overcommitted with memory_mib={} and vcpus={}", host_,
                  used.memory_mib, used.vcpus);
+}
+
+void SimulatedWatchdog::launch_on_processors(ProcessKey key,
+                                             const std::function<void(Process&)>& start_executing) {
+  const auto report_progress = [this, key] {
+    processes_.at(key).report.attributes[std::string(guest_attribute::kLaunchProgress)] += '.';
+    report_phase(key, InstancePhase::kStarting);
+  };
+  processors_->begin_launch(
+      {[this, key] { return processes_.contains(key); }, report_progress,
+       [this, key, start_executing] { start_executing(processes_.at(key)); }});
 }
 
 void SimulatedWatchdog::continue_release(ProcessKey key, InstanceAttributes attributes) {

@@ -12,6 +12,7 @@
 #include "core/state/resources.h"
 #include "core/watchdog/watchdog_core.h"
 #include "simulation/environment.h"
+#include "simulation/simulated_processors.h"
 #include "simulation/simulated_slot_writers.h"
 
 namespace qfence {
@@ -47,6 +48,9 @@ class SimulatedWatchdog {
   void snapshot_guest();
   // No launch finishes meanwhile.
   void set_hypervisor_hung(bool is_hung) { is_hypervisor_hung_ = is_hung; }
+  // Launches then take their time on `processors`, instead of a short random time.
+  void set_processors(SimulatedProcessors* processors) { processors_ = processors; }
+  void set_capacity(Resources capacity) { capacity_ = capacity; }
   SimulatedThread& get_thread() { return thread_; }
   SimulatedSlotWriters& get_slot_writers() { return slot_writers_; }
 
@@ -90,6 +94,7 @@ class SimulatedWatchdog {
   void check_deadline() const;
   void perform_action(const InstanceAction& action);
   void launch_process(const InstanceRequest& request);
+  void launch_on_processors(ProcessKey key, const std::function<void(Process&)>& start_executing);
   void continue_release(ProcessKey key, InstanceAttributes attributes);
   void start_transfer(ProcessKey key);
   // Runs `effect` after `delay` if the process still exists.
@@ -116,6 +121,7 @@ class SimulatedWatchdog {
   std::optional<LastPersistedRaftState> mark_;
   std::map<VmId, std::shared_ptr<const cluster_pb::VmSpec>> specs_;
   std::map<ProcessKey, Process> processes_;
+  SimulatedProcessors* processors_ = nullptr;
   bool is_hypervisor_hung_ = false;
   bool has_earlier_instances_ = false;
   // The host may write past its deadline from a disarm until it acknowledges a later generation.

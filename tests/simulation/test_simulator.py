@@ -45,7 +45,9 @@ RARELY_CAUGHT_MUTANTS = {
     "short_lease_send_time_from_reply",
     "short_lease_silence_threshold_is_the_delay",
     "watchdog_acknowledges_arm_early",
+    "watchdog_forgets_withdrawal",
     "watchdog_relaunches_epoch",
+    "watchdog_withdraws_admitted_epoch",
 }
 # The bugs that violate no safety promise, and the report that each must cause.
 REPORTS_BY_MUTANT = {

@@ -55,6 +55,18 @@ void HostAgent::handle_hypervisor_status(const HypervisorStatus& status) {
   schedule_update();
 }
 
+void HostAgent::handle_cpu_sample(const CpuSample& sample, MonotonicTime now) {
+  vm_agent_.handle_cpu_sample(sample, now);
+  if (vm_agent_.has_waiting_starts()) {
+    schedule_update();
+  }
+}
+
+void HostAgent::request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch) {
+  vm_agent_.request_withdrawal(vm, epoch, ends_stalled_launch);
+  schedule_update();
+}
+
 void HostAgent::handle_storage_reply(storage_pb::Reply reply) {
   datastore_agent_.handle_reply(std::move(reply));
   schedule_update();

@@ -39,6 +39,8 @@ class HostAgent {
   void handle_storage_health(bool is_reachable);
   void handle_storage_reply(storage_pb::Reply reply);
   void handle_hypervisor_status(const HypervisorStatus& status);
+  void handle_cpu_sample(const CpuSample& sample, MonotonicTime now);
+  void request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch);
   void handle_applied_entry(const ClusterState& state, const ApplyResult& result);
   // Also for an installed snapshot: evaluates everything again, and resends at once.
   void handle_leader_change();
@@ -50,6 +52,9 @@ class HostAgent {
                               MonotonicTime now);
   MonotonicTime get_next_wakeup() const { return next_wakeup_; }
   const WatchdogStatus& get_watchdog_status() const { return watchdog_; }
+  LaunchStatus get_launch_status(MonotonicTime now) const {
+    return vm_agent_.get_launch_status(now);
+  }
   bool is_shutting_down() const { return is_shutting_down_; }
 
  private:

@@ -37,6 +37,7 @@ struct InstanceCommand {
   InstanceAttributes attributes;  // For the driver.
   // For the event log: the agent has sent this goal before, or the watchdog has the instance.
   bool is_repeated = false;
+  bool is_withdrawal = false;  // kResume: bar the epoch unless the watchdog has admitted it.
 };
 
 }  // namespace qfence

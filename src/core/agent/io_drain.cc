@@ -15,7 +15,8 @@ Duration get_io_drain_time(const ClusterState& state, const Vm& vm) {
 // neither its paused target nor a launch that was refused has issued any.
 Duration get_stop_report_delay(const ClusterState& state, const InstanceReport& report) {
   const Vm& vm = *state.find_vm(report.vm);
-  if (report.stop_cause == StopCause::kMigrated || !needs_io_drain(*vm.spec)) {
+  if (report.stop_cause == StopCause::kMigrated || report.stop_cause == StopCause::kWithdrawn ||
+      !needs_io_drain(*vm.spec)) {
     return 0s;
   }
   const bool was_launch_refused =

@@ -19,8 +19,6 @@ namespace qfence {
 namespace {
 
 constexpr Duration kResendInterval = 2s;
-// A launch without progress for this long waits for I/O and uses no core, so it frees its slot.
-constexpr Duration kLaunchSlotTimeout = 3s;
 // Replaces kOverdueKillTime for a guest without storage, which must run elsewhere within P3.
 constexpr Duration kHeldWriteTimeout = 30s;
 constexpr Duration kOverdueKillTimeWithoutStorage = 5s;
@@ -28,6 +26,10 @@ constexpr Duration kOverdueKillTimeWithoutStorage = 5s;
 constexpr Duration kServiceHandoverShutdownTimeout = 5s;
 // libvirt ends the target when the source aborts. A target that remains for this long is killed.
 constexpr Duration kMigrationAbortTimeout = 10s;
+// Bounds the size of each append response.
+constexpr std::size_t kMaxListedStartCount = 128;
+// The daemon samples the processors only when it wakes up.
+constexpr Duration kCpuSampleWakeupInterval = 100ms;
 
 Duration get_shutdown_timeout(const Vm& vm) {
   const Duration timeout = from_milliseconds(vm.get_latest_spec().shutdown_timeout_ms());
@@ -162,8 +164,22 @@ class VmAgent::Reconciliation {
     }
   }
 
-  bool holds_launch_slot(const Instance& instance) {
-    return !instance.kill_time && !check_deadline(*instance.progress_time + kLaunchSlotTimeout);
+  // The watchdog decides, since an earlier daemon may have sent it the launch.
+  void send_withdrawal(const Vm& vm, Instance& instance) {
+    if (check_deadline(instance.resend_time)) {
+      output_.instance_commands.push_back({.vm = vm.id,
+                                           .epoch = instance.epoch,
+                                           .incarnation = host_.incarnation,
+                                           .goal = InstanceGoal::kResume,
+                                           .spec = vm.spec,
+                                           .is_withdrawal = true});
+      instance.resend_time = now_ + kResendInterval;
+      check_deadline(instance.resend_time);
+    }
+  }
+
+  bool holds_launch_slot(const Instance& instance, Duration timeout) {
+    return !instance.kill_time && !check_deadline(*instance.progress_time + timeout);
   }
 
   // Tells the leader that this agent works, and why the operation has not ended.
@@ -198,7 +214,7 @@ class VmAgent::Reconciliation {
              check_deadline(instance.goal_time + get_shutdown_timeout(vm));
     }
     if (desired.is_confirmation_pending && instance.get_phase() == InstancePhase::kStarting &&
-        check_deadline(*instance.progress_time + kLaunchTimeout)) {
+        check_deadline(*instance.progress_time + instance.launch_timeout)) {
       QFENCE_PROBE("node_launch_timed_out");
       return true;
     }
@@ -226,7 +242,7 @@ class VmAgent::Reconciliation {
       return fmt::format(
           "its launch made no progress for {} ms and its exit is not verified, so it is pinned to "
           "host {} until it exits or the host is reset",
-          to_milliseconds(kLaunchTimeout), host_.get_name());
+          to_milliseconds(instance.launch_timeout), host_.get_name());
     }
     return fmt::format("its start on host {} has taken more than {} ms; {}", host_.get_name(),
                        to_milliseconds(kOverdueStartTime),
@@ -253,6 +269,18 @@ void VmAgent::handle_report(const InstanceReport& report) {
   if (instance == nullptr) {
     return;
   }
+  // The watchdog of 0.6.0 has no cause for a withdrawal. It reports each epoch that it admits, so a
+  // requested stop as the first report shows that it has barred this one.
+  const bool is_barred = std::exchange(instance->is_withdrawing, false) &&
+                         report.phase == InstancePhase::kStopped &&
+                         report.stop_cause == StopCause::kRequested;
+  if (is_barred) {
+    instance->report = {report.vm, report.epoch, report.phase, StopCause::kWithdrawn};
+    return;
+  }
+  if (instance->report && instance->report->stop_cause == StopCause::kWithdrawn) {
+    return;  // The answer to a repeated request.
+  }
   if (!instance->has_launch_timed_out) {
     if (instance->report && instance->report != classify_stop(report)) {
       instance->progress_time.reset();
@@ -264,10 +292,54 @@ void VmAgent::handle_report(const InstanceReport& report) {
   instance->report = report;
   if (report.phase == InstancePhase::kStopped) {
     instance->report->stop_cause = StopCause::kStartTimedOut;
-    instance->report->detail =
-        fmt::format("the launch made no progress for {} ms", to_milliseconds(kLaunchTimeout));
+    instance->report->detail = fmt::format("the launch made no progress for {} ms",
+                                           to_milliseconds(instance->launch_timeout));
   } else {
     instance->report->phase = InstancePhase::kStarting;
+  }
+}
+
+void VmAgent::request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch) {
+  const auto entry = instances_.find(vm);
+  if (entry == instances_.end() || entry->second.epoch != epoch) {
+    return;
+  }
+  Instance& instance = entry->second;
+  if (ends_stalled_launch) {
+    instance.launch_timeout = kStalledLaunchTime;
+  } else if (instance.is_new() && std::ranges::count(waiting_vms_, vm) != 0) {
+    instance.is_withdrawing = true;
+  }
+}
+
+LaunchStatus VmAgent::get_launch_status(MonotonicTime now) const {
+  LaunchStatus status = pacer_.get_status(now);
+  status.waiting_vms = waiting_vms_;
+  status.waiting_vms.resize(std::min(waiting_vms_.size(), kMaxListedStartCount));
+  // While other launches succeed, the cause of a stall is not the host.
+  if (now < pacer_.get_success_time() + kStalledLaunchTime) {
+    return status;
+  }
+  for (const VmId id : pacer_.list_launches()) {
+    if (const Instance& instance = instances_.at(id);
+        instance.progress_time && now >= *instance.progress_time + kStalledLaunchTime &&
+        status.stalled_vms.size() < kMaxListedStartCount) {
+      status.stalled_vms.push_back(id);
+      status.launch_interval = std::max(status.launch_interval, kLaunchTimeout);
+    }
+  }
+  return status;
+}
+
+void VmAgent::end_finished_launches(MonotonicTime now) {
+  for (const VmId id : pacer_.list_launches()) {
+    const auto entry = instances_.find(id);
+    if (entry == instances_.end() || entry->second.is_new() || entry->second.kill_time) {
+      pacer_.end_launch(id, false, now);
+    } else if (const InstancePhase phase = entry->second.get_phase();
+               phase != InstancePhase::kStarting) {
+      pacer_.end_launch(id, phase != InstancePhase::kStopped, now);
+    }
   }
 }
 
@@ -299,6 +371,7 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
                host.get_name(), get_state_name(host.state));
   AgentOutput output;
   remove_undesired_instances(state, host, output);
+  end_finished_launches(now);
   Reconciliation pass(state, host, now, output);
   std::vector<const Vm*> waiting_vms;
   std::size_t launch_count = 0;
@@ -324,26 +397,40 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
     pass.update_goal(vm, *desired, *instance);
     const bool is_launch =
         desired->goal == InstanceGoal::kRun && instance->get_phase() == InstancePhase::kStarting;
-    const bool is_new = !instance->is_commanded && !instance->report;
+    const bool is_new = instance->is_new();
     if (is_new && deferred_vms_.contains(id) &&
         (is_launch || desired->goal == InstanceGoal::kReceive)) {
       continue;
     }
-    if (is_new && is_launch) {
+    instance->is_withdrawing &= is_new && is_launch;
+    if (instance->is_withdrawing) {
+      pass.send_withdrawal(vm, *instance);
+    } else if (is_new && is_launch) {
       waiting_vms.push_back(&vm);
     } else {
       pass.send_goal(vm, *desired, *instance);
-      launch_count += is_launch && pass.holds_launch_slot(*instance) ? 1 : 0;
+      if (is_launch && !instance->kill_time) {
+        pacer_.begin_launch(id, now);  // An earlier daemon may have begun it.
+        if (pass.holds_launch_slot(*instance, pacer_.get_slot_timeout())) {
+          ++launch_count;
+        } else {
+          pacer_.record_stall(id);
+        }
+      }
     }
     pass.report_if_overdue(vm, *desired, *instance);
   }
 
   std::ranges::stable_sort(waiting_vms, is_launched_before);
+  waiting_vms_.clear();
   for (const Vm* vm : waiting_vms) {
-    if (launch_count++ >= launch_limit) {
-      break;
+    if (launch_count++ >= std::min(launch_limit, pacer_.get_window(now))) {
+      waiting_vms_.push_back(vm->id);
+      output.next_wakeup = std::min(output.next_wakeup, now + kCpuSampleWakeupInterval);
+      continue;
     }
     pass.send_goal(*vm, *state.get_desired_instance(host.id, vm->id), instances_.at(vm->id));
+    pacer_.begin_launch(vm->id, now);
   }
   return output;
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/agent/instance_command.h"
+#include "core/agent/launch_pacer.h"
 #include "core/state/cluster_state.h"
 
 namespace qfence {
@@ -16,11 +17,6 @@ inline constexpr Duration kLaunchTimeout = 30s;
 inline constexpr Duration kOverdueStartTime = kLaunchTimeout + 5s;
 // A stop is reported as overdue this long after SIGKILL. A large QEMU needs that long to exit.
 inline constexpr Duration kOverdueKillTime = 20s;
-
-// The number of concurrent launches. Each takes up to one CPU-second, and also waits for I/O.
-constexpr std::size_t get_launch_limit(std::size_t core_count) {
-  return std::max<std::size_t>(8, core_count);
-}
 
 struct AgentOutput {
   std::vector<InstanceCommand> instance_commands;
@@ -33,6 +29,14 @@ struct AgentOutput {
 class VmAgent {
  public:
   void handle_report(const InstanceReport& report);
+  void handle_cpu_sample(const CpuSample& sample, MonotonicTime now) {
+    pacer_.handle_cpu_sample(sample, now);
+  }
+  // Gives the start back unless it has begun. With ends_stalled_launch, it instead shortens the
+  // timeout of a launch that has begun to kStalledLaunchTime.
+  void request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch);
+  LaunchStatus get_launch_status(MonotonicTime now) const;
+  bool has_waiting_starts() const { return !waiting_vms_.empty(); }
   // kLaunchTimeout then counts from the next reconcile_instances().
   void restart_launch_timeouts() {
     for (auto& [id, instance] : instances_) {
@@ -69,18 +73,24 @@ class VmAgent {
     std::optional<MonotonicTime> kill_time;
     bool has_launch_timed_out = false;
     bool has_lost_claim = false;
+    Duration launch_timeout = kLaunchTimeout;
+    bool is_withdrawing = false;  // Until the watchdog has answered. No launch is commanded.
     MonotonicTime stop_report_time = MonotonicTime::max();
 
     InstancePhase get_phase() const { return report ? report->phase : InstancePhase::kStarting; }
+    bool is_new() const { return !is_commanded && !report; }
   };
   class Reconciliation;
 
   Instance* find_or_add_instance(VmId vm, Epoch epoch);
   void remove_undesired_instances(const ClusterState& state, const Host& host, AgentOutput& output);
+  void end_finished_launches(MonotonicTime now);
 
   std::map<VmId, Instance> instances_;  // The highest epoch of each VM.
   std::vector<DatastoreId> lost_claims_;
   std::set<VmId> deferred_vms_;
+  LaunchPacer pacer_;
+  std::vector<VmId> waiting_vms_;  // They wait for a launch slot, in this order.
 };
 
 }  // namespace qfence

@@ -101,6 +101,10 @@ void Controller::append_entries(const ClusterState& applied,
   }
   if (!reports_.empty()) {
     log_.append_commands(std::exchange(reports_, {}), times);
+    if (CommandList reservations = launch_monitor_.reserve_destinations(log_.get_state());
+        !reservations.empty()) {
+      log_.append_commands(std::move(reservations), times);
+    }
   }
   if (const auto verdict = requests_.take_move_verdict()) {
     record_move_verdict(verdict->first, verdict->second, times.cluster_time_ms, plan_hints_);
@@ -132,6 +136,7 @@ void Controller::append_entries(const ClusterState& applied,
   if (times.now >= plan_time_) {
     append_plan(times);
   }
+  launch_monitor_.request_withdrawals(log_.get_state(), health_.get_health(), times);
   record_time_if_due(times);
 }
 
@@ -190,6 +195,9 @@ void Controller::append_plan(const LeaderTimes& times) {
                host.id != self_ && !raft_.get_last_follower_contact(host.id);
       });
   plan_hints_.leader = is_elected_after_failure ? HostId() : self_;
+  plan_hints_.launch_intervals = state.count_vms(VmState::kQueued) > 0
+                                     ? launch_monitor_.get_launch_intervals()
+                                     : LaunchIntervals();
   Plan result = compute_plan(state, health_.get_health(), times.cluster_time_ms, plan_hints_);
   plan_hints_ = std::move(result.hints);
   const bool has_changed_vms =

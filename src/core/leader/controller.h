@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/leader/incarnation_commands.h"
+#include "core/leader/launch_monitor.h"
 #include "core/leader/leader_log.h"
 #include "core/leader/progress_monitor.h"
 #include "core/leader/request_queue.h"
@@ -33,6 +34,7 @@ class Controller {
   LeaderLog& get_log() { return log_; }
   RequestQueue& get_request_queue() { return requests_; }
   ProgressMonitor& get_progress_monitor() { return monitor_; }
+  LaunchMonitor& get_launch_monitor() { return launch_monitor_; }
   SlotMarker& get_slot_marker() { return slot_marker_; }
   MonotonicTime get_next_wakeup() const;
 
@@ -48,6 +50,7 @@ class Controller {
   RequestQueue requests_;
   HealthMonitor health_;
   ProgressMonitor monitor_;
+  LaunchMonitor launch_monitor_{term_};
   SlotMarker slot_marker_;
   std::shared_ptr<const LeaseReport> handled_report_;
   std::vector<cluster_pb::Command> reports_;

@@ -68,6 +68,8 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
   }
   if (envelope.raft().has_append_response() && controller_) {
     controller_->get_progress_monitor().handle_agent_run_id(origin, envelope.agent_run_id());
+    controller_->get_launch_monitor().handle_status(origin,
+                                                    decode_launch_status(envelope.launch_status()));
   }
   if (envelope.has_raft()) {
     raft_.handle_message(origin, envelope.raft(), now);
@@ -93,6 +95,12 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
     slot_executor_.handle_request(origin, envelope.slot_request(), get_state());
   } else if (envelope.has_slot_reply() && controller_) {
     controller_->get_slot_marker().handle_reply(envelope.slot_reply(), now);
+  } else if (envelope.has_withdrawal_request() &&
+             Term(envelope.withdrawal_request().term()) == raft_.get_term()) {
+    for (const auto& start : envelope.withdrawal_request().starts()) {
+      agent_.request_withdrawal(VmId(start.vm()), Epoch(start.epoch()),
+                                start.ends_stalled_launch());
+    }
   }
 }
 
@@ -187,6 +195,7 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
       record_stall_notice(expects_stall, now);
     } else if (message.message.has_append_response()) {
       envelope.set_agent_run_id(agent_run_id_);
+      *envelope.mutable_launch_status() = encode_launch_status(agent_.get_launch_status(now));
     } else if (message.message.has_vote_response()) {
       // The candidate may have restarted since it last heard a leader.
       envelope.mutable_leader_time()->set_term(clock_.get_term().get_value());
@@ -347,7 +356,14 @@ void Node::send_slot_replies(MonotonicTime now) {
 
 void Node::run_controller(const LeaderTimes& times) {
   controller_->get_progress_monitor().handle_agent_run_id(options_.self, agent_run_id_);
+  controller_->get_launch_monitor().handle_status(options_.self,
+                                                  agent_.get_launch_status(times.now));
   controller_->append_entries(get_state(), report_, times);
+  for (auto& [host, request] : controller_->get_launch_monitor().take_requests()) {
+    node_pb::Envelope envelope;
+    *envelope.mutable_withdrawal_request() = std::move(request);
+    send_envelope(host, std::move(envelope), times.now);
+  }
   for (auto& [origin, refusal] : controller_->get_request_queue().take_refusals()) {
     node_pb::Envelope envelope;
     *envelope.mutable_refusal() = std::move(refusal);

@@ -118,6 +118,9 @@ class Node {
   void handle_hypervisor_status(const HypervisorStatus& status) {
     agent_.handle_hypervisor_status(status);
   }
+  void handle_cpu_sample(const CpuSample& sample, MonotonicTime now) {
+    agent_.handle_cpu_sample(sample, now);
+  }
   void set_detected_capacity(Resources capacity) { agent_.set_detected_capacity(capacity); }
 
   // Each request gets exactly one RequestOutcome, within at most 60 s.

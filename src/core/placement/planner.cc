@@ -12,6 +12,7 @@
 #include "core/placement/room_making.h"
 #include "core/placement/service_order.h"
 #include "core/placement/solver.h"
+#include "core/placement/start_balancer.h"
 #include "core/placement/start_gate.h"
 #include "core/state/datastores/storage_access.h"
 
@@ -86,6 +87,7 @@ Placement place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mo
   const std::tuple initial_values(context.result, context.handled_vms, mover);
   while (true) {
     Placement placement{builder.build_problem(hosts, demands)};
+    set_launch_times(context.result.hints.launch_intervals, placement.problem);
     placement.solution = solve_problem(placement.problem, make_hint(placement.problem, kept_hosts));
     placement.claims = make_room(context, builder, mover, placement.problem, placement.solution);
     if (!remove_blocked_demands(context, placement.collect_placed_vms(placement.claims), demands)) {

@@ -43,6 +43,8 @@ struct HostHealth {
 };
 
 using KeptHosts = std::unordered_map<VmId, HostId>;
+// Each host's time for one launch, as far as it is known.
+using LaunchIntervals = std::vector<std::pair<HostId, Duration>>;
 
 // What one plan passes to the next. Any value is safe, so a new leader starts with the default.
 struct PlanHints {
@@ -52,6 +54,7 @@ struct PlanHints {
   KeptHosts claimed_hosts;             // Where room is being made for a VM.
   std::int64_t next_rebalance_ms = 0;  // Until then, auto_rebalance looks for no move.
   HostId leader;                       // It gets fewer starts in a recovery.
+  LaunchIntervals launch_intervals;    // A slower host gets fewer starts in a recovery.
   // They are about to report whether they have a service link. A move to one waits for that.
   std::set<HostId> hosts_testing_service_link;
   bool ignores_migration_limits = false;  // Only for a prediction.

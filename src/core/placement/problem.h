@@ -25,6 +25,7 @@ struct ProblemHost {
   Resources free;
   Resources kept;  // The part of `free` that should remain for a large VM.
   std::uint32_t start_count = 0;
+  double launch_seconds = 0;  // For each start. It is 0 for all hosts, or for none.
 };
 
 // By host id. 0 is an ideal host, and a lower penalty outweighs load and starts.

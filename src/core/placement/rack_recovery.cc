@@ -19,6 +19,28 @@ bool is_queued_by_fence(const Vm& vm) {
   return vm.state == VmState::kQueued && vm.cause == VmCause::kHostFenced;
 }
 
+std::size_t count_vms(const ClusterState& state, const std::set<HostId>& hosts) {
+  std::size_t vm_count = 0;
+  for (const HostId id : hosts) {
+    vm_count += state.get_vm_ids(id).size();
+  }
+  return vm_count;
+}
+
+// Empty unless `racks` has exactly one name.
+std::set<HostId> list_hosts_of_only_rack(const ClusterState& state,
+                                         const std::set<std::string_view>& racks) {
+  std::set<HostId> ids;
+  if (racks.size() == 1 && !racks.contains("")) {
+    for (const Host& host : state.get_hosts()) {
+      if (racks.contains(host.spec->rack())) {
+        ids.insert(host.id);
+      }
+    }
+  }
+  return ids;
+}
+
 // The hosts of the only rack whose queued VMs get a host in `plan`; otherwise none. A rack is
 // not failing while a VM returns to its host there.
 std::set<HostId> find_recovering_rack(const ClusterState& state, const Plan& plan) {
@@ -33,15 +55,7 @@ std::set<HostId> find_recovering_rack(const ClusterState& state, const Plan& pla
       racks.insert(host->spec->rack());
     }
   }
-  std::set<HostId> ids;
-  if (racks.size() == 1 && !racks.contains("")) {
-    for (const Host& host : state.get_hosts()) {
-      if (racks.contains(host.spec->rack())) {
-        ids.insert(host.id);
-      }
-    }
-  }
-  return ids;
+  return list_hosts_of_only_rack(state, racks);
 }
 
 // The VMs that lost a host of `rack`, by the revision of that fence, latest first. The queued ones
@@ -82,27 +96,10 @@ bool keeps_rack_survivable(ClusterState state, const HostHealth& health,
   return !collect_waves(state, rack).contains(kQueuedWave) && solve_loss(state, health, rack);
 }
 
-}  // namespace
-
-// Invariant: each wave either leaves a state for which solve_loss() succeeds, or follows the result
-// for an earlier such state. That function is deterministic, so undoing the waves one by one finds
-// this result again.
-std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
-                                                   const HostHealth& health,
-                                                   std::int64_t cluster_time_ms, const Plan& plan) {
-  const std::set<HostId> rack = find_recovering_rack(state, plan);
-  const auto is_other_loss = [&](HostId id) {
-    return !rack.contains(id) && !state.get_vm_ids(id).empty();
-  };
-  std::size_t vm_count = 0;
-  for (const HostId id : rack) {
-    vm_count += state.get_vm_ids(id).size();
-  }
-  if (rack.empty() || vm_count > kMaxRackVmCount || !has_quorum_without(state, health, rack) ||
-      std::ranges::any_of(collect_failing_hosts(state, health), is_other_loss) ||
-      keeps_rack_survivable(state, health, cluster_time_ms, plan, rack)) {
-    return std::nullopt;
-  }
+// The result of solve_loss() before the latest waves, if it agrees with them.
+std::optional<KeptHosts> find_earlier_solution(const ClusterState& state, const HostHealth& health,
+                                               const std::set<HostId>& rack) {
+  std::size_t vm_count = count_vms(state, rack);
   const auto agrees_with_state = [&](const KeptHosts::value_type& destination) {
     const HostId host = state.find_vm(destination.first)->get_final_host();
     return !host.is_set() || rack.contains(host) || host == destination.second;
@@ -127,6 +124,52 @@ std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
     }
   }
   return std::nullopt;
+}
+
+}  // namespace
+
+// Invariant: each wave either leaves a state for which solve_loss() succeeds, or follows the result
+// for an earlier such state. That function is deterministic, so undoing the waves one by one finds
+// this result again.
+std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
+                                                   const HostHealth& health,
+                                                   std::int64_t cluster_time_ms, const Plan& plan) {
+  const std::set<HostId> rack = find_recovering_rack(state, plan);
+  const auto is_other_loss = [&](HostId id) {
+    return !rack.contains(id) && !state.get_vm_ids(id).empty();
+  };
+  if (rack.empty() || count_vms(state, rack) > kMaxRackVmCount ||
+      !has_quorum_without(state, health, rack) ||
+      std::ranges::any_of(collect_failing_hosts(state, health), is_other_loss) ||
+      keeps_rack_survivable(state, health, cluster_time_ms, plan, rack)) {
+    return std::nullopt;
+  }
+  return find_earlier_solution(state, health, rack);
+}
+
+bool may_move_starts(const ClusterState& state, const HostHealth& health,
+                     const KeptHosts& destinations) {
+  StateData moved = state.get_data();
+  std::set<std::string_view> racks;
+  for (const auto& [id, destination] : destinations) {
+    Vm& vm = moved.vms.get_mutable(id.get_value());
+    vm.host = destination;
+    if (const Host* host = state.find_host(vm.previous_host);
+        host != nullptr && vm.cause == VmCause::kHostFenced) {
+      racks.insert(host->spec->rack());
+    }
+  }
+  const ClusterState outcome(std::move(moved));
+  const std::set<HostId> failing_hosts = collect_failing_hosts(state, health);
+  if (count_vms(state, failing_hosts) > 0) {
+    return count_vms(state, failing_hosts) <= kMaxRackVmCount &&
+           solve_loss(outcome, health, failing_hosts);
+  }
+  const std::set<HostId> rack = list_hosts_of_only_rack(state, racks);
+  const std::size_t vm_count = count_vms(state, rack);
+  return vm_count == 0 || vm_count > kMaxRackVmCount || !has_quorum_without(state, health, rack) ||
+         solve_loss(outcome, health, rack) ||
+         !(solve_loss(state, health, rack) || find_earlier_solution(state, health, rack));
 }
 
 }  // namespace qfence

@@ -16,4 +16,9 @@ std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
                                                    const HostHealth& health,
                                                    std::int64_t cluster_time_ms, const Plan& plan);
 
+// Whether the starts of `destinations` can move there without taking capacity that the VMs of
+// failing hosts need, or that keeps the loss of the rest of a recovering rack survivable.
+bool may_move_starts(const ClusterState& state, const HostHealth& health,
+                     const KeptHosts& destinations);
+
 }  // namespace qfence

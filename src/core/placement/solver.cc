@@ -81,8 +81,9 @@ class Pass {
     }
   }
 
-  // A search ignores homes, penalties and starts.
-  void improve_hosts() {
+  // A search ignores homes, penalties and starts. In a shortage the hosts' speeds are ignored, so
+  // that the VMs which start are those that a prediction names.
+  void improve_hosts(bool is_shortage) {
     for (const GroupIndex group : packing_.list_placed_groups()) {
       const HostIndex host = packing_.get_group(group).host;
       const HostIndex home = problem_.groups[group].home;
@@ -93,7 +94,7 @@ class Pass {
       }
     }
     if (problem_.is_recovery) {
-      balance_starts(packing_);
+      balance_starts(packing_, !is_shortage);
     }
   }
 
@@ -237,13 +238,13 @@ Solution solve_without_hint(const Problem& problem) {
   Pass spreading(problem, true);
   spreading.spread_groups();
   if (is_complete(problem, spreading.get_solution())) {
-    spreading.improve_hosts();
+    spreading.improve_hosts(/*is_shortage=*/false);
     return spreading.get_solution();
   }
   QFENCE_PROBE("placement_shortage");
   Pass admission(problem, true);
   admission.admit_demands(spreading.get_solution());
-  admission.improve_hosts();
+  admission.improve_hosts(/*is_shortage=*/true);
   return complete_solution(problem, admission.get_solution());
 }
 

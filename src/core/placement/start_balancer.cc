@@ -3,17 +3,26 @@
 #include <algorithm>
 #include <set>
 
+#include "base/median.h"
+
 namespace qfence {
 namespace {
 
 constexpr std::int64_t kBalancingStepsPerGroup = 500;
 // Relieving a host with so few starts is not worth the capacity that is kept for large VMs.
 constexpr std::uint32_t kNegligibleStartCount = 2;
+// Shorter launches differ mostly by noise, and a smaller delay is not worth an uneven load.
+constexpr Duration kMinSlowLaunchTime = 400ms;
+constexpr Duration kMinAvoidedDelay = 1s;
 
 class StartBalancer {
  public:
-  explicit StartBalancer(Packing& packing)
+  StartBalancer(Packing& packing, bool uses_launch_times)
       : packing_(packing),
+        uses_launch_times_(
+            uses_launch_times &&
+            std::ranges::any_of(packing.get_problem().hosts,
+                                [](const ProblemHost& host) { return host.launch_seconds > 0; })),
         step_budget_(kBalancingStepsPerGroup *
                      static_cast<std::int64_t>(packing.get_placed_count())) {
     for (HostIndex host = 0; host < packing.get_host_count(); ++host) {
@@ -33,8 +42,10 @@ class StartBalancer {
 
  private:
   double get_density(HostIndex host, std::int64_t added_count = 0) const {
-    return static_cast<double>(packing_.get_host(host).start_count + added_count) /
-           static_cast<double>(packing_.get_problem().hosts[host].capacity.vcpus + 1);
+    const ProblemHost& definition = packing_.get_problem().hosts[host];
+    const auto count = static_cast<double>(packing_.get_host(host).start_count + added_count);
+    return uses_launch_times_ ? count * definition.launch_seconds
+                              : count / static_cast<double>(definition.capacity.vcpus + 1);
   }
 
   bool may_move(GroupIndex group, HostIndex destination) const {
@@ -45,7 +56,7 @@ class StartBalancer {
 
   bool relieve_host(HostIndex source, bool is_exchange) {
     if (packing_.get_host(source).group_indexes.empty() ||
-        packing_.get_host(source).start_count <= 1) {
+        (packing_.get_host(source).start_count <= 1 && !uses_launch_times_)) {
       return false;
     }
     const auto entry = std::ranges::find_if(hosts_by_density_, [&](const auto& candidate) {
@@ -116,6 +127,7 @@ class StartBalancer {
   }
 
   Packing& packing_;
+  bool uses_launch_times_;
   std::int64_t step_budget_;
   // Without the hosts that cannot be relieved.
   std::set<std::pair<double, HostIndex>> hosts_by_density_;
@@ -124,6 +136,34 @@ class StartBalancer {
 
 }  // namespace
 
-void balance_starts(Packing& packing) { StartBalancer(packing).balance_hosts(); }
+// A host of unknown speed counts as the median one.
+void set_launch_times(const LaunchIntervals& intervals, Problem& problem) {
+  std::vector<Duration> times(problem.hosts.size());
+  std::vector<Duration> known_times;
+  for (const auto& [id, interval] : intervals) {
+    if (const HostIndex host = problem.find_host(id); host != kNoHost) {
+      known_times.push_back(times[host] = interval);
+    }
+  }
+  if (known_times.empty()) {
+    return;
+  }
+  const Duration median = compute_median(known_times);
+  const Duration slowest = std::ranges::max(known_times);
+  const auto start_count = (std::ssize(problem.demands) - 1) / std::ssize(problem.hosts) + 1;
+  if (slowest < kMinSlowLaunchTime || (slowest - median) * start_count < kMinAvoidedDelay) {
+    return;
+  }
+  // Otherwise the hosts with the shortest launches would be filled, for no noticeable gain.
+  const Duration min_time = kMinAvoidedDelay / (2 * start_count);
+  for (HostIndex host = 0; host < times.size(); ++host) {
+    problem.hosts[host].launch_seconds =
+        to_seconds(std::max(min_time, times[host] > 0s ? times[host] : median));
+  }
+}
+
+void balance_starts(Packing& packing, bool uses_launch_times) {
+  StartBalancer(packing, uses_launch_times).balance_hosts();
+}
 
 }  // namespace qfence

@@ -223,6 +223,18 @@ void finish_stop(Vm& vm, std::int64_t now_ms) {
   }
 }
 
+void withdraw_start(Vm& vm, const Host& host, std::int64_t now_ms) {
+  QFENCE_PROBE("start_withdrawn");
+  const HostId previous_host = vm.previous_host;
+  const std::int64_t queued_since_ms = vm.queued_since_ms;
+  if (!host.is_evacuating() && !vm.is_misplaced) {
+    vm.target_host = host.id;
+  }
+  finish_stop(vm, now_ms);
+  vm.previous_host = previous_host;
+  vm.queued_since_ms = queued_since_ms;
+}
+
 void keep_stopped_without_ha(Vm& vm) {
   const bool is_start_requested =
       vm.state == VmState::kStopping &&

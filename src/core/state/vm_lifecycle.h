@@ -25,6 +25,9 @@ void release_target(Vm& vm);
 // Call before a failure of the instance is handled. Only an operator's request then starts a VM
 // with ha=false again, also if it was moving. Needs feature version 2.
 void keep_stopped_without_ha(Vm& vm);
+// Needs the watchdog's confirmation that it never admitted the epoch, and never will. The VM waits
+// as it did before that start, and keeps its reservation if `host` may still take it.
+void withdraw_start(Vm& vm, const Host& host, std::int64_t now_ms);
 // Each of these three needs the instance's confirmed stop, or Fenced for its host.
 void finish_stop(Vm& vm, std::int64_t now_ms);
 void handle_instance_failure(Vm& vm, const Host& host, bool has_storage, std::int64_t now_ms);

@@ -47,7 +47,9 @@ void InstanceTable::admit_instance(const InstanceRequest& request) {
   const bool is_new_epoch = request.epoch > get_highest_epoch(request.vm);
   if (!is_launch || !is_new_epoch) {
     QFENCE_PROBE("watchdog_refuses_epoch");
-    record_stop({request.vm, request.epoch, InstancePhase::kStopped, StopCause::kRequested});
+    const bool is_withdrawn = request.is_withdrawal && is_new_epoch;
+    record_stop({request.vm, request.epoch, InstancePhase::kStopped,
+                 is_withdrawn ? StopCause::kWithdrawn : StopCause::kRequested});
     return;
   }
   auto older = instances_.lower_bound({request.vm, Epoch()});

@@ -31,6 +31,9 @@ struct InstanceRequest {
   // The driver receives a change only under a usable lease, or before a kShutDown.
   InstanceAttributes attributes;
   bool has_lost_storage = false;  // kStop: do not wait for the storage to confirm the drain.
+  // kResume: report an epoch that was never admitted as StopCause::kWithdrawn. With this goal, no
+  // version of the watchdog launches the epoch afterwards, or stops an instance that it has.
+  bool is_withdrawal = false;
 };
 
 enum class InstanceOperation {

@@ -110,7 +110,8 @@ InstanceRequest make_instance_request(const HostRuntimeOptions& options,
                           .target_epoch = command.target_epoch,
                           .is_forced = command.is_forced,
                           .attributes = command.attributes,
-                          .has_lost_storage = command.has_lost_storage};
+                          .has_lost_storage = command.has_lost_storage,
+                          .is_withdrawal = command.is_withdrawal};
   if (command.goal == InstanceGoal::kRun || command.goal == InstanceGoal::kReceive) {
     request.launch = options.hypervisor == HypervisorKind::kLibvirt
                          ? make_libvirt_launch(options, command)

@@ -40,7 +40,8 @@ auto tie_fields(Is<LeaseExtension> auto& value) {
 auto tie_fields(Is<InstanceRequest> auto& value) {
   return std::tie(value.incarnation, value.vm, value.epoch, value.goal, value.launch.arguments,
                   value.launch.is_guest, kRetiredFlag, value.launch.input, value.target_epoch,
-                  value.send_arguments, value.is_forced, value.attributes, value.has_lost_storage);
+                  value.send_arguments, value.is_forced, value.attributes, value.has_lost_storage,
+                  value.is_withdrawal);
 }
 auto tie_fields(Is<WatchdogInfo> auto& value) {
   return std::tie(value.accepts_guests, value.device, value.extra_stop_budget,
@@ -74,7 +75,7 @@ auto tie_fields(std::pair<std::string, std::string>& value) {
 // The highest value of each type that is encoded as one byte. An older peer skips a message with a
 // higher value, so add a field instead of an enumerator.
 constexpr std::tuple kMaxValues(true, WatchdogPhase::kFrozen, InstanceGoal::kSend,
-                                InstancePhase::kStopped, StopCause::kStartTimedOut,
+                                InstancePhase::kStopped, StopCause::kWithdrawn,
                                 WatchdogObstacle::kPolicyChanged);
 
 template <typename Value>

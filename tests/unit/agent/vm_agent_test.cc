@@ -57,12 +57,48 @@ class VmAgentTest : public ClusterFixture {
   MonotonicTime now{1h};
 };
 
-TEST_F(VmAgentTest, LaunchesEightVmsByPriorityAndReleasesASlotWhenADiskIsOpen) {
-  EXPECT_THAT(start_recovery(), ElementsAre("10", "9", "8", "7", "6", "5", "4", "3"));
-  report_phase("7", InstancePhase::kStarting);
+TEST_F(VmAgentTest, LaunchesTwoVmsByPriorityAndReleasesASlotWhenADiskIsOpen) {
+  EXPECT_THAT(start_recovery(), ElementsAre("10", "9"));
+  now += 1500ms;
+  report_phase("9", InstancePhase::kStarting);
   EXPECT_THAT(list_launches(), IsEmpty());
-  report_phase("7", InstancePhase::kRunning);
-  EXPECT_THAT(list_launches(), ElementsAre("2"));
+  report_phase("9", InstancePhase::kRunning);
+  EXPECT_THAT(list_launches(), ElementsAre("8"));
+}
+
+TEST_F(VmAgentTest, WithdrawsOnlyAStartThatHasNotBegun) {
+  start_recovery();
+  const Vm before = get_vm("8");
+  for (const char* name : {"9", "8"}) {
+    agent.request_withdrawal(get_vm(name).id, get_vm(name).epoch, false);
+  }
+  agent.request_withdrawal(get_vm("7").id, get_vm("7").epoch.get_next(), false);
+  const AgentOutput output = reconcile_instances();
+  ASSERT_THAT(output.instance_commands, SizeIs(1));
+  EXPECT_EQ(output.instance_commands[0].vm, before.id);
+  EXPECT_TRUE(output.instance_commands[0].is_withdrawal);
+  EXPECT_THAT(output.reports, IsEmpty());
+
+  // The answer of a watchdog of 0.6.0.
+  agent.handle_report({before.id, before.epoch, InstancePhase::kStopped, StopCause::kRequested});
+  commit_reports();
+  const Vm& vm = get_vm("8");
+  EXPECT_EQ(vm.state, VmState::kWaiting);
+  EXPECT_EQ(vm.target_host, before.host);
+  EXPECT_EQ(vm.previous_host, before.previous_host);
+  EXPECT_EQ(vm.cause, VmCause::kHostFenced);
+  EXPECT_EQ(vm.restart_count, 0U);
+}
+
+TEST_F(VmAgentTest, StopAfterARefusedWithdrawalIsAFailure) {
+  start_recovery();
+  agent.request_withdrawal(get_vm("8").id, get_vm("8").epoch, false);
+  reconcile_instances();
+  report_phase("8", InstancePhase::kStarting);
+  agent.handle_report(
+      {get_vm("8").id, get_vm("8").epoch, InstancePhase::kStopped, StopCause::kRequested});
+  commit_reports();
+  EXPECT_EQ(get_vm("8").cause, VmCause::kCrashed);
 }
 
 TEST_F(VmAgentTest, GuestWithoutStorageEpochsDrainsUnlessItNeverRan) {
@@ -124,7 +160,9 @@ TEST_F(VmAgentTest, ReportsARecoveredVmAtOnce) {
 TEST_F(VmAgentTest, HungLaunchesReleaseTheirSlots) {
   start_recovery();
   now += 3s;
-  EXPECT_THAT(list_launches(), testing::IsSupersetOf({"2", "1"}));
+  EXPECT_THAT(list_launches(), testing::IsSupersetOf({"8", "7", "6", "5"}));
+  now += 3s;
+  EXPECT_THAT(list_launches(), testing::IsSupersetOf({"4", "3", "2", "1"}));
 }
 
 TEST_F(VmAgentTest, KillsALaunchOnlyWithoutProgress) {

@@ -19,6 +19,7 @@ namespace {
 enum class ReportEffect {
   kNone,
   kStartConfirmed,
+  kStartWithdrawn,
   kStopConfirmed,
   kInstanceFailed,
   kTargetReady,
@@ -76,6 +77,10 @@ ReportEffect classify_report(const ClusterState& state, HostId host, const Insta
           report.stop_cause == StopCause::kMigrated) {
         return ReportEffect::kSendCompleted;
       }
+      if (report.stop_cause == StopCause::kWithdrawn && vm->state == VmState::kStarting &&
+          vm->origin == InstanceOrigin::kLaunch && state.has_feature_version(3)) {
+        return ReportEffect::kStartWithdrawn;
+      }
       return vm->state == VmState::kStopping ? ReportEffect::kStopConfirmed
                                              : ReportEffect::kInstanceFailed;
     default:
@@ -110,6 +115,9 @@ void apply_effect(ReportEffect effect, Vm& vm, const Host& host, const InstanceR
     case ReportEffect::kStartConfirmed:
       vm.state = VmState::kRunning;
       vm.origin = InstanceOrigin::kLaunch;
+      break;
+    case ReportEffect::kStartWithdrawn:
+      withdraw_start(vm, host, now_ms);
       break;
     case ReportEffect::kStopConfirmed:
       finish_stop(vm, now_ms);
@@ -228,7 +236,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportInstance&
     const Host& host = *state.find_host(host_id);
     const bool has_storage = !has_lost_storage(state, vm, host);
     // A write can still be in flight on a failed storage path after the process is gone.
-    if (report.phase == InstancePhase::kStopped && !has_storage && needs_io_drain(*vm.spec)) {
+    if (report.phase == InstancePhase::kStopped && effect != ReportEffect::kStartWithdrawn &&
+        !has_storage && needs_io_drain(*vm.spec)) {
       vm.io_drain_end_ms = transaction.get_time_ms() + state.get_settings().io_drain_ms();
     }
     const bool keeps_host = can_restart_on_host(state, vm, host);
