@@ -44,9 +44,9 @@ Duration Nemesis::draw_duration_near_timer() {
 }
 
 HostSet Nemesis::draw_slot_stores() {
-  std::vector<HostId> stores;
-  for (std::uint32_t index = 0; index < cluster_.get_options().daemon.shard_count; ++index) {
-    stores.push_back(SimulatedSlots::get_address({.shard_index = index}));
+  std::vector<HostId> stores(cluster_.get_options().daemon.shard_count);
+  for (std::uint32_t index = 0; index < stores.size(); ++index) {
+    stores[index] = SimulatedSlots::get_address({.shard_index = index});
   }
   for (const Datastore& datastore : get_datastores(cluster_.get_state()).datastores) {
     stores.push_back(SimulatedSlots::get_address({.datastore = datastore.id.get_value()}));

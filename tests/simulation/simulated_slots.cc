@@ -38,7 +38,7 @@ void SimulatedSlots::erase_slots(HostId host) {
 
 template <typename Operation, typename Handler>
 void SimulatedSlots::call_store(HostId sender, SlotStoreId store, Duration delay,
-                                Operation operation, Handler respond) {
+                                const Operation& operation, const Handler& respond) {
   if (sender == witness_) {
     return;
   }

@@ -55,8 +55,8 @@ class SimulatedSlots {
 
  private:
   template <typename Operation, typename Handler>
-  void call_store(HostId sender, SlotStoreId store, Duration delay, Operation operation,
-                  Handler respond);
+  void call_store(HostId sender, SlotStoreId store, Duration delay, const Operation& operation,
+                  const Handler& respond);
   Content compare_and_write(const Key& key, const Content& change);
 
   Scheduler& scheduler_;
