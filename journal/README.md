@@ -88,6 +88,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 ## Build and tests
 
 - [The source layout and the build time](layout-and-build.md)
+- [CI's schedule](ci.md)
 - [The deterministic simulator](simulator.md)
 - [Running a cluster of real processes on one machine](lab.md)
 - [Network faults without privileges](lab-network.md)
