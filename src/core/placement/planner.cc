@@ -98,7 +98,7 @@ Placement place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mo
 }
 
 // A silent host may return, and release the capacity that is kept for its VMs. A queued VM that
-// would then fit must not find a VM of lower priority there.
+// would then fit must not find a VM of lower priority there. That includes a VM deferred here.
 void defer_lower_priority_demands(Placement& placement) {
   const Problem& problem = placement.problem;
   std::vector<Resources> available(problem.hosts.size());  // As if no capacity were kept.
@@ -110,6 +110,10 @@ void defer_lower_priority_demands(Placement& placement) {
     if (demand.kind != DemandKind::kQueued || !demand.fits_alone) {
       continue;
     }
+    if (host != kNoHost && demand.priority < minimum_priorities[host]) {
+      QFENCE_PROBE("lower_priority_start_deferred");
+      host = kNoHost;
+    }
     if (host == kNoHost) {
       const HostPenalties& penalties = *problem.groups[demand.group_index].penalties;
       for (HostIndex other = 0; other < problem.hosts.size(); ++other) {
@@ -118,9 +122,6 @@ void defer_lower_priority_demands(Placement& placement) {
           minimum_priorities[other] = std::max(minimum_priorities[other], demand.priority);
         }
       }
-    } else if (demand.priority < minimum_priorities[host]) {
-      QFENCE_PROBE("lower_priority_start_deferred");
-      host = kNoHost;
     } else {
       available[host] -= demand.size;
     }

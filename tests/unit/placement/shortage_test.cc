@@ -123,6 +123,43 @@ TEST_F(ShortageTest, SpreadingKeepsCapacityForTheLargestVm) {
   EXPECT_EQ(get_vm("large").state, VmState::kRunning);
 }
 
+// No VM starts in capacity that a queued VM of higher priority fits, also not while capacity is
+// kept for the second wave.
+TEST(WaveTest, FirstWaveStartsInPriorityOrder) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    ClusterModel cluster =
+        start_fleet(generate_fleet({.seed = seed, .utilization_after_loss = 1.15}));
+    const ClusterState initial_state = cluster.get_state();
+    std::vector<std::string> first_wave;
+    for (const Host& host : initial_state.get_hosts()) {
+      if (host.spec->rack() == "r1") {
+        cluster.mark_host_unreachable(host.get_name());
+        if (host.id.get_value() % 2 == 0) {
+          first_wave.push_back(host.get_name());
+        }
+      }
+    }
+    for (const std::string& name : first_wave) {
+      cluster.fence_host(name);
+    }
+    cluster.run_planner();
+    const ClusterState& state = cluster.get_state();
+    ASSERT_GT(state.count_vms(VmState::kQueued), 0U);
+    std::size_t overtaken_count = 0;
+    for (const VmId started_id : state.list_vm_ids(VmState::kStarting)) {
+      const Vm& started = *state.find_vm(started_id);
+      const Resources free =
+          state.find_host(started.host)->get_free_resources() + started.get_size();
+      overtaken_count += std::ranges::count_if(state.list_vm_ids(VmState::kQueued), [&](VmId id) {
+        const Vm& queued = *state.find_vm(id);
+        return queued.spec->priority() > started.spec->priority() &&
+               queued.get_size().fits_in(free);
+      });
+    }
+    EXPECT_EQ(overtaken_count, 0U) << "seed=" << seed;
+  }
+}
+
 TEST(SpreadingTest, FirstPlacementLeavesUsableCapacityOnMixedHosts) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     ClusterModel cluster = start_fleet(generate_fleet({.seed = seed,
