@@ -101,6 +101,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 
 ## Measurements
 
+- [Where the time goes](where-the-time-goes.md)
 - [Baseline](baseline.md)
 - [Measurements up to 0.4.0](measurements-0.4.0.md)
 - [The stand-in targets, against 0.4.0](targets-0.5.md)
