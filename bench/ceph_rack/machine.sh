@@ -93,7 +93,10 @@ start_vms() { # VERSION
   qfence status
 }
 
-launch_guests() { run_module floor --uri "$libvirt_uri" --monitor "$monitor_address" "$@"; }
+launch_guests() {
+  run_module floor --uri "$libvirt_uri" --monitor "$monitor_address" \
+    --domain-kind "$(<"$prepared_directory/domain_kind")" "$@"
+}
 
 sample_machine() { run_module sample "$@" >"$work_directory/samples.jsonl"; }
 

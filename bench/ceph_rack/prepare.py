@@ -7,7 +7,7 @@ import subprocess
 import uuid
 from pathlib import Path
 
-from .domain import POOL, make_domain_xml
+from .domain import DOMAIN_KINDS, POOL, REALISTIC_VCPUS, make_domain_xml
 
 RACK_COUNT = 4
 
@@ -47,12 +47,12 @@ vcpus = 256
 """ for index, address in enumerate(host_addresses))
 
 
-def format_vm(index: int, domain_xml: str, generator: random.Random) -> str:
+def format_vm(index: int, domain_xml: str, min_vcpus: int, generator: random.Random) -> str:
     memory_gib = generator.choices([2, 4, 8, 16, 32], [25, 35, 22, 13, 5])[0]
     return f"""[[vms]]
 name = "vm{index}"
 memory_mib = {memory_gib * 1024}
-vcpus = {max(1, memory_gib // 4)}
+vcpus = {max(min_vcpus, memory_gib // 4)}
 priority = {generator.choice([100, 500, 500, 900])}
 shutdown_timeout_ms = 0
 libvirt_xml = {json.dumps(domain_xml)}
@@ -65,6 +65,8 @@ def main() -> None:
     parser.add_argument("--monitor", required=True, help="IP address")
     parser.add_argument("--hosts", nargs="+", required=True, help="IP addresses, rack by rack")
     parser.add_argument("--vm-count", type=int, default=3200)
+    parser.add_argument("--domain-kind", choices=DOMAIN_KINDS, default="minimal",
+                        help="realistic: q35, 2 vCPUs, 2 GiB, and a server's usual devices")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     directory = options.directory.resolve()
@@ -73,12 +75,15 @@ def main() -> None:
     subprocess.run(["nasm", "-o", directory / "guest.bin", Path(__file__).with_name("guest.asm")],
                    check=True)
     (directory / "monitor_address").write_text(options.monitor)
+    (directory / "domain_kind").write_text(options.domain_kind)
     (directory / "cluster.toml").write_text(format_cluster(options.hosts))
     generator = random.Random(options.seed)
+    min_vcpus = REALISTIC_VCPUS if options.domain_kind == "realistic" else 1
     with (directory / "vms.toml").open("w") as inventory:
         for index in range(options.vm_count):
-            domain_xml = make_domain_xml(index, options.monitor, f"{directory}/ceph.conf")
-            inventory.write(format_vm(index, domain_xml, generator))
+            domain_xml = make_domain_xml(index, options.monitor, f"{directory}/ceph.conf",
+                                         options.domain_kind)
+            inventory.write(format_vm(index, domain_xml, min_vcpus, generator))
 
 
 if __name__ == "__main__":
