@@ -1,5 +1,7 @@
 #include "libvirt/device_follower.h"
 
+#include <tuple>
+
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
@@ -81,6 +83,10 @@ class DeviceFollower : public SupervisorModule {
   }
 
  private:
+  // The hash of the corrected XML, has_snapshot_job and should_mark: the inputs of
+  // observe_domain().
+  using Observation = std::tuple<std::size_t, bool, bool>;
+
   // Whether a job's next phase would be recorded before the guest can write the job's image.
   bool can_record_job_phase() const {
     return gate_.is_effective() && !domain_.get_status().has_ready_job &&
@@ -90,7 +96,13 @@ class DeviceFollower : public SupervisorModule {
   void observe_domain(MonotonicTime now) {
     std::string live_xml = verifier_.get_corrected_xml();
     const bool has_snapshot_job = verifier_.may_have_unknown_image();
-    if (can_record_job_phase()) {
+    const bool should_mark = can_record_job_phase();
+    if (const Observation observation{std::hash<std::string>()(live_xml), has_snapshot_job,
+                                      should_mark};
+        std::exchange(observation_, observation) == observation) {
+      return;
+    }
+    if (should_mark) {
       live_xml =
           mark_unready_mirrors(live_xml, has_snapshot_job, domain_.get_options().owner.epoch);
     }
@@ -194,6 +206,7 @@ class DeviceFollower : public SupervisorModule {
   MarkerWriter markers_;
   AliasMonitor aliases_;
   std::string committed_xml_;  // The VM's libvirt_xml, as far as its devices are concerned.
+  Observation observation_;
   std::size_t live_xml_hash_ = 0;
   std::string devices_;
   std::uint64_t sequence_ = 0;

@@ -10,10 +10,11 @@ bool DiskVerifier::Observation::has_switch() const {
 }
 
 // The status was read first, so `libvirtd` is its writer or a successor.
-DiskVerifier::Observation DiskVerifier::observe_domain() const {
+DiskVerifier::Observation DiskVerifier::observe_domain() {
   return {.libvirtd = find_libvirtd(domain_.get_options().pid_directory),
           .lost_status_count = domain_.get_lost_status_count(),
-          .disk_signature = get_disk_signature(domain_.get_status().live_xml),
+          .disk_signature =
+              disk_signature_.get_value(domain_.get_status().live_xml, get_disk_signature),
           .has_snapshot_job = domain_.get_status().async_job == "snapshot"};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "libvirt/cached_value.h"
 #include "libvirt/qemu_disks.h"
 #include "libvirt/supervised_domain.h"
 
@@ -39,11 +40,12 @@ class DiskVerifier {
     bool has_switch() const;
   };
 
-  Observation observe_domain() const;
+  Observation observe_domain();
   void watch_libvirtd();
   void handle_reply(const Status& result, MonotonicTime now);
 
   SupervisedDomain& domain_;
+  CachedValue<std::string> disk_signature_;
   Observation observation_;
   bool is_status_trusted_ = true;  // Otherwise QEMU must confirm each change.
   bool is_confirmed_ = true;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/os/file_descriptor.h"
+#include "base/os/files.h"
 #include "formats/domain_xml/disk_elements.h"
 
 namespace qfence {
@@ -36,10 +37,21 @@ std::map<std::string, std::string> list_scratch_files(pugi::xml_node root) {
 
 }  // namespace
 
+std::optional<std::string> read_status_text(const std::filesystem::path& pid_directory,
+                                            const std::string& name) {
+  constexpr std::size_t kMaxStatusBytes = std::size_t{1} << 30U;
+  Result<std::string> text = read_file(pid_directory / (name + ".xml"), kMaxStatusBytes);
+  return text ? std::optional(std::move(*text)) : std::nullopt;
+}
+
 std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_directory,
                                                const std::string& name) {
+  return parse_domain_status(read_status_text(pid_directory, name).value_or(""));
+}
+
+std::optional<DomainStatus> parse_domain_status(const std::string& text) {
   pugi::xml_document document;
-  if (!document.load_file((pid_directory / (name + ".xml")).c_str())) {
+  if (!document.load_buffer(text.data(), text.size())) {
     return std::nullopt;
   }
   const pugi::xml_node root = document.child("domstatus");

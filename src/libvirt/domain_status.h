@@ -28,9 +28,13 @@ struct DomainStatus {
   bool operator==(const DomainStatus&) const = default;
 };
 
-// Returns nullopt if the domain does not run.
+// Each returns nullopt if the domain does not run.
+std::optional<std::string> read_status_text(const std::filesystem::path& pid_directory,
+                                            const std::string& name);
 std::optional<DomainStatus> read_domain_status(const std::filesystem::path& pid_directory,
                                                const std::string& name);
+// Returns nullopt if `text` is malformed.
+std::optional<DomainStatus> parse_domain_status(const std::string& text);
 
 // Returns the process id of the libvirtd that owns pid_directory, or nullopt if none runs.
 std::optional<pid_t> find_libvirtd(const std::filesystem::path& pid_directory);

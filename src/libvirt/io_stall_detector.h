@@ -4,6 +4,7 @@
 // the queues of virtio disks do, from QEMU 7.2.
 
 #include <map>
+#include <optional>
 
 #include "libvirt/supervised_domain.h"
 
@@ -11,6 +12,9 @@ namespace qfence {
 
 // The index of the last completed request, for each queue that has a pending one.
 using BusyQueues = std::map<std::string, std::uint64_t>;
+
+// By the alias of a virtio disk or controller. Unset until QEMU has answered.
+using QueueCounts = std::map<std::string, std::optional<int>>;
 
 // Detects a queue of a running guest that has requests, and has completed none for 12 s, and a
 // main loop that has been in one uninterruptible wait for as long.
@@ -23,7 +27,8 @@ class IoStallDetector {
   bool is_stalled() const { return is_stalled_; }
 
  private:
-  Duration get_sample_interval() const;
+  MonotonicTime get_next_sample_time(MonotonicTime now) const;
+  Status query_sample();
   void compare_sample(const BusyQueues& queues);
 
   const SupervisedDomain& domain_;
@@ -31,7 +36,11 @@ class IoStallDetector {
   BusyQueues stalled_queues_;  // Those that the last two samples have in common.
   bool is_stalled_ = false;
   std::optional<MonotonicTime> sample_time_;
-  BusyQueues sampled_queues_;  // Belongs to sample_ while that is pending.
+  std::size_t live_xml_hash_ = 0;  // Of the XML that queue_counts_ describes.
+  // While sample_ is pending, it owns the values of queue_counts_, and the next two.
+  QueueCounts queue_counts_;
+  BusyQueues sampled_queues_;
+  LibvirtDomain handle_;
   LibvirtCall sample_;
 };
 

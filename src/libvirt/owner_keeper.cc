@@ -7,6 +7,7 @@
 
 #include "base/os/files.h"
 #include "formats/domain_xml/writable_disks.h"
+#include "libvirt/cached_value.h"
 #include "libvirt/image_access.h"
 #include "libvirt/image_locks.h"
 
@@ -55,6 +56,10 @@ class OwnerKeeper : public SupervisorModule {
     if (check_.is_pending() || !domain_.has_run() || domain_.is_held()) {
       return MonotonicTime::max();
     }
+    if (required_access_.get_value(status.live_xml, list_required_access).empty()) {
+      check_time_ = MonotonicTime::max();
+      return check_time_;
+    }
     if (now >= check_time_) {
       check_.start([&qemu = domain_.get_qemu(), xml = status.live_xml] {
         return restore_image_owners(xml, read_process_id(qemu, "Uid:"),
@@ -68,6 +73,7 @@ class OwnerKeeper : public SupervisorModule {
 
  private:
   SupervisedDomain& domain_;
+  CachedValue<std::map<std::string, int>> required_access_;
   bool has_io_error_ = false;
   MonotonicTime check_time_ = MonotonicTime::max();
   LibvirtCall check_;

@@ -28,6 +28,10 @@ bool is_file_at(const FileDescriptor& file, const std::filesystem::path& path) {
 // libvirtd may run as another user, and drops a status that it cannot write. So the file appears
 // at `path` only with its final owner. Leaves an existing file in place.
 Status create_owned_file(const std::string& path, const struct stat& owner) {
+  // The unlink() below wakes each supervisor that waits for the end of a write, also this one.
+  if (::access(path.c_str(), F_OK) == 0) {
+    return {};
+  }
   const std::string temporary_path = path + kTemporarySuffix;
   const FileDescriptor file(
       ::open(temporary_path.c_str(), O_RDONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
@@ -36,13 +40,6 @@ Status create_owned_file(const std::string& path, const struct stat& owner) {
   Status status = exists ? Status() : make_errno_error("create " + path);
   ::unlink(temporary_path.c_str());
   return status;
-}
-
-// The next unlink() in `directory` raises kWakeupSignal, unless the result is closed before.
-FileDescriptor watch_next_unlink(const std::filesystem::path& directory) {
-  FileDescriptor watch(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  ::fcntl(watch.get(), F_NOTIFY, DN_DELETE);
-  return watch;
 }
 
 }  // namespace
@@ -56,9 +53,6 @@ StatusGate::StatusGate(SupervisedDomain& domain)
 
 // The kernel raises kWakeupSignal when libvirtd's open() begins to wait.
 void StatusGate::admit_write(MonotonicTime now) {
-  if (now < cleanup_deadline_) {
-    unlink_watch_ = watch_next_unlink(path_.parent_path());  // Another file may have ended it.
-  }
   bool is_cleanup = false;
   if (lease_.is_open() && ::fcntl(lease_.get(), F_GETLEASE) != F_RDLCK) {
     begin_write(now);
@@ -82,6 +76,7 @@ void StatusGate::admit_write(MonotonicTime now) {
     begin_write(now);
     write_->status_version.clear();  // This write began before the first lease, and may have ended.
   }
+  domain_.set_status_write_pending(write_.has_value());
 }
 
 void StatusGate::begin_write(MonotonicTime now) {
@@ -111,9 +106,7 @@ bool StatusGate::acquire_lease_unless_written(MonotonicTime now) {
   if (::stat((path_.parent_path() / path_.stem()).c_str(), &owner) != 0) {
     return true;  // The domain has ended, so no write follows.
   }
-  unlink_watch_ = {};
   const Status creation = create_owned_file(path_, owner);
-  unlink_watch_ = watch_next_unlink(path_.parent_path());
   FileDescriptor file(::open(path_.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
   if (!file.is_open() || ::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) {
     if (errno == EAGAIN || (errno == ENOENT && creation)) {

@@ -14,6 +14,7 @@ class StatusGate {
   explicit StatusGate(SupervisedDomain& domain);
 
   // Stops QEMU and lets libvirtd write, if it waits. Reloads the domain's status after the write.
+  // Call it after each kWakeupSignal, and after each change that StatusWatch reports.
   void admit_write(MonotonicTime now);
   // Continues QEMU, unless must_stop or libvirtd still writes. Returns the time of the next call.
   MonotonicTime continue_qemu(bool must_stop, MonotonicTime now);
@@ -38,7 +39,6 @@ class StatusGate {
   SupervisedDomain& domain_;
   std::filesystem::path path_;
   FileDescriptor& lease_ = domain_.get_status_lease();
-  FileDescriptor unlink_watch_;
   // No lease blocks the write that follows this one, so QEMU stays stopped for as long as it hangs.
   std::optional<Write> write_;
   std::uint64_t write_count_ = 0;

@@ -5,38 +5,74 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/signals.h"
+#include "base/os/task_queue.h"
 
 namespace qfence {
 namespace {
 
-constexpr int kRenameSignal = SIGUSR1;
+constexpr int kDirectorySignal = SIGUSR1;
+// libvirtd unlinks the leased file right after the rename() that has woken the supervisor.
+constexpr Duration kUnlinkWindow = 1s;
+constexpr Duration kLeasedCheckInterval = 1s;
+
+bool is_linked(const FileDescriptor& file) {
+  struct stat status{};
+  return ::fstat(file.get(), &status) == 0 && status.st_nlink > 0;
+}
 
 }  // namespace
 
-StatusWatch::StatusWatch() : signals_(open_signal_descriptor({kRenameSignal})) {}
+StatusWatch::StatusWatch() : signals_(open_signal_descriptor({kDirectorySignal})) {}
 
 Status StatusWatch::start(const std::filesystem::path& path) {
   path_ = path;
   directory_ =
       FileDescriptor(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory_.is_open() || ::fcntl(directory_.get(), F_SETSIG, kRenameSignal) != 0 ||
-      ::fcntl(directory_.get(), F_NOTIFY, DN_RENAME | DN_MULTISHOT) != 0) {
+  if (!directory_.is_open() || ::fcntl(directory_.get(), F_SETSIG, kDirectorySignal) != 0 ||
+      ::fcntl(directory_.get(), F_NOTIFY, DN_RENAME | DN_DELETE | DN_MULTISHOT) != 0) {
     return make_errno_error("watch libvirt_pid_directory " + path.parent_path().string());
   }
   open_file();
   return {};
 }
 
-bool StatusWatch::take_change() {
+bool StatusWatch::take_change(const FileDescriptor& lease) {
   signalfd_siginfo signal{};
   std::ignore = ::read(signals_.get(), &signal, sizeof(signal));
-  if (struct stat status{}; ::fstat(file_.get(), &status) == 0 && status.st_nlink > 0) {
-    return false;
+  if (is_linked(file_)) {
+    return lease.is_open() && !is_linked(lease);
   }
   open_file();
   return true;
+}
+
+// A write of this domain's status begins by breaking the lease, which raises kWakeupSignal. So
+// under a lease that has outlasted kUnlinkWindow, the directory's signal stays pending for
+// kLeasedCheckInterval after each foreign event. Otherwise n guests would cost n * n wakeups.
+std::vector<int> StatusWatch::wait_for_change(std::vector<int> descriptors,
+                                              const FileDescriptor& lease, bool is_write_pending,
+                                              MonotonicTime deadline) {
+  const MonotonicTime window_end = read_monotonic_time() + kUnlinkWindow;
+  descriptors.push_back(signals_.get());
+  MonotonicTime check_time;
+  while (true) {
+    const bool is_deferred = read_monotonic_time() < check_time;
+    descriptors.back() = is_deferred ? -1 : signals_.get();
+    std::vector<int> readable =
+        wait_until_readable(descriptors, is_deferred ? std::min(check_time, deadline) : deadline);
+    const bool has_signal = std::erase(readable, signals_.get()) != 0;
+    const MonotonicTime now = read_monotonic_time();
+    if ((has_signal && (take_change(lease) || is_write_pending)) || !readable.empty() ||
+        now >= deadline) {
+      return readable;
+    }
+    if (has_signal && lease.is_open() && now >= window_end) {
+      check_time = now + kLeasedCheckInterval;
+    }
+  }
 }
 
 void StatusWatch::open_file() { file_ = FileDescriptor(::open(path_.c_str(), O_PATH | O_CLOEXEC)); }

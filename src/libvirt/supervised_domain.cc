@@ -59,8 +59,14 @@ void SupervisedDomain::request_resume(bool should_report) {
 }
 
 void SupervisedDomain::reload_status() {
-  if (auto status = read_domain_status(options_.pid_directory, options_.name)) {
+  // libvirtd rewrites the same text for each monitor or agent command.
+  std::optional<std::string> text = read_status_text(options_.pid_directory, options_.name);
+  if (!text || *text == status_text_) {
+    return;
+  }
+  if (std::optional<DomainStatus> status = parse_domain_status(*text)) {
     status_ = std::move(*status);
+    status_text_ = std::move(*text);
   }
 }
 

@@ -50,6 +50,9 @@ class SupervisedDomain {
   // The file lease with which StatusGate blocks libvirtd. While it is open, the main thread must
   // not wait for libvirtd, which may be waiting for that thread.
   FileDescriptor& get_status_lease() { return status_lease_; }
+  // Whether StatusGate has admitted a write, and waits for its rename() or unlink().
+  bool is_status_write_pending() const { return is_status_write_pending_; }
+  void set_status_write_pending(bool is_pending) { is_status_write_pending_ = is_pending; }
 
   // Reports one of the texts that are not empty as the VM's problem. `name` identifies the caller.
   void set_problem(const std::string& name, const std::string& text);
@@ -76,7 +79,9 @@ class SupervisedDomain {
   std::string stored_xml_;
   std::string committed_xml_ = stored_xml_;
   DomainStatus status_;
+  std::string status_text_;
   FileDescriptor status_lease_;
+  bool is_status_write_pending_ = false;
   std::set<std::string> holds_;
   std::map<std::string, std::string> problems_;
   bool has_run_ = options_.is_adoption;

@@ -9,7 +9,6 @@
 #include "base/os/clock.h"
 #include "base/os/files.h"
 #include "base/os/signals.h"
-#include "base/os/task_queue.h"
 #include "libvirt/device_follower.h"
 #include "libvirt/disk_record.h"
 #include "libvirt/domain_creation.h"
@@ -69,15 +68,11 @@ Result<Process> start_domain(const LibvirtDriverOptions& options, ControlChannel
                              : launch_domain(options, control, stored_xml, *launch_xml);
 }
 
-// Ignores the status files of other domains, which a recovery replaces about a hundred times.
 void wait_for_event(SupervisedDomain& domain, int wakeup_descriptor, StatusWatch& watch,
                     MonotonicTime deadline) {
-  std::vector<int> readable;
-  do {
-    readable = wait_until_readable({STDIN_FILENO, wakeup_descriptor, watch.get_descriptor(),
-                                    domain.get_qemu().get_descriptor()},
-                                   deadline);
-  } while (readable == std::vector{watch.get_descriptor()} && !watch.take_change());
+  const std::vector<int> readable =
+      watch.wait_for_change({STDIN_FILENO, wakeup_descriptor, domain.get_qemu().get_descriptor()},
+                            domain.get_status_lease(), domain.is_status_write_pending(), deadline);
   if (std::ranges::count(readable, wakeup_descriptor) != 0) {
     signalfd_siginfo signal{};
     std::ignore = ::read(wakeup_descriptor, &signal, sizeof(signal));
@@ -86,7 +81,9 @@ void wait_for_event(SupervisedDomain& domain, int wakeup_descriptor, StatusWatch
 
 [[noreturn]] void run_until_exit(SupervisedDomain& domain, int wakeup_descriptor,
                                  StatusWatch& watch) {
+  constexpr Duration kTrimDelay = 100ms;
   const SupervisorModules modules = make_modules(domain);
+  MonotonicTime trim_time = MonotonicTime::max();
   while (!domain.get_qemu().has_exited()) {
     domain.reload_status();
     while (const std::optional<std::string> line = domain.get_control().take_line()) {
@@ -100,8 +97,14 @@ void wait_for_event(SupervisedDomain& domain, int wakeup_descriptor, StatusWatch
       wakeup_time = std::min(wakeup_time, module->update(now));
     }
     wakeup_time = std::min(wakeup_time, domain.continue_resume(now));
-    ::malloc_trim(0);
-    wait_for_event(domain, wakeup_descriptor, watch, wakeup_time);
+    // One trim follows a burst of events, because each makes the next update fault its pages in.
+    if (now >= trim_time) {
+      ::malloc_trim(0);
+      trim_time = MonotonicTime::max();
+    } else {
+      trim_time = std::min(trim_time, now + kTrimDelay);
+    }
+    wait_for_event(domain, wakeup_descriptor, watch, std::min(wakeup_time, trim_time));
   }
   // libvirt 11 writes the status once more, before it answers the call that has migrated QEMU.
   domain.get_status_lease() = {};

@@ -5,11 +5,14 @@
 #include "libvirt/qemu_disks.h"
 
 namespace qfence {
+namespace {
 
-std::string WatchdogAction::get_configured_action() const {
-  const pugi::xml_document document = parse_xml(domain_.get_status().live_xml);
+std::string find_configured_action(const std::string& live_xml) {
+  const pugi::xml_document document = parse_xml(live_xml);
   return get_attribute(document.select_node("/domain/devices/watchdog").node(), "action");
 }
+
+}  // namespace
 
 MonotonicTime WatchdogAction::update(bool has_guest_timeout, MonotonicTime now) {
   constexpr Duration kActionRetryInterval = 2s;
@@ -23,7 +26,8 @@ MonotonicTime WatchdogAction::update(bool has_guest_timeout, MonotonicTime now) 
   }
   retry_time_ = {};
   // libvirt implements "dump" with QEMU's "pause".
-  const std::string action = get_configured_action();
+  const std::string& action =
+      configured_action_.get_value(domain_.get_status().live_xml, find_configured_action);
   const bool should_replace =
       !action.empty() && action != "dump" && has_guest_timeout &&
       domain_.get_control().get_attribute(guest_attribute::kRelease).empty();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "libvirt/cached_value.h"
 #include "libvirt/supervised_domain.h"
 
 namespace qfence {
@@ -15,9 +16,8 @@ class WatchdogAction {
   MonotonicTime update(bool has_guest_timeout, MonotonicTime now);
 
  private:
-  std::string get_configured_action() const;
-
   SupervisedDomain& domain_;
+  CachedValue<std::string> configured_action_;
   bool is_replaced_ = false;
   MonotonicTime retry_time_;
   LibvirtCall replacement_;

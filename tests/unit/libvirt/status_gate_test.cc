@@ -140,23 +140,20 @@ TEST_F(StatusGateTest, QemuStaysStoppedWhileLibvirtdHangsInItsWrite) {
   now_ += 1min;
   update_gate();
   EXPECT_TRUE(is_qemu_stopped());
+  EXPECT_TRUE(domain_->is_status_write_pending());
 
   std::filesystem::rename(new_path_, directory_ / "db.xml");
   update_gate();
+  EXPECT_FALSE(domain_->is_status_write_pending());
   EXPECT_FALSE(is_qemu_stopped());
   EXPECT_TRUE(is_write_blocked());
 }
 
-TEST_F(StatusGateTest, UnlinkAfterCompletedWriteWakesSupervisorAndLosesNoStatus) {
-  static volatile std::sig_atomic_t has_wakeup = 0;
+TEST_F(StatusGateTest, UnlinkAfterCompletedWriteLosesNoStatus) {
   ASSERT_EQ(::write(begin_write().get(), "<domstatus/>", 12), 12);
   std::filesystem::rename(new_path_, directory_ / "db.xml");
   update_gate();
-  has_wakeup = 0;
-  std::signal(kWakeupSignal, [](int) { has_wakeup = 1; });
   ASSERT_TRUE(std::filesystem::remove(new_path_));
-  EXPECT_EQ(has_wakeup, 1);
-  std::signal(kWakeupSignal, SIG_IGN);
   update_gate();
   EXPECT_EQ(domain_->get_lost_status_count(), 0);
 
