@@ -6,7 +6,9 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <cstring>
 #include <map>
+#include <utility>
 
 #include "base/os/clock.h"
 #include "base/os/files.h"
@@ -46,8 +48,7 @@ class DomainGuard {
     MonotonicTime check_time;
     MonotonicTime request_time;
     while (!stop.stop_requested()) {
-      std::array<char, 1 << 14> events{};
-      const bool has_changes = ::read(changes.get(), events.data(), events.size()) > 0;
+      const bool has_changes = take_unsupervised_change(changes);
       if (const MonotonicTime now = read_monotonic_time(); now >= list_time_) {
         update_list();
       }
@@ -68,12 +69,32 @@ class DomainGuard {
  private:
   enum class ReadOutcome { kPending, kSucceeded, kFailed };
 
+  // Returns whether an event of `changes` may be the status of a domain without a supervisor.
+  // libvirtd rewrites a supervised domain's status for each of its periodic queries.
+  bool take_unsupervised_change(const FileDescriptor& changes) const {
+    std::array<char, 1 << 14> events{};
+    const ssize_t byte_count = ::read(changes.get(), events.data(), events.size());
+    inotify_event event{};
+    for (std::size_t offset = 0; std::cmp_less(offset, byte_count);
+         offset += sizeof(event) + event.len) {
+      std::memcpy(&event, &events.at(offset), sizeof(event));
+      if (event.len == 0 ||
+          !has_supervisor(options_,
+                          std::filesystem::path(&events.at(offset + sizeof(event))).stem())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   // Returns whether list_ is current.
   bool update_list() {
     const Duration start_cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-    std::shared_ptr<const ClusterState> state = get_state_();
+    const std::shared_ptr<const ClusterState> state = get_state_();
     const bool is_current = state != nullptr;
-    if (is_current && std::exchange(revision_, state->get_revision()) != state->get_revision()) {
+    if (const auto listed = std::exchange(listed_state_, state);
+        is_current && !(listed && (listed->get_revision() == state->get_revision() ||
+                                   have_equal_domain_lists(*listed, *state)))) {
       const std::string previous =
           std::exchange(list_, encode_managed_domains(*state, options_.watchdog_directory));
       is_list_stored_ &= previous == list_;
@@ -81,7 +102,6 @@ class DomainGuard {
           std::exchange(disks_, encode_active_disks(list_claimed_disks(*state)));
       are_disks_stored_ &= previous_disks == disks_;
     }
-    state.reset();
     if (is_current && !are_disks_stored_) {
       are_disks_stored_ =
           write_file_atomically(options_.watchdog_directory / kCurrentDisksFileName, disks_)
@@ -202,8 +222,8 @@ class DomainGuard {
   ReadSubmitter submit_read_;
   std::vector<std::filesystem::path> requests_;  // Those that preceded the read.
   std::shared_ptr<std::atomic<ReadOutcome>> read_outcome_;
-  std::string list_;  // The result of encode_managed_domains() at revision_.
-  LogIndex revision_;
+  std::shared_ptr<const ClusterState> listed_state_;
+  std::string list_;  // The result of encode_managed_domains() for the last listed_state_.
   bool is_list_stored_ = false;
   std::string disks_;  // For the alias check of a hot-plug or a block job.
   bool are_disks_stored_ = false;

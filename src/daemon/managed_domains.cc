@@ -5,8 +5,10 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <set>
 #include <sstream>
+#include <tuple>
 
 #include "base/integer_parser.h"
 #include "base/os/file_descriptor.h"
@@ -226,6 +228,26 @@ std::string encode_managed_domains(const ClusterState& state,
     text += format_domain_key(kDatastoreKind, location.ShortDebugString()) + datastore.get_name();
   }
   return text;
+}
+
+bool have_equal_domain_lists(const ClusterState& left, const ClusterState& right) {
+  // A VM's disk claims derive from the summaries of its definitions.
+  const auto get_listed_fields = [](const ClusterState& state, const Vm& vm) {
+    const VmDefinitions& definitions = state.get_data().definition_index.get_definitions(vm.id);
+    return std::tuple(vm.id, std::string_view(vm.get_name()), is_exclusively_managed(vm),
+                      vm.get_assigned_host().is_set(), vm.pending_spec != nullptr,
+                      definitions.current.summary.get(), definitions.latest.summary.get());
+  };
+  return left.get_data().epoch_floor == right.get_data().epoch_floor &&
+         std::ranges::equal(
+             left.get_data().datastore_table.datastores,
+             right.get_data().datastore_table.datastores,
+             [](const Datastore& first, const Datastore& second) { return &first == &second; }) &&
+         std::ranges::equal(
+             left.get_vms(), right.get_vms(), [&](const Vm& first, const Vm& second) {
+               return &first == &second ||
+                      get_listed_fields(left, first) == get_listed_fields(right, second);
+             });
 }
 
 std::string find_original_vm(const std::string& managed_domains, const std::string& domain_name,

@@ -16,6 +16,9 @@ inline constexpr std::size_t kMaxManagedDomainsBytes = std::size_t{1} << 30;
 
 std::string encode_managed_domains(const ClusterState& state,
                                    const std::filesystem::path& watchdog_directory = {});
+// Returns true only if encode_managed_domains() and list_claimed_disks() have equal results for
+// both states. It reads only the records that they do not share.
+bool have_equal_domain_lists(const ClusterState& left, const ClusterState& right);
 // For a hook that cannot load qfenced.toml. Returns an empty path if the list does not tell.
 std::filesystem::path read_listed_watchdog_directory(const std::filesystem::path& state_directory);
 

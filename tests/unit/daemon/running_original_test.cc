@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster_model/cluster_model.h"
+#include "core/state/active_disk_list.h"
 #include "daemon/managed_domains.h"
 #include "formats/domain_xml/definition.h"
 
@@ -47,6 +48,35 @@ TEST(ManagedDomainsTest, ListsEnabledVmInError) {
   model.report_instance(model.locate_vm("db"), "db", InstancePhase::kStopped, StopCause::kCrashed);
   ASSERT_EQ(model.get_vm("db").state, VmState::kError);
   EXPECT_EQ(find_original_vm(encode_managed_domains(model.get_state()), "db", ""), "db");
+}
+
+TEST(ManagedDomainsTest, ListsCompareEqualOnlyIfTheirEncodingsAre) {
+  ClusterModel model(make_uniform_hosts(3, 1, {1024, 1}));
+  const auto encode_lists = [](const ClusterState& state) {
+    return encode_managed_domains(state) + encode_active_disks(list_claimed_disks(state));
+  };
+  ClusterState previous = model.get_state();
+  const auto compare_with_previous = [&] {
+    const bool are_equal = have_equal_domain_lists(previous, model.get_state());
+    EXPECT_TRUE(!are_equal || encode_lists(previous) == encode_lists(model.get_state()));
+    previous = model.get_state();
+    return are_equal;
+  };
+  const auto apply_vm = [&](const char* path, const char* fields) {
+    model.execute(fmt::format(
+        "apply_vms {{ vms {{ name: 'db' memory_mib: 1 vcpus: 1 {} libvirt_xml: \"<domain><devices>"
+        "<disk><source file='{}'/></disk></devices></domain>\" }} }}",
+        fields, path));
+    const bool is_equal_after_command = compare_with_previous();
+    model.settle();
+    return compare_with_previous() && is_equal_after_command;
+  };
+  EXPECT_FALSE(apply_vm("/first", ""));
+  EXPECT_TRUE(apply_vm("/first", "priority: 900"));
+  EXPECT_FALSE(apply_vm("/second", ""));
+  EXPECT_FALSE(apply_vm("/second", "enabled: false"));
+  EXPECT_FALSE(apply_vm("/third", "enabled: false"));
+  EXPECT_FALSE(apply_vm("/third", "enabled: true"));
 }
 
 }  // namespace
