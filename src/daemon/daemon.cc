@@ -1,6 +1,7 @@
 #include "daemon/daemon.h"
 
 #include "base/os/clock.h"
+#include "base/os/threads.h"
 #include "config/configured_keyring.h"
 #include "core/state/rules/eligibility.h"
 #include "daemon/credential_routes.h"
@@ -37,7 +38,8 @@ bool may_have_vms(const std::unique_ptr<HostRuntime>& runtime) {
 }
 
 NodeOptions make_node_options(const DaemonConfig& config, HostId self) {
-  NodeOptions options{.self = self, .random_seed = generate_random_id()};
+  NodeOptions options{
+      .self = self, .random_seed = generate_random_id(), .run_loop = run_loop_in_parallel};
   if (config.rack_relay_min_voter_count != 0) {
     options.rack_relays.min_voter_count = config.rack_relay_min_voter_count;
   }
@@ -335,6 +337,9 @@ void Daemon::apply_node_output() {
   if (output.admission_check) {
     start_admission_check(output.admission_check);
   }
+  for (TaskPointer& task : output.tasks) {
+    start_background_task(std::move(task));
+  }
   if (output.have_credentials_changed) {
     keys_.update_members(node_.get_state());
   }
@@ -377,6 +382,14 @@ void Daemon::start_admission_check(std::shared_ptr<const AdmissionCheck> check) 
     tasks_.post_task([this, term = check->term, verdict = check->compute_verdict()] {
       node_.handle_admission_verdict(term, verdict);
     });
+  });
+}
+
+void Daemon::start_background_task(TaskPointer task) {
+  ThreadPool& worker = task->kind == TaskKind::kEntry ? entry_worker_ : snapshot_worker_;
+  worker.post_task([this, task = std::move(task)] {
+    task->run();
+    tasks_.post_task([task] { Node::handle_completed_task(*task); });
   });
 }
 

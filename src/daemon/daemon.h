@@ -53,6 +53,7 @@ class Daemon {
   void apply_node_output();
   void submit_write(WriteBatch batch);
   void start_admission_check(std::shared_ptr<const AdmissionCheck> check);
+  void start_background_task(TaskPointer task);
   void flush_transport();
 
   TaskQueue tasks_;
@@ -73,6 +74,8 @@ class Daemon {
   std::unique_ptr<LeaseThread> lease_;
   KeyManager keys_;
   ThreadPool admission_worker_{"admission"};
+  ThreadPool entry_worker_{"entries"};
+  ThreadPool snapshot_worker_{"snapshots"};
   ThreadPool domain_list_worker_{"domain-list"};
   std::jthread webhook_sender_;
   std::jthread domain_guard_;

@@ -95,7 +95,8 @@ int main(int argc, char** argv) try {
   const std::map<std::string, qfence::RunSelection> selections{
       {"snapshots", qfence::RunSelection::kSnapshots},
       {"service-links", qfence::RunSelection::kServiceLinks},
-      {"short-lease", qfence::RunSelection::kShortLease}};
+      {"short-lease", qfence::RunSelection::kShortLease},
+      {"background-tasks", qfence::RunSelection::kBackgroundTasks}};
   app.add_option_function<std::string>(
          "--only", [&](const std::string& name) { arguments.selection = selections.at(name); },
          "Give every seed this run, and no other")

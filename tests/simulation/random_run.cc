@@ -82,6 +82,14 @@ SimulationOptions add_short_lease(SimulationOptions options) {
   return options;
 }
 
+// Snapshots, and entries of a few commands, then take the paths of large ones.
+DaemonOptions add_background_tasks(DaemonOptions options, std::uint64_t seed) {
+  Random random(seed ^ 0x7a5c);
+  options.max_step_work_bytes = random.draw_element<std::size_t>({128, 400, 2000});
+  options.max_task_time = random.draw_element<Duration>({2ms, 20ms, 200ms});
+  return options;
+}
+
 class RandomRun {
  public:
   explicit RandomRun(const SimulationOptions& options, WorkloadKind kind = WorkloadKind::kVms)
@@ -305,6 +313,9 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection sele
   SimulationOptions options = draw_options(seed);
   options.host_count = host_count == 0 ? options.host_count : host_count;
   options.is_tracing = is_tracing;
+  if (selection == RunSelection::kBackgroundTasks) {
+    options.daemon = add_background_tasks(options.daemon, seed);
+  }
   if (is_tracing) {
     fmt::print("seed={} hosts={} witness={} lease_ms={} pause={} aggregated={} max_fsync_ms={}\n",
                seed, options.host_count, options.has_witness, to_milliseconds(options.lease),
@@ -321,7 +332,7 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection sele
     const SimulationOptions main_options = has_short_lease ? add_short_lease(options) : options;
     RandomRun run(add_upgrade_or_links(main_options));
     run.run_phases();
-    if (selection == RunSelection::kShortLease) {
+    if (selection != RunSelection::kAll) {
       return {options.host_count, "", run.get_fingerprint()};
     }
     // The other runs last for many leases, which costs minutes with many hosts and a long one.

@@ -11,7 +11,7 @@ struct RunResult {
   std::uint64_t fingerprint = 0;  // Equal for two runs of one seed.
 };
 
-enum class RunSelection { kAll, kSnapshots, kServiceLinks, kShortLease };
+enum class RunSelection { kAll, kSnapshots, kServiceLinks, kShortLease, kBackgroundTasks };
 
 // Runs one seed: random faults under load, a heal after which the cluster must settle, and the
 // permanent loss of a minority, from which it must recover with no other host fenced.

@@ -55,7 +55,8 @@ void SimulatedDaemon::start_process() {
                             .pacing = options_.pacing,
                             .shard_count = options_.shard_count,
                             .supported_feature_version =
-                                is_outdated_ ? kPreviousFeatureVersion : kFeatureVersion},
+                                is_outdated_ ? kPreviousFeatureVersion : kFeatureVersion,
+                            .max_step_work_bytes = options_.max_step_work_bytes},
                 disk_, watchdog_.get_mark(), get_now());
   lease_engine_.emplace(LeaseEngineOptions{host_, random.draw_bits()}, get_now(), grant_record_);
   lease_engine_->resume_renewals(watchdog_status_, get_now());
@@ -160,6 +161,14 @@ void SimulatedDaemon::run_node_step() {
                            [this, check = output.admission_check] {
                              node_->handle_admission_verdict(check->term, check->compute_verdict());
                            });
+  }
+  for (const TaskPointer& task : output.tasks) {
+    node_thread_.post_task(
+        environment_.random.draw_duration(options_.max_task_time / 100, options_.max_task_time),
+        [task] {
+          task->run();
+          Node::handle_completed_task(*task);
+        });
   }
   if (output.lease_view) {
     published_view_ = output.lease_view;

@@ -17,6 +17,8 @@ struct DaemonOptions {
   RackRelayOptions rack_relays;
   PacingOptions pacing;
   std::uint32_t shard_count = 0;  // Of the block service.
+  std::size_t max_step_work_bytes = kMaxStepWorkBytes;
+  Duration max_task_time = 20ms;
 };
 
 // The production Node and LeaseEngine on two threads, and a state disk that loses unsynced writes.

@@ -2,9 +2,13 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <condition_variable>
 #include <cstdlib>
+#include <tuple>
+#include <vector>
 
 namespace qfence {
 namespace {
@@ -52,6 +56,24 @@ bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) 
   std::condition_variable_any condition;
   return !condition.wait_for(lock, stop_token, duration,
                              [&] { return stop_token.stop_requested(); });
+}
+
+void run_loop_in_parallel(std::size_t count, const LoopBody& body) {
+  constexpr std::size_t kMaxThreadCount = 8;
+  std::atomic<std::size_t> next_index = 0;
+  const auto run_iterations = [&]() -> Status {
+    for (std::size_t index = next_index++; index < count; index = next_index++) {
+      body(index);
+    }
+    return {};
+  };
+  const auto thread_count =
+      std::min<std::size_t>({count, kMaxThreadCount, std::thread::hardware_concurrency()});
+  std::vector<std::future<Status>> workers;  // Their destructors wait.
+  while (workers.size() + 1 < thread_count) {
+    workers.push_back(run_async("loop", run_iterations));
+  }
+  std::ignore = run_iterations();
 }
 
 std::future<Status> run_async(const char* name, const std::function<Status()>& body) try {

@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "base/loop_runner.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -20,6 +21,9 @@ std::jthread start_thread(const char* name, std::function<void()> body);
 
 // Sleeps for `duration`. Returns false, at once, if a stop is requested.
 bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration);
+
+// A LoopRunner that uses the calling thread, and up to 7 more as the processors permit.
+void run_loop_in_parallel(std::size_t count, const LoopBody& body);
 
 // Like std::async, but a failure to create the thread becomes the result.
 std::future<Status> run_async(const char* name, const std::function<Status()>& body);

@@ -41,11 +41,12 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
 
 }  // namespace
 
-Controller::Controller(HostId self, RaftNode& raft, const ClusterState& applied, MonotonicTime now)
+Controller::Controller(HostId self, RaftNode& raft, BackgroundTasks& tasks,
+                       const ClusterState& applied, MonotonicTime now)
     : raft_(raft),
       term_(raft.get_term()),
       log_(raft, applied, now),
-      requests_(self, raft),
+      requests_(self, raft, tasks),
       monitor_(self,
                [&raft](HostId host, MonotonicTime now) {
                  return raft.get_last_follower_contact(host) >
@@ -99,7 +100,7 @@ void Controller::append_entries(const ClusterState& applied,
       plan_time_ = std::min(plan_time_, earliest_plan_time_);
     }
   }
-  if (!reports_.empty()) {
+  if (!reports_.empty() && !requests_.is_preparing()) {
     log_.append_commands(std::exchange(reports_, {}), times);
     if (CommandList reservations = launch_monitor_.reserve_destinations(log_.get_state());
         !reservations.empty()) {
@@ -133,11 +134,12 @@ void Controller::append_entries(const ClusterState& applied,
   if (raft_.get_last_index() != initial_index) {
     plan_time_ = std::min(plan_time_, earliest_plan_time_);
   }
-  if (times.now >= plan_time_) {
+  if (times.now >= plan_time_ && !requests_.is_preparing()) {
     append_plan(times);
   }
   launch_monitor_.request_withdrawals(log_.get_state(), health_.get_health(), times);
   record_time_if_due(times);
+  requests_.start_due_preparation(log_, health_.get_health(), times);
 }
 
 // If every daemon restarts at once, the cluster time continues from the last entry. That would
@@ -176,7 +178,8 @@ void Controller::add_lease_decisions(const ClusterState& applied, const LeaseRep
 
 MonotonicTime Controller::get_next_wakeup() const {
   return raft_.can_propose()
-             ? std::min({plan_time_, fence_append_time_, requests_.get_next_wakeup(),
+             ? std::min({requests_.is_preparing() ? MonotonicTime::max() : plan_time_,
+                         fence_append_time_, requests_.get_next_wakeup(),
                          slot_marker_.get_next_wakeup()})
              : MonotonicTime::max();
 }

@@ -23,7 +23,8 @@ namespace qfence {
 class Controller {
  public:
   // `applied` is the state at raft.get_commit_index().
-  Controller(HostId self, RaftNode& raft, const ClusterState& applied, MonotonicTime now);
+  Controller(HostId self, RaftNode& raft, BackgroundTasks& tasks, const ClusterState& applied,
+             MonotonicTime now);
 
   void handle_proposal(HostId origin, node_pb::Proposal proposal, std::int64_t cluster_time_ms);
   // Appends whatever is due.

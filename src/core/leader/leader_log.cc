@@ -41,7 +41,23 @@ void remove_unchanged_vms(ClusterState state, cluster_pb::Entry& entry) {
   specs.erase(std::remove_if(specs.begin(), specs.end(), is_unchanged), specs.end());
 }
 
+Status finish_request_entry(const ClusterState& state, cluster_pb::Entry& entry,
+                            const LeaderTimes& times) {
+  QFENCE_RETURN_IF_ERROR(check_feature_version(state, entry.commands(0)));
+  set_times(entry, times);
+  remove_unchanged_vms(state, entry);
+  return check_decodable(entry);
+}
+
 }  // namespace
+
+Result<PreparedRequest> prepare_request_entry(const ClusterState& state, LogPosition position,
+                                              cluster_pb::Entry entry, const LeaderTimes& times) {
+  QFENCE_RETURN_IF_ERROR(finish_request_entry(state, entry, times));
+  std::string payload = encode_entry(entry);
+  return PreparedRequest{std::move(payload),
+                         std::make_shared<const PreparedEntry>(position, std::move(entry), state)};
+}
 
 LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied, MonotonicTime now)
     : raft_(raft), state_(std::move(applied)), initial_time_ms_(state_.get_cluster_time_ms()) {
@@ -74,11 +90,17 @@ Configuration LeaderLog::predict_configuration(cluster_pb::Entry entry,
 }
 
 Status LeaderLog::append_request(cluster_pb::Entry& entry, const LeaderTimes& times) {
-  QFENCE_RETURN_IF_ERROR(check_feature_version(state_, entry.commands(0)));
-  set_times(entry, times);
-  remove_unchanged_vms(state_, entry);
-  QFENCE_RETURN_IF_ERROR(check_decodable(entry));
+  QFENCE_RETURN_IF_ERROR(finish_request_entry(state_, entry, times));
   return append_entry(entry, times);
+}
+
+void LeaderLog::append_prepared_request(PreparedRequest request, MonotonicTime now) {
+  const Result<LogIndex> index = raft_.propose(std::move(request.payload), now);
+  QFENCE_CHECK(index == request.entry->position.index,
+               "the entry that was prepared for index={} does not follow the last entry",
+               request.entry->position.index);
+  state_ = request.entry->state;
+  prepared_.push_back(std::move(request.entry));
 }
 
 void LeaderLog::raise_feature_version_if_supported(const LeaderTimes& times) {

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <utility>
 #include <vector>
 
+#include "core/log/entry_applier.h"
 #include "core/log/state_configuration.h"
 #include "core/raft/raft_node.h"
 #include "core/state/cluster_state.h"
@@ -15,6 +18,16 @@ struct LeaderTimes {
   std::int64_t cluster_time_ms = 0;
   std::int64_t wall_time_ms = 0;
 };
+
+// A request that is checked, encoded and applied for one position of the log.
+struct PreparedRequest {
+  std::string payload;
+  PreparedEntryPointer entry;
+};
+// Does what LeaderLog::append_request() does before the append. `state` precedes `position`.
+// Precondition: `entry` is no configuration command.
+Result<PreparedRequest> prepare_request_entry(const ClusterState& state, LogPosition position,
+                                              cluster_pb::Entry entry, const LeaderTimes& times);
 
 // Appends entries in one term, and keeps the state as of the last appended entry. An entry commits
 // only if all earlier ones do, so a decision based on this state needs no wait for a commit.
@@ -29,6 +42,10 @@ class LeaderLog {
   // Precondition: raft.can_propose(), and can_change_configuration() for a configuration command.
   // Fails, and appends nothing, if Raft refuses the resulting voters.
   Status append_request(cluster_pb::Entry& entry, const LeaderTimes& times);
+  // Precondition: raft.can_propose(), and the request's position follows the last entry.
+  void append_prepared_request(PreparedRequest request, MonotonicTime now);
+  // Those of append_prepared_request(), for the applier.
+  std::vector<PreparedEntryPointer> take_prepared_entries() { return std::exchange(prepared_, {}); }
   // Omits what the feature version does not permit.
   ApplyResult append_commands(std::vector<cluster_pb::Command> commands, const LeaderTimes& times);
   void append_empty_entry(const LeaderTimes& times) { append_internal_entry({}, times); }
@@ -46,6 +63,7 @@ class LeaderLog {
   RaftNode& raft_;
   ClusterState state_;
   std::int64_t initial_time_ms_;
+  std::vector<PreparedEntryPointer> prepared_;
 };
 
 }  // namespace qfence

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/leader/voter_change.h"
+#include "core/log/work_estimate.h"
 #include "core/state/commands.h"
 #include "core/state/preconditions.h"
 #include "core/state/request_log.h"
@@ -63,11 +64,32 @@ void RequestQueue::append_requests(LeaderLog& log, const HostHealth& health,
   remove_expired_requests(times.cluster_time_ms);
   stall_notice_.deactivate_if_due(times.now);
   needs_other_leader_ = false;
+  step_work_bytes_ = 0;
+  is_step_due_ = false;
   for (Request& request : std::exchange(queue_, {})) {
+    request.awaits_preparation = false;
     if (times.cluster_time_ms <= request.proposal.expiry_cluster_time_ms() &&
-        !process_request(request, log, health, times)) {
+        (must_yield(request.proposal.entry()) || !process_request(request, log, health, times))) {
       queue_.push_back(std::move(request));
     }
+  }
+  // What has waited for a preparation gets a step before the next one starts.
+  has_preparation_ended_ = preparer_.remove_complete_task();
+}
+
+bool RequestQueue::must_yield(const cluster_pb::Entry& entry) {
+  if (preparer_.is_preparing()) {
+    return !preparer_.is_preparing(entry) && !entry.commands(0).has_confirm_powered_off();
+  }
+  is_step_due_ |= !tasks_.fits_in_step(step_work_bytes_);
+  return is_step_due_;
+}
+
+void RequestQueue::start_due_preparation(const LeaderLog& log, const HostHealth& health,
+                                         const LeaderTimes& times) {
+  const auto request = std::ranges::find_if(queue_, &Request::awaits_preparation);
+  if (request != queue_.end() && !has_preparation_ended_) {
+    preparer_.start_preparation(log.get_state(), health, request->proposal.entry(), times);
   }
 }
 
@@ -79,6 +101,8 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
   const bool is_retry = find_earlier_outcome(log.get_state().get_data(), entry).has_value();
   bool is_bulk = false;
   bool may_await_health = false;
+  std::optional<Status> prepared_status;
+  const std::size_t work_bytes = estimate_entry_work(log.get_state(), entry);
   Status status;
   if (uncommitted_count >= kMaxUncommittedEntryCount) {
     status = make_error(ErrorCode::kOverloaded,
@@ -119,10 +143,20 @@ bool RequestQueue::process_request(Request& request, LeaderLog& log, const HostH
     if (!verdict || (is_bulk && !stall_notice_.announce_stall(log, times))) {
       return false;
     }
-    status = verdict->and_then(
-        [&] { return prepare_request(log.get_state(), health, *entry.mutable_commands(0)); });
+    if (*verdict && !tasks_.fits_in_step(work_bytes)) {
+      prepared_status = preparer_.append_if_prepared(entry, log, times.now);
+      request.awaits_preparation = !prepared_status;
+      if (request.awaits_preparation) {
+        return false;
+      }
+    }
+    status = verdict->and_then([&] {
+      return prepared_status ? *prepared_status
+                             : prepare_request(log.get_state(), health, *entry.mutable_commands(0));
+    });
   }
-  if (status) {
+  if (status && !prepared_status) {
+    step_work_bytes_ += work_bytes;
     status = log.append_request(entry, times);
   }
   if (!status && may_await_health &&
@@ -264,9 +298,10 @@ void RequestQueue::handle_silence_answer(HostId voter, const node_pb::SilenceQue
 }
 
 MonotonicTime RequestQueue::get_next_wakeup() const {
-  MonotonicTime wakeup = MonotonicTime::max();
+  MonotonicTime wakeup =
+      is_step_due_ || has_preparation_ended_ ? MonotonicTime() : MonotonicTime::max();
   for (const Request& request : queue_) {
-    if (request.silence_poll) {
+    if (request.silence_poll && !preparer_.is_preparing()) {
       wakeup = std::min(wakeup, request.silence_poll->get_next_round_time());
     }
   }

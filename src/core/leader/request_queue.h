@@ -10,6 +10,7 @@
 
 #include "core/leader/admission_check.h"
 #include "core/leader/leader_log.h"
+#include "core/leader/request_preparer.h"
 #include "core/leader/silence_poll.h"
 #include "core/leader/stall_notice.h"
 #include "core/routing/node.pb.h"
@@ -23,11 +24,17 @@ namespace qfence {
 // controller's own entries, never wait for a check.
 class RequestQueue {
  public:
-  RequestQueue(HostId self, RaftNode& raft) : self_(self), raft_(raft) {}
+  RequestQueue(HostId self, RaftNode& raft, BackgroundTasks& tasks)
+      : self_(self), raft_(raft), tasks_(tasks) {}
 
   void add_request(HostId origin, node_pb::Proposal proposal, std::int64_t cluster_time_ms);
   // Precondition: raft.can_propose().
   void append_requests(LeaderLog& log, const HostHealth& health, const LeaderTimes& times);
+  // Call after the last append of a step.
+  void start_due_preparation(const LeaderLog& log, const HostHealth& health,
+                             const LeaderTimes& times);
+  // If so, an append would make the leader repeat the work for a large request.
+  bool is_preparing() const { return preparer_.is_preparing(); }
   std::vector<std::pair<HostId, node_pb::Refusal>> take_refusals() {
     return std::exchange(refusals_, {});
   }
@@ -62,6 +69,7 @@ class RequestQueue {
     node_pb::Proposal proposal;
     std::int64_t arrival_cluster_time_ms = 0;
     bool has_check_started = false;
+    bool awaits_preparation = false;  // As of the latest append_requests().
     std::shared_ptr<const AdmissionCheck> check;
     std::optional<Status> verdict;
     std::optional<SilencePoll> silence_poll;
@@ -69,6 +77,7 @@ class RequestQueue {
   };
 
   void remove_expired_requests(std::int64_t cluster_time_ms);
+  bool must_yield(const cluster_pb::Entry& entry);
   // Returns false if the request must wait.
   bool process_request(Request& request, LeaderLog& log, const HostHealth& health,
                        const LeaderTimes& times);
@@ -86,6 +95,11 @@ class RequestQueue {
 
   HostId self_;
   RaftNode& raft_;
+  BackgroundTasks& tasks_;
+  RequestPreparer preparer_{raft_, tasks_};
+  std::size_t step_work_bytes_ = 0;
+  bool is_step_due_ = false;
+  bool has_preparation_ended_ = false;  // In this step.
   std::vector<Request> queue_;
   // Each request of this term until it expires, and its refusal if there was one.
   std::map<RequestKey, std::unique_ptr<const node_pb::Refusal>> seen_requests_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/log/work_estimate.h"
 #include "core/state/vm_selection.h"
 
 namespace qfence {
@@ -10,13 +11,19 @@ namespace {
 
 // The work for a VM, in bytes of domain XML that take as long to parse.
 std::size_t estimate_work_bytes(const cluster_pb::VmSpec& spec) {
-  return 1024 + spec.libvirt_xml().size();
+  return kVmWorkBytes + spec.libvirt_xml().size();
 }
 
 }  // namespace
 
 bool is_bulk_change(const ClusterState& state, const cluster_pb::Command& command) {
   constexpr std::size_t kMinBulkBytes = std::size_t{1} << 20;
+  // Selecting from this many VMs is itself too slow for a step.
+  constexpr std::size_t kMinBulkSelectionVmCount = 16'384;
+  if (state.get_vms().size() >= kMinBulkSelectionVmCount &&
+      (may_edit_every_vm(command) || matches_every_disk(command))) {
+    return true;
+  }
   std::size_t work_bytes = 0;
   for (const cluster_pb::VmSpec& spec : command.apply_vms().vms()) {
     work_bytes += estimate_work_bytes(spec);
@@ -28,9 +35,7 @@ bool is_bulk_change(const ClusterState& state, const cluster_pb::Command& comman
   for (const VmId id : ids) {
     work_bytes += estimate_work_bytes(state.find_vm(id)->get_latest_spec());
   }
-  // These match the disks of every VM again.
-  if (command.has_set_datastore() || command.has_remove_datastore() ||
-      !command.apply_vms().datastores().empty()) {
+  if (matches_every_disk(command)) {
     for (const Vm& vm : state.get_vms()) {
       work_bytes += estimate_work_bytes(vm.get_latest_spec());
     }

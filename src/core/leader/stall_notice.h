@@ -12,8 +12,9 @@ inline constexpr Duration kExpectedStall = 10s;
 // Whether applying `command` may take a noticeable part of the election timeout.
 bool is_bulk_change(const ClusterState& state, const cluster_pb::Command& command);
 
-// Every voter applies an entry on its main loop, and sends nothing meanwhile. A bulk change would
-// depose each leader that it is proposed to, so the leader first tells a majority to wait longer.
+// A 0.6.0 voter applies an entry on its main loop, and sends nothing meanwhile. So does a newly
+// elected leader with its uncommitted entries. A bulk change could depose each leader that it is
+// proposed to, so the leader first tells a majority to wait longer.
 class StallNotice {
  public:
   explicit StallNotice(const RaftNode& raft) : raft_(raft) {}

@@ -1,9 +1,11 @@
 #include "core/log/entry_applier.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
 #include "base/check.h"
+#include "base/instrumentation.h"
 #include "core/log/entry_codec.h"
 
 namespace qfence {
@@ -21,12 +23,32 @@ void check_commands_are_known(LogIndex index, const cluster_pb::Entry& entry) {
 
 }  // namespace
 
-void EntryApplier::install_snapshot(const Snapshot& snapshot) {
-  Result<ClusterState> state = ClusterState::decode_snapshot(snapshot.payload);
-  QFENCE_CHECK(state.has_value(), "snapshot at index={}: {}", snapshot.position.index,
-               state.error().message);
-  state_ = std::move(*state);
-  position_ = snapshot.position;
+PreparedEntry::PreparedEntry(LogPosition log_position, cluster_pb::Entry log_entry,
+                             ClusterState before)
+    : position(log_position),
+      entry(std::move(log_entry)),
+      previous_state(std::move(before)),
+      state(previous_state),
+      result(state.apply(position.index, entry)) {}
+
+void EntryApplier::install_snapshot(LogPosition position, ClusterState state) {
+  state_ = std::move(state);
+  position_ = position;
+  prepared_.clear();
+}
+
+std::vector<PreparedEntryPointer> EntryApplier::take_obsolete_entries() {
+  std::vector<PreparedEntryPointer> obsolete;
+  for (PreparedEntryPointer& prepared : std::exchange(prepared_, {})) {
+    (prepared->position.index <= position_.index ? obsolete : prepared_)
+        .push_back(std::move(prepared));
+  }
+  return obsolete;
+}
+
+const PreparedEntry* EntryApplier::find_prepared_entry(LogPosition position) const {
+  const auto match = std::ranges::find(prepared_, position, &PreparedEntry::position);
+  return match != prepared_.end() ? match->get() : nullptr;
 }
 
 EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entries,
@@ -37,13 +59,21 @@ EventList EntryApplier::apply_entries(std::span<const LogEntryPointer> log_entri
     QFENCE_CHECK(log_entry->index == position_.index.get_next(),
                  "entry index={} must follow the applied index={}", log_entry->index,
                  position_.index);
-    const cluster_pb::Entry entry = decode_entry(*log_entry);
+    const PreparedEntry* prepared = find_prepared_entry({log_entry->term, log_entry->index});
+    const cluster_pb::Entry decoded =
+        prepared != nullptr ? cluster_pb::Entry() : decode_entry(*log_entry);
+    const cluster_pb::Entry& entry = prepared != nullptr ? prepared->entry : decoded;
     check_commands_are_known(log_entry->index, entry);
     std::optional<ClusterState> before;
     if (is_observed && is_observed(entry)) {
       before = state_;
     }
-    ApplyResult result = state_.apply(log_entry->index, entry);
+    if (prepared != nullptr) {
+      QFENCE_PROBE("node_prepared_entry_applied");
+      state_ = prepared->state;
+    }
+    ApplyResult result =
+        prepared != nullptr ? prepared->result : state_.apply(log_entry->index, entry);
     position_ = {log_entry->term, log_entry->index};
     visit(*log_entry, entry, result,
           before ? std::make_shared<const AppliedChange>(

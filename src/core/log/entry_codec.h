@@ -1,7 +1,7 @@
 #pragma once
 
 // The payloads of log entries. The leader sends each one to every voter, so a large
-// payload is compressed: a zero byte, which starts no protobuf message, then a Zstandard frame.
+// payload is one compressed frame (compression.h).
 
 #include <string>
 

@@ -5,6 +5,8 @@
 #include <unordered_map>
 
 #include "base/instrumentation.h"
+#include "core/log/background_tasks.h"
+#include "core/log/compression.h"
 #include "core/log/entry_codec.h"
 #include "core/state/short_lease.h"
 
@@ -158,6 +160,10 @@ void LeaseViewBuilder::update_appended_revokes() {
   while (scanned_index_ < raft_.get_last_index()) {
     scanned_index_ = scanned_index_.get_next();
     scanned_term_ = raft_.get_entry(scanned_index_).term;
+    // Only a request is this large. A revocation that is skipped here takes effect at its commit.
+    if (get_uncompressed_size(raft_.get_entry(scanned_index_).payload) > kMaxStepWorkBytes) {
+      continue;
+    }
     const cluster_pb::Entry entry = decode_entry(raft_.get_entry(scanned_index_));
     for (const cluster_pb::Command& command : entry.commands()) {
       if (command.has_revoke()) {

@@ -15,7 +15,6 @@ namespace {
 
 // The read with which a daemon learns, once, that its state is up to date.
 constexpr RequestId kSynchronizationRead{UINT64_MAX};
-constexpr std::size_t kMaxUncompactedBytes = std::size_t{16} << 20;
 constexpr std::size_t kTypicalEntryBytes = 100;
 constexpr Duration kJoinLifetime = 3s;
 
@@ -34,7 +33,9 @@ Node::Node(const NodeOptions& options, const StoredState& stored,
                  [this](HostId voter) {
                    const Host* host = get_state().find_host(voter);
                    return host != nullptr && host->state == HostState::kNew;
-                 }},
+                 },
+             .admit_entry = std::bind_front(&CommitPacer::admit_entry, &commit_pacer_),
+             .admit_snapshot = std::bind_front(&SnapshotManager::admit_snapshot, &snapshots_)},
             stored, mark, now),
       router_(options.self, raft_, options.random_seed),
       rack_router_(options.self, raft_, options.rack_relays, router_),
@@ -149,7 +150,7 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
     run_controller({now, clock_.get_time_ms(now), wall_time_ms});
     output.admission_check = controller_->get_request_queue().take_admission_check();
   }
-  if (compact_log_if_due() || controller_) {
+  if (snapshots_.compact_log_if_due(raft_) || controller_) {
     process_raft_output(now, output);
   }
 
@@ -162,6 +163,7 @@ NodeOutput Node::take_output(MonotonicTime now, std::int64_t wall_time_ms) {
       controller_ && controller_->get_request_queue().get_stall_notice().is_active());
   output.lease_view = view_builder_.take_view(get_state(), agent_.get_watchdog_status());
   output.messages = rack_router_.take_messages(now);
+  output.tasks = tasks_.take_tasks();
   return output;
 }
 
@@ -171,12 +173,13 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
     output.write = std::move(raft_output.write);
   }
   if (raft_output.snapshot) {
-    install_snapshot(*raft_output.snapshot, now, output);
+    install_snapshot(raft_output.snapshot, now, output);
   }
   EventList events = applier_.apply_entries(
       raft_output.committed_entries,
       [&](const auto&... applied) { handle_applied_entry(applied..., now, output); },
       [this](const cluster_pb::Entry& entry) { return requests_.is_observed(entry); });
+  commit_pacer_.finish_step();
   std::ranges::move(events, std::back_inserter(output.events));
   for (const ReadResult& result : raft_output.reads) {
     if (result.id == kSynchronizationRead) {
@@ -205,9 +208,9 @@ void Node::process_raft_output(MonotonicTime now, NodeOutput& output) {
   }
 }
 
-void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output) {
-  applier_.install_snapshot(snapshot);
-  uncompacted_bytes_ = 0;
+void Node::install_snapshot(const SnapshotPointer& snapshot, MonotonicTime now,
+                            NodeOutput& output) {
+  snapshots_.install_snapshot(snapshot);
   // kFoundingTerm has no leader, so the wait of a restored cluster begins once hosts can join.
   if (const Term term = applier_.get_position().term; term != kFoundingTerm) {
     clock_.observe_time(term, get_state().get_cluster_time_ms(), now);
@@ -224,7 +227,7 @@ void Node::install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOut
 void Node::handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
                                 const ApplyResult& result, const AppliedChangePointer& change,
                                 MonotonicTime now, NodeOutput& output) {
-  uncompacted_bytes_ += entry.ByteSizeLong();
+  snapshots_.handle_applied_entry(entry, result);
   clock_.observe_time(log_entry.term, get_state().get_cluster_time_ms(), now);
   requests_.handle_applied_entry(entry, result, change);
   agent_.handle_applied_entry(get_state(), result);
@@ -246,7 +249,7 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
     rack_router_.end_leadership();
   }
   if (!controller_ && raft_.is_leader()) {
-    controller_.emplace(options_.self, raft_, get_state(), now);
+    controller_.emplace(options_.self, raft_, tasks_, get_state(), now);
     clock_.start_term(raft_.get_term(), find_inherited_term(),
                       controller_->get_log().get_initial_time_ms(), now);
     rack_router_.group_followers(get_state(), now);
@@ -364,6 +367,9 @@ void Node::run_controller(const LeaderTimes& times) {
     *envelope.mutable_withdrawal_request() = std::move(request);
     send_envelope(host, std::move(envelope), times.now);
   }
+  for (PreparedEntryPointer& prepared : controller_->get_log().take_prepared_entries()) {
+    applier_.add_prepared_entry(std::move(prepared));
+  }
   for (auto& [origin, refusal] : controller_->get_request_queue().take_refusals()) {
     node_pb::Envelope envelope;
     *envelope.mutable_refusal() = std::move(refusal);
@@ -396,24 +402,6 @@ void Node::transfer_leadership_if_ineligible(MonotonicTime now) {
   } else {
     leadership_transfer_.start_attempt_if_due(get_state(), departure_time_.has_value(), now);
   }
-}
-
-bool Node::compact_log_if_due() {
-  // The threshold differs between hosts, so that a majority never encodes a snapshot at once.
-  const std::size_t base_count =
-      std::max(options_.snapshot_entry_count, get_state().get_vms().size());
-  const std::size_t threshold = base_count + options_.random_seed % base_count;
-  if (applier_.get_position().index.get_value() <
-          raft_.get_snapshot_index().get_value() + threshold &&
-      uncompacted_bytes_ < std::max(kMaxUncompactedBytes, snapshot_bytes_) &&
-      !raft_.needs_snapshot()) {
-    return false;
-  }
-  std::string snapshot = get_state().encode_snapshot();
-  snapshot_bytes_ = snapshot.size();
-  raft_.compact_log(applier_.get_position().index, std::move(snapshot));
-  uncompacted_bytes_ = 0;
-  return true;
 }
 
 void Node::handle_lease_report(std::shared_ptr<const LeaseReport> report) {
@@ -475,6 +463,7 @@ MonotonicTime Node::get_next_wakeup() const {
   return std::min(
       {raft_.get_next_wakeup(), router_.get_next_wakeup(), rack_router_.get_next_wakeup(),
        requests_.get_next_wakeup(),
+       commit_pacer_.is_step_due() ? MonotonicTime() : MonotonicTime::max(),
        can_run_agent() ? agent_.get_next_wakeup() : MonotonicTime::max(),
        can_run_agent() || !has_run_agent_ ? claim_guard_.get_next_wakeup() : MonotonicTime::max(),
        controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});

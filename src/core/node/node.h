@@ -13,9 +13,11 @@
 #include "core/lease/lease_engine.h"
 #include "core/log/cluster_clock.h"
 #include "core/log/entry_applier.h"
+#include "core/node/commit_pacer.h"
 #include "core/node/leadership_transfer.h"
 #include "core/node/lease_view_builder.h"
 #include "core/node/slot_executor.h"
+#include "core/node/snapshot_manager.h"
 #include "core/raft/raft_node.h"
 #include "core/routing/node_types.h"
 #include "core/routing/rack_router.h"
@@ -33,6 +35,8 @@ struct NodeOptions {
   PacingOptions pacing;
   std::uint32_t shard_count = 0;  // Of the block service, in this host's configuration.
   std::uint32_t supported_feature_version = kFeatureVersion;
+  std::size_t max_step_work_bytes = kMaxStepWorkBytes;  // More work becomes a BackgroundTask.
+  LoopRunner run_loop = run_loop_serially;              // For the segments of a snapshot.
 };
 
 // Effects of the inputs since the previous output. The caller logs `events` before it sends
@@ -50,6 +54,8 @@ struct [[nodiscard]] NodeOutput {
   std::vector<RequestOutcome> outcomes;
   // If set, compute its verdict on another thread, then call handle_admission_verdict.
   std::shared_ptr<const AdmissionCheck> admission_check;
+  // Run each on another thread, one for each TaskKind, then call handle_completed_task.
+  std::vector<TaskPointer> tasks;
 
   LogIndex snapshot_revision;  // Set if a snapshot skipped the events through this revision.
   EventList events;
@@ -130,6 +136,7 @@ class Node {
   // After a successful outcome, get_state() is linearizable for this read.
   void submit_read(RequestId id, MonotonicTime now) { requests_.submit_read(id, now); }
   void handle_admission_verdict(Term term, Status verdict);
+  static void handle_completed_task(BackgroundTask& task) { task.is_complete = true; }
   Status accept_bare_majority(MonotonicTime now) { return raft_.accept_bare_majority(now); }
 
   // Clean shutdown of the host: moves its VMs and the leadership to other hosts.
@@ -161,7 +168,7 @@ class Node {
   void record_stall_notice(bool expects_stall, MonotonicTime now);
   Duration get_expected_stall(MonotonicTime now) const;
   void process_raft_output(MonotonicTime now, NodeOutput& output);
-  void install_snapshot(const Snapshot& snapshot, MonotonicTime now, NodeOutput& output);
+  void install_snapshot(const SnapshotPointer& snapshot, MonotonicTime now, NodeOutput& output);
   void handle_applied_entry(const LogEntry& log_entry, const cluster_pb::Entry& entry,
                             const ApplyResult& result, const AppliedChangePointer& change,
                             MonotonicTime now, NodeOutput& output);
@@ -174,7 +181,6 @@ class Node {
   void send_slot_replies(MonotonicTime now);
   void run_controller(const LeaderTimes& times);
   void transfer_leadership_if_ineligible(MonotonicTime now);
-  bool compact_log_if_due();
   bool can_run_agent() const;
   bool is_synchronized() const;
   bool has_left_cluster(bool has_majority, MonotonicTime now) const;
@@ -183,8 +189,10 @@ class Node {
   NodeOptions options_;
   RaftNode raft_;
   EntryApplier applier_;
-  std::size_t uncompacted_bytes_ = 0;  // Decompressed, since that decides the time of a replay.
-  std::size_t snapshot_bytes_ = 0;
+  BackgroundTasks tasks_{options_.max_step_work_bytes};
+  CommitPacer commit_pacer_{applier_, tasks_};
+  SnapshotManager snapshots_{
+      {options_.snapshot_entry_count, options_.random_seed, options_.run_loop}, applier_, tasks_};
   std::string state_disk_fault_;
   std::optional<LogIndex> synchronization_index_;
   ClusterClock clock_;

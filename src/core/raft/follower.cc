@@ -20,9 +20,22 @@ void Follower::handle_request(const raft_pb::Message& message) {
   } else {
     receive_snapshot_chunk(message.snapshot_request());
   }
-  context_.log.commit_through(std::min(LogIndex(leader.commit_index()), received_index_));
+  leader_commit_index_ =
+      std::max(leader_commit_index_, std::min(LogIndex(leader.commit_index()), received_index_));
+  advance_commit_index();
   if (leader.recovery_index() != 0 && leader.recovery_boot_id() == context_.hard_state.boot_id) {
     recovery_index_ = LogIndex(leader.recovery_index());
+  }
+}
+
+void Follower::advance_commit_index() {
+  install_received_snapshot();
+  RaftLog& log = context_.log;
+  const auto& admit_entry = context_.options.admit_entry;
+  for (LogIndex index = log.get_commit_index().get_next();
+       index <= leader_commit_index_ && (!admit_entry || admit_entry(log.get_entry(index)));
+       index = index.get_next()) {
+    log.commit_through(index);
   }
 }
 
@@ -69,26 +82,53 @@ void Follower::append_entries(const raft_pb::AppendRequest& request) {
 }
 
 void Follower::receive_snapshot_chunk(const raft_pb::SnapshotRequest& request) {
-  needs_response_ = true;
   const LogPosition position = decode_position(request.metadata().position());
-  if (contains_position(position)) {
-    received_index_ = std::max(received_index_, position.index);
+  if (received_snapshot_ && received_snapshot_->position == position) {
+    // The leader answers each response with the last byte, and repeats that at each heartbeat.
+    if (context_.now >= next_chunk_response_time_) {
+      next_chunk_response_time_ = context_.now + context_.get_heartbeat_interval() / 2;
+      needs_response_ = true;
+    }
     return;
   }
-  discard_log_if_diverged(position);
+  needs_response_ = true;
+  if (!prepare_for_snapshot(position)) {
+    return;
+  }
   if (position.index > partial_snapshot_index_) {
     partial_snapshot_index_ = position.index;
     partial_snapshot_.clear();
+    received_snapshot_ = nullptr;
   }
   if (position.index != partial_snapshot_index_ || request.offset() != partial_snapshot_.size()) {
     return;
   }
   partial_snapshot_ += request.chunk();
   if (partial_snapshot_.size() == request.total_bytes()) {
+    received_snapshot_ = decode_snapshot(request.metadata(), std::exchange(partial_snapshot_, {}));
+  }
+}
+
+bool Follower::prepare_for_snapshot(const LogPosition& position) {
+  if (contains_position(position)) {
+    received_index_ = std::max(received_index_, position.index);
+    return false;
+  }
+  discard_log_if_diverged(position);
+  return true;
+}
+
+void Follower::install_received_snapshot() {
+  const auto& admit_snapshot = context_.options.admit_snapshot;
+  if (!received_snapshot_ || (admit_snapshot && !admit_snapshot(received_snapshot_))) {
+    return;
+  }
+  const SnapshotPointer snapshot = std::exchange(received_snapshot_, nullptr);
+  needs_response_ = true;
+  if (prepare_for_snapshot(snapshot->position)) {
     QFENCE_PROBE("raft_snapshot_installed");
-    context_.log.install_snapshot(
-        decode_snapshot(request.metadata(), std::exchange(partial_snapshot_, {})));
-    received_index_ = position.index;
+    context_.log.install_snapshot(snapshot);
+    received_index_ = snapshot->position.index;
   }
 }
 
@@ -109,7 +149,7 @@ bool Follower::discard_log_if_diverged(const LogPosition& position) {
   context_.log.install_snapshot(nullptr);
   context_.hard_state.trust = DiskTrust::kIncomplete;
   context_.acknowledged_indexes.clear();
-  received_index_ = LogIndex();
+  leader_commit_index_ = received_index_ = LogIndex();
   return true;
 }
 
@@ -146,6 +186,10 @@ void Follower::send_response() {
   if (!partial_snapshot_.empty()) {
     response.set_snapshot_index(partial_snapshot_index_.get_value());
     response.set_snapshot_offset(partial_snapshot_.size());
+  } else if (received_snapshot_) {
+    // At the full size, the leader would start over.
+    response.set_snapshot_index(partial_snapshot_index_.get_value());
+    response.set_snapshot_offset(std::max<std::size_t>(received_snapshot_->payload.size(), 1) - 1);
   }
 }
 

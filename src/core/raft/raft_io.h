@@ -31,6 +31,10 @@ struct RaftOptions {
   PacingOptions pacing;
   // If set: whether the application knows that a voter's founding state has lost nothing.
   std::function<bool(HostId)> has_never_run;
+  // If set, a follower commits an entry, or installs a received snapshot, only once this returns
+  // true, and asks again in each take_output(). That equals a delay of the leader's message.
+  std::function<bool(const LogEntryPointer&)> admit_entry;
+  std::function<bool(const SnapshotPointer&)> admit_snapshot;
 };
 
 using PayloadPointer = std::shared_ptr<const std::string>;

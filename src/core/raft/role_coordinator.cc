@@ -236,6 +236,7 @@ void RoleCoordinator::run_timers() {
     }
     deliver_loopback();
   } else if (follower_) {
+    follower_->advance_commit_index();
     follower_->send_response();
   }
   if ((leader_ && leader_->has_recovered()) || (follower_ && follower_->has_recovered())) {

@@ -7,6 +7,7 @@
 #include "core/state/record_codec.h"
 #include "core/state/record_fields.h"
 #include "core/state/request_log.h"
+#include "core/state/snapshot_segments.h"
 #include "core/state/stored_message.h"
 #include "core/state/transaction.h"
 #include "core/state/validation.h"
@@ -20,29 +21,47 @@ constexpr std::uint32_t kSnapshotFormatVersion = 1;
 // More than a typical record needs, because unused capacity is not resident.
 constexpr std::size_t kReservedBytesPerRecord = 512;
 
-// Appends one element of a repeated field to the encoded message `bytes`.
-void append_field(int field_number, const google::protobuf::MessageLite& element,
-                  std::string& bytes) {
-  using google::protobuf::io::CodedOutputStream;
-  constexpr int kLengthDelimitedWireType = 2;
-  std::array<std::uint8_t, 16> prefix{};
-  std::uint8_t* end = CodedOutputStream::WriteTagToArray(
-      (field_number << 3) | kLengthDelimitedWireType, prefix.data());
-  end = CodedOutputStream::WriteVarint64ToArray(element.ByteSizeLong(), end);
-  bytes.append(prefix.data(), end);
-  element.AppendToString(&bytes);
-}
-
-// Holds one record at a time as a message: all of them would take several times their encoded size.
-template <typename Stored>
-void append_records(int field_number, const auto& records, std::string& bytes) {
-  Stored stored;
-  for (const auto& record : records) {
-    stored.Clear();
-    encode_record(record, stored);
-    append_field(field_number, stored, bytes);
+struct SegmentWriter {
+  // Appends one element of a repeated field.
+  void append_field(int field_number, const google::protobuf::MessageLite& element) {
+    using google::protobuf::io::CodedOutputStream;
+    constexpr int kLengthDelimitedWireType = 2;
+    std::array<std::uint8_t, 16> prefix{};
+    std::uint8_t* end = CodedOutputStream::WriteTagToArray(
+        (field_number << 3) | kLengthDelimitedWireType, prefix.data());
+    end = CodedOutputStream::WriteVarint64ToArray(element.ByteSizeLong(), end);
+    bytes.append(prefix.data(), end);
+    element.AppendToString(&bytes);
+    if (consume && bytes.size() >= kSnapshotSegmentBytes) {
+      consume(bytes);
+      bytes.clear();
+    }
   }
-}
+
+  // Holds one record at a time as a message: all would take several times their encoded size.
+  template <typename Stored>
+  void append_records(int field_number, const auto& records) {
+    Stored stored;
+    for (const auto& record : records) {
+      stored.Clear();
+      encode_record(record, stored);
+      append_field(field_number, stored);
+    }
+  }
+
+  std::function<void(std::string_view)> consume;
+  std::string bytes;
+};
+
+struct DecodedVm {
+  Vm vm;
+  std::array<SummarizedSpec, 2> summaries;
+};
+
+struct DecodedSegment {
+  std::string other_fields;  // All but the VMs.
+  std::vector<Result<DecodedVm>> vms;
+};
 
 QFENCE_DEFINE_FIELDS(StateData, Snapshot, revision, cluster_time_ms, wall_time_ms, last_host_id,
                      last_vm_id, epoch_floor, io_drain_floor_ms, restore_wait_end_ms,
@@ -72,7 +91,10 @@ Status decode_hosts(const Snapshot& snapshot, StateData& data) {
   return {};
 }
 
-Status insert_decoded_vm(Vm vm, StateData& data) {
+Status insert_decoded_vm(DecodedVm decoded, StateData& data) {
+  Vm& vm = decoded.vm;
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("VM id", vm.id.get_value(), 1, data.last_vm_id.get_value()));
   if (data.vms.find(vm.id.get_value()) != nullptr || data.find_vm(vm.get_name()) != nullptr) {
     return make_error(ErrorCode::kCorruptData, "VM {} is stored twice", vm.get_name());
   }
@@ -82,24 +104,21 @@ Status insert_decoded_vm(Vm vm, StateData& data) {
                         vm.get_name(), host);
     }
   }
-  index_vm(data, vm);
+  index_vm(data, vm, decoded.summaries);
   Vm& slot = data.vms.get_mutable(vm.id.get_value());
   slot = std::move(vm);
   return {};
 }
 
-// A snapshot without its VMs, whose definitions can exceed the 2 GiB that Protobuf parses at once.
-struct SplitSnapshot {
-  Snapshot header;
-  std::vector<std::string_view> vm_records;
-};
+tl::unexpected<Error> make_malformed_error(std::string_view bytes) {
+  return make_error(ErrorCode::kCorruptData, "{} of its bytes are malformed", bytes.size());
+}
 
-std::optional<SplitSnapshot> split_snapshot(std::string_view bytes) {
+// Calls visit(field, vm_record) for each field. vm_record is empty unless the field is a VM.
+Status visit_fields(std::string_view bytes, const auto& visit) {
   using google::protobuf::internal::WireFormatLite;
   const std::uint32_t vm_tag =
       WireFormatLite::MakeTag(Snapshot::kVmsFieldNumber, WireFormatLite::WIRETYPE_LENGTH_DELIMITED);
-  SplitSnapshot split;
-  std::string header_bytes;
   while (!bytes.empty()) {
     google::protobuf::io::CodedInputStream input(
         reinterpret_cast<const std::uint8_t*>(bytes.data()),
@@ -108,34 +127,50 @@ std::optional<SplitSnapshot> split_snapshot(std::string_view bytes) {
     int record_bytes = 0;
     if (tag == vm_tag ? !input.ReadVarintSizeAsInt(&record_bytes) || !input.Skip(record_bytes)
                       : !WireFormatLite::SkipField(&input, tag)) {
-      return std::nullopt;
+      return make_malformed_error(bytes);
     }
     const std::string_view field = bytes.substr(0, input.CurrentPosition());
-    if (tag == vm_tag) {
-      split.vm_records.push_back(field.substr(field.size() - record_bytes));
-    } else {
-      header_bytes += field;
-    }
+    visit(field,
+          tag == vm_tag ? std::optional(field.substr(field.size() - record_bytes)) : std::nullopt);
     bytes.remove_prefix(field.size());
   }
-  if (!parse_without_utf8_check(header_bytes, split.header)) {
-    return std::nullopt;
-  }
-  return split;
+  return {};
 }
 
-Status decode_vms(const SplitSnapshot& split, StateData& data) {
-  const Snapshot& snapshot = split.header;
+Result<DecodedVm> decode_vm(std::string_view bytes, cluster_pb::StoredVm& stored) {
+  if (!parse_without_utf8_check(bytes, stored)) {
+    return make_malformed_error(bytes);
+  }
+  Result<Vm> vm = decode_record(stored);
+  QFENCE_RETURN_IF_ERROR(vm);
+  DecodedVm decoded{std::move(*vm), {}};
+  decoded.summaries[0] = {decoded.vm.spec, summarize_definition(*decoded.vm.spec)};
+  if (const auto& spec = decoded.vm.pending_spec) {
+    decoded.summaries[1] = {spec, summarize_definition(*spec)};
+  }
+  return decoded;
+}
+
+Result<DecodedSegment> decode_segment(std::string_view bytes) {
+  DecodedSegment segment;
   cluster_pb::StoredVm stored;
-  for (const std::string_view bytes : split.vm_records) {
-    if (!parse_without_utf8_check(bytes, stored)) {
-      return make_error(ErrorCode::kCorruptData, "a VM record of {} bytes is malformed",
-                        bytes.size());
+  QFENCE_RETURN_IF_ERROR(
+      visit_fields(bytes, [&](std::string_view field, std::optional<std::string_view> vm_record) {
+        if (vm_record) {
+          segment.vms.push_back(decode_vm(*vm_record, stored));
+        } else {
+          segment.other_fields += field;
+        }
+      }));
+  return segment;
+}
+
+Status insert_decoded_vms(std::vector<Result<DecodedSegment>>& segments, StateData& data) {
+  for (Result<DecodedSegment>& segment : segments) {
+    for (Result<DecodedVm>& decoded : std::exchange(segment->vms, {})) {
+      QFENCE_RETURN_IF_ERROR(decoded);
+      QFENCE_RETURN_IF_ERROR(insert_decoded_vm(std::move(*decoded), data));
     }
-    QFENCE_RETURN_IF_ERROR(validate_range("VM id", stored.id(), 1, snapshot.last_vm_id()));
-    Result<Vm> vm = decode_record(stored);
-    QFENCE_RETURN_IF_ERROR(vm);
-    QFENCE_RETURN_IF_ERROR(insert_decoded_vm(std::move(*vm), data));
   }
   return {};
 }
@@ -157,12 +192,16 @@ Status decode_rules(const Snapshot& snapshot, StateData& data) {
   return {};
 }
 
-Result<ClusterState> decode_state(std::string_view bytes) {
-  const std::optional<SplitSnapshot> split = split_snapshot(bytes);
-  if (!split) {
-    return make_error(ErrorCode::kCorruptData, "its {} bytes are malformed", bytes.size());
+Result<ClusterState> join_segments(std::vector<Result<DecodedSegment>> segments) {
+  std::string other_fields;
+  for (const Result<DecodedSegment>& segment : segments) {
+    QFENCE_RETURN_IF_ERROR(segment);
+    other_fields += segment->other_fields;
   }
-  const Snapshot& snapshot = split->header;
+  Snapshot snapshot;
+  if (!parse_without_utf8_check(other_fields, snapshot)) {
+    return make_malformed_error(other_fields);
+  }
   if (snapshot.format_version() != kSnapshotFormatVersion) {
     return make_error(ErrorCode::kCorruptData, "format_version={}; expected {}",
                       snapshot.format_version(), kSnapshotFormatVersion);
@@ -174,7 +213,7 @@ Result<ClusterState> decode_state(std::string_view bytes) {
   for (const auto decode_part : {decode_scalars, decode_hosts, decode_datastores}) {
     QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
   }
-  QFENCE_RETURN_IF_ERROR(decode_vms(*split, data));
+  QFENCE_RETURN_IF_ERROR(insert_decoded_vms(segments, data));
   QFENCE_RETURN_IF_ERROR(decode_rules(snapshot, data));
   for (const cluster_pb::StoredAuditRecord& stored : snapshot.audit_records()) {
     data.audit_records.append_record(decode_record(stored));
@@ -190,40 +229,71 @@ Result<ClusterState> decode_state(std::string_view bytes) {
   return state;
 }
 
-}  // namespace
-
-std::string ClusterState::encode_snapshot() const {
-  Snapshot header;
-  header.set_format_version(kSnapshotFormatVersion);
-  encode_fields(data_, header);
-  encode_record(*data_.metadata, *header.mutable_metadata());
-  if (data_.datastore_table.last_id.is_set()) {
-    *header.mutable_datastore_table() = data_.datastore_table.encode();
-  }
-  std::string bytes = header.SerializeAsString();
-  bytes.reserve(kReservedBytesPerRecord *
-                (data_.hosts.size() + data_.vms.size() + data_.audit_records.size() +
-                 data_.idempotency_records.size()));
-
-  append_records<cluster_pb::StoredHost>(Snapshot::kHostsFieldNumber, data_.hosts, bytes);
-  append_records<cluster_pb::StoredVm>(Snapshot::kVmsFieldNumber, data_.vms, bytes);
-  for (const ResolvedRule& rule : data_.rule_set->rules) {
-    append_field(Snapshot::kRulesFieldNumber, rule.definition, bytes);
-  }
-  append_records<cluster_pb::StoredAuditRecord>(Snapshot::kAuditRecordsFieldNumber,
-                                                data_.audit_records.view_records(), bytes);
-  append_records<cluster_pb::StoredOutcome>(Snapshot::kOutcomesFieldNumber,
-                                            data_.idempotency_records.view_records(), bytes);
-  for (const HostFailurePointer& failure : data_.incidents.get_failures()) {
-    append_field(Snapshot::kHostFailuresFieldNumber, *failure, bytes);
-  }
-  return bytes;
+Error describe_snapshot_error(const Error& error) {
+  return {ErrorCode::kCorruptData, "cannot decode the snapshot: " + error.message};
 }
 
-Result<ClusterState> ClusterState::decode_snapshot(std::string_view bytes) {
-  return decode_state(bytes).map_error([](const Error& error) {
-    return Error{ErrorCode::kCorruptData, "cannot decode the snapshot: " + error.message};
+}  // namespace
+
+std::string encode_snapshot_segments(const ClusterState& state,
+                                     const std::function<void(std::string_view)>& consume) {
+  const StateData& data = state.get_data();
+  Snapshot header;
+  header.set_format_version(kSnapshotFormatVersion);
+  encode_fields(data, header);
+  encode_record(*data.metadata, *header.mutable_metadata());
+  if (data.datastore_table.last_id.is_set()) {
+    *header.mutable_datastore_table() = data.datastore_table.encode();
+  }
+  SegmentWriter writer{consume, header.SerializeAsString()};
+  writer.bytes.reserve(kReservedBytesPerRecord *
+                       (data.hosts.size() + data.vms.size() + data.audit_records.size() +
+                        data.idempotency_records.size()));
+
+  writer.append_records<cluster_pb::StoredHost>(Snapshot::kHostsFieldNumber, data.hosts);
+  writer.append_records<cluster_pb::StoredVm>(Snapshot::kVmsFieldNumber, data.vms);
+  for (const ResolvedRule& rule : data.rule_set->rules) {
+    writer.append_field(Snapshot::kRulesFieldNumber, rule.definition);
+  }
+  writer.append_records<cluster_pb::StoredAuditRecord>(Snapshot::kAuditRecordsFieldNumber,
+                                                       data.audit_records.view_records());
+  writer.append_records<cluster_pb::StoredOutcome>(Snapshot::kOutcomesFieldNumber,
+                                                   data.idempotency_records.view_records());
+  for (const HostFailurePointer& failure : data.incidents.get_failures()) {
+    writer.append_field(Snapshot::kHostFailuresFieldNumber, *failure);
+  }
+  return std::move(writer.bytes);
+}
+
+Result<ClusterState> decode_snapshot_segments(std::size_t segment_count,
+                                              const SegmentReader& read_segment,
+                                              const LoopRunner& run_loop) {
+  std::vector<Result<DecodedSegment>> segments(segment_count);
+  run_loop(segment_count, [&](std::size_t index) {
+    std::string buffer;
+    segments[index] = read_segment(index, buffer).and_then(decode_segment);
   });
+  return join_segments(std::move(segments)).map_error(describe_snapshot_error);
+}
+
+Result<ClusterState> decode_whole_snapshot(std::string_view bytes, const LoopRunner& run_loop) {
+  std::vector<std::string_view> segments;
+  const Status status = visit_fields(bytes, [&](std::string_view field, const auto&) {
+    if (segments.empty() || segments.back().size() >= kSnapshotSegmentBytes) {
+      segments.push_back(field);
+    } else {
+      segments.back() = {segments.back().data(), segments.back().size() + field.size()};
+    }
+  });
+  QFENCE_RETURN_IF_ERROR(status.map_error(describe_snapshot_error));
+  return decode_snapshot_segments(
+      segments.size(), [&](std::size_t index, std::string&) { return segments[index]; }, run_loop);
+}
+
+std::string ClusterState::encode_snapshot() const { return encode_snapshot_segments(*this, {}); }
+
+Result<ClusterState> ClusterState::decode_snapshot(std::string_view bytes) {
+  return decode_whole_snapshot(bytes, run_loop_serially);
 }
 
 }  // namespace qfence

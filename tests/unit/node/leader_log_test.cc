@@ -62,7 +62,8 @@ TEST_F(LeaderLogTest, AppendsNothingThatAReplicaCannotDecode) {
 
 TEST_F(LeaderLogTest, IdleLeaderKeepsARequestIdOnlyUntilItsExpiry) {
   LeaderLog log(raft, {}, times.now);
-  RequestQueue queue(HostId(1), raft);
+  BackgroundTasks tasks;
+  RequestQueue queue(HostId(1), raft, tasks);
   node_pb::Proposal proposal;
   proposal.set_expiry_cluster_time_ms(9000);
   proposal.mutable_entry()->set_request_id(1);
