@@ -9,6 +9,7 @@
 #include "cli/inventory/inventory_file.h"
 #include "cli/inventory/proxmox_import.h"
 #include "cli/inventory/toml_inventory.h"
+#include "cli/inventory_upload.h"
 #include "cli/placement_progress.h"
 #include "cli/text_format.h"
 #include "cli/vm_progress.h"
@@ -78,31 +79,6 @@ Status write_inventory(const Invocation& invocation, Inventory inventory) {
   return {};
 }
 
-// Adds a FILE:LINE line for each element that the API's error response lists.
-Error locate_errors(Invocation& invocation, const Inventory& inventory, const Error& error) {
-  const Result<Json> body = invocation.get_client().and_then(
-      [](const ApiClient* client) { return parse_json(client->get_error_body()); });
-  const Json::json_pointer details("/error/details");
-  if (!body || !body->contains(details)) {
-    return error;
-  }
-  const std::string path = invocation.get_string("FILE");
-  std::string summary = error.message;
-  std::string rows;
-  for (const Json& detail : body->at(details)) {
-    const std::string field = detail.value("field", "");
-    const auto& lines = field == "rules"
-                            ? inventory.rule_lines
-                            : (field == "hosts" ? inventory.host_lines : inventory.vm_lines);
-    rows += fmt::format("\n{}:{}: {}", path, lines.at(detail.at("index")),
-                        format_value(detail.at("message")));
-    if (detail.at("message") == error.message) {
-      summary = path + " has at least " + format_count(body->at(details).size(), "error");
-    }
-  }
-  return {error.code, summary + rows};
-}
-
 EnabledByName collect_vm_names(const Inventory& inventory) {
   EnabledByName names;
   for (const cluster_pb::VmSpec& vm : inventory.vms) {
@@ -137,13 +113,8 @@ ProgressProbe make_apply_placement_probe(const Inventory& inventory, const Json&
 Status apply_inventory(Invocation& invocation) {
   const Result<Inventory> inventory = load_inventory(invocation);
   QFENCE_RETURN_IF_ERROR(inventory);
-  Json body = convert_inventory_to_json(*inventory);
-  if (invocation.has_argument("--prune")) {
-    body["prune"] = true;
-  }
-  if (!inventory->webhook_url.empty()) {
-    body["webhook"]["url"] = inventory->webhook_url;
-  }
+  const Result<Json> outcome = upload_inventory(invocation, *inventory);
+  QFENCE_RETURN_IF_ERROR(outcome);
   const auto make_probe = [&](const Json& response) {
     std::vector<ProgressProbe> probes;
     for (const Json& name : response.value("removed", Json::array())) {
@@ -163,16 +134,13 @@ Status apply_inventory(Invocation& invocation) {
     probes.push_back(make_inventory_probe(names));
     return probes.size() == 1 ? probes.front() : chain_probes(std::move(probes));
   };
-  return execute_change(invocation,
-                        {.target = "/v1/vms/apply",
-                         .body = dump_json(body),
-                         .description = fmt::format("apply {} and {}",
-                                                    format_count(inventory->vms.size(), "VM"),
-                                                    format_count(inventory->rules.size(), "rule")),
-                         .format_details = std::bind_front(format_differences,
-                                                           invocation.has_argument("--dry-run")),
-                         .make_probe = make_probe})
-      .map_error([&](const Error& error) { return locate_errors(invocation, *inventory, error); });
+  return report_response(
+      invocation,
+      {.description = fmt::format("apply {} and {}", format_count(inventory->vms.size(), "VM"),
+                                  format_count(inventory->rules.size(), "rule")),
+       .format_details = std::bind_front(format_differences, invocation.has_argument("--dry-run")),
+       .make_probe = make_probe},
+      *outcome);
 }
 
 Status validate_inventory(Invocation& invocation) {
@@ -312,7 +280,7 @@ std::vector<Command> get_inventory_commands() {
   const Parameter output{"--output", Arity::kOptional,
                          "The file to write; default: TOML on standard output"};
   return {
-      {"vm", "apply", "Add or replace the VMs and rules of an inventory, all or none",
+      {"vm", "apply", "Add or replace the VMs and rules of an inventory",
        make_change_parameters(
            {file,
             format,

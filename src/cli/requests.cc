@@ -57,6 +57,8 @@ Json make_empty_value(const google::protobuf::FieldDescriptor& field) {
   return field.type() == FieldDescriptor::TYPE_STRING ? Json("") : Json(0U);
 }
 
+}  // namespace
+
 Status report_response(Invocation& invocation, const Change& change, const Json& response) {
   const bool is_dry_run = invocation.has_argument("--dry-run");
   if (!invocation.prints_json()) {
@@ -93,8 +95,6 @@ Status report_response(Invocation& invocation, const Change& change, const Json&
   invocation.print_result(response, "");
   return {};
 }
-
-}  // namespace
 
 std::vector<Parameter> make_read_parameters(std::vector<Parameter> parameters) {
   parameters.push_back(

@@ -62,7 +62,9 @@ std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters 
 Result<Json> send_change(Invocation& invocation, const Change& change);
 // Polls `probe` and prints its progress on standard error. It outlasts a loss of quorum.
 Status wait_for_completion(Invocation& invocation, const ProgressProbe& probe);
-// Sends the change, prints the response and applies --wait.
+// Prints the response and applies --wait.
+Status report_response(Invocation& invocation, const Change& change, const Json& response);
+// Sends the change, and reports its response.
 Status execute_change(Invocation& invocation, const Change& change);
 // For a repetition that cannot rebuild its body. Like execute_change if --idempotency-key has
 // stored change.intent already, and otherwise empty. Stores nothing.

@@ -164,8 +164,7 @@ void SimulatedDaemon::run_node_step() {
   }
   for (const TaskPointer& task : output.tasks) {
     node_thread_.post_task(
-        environment_.random.draw_duration(options_.max_task_time / 100, options_.max_task_time),
-        [task] {
+        environment_.random.draw_duration(options_.min_task_time, options_.max_task_time), [task] {
           task->run();
           Node::handle_completed_task(*task);
         });

@@ -18,6 +18,7 @@ struct DaemonOptions {
   PacingOptions pacing;
   std::uint32_t shard_count = 0;  // Of the block service.
   std::size_t max_step_work_bytes = kMaxStepWorkBytes;
+  Duration min_task_time = 100us;  // Of a BackgroundTask.
   Duration max_task_time = 20ms;
 };
 

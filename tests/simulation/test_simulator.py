@@ -75,7 +75,8 @@ def run_simulator(*arguments):
 
 @pytest.mark.long
 @pytest.mark.parametrize("size_arguments", [
-    ("--count", 2000), ("--count", 100, "--hosts", 13), ("--count", 2, "--hosts", 80)])
+    ("--count", 2000), ("--count", 100, "--hosts", 13), ("--count", 2, "--hosts", 80),
+    ("--count", 300, "--only", "background-tasks")])
 def test_fixed_seeds_keep_every_promise(size_arguments):
     result = run_simulator("--seed", 1, "--jobs", 4, *size_arguments)
     assert result.returncode == 0, result.stdout

@@ -11,7 +11,7 @@
 
 namespace qfence {
 
-inline constexpr std::size_t kMaxInventoryBytes = std::size_t{48} << 20;
+inline constexpr std::size_t kMaxInventoryBytes = std::size_t{2} << 30;
 
 struct Inventory {
   std::vector<cluster_pb::VmSpec> vms;

@@ -21,6 +21,12 @@ std::optional<InventoryFormat> find_inventory_format(std::string name) {
 }
 
 Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_bytes) {
+  std::error_code error;
+  if (const std::uintmax_t size = std::filesystem::file_size(path, error);
+      !error && size > max_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "{} exceeds the limit of {} bytes",
+                      path.string(), max_bytes);
+  }
   Result<std::string> text = read_file(path, max_bytes);
   if (!text) {
     return make_error(ErrorCode::kInvalidArgument, "{}", text.error().message);

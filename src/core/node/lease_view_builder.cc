@@ -199,6 +199,7 @@ void LeaseViewBuilder::add_appended_revokes(LeaseView& view) const {
 
 // Several commands revoke, so the entries are applied to a copy instead of being inspected.
 void LeaseViewBuilder::scan_stored_entries(ClusterState state, LogIndex last_index) {
+  QFENCE_PROBE("node_stored_entries_scanned");
   stored_revocations_.clear();
   for (LogIndex index = applied_index_.get_next(); index <= last_index; index = index.get_next()) {
     for (const HostId id : state.apply(index, decode_entry(raft_.get_entry(index))).changed_hosts) {

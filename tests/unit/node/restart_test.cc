@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "simulation/instrumentation.h"
 #include "unit/node/running_cluster.h"
 
 namespace qfence {
@@ -138,6 +139,13 @@ TEST(RestartTest, RestartedDaemonRefusesAnIncarnationThatAStoredOperatorCommandR
   const LeaseView view = *node.take_output(now, 0).lease_view;
   EXPECT_TRUE(view.may_grant);
   EXPECT_EQ(view.get_host(retired_host).refused_through, Incarnation(1));
+
+  // A scan of large entries for each view could outlast every election.
+  EXPECT_EQ(std::ranges::count(take_reached_probes(), "node_stored_entries_scanned"), 1);
+  node.handle_watchdog_status({.join_token = 1});
+  EXPECT_EQ(node.take_output(now, 0).lease_view->get_host(retired_host).refused_through,
+            Incarnation(1));
+  EXPECT_EQ(std::ranges::count(take_reached_probes(), "node_stored_entries_scanned"), 0);
 }
 
 void expect_fence_after_unstored_lease(Duration lease, bool erases_grant_record) {
