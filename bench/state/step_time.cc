@@ -85,7 +85,9 @@ class MeasuredCluster {
   void commit_change(cluster_pb::Command command) {
     MeasuredHost& host = hosts_[find_follower()];
     ChangeRequest request{std::move(command)};
-    run_step(host, [&] { host.node->submit_change(RequestId(1), std::move(request), now_); });
+    run_step(host, [&] {
+      host.node->submit_change(RequestId(++request_count_), std::move(request), now_);
+    });
     for (outcome_.reset(); !outcome_;) {
       run_round();
     }
@@ -193,6 +195,7 @@ class MeasuredCluster {
   std::array<MeasuredHost, kHostCount> hosts_;
   MonotonicTime now_{1s};
   std::uint64_t seed_ = 0;
+  std::uint64_t request_count_ = 0;
   std::optional<Status> outcome_;
 };
 
