@@ -56,7 +56,8 @@ std::string make_sized_domain(const std::string& name, std::size_t index, std::s
 struct StepCosts {
   double longest_step_ms = 0;
   double step_ms = 0;
-  double task_ms = 0;
+  double entry_task_ms = 0;
+  double snapshot_task_ms = 0;
 };
 
 struct MeasuredHost {
@@ -117,7 +118,8 @@ class MeasuredCluster {
       const StepCosts costs = std::exchange(host.costs, {});
       highest = {std::max(highest.longest_step_ms, costs.longest_step_ms),
                  std::max(highest.step_ms, costs.step_ms),
-                 std::max(highest.task_ms, costs.task_ms)};
+                 std::max(highest.entry_task_ms, costs.entry_task_ms),
+                 std::max(highest.snapshot_task_ms, costs.snapshot_task_ms)};
     }
     return highest;
   }
@@ -169,7 +171,8 @@ class MeasuredCluster {
           .inbox.emplace_back(HostId(index + 1), std::move(message.bytes));
     }
     for (const TaskPointer& task : output.tasks) {
-      host.costs.task_ms += measure_cpu_ms([&] { task->run(); });
+      (task->kind == TaskKind::kEntry ? host.costs.entry_task_ms : host.costs.snapshot_task_ms) +=
+          measure_cpu_ms([&] { task->run(); });
       Node::handle_completed_task(*task);
     }
     for (const RequestOutcome& outcome : output.outcomes) {
@@ -229,11 +232,12 @@ bool run_step_benchmark(const StepOptions& options) {
   bool is_within_limit = true;
   const auto report_stage = [&](std::string_view name) {
     const StepCosts costs = cluster.take_costs();
-    fmt::print("{:<22} longest step {:6.1f} ms; all steps {:6.0f} ms; tasks {:6.0f} ms\n", name,
-               costs.longest_step_ms, costs.step_ms, costs.task_ms);
+    fmt::print("{:<22}{:14.1f}{:11.0f}{:13.0f}{:16.0f}\n", name, costs.longest_step_ms,
+               costs.step_ms, costs.entry_task_ms, costs.snapshot_task_ms);
     std::fflush(stdout);
     is_within_limit &= costs.longest_step_ms <= options.max_step_ms;
   };
+  fmt::print("{:<22}  longest step  all steps  entry tasks  snapshot tasks\n", "CPU time, ms");
   add_vms(cluster, options);
   report_stage("add the VMs");
   for (const auto& [name, text] :
@@ -241,7 +245,8 @@ bool run_step_benchmark(const StepOptions& options) {
         std::pair("edit every VM",
                   "change_vms { action: SET tag: 'production' fields { priority: 700 } }"),
         std::pair("add a datastore",
-                  "set_datastore { datastore { name: 'vms' type: SHARED path: '/srv/vms' } }")}) {
+                  "set_datastore { datastore { name: 'vms' type: SHARED path: '/srv/vms' } "
+                  "create_only: true }")}) {
     cluster.commit_change(parse_command(text));
     report_stage(name);
   }

@@ -39,7 +39,8 @@ def test_inventory_beyond_one_request_is_applied_exported_and_replicated(start_l
     assert len(run_apply(lab, path, "--prune", "--wait")["added"]) == GUEST_COUNT + 1
     vms = lab.get_vms()
     assert len(vms) == GUEST_COUNT + 1 and vms["pinned"]["host"] == "r3-h1"
-    hosts = {transition.get("host") for transition in lab.get_json("/v1/vms/pinned")["history"]}
+    history = lab.get_json("/v1/vms/pinned/explain")["history"]
+    hosts = {transition.get("host") for transition in history}
     assert hosts - {None, ""} == {"r3-h1"}
 
     assert lab.run_cli("vm", "set", "guest-*", "--priority", "7").returncode == 0

@@ -21,7 +21,11 @@ void set_times(cluster_pb::Entry& entry, const LeaderTimes& times) {
 // An inventory that is applied again and again would otherwise fill the log with its domain XML.
 void remove_unchanged_vms(ClusterState state, cluster_pb::Entry& entry) {
   cluster_pb::Command& command = *entry.mutable_commands(0);
-  if (command.apply_vms().vms_size() < 2) {
+  const auto exists = [&](const cluster_pb::VmSpec& spec) {
+    return state.find_vm(spec.name()) != nullptr;
+  };
+  if (command.apply_vms().vms_size() < 2 ||
+      std::ranges::none_of(command.apply_vms().vms(), exists)) {
     return;
   }
   if (!list_pruned_vms(state, command.apply_vms()).empty()) {

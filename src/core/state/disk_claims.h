@@ -33,7 +33,7 @@ class DiskClaims {
   // With WritableDisk::is_shareable and is_secondary.
   using Claims = std::set<std::tuple<VmId, bool, ImageRole, bool>>;
 
-  ChunkedMap<Claims> claims_;  // By WritableDisk::identity.
+  ChunkedMap<Claims, 32'768> claims_;  // By WritableDisk::identity.
 };
 
 tl::unexpected<Error> make_disk_conflict(const WritableDisk& disk, const std::string& other_vm);

@@ -10,8 +10,9 @@
 
 namespace qfence {
 
-// A hash map with string keys and the copy costs of ChunkedTable, for up to about 100,000 keys.
-template <typename Value>
+// A hash map with string keys and the copy costs of ChunkedTable, for up to about 25 keys in each
+// bucket. The first change after a copy duplicates a bucket.
+template <typename Value, std::size_t kBucketCount = 4096>
 class ChunkedMap {
  public:
   const Value* find(std::string_view key) const {
@@ -41,7 +42,6 @@ class ChunkedMap {
   }
 
  private:
-  static constexpr std::size_t kBucketCount = 4096;
   using Bucket = CopyOnWrite<boost::container::flat_map<std::string, Value, std::less<>>>;
 
   static std::size_t get_bucket_index(std::string_view key) {
