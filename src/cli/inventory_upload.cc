@@ -109,16 +109,15 @@ class BatchUpload {
     split_vms();
     print_notice(fmt::format("the inventory exceeds one request, so its VMs are sent in {} batches",
                              batches_.size()));
+    QFENCE_RETURN_IF_ERROR(compare_vm_names());
     QFENCE_RETURN_IF_ERROR(check_batches());
-    const Result<std::vector<std::string>> pruned_names = list_pruned_vms();
-    QFENCE_RETURN_IF_ERROR(pruned_names);
-    const Status status = is_dry_run_ ? send_rules() : store_changes(*pruned_names);
+    const Status status = is_dry_run_ ? send_rules() : store_changes();
     if (!status) {
       return make_error(status.error().code, "{}{}", status.error().message,
                         has_stored_change_ ? describe_interruption() : "");
     }
-    if (!pruned_names->empty()) {
-      total_["removed"] = *pruned_names;
+    if (!pruned_names_.empty()) {
+      total_["removed"] = pruned_names_;
     }
     if (is_dry_run_) {
       total_["dry_run"] = true;
@@ -175,8 +174,32 @@ class BatchUpload {
         .map_error([&](const Error& error) { return locate_errors(invocation_, part, error); });
   }
 
+  Status compare_vm_names() {
+    const Result<Json> response = invocation_.fetch_json({.target = "/v1/vms"});
+    QFENCE_RETURN_IF_ERROR(response);
+    std::set<std::string> unlisted_names;
+    for (const Json& vm : response->at("vms")) {
+      unlisted_names.insert(vm.at("name").get<std::string>());
+    }
+    for (const cluster_pb::VmSpec& vm : inventory_.vms) {
+      const bool is_new = unlisted_names.erase(vm.name()) == 0;
+      has_new_vms_ |= is_new;
+      if (is_new && !inventory_.rules.empty() && (!vm.has_enabled() || vm.enabled())) {
+        postponed_names_.insert(vm.name());
+      }
+    }
+    if (inventory_.vms.size() + unlisted_names.size() > kMaxVmCount) {
+      return make_error(ErrorCode::kTooLarge,
+                        "the file has {} VMs and the cluster {} others; the limit is {} VMs",
+                        inventory_.vms.size(), unlisted_names.size(), kMaxVmCount);
+    }
+    if (invocation_.has_argument("--prune")) {
+      pruned_names_.assign(unlisted_names.begin(), unlisted_names.end());
+    }
+    return {};
+  }
+
   Status check_batches() {
-    std::set<std::string> new_names;
     for (Batch& batch : batches_) {
       const Inventory part = make_part(batch);
       const Result<Json> response =
@@ -191,43 +214,8 @@ class BatchUpload {
       if (is_dry_run_ || !batch.needs_storing) {
         merge_response(*response, total_);
       }
-      new_names.insert(response->at("added").begin(), response->at("added").end());
-    }
-    for (const cluster_pb::VmSpec& vm : inventory_.vms) {
-      if (!inventory_.rules.empty() && new_names.contains(vm.name()) &&
-          (!vm.has_enabled() || vm.enabled())) {
-        postponed_names_.insert(vm.name());
-      }
-    }
-    has_new_vms_ = !new_names.empty();
-    return check_vm_count(new_names.size());
-  }
-
-  Status check_vm_count(std::size_t new_count) {
-    const Result<Json> response = invocation_.fetch_json({.target = "/v1/vms?limit=1"});
-    QFENCE_RETURN_IF_ERROR(response);
-    if (const std::size_t count = response->at("total_count"); count + new_count > kMaxVmCount) {
-      return make_error(ErrorCode::kTooLarge,
-                        "cannot add {} VMs to the cluster's {}: the limit is {} VMs", new_count,
-                        count, kMaxVmCount);
     }
     return {};
-  }
-
-  Result<std::vector<std::string>> list_pruned_vms() {
-    if (!invocation_.has_argument("--prune")) {
-      return std::vector<std::string>();
-    }
-    const Result<Json> response = invocation_.fetch_json({.target = "/v1/vms"});
-    QFENCE_RETURN_IF_ERROR(response);
-    std::set<std::string> names;
-    for (const Json& vm : response->at("vms")) {
-      names.insert(vm.at("name").get<std::string>());
-    }
-    for (const cluster_pb::VmSpec& vm : inventory_.vms) {
-      names.erase(vm.name());
-    }
-    return std::vector(names.begin(), names.end());
   }
 
   // One request, so that an inventory can rename a label in the hosts and in their rules.
@@ -260,14 +248,14 @@ class BatchUpload {
     return {};
   }
 
-  Status store_changes(const std::vector<std::string>& pruned_names) {
+  Status store_changes() {
     for (const Batch& batch : batches_) {
       QFENCE_RETURN_IF_ERROR(batch.needs_storing ? send_part(make_part(batch)) : Status());
     }
     QFENCE_RETURN_IF_ERROR(send_rules());
     QFENCE_RETURN_IF_ERROR(
         change_vms("enable", std::vector(postponed_names_.begin(), postponed_names_.end())));
-    return change_vms("remove", pruned_names);
+    return change_vms("remove", pruned_names_);
   }
 
   std::string describe_interruption() const {
@@ -282,6 +270,7 @@ class BatchUpload {
   bool is_dry_run_ = invocation_.has_argument("--dry-run");
   std::vector<Batch> batches_;
   std::set<std::string> postponed_names_;  // New VMs that are enabled after the rules are stored.
+  std::vector<std::string> pruned_names_;
   bool has_new_vms_ = false;
   bool has_stored_change_ = false;
   Json total_{{"added", Json::array()}, {"updated", Json::array()}, {"unchanged_count", 0}};
