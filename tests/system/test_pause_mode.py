@@ -56,7 +56,7 @@ def test_network_outage_pauses_and_resumes_every_vm(run_lab, hypervisor, lease_m
 
 
 def test_status_shows_tolerated_blackout(start_lab):
-    lab = start_lab(make_document(lease_ms=None))
+    lab = start_lab(make_document(lease_ms=None, failover_delay_ms=0))
     assert lab.get_json("/v1/status")["on_lease_loss"] == "pause"
     assert 20_000 < wait_until(lambda: lab.get_json("/v1/status")["tolerated_blackout_ms"]) < 40_000
 

@@ -30,7 +30,7 @@ def test_power_loss_restores_the_content_of_the_last_fsync(tmp_path):
 
 
 def test_lease_that_the_cli_raises_is_no_violation(start_lab):
-    lab = start_lab(make_small_fleet())
+    lab = start_lab(make_small_fleet(failover_delay_ms=0))
     assert lab.run_cli("cluster", "set", "lease_ms=20000").returncode == 0
 
     def has_longer_lease():
