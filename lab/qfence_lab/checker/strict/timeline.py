@@ -23,6 +23,8 @@ TOLERANCES_NS = {8 * NS_PER_S: (6 * NS_PER_S, 1.5 * NS_PER_S),
                  45 * NS_PER_S: (38 * NS_PER_S, 5 * NS_PER_S)}
 # The lab's watchdog has a device's stop budget where the short lease can apply.
 DEVICE_BLACKOUT_LOSS_NS = 5 * NS_PER_S
+CONVERGED_DELAY_LIMIT_NS = 1.5 * NS_PER_S  # One way, on the cluster network and the storage.
+SLOT_RECONNECTION_NS = 2 * NS_PER_S  # A slot writer replaces a stalled connection within this time.
 INJECTION_SLACK_NS = NS_PER_S // 10  # By which an outer interval may exceed its for_s.
 
 
@@ -55,6 +57,7 @@ class Timeline:
         self._evidence = evidence = history.evidence
         self._indexes = {name: index for index, name in enumerate(evidence.voters)}
         self._majority = len(evidence.voters) // 2 + 1
+        self._is_kill_mode = evidence.inventory.get("settings", {}).get("on_lease_loss") == "kill"
         self.conditions = list(list_conditions(evidence))
         self._segments = list(self._compute_segments())
 
@@ -105,17 +108,33 @@ class Timeline:
         lease_ns = self._history.longest_lease_ns
         blackout_limit_ns, delay_limit_ns = TOLERANCES_NS.get(
             lease_ns, (lease_ns * 0.7, lease_ns / 9))
-        own_faults = [condition for condition in self.select_conditions(host, begin_ns, end_ns)
+        conditions = self.select_conditions(host, begin_ns, end_ns)
+        own_faults = [condition for condition in conditions
                       if condition.target in ("host", "watchdog") and condition.action != "reset"]
         if any(condition.action == "crash" for condition in own_faults):
             return True
-        if short_lease := self._history.short_lease:
-            blackout_limit_ns -= DEVICE_BLACKOUT_LOSS_NS
-            if own_faults or self._was_storage_disturbed(host, begin_ns, end_ns):
-                blackout_limit_ns = (short_lease.unpaused_silence_ns if is_freeze or own_faults
-                                     else short_lease.failover_delay_ns)
-                delay_limit_ns = min(delay_limit_ns, 1.5 * NS_PER_S)
         pauses = [condition.get_outer_interval() for condition in own_faults]
+        short_lease = None if self._is_kill_mode else self._history.short_lease
+        if not short_lease:
+            return self._exceeds_limits(host, begin_ns, end_ns, pauses, blackout_limit_ns,
+                                        delay_limit_ns)
+        # The short lease's limits apply only around a fault that can prevent a slot's write.
+        for condition in conditions:
+            first_ns, last_ns = condition.get_outer_interval()
+            is_pause = condition in own_faults
+            if not is_pause and not self._coincides_with_network_fault(host, condition):
+                continue
+            if self._exceeds_limits(
+                    host, max(begin_ns, first_ns - short_lease.length_ns),
+                    min(end_ns, last_ns + short_lease.length_ns), pauses,
+                    short_lease.unpaused_silence_ns if is_freeze or is_pause
+                    else short_lease.failover_delay_ns, CONVERGED_DELAY_LIMIT_NS):
+                return True
+        return self._exceeds_limits(host, begin_ns, end_ns, pauses,
+                                    blackout_limit_ns - DEVICE_BLACKOUT_LOSS_NS, delay_limit_ns)
+
+    def _exceeds_limits(self, host: str, begin_ns: int, end_ns: int, pauses: list[tuple[int, int]],
+                        blackout_limit_ns: float, delay_limit_ns: float) -> bool:
         index = self._indexes[host]
         cut_ns = delay_ns = 0
         for segment in select_segments(self._segments, begin_ns, end_ns):
@@ -127,14 +146,17 @@ class Timeline:
         return delay_ns > delay_limit_ns or (
             cut_ns > 0 and cut_ns + 4 * delay_ns > blackout_limit_ns + INJECTION_SLACK_NS)
 
-    def _was_storage_disturbed(self, host: str, begin_ns: int, end_ns: int) -> bool:
-        return any(condition.row.get("storage") or condition.row.get("includes_storage")
-                   for condition in self.select_conditions(host, begin_ns, end_ns))
+    def _coincides_with_network_fault(self, host: str, condition: Condition) -> bool:
+        """Whether `condition` affects the storage of `host` while its renewals can be late."""
+        first_ns, last_ns = condition.get_outer_interval()
+        interval = first_ns, last_ns + SLOT_RECONNECTION_NS
+        return bool(condition.row.get("storage") or condition.row.get("includes_storage")) and (
+            self.is_delayed(host, *interval) or not self.must_reach_majority([host], *interval))
 
     def get_grace_end_ns(self, time_ns: int) -> int:
         """Returns when a majority of the voters must have ended the grace periods that began by
         `time_ns`, or 0. A period also ends for each host that is heard again."""
-        if self._evidence.inventory.get("settings", {}).get("on_lease_loss") == "kill":
+        if self._is_kill_mode:
             return 0
         end_times_ns = [0] * len(self._indexes)
         for segment in select_segments(self._segments, time_ns - STALL_GRACE_NS, time_ns):
