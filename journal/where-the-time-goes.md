@@ -91,3 +91,6 @@ and high priorities finish no earlier than the rest.
 
 **The question for separate machines:** does the leader's rack start within 13 s on Ceph, where 800 clients must be blocklisted between the revocation and the starts, and does
 any busy two-core host pause or lose its VMs without a fault, now that a freeze follows 5 s of silence? One machine cannot run 3,200 QEMU guests, and the block service needs no fence.
+
+**The second question:** do the division by speed and the withdrawal of starts bring real launches on uneven machines within 1.3 times their limit, in runs that alternate with 0.6.0?
+And does a rack that also held OSDs start within 7 s of the stall's end, once no two replicas share a machine?
