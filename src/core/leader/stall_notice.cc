@@ -19,7 +19,7 @@ std::size_t estimate_work_bytes(const cluster_pb::VmSpec& spec) {
 bool is_bulk_change(const ClusterState& state, const cluster_pb::Command& command) {
   constexpr std::size_t kMinBulkBytes = std::size_t{1} << 20;
   // Selecting from this many VMs is itself too slow for a step.
-  constexpr std::size_t kMinBulkSelectionVmCount = 16'384;
+  constexpr std::size_t kMinBulkSelectionVmCount = 4096;
   if (state.get_vms().size() >= kMinBulkSelectionVmCount &&
       (may_edit_every_vm(command) || matches_every_disk(command))) {
     return true;

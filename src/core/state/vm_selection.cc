@@ -80,14 +80,14 @@ bool matches_pattern(std::string_view name, std::string_view pattern) {
 }
 
 Status add_matching_vms(const ClusterState& state, const std::string& pattern,
-                        std::set<VmId>& ids) {
+                        std::vector<VmId>& ids) {
   std::string name = pattern;
   std::ranges::replace_if(name, [](char letter) { return letter == '*' || letter == '?'; }, 'x');
   QFENCE_RETURN_IF_ERROR(validate_name("pattern, with x for each * and ?,", name));
   bool has_match = false;
   for (const Vm& vm : state.get_vms()) {
-    if (!vm.is_removed && matches_pattern(vm.get_name(), pattern)) {
-      ids.insert(vm.id);
+    if (!vm.is_removed && (pattern == "*" || matches_pattern(vm.get_name(), pattern))) {
+      ids.push_back(vm.id);
       has_match = true;
     }
   }
@@ -161,19 +161,21 @@ Result<std::vector<VmId>> select_vms(const ClusterState& state,
   QFENCE_RETURN_IF_ERROR(tag ? validate_name("tag", *tag) : Status());
   QFENCE_RETURN_IF_ERROR(validate_range(
       "number of patterns", std::ranges::count_if(names, is_name_pattern), 0, kMaxPatternCount));
-  std::set<VmId> ids;
+  std::vector<VmId> ids;
   QFENCE_RETURN_IF_ERROR(names.empty() ? add_matching_vms(state, "*", ids) : Status());
   for (const std::string& name : names) {
     QFENCE_RETURN_IF_ERROR(is_name_pattern(name) ? add_matching_vms(state, name, ids)
                                                  : resolve_vm(state, name).map([&](const Vm* vm) {
-                                                     ids.insert(vm->id);
+                                                     ids.push_back(vm->id);
                                                    }));
   }
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
   std::erase_if(ids, [&](VmId id) { return tag && !has_tag(*state.find_vm(id), *tag); });
   if (ids.empty()) {
     return make_error(ErrorCode::kNotFound, "no selected VM has the tag {}", tag.value_or(""));
   }
-  return std::vector(ids.begin(), ids.end());
+  return ids;
 }
 
 Result<std::vector<VmId>> select_vms(const ClusterState& state, const ChangeVms& command) {

@@ -47,6 +47,10 @@ InventoryDifference compare_inventory(const ClusterState& state,
       stored.set_enabled(vm->is_enabled);
       applied.set_enabled(spec.has_enabled() ? spec.enabled() : vm->is_enabled);
       std::ignore = keep_device_revision(*vm, applied);
+      if (stored.libvirt_xml() == applied.libvirt_xml()) {  // It would dominate the comparison.
+        stored.clear_libvirt_xml();
+        applied.clear_libvirt_xml();
+      }
     }
     compare_definition("vm", vm != nullptr ? &stored : nullptr, applied, difference.vms,
                        difference.fields);
