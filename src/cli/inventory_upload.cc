@@ -1,13 +1,16 @@
 #include "cli/inventory_upload.h"
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 #include <span>
 
 #include "cli/inventory/inventory_file.h"
 #include "cli/requests.h"
 #include "cli/text_format.h"
+#include "core/state/validation.h"
 
 namespace qfence::cli {
 namespace {
