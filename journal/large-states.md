@@ -54,7 +54,7 @@ the unchanged ones, and keeps new VMs disabled until their rules exist. That dou
 
 | real daemons, 99,900 VMs | seconds | target | limit |
 |---|---|---|---|
-| Restart | 6.2, 9.3, 14.3 | 5 | 0.2: one parse of 15 us for each VM, on 8 threads |
+| Restart | 9.3, 14.3; 6.2 for a sole host | 5 | 0.2: one parse of 15 us for each VM, on 8 threads |
 | Catch-up | 16.6, 24.9 | 10 | about 1.2: that, and compressing 1 GB once |
 | Edit of every VM | 9.4, 15.3, 17.0 | 2 | about 0.1: one new record for each VM |
 | First apply; export | 291; 79 | works | about 1 each at 10 Gbit/s |
@@ -67,5 +67,5 @@ All three timed targets are missed on this machine. At 80 hosts and 3,200 stand-
   claim maps take 30%, the audit record 13% and the selection 11%. A tag edit still copies the XML once, because it is a field of the protobuf `VmSpec`. Disk records remove that.
 - The leader applies an edit, then each follower, and the API compares and checks it again on its own threads, each with its own copy of 1 GB.
 - A restart builds the indexes on one thread, and replays up to a quarter of the snapshot's size.
-- A removal emits two events for each VM, which the node's thread copies and logs.
+- A removal emits an event for each VM, which the node's thread copies and logs.
 - The CLI needs 77 s of CPU time for a file of 1 GB. It parses the TOML and checks each definition on one thread.
