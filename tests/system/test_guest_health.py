@@ -152,6 +152,9 @@ def test_shows_guest_whose_write_hangs_until_it_completes(lab):
     with serve_nbd_export(guest.image) as (server, port):
         add_vm(lab, "db", guest.make_xml(port), initial_hosts=["r1"])
         epoch = wait_for_state(lab, "db", "running")["epoch"]
+        # The first sample taints the domain, and opens a connection that the supervisor keeps.
+        wait_until(lambda: "monitor" in run_virsh(lab, "r1-h1", "dominfo", "db"))
+        os.kill(lab.cluster.hypervisor.get_libvirtd_pid(lab.hosts["r1-h1"]), signal.SIGKILL)
         guest.wait_for_writes()
         server.send_signal(signal.SIGSTOP)
         try:
