@@ -46,7 +46,8 @@ def make_process_scenarios():
         yield f"{name}offsets-pause-watchdog", make_scenario(make_load(2 * lease_s), *(
             make_event(1 + 0.37 * index, "pause", hosts=[f"r1-h{index + 1}"], target="watchdog",
                        for_s=for_s) for index, for_s in enumerate(pauses_s)),
-            fleet=make_small_fleet(3, 6, 90, lease_ms=1000 * lease_s), settle_s=lease_s + 10)
+            fleet=make_small_fleet(3, 6, 90, lease_ms=1000 * lease_s, failover_delay_ms=0),
+            settle_s=lease_s + 10)
     yield "crash-watchdog-of-paused-daemon", make_scenario(
         make_event(1, "pause", hosts=["r1"], target="daemon", for_s=12),
         make_event(1, "crash", hosts=["r1"], target="watchdog"))

@@ -32,7 +32,7 @@ def make_timeline(directory, faults, on_lease_loss):
     ([(1, 11, SILENCE)], "pause", True, False),
     ([(1, 12, SILENCE)], "pause", True, True),
     ([(1, 36, SILENCE)], "kill", False, False),
-    ([(1, 34, NETWORK)], "pause", False, False),
+    ([(1, 39, NETWORK)], "pause", False, False),
     ([(1, 41, NETWORK)], "pause", True, True),
     ([(1, 13, NETWORK), (3, 13, STORAGE)], "pause", True, True),
     ([(1, 21, NETWORK), (23, 30, STORAGE)], "pause", False, False),

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from ...evidence import NS_PER_MS, NS_PER_S
 from ...writer_log import NEVER_NS
 from ..history import History
+from ..short_lease import RENEWAL_GAP_NS, STOP_BUDGET_NS
 from .conditions import Condition, list_conditions
 
 # Connected for this long, a restarted voter has caught up. It includes an election.
@@ -21,8 +22,6 @@ STALL_GRACE_NS = 25 * NS_PER_S  # After it regains a majority, a voter suspects 
 # lease: (blackout, one-way delay) that must fence nobody.
 TOLERANCES_NS = {8 * NS_PER_S: (6 * NS_PER_S, 1.5 * NS_PER_S),
                  45 * NS_PER_S: (38 * NS_PER_S, 5 * NS_PER_S)}
-# The lab's watchdog has a device's stop budget where the short lease can apply.
-DEVICE_BLACKOUT_LOSS_NS = 5 * NS_PER_S
 CONVERGED_DELAY_LIMIT_NS = 1.5 * NS_PER_S  # One way, on the cluster network and the storage.
 SLOT_RECONNECTION_NS = 2 * NS_PER_S  # A slot writer replaces a stalled connection within this time.
 INJECTION_SLACK_NS = NS_PER_S // 10  # By which an outer interval may exceed its for_s.
@@ -130,8 +129,10 @@ class Timeline:
                     short_lease.unpaused_silence_ns if is_freeze or is_pause
                     else short_lease.failover_delay_ns, CONVERGED_DELAY_LIMIT_NS):
                 return True
-        return self._exceeds_limits(host, begin_ns, end_ns, pauses,
-                                    blackout_limit_ns - DEVICE_BLACKOUT_LOSS_NS, delay_limit_ns)
+        # The long lease has at least the short one's stop budget.
+        blackout_limit_ns = min(blackout_limit_ns, lease_ns - STOP_BUDGET_NS - RENEWAL_GAP_NS)
+        return self._exceeds_limits(host, begin_ns, end_ns, pauses, blackout_limit_ns,
+                                    delay_limit_ns)
 
     def _exceeds_limits(self, host: str, begin_ns: int, end_ns: int, pauses: list[tuple[int, int]],
                         blackout_limit_ns: float, delay_limit_ns: float) -> bool:
