@@ -49,6 +49,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 
 - [Representation of the replicated state](cluster-state.md)
 - [The cost of applying a recovery](cluster-apply-cost.md)
+- [Large states: parse once, and work off the fencing thread](large-states.md)
 - [The feature version](feature-version.md)
 - [Checks before a request is stored](admission.md)
 - [Storage that a VM writes beside its images](secondary-storage.md)
@@ -67,6 +68,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 
 - [Where libvirt runs](libvirt-driver.md)
 - [From the placements to the last VM's first write](launch-path.md)
+- [The idle cost of 40 guests, and qfence's share of a launch](idle-supervisors.md)
 - [Accepting only definitions that can be recovered](accepting-definitions.md)
 - [Following the running domain](following-the-domain.md)
 - [Restarting hung guests](guest-health.md)
