@@ -67,7 +67,7 @@ def _drop_duplicates(events: list[Table]) -> Iterator[Table]:
             if identity in seen:
                 continue
             seen.add(identity)
-        elif row.get("event") == "reset":
+        elif row.get("event") == "reset" and row.get("type", "host") == "host":
             if row["time_ns"] - reset_times_ns.get(row["host"], 0) < 10 * NS_PER_S:
                 continue
             reset_times_ns[row["host"]] = row["time_ns"]

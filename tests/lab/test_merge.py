@@ -25,6 +25,14 @@ def test_keeps_earliest_copy_of_a_change_and_the_row_after_a_truncated_one(tmp_p
         "time_ns,revision,vm,host,state,epoch", "10,5,db-1,a,starting,5", "30,6,db-1,a,starting,6"]
 
 
+def test_keeps_the_reset_of_a_host_that_follows_a_row_of_another_type(tmp_path):
+    write_host_file(tmp_path, "a", "qfenced-events.jsonl", "".join(
+        json.dumps({"time_ns": time_s * 10**9, "type": row_type, "host": "a", "event": "reset"})
+        + "\n" for time_s, row_type in ((20, "watchdog"), (21, "host"), (22, "host"))))
+    merge_logs(tmp_path)
+    assert json.loads((tmp_path / "hosts.jsonl").read_text())["time_ns"] == 21 * 10**9
+
+
 def test_merges_leases_in_numeric_time_order_and_drops_a_truncated_row(tmp_path):
     write_host_file(tmp_path, "a", "leases.csv", "9,a,1,50\n100,a,1,150\n200,a,1,2")
     write_host_file(tmp_path, "b", "leases.csv", "10,b,1,60\n")
