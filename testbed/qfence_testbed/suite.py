@@ -19,10 +19,12 @@ _RUN_TIMEOUT_S = 1400
 SUITES = {
     "quick": [f"{case} --vcpus 1" for case in (
         "iscsi cluster-stall power-loss --stall-s 50", "ceph restarts early-power-loss",
-        "nfs power-loss --nfs-lease-s 45", "ceph negative-control")],
+        "nfs early-power-loss", "ceph negative-control")],
     "full": [
         "nfs uefi-guest", "nfs virsh --nfs-lease-s 45",
         "ceph minority-silences slot-wins total-silence early-isolation early-power-loss",
+        "nfs minority-silences slot-wins total-silence early-isolation --stall-s 9",
+        "nfs nfs-late-fence nfs-late-writers", "nfs nfs-recovered-locks",
         "ceph minority-silences total-silence early-isolation --vms 18 --busy",
         "iscsi linux-guest", "iscsi guest-clock", "nfs nfs-lock-expiry", "nfs nfs-delegation",
         *(f"{storage} random --seed {seed} --vcpus 2"
@@ -42,7 +44,8 @@ SUITES = {
         "iscsi scsi-claim-takeover datastore-loss", "iscsi volume-group", "iscsi restore",
         "iscsi write-held-in-target", "iscsi trusted-abort", "nfs nfs-lost-recall nfs-lock-release",
         "nfs datastore-test nfs-lock-alone", "nfs partition --no-datastores",
-        "nfs power-loss", "nfs hung-writes", "ceph random-reads-after-stall --stall-s 50",
+        "nfs power-loss", "nfs power-loss --no-datastores --nfs-lease-s 45",
+        "nfs hung-writes", "ceph random-reads-after-stall --stall-s 50",
         "iscsi path-failover", "nfs boot-without-storage", "nfs snapshot", "ceph restarts",
         "ceph blocklisted-guest total-power-loss", "iscsi negative-control"],
 }

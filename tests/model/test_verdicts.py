@@ -32,6 +32,17 @@ VARIANTS = {
     ("nfs_lock", "has_waited_for_server_lease"): """
         block_before_kill block_covers_drained_datastore""",
     ("nfs_lock", "is_goal_reached"): "kill_by_record_is_reachable lock_expiry_is_reachable",
+    ("nfs_fence", "holds"): "none",
+    ("nfs_fence", "has_hit_healthy_guest"): """
+        fence_before_revoke confirmation_without_commit commit_after_join
+        commit_over_unspent_replacement launch_ignores_replacement timeout_counts_as_spent
+        client_id_reused""",
+    ("nfs_fence", "is_goal_reached"): """
+        freed_lock_is_reachable launch_after_late_confirmation_is_reachable""",
+    ("symlink", "holds"): "none",
+    ("symlink", "has_two_winners"): "existing_name_counts link_removed_early asynchronous_export",
+    ("symlink", "has_no_winner"): "status_decides",
+    ("symlink", "is_goal_reached"): "winner_after_retransmission_is_reachable",
     ("device", "holds"): "none",
     ("device", "has_written_after_deadline"): "exit_not_counted",
     ("device", "has_reset_running_host"): "late_extension_accepted",

@@ -77,8 +77,11 @@ SimulationOptions add_short_lease(SimulationOptions options) {
                                    {20s, 10s, 3s},
                                    {45s, 10s, random.draw_element<Duration>({3s, 3s, 6s})}});
   options.pauses_on_lease_loss = true;
-  options.has_rbd_datastore = random.draw_percent(35);
-  options.daemon.shard_count = random.draw_index(2) + (options.has_rbd_datastore ? 0 : 1);
+  const bool has_datastore = random.draw_percent(35);
+  options.daemon.shard_count = random.draw_index(2) + (has_datastore ? 0 : 1);
+  if (has_datastore) {
+    options.datastore = random.draw_percent(40) ? make_nfs_spec() : make_rbd_spec();
+  }
   return options;
 }
 
@@ -100,11 +103,11 @@ class RandomRun {
     environment_.handle_storage_request =
         std::bind_front(&SimulatedStorage::handle_request, &storage_);
     environment_.trace_event(
-        "run with lease_ms={} failover_delay_ms={} device_countdown_ms={} shards={} rbd={} "
+        "run with lease_ms={} failover_delay_ms={} device_countdown_ms={} shards={} datastore={} "
         "upgrade={}",
         to_milliseconds(options.lease), to_milliseconds(options.failover_delay),
         to_milliseconds(options.device_countdown), options.daemon.shard_count,
-        options.has_rbd_datastore, options.is_upgrade);
+        options.datastore ? options.datastore->name() : "none", options.is_upgrade);
   }
 
   void run_phases() {
@@ -297,7 +300,7 @@ class RandomRun {
   Environment& environment_;
   WorkloadKind kind_;
   Workload workload_;
-  SimulatedStorage storage_{cluster_, make_rbd_spec()};
+  SimulatedStorage storage_{cluster_, cluster_.get_options().datastore.value_or(make_rbd_spec())};
 };
 
 std::uint64_t run_snapshots(const SimulationOptions& options) {

@@ -22,7 +22,8 @@ struct SimulationOptions {
   bool is_tracing = false;
   std::size_t link_count = 1;
   LinkSet service_links;
-  bool has_rbd_datastore = false;  // Of a random run. Most of its guests have their disk there.
+  // Of a random run. Most of its guests have their disk there.
+  std::optional<cluster_pb::DatastoreSpec> datastore;
   bool is_upgrade =
       false;  // The cluster starts at the previous feature version, with outdated hosts.
 };

@@ -19,13 +19,22 @@ cluster_pb::DatastoreSpec make_rbd_spec() {
   return spec;
 }
 
+cluster_pb::DatastoreSpec make_nfs_spec() {
+  cluster_pb::DatastoreSpec spec;
+  spec.set_name("NFS");
+  spec.set_type(cluster_pb::DatastoreSpec::NFS);
+  spec.set_path("/srv/vms");
+  return spec;
+}
+
 std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm,
                             bool has_nvram) {
+  // The simulated hosts report no shared directory, so a file would pin its VM to one of them.
+  const std::string source = !spec.pool().empty()          ? "protocol='rbd' name='" + spec.pool()
+                             : spec.volume_group().empty() ? "dev='" + spec.path()
+                                                           : "dev='/dev/" + spec.volume_group();
   return fmt::format("<domain>{}<devices><disk><source {}/{}'/></disk></devices></domain>",
-                     has_nvram ? fmt::format("<os><nvram>/nvram/{}</nvram></os>", vm) : "",
-                     spec.type() == cluster_pb::DatastoreSpec::RBD
-                         ? "protocol='rbd' name='" + spec.pool()
-                         : "dev='/dev/" + spec.volume_group(),
+                     has_nvram ? fmt::format("<os><nvram>/nvram/{}</nvram></os>", vm) : "", source,
                      vm);
 }
 
@@ -74,7 +83,9 @@ void SimulatedStorage::execute_request(const storage_pb::Request& request,
                                        storage_pb::Reply& reply) {
   const Key key{HostId(request.host()), Incarnation(request.incarnation())};
   const bool is_scsi = spec_.type() == cluster_pb::DatastoreSpec::SCSI;
-  if (request.has_probe() && is_scsi) {
+  if (spec_.type() == cluster_pb::DatastoreSpec::NFS) {
+    execute_nfs_request(request, reply);
+  } else if (request.has_probe() && is_scsi) {
     const auto needs_registration = [&] {
       return !keys_.contains(key) || hosts_with_new_path_.contains(key.first);
     };
@@ -98,6 +109,36 @@ void SimulatedStorage::execute_request(const storage_pb::Request& request,
     reply.set_error("reservation conflict");
   } else if (request.has_fence()) {
     fence_host(request.fence(), reply);
+  }
+}
+
+// A host keeps its owner in every incarnation.
+void SimulatedStorage::execute_nfs_request(const storage_pb::Request& request,
+                                           storage_pb::Reply& reply) {
+  const cluster_pb::StorageFence& fence = request.fence();
+  if (request.probe().identifies_nfs_client()) {
+    reply.mutable_nfs_client()->set_owner(std::to_string(request.host()));
+  } else if (request.has_inspect()) {
+    const std::string vm =
+        request.inspect().disks(0).substr(request.inspect().disks(0).rfind('/') + 1);
+    const std::vector<WriterRecord> writers = environment_.writes.get_writers(vm);
+    if (writers.empty() || writers.back().host != HostId(request.host())) {
+      reply.set_error("QEMU holds no lock");
+      return;
+    }
+    environment_.writes.record_lock(vm, writers.back().epoch);
+  } else if (fence.has_nfs_replacement()) {
+    *reply.mutable_spent_replacement() = fence.nfs_replacement();
+    std::uint64_t& unconfirmed_id = unconfirmed_client_ids_[fence.nfs_client().owner()];
+    if (unconfirmed_id != fence.nfs_replacement().client_id()) {
+      reply.set_error("NFS4ERR_STALE_CLIENTID");
+      return;
+    }
+    unconfirmed_id = 0;
+    fence_host(fence, reply);
+  } else if (request.has_fence()) {
+    reply.mutable_added_replacement()->set_client_id(++last_client_id_);
+    unconfirmed_client_ids_[fence.nfs_client().owner()] = last_client_id_;
   }
 }
 
@@ -140,7 +181,9 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
       const bool is_preempted = is_scsi && writer.host == victim.first &&
                                 writer.incarnation <= victim.second &&
                                 vm.spec->libvirt_xml() == make_domain_xml(spec_, vm.get_name());
-      if (!is_listed && !is_preempted) {
+      const bool loses_lock = fence.has_nfs_client() && writer.host == victim.first &&
+                              vm.spec->libvirt_xml().find(spec_.path()) != std::string::npos;
+      if (!is_listed && !is_preempted && !loses_lock) {
         continue;
       }
       const Host* host = state.find_host(writer.host);
@@ -153,7 +196,7 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
           environment_.writes.has_lost_win(writer.host, writer.incarnation)) {
         continue;  // It can still write that file.
       }
-      if (is_listed || (spec_.trust_abort() && reply.is_abort_acknowledged())) {
+      if (is_listed || loses_lock || (spec_.trust_abort() && reply.is_abort_acknowledged())) {
         environment_.writes.record_exclusion(vm.get_name(), writer.epoch);
         continue;
       }

@@ -10,12 +10,13 @@
 namespace qfence {
 
 cluster_pb::DatastoreSpec make_rbd_spec();
+cluster_pb::DatastoreSpec make_nfs_spec();
 // Of a guest whose one disk is on the datastore `spec`. No storage fence covers an NVRAM file.
 std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm,
                             bool has_nvram = false);
 
-// One Ceph pool or SCSI logical unit, with the helpers of all hosts. A request that was sent takes
-// effect even if its sender has died or was deposed meanwhile.
+// One Ceph pool, NFS server or SCSI logical unit, with the helpers of all hosts. A request that was
+// sent takes effect even if its sender has died or was deposed meanwhile.
 class SimulatedStorage {
  public:
   SimulatedStorage(SimulatedCluster& cluster, cluster_pb::DatastoreSpec spec)
@@ -37,6 +38,7 @@ class SimulatedStorage {
   using Key = std::pair<HostId, Incarnation>;
 
   void execute_request(const storage_pb::Request& request, storage_pb::Reply& reply);
+  void execute_nfs_request(const storage_pb::Request& request, storage_pb::Reply& reply);
   void register_key(const Key& key);
   void fence_host(const cluster_pb::StorageFence& fence, storage_pb::Reply& reply);
 
@@ -48,6 +50,8 @@ class SimulatedStorage {
   bool ignores_fences_ = false;
   std::set<Key> keys_;
   std::set<HostId> hosts_with_new_path_;
+  std::uint64_t last_client_id_ = 0;
+  std::map<std::string, std::uint64_t> unconfirmed_client_ids_;  // By owner.
 };
 
 }  // namespace qfence

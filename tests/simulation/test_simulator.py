@@ -52,6 +52,7 @@ RARELY_CAUGHT_MUTANTS = {
 # The bugs that violate no safety promise, and the report that each must cause.
 REPORTS_BY_MUTANT = {
     "guest_devices_not_reported": "starts without its overlay",
+    "nfs_replacement_committed_after_join": "cascade: a storage fence hits",
     "service_link_handover_awaits_migration": "has not moved",
     "service_link_handover_awaits_shutdown": "has not moved",
     "service_link_handover_never_due": "has not moved",

@@ -21,9 +21,10 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadKind kind)
       spec.set_libvirt_xml("<domain/>");
       spec.set_shutdown_timeout_ms(1000);
     }
-    if (cluster.get_options().has_rbd_datastore && random_.draw_percent(50)) {
+    if (const auto& datastore = cluster.get_options().datastore;
+        datastore && random_.draw_percent(50)) {
       spec.set_libvirt_xml(
-          make_domain_xml(make_rbd_spec(), spec.name(), /*has_nvram=*/random_.draw_percent(30)));
+          make_domain_xml(*datastore, spec.name(), /*has_nvram=*/random_.draw_percent(30)));
       spec.set_storage_enforces_epochs(false);
       spec.set_shutdown_timeout_ms(1000);
     }
@@ -41,8 +42,8 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadKind kind)
 cluster_pb::Command Workload::make_inventory_command() const {
   cluster_pb::Command command;
   command.mutable_apply_vms()->mutable_vms()->Add(specs_.begin(), specs_.end());
-  if (cluster_.get_options().has_rbd_datastore) {
-    *command.mutable_apply_vms()->add_datastores() = make_rbd_spec();
+  if (const auto& datastore = cluster_.get_options().datastore) {
+    *command.mutable_apply_vms()->add_datastores() = *datastore;
   }
   // As `qfence vm export` does. XML that predates a snapshot would be refused.
   for (cluster_pb::VmSpec& spec : *command.mutable_apply_vms()->mutable_vms()) {

@@ -47,10 +47,11 @@ void WriteChecker::check_succession(const std::string& disk, WriterRecord& previ
     }
     return;
   }
-  QFENCE_REQUIRE(previous.last_write_time <= now ||
-                     (previous.last_write_time != TrueTime::max() && is_excluded),
-                 "P1: {} has two writers, epoch {} on host {} and epoch {} on host {}", disk,
-                 previous.epoch, previous.host, next.epoch, next.host);
+  QFENCE_REQUIRE(
+      previous.last_write_time <= now || (previous.last_write_time != TrueTime::max() &&
+                                          (is_excluded || locks_.contains({disk, previous.epoch}))),
+      "P1: {} has two writers, epoch {} on host {} and epoch {} on host {}", disk, previous.epoch,
+      previous.host, next.epoch, next.host);
   const TrueTime deadline = get_deadline(previous.host, previous.incarnation);
   QFENCE_REQUIRE(
       previous.epoch == next.epoch || exits_.contains({disk, previous.epoch}) || deadline < now,

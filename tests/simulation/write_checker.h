@@ -34,6 +34,9 @@ class WriteChecker {
   void record_exit(const std::string& disk, Epoch epoch) { exits_.emplace(disk, epoch); }
   // The storage rejects the instance from now on, also its writes in flight.
   void record_exclusion(const std::string& disk, Epoch epoch) { exclusions_.emplace(disk, epoch); }
+  // The instance has locked its disk on a file server, which rejects its writes in flight once a
+  // successor has the lock. That does not stop it while it runs.
+  void record_lock(const std::string& disk, Epoch epoch) { locks_.emplace(disk, epoch); }
   void record_deadline(HostId host, Incarnation incarnation, TrueTime deadline);
   void record_fence(HostId host, Incarnation incarnation);
   // A store has lost the incarnation's `alive`, so its deadline may follow its fence. For its
@@ -62,6 +65,7 @@ class WriteChecker {
   std::map<std::pair<std::string, Epoch>, TrueTime> launch_times_;
   std::set<std::pair<std::string, Epoch>> exclusions_;
   std::set<std::pair<std::string, Epoch>> exits_;
+  std::set<std::pair<std::string, Epoch>> locks_;
   std::map<std::string, std::vector<WriterRecord>> writers_;
   std::map<std::pair<HostId, Incarnation>, TrueTime> deadlines_;
   std::set<std::pair<HostId, Incarnation>> fences_;

@@ -45,13 +45,23 @@ void check_datastore(const Json& datastore, std::int64_t lease_ms, std::vector<H
                     "AND ABORT ends pending writes, `datastore set --trust-abort true` skips it",
               "");
   }
+  // A daemon of version 0.6.0 has no fence on NFS, and does not list the hosts that lack it.
+  const Json unfenced_hosts = datastore.value("unfenced_hosts", Json());
+  if (unfenced_hosts.is_array() && !unfenced_hosts.empty()) {
+    add_check(true,
+              fmt::format("{} hosts have no fast fence, among them {}: {}", unfenced_hosts.size(),
+                          unfenced_hosts[0].at("host").get<std::string>(),
+                          unfenced_hosts[0].at("reason").get<std::string>()),
+              "");
+  }
   if (const Json& timeout = datastore.at("lock_timeout_ms"); timeout.is_number()) {
     const std::int64_t timeout_ms = timeout;
     add_check(
         timeout_ms <= kMaxLockTimeoutMs,
         fmt::format(
-            "the server keeps a dead host's locks for {} s, which adds up to {} s to a recovery",
-            timeout_ms / 1000, std::max<std::int64_t>(0, timeout_ms - lease_ms) / 1000),
+            "the server keeps a dead host's locks for {} s, which adds up to {} s to a recovery{}",
+            timeout_ms / 1000, std::max<std::int64_t>(0, timeout_ms - lease_ms) / 1000,
+            unfenced_hosts == Json::array() ? " whose fence fails" : ""),
         fmt::format("lower the NFS server's lease time to {} s", lease_ms / 1000));
   }
 }

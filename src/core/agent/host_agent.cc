@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/agent/host_identity.h"
+#include "core/state/datastores/nfs_fence.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/local_disk_pins.h"
 #include "formats/domain_xml/secrets.h"
@@ -134,6 +135,7 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
   if (is_bound_to(*host) && host->state == HostState::kOnline &&
       watchdog_.phase != WatchdogPhase::kFrozen) {
     vm_agent_.set_lost_claims(datastore_agent_.list_lost_claims());
+    short_lease.deferred_vms.merge(list_vms_behind_nfs_fence(state, *host));
     vm_agent_.set_deferred_vms(std::move(short_lease.deferred_vms));
     AgentOutput agent_output =
         vm_agent_.reconcile_instances(state, *host, get_launch_limit(hypervisor_.core_count), now);

@@ -171,7 +171,7 @@ ShortLeaseAgent::Stores ShortLeaseAgent::select_unused_stores(Round& round) {
     candidates.push_back(list_shards());
   }
   for (const Datastore& datastore : get_datastores(round.state).datastores) {
-    if (has_slots(datastore) &&
+    if (has_slots(datastore, round.host.id) &&
         datastore.get_attachment(round.host.id).health() == cluster_pb::Attachment::AVAILABLE) {
       candidates.push_back({{.datastore = datastore.id.get_value()}});
     }

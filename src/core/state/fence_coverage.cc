@@ -9,13 +9,6 @@
 namespace qfence {
 namespace {
 
-// An NFS server excludes a writer only once its own lease has expired, which nothing confirms.
-bool has_confirmable_fence(const Datastore& datastore) {
-  using cluster_pb::DatastoreSpec;
-  return datastore.spec.fencing() && (datastore.spec.type() == DatastoreSpec::RBD ||
-                                      datastore.spec.type() == DatastoreSpec::SCSI);
-}
-
 // A shard accepts a mark only if it enforces epochs, and every successor has a higher one.
 FenceGap find_shard_gap(const Host& host) {
   const std::vector<SlotStoreId>& stores = *host.short_lease.stores;
@@ -44,7 +37,7 @@ FenceGap find_definition_gap(const ClusterState& state, const Vm& vm) {
   const DatastoreTable& table = get_datastores(state);
   const VmDatastores& datastores = table.get_vm_datastores(vm.id);
   if (!std::ranges::all_of(datastores.current, [&](DatastoreId id) {
-        return has_confirmable_fence(*table.find_datastore(id));
+        return table.find_datastore(id)->spec.fencing();
       })) {
     return FenceGap::kUnfencedDatastore;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/state/datastores/nfs_fence.h"
 #include "core/state/datastores/storage_access.h"
 
 namespace qfence {
@@ -90,8 +91,10 @@ bool may_mark_slots(const ClusterState& state, const Host& host, std::int64_t cl
          !state.is_disarmed() && !host.is_held(cluster_time_ms) && get_failover_delay(state, host);
 }
 
-bool has_slots(const Datastore& datastore) {
-  return datastore.spec.type() == cluster_pb::DatastoreSpec::RBD;
+bool has_slots(const Datastore& datastore, HostId host) {
+  // On NFS, slots need the same kind of connection as the fence, and gain nothing without it.
+  return datastore.spec.type() == cluster_pb::DatastoreSpec::RBD ||
+         find_nfs_client(datastore, host) != nullptr;
 }
 
 // A host that reaches a guest's storage, but no slot, would be paused and replaced while it works.
@@ -99,11 +102,13 @@ LongLeaseCause find_long_lease_cause(const ClusterState& state, const Host& host
   LongLeaseCause cause;
   for (const DatastoreId id : get_datastores(state).get_vm_datastores(vm.id).current) {
     const Datastore& datastore = *get_datastores(state).find_datastore(id);
-    if (!has_slots(datastore) ||
+    if (!has_slots(datastore, host.id) ||
         datastore.get_attachment(host.id).health() != cluster_pb::Attachment::AVAILABLE) {
-      cause.set_kind(has_slots(datastore) ? LongLeaseCause::DATASTORE_UNAVAILABLE
-                                          : LongLeaseCause::DATASTORE_WITHOUT_SLOT);
-      cause.set_detail(fmt::format("datastore {}", datastore.get_name()));
+      cause.set_kind(has_slots(datastore, host.id) ? LongLeaseCause::DATASTORE_UNAVAILABLE
+                                                   : LongLeaseCause::DATASTORE_WITHOUT_SLOT);
+      const std::string& error = datastore.get_attachment(host.id).nfs_client().error();
+      cause.set_detail(
+          fmt::format("datastore {}{}{}", datastore.get_name(), error.empty() ? "" : ": ", error));
       break;
     }
   }

@@ -27,8 +27,8 @@ std::optional<Duration> get_failover_delay(const ClusterState& state, const Host
 // revoked without a mark, such as by `host confirm-off`: its generation can no longer change.
 bool may_mark_slots(const ClusterState& state, const Host& host, std::int64_t cluster_time_ms);
 
-// Whether hosts and the leader can write slots on `datastore`.
-bool has_slots(const Datastore& datastore);
+// Whether `host` can have a slot on `datastore`.
+bool has_slots(const Datastore& datastore, HostId host);
 // Why `host` must not be on the short lease while it runs `vm`; NONE if it may.
 cluster_pb::LongLeaseCause find_long_lease_cause(const ClusterState& state, const Host& host,
                                                  const Vm& vm);

@@ -29,6 +29,7 @@ constexpr Duration kMinRetryInterval = 100ms;
 // A Ceph monitor commits about once a second, and elects a leader within 5 s.
 constexpr Duration kFenceTimeout = 8s;
 constexpr std::size_t kBackupFencerCount = 2;
+constexpr Duration kNfsFencerDelay = 500ms;
 constexpr int kSampleDiskCount = 64;
 
 bool is_available(const Datastore& datastore, HostId host) {
@@ -101,6 +102,9 @@ std::optional<Attachment> derive_attachment(const Attachment& committed,
   }
   attachment.set_is_registering(reply->needs_registration());
   attachment.set_lock_timeout_ms(reply->lock_timeout_ms());
+  if (reply->has_nfs_client()) {
+    *attachment.mutable_nfs_client() = reply->nfs_client();
+  }
   if (!reply->has_unregistered_path()) {
     attachment.set_health(Attachment::AVAILABLE);
     attachment.clear_error();
@@ -108,17 +112,28 @@ std::optional<Attachment> derive_attachment(const Attachment& committed,
   return attachment;
 }
 
-// The leader fences, because it is known to be alive. Others join in if it cannot.
-bool is_fencer(const ClusterState& state, const Datastore& datastore, HostId host, bool is_leader,
-               bool is_overdue) {
-  if (!is_available(datastore, host) || is_leader || !is_overdue) {
-    return is_leader && is_available(datastore, host);
+// The leader fences, because it is known to be alive. Others join in if it cannot. Returns the
+// position of `host` among the fencers, or nullopt if it is none.
+std::optional<std::size_t> find_fencer_index(const ClusterState& state, const Datastore& datastore,
+                                             HostId host, bool is_leader, bool is_overdue) {
+  if (!is_available(datastore, host) || (!is_leader && !is_overdue)) {
+    return std::nullopt;
+  }
+  if (is_leader) {
+    return 0;
   }
   std::size_t preceding_count = 0;
   for (const Host& other : state.get_hosts()) {
     preceding_count += other.id < host && is_available(datastore, other.id) ? 1 : 0;
   }
-  return preceding_count < kBackupFencerCount;
+  return preceding_count < kBackupFencerCount ? std::optional(preceding_count + 1) : std::nullopt;
+}
+
+// An NFS server keeps only the newest replacement, so the fencers must not add theirs at once.
+Duration get_fence_step_delay(const cluster_pb::StorageFence& fence, std::size_t fencer_index) {
+  return fence.has_nfs_client() && !fence.has_nfs_replacement()
+             ? fencer_index * kNfsFencerDelay + fence.spent_replacement_count() * kMinRetryInterval
+             : 0s;
 }
 
 }  // namespace
@@ -191,9 +206,10 @@ DatastoreAgentOutput DatastoreAgent::take_output(const ClusterState& state, cons
     }
     run_probe(round, datastore);
     for (const cluster_pb::StorageFence& fence : datastore.fences) {
-      if (is_fencer(state, datastore, host.id, host.id == leader,
-                    !fence.error().empty() || !is_available(datastore, leader))) {
-        run_fence(round, datastore, fence);
+      if (const auto index =
+              find_fencer_index(state, datastore, host.id, host.id == leader,
+                                !fence.error().empty() || !is_available(datastore, leader))) {
+        run_fence(round, datastore, fence, get_fence_step_delay(fence, *index));
       }
     }
   }
@@ -213,8 +229,9 @@ DatastoreAgentOutput DatastoreAgent::take_output(const ClusterState& state, cons
   return std::move(round.output);
 }
 
-DatastoreAgent::Task& DatastoreAgent::get_task(const TaskKey& key, MonotonicTime now) {
-  Task& task = tasks_.try_emplace(key, Task{.first_time = now, .next_time = now}).first->second;
+DatastoreAgent::Task& DatastoreAgent::get_task(const TaskKey& key, MonotonicTime first_time) {
+  Task& task = tasks_.try_emplace(key, Task{.first_time = first_time, .next_time = first_time})
+                   .first->second;
   task.is_needed = true;
   return task;
 }
@@ -259,6 +276,7 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
     storage_pb::Request::Probe& probe = *request->mutable_probe();
     set_claim_fields(round.state, datastore, probe);
     probe.set_may_register(may_register);
+    probe.set_identifies_nfs_client(datastore.spec.fencing() && round.state.has_feature_version(3));
     if (is_scsi) {
       set_unit_permissions(round.state, datastore, round.host.id, probe);
     }
@@ -322,26 +340,34 @@ void DatastoreAgent::run_inspection(Round& round, const Datastore& datastore, co
 }
 
 void DatastoreAgent::run_fence(Round& round, const Datastore& datastore,
-                               const cluster_pb::StorageFence& fence) {
+                               const cluster_pb::StorageFence& fence, Duration delay) {
+  const std::size_t step_hash = std::hash<std::string>()(
+      fmt::format("{} {} {}", fence.incarnation(), fence.spent_replacement_count(),
+                  fence.has_nfs_replacement()));
   Task& task =
-      get_task({TaskKind::kFence, datastore.id, fence.host(), fence.incarnation()}, round.now);
+      get_task({TaskKind::kFence, datastore.id, fence.host(), step_hash}, round.now + delay);
   const bool is_confirmed = task.reply && task.reply->error().empty();
+  const bool is_final = is_confirmed || (task.reply && task.reply->has_spent_replacement());
   if (storage_pb::Request* request =
-          is_confirmed ? nullptr : start_request(round, datastore, task, kFenceInterval)) {
+          is_final ? nullptr : start_request(round, datastore, task, kFenceInterval)) {
     *request->mutable_fence() = fence;
   }
   // The state keeps the first error, and drops a failed fence once its host has joined again.
   const Host* host = round.state.find_host(HostId(fence.host()));
-  const bool needs_error = fence.error().empty() || host == nullptr ||
-                           host->incarnation != Incarnation(fence.incarnation());
-  if (is_confirmed ||
-      (needs_error && (task.reply || round.now >= task.first_time + kFenceTimeout))) {
+  const bool is_obsolete = host == nullptr || host->incarnation != Incarnation(fence.incarnation());
+  const bool needs_error = fence.error().empty() || (is_obsolete && !fence.has_nfs_replacement());
+  if (is_final || (needs_error && (task.reply || round.now >= task.first_time + kFenceTimeout))) {
     auto& result = *round.add_report(datastore).mutable_fence_result();
     result.set_host(fence.host());
     result.set_incarnation(fence.incarnation());
     result.set_error(task.reply ? sanitize_text(task.reply->error())
                                 : "the storage does not answer");
     result.set_is_abort_acknowledged(is_confirmed && task.reply->is_abort_acknowledged());
+    if (is_final && task.reply->has_added_replacement()) {
+      *result.mutable_added_replacement() = task.reply->added_replacement();
+    } else if (is_final && task.reply->has_spent_replacement()) {
+      *result.mutable_spent_replacement() = task.reply->spent_replacement();
+    }
   }
 }
 

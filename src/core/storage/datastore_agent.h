@@ -58,7 +58,8 @@ class DatastoreAgent {
   };
   enum class TaskKind { kProbe, kInspect, kFence };
   // The two numbers are, for kProbe, the definition's hash and the incarnation; for kInspect, the
-  // VM and a hash of its instance; for kFence, the revoked host and its incarnation.
+  // VM and a hash of its instance; for kFence, the revoked host and a hash of its incarnation and
+  // step.
   using TaskKey = std::tuple<TaskKind, DatastoreId, std::uint64_t, std::uint64_t>;
   struct Round {
     const ClusterState& state;
@@ -69,13 +70,15 @@ class DatastoreAgent {
     cluster_pb::ReportDatastore& add_report(const Datastore& datastore);
   };
 
-  Task& get_task(const TaskKey& key, MonotonicTime now);
+  // A new task sends its first request at first_time.
+  Task& get_task(const TaskKey& key, MonotonicTime first_time);
   // Returns a new request for the caller to complete, or nullptr if none is due.
   storage_pb::Request* start_request(Round& round, const Datastore& datastore, Task& task,
                                      Duration interval);
   void run_probe(Round& round, const Datastore& datastore);
   void run_inspection(Round& round, const Datastore& datastore, const Vm& vm);
-  void run_fence(Round& round, const Datastore& datastore, const cluster_pb::StorageFence& fence);
+  void run_fence(Round& round, const Datastore& datastore, const cluster_pb::StorageFence& fence,
+                 Duration delay);
   void erase_unneeded_tasks(Round& round);
 
   std::map<TaskKey, Task> tasks_;

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/nfs_fence.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/vm_lifecycle.h"
@@ -51,6 +52,18 @@ Json encode_storage_fence(const ClusterState& state, const cluster_pb::StorageFe
           {"error", encode_text(fence.error())}};
 }
 
+std::string explain_missing_nfs_client(const ClusterState& state, const Datastore& datastore,
+                                       const cluster_pb::Attachment& attachment) {
+  if (!datastore.spec.fencing()) {
+    return "the datastore has fencing=false";
+  }
+  if (!state.has_feature_version(3)) {
+    return "the cluster's upgrade to feature version 3 is not finished";
+  }
+  return attachment.has_nfs_client() ? attachment.nfs_client().error()
+                                     : "the server has not verified its client yet";
+}
+
 Json encode_datastore(const ClusterState& state, const DatastoreSummary& summary) {
   const Datastore& datastore = *summary.datastore;
   Json host_counts;
@@ -65,9 +78,10 @@ Json encode_datastore(const ClusterState& state, const DatastoreSummary& summary
   for (const cluster_pb::StorageFence& fence : datastore.fences) {
     if (is_fence_overdue(state, fence)) {
       problems.push_back(
-          fmt::format("the fence of {} is unconfirmed, so its VMs have one barrier and wait for "
-                      "io_drain_ms: {}",
+          fmt::format("the fence of {} is unconfirmed, so its VMs {}: {}",
                       state.find_host(HostId(fence.host()))->get_name(),
+                      fence.has_nfs_client() ? "wait for the server's lease"
+                                             : "have one barrier and wait for io_drain_ms",
                       fence.error().empty() ? "no host has answered" : fence.error()));
     }
   }
@@ -83,8 +97,17 @@ Json encode_datastore(const ClusterState& state, const DatastoreSummary& summary
     problems.push_back(kPendingReleaseProblem);
   }
   std::uint32_t lock_timeout_ms = 0;
+  Json unfenced_hosts = Json::array();
   for (const cluster_pb::Attachment& attachment : datastore.attachments) {
     lock_timeout_ms = std::max(lock_timeout_ms, attachment.lock_timeout_ms());
+    if (const Host* host = state.find_host(HostId(attachment.host()));
+        host != nullptr && datastore.spec.type() == cluster_pb::DatastoreSpec::NFS &&
+        attachment.health() == cluster_pb::Attachment::AVAILABLE &&
+        find_nfs_client(datastore, host->id) == nullptr) {
+      unfenced_hosts.push_back(
+          {{"host", host->get_name()},
+           {"reason", explain_missing_nfs_client(state, datastore, attachment)}});
+    }
   }
   return {{"name", datastore.get_name()},
           {"spec", convert_to_json(datastore.spec)},
@@ -92,6 +115,7 @@ Json encode_datastore(const ClusterState& state, const DatastoreSummary& summary
           {"vm_count", summary.vms.size()},
           {"unprotected_vm_count", summary.unprotected_vms.size()},
           {"lock_timeout_ms", lock_timeout_ms != 0 ? Json(lock_timeout_ms) : Json()},
+          {"unfenced_hosts", std::move(unfenced_hosts)},
           {"fences",
            encode_array(datastore.fences, std::bind_front(encode_storage_fence, std::cref(state)))},
           {"problems", std::move(problems)}};

@@ -31,7 +31,8 @@ LongLeaseText describe_long_lease(cluster_pb::LongLeaseCause::Kind cause) {
       return {"lease_too_short", "the short lease would not be shorter than lease_ms"};
     case LongLeaseCause::NO_SLOT_STORE:
       return {"no_slot_store", "it has no storage with slots",
-              "declare the Ceph pool with `qfence datastore add`, or list the block service in "
+              "declare the Ceph pool or NFSv4 mount with `qfence datastore add`, or list the block "
+              "service in "
               "qfenced.toml"};
     case LongLeaseCause::LATE_RENEWALS:
       return {"late_renewals", "its renewals are late, or its last long lease has not run down",
@@ -78,7 +79,7 @@ LongLeaseText describe_long_lease(FenceGap gap) {
               "declare its storage with `qfence datastore add`"};
     case FenceGap::kUnfencedDatastore:
       return {"unfenced_datastore", "a disk is on a datastore without a confirmed fence",
-              "move it to a Ceph or SCSI datastore with fencing=true"};
+              "move it to a Ceph, NFSv4 or SCSI datastore with fencing=true"};
     case FenceGap::kMixedStorage:
       return {"mixed_storage", "it has disks on both the block service and a datastore",
               "move them to one of the two"};

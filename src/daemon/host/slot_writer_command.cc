@@ -34,6 +34,7 @@ std::vector<std::string> make_slot_writer_command(const storage_pb::Request& req
     append_option("tls-directory", options.storage_tls_directory.string());
     return command;
   }
+  append_option("path", request.spec().path());
   append_option("pool", request.spec().pool());
   append_option("user", request.spec().user());
   append_option("keyring", request.spec().keyring());

@@ -1,2 +1,5 @@
-qfence_add_library(kernel_storage_helper qfence_storage_helper)
-qfence_add_program(qfence-storage qfence_kernel_storage_helper)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(TIRPC REQUIRED IMPORTED_TARGET libtirpc)
+
+qfence_add_library(kernel_storage_helper qfence_storage_helper PkgConfig::TIRPC)
+qfence_add_program(qfence-storage qfence_kernel_storage_helper qfence_slot_writer)

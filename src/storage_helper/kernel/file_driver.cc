@@ -9,8 +9,10 @@
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
 #include "storage_helper/claim.h"
-#include "storage_helper/kernel/nfs_lock_expiry.h"
-#include "storage_helper/kernel/nfs_mount.h"
+#include "storage_helper/kernel/nfs/nfs_fence.h"
+#include "storage_helper/kernel/nfs/nfs_lock_expiry.h"
+#include "storage_helper/kernel/nfs/nfs_mount.h"
+#include "storage_helper/kernel/nfs/nfs_slot_store.h"
 
 namespace qfence {
 namespace {
@@ -45,6 +47,8 @@ bool has_sample_disk(const Request& request) {
 
 class FileDriver : public StorageDriver {
  public:
+  explicit FileDriver(cluster_pb::DatastoreSpec spec) : spec_(std::move(spec)) {}
+
   Status probe(const Request& request, Reply& reply) override {
     const std::filesystem::path root = request.spec().path();
     struct stat status{};
@@ -56,6 +60,9 @@ class FileDriver : public StorageDriver {
       QFENCE_RETURN_IF_ERROR(mount);
       QFENCE_RETURN_IF_ERROR(request.spec().fencing() ? check_lock_options(*mount) : Status());
       reply.set_lock_timeout_ms(read_server_lease_ms(*mount));
+      if (request.probe().identifies_nfs_client()) {
+        identifier_.report_client(*mount, reply);
+      }
     }
     if (!S_ISDIR(status.st_mode)) {
       // A device has no room for a claim.
@@ -77,9 +84,8 @@ class FileDriver : public StorageDriver {
     return check_lock_options(*mount);
   }
 
-  Status fence(const Request& request, Reply& /*reply*/) override {
-    return make_error(ErrorCode::kInvalidArgument, "datastore {} has no fence action",
-                      request.spec().name());
+  Status fence(const Request& request, Reply& reply) override {
+    return run_nfs_fence_step(request.fence(), reply);
   }
 
   Status test(const Request& request, Reply& reply) override {
@@ -91,6 +97,16 @@ class FileDriver : public StorageDriver {
     return test_nfs_fence(
         *mount, fmt::format("{}/.qfence/test-{}", request.spec().path(), ::getpid()), reply);
   }
+
+  std::unique_ptr<SlotStore> open_slot_store(const std::string& cluster_id) override {
+    return spec_.type() == cluster_pb::DatastoreSpec::NFS
+               ? make_nfs_slot_store(spec_.path(), cluster_id)
+               : nullptr;
+  }
+
+ private:
+  cluster_pb::DatastoreSpec spec_;
+  NfsClientIdentifier identifier_;
 };
 
 }  // namespace
@@ -108,6 +124,8 @@ Result<std::optional<std::string>> read_first_block(const std::filesystem::path&
   return std::string(block.data(), size);
 }
 
-std::unique_ptr<StorageDriver> make_file_driver() { return std::make_unique<FileDriver>(); }
+std::unique_ptr<StorageDriver> make_file_driver(const cluster_pb::DatastoreSpec& spec) {
+  return std::make_unique<FileDriver>(spec);
+}
 
 }  // namespace qfence

@@ -12,6 +12,6 @@ namespace qfence {
 Result<std::optional<std::string>> read_first_block(const std::filesystem::path& path);
 
 // The types NFS and SHARED.
-std::unique_ptr<StorageDriver> make_file_driver();
+std::unique_ptr<StorageDriver> make_file_driver(const cluster_pb::DatastoreSpec& spec);
 
 }  // namespace qfence

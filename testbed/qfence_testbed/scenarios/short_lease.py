@@ -1,4 +1,4 @@
-"""The short lease on Ceph, with failover_delay_ms=10000 unless another delay is set."""
+"""The short lease on Ceph or NFS, with failover_delay_ms=10000 unless another delay is set."""
 
 import math
 import time
@@ -61,7 +61,7 @@ def _stall_hosts(testbed: Testbed, hosts: Sequence[Machine], networks: Sequence[
 
 
 @contextmanager
-def _expect_early_failover(testbed: Testbed) -> Iterator[Machine]:
+def expect_early_failover(testbed: Testbed) -> Iterator[Machine]:
     _wait_for_short_leases(testbed)
     with _collect_events(testbed) as events, testbed.expect_failover(host := testbed.choose_host()):
         yield host
@@ -69,36 +69,37 @@ def _expect_early_failover(testbed: Testbed) -> Iterator[Machine]:
         testbed.record_failure(f"the VMs of {host.name} waited for the long lease")
 
 
-@define_scenario("early-power-loss", storage="ceph")
+@define_scenario("early-power-loss")
 def _lose_power(testbed: Testbed) -> None:
     """a host loses its power, and its VMs start after the short lease"""
-    with _expect_early_failover(testbed) as host:
+    with expect_early_failover(testbed) as host:
         testbed.cut_power([host])
 
 
-@define_scenario("early-isolation", storage="ceph")
+@define_scenario("early-isolation")
 def _isolate_host(testbed: Testbed) -> None:
     """the same for a host that loses every network, and returns with its unsent writes"""
-    with _expect_early_failover(testbed) as host:
+    with expect_early_failover(testbed) as host:
+        testbed.record_unsent_nfs_writes(host)
         testbed.partition_hosts([host], DATA_NETWORKS)
     testbed.heal_hosts([host])
     testbed.wait_for_hosts()
 
 
-@define_scenario("minority-silences", storage="ceph")
+@define_scenario("minority-silences")
 def _silence_minority(testbed: Testbed) -> None:
     """one host on the short lease loses every network for 6 s, and then for 9 s"""
     for duration_s in (6, 9):
         _stall_hosts(testbed, [testbed.choose_host()], DATA_NETWORKS, duration_s)
 
 
-@define_scenario("total-silence", storage="ceph")
+@define_scenario("total-silence")
 def _silence_all_hosts(testbed: Testbed) -> None:
     """all hosts on the short lease lose every network for --stall-s"""
     _stall_hosts(testbed, testbed.hosts, DATA_NETWORKS, testbed.options.stall_s)
 
 
-@define_scenario("slot-wins", storage="ceph")
+@define_scenario("slot-wins")
 def _stall_cluster_links(testbed: Testbed) -> None:
     """one host, and then all, lose only the cluster links for 30 s; no guest may pause"""
     for hosts in ([testbed.choose_host()], testbed.hosts):

@@ -104,6 +104,31 @@ TEST_F(ShortLeaseAgentTest, OnlyALaunchThatLacksASlotWaitsForTheDisable) {
   EXPECT_TRUE(commanded_vms.contains("nfs"));
 }
 
+TEST_F(ShortLeaseAgentTest, RejoinedHostLaunchesAFileGuestOnlyOnceItsNfsReplacementIsSpent) {
+  const auto report_on_nfs = [&](std::string_view fields, std::string_view host) {
+    ASSERT_TRUE(is_accepted("report_datastore", fmt::format("datastore: 3 {}", fields), host));
+  };
+  report_on_nfs("health { attachment { health: AVAILABLE version: 1 nfs_client { owner: 'h1' } } }",
+                "r1-h1");
+  start_vm("old", "r1-h1", 512,
+           make_domain("<devices><disk><source file='/srv/a'/></disk></devices>"));
+  ASSERT_TRUE(is_accepted("revoke", ""));
+  report_on_nfs("fence_result { host: 1 incarnation: 1 added_replacement { client_id: 7 } }",
+                "r2-h1");
+  ASSERT_TRUE(is_accepted("fenced", ""));
+  join_host("r1-h1");
+  set_health("r1-h1", 3, "AVAILABLE");
+  execute("apply_vms { vms { name: 'new' initial_hosts: 'r1-h1' memory_mib: 512 vcpus: 1 " +
+          make_domain("<devices><disk><source file='/srv/b'/></disk></devices>") + " } }");
+  run_planner();
+  run_agent();
+  EXPECT_FALSE(commanded_vms.contains("new"));
+  report_on_nfs("fence_result { host: 1 incarnation: 1 spent_replacement { client_id: 7 } }",
+                "r2-h1");
+  run_agent();
+  EXPECT_TRUE(commanded_vms.contains("new"));
+}
+
 TEST_F(ShortLeaseAgentTest, EachCommittedCauseDisables) {
   const std::pair<const char*, const char*> changes[] = {
       {"update_settings { settings { on_lease_loss: KILL } }",

@@ -180,11 +180,14 @@ TEST_F(ShortLeaseTest, EveryUncoveredVmWaitsForThePlainFence) {
   start_inspected_vm("tpm", "<devices><tpm><backend type='emulator'/></tpm></devices>");
   start_inspected_vm("chain", "",
                      "<backingStore><source protocol='rbd' name='fast/base'/></backingStore>");
+  execute(
+      "set_datastore { create_only: true datastore { name: 'gfs' type: SHARED path: '/gfs' } }");
+  set_health("r1-h1", 4, "AVAILABLE");
   const std::pair<const char*, std::string> others[] = {
       {"uninspected", make_rbd_disk("fast/uninspected")},
       {"shareable", make_rbd_disk("fast/shareable", "<shareable/>")},
       {"undeclared", make_rbd_disk("unknown/a")},
-      {"nfs", "<devices><disk><source file='/srv/a.img'/></disk></devices>"},
+      {"shared", "<devices><disk><source file='/gfs/a.img'/></disk></devices>"},
       {"diskless", ""}};
   for (const auto& [name, content] : others) {
     start_vm(name, "r1-h1", 512, make_domain(content));
@@ -193,10 +196,10 @@ TEST_F(ShortLeaseTest, EveryUncoveredVmWaitsForThePlainFence) {
   report_fence();
   EXPECT_FALSE(is_on_failed_host("covered"));
   const std::map<std::string, FenceGap> gaps = {
-      {"uefi", FenceGap::kStateOutsideDisks},  {"tpm", FenceGap::kStateOutsideDisks},
-      {"chain", FenceGap::kImageChain},        {"uninspected", FenceGap::kUninspected},
-      {"shareable", FenceGap::kShareableDisk}, {"undeclared", FenceGap::kUndeclaredStorage},
-      {"nfs", FenceGap::kUnfencedDatastore},   {"diskless", FenceGap::kNoDisk}};
+      {"uefi", FenceGap::kStateOutsideDisks},   {"tpm", FenceGap::kStateOutsideDisks},
+      {"chain", FenceGap::kImageChain},         {"uninspected", FenceGap::kUninspected},
+      {"shareable", FenceGap::kShareableDisk},  {"undeclared", FenceGap::kUndeclaredStorage},
+      {"shared", FenceGap::kUnfencedDatastore}, {"diskless", FenceGap::kNoDisk}};
   for (const auto& [name, gap] : gaps) {
     ASSERT_TRUE(is_on_failed_host(name)) << name;
     EXPECT_EQ(get_gap(name), gap) << name;

@@ -151,6 +151,9 @@ Status apply_health(Transaction& transaction, DatastoreId id, HostId host,
   Attachment attachment = check_claim_token(state, datastore, report);
   attachment.set_host(host.get_value());
   attachment.set_is_released(attachment.is_released() && !datastore.spec.fencing());
+  if (!state.has_feature_version(3) || !datastore.spec.fencing()) {
+    attachment.clear_nfs_client();
+  }
   const auto has_become = [&](Attachment::Health health) {
     return attachment.health() == health && previous.health() != health;
   };

@@ -1,10 +1,12 @@
 #include "core/state/datastores/storage_fence.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/instrumentation.h"
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/nfs_fence.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/vm_lifecycle.h"
@@ -34,7 +36,8 @@ void remove_known_clients(const InstanceRecord& previous, cluster_pb::RbdImage& 
   }
 }
 
-// NFS needs no action: the successor cannot lock a disk until the server has dropped the old lock.
+// On NFS the successor cannot lock a disk until the server has dropped the old lock, so the drain
+// time does not depend on the fence.
 bool needs_fence_action(const Datastore& datastore) {
   return datastore.spec.fencing() && datastore.spec.type() != DatastoreSpec::NFS;
 }
@@ -66,6 +69,8 @@ void close_instance(Transaction& transaction, const Vm& vm) {
   for (const DatastoreId id : table.get_vm_datastores(vm.id).current) {
     if (needs_fence_action(*table.find_datastore(id))) {
       record.add_awaited_datastores(id.get_value());
+    } else if (transaction.get_state().has_feature_version(3)) {
+      record.add_locked_datastores(id.get_value());
     }
   }
 }
@@ -91,8 +96,9 @@ void confirm_instance(Transaction& transaction, const Vm& vm, DatastoreId id,
                       std::int64_t excluded_ms) {
   const ClusterState& state = transaction.get_state();
   InstanceRecord& record = get_mutable_instance(transaction, vm.id);
-  auto& awaited = *record.mutable_awaited_datastores();
-  awaited.erase(std::remove(awaited.begin(), awaited.end(), id.get_value()), awaited.end());
+  for (auto* ids : {record.mutable_awaited_datastores(), record.mutable_locked_datastores()}) {
+    ids->erase(std::remove(ids->begin(), ids->end(), id.get_value()), ids->end());
+  }
   record.set_earliest_start_ms(std::max(record.earliest_start_ms(), excluded_ms));
   // With a low lease_ms, Fenced precedes the confirmation.
   const std::int64_t io_drain_end_ms = record.earliest_start_ms();
@@ -233,17 +239,31 @@ void request_storage_fences(Transaction& transaction, HostId host_id) {
       close_instance(transaction, vm);
     }
   }
+  std::map<std::string, DatastoreId> first_nfs_datastores;  // By the serialized client.
   for (const Datastore& datastore : table.datastores) {
     StorageFence fence = make_fence(state, datastore, host);
     const bool has_key = datastore.spec.type() == DatastoreSpec::SCSI &&
                          datastore.attachments.find(host_id.get_value()) != nullptr;
-    if (needs_fence_action(datastore) && (has_key || !fence.vms().empty())) {
-      // This incarnation's Join proved that the guests of an earlier one are gone.
-      std::vector<StorageFence>& fences = get_mutable_datastore(transaction, datastore.id).fences;
-      std::erase_if(fences,
-                    [&](const StorageFence& other) { return other.host() == fence.host(); });
-      fences.push_back(std::move(fence));
+    const cluster_pb::NfsClient* client = find_nfs_client(datastore, host_id);
+    if (client != nullptr && uses_datastore(state, host, datastore.id)) {
+      *fence.mutable_nfs_client() = *client;
+      // Two fences of one client would discard each other's replacement.
+      if (const auto [first, is_new] =
+              first_nfs_datastores.try_emplace(client->SerializeAsString(), datastore.id);
+          !is_new) {
+        fence.add_further_datastores(datastore.id.get_value());
+        get_mutable_datastore(transaction, first->second).fences.back().MergeFrom(fence);
+        continue;
+      }
+    } else if (!needs_fence_action(datastore) || (!has_key && fence.vms().empty())) {
+      continue;
     }
+    // This incarnation's Join proved that the guests of an earlier one are gone.
+    std::vector<StorageFence>& fences = get_mutable_datastore(transaction, datastore.id).fences;
+    std::erase_if(fences, [&](const StorageFence& other) {
+      return other.host() == fence.host() && !other.has_nfs_replacement();
+    });
+    fences.push_back(std::move(fence));
   }
 }
 
@@ -285,12 +305,27 @@ Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId repor
   if (match == datastore.fences.end()) {
     return make_error(ErrorCode::kConflict, "host id {} has no storage fence", result.host());
   }
+  const Host* host = state.find_host(HostId(result.host()));
+  const bool is_obsolete =
+      host == nullptr || host->incarnation != Incarnation(result.incarnation());
+  if (match->has_nfs_client()) {
+    const Result<NfsFenceProgress> progress =
+        record_nfs_fence_step(state, result, is_obsolete, *match);
+    QFENCE_RETURN_IF_ERROR(progress);
+    // The host's deferred launches and the fencers depend on the replacement.
+    transaction.get_result().changed_hosts.push_back(host != nullptr ? host->id : reporter);
+    if (*progress == NfsFenceProgress::kAbandoned) {
+      datastore.fences.erase(match);
+    }
+    if (*progress != NfsFenceProgress::kHasResult) {
+      return {};
+    }
+  }
   // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the original is erased below.
   const StorageFence fence = *match;
-  const Host* host = state.find_host(HostId(fence.host()));
-  const bool is_obsolete = host == nullptr || host->incarnation != Incarnation(fence.incarnation());
   const bool is_confirmed = result.error().empty();
-  if (!is_confirmed && !is_obsolete && !fence.error().empty()) {
+  const bool is_finished = is_confirmed || (is_obsolete && !fence.has_nfs_replacement());
+  if (!is_finished && !fence.error().empty()) {
     return {};
   }
   transaction.get_result().changed_hosts.push_back(reporter);
@@ -301,7 +336,7 @@ Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId repor
         is_confirmed ? ClusterEventKind::kStorageFenced : ClusterEventKind::kStorageFenceFailed,
         host->id, datastore.get_name() + (is_confirmed ? "" : ": " + match->error()));
   }
-  if (is_confirmed || is_obsolete) {
+  if (is_finished) {
     datastore.fences.erase(match);
   }
   const std::int64_t excluded_ms =
@@ -313,6 +348,10 @@ Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId repor
         vm != nullptr ? get_datastores(state).find_instance(*vm) : nullptr;
     if (record != nullptr && record->is_closed() && Epoch(fence.epochs(index)) == vm->epoch) {
       confirm_instance(transaction, *vm, id, excluded_ms);
+      for (const std::uint64_t further_id : fence.further_datastores()) {
+        confirm_instance(transaction, *state.find_vm(VmId(fence.vms(index))),
+                         DatastoreId(further_id), excluded_ms);
+      }
     }
   }
   if (is_confirmed && !is_obsolete && datastore.get_attachment(HostId(fence.host())).is_closed()) {
@@ -342,7 +381,7 @@ bool awaits_storage_fence(const ClusterState& state, const Vm& vm) {
   const DatastoreTable& table = get_datastores(state);
   return std::ranges::any_of(table.get_vm_datastores(vm.id).current, [&](DatastoreId id) {
     return std::ranges::any_of(table.find_datastore(id)->fences, [&](const StorageFence& fence) {
-      return HostId(fence.host()) == vm.host && fence.error().empty();
+      return HostId(fence.host()) == vm.host && fence.error().empty() && !fence.has_nfs_client();
     });
   });
 }
@@ -372,7 +411,8 @@ bool has_storage_barrier(const ClusterState& state, const Vm& vm) {
 }
 
 bool is_instance_excluded(const ClusterState& state, const Vm& vm) {
-  return find_excluded_instance(state, vm) != nullptr;
+  const InstanceRecord* record = find_excluded_instance(state, vm);
+  return record != nullptr && record->locked_datastores().empty();
 }
 
 std::int64_t get_fence_io_drain_ms(const ClusterState& state, const Vm& vm) {

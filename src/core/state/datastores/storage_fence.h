@@ -44,7 +44,7 @@ bool awaits_storage_fence(const ClusterState& state, const Vm& vm);
 bool awaits_inspection(const ClusterState& state, const Vm& vm);
 // Whether the storage could exclude the current instance of `vm`, if its host were revoked.
 bool has_storage_barrier(const ClusterState& state, const Vm& vm);
-// Whether every fence that the instance of `vm` on a revoked host awaited is confirmed.
+// Whether a fence is confirmed on each datastore of the instance of `vm` on a revoked host.
 bool is_instance_excluded(const ClusterState& state, const Vm& vm);
 // How long `vm` waits for the writes of its instance on a host that is being fenced.
 std::int64_t get_fence_io_drain_ms(const ClusterState& state, const Vm& vm);

@@ -1,13 +1,15 @@
-#include "storage_helper/kernel/nfs_mount.h"
+#include "storage_helper/kernel/nfs/nfs_mount.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/utsname.h>
 
 #include <fstream>
 #include <sstream>
 
 #include "base/os/files.h"
+#include "base/os/socket_address.h"
 
 namespace qfence {
 namespace {
@@ -21,6 +23,21 @@ Result<struct statx> read_mount_status(const std::filesystem::path& path) {
     return make_errno_error("access " + path.string());
   }
   return status;
+}
+
+// The kernel writes a space in a mount table as "\040".
+std::string decode_octal_escapes(std::string text) {
+  for (std::size_t index = 0; (index = text.find('\\', index)) != std::string::npos; ++index) {
+    const std::string digits = text.substr(index + 1, 3);
+    text.replace(index, 4, 1, static_cast<char>(std::strtoul(digits.c_str(), nullptr, 8)));
+  }
+  return text;
+}
+
+std::string read_first_line(const char* path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
 }
 
 }  // namespace
@@ -43,6 +60,77 @@ Result<NfsMount> find_nfs_mount(const std::filesystem::path& path) {
     }
   }
   return make_error(ErrorCode::kSystem, "{} is not on an NFS mount", path.string());
+}
+
+std::string get_mount_option(const NfsMount& mount, const std::string& name) {
+  const auto option = mount.options.lower_bound(name + "=");
+  return option != mount.options.end() && option->starts_with(name + "=")
+             ? option->substr(name.size() + 1)
+             : "";
+}
+
+cluster_pb::NfsServer get_nfs_server(const NfsMount& mount) {
+  cluster_pb::NfsServer server;
+  if (std::optional<SocketAddress> address = parse_ip_address(get_mount_option(mount, "addr"))) {
+    const auto port = parse_unsigned<std::uint16_t>(get_mount_option(mount, "port")).value_or(0);
+    address->set_port(port != 0 ? port : kNfsPort);
+    server.set_address(format_socket_address(*address));
+  }
+  const std::string version = get_mount_option(mount, "vers");
+  server.set_minor_version(
+      version.starts_with("4.") ? parse_unsigned<std::uint32_t>(version.substr(2)).value_or(0) : 0);
+  return server;
+}
+
+Status check_connection_options(const NfsMount& mount) {
+  const auto refuse = [&](const std::string& name, std::string_view expected) {
+    return make_error(ErrorCode::kConflict, "{} is mounted with {}={}; expected {}",
+                      mount.mount_point, name, get_mount_option(mount, name), expected);
+  };
+  if (get_nfs_server(mount).minor_version() == 0) {
+    return refuse("vers", "4.1 or later");
+  }
+  if (!get_mount_option(mount, "proto").starts_with("tcp")) {
+    return refuse("proto", "tcp");
+  }
+  if (!get_mount_option(mount, "xprtsec").empty()) {
+    return refuse("xprtsec", "none");
+  }
+  return get_mount_option(mount, "sec") == "sys" ? Status() : refuse("sec", "sys");
+}
+
+// The source of a mount names the directory at its mount point, also after a bind mount.
+Result<NfsLocation> find_nfs_location(const std::filesystem::path& path) {
+  const Result<NfsMount> mount = find_nfs_mount(path);
+  QFENCE_RETURN_IF_ERROR(mount);
+  QFENCE_RETURN_IF_ERROR(check_connection_options(*mount));
+  std::error_code error;
+  const std::filesystem::path relative_path =
+      std::filesystem::relative(path, decode_octal_escapes(mount->mount_point), error);
+  const std::size_t separator_index = mount->source.find(":/");
+  if (error || separator_index == std::string::npos) {
+    return make_error(ErrorCode::kSystem, "cannot locate {} in {}", path.string(), mount->source);
+  }
+  const std::filesystem::path root =
+      decode_octal_escapes(mount->source.substr(separator_index + 1));
+  return NfsLocation{get_nfs_server(*mount), (root / relative_path).lexically_normal()};
+}
+
+// See nfs4_init_uniform_client_string() in Linux's fs/nfs/nfs4proc.c.
+std::string make_client_owner(const NfsMount& mount, std::string identifier) {
+  constexpr std::size_t kMaxIdentifierBytes = 63;
+  if (identifier.empty() || identifier == "(null)") {
+    identifier = read_first_line("/sys/module/nfs/parameters/nfs4_unique_id");
+  }
+  utsname system{};
+  ::uname(&system);
+  return fmt::format("Linux NFSv4.{} {}{}{}", get_nfs_server(mount).minor_version(),
+                     identifier.substr(0, kMaxIdentifierBytes), identifier.empty() ? "" : "/",
+                     system.nodename);
+}
+
+std::string read_host_client_owner(const NfsMount& mount) {
+  return make_client_owner(mount, read_first_line("/sys/fs/nfs/net/nfs_client/identifier"));
 }
 
 Status check_lock_options(const NfsMount& mount) {

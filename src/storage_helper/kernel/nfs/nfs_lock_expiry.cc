@@ -1,8 +1,7 @@
-#include "storage_helper/kernel/nfs_lock_expiry.h"
+#include "storage_helper/kernel/nfs/nfs_lock_expiry.h"
 
 #include <fcntl.h>
 #include <net/if.h>
-#include <netdb.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sched.h>
@@ -20,11 +19,11 @@
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
 #include "base/os/threads.h"
+#include "storage_helper/kernel/nfs/nfs_client_record.h"
 
 namespace qfence {
 namespace {
 
-constexpr std::uint16_t kNfsPort = 2049;
 // A server that keeps a silent client's lock for longer makes every recovery exceed two minutes.
 constexpr Duration kLockReleaseTimeout = 180s;
 constexpr Duration kLockPollInterval = 250ms;
@@ -34,30 +33,6 @@ struct NfsRelay {
   std::promise<FileDescriptor> listener;
   std::atomic<bool> is_cut = false;
 };
-
-std::string get_mount_option(const NfsMount& mount, const std::string& name) {
-  const auto option = mount.options.lower_bound(name + "=");
-  return option != mount.options.end() && option->starts_with(name + "=")
-             ? option->substr(name.size() + 1)
-             : "";
-}
-
-// Servers accept only a reserved source port by default.
-FileDescriptor connect_to_nfs_server(const NfsMount& mount) {
-  const std::string port = get_mount_option(mount, "port");
-  const addrinfo hints{.ai_flags = AI_NUMERICHOST, .ai_socktype = SOCK_STREAM};
-  addrinfo* address = nullptr;
-  if (::getaddrinfo(get_mount_option(mount, "addr").c_str(),
-                    (port.empty() || port == "0" ? std::to_string(kNfsPort) : port).c_str(), &hints,
-                    &address) != 0) {
-    return {};
-  }
-  int source_port = IPPORT_RESERVED - 1;
-  FileDescriptor server(::rresvport_af(&source_port, static_cast<sa_family_t>(address->ai_family)));
-  const bool is_connected = ::connect(server.get(), address->ai_addr, address->ai_addrlen) == 0;
-  ::freeaddrinfo(address);
-  return is_connected ? std::move(server) : FileDescriptor();
-}
 
 // Returns when either connection has ended.
 void relay_connection(const NfsRelay& relay, const FileDescriptor& client,
@@ -103,7 +78,8 @@ Result<FileDescriptor> mount_second_client(const NfsMount& mount,
     const FileDescriptor listener = relay->listener.get_future().get();
     for (int client = 0;
          (client = ::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) {
-      relay_connection(*relay, FileDescriptor(client), connect_to_nfs_server(mount));
+      relay_connection(*relay, FileDescriptor(client),
+                       connect_to_nfs_server(get_nfs_server(mount)).value_or(FileDescriptor()));
     }
   }).detach();
   Result<FileDescriptor> listener = listen_in_new_namespaces();
@@ -131,8 +107,26 @@ bool lock_whole_file(const FileDescriptor& file) {
   return ::fcntl(file.get(), F_OFD_SETLK, &lock) == 0;
 }
 
+// Precondition: the calling thread is in the second client's namespaces, so the owner is not this
+// host's.
+Status fence_second_client(const NfsMount& mount, NfsConnection& connection) {
+  const std::string owner = make_client_owner(mount, /*identifier=*/"");
+  QFENCE_RETURN_IF_ERROR(verify_client_owner(connection, owner));
+  const Result<cluster_pb::NfsRecord> replacement = add_client_record(connection, owner);
+  QFENCE_RETURN_IF_ERROR(replacement);
+  const ReplacementOutcome outcome = replace_client_record(connection, *replacement);
+  QFENCE_RETURN_IF_ERROR(outcome.status);
+  if (replace_client_record(connection, *replacement).status) {
+    return make_error(ErrorCode::kConflict, "the server accepted a destroyed client id");
+  }
+  return {};
+}
+
 Status take_over_lock(const NfsMount& mount, const std::filesystem::path& scratch_file,
                       const FileDescriptor& successor, storage_pb::Reply& reply) {
+  // The server is unreachable from the second client's network namespace.
+  Result<NfsConnection> connection = check_connection_options(mount).and_then(
+      [&] { return NfsConnection::open(get_nfs_server(mount)); });
   const auto relay = std::make_shared<NfsRelay>();
   const Result<FileDescriptor> root = mount_second_client(mount, relay);
   QFENCE_RETURN_IF_ERROR(root);
@@ -148,6 +142,16 @@ Status take_over_lock(const NfsMount& mount, const std::filesystem::path& scratc
   reply.add_findings("a second client locked and wrote a scratch file, which excluded this host");
   relay->is_cut = true;
   const MonotonicTime cut_time = read_monotonic_time();
+  const Status fence = connection.and_then(std::bind_front(fence_second_client, mount));
+  if (!fence) {
+    reply.add_findings("the fence failed, so a recovery waits for the server's lease: " +
+                       fence.error().message);
+  } else if (lock_whole_file(successor)) {
+    reply.add_findings(
+        "that client was cut off, and the announcement of its restart freed its lock");
+  } else {
+    reply.add_findings("the fence freed no lock, so a recovery waits for the server's lease");
+  }
   while (!lock_whole_file(successor) && read_monotonic_time() < cut_time + kLockReleaseTimeout) {
     std::this_thread::sleep_for(kLockPollInterval);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/storage/storage_helper.pb.h"
-#include "storage_helper/kernel/nfs_mount.h"
+#include "storage_helper/kernel/nfs/nfs_mount.h"
 
 namespace qfence {
 
