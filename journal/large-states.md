@@ -57,7 +57,7 @@ the unchanged ones, and keeps new VMs disabled until their rules exist. That dou
 | Restart | 9.3, 14.3; 6.2 for a sole host | 5 | 0.2: one parse of 15 us for each VM, on 8 threads |
 | Catch-up | 16.6, 24.9 | 10 | about 1.2: that, and compressing 1 GB once |
 | Edit of every VM | 9.4, 15.3, 17.0 | 2 | about 0.1: one new record for each VM |
-| First apply; export | 291; 79 | works | about 1 each at 10 Gbit/s |
+| First apply; export; apply of the export | 291; 79; 152 | works | about 1 each at 10 Gbit/s |
 
 All three timed targets are missed on this machine. At 80 hosts and 3,200 stand-in VMs, three alternating runs of `qfence-state-bench` showed no difference beyond their noise.
 
