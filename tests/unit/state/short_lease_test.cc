@@ -259,6 +259,11 @@ TEST_F(ShortLeaseTest, DecreasedDelayAppliesOnlyToTheNextGeneration) {
   EXPECT_EQ(get_failover_delay(get_state(), get_host("r1-h1")), 20s);
 }
 
+TEST_F(ShortLeaseTest, EnableThatADecreaseOvertookLeavesTimeForItsSlotWrite) {
+  ASSERT_TRUE(is_accepted("enable_short_lease", "generation: 1 length_ms: 41500 stores {}"));
+  EXPECT_EQ(get_failover_delay(get_state(), get_host("r1-h1")), 20750ms);
+}
+
 TEST_F(ShortLeaseTest, HoldIsCompleteOnceAcknowledgedAndExpires) {
   EXPECT_FALSE(is_accepted("report_long_lease", "cause { kind: HELD }"));
   ASSERT_TRUE(enable(1));

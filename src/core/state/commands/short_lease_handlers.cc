@@ -101,8 +101,11 @@ Status apply_command(Transaction& transaction, const cluster_pb::EnableShortLeas
   QFENCE_RETURN_IF_ERROR(
       validate_range("length_ms", command.length_ms(), 1, to_milliseconds(kMaximumLease)));
   const HostId id = (*host)->id;
+  // A decrease of the delay may have overtaken this command. The watchdog writes its slot within
+  // the first half of the length, so the leader must wait for that.
   const std::uint32_t delay_ms =
-      get_configured_delay_ms(transaction.get_state(), (*host)->spec->rack());
+      std::max(get_configured_delay_ms(transaction.get_state(), (*host)->spec->rack()),
+               command.length_ms() / 2);
   ShortLeaseRecord& record = transaction.get_mutable_host(id).short_lease;
   record = {generation, ShortLeasePhase::kEnabled, command.length_ms(), delay_ms};
   record.stores.get_mutable() = std::move(stores);
