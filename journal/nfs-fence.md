@@ -34,11 +34,14 @@ Three emulated hosts and Linux 6.1's server with its 90 s lease, on a machine wi
 
 | Fault | Start issued | Before |
 |---|---|---|
-| Power loss, two runs | 11.7 s, 11.7 s | 90.4 to 91.8 s |
+| Power loss, three runs | 11.7 to 12.1 s | 90.4 to 91.8 s |
 | Every network cut; the host returns with unsent writes | 11.8 s; it wrote nothing, and was reset | |
-| Cluster links only, so the host wins its slot: the fence alone | 45.4 s | |
+| Power loss; the network delivers its last writes after the recovery | 11.9 s; none was accepted | |
+| Cluster links only, so the host wins its slot: the fence alone | 45.2 s, 45.4 s | |
 | Total silence of one host for 6 s and 9 s, and of all for 9 s | No restart; writes 0.3 to 1.3 s after the heal | |
 | Cluster links of one host, and of all, for 30 s | Each won its slot; no pause | |
+
+Two further runs of the partition failed P3 at a load average of 140: their starts were issued as usual, but libvirt took about 170 s to launch the guest. The late fence and the held writes were then run without AppArmor.
 
 Each first start got its lock. The fence was confirmed within the second of the `Revoke`, except once: 2 s.
 
