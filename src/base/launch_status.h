@@ -25,10 +25,8 @@ struct LaunchStatus {
   std::size_t active_count = 0;   // Launches that have begun and not ended.
   Duration remaining_time{};      // The host's time that they still need.
   std::vector<VmId> waiting_vms;  // Starts that have not begun, in the order of their launch.
-  std::vector<VmId> stalled_vms;  // For kStalledLaunchTime, during which no launch succeeded.
+  std::vector<VmId>
+      stalled_vms;  // Launches that the leader may have ended; see kStalledLaunchTime.
 };
-
-// After this time without progress, the leader may have a launch ended and repeated elsewhere.
-inline constexpr Duration kStalledLaunchTime = 8s;
 
 }  // namespace qfence

@@ -31,7 +31,9 @@ double SimulatedProcessors::get_launch_rate() const {
 
 void SimulatedProcessors::run_tick() {
   std::erase_if(jobs_, [](const Job& job) { return !job.launch.is_alive(); });
-  const auto is_computing = [](const Job& job) { return !job.resume_time || job.is_running; };
+  const auto is_computing = [this](const Job& job) {
+    return !is_hung_ && (!job.resume_time || job.is_running);
+  };
   const auto count = static_cast<double>(std::ranges::count_if(jobs_, is_computing));
   const double share = std::min(1.0, free_core_count_ / std::max(1.0, count));
   used_core_seconds_ += share * count * to_seconds(kTick);
@@ -46,9 +48,10 @@ void SimulatedProcessors::run_tick() {
 bool SimulatedProcessors::advance_job(Job& job, Duration cpu_time) {
   const TrueTime now = scheduler_.get_time();
   const Duration previous_time = std::exchange(job.cpu_time, job.cpu_time + cpu_time);
+  const auto step = std::chrono::duration_cast<Duration>(kProgressStep / slowdown_);
   if (!job.resume_time && job.cpu_time >= cost_.creation_time) {
     job.resume_time = now + cost_.wait_time;
-  } else if (!job.resume_time && job.cpu_time / kProgressStep != previous_time / kProgressStep) {
+  } else if (!job.resume_time && job.cpu_time / step != previous_time / step) {
     job.launch.report_progress();
   } else if (job.resume_time && now >= *job.resume_time && !std::exchange(job.is_running, true)) {
     job.launch.resume_guest();

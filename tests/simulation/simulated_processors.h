@@ -22,7 +22,7 @@ class SimulatedProcessors {
  public:
   struct Launch {
     std::function<bool()> is_alive;
-    Task report_progress;  // After each 200 ms of CPU time.
+    Task report_progress;  // After each 200 ms on a processor.
     Task resume_guest;
   };
 
@@ -36,6 +36,8 @@ class SimulatedProcessors {
   void set_free_core_count(double count) { free_core_count_ = count; }
   // Each launch then needs `factor` times the CPU time, although the idle time does not show it.
   void set_slowdown(double factor) { slowdown_ = factor; }
+  // The launches never report progress.
+  void hang_launches() { is_hung_ = true; }
   void begin_launch(Launch launch);
   // Covers the time since the previous sample.
   CpuSample take_sample();
@@ -60,6 +62,7 @@ class SimulatedProcessors {
   double free_core_count_;
   LaunchCost cost_;
   double slowdown_ = 1;
+  bool is_hung_ = false;
   std::list<Job> jobs_;
   double used_core_seconds_ = 0;
   TrueTime sample_time_{};

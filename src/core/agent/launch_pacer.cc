@@ -24,6 +24,7 @@ constexpr Duration kTypicalLaunchCpuTime = 600ms;
 constexpr double kMinAvailableFraction = 0.1;
 constexpr Duration kCpuAveragingTime = 3s;
 constexpr Duration kMeasurementLifetime = 10min;
+constexpr Duration kFailureLifetime = 2min;
 constexpr int kAveragedLaunchCount = 3;
 
 Duration scale_duration(Duration duration, double factor) {
@@ -45,7 +46,8 @@ void LaunchPacer::handle_cpu_sample(const CpuSample& sample, MonotonicTime now) 
   } else if (was_busy && is_saturated_) {
     window_ = std::max(get_initial_window(), std::min(window_, launches_.size() + 1) - 1);
   } else if (was_busy && sample.idle_core_count >= kWideningIdleCoreCount &&
-             launches_.size() >= window_) {
+             launches_.size() >= window_ && now < success_time_ + kSlowLaunchTime) {
+    // Without a recent success, the idle time may be that of a hung hypervisor.
     window_ += static_cast<std::size_t>(std::ceil(sample.idle_core_count));
   }
 }
@@ -63,25 +65,29 @@ void LaunchPacer::record_stall(VmId vm) {
   window_ += std::exchange(launches_.at(vm).has_stalled, true) ? 0 : 1;
 }
 
-void LaunchPacer::end_launch(VmId vm, bool has_succeeded, MonotonicTime now) {
+void LaunchPacer::end_launch(VmId vm, Outcome outcome, MonotonicTime now) {
   advance_share(now);
   const Launch launch = launches_.extract(vm).mapped();
   const Duration duration = now - launch.begin_time;
-  success_time_ = has_succeeded ? now : success_time_;
   if (duration < kQuickLaunchTime) {
     ++window_;
   } else if (duration > kSlowLaunchTime) {
     window_ = std::max(get_initial_window(), window_ - 1);
   }
-  // A launch that fails at once does not show a fast host.
-  if (has_succeeded || duration > kSlowLaunchTime) {
-    const Duration interval = has_succeeded ? share_ - launch.share_at_begin : duration;
+  if (outcome == Outcome::kSucceeded) {
+    const Duration interval = share_ - launch.share_at_begin;
+    const bool is_averaged = is_measured_ && measurement_time_ == success_time_;
     measured_interval_ =
-        std::exchange(is_measured_, true)
-            ? *measured_interval_ + (interval - *measured_interval_) / kAveragedLaunchCount
-            : interval;
-    measurement_time_ = now;
+        is_averaged ? *measured_interval_ + (interval - *measured_interval_) / kAveragedLaunchCount
+                    : interval;
+    success_time_ = now;
+  } else if (outcome == Outcome::kFailed && duration > kSlowLaunchTime) {
+    measured_interval_ = duration;
+  } else {
+    return;  // A launch that fails at once does not show a fast host.
   }
+  is_measured_ = true;
+  measurement_time_ = now;
 }
 
 std::vector<VmId> LaunchPacer::list_launches() const {
@@ -146,10 +152,14 @@ void LaunchPacer::advance_share(MonotonicTime now) {
 }
 
 // The idle time shows the present load, and an earlier burst the speed of the processors and of the
-// hypervisor. If both are known, their geometric mean is used.
+// hypervisor. If both are known, their geometric mean is used. A hung launch outweighs any idle
+// time.
 Duration LaunchPacer::predict_interval(MonotonicTime now) const {
-  const bool has_measurement = measured_interval_ && now < measurement_time_ + kMeasurementLifetime;
-  if (!calm_cpu_) {
+  const bool has_failed = measurement_time_ != success_time_;
+  const bool has_measurement =
+      measured_interval_ &&
+      now < measurement_time_ + (has_failed ? kFailureLifetime : kMeasurementLifetime);
+  if (!calm_cpu_ || (has_measurement && has_failed)) {
     return has_measurement ? *measured_interval_ : Duration();
   }
   const double available_core_count =

@@ -19,14 +19,21 @@ constexpr std::size_t get_launch_limit(std::size_t core_count) {
 // idle processors justify. The window widens while launches are quick or processors are idle.
 class LaunchPacer {
  public:
+  enum class Outcome {
+    kSucceeded,
+    kFailed,
+    kFailedAgain,  // The VM has also failed on another host, so this shows nothing about this one.
+  };
+
   void handle_cpu_sample(const CpuSample& sample, MonotonicTime now);
   // Has no effect on a launch that has already begun.
   void begin_launch(VmId vm, MonotonicTime now);
   // The launch waits for I/O, so another one can use its processor. Idempotent.
   void record_stall(VmId vm);
-  void end_launch(VmId vm, bool has_succeeded, MonotonicTime now);
+  void end_launch(VmId vm, Outcome outcome, MonotonicTime now);
 
   std::vector<VmId> list_launches() const;
+  MonotonicTime get_begin_time(VmId vm) const { return launches_.at(vm).begin_time; }
   MonotonicTime get_success_time() const { return success_time_; }
   std::size_t get_window(MonotonicTime now) const;
   // A launch without progress for this long waits for I/O and uses no core, so it frees its slot.

@@ -64,6 +64,12 @@ InstanceAttributes make_attributes(const ClusterState& state, const Vm& vm) {
   return attributes;
 }
 
+std::string describe_timeout(bool is_end_requested) {
+  return is_end_requested
+             ? "was far slower than those of other hosts"
+             : fmt::format("made no progress for {} ms", to_milliseconds(kLaunchTimeout));
+}
+
 // By priority, but the retry of a launch that hung follows every other one.
 bool is_launched_before(const Vm* first, const Vm* second) {
   const auto get_rank = [](const Vm* vm) {
@@ -214,7 +220,7 @@ class VmAgent::Reconciliation {
              check_deadline(instance.goal_time + get_shutdown_timeout(vm));
     }
     if (desired.is_confirmation_pending && instance.get_phase() == InstancePhase::kStarting &&
-        check_deadline(*instance.progress_time + instance.launch_timeout)) {
+        (instance.is_end_requested || check_deadline(*instance.progress_time + kLaunchTimeout))) {
       QFENCE_PROBE("node_launch_timed_out");
       return true;
     }
@@ -240,9 +246,9 @@ class VmAgent::Reconciliation {
     }
     if (instance.kill_time) {
       return fmt::format(
-          "its launch made no progress for {} ms and its exit is not verified, so it is pinned to "
-          "host {} until it exits or the host is reset",
-          to_milliseconds(instance.launch_timeout), host_.get_name());
+          "its launch {} and its exit is not verified, so it is pinned to host {} until it exits "
+          "or the host is reset",
+          describe_timeout(instance.is_end_requested), host_.get_name());
     }
     return fmt::format("its start on host {} has taken more than {} ms; {}", host_.get_name(),
                        to_milliseconds(kOverdueStartTime),
@@ -292,8 +298,7 @@ void VmAgent::handle_report(const InstanceReport& report) {
   instance->report = report;
   if (report.phase == InstancePhase::kStopped) {
     instance->report->stop_cause = StopCause::kStartTimedOut;
-    instance->report->detail = fmt::format("the launch made no progress for {} ms",
-                                           to_milliseconds(instance->launch_timeout));
+    instance->report->detail = "the launch " + describe_timeout(instance->is_end_requested);
   } else {
     instance->report->phase = InstancePhase::kStarting;
   }
@@ -306,7 +311,7 @@ void VmAgent::request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch)
   }
   Instance& instance = entry->second;
   if (ends_stalled_launch) {
-    instance.launch_timeout = kStalledLaunchTime;
+    instance.is_end_requested |= std::ranges::count(pacer_.list_launches(), vm) != 0;
   } else if (instance.is_new() && std::ranges::count(waiting_vms_, vm) != 0) {
     instance.is_withdrawing = true;
   }
@@ -316,14 +321,8 @@ LaunchStatus VmAgent::get_launch_status(MonotonicTime now) const {
   LaunchStatus status = pacer_.get_status(now);
   status.waiting_vms = waiting_vms_;
   status.waiting_vms.resize(std::min(waiting_vms_.size(), kMaxListedStartCount));
-  // While other launches succeed, the cause of a stall is not the host.
-  if (now < pacer_.get_success_time() + kStalledLaunchTime) {
-    return status;
-  }
   for (const VmId id : pacer_.list_launches()) {
-    if (const Instance& instance = instances_.at(id);
-        instance.progress_time && now >= *instance.progress_time + kStalledLaunchTime &&
-        status.stalled_vms.size() < kMaxListedStartCount) {
+    if (is_launch_stalled(id, now) && status.stalled_vms.size() < kMaxListedStartCount) {
       status.stalled_vms.push_back(id);
       status.launch_interval = std::max(status.launch_interval, kLaunchTimeout);
     }
@@ -331,14 +330,27 @@ LaunchStatus VmAgent::get_launch_status(MonotonicTime now) const {
   return status;
 }
 
-void VmAgent::end_finished_launches(MonotonicTime now) {
+bool VmAgent::is_launch_stalled(VmId vm, MonotonicTime now) const {
+  return now >= pacer_.get_success_time() + kStalledLaunchTime &&
+         (now >= instances_.at(vm).progress_time.value_or(now) + kStalledLaunchTime ||
+          now >= pacer_.get_begin_time(vm) + kMaxLaunchTime);
+}
+
+void VmAgent::end_finished_launches(const ClusterState& state, MonotonicTime now) {
+  using Outcome = LaunchPacer::Outcome;
   for (const VmId id : pacer_.list_launches()) {
     const auto entry = instances_.find(id);
+    const Vm* vm = state.find_vm(id);
+    const Outcome failure = vm != nullptr && vm->cause == VmCause::kStartTimedOut
+                                ? Outcome::kFailedAgain
+                                : Outcome::kFailed;
     if (entry == instances_.end() || entry->second.is_new() || entry->second.kill_time) {
-      pacer_.end_launch(id, false, now);
+      pacer_.end_launch(id, failure, now);
     } else if (const InstancePhase phase = entry->second.get_phase();
                phase != InstancePhase::kStarting) {
-      pacer_.end_launch(id, phase != InstancePhase::kStopped, now);
+      pacer_.end_launch(id, phase != InstancePhase::kStopped ? Outcome::kSucceeded : failure, now);
+    } else {
+      entry->second.is_end_requested &= is_launch_stalled(id, now);
     }
   }
 }
@@ -371,7 +383,7 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
                host.get_name(), get_state_name(host.state));
   AgentOutput output;
   remove_undesired_instances(state, host, output);
-  end_finished_launches(now);
+  end_finished_launches(state, now);
   Reconciliation pass(state, host, now, output);
   std::vector<const Vm*> waiting_vms;
   std::size_t launch_count = 0;

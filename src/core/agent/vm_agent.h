@@ -13,6 +13,10 @@ namespace qfence {
 
 // A launch that reports no progress for this long is killed, and the VM starts on another host.
 inline constexpr Duration kLaunchTimeout = 30s;
+// A launch is stalled after this time without progress, or after kMaxLaunchTime in any case, unless
+// another launch of its host has just succeeded. The leader may then have it killed.
+inline constexpr Duration kStalledLaunchTime = 8s;
+inline constexpr Duration kMaxLaunchTime = 24s;
 // A start is reported as overdue after this time, which includes the wait for a launch slot.
 inline constexpr Duration kOverdueStartTime = kLaunchTimeout + 5s;
 // A stop is reported as overdue this long after SIGKILL. A large QEMU needs that long to exit.
@@ -32,8 +36,8 @@ class VmAgent {
   void handle_cpu_sample(const CpuSample& sample, MonotonicTime now) {
     pacer_.handle_cpu_sample(sample, now);
   }
-  // Gives the start back unless it has begun. With ends_stalled_launch, it instead shortens the
-  // timeout of a launch that has begun to kStalledLaunchTime.
+  // Gives the start back unless it has begun. With ends_stalled_launch, it instead kills the
+  // launch if that is still stalled.
   void request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch);
   LaunchStatus get_launch_status(MonotonicTime now) const;
   bool has_waiting_starts() const { return !waiting_vms_.empty(); }
@@ -73,8 +77,8 @@ class VmAgent {
     std::optional<MonotonicTime> kill_time;
     bool has_launch_timed_out = false;
     bool has_lost_claim = false;
-    Duration launch_timeout = kLaunchTimeout;
-    bool is_withdrawing = false;  // Until the watchdog has answered. No launch is commanded.
+    bool is_end_requested = false;  // Set only while the launch is stalled, or once it is killed.
+    bool is_withdrawing = false;    // Until the watchdog has answered. No launch is commanded.
     MonotonicTime stop_report_time = MonotonicTime::max();
 
     InstancePhase get_phase() const { return report ? report->phase : InstancePhase::kStarting; }
@@ -84,7 +88,9 @@ class VmAgent {
 
   Instance* find_or_add_instance(VmId vm, Epoch epoch);
   void remove_undesired_instances(const ClusterState& state, const Host& host, AgentOutput& output);
-  void end_finished_launches(MonotonicTime now);
+  // Precondition: the VM is among the launches of pacer_.
+  bool is_launch_stalled(VmId vm, MonotonicTime now) const;
+  void end_finished_launches(const ClusterState& state, MonotonicTime now);
 
   std::map<VmId, Instance> instances_;  // The highest epoch of each VM.
   std::vector<DatastoreId> lost_claims_;

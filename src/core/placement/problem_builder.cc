@@ -8,6 +8,7 @@
 #include "core/placement/departures.h"
 #include "core/placement/home_hosts.h"
 #include "core/placement/kept_capacity.h"
+#include "core/placement/start_withdrawal.h"
 #include "core/state/vm_lifecycle.h"
 
 namespace qfence {
@@ -19,6 +20,7 @@ using cluster_pb::Rule;
 constexpr double kScarcityExponent = 4;
 constexpr double kTightPressure = 0.9;
 constexpr double kMaxForecastStrandingCost = 0.15;
+constexpr Duration kHungLaunchInterval = 5s;
 
 bool is_restarted_by_move(const PlanContext& context, const Vm& vm) {
   PlanContext scratch{context.state, context.health, context.now_ms};
@@ -42,6 +44,25 @@ int get_failure_penalty(const Vm& vm, HostId host) {
     return kAvoidedHostPenalty;
   }
   return std::ranges::count(*vm.failed_hosts, host) != 0 ? kAvoidedHostPenalty / 2 : 0;
+}
+
+// After a launch that hung, every host on which this start has failed is avoided, and so is each
+// host whose own launches are slow. Such a host is otherwise the emptiest one.
+void avoid_hung_hosts(const PlanContext& context, const Vm& vm, HostPenalties& penalties) {
+  if (vm.cause != VmCause::kStartTimedOut && vm.cause != VmCause::kHypervisorUnavailable) {
+    return;
+  }
+  const auto raise_penalty = [&](HostId host, int penalty) {
+    if (host.get_value() < penalties.size()) {
+      penalties[host.get_value()] = std::max(penalties[host.get_value()], penalty);
+    }
+  };
+  for (const HostId host : list_tried_hosts(vm)) {
+    raise_penalty(host, kAvoidedHostPenalty / 2);
+  }
+  for (const auto& [host, interval] : context.result.hints.launch_intervals) {
+    raise_penalty(host, interval >= kHungLaunchInterval ? kAvoidedHostPenalty / 2 : 0);
+  }
 }
 
 ResourceWeights compute_weights(const Problem& problem) {
@@ -284,6 +305,9 @@ ProblemBuilder::SharedPenalties ProblemBuilder::compute_penalties(
       penalty += kUnmetPreferencePenalty * filter.count_unmet_preferences(*host.record) +
                  (avoids_previous_host ? get_failure_penalty(vm, id) : 0);
     }
+  }
+  if (avoids_previous_host) {
+    avoid_hung_hosts(context_, vm, penalties);
   }
   return std::make_shared<const HostPenalties>(std::move(penalties));
 }

@@ -25,7 +25,11 @@ constexpr double kMinGainOverPreferenceSeconds = 15;
 // From this ratio of launch intervals on, a high priority also moves to a host that finishes later.
 constexpr double kSlowHostRatio = 2;
 constexpr std::size_t kMaxWithdrawalsPerStart = 3;
-constexpr std::int64_t kRecentStartMs = 60'000;
+// A stalled launch is ended if its start has taken this many times as long as a similar one, and
+// another host can launch it within the drain time.
+constexpr std::int64_t kStallRatio = 3;
+constexpr std::int64_t kMaxPeerStartMs = 8000;  // The start may have waited for most of its time.
+constexpr double kMaxRepetitionSeconds = 10;
 // Of one call, which runs on the node's thread. A step compares sizes, and a check evaluates rules.
 constexpr std::int64_t kStepBudget = 400'000;
 constexpr std::int64_t kStepsPerCheck = 50;
@@ -56,19 +60,6 @@ struct StartQueue {
   std::pair<double, HostId> get_rank() const { return {get_end_time() + interval, host->id}; }
 };
 
-// The hosts of the current start and of those that were withdrawn just before it.
-std::vector<HostId> list_tried_hosts(const Vm& vm) {
-  std::vector<HostId> hosts;
-  for (const VmTransition& transition : vm.history | std::views::reverse) {
-    if (transition.state == VmState::kStarting) {
-      hosts.push_back(transition.host);
-    } else if (transition.state != VmState::kWaiting) {
-      break;
-    }
-  }
-  return hosts;
-}
-
 bool has_spread_rule(const RuleSet& rule_set, VmId vm) {
   return std::ranges::any_of(rule_set.get_rule_indexes(vm), [&](std::uint32_t index) {
     return is_spread_rule(rule_set.rules[index].definition);
@@ -84,6 +75,44 @@ const Vm* find_movable_start(const PlanContext& context, HostId host, VmId id) {
                           context.state.get_rule_set().get_affinity_group(id).empty();
   return is_movable ? vm : nullptr;
 }
+
+// The recovered VMs that run. They show that a stall is not caused by a datastore or a VM's size.
+class CompletedStarts {
+ public:
+  explicit CompletedStarts(const PlanContext& context) : context_(context) {
+    for (const Vm& vm : context.state.get_vms()) {
+      if (vm.state == VmState::kRunning && vm.cause == VmCause::kHostFenced) {
+        std::int64_t& time_ms = start_times_ms_[get_kind(vm)]
+                                    .try_emplace(vm.spec->memory_mib(), INT64_MAX)
+                                    .first->second;
+        time_ms =
+            std::min(time_ms, vm.state_since_ms - std::max(vm.queued_since_ms, vm.io_drain_end_ms));
+      }
+    }
+  }
+
+  // A peer is of the same failure, has the same datastores, and at least half as much memory.
+  bool has_far_quicker_peer(const Vm& vm) const {
+    const auto peers = start_times_ms_.find(get_kind(vm));
+    const std::int64_t max_time_ms =
+        std::min(kMaxPeerStartMs, (context_.now_ms - vm.state_since_ms) / kStallRatio);
+    return peers != start_times_ms_.end() &&
+           std::any_of(peers->second.lower_bound(vm.spec->memory_mib() / 2), peers->second.end(),
+                       [&](const auto& peer) { return peer.second <= max_time_ms; });
+  }
+
+ private:
+  using Kind = std::pair<std::int64_t, std::vector<DatastoreId>>;
+
+  Kind get_kind(const Vm& vm) const {
+    const auto& datastores = get_required_datastores(context_.state, vm);
+    return {vm.queued_since_ms, {datastores.begin(), datastores.end()}};
+  }
+
+  const PlanContext& context_;
+  std::map<Kind, std::map<std::uint64_t, std::int64_t>>
+      start_times_ms_;  // The shortest, by memory_mib.
+};
 
 class WithdrawalChooser {
  public:
@@ -126,27 +155,17 @@ class WithdrawalChooser {
     return std::move(chosen_);
   }
 
-  // A stall counts only if a VM of the same failure and datastores has started. The next launch has
-  // the cause kStartTimedOut and the full kLaunchTimeout, since the stall may be the VM's own.
+  // The next launch has the cause kStartTimedOut, and so the full kLaunchTimeout: the stall may be
+  // the VM's own.
   Withdrawals choose_stalled_launches() {
-    const auto get_kind = [&](const Vm& vm) {
-      const auto& datastores = get_required_datastores(state_, vm);
-      return std::pair(vm.queued_since_ms, std::vector(datastores.begin(), datastores.end()));
-    };
-    std::set<std::pair<std::int64_t, std::vector<DatastoreId>>> started_kinds;
-    for (const Vm& vm : state_.get_vms()) {
-      if (vm.state == VmState::kRunning && vm.cause == VmCause::kHostFenced &&
-          vm.state_since_ms >= context_.now_ms - kRecentStartMs) {
-        started_kinds.insert(get_kind(vm));
-      }
-    }
+    const CompletedStarts completed_starts(context_);
     for (const auto& [host, status] : statuses_) {
       for (const VmId id : status.stalled_vms) {
         if (const Vm* vm = find_movable_start(context_, host, id);
             vm != nullptr && vm->cause == VmCause::kHostFenced &&
-            started_kinds.contains(get_kind(*vm))) {
+            completed_starts.has_far_quicker_peer(*vm)) {
           move_to_first_host(*vm, [](const StartQueue& destination, bool /*is_preferred*/) {
-            return destination.get_end_time() < to_seconds(kStalledLaunchTime);
+            return destination.get_end_time() + destination.interval < kMaxRepetitionSeconds;
           });
         }
       }
@@ -160,7 +179,7 @@ class WithdrawalChooser {
   void add_queues() {
     std::vector<Duration> current_intervals;
     for (const auto& [id, status] : statuses_) {
-      if (status.is_measured || status.active_count > 0) {
+      if ((status.is_measured || status.active_count > 0) && status.stalled_vms.empty()) {
         current_intervals.push_back(status.launch_interval);
       }
       if (const Host* host = state_.find_host(id)) {
@@ -293,6 +312,18 @@ bool may_start_anywhere(const Vm& vm) {
       VmCause::kStorageLost,        VmCause::kServiceLinkLost,       VmCause::kPreempted,
       VmCause::kStorageUnavailable, VmCause::kHypervisorUnavailable, VmCause::kStartTimedOut};
   return vm.origin == InstanceOrigin::kLaunch && std::ranges::count(kCauses, vm.cause) != 0;
+}
+
+std::vector<HostId> list_tried_hosts(const Vm& vm) {
+  std::vector<HostId> hosts;
+  for (const VmTransition& transition : vm.history | std::views::reverse) {
+    if (transition.state == VmState::kStarting) {
+      hosts.push_back(transition.host);
+    } else if (transition.state != VmState::kWaiting && transition.state != VmState::kQueued) {
+      break;
+    }
+  }
+  return hosts;
 }
 
 bool is_withdrawal_pending(const ClusterState& state, VmId vm, const Withdrawal& withdrawal) {

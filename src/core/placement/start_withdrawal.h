@@ -20,6 +20,8 @@ using LaunchStatuses = std::map<HostId, LaunchStatus>;
 
 // Whether only the planner has chosen the host of the start: no operator, and no restart policy.
 bool may_start_anywhere(const Vm& vm);
+// The hosts of the starts since the VM last ran, as far as its history reaches.
+std::vector<HostId> list_tried_hosts(const Vm& vm);
 // Whether `withdrawal` still names the VM's instance, and no other action has replaced its start.
 bool is_withdrawal_pending(const ClusterState& state, VmId vm, const Withdrawal& withdrawal);
 

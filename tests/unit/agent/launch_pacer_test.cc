@@ -17,7 +17,7 @@ class LaunchPacerTest : public testing::Test {
   }
   void complete_launches() {
     for (const VmId vm : pacer.list_launches()) {
-      pacer.end_launch(vm, true, now);
+      pacer.end_launch(vm, LaunchPacer::Outcome::kSucceeded, now);
     }
   }
 
@@ -50,6 +50,11 @@ TEST_F(LaunchPacerTest, IdleTimeWidensTheWindowAndSaturationNarrowsIt) {
   fill_window();
   sample_cpu(2, 0.7);  // It covers time before the launches.
   EXPECT_EQ(pacer.get_window(now), 2U);
+  sample_cpu(2, 0.7);  // The hypervisor may hang.
+  EXPECT_EQ(pacer.get_window(now), 2U);
+  now += 1s;
+  complete_launches();
+  fill_window();
   sample_cpu(2, 0.5);
   EXPECT_EQ(pacer.get_window(now), 3U);
   fill_window();
@@ -73,7 +78,7 @@ TEST_F(LaunchPacerTest, IntervalIsTheHostsTimeForOneLaunch) {
 
 TEST_F(LaunchPacerTest, ImmediateFailureDoesNotShowAFastHost) {
   fill_window();
-  pacer.end_launch(last_vm, false, now + 1ms);
+  pacer.end_launch(last_vm, LaunchPacer::Outcome::kFailed, now + 1ms);
   EXPECT_FALSE(pacer.get_status(now + 1ms).is_measured);
 }
 

@@ -1,6 +1,7 @@
 // Recoveries on hosts whose launches cost CPU time.
 
 #include <algorithm>
+#include <ranges>
 
 #include "unit/node/running_cluster.h"
 
@@ -196,9 +197,9 @@ TEST(SlowHostTest, HostAtATenthOfTheSpeedKeepsOnlyTheLaunchesThatItHasBegun) {
 TEST(SlowHostTest, HungLaunchesAreRepeatedElsewhereAfterTheDrainTime) {
   SlowHostCluster cluster;
   const HostId hung_host = cluster.find_slow_host();
-  cluster.get_processors(hung_host).set_slowdown(1e6);
+  cluster.get_processors(hung_host).hang_launches();
   cluster.fail_rack();
-  EXPECT_LT(cluster.finish_recovery(), 25s);
+  EXPECT_LT(cluster.finish_recovery(), 28s);
   std::size_t ended_count = 0;
   for (const Vm& vm : cluster.get_state().get_vms()) {
     if (vm.cause == VmCause::kStartTimedOut) {
@@ -206,13 +207,50 @@ TEST(SlowHostTest, HungLaunchesAreRepeatedElsewhereAfterTheDrainTime) {
       EXPECT_GT(cluster.get_start_delay(vm), kStalledLaunchTime + 10s);
     }
   }
-  EXPECT_EQ(ended_count, 2U);
+  // Two launches begin at once, and more when those have stalled for 3 s.
+  EXPECT_GE(ended_count, 2U);
+  EXPECT_LE(ended_count, 8U);
+}
+
+TEST(SlowHostTest, RepeatedLaunchesAvoidEveryHungHost) {
+  for (const std::size_t hung_count : {2, 5}) {
+    SlowHostCluster cluster;
+    for (const HostId id : cluster.get_survivors() | std::views::take(hung_count)) {
+      cluster.get_processors(id).hang_launches();
+    }
+    cluster.fail_rack();
+    EXPECT_LT(cluster.finish_recovery(), hung_count == 2 ? 35s : 70s);
+  }
+}
+
+TEST(SlowHostTest, LaunchesThatProgressAtAFiftiethOfTheSpeedAreRepeatedElsewhere) {
+  SlowHostCluster cluster;
+  const HostId slow_host = cluster.find_slow_host();
+  cluster.get_processors(slow_host).set_slowdown(50);
+  cluster.fail_rack();
+  const Duration duration = cluster.finish_recovery();
+  EXPECT_GT(duration, kMaxLaunchTime + 10s);
+  EXPECT_LT(duration, kMaxLaunchTime + 16s);
+  EXPECT_TRUE(cluster.get_state().get_vm_ids(slow_host).empty());
+}
+
+TEST(SlowHostTest, LongLaunchesOnEveryHostAreNotEnded) {
+  SlowHostCluster cluster;
+  for (const HostId id : cluster.get_survivors()) {
+    cluster.get_processors(id).set_slowdown(18);
+  }
+  cluster.fail_rack();
+  cluster.advance_time(300s);
+  EXPECT_EQ(cluster.count_vms(VmState::kRunning), cluster.get_state().get_vms().size());
+  for (const Vm& vm : cluster.get_state().get_vms()) {
+    EXPECT_EQ(vm.cause, VmCause::kHostFenced);
+  }
 }
 
 TEST(SlowHostTest, StallOfEveryHostEndsAndMovesNoLaunch) {
   SlowHostCluster cluster;
   for (const HostId id : cluster.get_survivors()) {
-    cluster.get_processors(id).set_slowdown(1e6);
+    cluster.get_processors(id).hang_launches();
   }
   cluster.fail_rack();
   cluster.advance_time(25s);
