@@ -102,7 +102,7 @@ bool has_changes(const Json& response) {
 }
 
 // Checks every batch against the cluster before it stores one. Then it stores the VMs, the rules,
-// and only then enables the new VMs, which could otherwise start where a rule forbids it.
+// and only then enables VMs, which could otherwise start where a rule forbids it.
 class BatchUpload {
  public:
   BatchUpload(Invocation& invocation, const Inventory& inventory)
@@ -181,13 +181,19 @@ class BatchUpload {
     const Result<Json> response = invocation_.fetch_json({.target = "/v1/vms"});
     QFENCE_RETURN_IF_ERROR(response);
     std::set<std::string> unlisted_names;
+    std::set<std::string> disabled_names;
     for (const Json& vm : response->at("vms")) {
       unlisted_names.insert(vm.at("name").get<std::string>());
+      if (!vm.at("enabled").get<bool>()) {
+        disabled_names.insert(vm.at("name").get<std::string>());
+      }
     }
     for (const cluster_pb::VmSpec& vm : inventory_.vms) {
       const bool is_new = unlisted_names.erase(vm.name()) == 0;
       has_new_vms_ |= is_new;
-      if (is_new && !inventory_.rules.empty() && (!vm.has_enabled() || vm.enabled())) {
+      const bool becomes_enabled = is_new ? !vm.has_enabled() || vm.enabled()
+                                          : vm.enabled() && disabled_names.contains(vm.name());
+      if (becomes_enabled && (!inventory_.rules.empty() || !inventory_.hosts.empty())) {
         postponed_names_.insert(vm.name());
       }
     }
@@ -198,6 +204,22 @@ class BatchUpload {
     }
     if (invocation_.has_argument("--prune")) {
       pruned_names_.assign(unlisted_names.begin(), unlisted_names.end());
+      return check_rule_members(unlisted_names);
+    }
+    return {};
+  }
+
+  // The rules are stored before the removals, so the cluster would accept them.
+  Status check_rule_members(const std::set<std::string>& removed_names) const {
+    for (const cluster_pb::Rule& rule : inventory_.rules) {
+      for (const auto* names : {&rule.vms(), &rule.after()}) {
+        for (const std::string& name : *names) {
+          if (removed_names.contains(name)) {
+            return make_error(ErrorCode::kInvalidArgument,
+                              "rule {} names VM {}, which --prune would remove", rule.name(), name);
+          }
+        }
+      }
     }
     return {};
   }
@@ -272,7 +294,7 @@ class BatchUpload {
   const Inventory& inventory_;
   bool is_dry_run_ = invocation_.has_argument("--dry-run");
   std::vector<Batch> batches_;
-  std::set<std::string> postponed_names_;  // New VMs that are enabled after the rules are stored.
+  std::set<std::string> postponed_names_;  // VMs that are enabled after the rules are stored.
   std::vector<std::string> pruned_names_;
   bool has_new_vms_ = false;
   bool has_stored_change_ = false;

@@ -58,7 +58,8 @@ REPORTS_BY_MUTANT = {
     "service_link_handover_never_due": "has not moved",
     "service_link_requires_every_link": "the loss of all but one service link stopped healthy VM",
     "service_link_timer_survives_outage": "an outage of all service links stopped healthy VM",
-    "transport_ignores_key_mismatch": "P3: two minutes after the heal",
+    # After the heal, or after the override of a bare majority if the seed needs one.
+    "transport_ignores_key_mismatch": "P3: two minutes after the ",
     "upgrade_gate_admits_newer_request": "would skip a part of",
 }
 # Each lost an overlay in an earlier version.

@@ -53,3 +53,31 @@ def test_inventory_beyond_one_request_is_applied_exported_and_replicated(start_l
     lab.inject("restart", hosts=[follower], disk="empty")
     wait_until(lambda: len(lab.get_vms(via=follower)) == GUEST_COUNT + 1)
     assert lab.get_json("/v1/vms/guest-849", via=follower)["spec"]["priority"] == 7
+
+
+def test_batches_start_no_stored_vm_before_its_rule_and_prune_none_that_a_rule_names(
+        start_lab, tmp_path):
+    lab = start_lab(make_small_fleet(rack_count=3, vm_count=1))
+    path = tmp_path / "vms.toml"
+    guests = "".join(map(format_guest, range(GUEST_COUNT)))
+    names = [f"pinned-{index}" for index in range(6)]
+
+    def format_vms(enabled):
+        return "".join(f'[[vms]]\nname = "{name}"\nmemory_mib = 64\nvcpus = 1\n'
+                       f'enabled = {enabled}\n' for name in names)
+
+    def format_rule(vms):
+        return (f'[[rules]]\nname = "pin"\nkind = "required_location"\nvms = {json.dumps(vms)}\n'
+                'racks = ["r3"]\n')
+
+    path.write_text(format_vms("false"))
+    run_apply(lab, path)
+    path.write_text(format_vms("true") + guests + format_rule([*names, "vm-1"]))
+    assert "vm-1" in run_apply(lab, path, "--prune", expected_status=2)["error"]["message"]
+    assert set(lab.get_vms()) == {*names, "vm-1"}
+
+    path.write_text(format_vms("true") + guests + format_rule(names))
+    run_apply(lab, path, "--wait")
+    hosts = {transition.get("host") for name in names
+             for transition in lab.get_json(f"/v1/vms/{name}/explain")["history"]}
+    assert hosts - {None, ""} == {"r3-h1"}
