@@ -21,7 +21,8 @@ bool has_default_tpm(const pugi::xml_document& document) {
 bool has_secondary_storage(const pugi::xml_document& document) {
   static const pugi::xpath_query writers(
       "/domain/devices/disk[not(readonly or @device='cdrom')]//dataStore | "
-      "/domain/devices/tpm/backend/source | /domain/devices/pstore");
+      "/domain/devices/tpm/backend/source | /domain/devices/pstore | "
+      "/domain/os/loader[@type='pflash' and @readonly='no']");
   return writers.evaluate_boolean(document);
 }
 

@@ -9,7 +9,8 @@ namespace qfence {
 bool has_state_outside_disks(const pugi::xml_document& document);
 // Whether the domain has a TPM whose state a start makes persistent, which the above omits.
 bool has_default_tpm(const pugi::xml_document& document);
-// Whether it writes a data file, a TPM's <source> or a <pstore>, which the above omit too.
+// Whether it writes a data file, a TPM's <source>, a <pstore> or its firmware image, which the
+// above omit too.
 bool has_secondary_storage(const pugi::xml_document& document);
 
 }  // namespace qfence

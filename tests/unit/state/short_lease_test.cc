@@ -177,6 +177,8 @@ TEST_F(ShortLeaseTest, EveryUncoveredVmWaitsForThePlainFence) {
   execute("set_host { host: 'r1-h1' vcpus: 16 }");
   start_inspected_vm("covered");
   start_inspected_vm("uefi", "<os firmware='efi'/>");
+  start_inspected_vm("firmware",
+                     "<os><loader type='pflash' readonly='no' stateless='yes'>/a.fd</loader></os>");
   start_inspected_vm("tpm", "<devices><tpm><backend type='emulator'/></tpm></devices>");
   start_inspected_vm("chain", "",
                      "<backingStore><source protocol='rbd' name='fast/base'/></backingStore>");
@@ -196,10 +198,11 @@ TEST_F(ShortLeaseTest, EveryUncoveredVmWaitsForThePlainFence) {
   report_fence();
   EXPECT_FALSE(is_on_failed_host("covered"));
   const std::map<std::string, FenceGap> gaps = {
-      {"uefi", FenceGap::kStateOutsideDisks},   {"tpm", FenceGap::kStateOutsideDisks},
-      {"chain", FenceGap::kImageChain},         {"uninspected", FenceGap::kUninspected},
-      {"shareable", FenceGap::kShareableDisk},  {"undeclared", FenceGap::kUndeclaredStorage},
-      {"shared", FenceGap::kUnfencedDatastore}, {"diskless", FenceGap::kNoDisk}};
+      {"uefi", FenceGap::kStateOutsideDisks},    {"tpm", FenceGap::kStateOutsideDisks},
+      {"chain", FenceGap::kImageChain},          {"uninspected", FenceGap::kUninspected},
+      {"shareable", FenceGap::kShareableDisk},   {"undeclared", FenceGap::kUndeclaredStorage},
+      {"shared", FenceGap::kUnfencedDatastore},  {"diskless", FenceGap::kNoDisk},
+      {"firmware", FenceGap::kStateOutsideDisks}};
   for (const auto& [name, gap] : gaps) {
     ASSERT_TRUE(is_on_failed_host(name)) << name;
     EXPECT_EQ(get_gap(name), gap) << name;

@@ -56,9 +56,12 @@ class Timeline:
         self._evidence = evidence = history.evidence
         self._indexes = {name: index for index, name in enumerate(evidence.voters)}
         self._majority = len(evidence.voters) // 2 + 1
-        self._is_kill_mode = evidence.inventory.get("settings", {}).get("on_lease_loss") == "kill"
         self.conditions = list(list_conditions(evidence))
         self._segments = list(self._compute_segments())
+
+    @property
+    def _is_kill_mode(self) -> bool:
+        return bool(self._evidence.inventory.get("settings", {}).get("on_lease_loss") == "kill")
 
     def may_reach_majority(self, hosts: Iterable[str], begin_ns: int, end_ns: int) -> bool:
         # A delayed packet is still delivered after a cut.
