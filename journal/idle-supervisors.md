@@ -49,11 +49,14 @@ Percent of a core. The changes within a step were not measured apart.
 
 The wall times show only the machine's load. qfence's share of a launch's CPU time fell from 8.5% to 7%.
 
-## What the deferral changes
+## The deferral was removed
 
 While the gate holds its lease, a write of the own status begins with a lease break, which needs no directory event. Events matter only when libvirtd unlinks the leased file, which it does
 right after its `rename()`. So for 1 s after each run of the modules, every event is examined at once, as before. After that, a foreign event defers the next examination by 1 s.
 If libvirtd stalls for over 1 s between those two calls, its next write can be seen up to 1 s late. Before, that write was seen at once, but the lost lease itself could go unnoticed until then.
+
+A second reader showed that a disk switch and a host failure in that second would lose writes, so the deferral was removed again. A foreign event now costs a wakeup, a `read()` and two `fstat()` calls.
+**Every figure here, and in [where-the-time-goes.md](where-the-time-goes.md), was measured with the deferral.** The cost without it was not measured.
 
 ## What remains
 

@@ -14,9 +14,6 @@ namespace qfence {
 namespace {
 
 constexpr int kDirectorySignal = SIGUSR1;
-// libvirtd unlinks the leased file right after the rename() that has woken the supervisor.
-constexpr Duration kUnlinkWindow = 1s;
-constexpr Duration kLeasedCheckInterval = 1s;
 
 bool is_linked(const FileDescriptor& file) {
   struct stat status{};
@@ -49,28 +46,18 @@ bool StatusWatch::take_change(const FileDescriptor& lease) {
   return true;
 }
 
-// A write of this domain's status begins by breaking the lease, which raises kWakeupSignal. So
-// under a lease that has outlasted kUnlinkWindow, the directory's signal stays pending for
-// kLeasedCheckInterval after each foreign event. Otherwise n guests would cost n * n wakeups.
+// Each event is examined at once: after the leased file is unlinked, no lease blocks the next
+// write.
 std::vector<int> StatusWatch::wait_for_change(std::vector<int> descriptors,
                                               const FileDescriptor& lease, bool is_write_pending,
                                               MonotonicTime deadline) {
-  const MonotonicTime window_end = read_monotonic_time() + kUnlinkWindow;
   descriptors.push_back(signals_.get());
-  MonotonicTime check_time;
   while (true) {
-    const bool is_deferred = read_monotonic_time() < check_time;
-    descriptors.back() = is_deferred ? -1 : signals_.get();
-    std::vector<int> readable =
-        wait_until_readable(descriptors, is_deferred ? std::min(check_time, deadline) : deadline);
+    std::vector<int> readable = wait_until_readable(descriptors, deadline);
     const bool has_signal = std::erase(readable, signals_.get()) != 0;
-    const MonotonicTime now = read_monotonic_time();
     if ((has_signal && (take_change(lease) || is_write_pending)) || !readable.empty() ||
-        now >= deadline) {
+        read_monotonic_time() >= deadline) {
       return readable;
-    }
-    if (has_signal && lease.is_open() && now >= window_end) {
-      check_time = now + kLeasedCheckInterval;
     }
   }
 }
