@@ -58,8 +58,7 @@ REPORTS_BY_MUTANT = {
     "service_link_handover_never_due": "has not moved",
     "service_link_requires_every_link": "the loss of all but one service link stopped healthy VM",
     "service_link_timer_survives_outage": "an outage of all service links stopped healthy VM",
-    # After the heal, or after the override of a bare majority if the seed needs one.
-    "transport_ignores_key_mismatch": "P3: two minutes after the ",
+    "transport_ignores_key_mismatch": "P3: two minutes after the (heal|override),",
     "upgrade_gate_admits_newer_request": "would skip a part of",
 }
 # Each lost an overlay in an earlier version.
@@ -117,7 +116,7 @@ def test_deliberate_bug_violates_a_safety_promise(mutant):
 def test_deliberate_bug_causes_its_report(mutant):
     result = run_simulator("--mutant", mutant, "--hosts", 3,
                            "--count", 2000, "--jobs", 4, "--max-failures", 1)
-    assert REPORTS_BY_MUTANT[mutant] in result.stdout
+    assert re.search(REPORTS_BY_MUTANT[mutant], result.stdout), result.stdout
 
 
 @pytest.mark.parametrize("mutant", SNAPSHOT_MUTANTS)

@@ -86,10 +86,11 @@ def test_cluster_recovers_automatically_after_power_loss(run_lab, restarted_host
                 if row["stage"] == "launch_requested" and row["time_ns"] > evidence.start_ns]
     assert all(row["time_ns"] < open_times_ns[row["vm"]] for row in launches)
     assert {row["vm"] for row in launches} == set(open_times_ns)
-    # A start that a slow host gives up reaches its next host after that one's first launches.
+    # A start that is withdrawn from a slow host reaches its next host after that one's first
+    # launches. Its first epoch was never launched.
     starts = group_rows((row for row in evidence.placements if row.state == "starting"
                          and row.time_ns > evidence.start_ns), lambda row: row.vm)
-    assert all(len({row.host for row in rows}) == len(rows) for rows in starts.values())
+    assert all(row["epoch"] == starts[row["vm"]][-1].epoch for row in launches)
     launches = [row for row in launches if len(starts[row["vm"]]) == 1]
     assert len(launches) > len(open_times_ns) / 2
     # Concurrent launches can open their disks in any order, but they begin exactly by priority.
