@@ -94,3 +94,87 @@ any busy two-core host pause or lose its VMs without a fault, now that a freeze 
 
 **The second question:** do the division by speed and the withdrawal of starts bring real launches on uneven machines within 1.3 times their limit, in runs that alternate with 0.6.0?
 And does a rack that also held OSDs start within 7 s of the stall's end, once no two replicas share a machine?
+
+## Method
+
+bench/ceph_rack as above, on two sets of machines; compare only within a set. The watchdog is the lab's, with `--waive-storage-filter`. The leader's rack was cut off from everything,
+which took about 0.9 s to apply, and times count from its beginning. Each run founded a new cluster. The launches' limit divides the starts in proportion to each host's launch rate
+in that run. It therefore includes qfence's own CPU time: libvirt alone was not measured in the same runs, and would give a limit that is about a tenth lower.
+
+## Every run, in order
+
+| set | version | revoked | storage fenced | starts issued | first write p50 | p99 | last | launches | their limit | ratio |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | Short lease alone | 11.3 | 13.3 | 13.3 | 20.6 | 42.3 | **over 65** | over 52 | 10.4 | over 5 |
+| 2 | With starts by speed | 11.2 | 12.3 | 12.3 | 18.6 | 23.6 | 24.1 | 11.8 | 10.7 | 1.11 |
+| 2 | 0.6.0 | | 43.6 | 45.6 | 53.2 | 70.1 | 77.2 | 31.6 | 10.7 | 2.95 |
+| 2 | And cheaper supervisors | 11.1 | 12.6 | 12.6 | 19.0 | 24.0 | 24.5 | 11.9 | 10.7 | 1.11 |
+| 2 | 0.6.0 | | | 45.1 | 53.1 | 68.2 | 69.4 | 24.3 | 11.1 | 2.19 |
+| 2 | The same as the fourth | 11.5 | 12.3 | 12.5 | 19.1 | 24.0 | 25.0 | 13.1 | 11.2 | 1.17 |
+| 2 | 0.6.0 | | | 45.7 | 53.5 | 65.6 | 66.8 | 21.1 | 11.0 | 1.92 |
+| 2 | The same as the fourth | 11.7 | 12.5 | 12.6 | 19.6 | 25.7 | 27.8 | 15.3 | 12.6 | 1.21 |
+
+No run had a second writer, a write after a deadline or a restart of another VM, and no survivor paused. In the first run the recording ended while two VMs of one host were still starting,
+so its report failed. That host lost 43% of its time to its hypervisor. The last three runs of the new version predate the changes for several hung hosts in [slow-hosts.md](slow-hosts.md).
+
+**The last VM writes after 24.5 to 27.8 s, against a limit of 22.1 to 24.0 s** (10 s of tolerated silence, 1.4 s for the fence, and the launches' limit): 1.11 to 1.16 times the limit. 0.6.0 took 66.8 to 77.2 s.
+
+| each change by itself | gain |
+|---|---|
+| The short lease | 32 to 33 s for every VM |
+| Starts by speed, the launch window and withdrawals | 9 to 20 s for the last VM, and 1.3 s at p50. 62 to 97 starts were withdrawn. |
+| Cheaper supervisors | From 6.0 to 2.2% of a core before the fault, and from 14 to 6% during the launches. **No measurable gain in time:** the runs differ by more. |
+| Sending the blocklist commands sooner | The fence took 2.0 s in set 1, and 0.8 to 1.5 s in set 2. The machines differ too. |
+
+## The table
+
+The fourth run. Seconds after the fault, for the 60 survivors:
+
+| | half | 90% | last |
+|---|---|---|---|
+| Lost hosts revoked | 11.1 | 11.1 | 11.1 |
+| Their storage fenced | 12.6 | 12.6 | 12.6 |
+| First launch requested | 12.6 | 12.6 | 12.7 |
+| Last launch requested | 21.3 | 21.9 | 22.3 |
+| Last guest's first write | 23.4 | 24.0 | **24.5** |
+
+| share of a survivor's CPU time, % | QEMU | `qfence-libvirt` | other qfence | libvirtd | tunnel | withheld | idle | disk | sent, kB/s |
+|---|---|---|---|---|---|---|---|---|---|
+| Waiting for the lease and the fence | 27 | 1.1 | 3.0 | 0.6 | 2 | 8 | 52 | under 0.4 | 130 |
+| Its own launches | 63 | 3.0 | 7.0 | 4.8 | 3 | 6 | 5 | under 0.4 | 210 |
+
+- Up to the 90% mark, a host waits for 52% of the time, and computes for nearly all of the rest.
+- **The tail is 0.5 s** (0.4 to 2.1 s in the four runs). The last hosts are ordinary ones with 12 to 21 starts, and the new leader, which sends 2.5 MB/s and got 3 to 5.
+- Commands took 0.08 to 0.17 s at p50, and 0.9 to 4.8 s at p99 (0.6.0: 10 to 18 s). In two runs a command took 36 and 39 s; 0.6.0 had 47 s. The cause was not examined.
+
+## The rack also holds a quarter of the OSDs
+
+| | set 1 | set 2 |
+|---|---|---|
+| Replicas | On any three OSDs | On three machines |
+| Healthy guests write again, p99 | 26.4 s; about 350 never | 26.9 s |
+| Revoked | 40.5 s | 32.0 s |
+| Starts issued | 45.9 s | **33.7 s**, the stall's end + 6.8 s |
+| Last first write | Half had not by 99 s | 47.9 s |
+
+The first run was our mistake: a tenth of the placement groups had two replicas on the lost machine, and stayed inactive. It still found a weakness. The leader probes a rack's slots in one request,
+which any one inactive object fails, so all 20 hosts fell back to the long lease. That is a known issue. In both runs, guests whose write hung polled their disk, and took all idle CPU time.
+About 1,800 running guests logged the stage `disk_opened` again in set 2, although none restarted.
+
+## What stands between this and the limit
+
+- **The wait.** 11.1 s until the revocation are the tolerated 10 s, the renewal's phase and one retry. The fence is bound by the Ceph monitors' 1 s proposal interval:
+  an idle monitor proposes 50 ms after the first command, so most of 800 commands wait for the second proposal. A harmless commit just before the revocation could align them; that was not tried.
+- **The launches** are 63% QEMU under emulation, including the 40 guests that already run. All of qfence is 10%, so removing it would gain about 1.2 s. `qfenced` and `qfence-rbd` are the larger part, and were not profiled during launches.
+- **The boots** of real guests are now the largest phase, and nothing admits them by priority yet.
+
+## Transient faults
+
+`./run bench fault-mix`: seven hosts fall silent on both networks at once, for different times. A VM boots in 30 s. One run of each; seconds without a write:
+
+| silent for | 3 s | 6 s | 9 s | 15 s | 30 s | 60 s | good | total |
+|---|---|---|---|---|---|---|---|---|
+| `failover_delay_ms=10000` | 3.1 | 6.1 | 9.2 | 42.0 | 42.0 | 41.9 | 42.0 | 186 |
+| 0, as in 0.6.0 | 3.0 | 6.1 | 9.1 | 15.1 | 30.1 | 75.4 | 75.4 | 214 |
+
+The short lease saves 33 s for each failure that outlasts the long lease, and loses up to 31 s for one between 11 and 42 s. The mix is assumed: it wins unless silences of about 15 s are more frequent than lasting failures.
