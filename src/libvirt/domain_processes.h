@@ -6,7 +6,7 @@
 
 #include "base/os/process.h"
 #include "libvirt/connection.h"
-#include "libvirt/firmware_state.h"
+#include "libvirt/launch/firmware_state.h"
 #include "libvirt/options.h"
 
 namespace qfence {

@@ -4,10 +4,10 @@
 #include <csignal>
 #include <map>
 
-#include "libvirt/inspection.h"
-#include "libvirt/offer_listing.h"
-#include "libvirt/shard_locator.h"
-#include "libvirt/supervisor.h"
+#include "libvirt/launch/shard_locator.h"
+#include "libvirt/probes/inspection.h"
+#include "libvirt/probes/offer_listing.h"
+#include "libvirt/supervisor/supervisor.h"
 
 namespace qfence {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "libvirt/domain_xml.h"
+#include "libvirt/launch/domain_xml.h"
 
 namespace qfence {
 

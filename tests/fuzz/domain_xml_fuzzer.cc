@@ -8,7 +8,7 @@
 #include "formats/domain_xml/host_offers.h"
 #include "formats/domain_xml/live_devices.h"
 #include "formats/domain_xml/resource_pools.h"
-#include "libvirt/domain_xml.h"
+#include "libvirt/launch/domain_xml.h"
 
 namespace qfence {
 namespace {

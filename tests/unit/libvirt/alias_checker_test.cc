@@ -1,4 +1,4 @@
-#include "libvirt/alias_checker.h"
+#include "libvirt/disks/alias_checker.h"
 
 #include <gmock/gmock.h>
 #include <sys/sysmacros.h>

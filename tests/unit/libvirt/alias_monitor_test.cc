@@ -1,4 +1,4 @@
-#include "libvirt/alias_monitor.h"
+#include "libvirt/devices/alias_monitor.h"
 
 #include <gtest/gtest.h>
 #include <unistd.h>

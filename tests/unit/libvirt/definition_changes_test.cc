@@ -6,8 +6,8 @@
 
 #include "formats/domain_xml/disk_elements.h"
 #include "formats/domain_xml/live_devices.h"
-#include "libvirt/alias_checker.h"
-#include "libvirt/domain_xml.h"
+#include "libvirt/disks/alias_checker.h"
+#include "libvirt/launch/domain_xml.h"
 
 namespace qfence::definition_changes {
 namespace {

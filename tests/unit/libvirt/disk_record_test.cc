@@ -1,4 +1,4 @@
-#include "libvirt/disk_record.h"
+#include "libvirt/disks/disk_record.h"
 
 #include <gmock/gmock.h>
 #include <sys/resource.h>
@@ -9,7 +9,7 @@
 #include "formats/domain_xml/device_history.h"
 #include "formats/nbd/epoch_generation.h"
 #include "images/image_owner.h"
-#include "libvirt/alias_checker.h"
+#include "libvirt/disks/alias_checker.h"
 #include "unit/known_issues/known_issue.h"
 
 namespace qfence {

@@ -1,4 +1,4 @@
-#include "libvirt/domain_start.h"
+#include "libvirt/launch/domain_start.h"
 
 #include "unit/libvirt/image_fixture.h"
 

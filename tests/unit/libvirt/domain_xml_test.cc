@@ -1,4 +1,4 @@
-#include "libvirt/domain_xml.h"
+#include "libvirt/launch/domain_xml.h"
 
 #include <gmock/gmock.h>
 

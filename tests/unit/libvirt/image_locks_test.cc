@@ -1,4 +1,4 @@
-#include "libvirt/image_locks.h"
+#include "libvirt/disks/image_locks.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -7,8 +7,8 @@
 
 #include "base/os/files.h"
 #include "formats/domain_xml/guest_attributes.h"
-#include "libvirt/domain_creation.h"
-#include "libvirt/image_access.h"
+#include "libvirt/disks/image_access.h"
+#include "libvirt/launch/domain_creation.h"
 
 namespace qfence {
 namespace {

@@ -1,9 +1,9 @@
 // What a supervisor does to the files of a running guest.
 
-#include "libvirt/firmware_writeback.h"
-#include "libvirt/image_access.h"
-#include "libvirt/image_locks.h"
-#include "libvirt/owner_keeper.h"
+#include "libvirt/disks/image_access.h"
+#include "libvirt/disks/image_locks.h"
+#include "libvirt/supervisor/firmware_writeback.h"
+#include "libvirt/supervisor/owner_keeper.h"
 #include "unit/libvirt/image_fixture.h"
 
 namespace qfence {

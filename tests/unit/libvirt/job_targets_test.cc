@@ -1,4 +1,4 @@
-#include "libvirt/job_targets.h"
+#include "libvirt/devices/job_targets.h"
 
 #include <gmock/gmock.h>
 

@@ -5,7 +5,7 @@
 #include <array>
 
 #include "formats/domain_xml/device_history.h"
-#include "libvirt/domain_xml.h"
+#include "libvirt/launch/domain_xml.h"
 #include "unit/known_issues/known_issue.h"
 
 namespace qfence {

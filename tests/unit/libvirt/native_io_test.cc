@@ -1,4 +1,4 @@
-#include "libvirt/native_io.h"
+#include "libvirt/launch/native_io.h"
 
 #include <fcntl.h>
 #include <sys/socket.h>

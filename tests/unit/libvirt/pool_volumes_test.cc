@@ -1,6 +1,6 @@
 #include "images/pool_volumes.h"
 
-#include "libvirt/alias_checker.h"
+#include "libvirt/disks/alias_checker.h"
 #include "unit/known_issues/known_issue.h"
 #include "unit/libvirt/image_fixture.h"
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "libvirt/domain_xml.h"
+#include "libvirt/launch/domain_xml.h"
 
 namespace qfence {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "formats/domain_xml/definition.h"
-#include "libvirt/qemu_disks.h"
+#include "libvirt/devices/qemu_disks.h"
 
 namespace qfence {
 namespace {

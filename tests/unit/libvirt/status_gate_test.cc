@@ -1,4 +1,4 @@
-#include "libvirt/status_gate.h"
+#include "libvirt/devices/status_gate.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -11,7 +11,7 @@
 #include <fstream>
 #include <thread>
 
-#include "libvirt/disk_verifier.h"
+#include "libvirt/devices/disk_verifier.h"
 #include "unit/known_issues/known_issue.h"
 
 namespace {

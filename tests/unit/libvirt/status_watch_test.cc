@@ -1,4 +1,4 @@
-#include "libvirt/status_watch.h"
+#include "libvirt/devices/status_watch.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

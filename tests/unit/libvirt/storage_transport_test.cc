@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "base/os/files.h"
-#include "libvirt/storage_prediction.h"
+#include "libvirt/launch/storage_prediction.h"
 
 namespace qfence {
 namespace {

@@ -1,4 +1,4 @@
-#include "libvirt/template_check.h"
+#include "libvirt/disks/template_check.h"
 
 #include "images/image_owner.h"
 #include "unit/known_issues/known_issue.h"

@@ -1,9 +1,9 @@
-#include "libvirt/top_image.h"
+#include "libvirt/disks/top_image.h"
 
 #include "formats/domain_xml/live_devices.h"
 #include "formats/nbd/epoch_generation.h"
-#include "libvirt/incoming_migration.h"
-#include "libvirt/marker_writer.h"
+#include "libvirt/devices/marker_writer.h"
+#include "libvirt/migration/incoming_migration.h"
 #include "unit/libvirt/image_fixture.h"
 
 namespace qfence {

@@ -1,4 +1,4 @@
-#include "libvirt/tpm_state_guard.h"
+#include "libvirt/migration/tpm_state_guard.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,187 @@
+#include "libvirt/disks/backing_chain.h"
+
+#include <endian.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/os/files.h"
+#include "formats/domain_xml/disk_elements.h"
+#include "libvirt/disks/image_access.h"
+
+namespace qfence {
+namespace {
+
+// Returns an empty string unless `image` is a qcow2 image with a backing file. QEMU cannot have
+// written an image that neither root nor its owner may read.
+Result<std::string> read_backing_name(const std::filesystem::path& image) {
+  constexpr std::uint32_t kMagic = 0x514649fb;
+  constexpr std::uint32_t kMaxNameBytes = 1023;
+  struct {
+    std::uint32_t magic;
+    std::uint32_t version;
+    std::uint64_t backing_offset;
+    std::uint32_t backing_size;
+  } header{};
+  const FileDescriptor file = open_image(image, O_RDONLY);
+  if (!file.is_open() || ::pread(file.get(), &header, sizeof(header), 0) < 0) {
+    const bool is_irrelevant =
+        errno == ENOENT || errno == ENOTDIR || errno == ENAMETOOLONG || errno == EACCES;
+    return is_irrelevant ? Result<std::string>() : make_errno_error("read " + image.string());
+  }
+  if (be32toh(header.magic) != kMagic || header.backing_offset == 0) {
+    return "";
+  }
+  std::string name(std::min(be32toh(header.backing_size), kMaxNameBytes), '\0');
+  const ssize_t size = ::pread(file.get(), name.data(), name.size(),
+                               static_cast<off_t>(be64toh(header.backing_offset)));
+  if (size < 0 && errno != EINVAL) {
+    return make_errno_error("read " + image.string());
+  }
+  return size == std::ssize(name) ? name : "";
+}
+
+// Several snapshots in a row leave a chain, of which only the last overlay may have been written.
+Result<bool> is_overlay_of(std::filesystem::path image, const struct stat& base) {
+  constexpr int kMaxChainLength = 200;  // libvirt's limit.
+  for (int length = 0; length < kMaxChainLength; ++length) {
+    const Result<std::string> name = read_backing_name(image);
+    QFENCE_RETURN_IF_ERROR(name);
+    if (name->empty()) {
+      break;
+    }
+    image = image.parent_path() / *name;
+    const auto lookup = find_file_status(image);
+    QFENCE_RETURN_IF_ERROR(lookup);
+    const std::optional<struct stat>& status = *lookup;
+    if (!status || !(S_ISREG(status->st_mode) || S_ISBLK(status->st_mode))) {
+      break;
+    }
+    if (status->st_dev == base.st_dev && status->st_ino == base.st_ino) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Result<std::vector<std::filesystem::path>> list_siblings(const std::filesystem::path& image) {
+  const std::filesystem::path directory = image.parent_path();
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  const auto list_directory = [&] {
+    paths.clear();
+    for (std::filesystem::directory_iterator entry(directory, error); entry != end(entry);
+         entry.increment(error)) {
+      paths.push_back(entry->path());
+    }
+    errno = error.value();
+    return !error;
+  };
+  if (call_with_owner_fallback(image, list_directory) ||
+      call_with_owner_fallback(directory, list_directory)) {
+    std::erase(paths, image);
+    return paths;
+  }
+  // Root is squashed, so no host can have created an overlay where only root may write.
+  if (struct stat status{}; error == std::errc::permission_denied &&
+                            ::stat(directory.c_str(), &status) == 0 && status.st_uid == 0 &&
+                            (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kSystem, "cannot list {}: {}", directory.string(), error.message());
+}
+
+// An element may correct a header whose path is obsolete. The two files then have the same name, or
+// the header's is gone.
+Result<bool> is_backing_file_omitted(const std::filesystem::path& backing_path,
+                                     pugi::xml_node backing_store) {
+  if (!backing_store.child("source")) {
+    return true;
+  }
+  const std::filesystem::path stated_path = get_source_path(backing_store.child("source"));
+  // The old location of a moved image may be unusable.
+  const std::optional<struct stat> backing = find_file_status(backing_path).value_or(std::nullopt);
+  const auto lookup = find_file_status(stated_path);
+  QFENCE_RETURN_IF_ERROR(lookup);
+  const std::optional<struct stat>& stated = *lookup;
+  if (!backing || !stated) {
+    return backing && backing_store.child("source").attribute("protocol") &&
+           !read_backing_name(backing_path).value_or("").empty();
+  }
+  if ((backing->st_dev == stated->st_dev && backing->st_ino == stated->st_ino) ||
+      (S_ISBLK(backing->st_mode) && backing->st_rdev == stated->st_rdev)) {
+    return false;
+  }
+  return backing_path.filename() != stated_path.filename() ? true
+                                                           : is_overlay_of(backing_path, *stated);
+}
+
+}  // namespace
+
+Result<std::filesystem::path> find_newer_overlay(
+    const std::filesystem::path& base, const std::unordered_set<std::string>& skipped_paths) {
+  const auto get_time = [](const struct stat& status) {
+    return std::pair(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
+  };
+  const auto base_lookup = find_file_status(base);
+  QFENCE_RETURN_IF_ERROR(base_lookup);
+  const std::optional<struct stat>& base_status = *base_lookup;
+  if (!base_status || !S_ISREG(base_status->st_mode)) {
+    return {};
+  }
+  const auto siblings = list_siblings(base);
+  QFENCE_RETURN_IF_ERROR(siblings);
+  for (const std::filesystem::path& path : *siblings) {
+    if (skipped_paths.contains(path)) {
+      continue;
+    }
+    const auto lookup = find_file_status(path);
+    // A symbolic link may lead to storage that this VM does not use.
+    if (std::error_code error; !lookup && !std::filesystem::is_symlink(path, error)) {
+      return tl::unexpected(lookup.error());
+    }
+    if (const std::optional<struct stat> status = lookup.value_or(std::nullopt);
+        status && S_ISREG(status->st_mode) && get_time(*status) >= get_time(*base_status)) {
+      const Result<bool> is_overlay = is_overlay_of(path, *base_status);
+      QFENCE_RETURN_IF_ERROR(is_overlay);
+      if (*is_overlay) {
+        return path;
+      }
+    }
+  }
+  return {};
+}
+
+Result<bool> has_backing_file(const std::filesystem::path& image,
+                              const std::filesystem::path& base) {
+  const auto lookup = find_file_status(base);
+  QFENCE_RETURN_IF_ERROR(lookup);
+  const std::optional<struct stat>& status = *lookup;
+  return status ? is_overlay_of(image, *status) : false;
+}
+
+Status check_backing_stores(pugi::xml_node disk) {
+  for (pugi::xml_node image = disk; image.child("backingStore");
+       image = image.child("backingStore")) {
+    const std::filesystem::path path = get_source_path(image.child("source"));
+    if (path.empty() ||
+        get_attribute(image.child(image == disk ? "driver" : "format"), "type") != "qcow2") {
+      continue;
+    }
+    const Result<std::string> name = read_backing_name(path);
+    QFENCE_RETURN_IF_ERROR(name);
+    const Result<bool> is_omitted =
+        name->empty()
+            ? false
+            : is_backing_file_omitted(path.parent_path() / *name, image.child("backingStore"));
+    QFENCE_RETURN_IF_ERROR(is_omitted);
+    if (*is_omitted) {
+      return make_disk_error(
+          disk, fmt::format("remove its <backingStore> element, which omits {}, the backing file "
+                            "that the header of {} names",
+                            *name, path.string()));
+    }
+  }
+  return {};
+}
+
+}  // namespace qfence

@@ -1,0 +1,287 @@
+#include "libvirt/launch/domain_start.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/os/clock.h"
+#include "base/os/threads.h"
+#include "formats/domain_xml/disk_elements.h"
+#include "formats/domain_xml/guest_attributes.h"
+#include "formats/domain_xml/live_devices.h"
+#include "libvirt/devices/domain_status.h"
+#include "libvirt/disks/alias_checker.h"
+#include "libvirt/disks/disk_record.h"
+#include "libvirt/disks/image_locks.h"
+#include "libvirt/disks/template_check.h"
+#include "libvirt/disks/top_image.h"
+#include "libvirt/domain_processes.h"
+#include "libvirt/launch/domain_creation.h"
+#include "libvirt/launch/firmware_state.h"
+#include "libvirt/launch/pool_refresh.h"
+#include "libvirt/launch/running_disks.h"
+#include "libvirt/migration/tpm_state_guard.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kLibvirtRestartTimeout = 10s;
+
+Result<LibvirtDomain> find_domain_with_retry(const LibvirtDriverOptions& options) {
+  const MonotonicTime deadline = read_monotonic_time() + kLibvirtRestartTimeout;
+  Result<LibvirtDomain> domain = find_domain(options.uri, options.name);
+  while (!domain && domain.error().code == ErrorCode::kUnknownOutcome &&
+         read_monotonic_time() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    domain = find_domain(options.uri, options.name);
+  }
+  return domain;
+}
+
+// A check that has found a danger makes the refusal final. One that could not be completed is
+// repeated, and the next host must pass it too.
+Status classify_disk_check(Status status) {
+  return std::move(status).map_error([](Error error) {
+    if (error.code != ErrorCode::kSystem) {
+      error.message.insert(0, failure_prefix::kUnsafeStart);
+    } else if (is_storage_outage(error.message)) {
+      error = {ErrorCode::kConflict,
+               std::string(failure_prefix::kStorageUnavailable) + error.message};
+    }
+    return error;
+  });
+}
+
+struct DomainProcesses {
+  Process qemu;
+  TpmEmulator tpm;  // Unset unless the domain has a persistent TPM.
+};
+
+Result<DomainProcesses> find_processes(const LibvirtDriverOptions& options,
+                                       const LibvirtDomain& domain, const std::string& live_xml) {
+  Result<Process> qemu = find_qemu_process(options, domain);
+  QFENCE_RETURN_IF_ERROR(qemu);
+  Result<TpmEmulator> tpm = has_persistent_tpm(live_xml)
+                                ? find_tpm_emulator(options, domain, find_tpm_source(live_xml))
+                                : TpmEmulator();
+  QFENCE_RETURN_IF_ERROR(tpm);
+  return DomainProcesses{std::move(*qemu), std::move(*tpm)};
+}
+
+Process attach_processes(DomainProcesses processes, ControlChannel& control) {
+  if (processes.tpm.process.is_open()) {
+    ControlChannel::send_line(fmt::format("helper {}", processes.tpm.process.get_pid()));
+    start_tpm_state_guard(processes.tpm.location);
+  }
+  control.call_watchdog(fmt::format("attach {}", processes.qemu.get_pid()), "attached");
+  return std::move(processes.qemu);
+}
+
+// Only live_xml has the backing files that libvirt detected and the firmware that it selected.
+Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
+                                          const LibvirtDomain& domain, const std::string& live_xml,
+                                          const AliasChecker& alias_checker) {
+  const pugi::xml_document document = parse_xml(live_xml);
+  QFENCE_RETURN_IF_ERROR(check_devices(document, options.get_context()));
+  QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(live_xml)));
+  Result<DomainProcesses> processes = find_processes(options, domain, live_xml);
+  QFENCE_RETURN_IF_ERROR(processes);
+  QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.location));
+  return processes;
+}
+
+Status clear_domain_name(const LibvirtDriverOptions& options) {
+  const Result<LibvirtDomain> domain = find_domain_with_retry(options);
+  const Result<std::string> xml =
+      domain.and_then([](const LibvirtDomain& found) { return read_domain_xml(found); });
+  if (!xml) {
+    return xml.error().code == ErrorCode::kNotFound ? Status() : tl::unexpected(xml.error());
+  }
+  return destroy_leftover_domain(options, *domain, *xml);
+}
+
+// Opening an image blocks while a dead host has an NFS delegation on it. That is a lock like
+// QEMU's, which ends with the server's lease, and no fault of this host. The caller exits after an
+// error.
+Result<std::vector<FileDescriptor>> evict_predecessor_with_timeout(const std::string& xml,
+                                                                   Epoch epoch) {
+  constexpr Duration kTimeout = 4s;
+  const auto result = std::make_shared<std::promise<Result<std::vector<FileDescriptor>>>>();
+  auto future = result->get_future();
+  start_thread("eviction", [=] { result->set_value(evict_predecessor(xml, epoch)); }).detach();
+  if (future.wait_for(kTimeout) != std::future_status::ready) {
+    return make_error(
+        ErrorCode::kSystem,
+        R"(cannot get the "write" lock: no answer in {} ms; the file server may be recalling a )"
+        "delegation, or be in the grace period after its start",
+        to_milliseconds(kTimeout));
+  }
+  return future.get();
+}
+
+}  // namespace
+
+// The definition would follow the status, and so lose the operator's setting. live_xml shows a
+// network's bridge in place of that network, so a copy of it is no edit.
+Status check_adopted_interfaces(const LibvirtDriverOptions& options, const std::string& live_xml,
+                                const std::string& launch_xml) {
+  const DomainStatus status =
+      read_domain_status(options.pid_directory, options.name).value_or(DomainStatus());
+  const std::vector<std::string> edited_keys = list_updated_interfaces(launch_xml, live_xml);
+  std::vector<std::string> keys = list_updated_interfaces(launch_xml, status.live_xml);
+  std::erase_if(keys,
+                [&](const std::string& key) { return std::ranges::count(edited_keys, key) == 0; });
+  if (keys.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the running domain differs from libvirt_xml in {}; adopt it with its current "
+                    "network, link state, VLANs and filter, and change them afterwards",
+                    keys.front());
+}
+
+Status destroy_leftover_domain(const LibvirtDriverOptions& options, const LibvirtDomain& domain,
+                               const std::string& xml) {
+  const int persistence = virDomainIsPersistent(domain.get());
+  // libvirtd removes the previous instance's domain some time after its QEMU has exited.
+  if (const Status status = check_call(persistence, "examine the domain"); !status) {
+    return status.error().code == ErrorCode::kNotFound ? Status() : status;
+  }
+  const bool is_inactive = virDomainIsActive(domain.get()) == 0;
+  bool is_persistent = persistence != 0;
+  if (is_persistent && (is_inactive || get_managed_epoch(xml).is_set()) &&
+      has_removed_definition(domain)) {
+    QFENCE_RETURN_IF_ERROR(remove_definition(domain));
+    if (is_inactive) {
+      return {};
+    }
+    is_persistent = false;
+  }
+  if (is_persistent && is_inactive) {
+    return make_error(
+        ErrorCode::kConflict,
+        "domain {0} has a persistent definition on host {1}, which could start a "
+        "second copy; run there: virsh undefine --managed-save --keep-nvram --keep-tpm {0}",
+        options.name, options.owner.host);
+  }
+  if (is_persistent || !get_managed_epoch(xml).is_set()) {
+    return make_error(ErrorCode::kConflict,
+                      "{2}an unmanaged domain {0} runs on host {1}; stop it, or add the VM with "
+                      "adopt_host = \"{1}\"",
+                      options.name, options.owner.host, failure_prefix::kUnsafeStart);
+  }
+  virDomainDestroy(domain.get());
+  return {};
+}
+
+Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                              const std::string& stored_xml, const std::string& xml) {
+  control.send_attribute(guest_attribute::kLaunchProgress, "waiting for libvirtd");
+  QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  control.send_attribute(guest_attribute::kLaunchProgress, "checking the disks");
+  if (options.refreshes_pools) {
+    QFENCE_RETURN_IF_ERROR(classify_disk_check(refresh_incomplete_pools(options, xml)));
+  }
+  const Result<std::vector<ActiveDisk>> foreign_disks =
+      read_foreign_disks(options.active_disks_path, options.name);
+  QFENCE_RETURN_IF_ERROR(foreign_disks);
+  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options));
+  // Even a paused QEMU can write an image's metadata.
+  QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(xml)));
+  QFENCE_RETURN_IF_ERROR(classify_disk_check(check_template_writes(
+      list_disk_images(xml, "", false), *foreign_disks, options.pid_directory)));
+  // Until the NFS server has expired a dead host, listing a directory can block (image_locks.cc).
+  auto open_images = evict_predecessor_with_timeout(xml, options.owner.epoch);
+  QFENCE_RETURN_IF_ERROR(open_images);
+  QFENCE_RETURN_IF_ERROR(
+      classify_disk_check(check_top_images(stored_xml, *foreign_disks, options.owner.epoch)));
+  QFENCE_RETURN_IF_ERROR(
+      classify_disk_check(check_disk_records(stored_xml, options.name, options.owner.epoch)));
+  if (has_persistent_tpm(xml)) {
+    const TpmLocation source = find_tpm_source(xml);
+    QFENCE_RETURN_IF_ERROR(
+        source.path.empty()
+            ? restore_saved_tpm_state(find_tpm_root(options.pid_directory), get_domain_uuid(xml))
+            : restore_saved_tpm_state(source));
+  }
+  remove_transient_overlays(xml);
+  const Result<LibvirtDomain> domain = create_domain(options, control, xml);
+  open_images->clear();
+  QFENCE_RETURN_IF_ERROR(domain);
+  Result<DomainProcesses> processes =
+      read_domain_xml(*domain).and_then([&](const std::string& live_xml) {
+        return check_live_domain(options, *domain, live_xml, alias_checker);
+      });
+  if (!processes) {
+    virDomainDestroy(domain->get());
+    return tl::unexpected(processes.error());
+  }
+  remove_switch_markers(list_exclusive_images(stored_xml));  // They agree with it.
+  return attach_processes(std::move(*processes), control);
+}
+
+Result<Process> adopt_domain(const LibvirtDriverOptions& options, ControlChannel& control,
+                             const std::string& launch_xml) {
+  const Result<LibvirtDomain> domain = find_domain_with_retry(options);
+  QFENCE_RETURN_IF_ERROR(domain);
+  if (virDomainIsActive(domain->get()) != 1) {
+    return make_error(ErrorCode::kConflict, "cannot adopt domain {}: it is not running",
+                      options.name);
+  }
+  const Result<std::string> xml = read_domain_xml(*domain);
+  QFENCE_RETURN_IF_ERROR(xml);
+  QFENCE_RETURN_IF_ERROR(check_adopted_xml(*xml, launch_xml, options.owner.epoch));
+  QFENCE_RETURN_IF_ERROR(check_adopted_interfaces(options, *xml, launch_xml));
+  if (has_persistent_tpm(launch_xml) && !has_persistent_tpm(*xml)) {
+    return make_error(ErrorCode::kConflict,
+                      "libvirt would delete the TPM state of the adopted domain when it stops; "
+                      "restart it with persistent_state='yes' in its TPM's <backend>");
+  }
+  const Result<std::vector<ActiveDisk>> foreign_disks =
+      read_foreign_disks(options.active_disks_path, options.name);
+  QFENCE_RETURN_IF_ERROR(foreign_disks);
+  const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options));
+  Result<DomainProcesses> processes = check_live_domain(options, *domain, *xml, alias_checker);
+  QFENCE_RETURN_IF_ERROR(processes);
+  QFENCE_RETURN_IF_ERROR(secure_running_disks(*domain, *xml));
+  QFENCE_RETURN_IF_ERROR(remove_definition(*domain));
+  const std::string marker =
+      fmt::format("<instance epoch='{}' name='{}'/>", options.owner.epoch, options.name);
+  if (virDomainSetMetadata(domain->get(), VIR_DOMAIN_METADATA_ELEMENT, marker.c_str(), "qfence",
+                           kMetadataNamespace, VIR_DOMAIN_AFFECT_LIVE) != 0) {
+    return make_libvirt_error("mark the domain as managed");
+  }
+  return attach_processes(std::move(*processes), control);
+}
+
+Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChannel& control) {
+  QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
+  std::string address = options.standby_uri;
+  for (const std::string& storage_address : options.owner.storage_addresses) {
+    address += kMigrationAddressSeparator + storage_address;
+  }
+  ControlChannel::send_line("standby " + address);
+  while (true) {
+    const bool is_source_gone = control.wait_for_line("resume", kPollInterval);
+    Result<DomainProcesses> processes =
+        (is_source_gone ? find_domain_with_retry(options) : find_domain(options.uri, options.name))
+            .and_then([&](const LibvirtDomain& domain) -> Result<DomainProcesses> {
+              const Result<std::string> xml = read_domain_xml(domain);
+              if (xml.map(get_managed_epoch) != options.owner.epoch) {
+                return make_error(ErrorCode::kConflict, "the domain has another epoch");
+              }
+              return find_processes(options, domain, *xml);
+            });
+    if (processes) {
+      return attach_processes(std::move(*processes), control);
+    }
+    if (is_source_gone || (processes.error().code == ErrorCode::kNotFound &&
+                           control.get_attribute(guest_attribute::kCancelledMigration) ==
+                               std::to_string(options.owner.epoch.get_value()))) {
+      return make_error(ErrorCode::kNotFound, "the migration did not arrive: {}",
+                        processes.error().message);
+    }
+  }
+}
+
+}  // namespace qfence

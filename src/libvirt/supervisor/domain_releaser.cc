@@ -1,0 +1,75 @@
+#include "libvirt/supervisor/domain_releaser.h"
+
+#include "formats/domain_xml/device_history.h"
+#include "formats/domain_xml/guest_attributes.h"
+
+namespace qfence {
+namespace {
+
+constexpr Duration kDefinitionRetryInterval = 2s;
+
+Status define_unmanaged_domain(const std::string& committed_xml, const LibvirtDomain& domain) {
+  // After an import, these still tell an inventory that predates a change of the disks.
+  if (const std::string revisions = format_revisions(committed_xml); !revisions.empty()) {
+    QFENCE_RETURN_IF_ERROR(check_call(
+        virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, revisions.c_str(),
+                             kHistoryPrefix, kHistoryNamespace, VIR_DOMAIN_AFFECT_LIVE),
+        "record the revision of the domain's devices"));
+  }
+  QFENCE_RETURN_IF_ERROR(
+      check_call(virDomainSetMetadata(domain.get(), VIR_DOMAIN_METADATA_ELEMENT, nullptr, nullptr,
+                                      kMetadataNamespace, VIR_DOMAIN_AFFECT_LIVE),
+                 "mark the domain as unmanaged"));
+  const Result<std::string> xml =
+      read_domain_xml(domain, VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE)
+          .map(prepare_persistent_xml);
+  QFENCE_RETURN_IF_ERROR(xml);
+  const LibvirtDomain defined(virDomainDefineXML(virDomainGetConnect(domain.get()), xml->c_str()));
+  return defined ? Status() : make_libvirt_error("define the domain");
+}
+
+class DomainReleaser : public SupervisorModule {
+ public:
+  explicit DomainReleaser(SupervisedDomain& domain) : domain_(domain) {}
+
+  MonotonicTime update(MonotonicTime now) override {
+    ControlChannel& control = domain_.get_control();
+    const std::string step = control.get_attribute(guest_attribute::kRelease);
+    // Nobody would resume a guest that qfence has paused.
+    if (step == guest_attribute::kDetach && !domain_.is_held() && !domain_.is_resume_due() &&
+        !domain_.is_resuming()) {
+      exit_with_line("released");
+    }
+    if (const std::optional<Status> result = call_.take_result()) {
+      const std::string answer = *result ? guest_attribute::kDefined : result->error().message;
+      control.send_attribute(guest_attribute::kRelease, is_defining_ ? answer : "");
+      call_time_ = *result ? MonotonicTime::max() : now + kDefinitionRetryInterval;
+    }
+    if (call_.is_pending()) {
+      return MonotonicTime::max();
+    }
+    // A stop or a migration has overtaken the release if the step is withdrawn.
+    if (std::exchange(is_defining_, !step.empty()) == step.empty() || now >= call_time_) {
+      call_time_ = MonotonicTime::max();
+      call_.start(domain_.get_options(),
+                  is_defining_ ? LibvirtCall::DomainFunction(std::bind_front(
+                                     define_unmanaged_domain, domain_.get_committed_xml()))
+                               : remove_definition);
+    }
+    return call_time_;
+  }
+
+ private:
+  SupervisedDomain& domain_;
+  bool is_defining_ = false;
+  MonotonicTime call_time_ = MonotonicTime::max();
+  LibvirtCall call_;
+};
+
+}  // namespace
+
+std::unique_ptr<SupervisorModule> make_domain_releaser(SupervisedDomain& domain) {
+  return std::make_unique<DomainReleaser>(domain);
+}
+
+}  // namespace qfence
