@@ -46,7 +46,7 @@ struct ShortLeasePolicy {
 };
 
 // What keeps a watchdog that has a failover_delay on the long lease, or requires a Disable.
-enum class WatchdogObstacle {
+enum class WatchdogBlocker {
   kNone,
   kLateRenewals,     // Also while the deadline still lies beyond the short lease.
   kLeaseTooShort,    // The short lease would not be shorter than lease_ms.
@@ -64,8 +64,8 @@ struct ShortLeaseStatus {
   bool is_in_force = false;
   Duration length{};                // Of `generation`.
   std::vector<SlotStoreId> stores;  // Of `generation`.
-  WatchdogObstacle obstacle = WatchdogObstacle::kNone;
-  std::string obstacle_detail;
+  WatchdogBlocker blocker = WatchdogBlocker::kNone;
+  std::string blocker_detail;
 
   bool operator==(const ShortLeaseStatus&) const = default;
 };

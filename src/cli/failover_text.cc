@@ -27,7 +27,7 @@ std::string describe_host_failover(const Json& failover) {
                                  format_value(failover.at("lease")));
   if (const Json& cause = failover.at("long_lease"); !cause.is_null()) {
     text = fmt::format("{}, because {}{}", failover.at("failover_ms").is_null() ? "none" : text,
-                       describe_long_lease_cause(cause), format_remedy(cause));
+                       describe_long_lease_cause(cause), format_resolution(cause));
   } else if (const std::size_t count = failover.at("uncovered_vm_count"); count > 0) {
     text += fmt::format("; {} would wait for the long one, see `qfence cluster failover`",
                         format_count(count, "VM"));
@@ -38,7 +38,7 @@ std::string describe_host_failover(const Json& failover) {
   return text;
 }
 
-std::vector<std::string> describe_failover(const Json& failover, bool includes_remedies) {
+std::vector<std::string> describe_failover(const Json& failover, bool includes_resolutions) {
   const std::string long_time = format_duration(failover.at("long_failover_ms"));
   const std::size_t short_count = failover.at("short_lease_host_count");
   const std::size_t vm_count = failover.at("long_lease_vm_count");
@@ -55,7 +55,7 @@ std::vector<std::string> describe_failover(const Json& failover, bool includes_r
     for (const Json& group : failover.at(key)) {
       lines.push_back(fmt::format("{}: {}{}", format_group_names(group),
                                   describe_long_lease_cause(group),
-                                  includes_remedies ? format_remedy(group) : ""));
+                                  includes_resolutions ? format_resolution(group) : ""));
     }
   }
   return lines;

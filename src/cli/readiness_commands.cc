@@ -14,8 +14,8 @@ Status check_vm_readiness(Invocation& invocation) {
                                                          {"HOSTS", "host_count"},
                                                          {"OTHER HOSTS", "other_host_count"},
                                                          {"OBSTACLES", "obstacles"}});
-    for (const Json& obstacle : response.at("migration_obstacles")) {
-      text += format_value(obstacle) + "\n";
+    for (const Json& blocker : response.at("migration_obstacles")) {
+      text += format_value(blocker) + "\n";
     }
     return text;
   });

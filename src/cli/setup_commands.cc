@@ -182,11 +182,11 @@ Status run_doctor(Invocation& invocation) {
     checks.push_back({{"subject", check.subject},
                       {"passed", check.has_passed},
                       {"finding", check.finding},
-                      {"remedy", check.remedy}});
+                      {"remedy", check.resolution}});
     text +=
         fmt::format("{:6}{}: {}\n", check.has_passed ? "ok" : "FAIL", check.subject, check.finding);
     if (!check.has_passed) {
-      text += fmt::format("      fix: {}\n", check.remedy);
+      text += fmt::format("      fix: {}\n", check.resolution);
       invocation.record_negative_result();
     }
   }

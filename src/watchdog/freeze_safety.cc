@@ -8,11 +8,11 @@ namespace qfence {
 FreezeSafety::FreezeSafety(const Result<StorageFilter>& filter, bool checks_guests)
     : checks_guests_(checks_guests) {
   if (checks_guests && !filter) {
-    filter_obstacle_ = {WatchdogObstacle::kNoStorageFilter, filter.error().message};
+    filter_blocker_ = {WatchdogBlocker::kNoStorageFilter, filter.error().message};
   } else if (checks_guests && !filter->get_slot_writer_cgroup()) {
-    filter_obstacle_ = {WatchdogObstacle::kNoStorageFilter,
-                        "the filter would block the slot writers: " +
-                            filter->get_slot_writer_cgroup().error().message};
+    filter_blocker_ = {WatchdogBlocker::kNoStorageFilter,
+                       "the filter would block the slot writers: " +
+                           filter->get_slot_writer_cgroup().error().message};
   }
 }
 
@@ -21,24 +21,23 @@ void FreezeSafety::update_routes(MonotonicTime now) {
   if (route_check_.valid() && route_check_.wait_for(0s) == std::future_status::ready) {
     routes_ = route_check_.get();
   }
-  if (checks_guests_ && filter_obstacle_.kind == WatchdogObstacle::kNone && !route_check_.valid() &&
+  if (checks_guests_ && filter_blocker_.kind == WatchdogBlocker::kNone && !route_check_.valid() &&
       now >= next_route_check_time_) {
     next_route_check_time_ = now + kRouteCheckInterval;
     route_check_ = run_real_time_task("watchdog-routes", check_storage_routes);
   }
 }
 
-std::optional<ShortLeaseObstacle> FreezeSafety::find_obstacle(
-    const InstanceProcess& instance) const {
+std::optional<ShortLeaseBlocker> FreezeSafety::find_blocker(const InstanceProcess& instance) const {
   const std::optional<StoragePath> path = instance.get_guest_storage_path();
   if (!checks_guests_ || !path) {
     return std::nullopt;
   }
-  if (filter_obstacle_.kind != WatchdogObstacle::kNone) {
-    return filter_obstacle_;
+  if (filter_blocker_.kind != WatchdogBlocker::kNone) {
+    return filter_blocker_;
   }
   if (!routes_) {
-    return {{WatchdogObstacle::kUnsafeFreeze,
+    return {{WatchdogBlocker::kUnsafeFreeze,
              "a freeze would reset the host: " + routes_.error().message}};
   }
   const std::string_view hazard =
@@ -48,7 +47,7 @@ std::optional<ShortLeaseObstacle> FreezeSafety::find_obstacle(
   if (hazard.empty()) {
     return std::nullopt;
   }
-  return {{WatchdogObstacle::kUnsafeFreeze,
+  return {{WatchdogBlocker::kUnsafeFreeze,
            fmt::format("a freeze could kill VM id {}: {}", instance.get_vm(), hazard)}};
 }
 

@@ -20,13 +20,13 @@ class FreezeSafety {
   // Looks up the routes of the storage connections on another thread, at intervals. Never blocks.
   void update_routes(MonotonicTime now);
 
-  const ShortLeaseObstacle& get_filter_obstacle() const { return filter_obstacle_; }
+  const ShortLeaseBlocker& get_filter_blocker() const { return filter_blocker_; }
   // Also before the guest's creation, once its driver has asked for that.
-  std::optional<ShortLeaseObstacle> find_obstacle(const InstanceProcess& instance) const;
+  std::optional<ShortLeaseBlocker> find_blocker(const InstanceProcess& instance) const;
 
  private:
   bool checks_guests_;
-  ShortLeaseObstacle filter_obstacle_;
+  ShortLeaseBlocker filter_blocker_;
   Status routes_;
   std::future<Status> route_check_;
   MonotonicTime next_route_check_time_;

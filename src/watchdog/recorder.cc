@@ -93,7 +93,7 @@ void WatchdogRecorder::record_status(const WatchdogStatus& status, bool is_shutt
   if (status_.join_token != 0) {
     record_phase(status, is_shutting_down);
   }
-  // The obstacles of the short lease also change during a stop.
+  // The blockers of the short lease also change during a stop.
   has_recorded_reset_ &= status.phase == status_.phase;
   status_ = status;
 }

@@ -172,22 +172,22 @@ class MainLoop {
     }
   }
 
-  void report_freeze_obstacle(MonotonicTime now) {
+  void report_freeze_blocker(MonotonicTime now) {
     if (core_.has_failover_delay()) {
       freeze_safety_.update_routes(now);
     }
     for (const auto& [key, instance] : instances_) {
-      if (std::optional<ShortLeaseObstacle> obstacle = freeze_safety_.find_obstacle(*instance)) {
-        core_.handle_freeze_obstacle(std::move(*obstacle));
+      if (std::optional<ShortLeaseBlocker> blocker = freeze_safety_.find_blocker(*instance)) {
+        core_.handle_freeze_blocker(std::move(*blocker));
         return;
       }
     }
-    core_.handle_freeze_obstacle(freeze_safety_.get_filter_obstacle());
+    core_.handle_freeze_blocker(freeze_safety_.get_filter_blocker());
   }
 
-  // A guest that would make a freeze unsafe waits for the Disable that its obstacle causes.
+  // A guest that would make a freeze unsafe waits for the Disable that its blocker causes.
   bool may_create_guest(const InstanceProcess& instance) const {
-    return !core_.get_status().short_lease.is_in_force || !freeze_safety_.find_obstacle(instance);
+    return !core_.get_status().short_lease.is_in_force || !freeze_safety_.find_blocker(instance);
   }
 
   void apply_output() {
@@ -197,7 +197,7 @@ class MainLoop {
     core_.handle_filter_state(is_sealed);
     recorder_.record_filter_state(is_sealed);
     const MonotonicTime now = read_monotonic_time();
-    report_freeze_obstacle(now);
+    report_freeze_blocker(now);
     for (const SlotWriterAnswer& answer : slot_writers_.take_answers()) {
       core_.handle_slot_answer(answer, now);
     }

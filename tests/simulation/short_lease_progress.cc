@@ -13,12 +13,12 @@ constexpr Duration kMaxFenceDelay = 5s;
 
 bool awaits_short_lease(SimulatedCluster& cluster, const Host& host) {
   const ClusterState& state = cluster.get_state();
-  const WatchdogObstacle obstacle =
-      cluster.get_environment().short_leases.get_status(host.id, host.incarnation).obstacle;
+  const WatchdogBlocker blocker =
+      cluster.get_environment().short_leases.get_status(host.id, host.incarnation).blocker;
   return find_long_lease_cause(state, host).kind() == cluster_pb::LongLeaseCause::NONE &&
          cluster.get_options().daemon.shard_count > 0 &&
-         obstacle != WatchdogObstacle::kUnsafeFreeze &&
-         obstacle != WatchdogObstacle::kLeaseTooShort && !is_on_short_lease(cluster, host);
+         blocker != WatchdogBlocker::kUnsafeFreeze && blocker != WatchdogBlocker::kLeaseTooShort &&
+         !is_on_short_lease(cluster, host);
 }
 
 }  // namespace

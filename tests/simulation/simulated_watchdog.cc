@@ -202,7 +202,7 @@ void SimulatedWatchdog::run_step() {
     core_->handle_earlier_instances_gone();
   }
   core_->handle_filter_state(is_filter_sealed_);
-  core_->handle_freeze_obstacle(find_freeze_obstacle());
+  core_->handle_freeze_blocker(find_freeze_blocker());
   const WatchdogOutput output = core_->take_output(get_now());
   for (const LeaseExtension& extension : output.extensions) {
     const TrueTime deadline = clock_.to_true_time(extension.deadline);
@@ -220,10 +220,10 @@ void SimulatedWatchdog::run_step() {
     const WatchdogStatus& status = *output.status;
     environment_.trace_event(
         "host {} watchdog phase={} incarnation={} disarmed={} generation={} in_force={} "
-        "obstacle='{}' reason='{}'",
+        "blocker='{}' reason='{}'",
         host_, static_cast<int>(status.phase), status.incarnation, status.is_disarmed,
         status.short_lease.generation, status.short_lease.is_in_force,
-        status.short_lease.obstacle_detail, status.last_fence_reason);
+        status.short_lease.blocker_detail, status.last_fence_reason);
     if (status.incarnation.is_set()) {
       environment_.short_leases.record_status(host_, status.incarnation, status.short_lease);
     }
@@ -259,14 +259,14 @@ void SimulatedWatchdog::run_step() {
   }
 }
 
-ShortLeaseObstacle SimulatedWatchdog::find_freeze_obstacle() const {
+ShortLeaseBlocker SimulatedWatchdog::find_freeze_blocker() const {
   const bool is_unsafe = std::ranges::any_of(processes_, [](const auto& entry) {
     const Process& process = entry.second;
     return !process.spec->libvirt_xml().empty() &&
            (process.path == StoragePath::kUnfiltered || process.path == StoragePath::kFileTcp);
   });
-  return is_unsafe ? ShortLeaseObstacle{WatchdogObstacle::kUnsafeFreeze, "a guest's storage path"}
-                   : ShortLeaseObstacle();
+  return is_unsafe ? ShortLeaseBlocker{WatchdogBlocker::kUnsafeFreeze, "a guest's storage path"}
+                   : ShortLeaseBlocker();
 }
 
 // A new watchdog opens it once its predecessor's VMs are gone.

@@ -88,7 +88,7 @@ class SimulatedWatchdog {
   void set_reset_timer(std::optional<MonotonicTime> reset_time);
   void schedule_reset(TrueTime time);
   bool has_open_device() const;
-  ShortLeaseObstacle find_freeze_obstacle() const;
+  ShortLeaseBlocker find_freeze_blocker() const;
   void set_filter(bool should_close);
   void report_freeze(ProcessKey key, const Process& process);
   void check_deadline() const;

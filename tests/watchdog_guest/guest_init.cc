@@ -154,7 +154,7 @@ class GuestHost {
 
   void print_short_lease() const {
     const ShortLeaseStatus& status = client_.get_status()->short_lease;
-    fmt::print(stderr, "is_in_force {} {}\n", status.is_in_force, status.obstacle_detail);
+    fmt::print(stderr, "is_in_force {} {}\n", status.is_in_force, status.blocker_detail);
   }
 
   void signal_watchdog(int signal_number) { watchdog_->get_process().send_signal(signal_number); }

@@ -11,12 +11,12 @@ namespace {
 
 // Fails if `names` is not empty.
 HostCheck check_none(const std::string& subject, const std::string& problem,
-                     const std::vector<std::string>& names, const std::string& remedy) {
+                     const std::vector<std::string>& names, const std::string& resolution) {
   constexpr std::size_t kMaxListedCount = 8;
   if (names.empty()) {
     return {subject, true, problem + ": none"};
   }
-  return {subject, false, problem + ": " + format_names(names, kMaxListedCount), remedy};
+  return {subject, false, problem + ": " + format_names(names, kMaxListedCount), resolution};
 }
 
 template <typename Predicate>
@@ -136,7 +136,7 @@ std::vector<HostCheck> check_cluster(const Json& status, const Json& hosts) {
   std::ranges::move(check_hosts(hosts, status.at("lease_ms")), std::back_inserter(checks));
   checks.push_back(check_none("definitions", "VMs that cannot be recovered safely",
                               status.value("problem_vms", std::vector<std::string>()),
-                              "`qfence vm show NAME` names the problem and its remedy"));
+                              "`qfence vm show NAME` names the problem and its resolution"));
   if (const Json blackout_ms = status.value("tolerated_blackout_ms", Json());
       !blackout_ms.is_null()) {
     const Json network_ms = status.value("tolerated_network_blackout_ms", blackout_ms);

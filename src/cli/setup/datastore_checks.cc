@@ -15,13 +15,13 @@ constexpr std::int64_t kMaxLockTimeoutMs = 90'000;
 
 void check_datastore(const Json& datastore, std::int64_t lease_ms, std::vector<HostCheck>& checks) {
   const std::string name = datastore.at("name");
-  const std::string remedy = fmt::format("`qfence datastore show {}` has the details", name);
+  const std::string resolution = fmt::format("`qfence datastore show {}` has the details", name);
   const auto add_check = [&](bool has_passed, const std::string& finding,
                              const std::string& advice) {
     checks.push_back({"datastores", has_passed, name + ": " + finding, has_passed ? "" : advice});
   };
   for (const Json& problem : datastore.at("problems")) {
-    add_check(false, problem, remedy);
+    add_check(false, problem, resolution);
   }
   if (datastore.at("problems").empty()) {
     add_check(true,
@@ -33,7 +33,7 @@ void check_datastore(const Json& datastore, std::int64_t lease_ms, std::vector<H
     add_check(
         true,
         fmt::format("{} running VMs have no second barrier, and would wait for io_drain_ms; {}",
-                    count, remedy),
+                    count, resolution),
         "");
   }
   if (const Json& spec = datastore.at("spec");

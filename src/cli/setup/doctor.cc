@@ -64,8 +64,8 @@ Result<ClusterFacts> inspect_cluster(bool is_on_host, ApiClient* client) {
     const Result<Json> readiness = client->fetch_json({.target = "/v1/readiness?stale=true"});
     QFENCE_RETURN_IF_ERROR(readiness);
     add_readiness_checks(readiness->at("vms"), facts.checks);
-    for (const Json& obstacle : readiness->at("migration_obstacles")) {
-      facts.checks.push_back({"migration path", false, obstacle,
+    for (const Json& blocker : readiness->at("migration_obstacles")) {
+      facts.checks.push_back({"migration path", false, blocker,
                               "check libvirtd's listener and certificates, and the firewall"});
     }
     facts.has_datastores = !datastores->at("datastores").empty();

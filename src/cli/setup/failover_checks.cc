@@ -36,9 +36,9 @@ std::string describe_long_lease_cause(const Json& cause) {
          (detail.is_null() ? "" : " (" + sanitize_text(detail.get<std::string>()) + ")");
 }
 
-std::string format_remedy(const Json& cause) {
-  const Json& remedy = cause.at("remedy");
-  return remedy.is_null() ? "" : "; " + sanitize_text(remedy.get<std::string>());
+std::string format_resolution(const Json& cause) {
+  const Json& resolution = cause.at("resolution");
+  return resolution.is_null() ? "" : "; " + sanitize_text(resolution.get<std::string>());
 }
 
 std::string format_group_names(const Json& group) {
@@ -69,13 +69,13 @@ std::vector<HostCheck> check_failover(const Json& status) {
                       failover.at("long_failover_ms").dump(), describe_long_lease_cause(group),
                       format_group_names(group));
       if (group.at("is_fault")) {
-        checks.push_back({"failover", false, finding, group.at("remedy")});
+        checks.push_back({"failover", false, finding, group.at("resolution")});
       } else if (group.at("cause") == "no_failover_delay") {
         checks.push_back(
             {"failover", true,
              finding + (failover.at("failover_delay_ms") == 0 ? describe_gain(status) : "")});
       } else if (group.at("cause") != "disarmed") {  // Such a host does not fail over at all.
-        checks.push_back({"failover", true, finding + format_remedy(group)});
+        checks.push_back({"failover", true, finding + format_resolution(group)});
       }
     }
   }

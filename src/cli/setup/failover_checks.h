@@ -10,7 +10,7 @@ namespace qfence {
 
 // These take a LongLeaseCause of the API.
 std::string describe_long_lease_cause(const Json& cause);
-std::string format_remedy(const Json& cause);  // "; REMEDY", or empty.
+std::string format_resolution(const Json& cause);  // "; REMEDY", or empty.
 std::string format_group_names(const Json& group);
 
 // From GET /v1/status. Only a fault fails: the long lease is slower, and as safe.

@@ -21,17 +21,17 @@ LongLeaseCause make_cause(LongLeaseCause::Kind kind, std::string_view detail = {
   return cause;
 }
 
-LongLeaseCause::Kind get_cause_kind(WatchdogObstacle obstacle) {
-  switch (obstacle) {
-    case WatchdogObstacle::kLateRenewals:
+LongLeaseCause::Kind get_cause_kind(WatchdogBlocker blocker) {
+  switch (blocker) {
+    case WatchdogBlocker::kLateRenewals:
       return LongLeaseCause::LATE_RENEWALS;
-    case WatchdogObstacle::kLeaseTooShort:
+    case WatchdogBlocker::kLeaseTooShort:
       return LongLeaseCause::LEASE_TOO_SHORT;
-    case WatchdogObstacle::kNoStorageFilter:
+    case WatchdogBlocker::kNoStorageFilter:
       return LongLeaseCause::NO_STORAGE_FILTER;
-    case WatchdogObstacle::kUnsafeFreeze:
+    case WatchdogBlocker::kUnsafeFreeze:
       return LongLeaseCause::UNSAFE_FREEZE;
-    case WatchdogObstacle::kSlotFailed:
+    case WatchdogBlocker::kSlotFailed:
       return LongLeaseCause::SLOT_FAILED;
     default:
       return LongLeaseCause::STARTING;
@@ -103,7 +103,7 @@ ShortLeaseOutput ShortLeaseAgent::take_output(const ClusterState& state, const H
   if (find_long_lease_cause(state, host).kind() == LongLeaseCause::NONE) {
     stores = select_stores(round);
     count_ended_generation(round, stores);
-    cause = make_cause(get_cause_kind(round.status.obstacle), round.status.obstacle_detail);
+    cause = make_cause(get_cause_kind(round.status.blocker), round.status.blocker_detail);
     if (stores.empty()) {
       cause = make_cause(LongLeaseCause::NO_SLOT_STORE);
     } else if (!round.check_deadline(refill_end_time_ - kGenerationBurst * kGenerationInterval)) {
@@ -122,7 +122,7 @@ ShortLeaseOutput ShortLeaseAgent::take_output(const ClusterState& state, const H
   if (status != nullptr && host.state == HostState::kOnline) {
     round.output.command = make_proposal(host, *status,
                                          status->is_in_force && status->stores == stores &&
-                                             status->obstacle == WatchdogObstacle::kNone);
+                                             status->blocker == WatchdogBlocker::kNone);
     report_cause(round, cause);
     defer_launches(round);
   }
@@ -181,7 +181,7 @@ ShortLeaseAgent::Stores ShortLeaseAgent::select_unused_stores(Round& round) {
   }
   auto current = std::ranges::find(
       candidates, round.status.is_in_force ? round.status.stores : selected_stores_);
-  if (round.status.obstacle != WatchdogObstacle::kSlotFailed) {
+  if (round.status.blocker != WatchdogBlocker::kSlotFailed) {
     store_failure_time_.reset();
   } else if (current != candidates.end()) {
     store_failure_time_ = store_failure_time_.value_or(round.now);
@@ -190,14 +190,14 @@ ShortLeaseAgent::Stores ShortLeaseAgent::select_unused_stores(Round& round) {
   return current != candidates.end() ? *current : candidates.front();
 }
 
-// Each generation costs two log entries, so an obstacle that comes and goes must not set the rate.
+// Each generation costs two log entries, so a blocker that comes and goes must not set the rate.
 void ShortLeaseAgent::count_ended_generation(const Round& round, const Stores& stores) {
   const ShortLeaseStatus& status = round.status;
-  if (status.is_in_force && status.obstacle == WatchdogObstacle::kNone) {
+  if (status.is_in_force && status.blocker == WatchdogBlocker::kNone) {
     return;
   }
   if (std::exchange(counted_generation_, status.generation) < status.generation &&
-      status.stores == stores && status.obstacle != WatchdogObstacle::kPolicyChanged) {
+      status.stores == stores && status.blocker != WatchdogBlocker::kPolicyChanged) {
     refill_end_time_ = std::max(refill_end_time_, round.now) + kGenerationInterval;
   }
 }

@@ -9,7 +9,7 @@
 namespace qfence {
 namespace {
 
-using enum WatchdogObstacle;
+using enum WatchdogBlocker;
 
 constexpr Duration kMinTimelyPeriod = 2s;
 
@@ -38,7 +38,7 @@ void ShortLeaseSwitch::handle_policy(const WatchdogPolicy& policy) {
   if (status_.is_in_force && disabled_through >= status_.generation) {
     QFENCE_PROBE("watchdog_disables_short_lease");
     end_generation(ShortLeaseEvent::Kind::kDisabled,
-                   status_.obstacle == kNone ? "the cluster disabled it" : status_.obstacle_detail);
+                   status_.blocker == kNone ? "the cluster disabled it" : status_.blocker_detail);
   }
 }
 
@@ -70,32 +70,32 @@ void ShortLeaseSwitch::handle_answer(const SlotWriterAnswer& answer, MonotonicTi
 void ShortLeaseSwitch::update_generation(const LeaseDeadline& lease, bool are_vms_permitted,
                                          MonotonicTime now) {
   const bool is_eligible = policy_timers_ && !policy_.slots.empty();
-  ShortLeaseObstacle obstacle;
+  ShortLeaseBlocker blocker;
   if (status_.is_in_force) {
-    obstacle = find_reason_to_disable(lease);
+    blocker = find_reason_to_disable(lease);
     if (now >= *lease.get_send_time() + get_deadline_mode(lease).timers->get_late_age()) {
       slots_.begin_win(status_.generation, now);
     }
-  } else if (obstacle = is_eligible ? find_host_obstacle(lease) : ShortLeaseObstacle();
-             !is_eligible || obstacle.kind != kNone) {
+  } else if (blocker = is_eligible ? find_host_blocker(lease) : ShortLeaseBlocker();
+             !is_eligible || blocker.kind != kNone) {
     slots_.set_writers({});
   } else {
     slots_.set_writers(policy_.slots);
-    obstacle = find_reason_to_wait(lease, now);
-    if (obstacle.kind == kNone && are_vms_permitted) {
+    blocker = find_reason_to_wait(lease, now);
+    if (blocker.kind == kNone && are_vms_permitted) {
       begin_generation();
     }
   }
   // The log may still hold the Enable of a generation that was won. If its slot has been lost, a
   // new one would let the leader mark that generation.
   slots_.send_requests(/*may_create=*/policy_.disabled_through >= status_.generation, now);
-  if (obstacle.kind == kNone && status_.is_in_force) {
+  if (blocker.kind == kNone && status_.is_in_force) {
     if (std::optional<std::string> failure = slots_.find_failure()) {
-      obstacle = {kSlotFailed, std::move(*failure)};
+      blocker = {kSlotFailed, std::move(*failure)};
     }
   }
-  status_.obstacle = obstacle.kind;
-  status_.obstacle_detail = std::move(obstacle.detail);
+  status_.blocker = blocker.kind;
+  status_.blocker_detail = std::move(blocker.detail);
 }
 
 std::optional<ShortLeaseTimers> ShortLeaseSwitch::get_policy_timers(
@@ -112,7 +112,7 @@ DeadlineMode ShortLeaseSwitch::get_deadline_mode(const LeaseDeadline& lease) con
 }
 
 // Precondition: the policy has a failover delay.
-ShortLeaseObstacle ShortLeaseSwitch::find_host_obstacle(const LeaseDeadline& lease) const {
+ShortLeaseBlocker ShortLeaseSwitch::find_host_blocker(const LeaseDeadline& lease) const {
   if (!lease.get_long_length()) {
     return {kLateRenewals, "no renewal has been granted yet"};
   }
@@ -123,10 +123,10 @@ ShortLeaseObstacle ShortLeaseSwitch::find_host_obstacle(const LeaseDeadline& lea
   if (!pauses_on_lease_loss_) {
     return {kUnsafeFreeze, "on_lease_loss is \"kill\""};
   }
-  return freeze_obstacle_;
+  return freeze_blocker_;
 }
 
-ShortLeaseObstacle ShortLeaseSwitch::find_reason_to_disable(const LeaseDeadline& lease) const {
+ShortLeaseBlocker ShortLeaseSwitch::find_reason_to_disable(const LeaseDeadline& lease) const {
   if (!policy_timers_ || policy_timers_->length != status_.length ||
       policy_.slots != slots_.get_writers()) {
     return {kPolicyChanged, "the failover delay or the host's storage has changed"};
@@ -135,11 +135,11 @@ ShortLeaseObstacle ShortLeaseSwitch::find_reason_to_disable(const LeaseDeadline&
     QFENCE_PROBE("watchdog_finds_slot_marked");
     return {kSlotMarked, "the leader has marked the slot on " + describe_slot_store(*store)};
   }
-  return find_host_obstacle(lease);
+  return find_host_blocker(lease);
 }
 
-ShortLeaseObstacle ShortLeaseSwitch::find_reason_to_wait(const LeaseDeadline& lease,
-                                                         MonotonicTime now) const {
+ShortLeaseBlocker ShortLeaseSwitch::find_reason_to_wait(const LeaseDeadline& lease,
+                                                        MonotonicTime now) const {
   if (std::optional<std::string> failure = slots_.find_failure()) {
     return {kSlotFailed, std::move(*failure)};
   }

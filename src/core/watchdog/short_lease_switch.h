@@ -10,8 +10,8 @@
 
 namespace qfence {
 
-struct ShortLeaseObstacle {
-  WatchdogObstacle kind = WatchdogObstacle::kNone;
+struct ShortLeaseBlocker {
+  WatchdogBlocker kind = WatchdogBlocker::kNone;
   std::string detail;
 };
 
@@ -37,9 +37,7 @@ class ShortLeaseSwitch {
   // Precondition: the incarnation's VMs are gone.
   void end_incarnation();
   void handle_policy(const WatchdogPolicy& policy);
-  void handle_freeze_obstacle(ShortLeaseObstacle obstacle) {
-    freeze_obstacle_ = std::move(obstacle);
-  }
+  void handle_freeze_blocker(ShortLeaseBlocker blocker) { freeze_blocker_ = std::move(blocker); }
   // Call it before `lease` records the renewal.
   void handle_renewal(const LeaseDeadline& lease, MonotonicTime send_time, MonotonicTime now);
   void handle_answer(const SlotWriterAnswer& answer, MonotonicTime now);
@@ -57,9 +55,9 @@ class ShortLeaseSwitch {
  private:
   // Empty unless the policy has a failover delay, and the long lease is longer.
   std::optional<ShortLeaseTimers> get_policy_timers(const LeaseDeadline& lease) const;
-  ShortLeaseObstacle find_host_obstacle(const LeaseDeadline& lease) const;
-  ShortLeaseObstacle find_reason_to_disable(const LeaseDeadline& lease) const;
-  ShortLeaseObstacle find_reason_to_wait(const LeaseDeadline& lease, MonotonicTime now) const;
+  ShortLeaseBlocker find_host_blocker(const LeaseDeadline& lease) const;
+  ShortLeaseBlocker find_reason_to_disable(const LeaseDeadline& lease) const;
+  ShortLeaseBlocker find_reason_to_wait(const LeaseDeadline& lease, MonotonicTime now) const;
   void begin_generation();
   void end_generation(ShortLeaseEvent::Kind kind, const std::string& reason);
 
@@ -68,7 +66,7 @@ class ShortLeaseSwitch {
   ShortLeasePolicy policy_;
   std::optional<ShortLeaseTimers> policy_timers_;
   bool pauses_on_lease_loss_ = false;
-  ShortLeaseObstacle freeze_obstacle_;
+  ShortLeaseBlocker freeze_blocker_;
   ShortLeaseStatus status_;
   HostSlots slots_;
   std::optional<MonotonicTime> timely_since_;  // No renewal has been late since then.

@@ -72,8 +72,8 @@ class WatchdogCore {
   // each take_output().
   void handle_filter_state(bool is_sealed) { is_filter_sealed_ = is_sealed; }
   // Why a freeze could kill a guest or reset the host, or kNone. It holds until the next call.
-  void handle_freeze_obstacle(ShortLeaseObstacle obstacle) {
-    short_lease_.handle_freeze_obstacle(std::move(obstacle));
+  void handle_freeze_blocker(ShortLeaseBlocker blocker) {
+    short_lease_.handle_freeze_blocker(std::move(blocker));
   }
   void handle_slot_answer(const SlotWriterAnswer& answer, MonotonicTime now) {
     short_lease_.handle_answer(answer, now);

@@ -197,8 +197,8 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
   add_partition_warning(view, summary, warnings);
   add_slow_device_warning(view, warnings);
   add_service_link_warning(view, warnings);
-  if (const auto obstacles = list_migration_obstacles(view.get_state()); !obstacles.empty()) {
-    warnings.push_back(format_names(obstacles, 1));
+  if (const auto blockers = list_migration_blockers(view.get_state()); !blockers.empty()) {
+    warnings.push_back(format_names(blockers, 1));
   }
   if (const std::string& error = view.get_state().get_data().metadata->webhook.error();
       !error.empty()) {

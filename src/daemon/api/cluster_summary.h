@@ -36,7 +36,7 @@ struct ClusterSummary {
 
 ClusterSummary summarize_cluster(const ClusterView& view);
 
-// What a cold start lacks, and the remedy.
+// What a cold start lacks, and the resolution.
 std::optional<std::string> describe_cold_start(const ClusterView& view);
 
 // One sentence for each condition that needs an operator's attention, most urgent first.

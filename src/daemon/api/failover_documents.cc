@@ -15,7 +15,7 @@ Fields encode_cause(const LongLeaseText& text, const std::string& detail = {}) {
   return {{"cause", text.name},
           {"reason", text.reason},
           {"detail", encode_text(detail)},
-          {"remedy", encode_text(std::string(text.remedy))},
+          {"resolution", encode_text(std::string(text.resolution))},
           {"is_fault", text.is_fault}};
 }
 

@@ -149,7 +149,7 @@ std::vector<std::string> list_failover_warnings(const FailoverSummary& summary) 
       std::vector<std::string> names(hosts.size());
       std::ranges::transform(hosts, names.begin(), &Host::get_name);
       warnings.push_back(fmt::format("on the long lease, because {}: {}; {}", text.reason,
-                                     format_names(names), text.remedy));
+                                     format_names(names), text.resolution));
     }
   }
   return warnings;

@@ -12,8 +12,8 @@ namespace qfence {
 struct LongLeaseText {
   std::string_view name;  // Stable, for programs.
   std::string_view reason;
-  std::string_view remedy;  // Empty if it ends by itself, or nothing can be done.
-  bool is_fault = false;    // Something is broken, rather than configured or in progress.
+  std::string_view resolution;  // Empty if it ends by itself, or nothing can be done.
+  bool is_fault = false;        // Something is broken, rather than configured or in progress.
 };
 
 LongLeaseText describe_long_lease(cluster_pb::LongLeaseCause::Kind cause);

@@ -18,7 +18,7 @@ bool has_field_value(const Message& message, const FieldDescriptor* field) {
 }
 
 Status check_patch(const Json& patch, const Message& parsed, const Message& stored,
-                   std::string_view remedy) {
+                   std::string_view resolution) {
   for (const auto& [key, value] : patch.items()) {
     const FieldDescriptor* parsed_field = parsed.GetDescriptor()->FindFieldByName(key);
     const FieldDescriptor* stored_field = stored.GetDescriptor()->FindFieldByName(key);
@@ -26,7 +26,7 @@ Status check_patch(const Json& patch, const Message& parsed, const Message& stor
         !has_field_value(parsed, parsed_field) && has_field_value(stored, stored_field)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{}: this request cannot replace the stored value by {}; {}", key,
-                        dump_json(value), remedy);
+                        dump_json(value), resolution);
     }
   }
   return {};

@@ -12,7 +12,7 @@ namespace {
 
 struct HostEvaluation {
   std::set<HostId> eligible_hosts;
-  std::vector<std::string> obstacles;
+  std::vector<std::string> blockers;
 };
 
 HostEvaluation evaluate_hosts(const ClusterState& state, const HostRequirements& requirements) {
@@ -26,8 +26,7 @@ HostEvaluation evaluate_hosts(const ClusterState& state, const HostRequirements&
     }
   }
   for (const auto& [reason, names] : host_names_by_reason) {
-    evaluation.obstacles.push_back(
-        fmt::format("{}: {}", format_names(names), reason.format_text()));
+    evaluation.blockers.push_back(fmt::format("{}: {}", format_names(names), reason.format_text()));
   }
   return evaluation;
 }
@@ -51,7 +50,7 @@ HttpResponse render_readiness(const ClusterView& view, const std::vector<VmId>& 
       entry->second = evaluate_hosts(state, entry->first);
     }
     const std::set<HostId>& hosts = entry->second.eligible_hosts;
-    std::vector<std::string> obstacles = entry->second.obstacles;
+    std::vector<std::string> blockers = entry->second.blockers;
     std::vector<std::string> unreachable_names;
     for (const HostId id : unreachable_targets[vm.spec->live_migration() ? vm.host : HostId()]) {
       if (hosts.contains(id)) {
@@ -59,17 +58,17 @@ HttpResponse render_readiness(const ClusterView& view, const std::vector<VmId>& 
       }
     }
     if (!unreachable_names.empty()) {
-      obstacles.push_back(fmt::format("{}: no live migration from {}",
-                                      format_names(unreachable_names),
-                                      state.find_host(vm.host)->get_name()));
+      blockers.push_back(fmt::format("{}: no live migration from {}",
+                                     format_names(unreachable_names),
+                                     state.find_host(vm.host)->get_name()));
     }
     vms.push_back({{"name", vm.get_name()},
                    {"host_count", hosts.size()},
                    {"other_host_count", hosts.size() - hosts.count(vm.host)},
-                   {"obstacles", obstacles}});
+                   {"obstacles", blockers}});
   }
   return make_read_response(
-      view, {{"vms", std::move(vms)}, {"migration_obstacles", list_migration_obstacles(state)}});
+      view, {{"vms", std::move(vms)}, {"migration_obstacles", list_migration_blockers(state)}});
 }
 
 }  // namespace qfence

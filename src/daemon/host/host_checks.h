@@ -12,7 +12,7 @@ struct HostCheck {
   std::string subject;  // "watchdog", "libvirt" or "storage".
   bool has_passed = true;
   std::string finding;
-  std::string remedy;  // Empty if the check passed.
+  std::string resolution;  // Empty if the check passed.
 };
 
 // The checks of `qfence doctor` for this host's watchdog, hypervisor and storage. Blocks for a few

@@ -24,8 +24,8 @@ auto tie_fields(Is<ShortLeasePolicy> auto& value) {
   return std::tie(value.failover_delay, value.slots, value.disabled_through);
 }
 auto tie_fields(Is<ShortLeaseStatus> auto& value) {
-  return std::tie(value.generation, value.is_in_force, value.length, value.stores, value.obstacle,
-                  value.obstacle_detail);
+  return std::tie(value.generation, value.is_in_force, value.length, value.stores, value.blocker,
+                  value.blocker_detail);
 }
 auto tie_fields(Is<Subscription> auto& value) { return std::tie(value.member_identity); }
 auto tie_fields(Is<Ping> auto& /*value*/) { return std::tie(); }
@@ -76,7 +76,7 @@ auto tie_fields(std::pair<std::string, std::string>& value) {
 // higher value, so add a field instead of an enumerator.
 constexpr std::tuple kMaxValues(true, WatchdogPhase::kFrozen, InstanceGoal::kSend,
                                 InstancePhase::kStopped, StopCause::kWithdrawn,
-                                WatchdogObstacle::kPolicyChanged);
+                                WatchdogBlocker::kPolicyChanged);
 
 template <typename Value>
 concept Record = requires(Value value) { tie_fields(value); };

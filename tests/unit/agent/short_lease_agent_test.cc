@@ -80,7 +80,7 @@ TEST_F(ShortLeaseAgentTest, UsesOnlyTheStoresOfItsGuests) {
 }
 
 TEST_F(ShortLeaseAgentTest, HostWithoutGuestsReplacesAFailingStore) {
-  status.obstacle = WatchdogObstacle::kSlotFailed;
+  status.blocker = WatchdogBlocker::kSlotFailed;
   run_agent();
   run_agent();
   EXPECT_EQ(get_stores(), shards);
@@ -162,11 +162,11 @@ TEST_F(ShortLeaseAgentTest, HoldIsAcknowledgedOnlyOnceTheWatchdogHasLeftTheGener
   EXPECT_EQ(policy.failover_delay, 10s);
 }
 
-TEST_F(ShortLeaseAgentTest, AlternatingObstaclesAreReportedAtABoundedRate) {
+TEST_F(ShortLeaseAgentTest, AlternatingBlockersAreReportedAtABoundedRate) {
   int command_count = 0;
   for (int second = 0; second < 300; ++second) {
-    status.obstacle =
-        second % 2 == 0 ? WatchdogObstacle::kUnsafeFreeze : WatchdogObstacle::kLateRenewals;
+    status.blocker =
+        second % 2 == 0 ? WatchdogBlocker::kUnsafeFreeze : WatchdogBlocker::kLateRenewals;
     command_count += run_agent();
     ASSERT_EQ(command_count > 0, second >= 5);
   }

@@ -251,7 +251,7 @@ TEST_F(FailureDuringDrainTest, RepeatedDrainEndsASuspensionThatHelpsNoFurtherVm)
   EXPECT_TRUE(get_host("r1-h1").has_active_drain());
 }
 
-TEST_F(FailureDuringDrainTest, FinishedDrainStaysExcludedAndIsNamedAsTheRemedy) {
+TEST_F(FailureDuringDrainTest, FinishedDrainStaysExcludedAndIsNamedAsTheResolution) {
   fence_rack("r2");
   settle();
   EXPECT_EQ(locate_vm("a"), "r1-h1");

@@ -102,20 +102,20 @@ TEST_F(HostRuntimeTest, RefusesInvalidStorageAddress) {
   EXPECT_THAT(HostRuntime::create(options).error().message, testing::HasSubstr("'no-port'"));
 }
 
-TEST_F(HostRuntimeTest, HostChecksNameRemedies) {
-  const auto collect_remedies = [&] {
-    std::string remedies;
+TEST_F(HostRuntimeTest, HostChecksNameResolutions) {
+  const auto collect_resolutions = [&] {
+    std::string resolutions;
     for (const HostCheck& check : run_host_checks(options, 45s, 5s, {"db-1"})) {
-      remedies += check.remedy;
+      resolutions += check.resolution;
     }
-    return remedies;
+    return resolutions;
   };
-  EXPECT_THAT(collect_remedies(), testing::HasSubstr("start qfence-watchdog"));
+  EXPECT_THAT(collect_resolutions(), testing::HasSubstr("start qfence-watchdog"));
   start_host(60s);
-  EXPECT_THAT(collect_remedies(), testing::Not(testing::HasSubstr("qfence-watchdog")));
+  EXPECT_THAT(collect_resolutions(), testing::Not(testing::HasSubstr("qfence-watchdog")));
   options.hypervisor = HypervisorKind::kLibvirt;
   write_driver("echo db-1; echo unmanaged");
-  EXPECT_THAT(collect_remedies(), testing::ContainsRegex("--device.*virsh undefine .* db-1$"));
+  EXPECT_THAT(collect_resolutions(), testing::ContainsRegex("--device.*virsh undefine .* db-1$"));
 }
 
 TEST_F(HostRuntimeTest, StorageThatGreetsAfterFourRoundsIsReachable) {

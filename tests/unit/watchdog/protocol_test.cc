@@ -45,7 +45,7 @@ TEST(WatchdogCodecTest, CarriesShortLease) {
       policy);
   const WatchdogStatus status{
       .short_lease = {
-          SlotGeneration(6), true, 11500ms, {{3, 4}}, WatchdogObstacle::kPolicyChanged, "detail"}};
+          SlotGeneration(6), true, 11500ms, {{3, 4}}, WatchdogBlocker::kPolicyChanged, "detail"}};
   EXPECT_EQ(
       std::get<WatchdogStatus>(decode_watchdog_message(encode_watchdog_message(status)).value()),
       status);

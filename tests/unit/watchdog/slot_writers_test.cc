@@ -72,9 +72,8 @@ TEST_F(WatchdogSlotWritersTest, OneChildServesAllShardsAndDiesWithTheWatchdog) {
 TEST_F(WatchdogSlotWritersTest, FailingChildIsReportedAndRestarted) {
   write_slot_writer("exit 3");
   start_host_with_slots();
-  ASSERT_TRUE(
-      renew_until([&] { return status.short_lease.obstacle_detail.ends_with("status 3"); }));
-  EXPECT_EQ(status.short_lease.obstacle, WatchdogObstacle::kSlotFailed);
+  ASSERT_TRUE(renew_until([&] { return status.short_lease.blocker_detail.ends_with("status 3"); }));
+  EXPECT_EQ(status.short_lease.blocker, WatchdogBlocker::kSlotFailed);
   write_slot_writer(kAnsweringWriter);
   EXPECT_TRUE(renew_until_in_force());
 }
@@ -82,8 +81,8 @@ TEST_F(WatchdogSlotWritersTest, FailingChildIsReportedAndRestarted) {
 TEST_F(WatchdogSlotWritersTest, HostThatAcceptsGuestsNeedsStorageFilter) {
   write_slot_writer(kAnsweringWriter);
   start_host_with_slots("--lab-guests");
-  EXPECT_TRUE(renew_until(
-      [&] { return status.short_lease.obstacle == WatchdogObstacle::kNoStorageFilter; }));
+  EXPECT_TRUE(
+      renew_until([&] { return status.short_lease.blocker == WatchdogBlocker::kNoStorageFilter; }));
 }
 
 TEST_F(WatchdogSlotWritersTest, HungChildIsReplacedAndMalformedAnswerIsError) {

@@ -8,7 +8,7 @@
 namespace qfence {
 namespace {
 
-using enum WatchdogObstacle;
+using enum WatchdogBlocker;
 using enum WatchdogPhase;
 using Operation = SlotWriterRequest::Operation;
 using Winner = SlotWriterAnswer::Winner;
@@ -207,7 +207,7 @@ TEST_F(WatchdogShortLeaseTest, MarkedSlotsExtendNothing) {
   expect_freeze_at_age(5500ms);
   run_for(60s);
   EXPECT_EQ(logged_deadline, send_time + 11500ms);
-  EXPECT_EQ(get_short_lease().obstacle, kSlotMarked);
+  EXPECT_EQ(get_short_lease().blocker, kSlotMarked);
 }
 
 TEST_F(WatchdogShortLeaseTest, WinOfEarlierGenerationExtendsNothing) {
@@ -259,7 +259,7 @@ TEST_F(WatchdogShortLeaseTest, NextGenerationBeginsSoonAfterRenewalsReturn) {
   start_host();
   run_for(30s);
   run_with_renewals(2s);
-  EXPECT_EQ(get_short_lease().obstacle, kLateRenewals);
+  EXPECT_EQ(get_short_lease().blocker, kLateRenewals);
   run_with_renewals(500ms);
   EXPECT_TRUE(get_short_lease().is_in_force);
   EXPECT_EQ(get_short_lease().generation, SlotGeneration(2));
@@ -271,7 +271,7 @@ TEST_F(WatchdogShortLeaseTest, SlowRenewalsKeepLongLeaseWithoutPause) {
   run_with_renewals(120s, /*round_trip=*/10s);
   EXPECT_EQ(get_phase(), kLeased);
   EXPECT_EQ(get_short_lease().generation, SlotGeneration(1));
-  EXPECT_EQ(get_short_lease().obstacle, kLateRenewals);
+  EXPECT_EQ(get_short_lease().blocker, kLateRenewals);
 }
 
 TEST_F(WatchdogShortLeaseTest, LatePolicyWaitsForLoggedDeadline) {
@@ -289,7 +289,7 @@ TEST_F(WatchdogShortLeaseTest, LatePolicyWaitsForLoggedDeadline) {
 TEST_F(WatchdogShortLeaseTest, LeaseBelowShortLeaseIsUnchanged) {
   lease = 8s;
   start_host({.seed = 1});
-  EXPECT_EQ(get_short_lease().obstacle, kLeaseTooShort);
+  EXPECT_EQ(get_short_lease().blocker, kLeaseTooShort);
   EXPECT_EQ(logged_deadline, send_time + 8s);
   EXPECT_TRUE(request_counts.empty());
   expect_freeze_at_age(7s);
@@ -299,7 +299,7 @@ TEST_F(WatchdogShortLeaseTest, ReducedLongLeaseBoundsGenerationInForce) {
   start_host({.seed = 1});
   lease = 8s;
   run_with_renewals(60s);
-  EXPECT_EQ(get_short_lease().obstacle, kLeaseTooShort);
+  EXPECT_EQ(get_short_lease().blocker, kLeaseTooShort);
   EXPECT_EQ(logged_deadline, send_time + 8s);
 }
 
@@ -308,17 +308,17 @@ TEST_F(WatchdogShortLeaseTest, ChangedPolicyAppliesOnlyAfterDisable) {
   policy.short_lease = {.failover_delay = 20s, .slots = {{kFirstStore}}};
   send_policy();
   run_with_renewals(5s);
-  EXPECT_EQ(get_short_lease().obstacle, kPolicyChanged);
+  EXPECT_EQ(get_short_lease().blocker, kPolicyChanged);
   EXPECT_EQ(logged_deadline, send_time + 11500ms);
   commit_disable();
   EXPECT_EQ(get_short_lease(), (ShortLeaseStatus{SlotGeneration(2), true, 21500ms, {kFirstStore}}));
 }
 
-TEST_F(WatchdogShortLeaseTest, SlowSlotIsObstacleUntilItAnswers) {
+TEST_F(WatchdogShortLeaseTest, SlowSlotIsBlockerUntilItAnswers) {
   start_host();
   slots[kSecondStore].is_reachable = false;
   run_with_renewals(7s);
-  EXPECT_EQ(get_short_lease().obstacle, kSlotFailed);
+  EXPECT_EQ(get_short_lease().blocker, kSlotFailed);
   commit_disable();
   run_with_renewals(20s);
   EXPECT_FALSE(get_short_lease().is_in_force);
@@ -341,9 +341,9 @@ TEST_F(WatchdogShortLeaseTest, LostSlotIsCreatedOnlyAfterDisable) {
 
 TEST_F(WatchdogShortLeaseTest, UnsafeFreezeKeepsLongLease) {
   start_host();
-  core->handle_freeze_obstacle({kUnsafeFreeze, "a guest is on Fibre Channel"});
+  core->handle_freeze_blocker({kUnsafeFreeze, "a guest is on Fibre Channel"});
   apply_output();
-  EXPECT_EQ(get_short_lease().obstacle, kUnsafeFreeze);
+  EXPECT_EQ(get_short_lease().blocker, kUnsafeFreeze);
   commit_disable();
   run_with_renewals(10s);
   expect_freeze_at_age(36500ms);

@@ -196,7 +196,7 @@ std::set<HostId> collect_unreachable_targets(const ClusterState& state, const Ho
   return ids;
 }
 
-std::vector<std::string> list_migration_obstacles(const ClusterState& state) {
+std::vector<std::string> list_migration_blockers(const ClusterState& state) {
   const std::string prefix = fmt::format("{}{} ", kLackedOfferPrefix, offer_kind::kMigrationUri);
   std::map<std::string, std::vector<std::string>> sources_by_uri;
   for (const Host& host : state.get_hosts()) {
@@ -207,17 +207,17 @@ std::vector<std::string> list_migration_obstacles(const ClusterState& state) {
       sources_by_uri[offer->substr(prefix.size())].push_back(host.get_name());
     }
   }
-  std::vector<std::string> obstacles;
+  std::vector<std::string> blockers;
   for (const Host& host : state.get_hosts()) {
     const auto sources =
         sources_by_uri.find(find_offer_name(*host.offers, offer_kind::kMigrationUri));
     if (host.state == HostState::kOnline && sources != sources_by_uri.end()) {
-      obstacles.push_back(fmt::format("no live migration to {}: {} cannot connect to {}",
-                                      host.get_name(), format_names(sources->second),
-                                      sources->first));
+      blockers.push_back(fmt::format("no live migration to {}: {} cannot connect to {}",
+                                     host.get_name(), format_names(sources->second),
+                                     sources->first));
     }
   }
-  return obstacles;
+  return blockers;
 }
 
 }  // namespace qfence

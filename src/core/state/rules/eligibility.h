@@ -60,6 +60,6 @@ OfferQueries collect_offer_queries(const ClusterState& state);
 // The hosts to whose libvirt_migration_uri `source` has failed to connect.
 std::set<HostId> collect_unreachable_targets(const ClusterState& state, const Host& source);
 // One sentence for each online host whose libvirt_migration_uri another one cannot reach.
-std::vector<std::string> list_migration_obstacles(const ClusterState& state);
+std::vector<std::string> list_migration_blockers(const ClusterState& state);
 
 }  // namespace qfence

@@ -21,7 +21,7 @@ export function describeHostFailover(failover) {
   const { failover_ms: timeMs, long_lease: cause, uncovered_vm_count: vmCount, hold } = failover;
   return [
     `${formatDuration(timeMs)} on the ${failover.lease} lease${cause ? `, because ${describeCause(cause)}` : ''}`,
-    cause?.remedy,
+    cause?.resolution,
     vmCount > 0 && `${formatQuantity(vmCount, 'VM')} would wait for the long one`,
     hold && `its hold ends in ${formatDuration(hold.remaining_ms)}`,
   ].filter(Boolean).join('; ');
@@ -30,7 +30,7 @@ export function describeHostFailover(failover) {
 const createGroupRow = (noun) => (group) => [
   [formatQuantity(group.count, noun),
     createDetail(group.names.join(', ') + (group.count > group.names.length ? ` and ${formatCount(group.count - group.names.length)} more` : ''))],
-  [createElement('span', { className: group.is_fault ? 'bad' : '' }, describeCause(group)), createDetail(group.remedy)],
+  [createElement('span', { className: group.is_fault ? 'bad' : '' }, describeCause(group)), createDetail(group.resolution)],
 ];
 
 export function createFailover({ failover, arming }) {

@@ -13,7 +13,7 @@ export async function loadVmReadiness(name) {
   return createElement('div', {}, formatCount(vm.other_host_count), ...vm.obstacles.map((text) => createElement('div', {}, createDetail(text))));
 }
 
-export const createMigrationWarnings = ({ migration_obstacles: obstacles }) => obstacles.map((text) => createBanner('warning', text));
+export const createMigrationWarnings = ({ migration_obstacles: blockers }) => blockers.map((text) => createBanner('warning', text));
 
 async function loadReadiness() {
   if (readiness.revision < view.status.revision) {

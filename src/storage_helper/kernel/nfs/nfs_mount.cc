@@ -134,9 +134,9 @@ std::string read_host_client_owner(const NfsMount& mount) {
 }
 
 Status check_lock_options(const NfsMount& mount) {
-  const auto refuse = [&](std::string_view fault, std::string_view remedy) {
+  const auto refuse = [&](std::string_view fault, std::string_view resolution) {
     return make_error(ErrorCode::kConflict, "{} {}; {}, or set fencing=false", mount.mount_point,
-                      fault, remedy);
+                      fault, resolution);
   };
   if (mount.type != "nfs4") {
     return refuse("is not NFSv4, so a dead host's locks stay", "mount it with vers=4.2");
