@@ -31,7 +31,7 @@ int main(int argument_count, char** arguments) try {
   packing->add_option(
       "--irregular", options.irregular_size_flags,
       "Whether VM memory is any multiple of 512 MiB, or a power of two (default: both)");
-  CLI::App* recovery = app.add_subcommand("recovery", "Racks fenced in waves, judged by CBC");
+  CLI::App* recovery = app.add_subcommand("recovery", "Racks fenced in batches, judged by CBC");
   CLI::App* rebalancing =
       app.add_subcommand("rebalancing", "Moves after a rack has returned, against a lower bound");
   for (CLI::App* command : {recovery, rebalancing}) {

@@ -1,4 +1,4 @@
-// Fences each rack of mixed fleets in waves, and lets CBC judge the recovery.
+// Fences each rack of mixed fleets in batches, and lets CBC judge the recovery.
 
 #include <algorithm>
 #include <ctime>
@@ -10,8 +10,8 @@
 namespace qfence {
 namespace {
 
-constexpr int kWaveCount = 5;
-constexpr std::int64_t kWaveIntervalMs = 200;
+constexpr int kBatchCount = 5;
+constexpr std::int64_t kBatchIntervalMs = 200;
 constexpr double kPermittedStartFactor = 1.5;
 
 // Numbers of losses.
@@ -31,11 +31,11 @@ struct RecoveryResults {
   Verdicts queues;
   Verdicts starts;
   std::vector<int> most_starts;
-  std::vector<double> plan_times_ms;  // Of the slowest wave.
+  std::vector<double> plan_times_ms;  // Of the slowest batch.
 };
 
 // Returns the CPU milliseconds of the slowest plan.
-double fence_in_waves(ClusterModel& cluster, const std::string& rack) {
+double fence_in_batches(ClusterModel& cluster, const std::string& rack) {
   std::vector<std::string> names;
   for (const Host& host : cluster.get_state().get_hosts()) {
     if (host.spec->rack() == rack) {
@@ -44,9 +44,9 @@ double fence_in_waves(ClusterModel& cluster, const std::string& rack) {
     }
   }
   double slowest_ms = 0;
-  for (std::size_t wave = 0; wave < kWaveCount; ++wave) {
-    cluster.advance_time(kWaveIntervalMs);
-    for (std::size_t index = wave; index < names.size(); index += kWaveCount) {
+  for (std::size_t batch = 0; batch < kBatchCount; ++batch) {
+    cluster.advance_time(kBatchIntervalMs);
+    for (std::size_t index = batch; index < names.size(); index += kBatchCount) {
       cluster.fence_host(names[index]);
     }
     const std::clock_t start = std::clock();
@@ -100,7 +100,7 @@ void judge_loss(ClusterModel cluster, const std::string& rack, bool is_survivabl
   const ClusterState before = cluster.get_state();
   ClusterModel fenced = cluster;
   fenced.fence_rack(rack);
-  results.plan_times_ms.push_back(fence_in_waves(cluster, rack));
+  results.plan_times_ms.push_back(fence_in_batches(cluster, rack));
   cluster.advance_time(cluster.get_state().get_settings().lease_ms());
   cluster.settle();
 

@@ -65,7 +65,7 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
     requests_.add_request(origin, std::move(proposal), cluster_time_ms);
     return;
   }
-  // Reports can overtake each other on different paths. The host repeats those that are still true.
+  // Reports can be reordered on different paths. The host repeats those that are still true.
   std::int64_t& latest_time_ns = report_send_times_ns_[{origin, proposal.join_token()}];
   if (proposal.send_time_ns() < latest_time_ns) {
     return;

@@ -11,7 +11,7 @@ namespace qfence {
 std::int64_t get_rejoin_wait_ms(const ClusterState& state);
 
 // Recognizes a blackout, a cold start or a restore: a failure that fewer than half of the hosts
-// outlived. Their hosts return in waves, and the first ones must not take every VM. The loss of a
+// outlived. Their hosts return in batches, and the first ones must not take every VM. The loss of a
 // host or a rack leaves a majority online, so it never counts. It refers to `context`.
 class ClusterRestart {
  public:

@@ -18,7 +18,7 @@ bool remove_blocked_demands(const PlanContext& context, const VmIdSet& placed_vm
                             std::vector<Demand>& demands);
 
 // Sets ProblemHost::start_count: the starts in progress or reserved, and in a recovery also the
-// completed ones of its earlier waves and the equivalent of the leader's work.
+// completed ones of its earlier batches and the equivalent of the leader's work.
 void count_starts(const PlanContext& context, const std::vector<Demand>& demands,
                   std::vector<ProblemHost>& hosts);
 

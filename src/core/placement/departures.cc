@@ -27,7 +27,7 @@ bool is_reservation_unusable(PlanContext& context, const Vm& vm, const Host& hos
 
 // A move that nothing forces never stops a guest that was to migrate live. After an aborted
 // migration, the source is kStarting until it has confirmed that it runs.
-bool is_kept_by_migration_failure(const Vm& vm) {
+bool is_pinned_by_migration_failure(const Vm& vm) {
   return vm.spec->live_migration() &&
          (has_failed_to_migrate(vm) ||
           (vm.state == VmState::kStarting && vm.cause == VmCause::kMigrationAborted));
@@ -93,7 +93,7 @@ std::vector<Departure> collect_departures(PlanContext& context) {
       const bool is_urgent = (host.is_leaving && !awaits_migration_retry(context, vm, host)) ||
                              needs_handover || lacks_storage;
       if (vm.is_movable() &&
-          (is_urgent || (host.has_active_drain() && !is_kept_by_migration_failure(vm)))) {
+          (is_urgent || (host.has_active_drain() && !is_pinned_by_migration_failure(vm)))) {
         departures.push_back({&vm, is_urgent ? DemandKind::kEvacuation : DemandKind::kVoluntary,
                               lacks_storage || has_lost_storage(state, vm, host)});
         departing_vms.set_membership(id, true);
@@ -104,7 +104,7 @@ std::vector<Departure> collect_departures(PlanContext& context) {
     const Vm& vm = *state.find_vm(id);
     const Host& host = *state.find_host(vm.host);
     if (vm.is_movable() && host.accepts_vms() && context.is_reachable(host) &&
-        !departing_vms.contains(id) && !is_kept_by_migration_failure(vm)) {
+        !departing_vms.contains(id) && !is_pinned_by_migration_failure(vm)) {
       departures.push_back({&vm, DemandKind::kVoluntary});
     }
   }

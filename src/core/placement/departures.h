@@ -13,7 +13,7 @@ namespace qfence {
 enum class DemandKind : std::uint8_t {
   kQueued,
   kEvacuation,  // The host is shutting down or has lost storage, or a reservation is unusable.
-  kExpected,    // The VM is about to be queued. Capacity is kept, but no command results.
+  kExpected,    // The VM is about to be queued. Capacity is reserved, but no command results.
   kVoluntary,   // A drain or a changed rule. It gets only the capacity that the others leave.
 };
 

@@ -25,7 +25,7 @@ std::size_t count_recovered_vms(const ClusterState& state, const Plan& plan) {
   });
 }
 
-bool makes_room(const cluster_pb::Command& command) {
+bool reclaims_capacity(const cluster_pb::Command& command) {
   return command.plan_action().kind() == PlanAction::PREEMPT ||
          command.plan_action().purpose() == PlanAction::DEFRAGMENTATION;
 }
@@ -58,7 +58,7 @@ void suspend_needed_drains(const ClusterState& state,
   }
   // The other hosts are filled first, since each VM on a draining one must move again.
   const std::size_t recovered_count = count_recovered_vms(state, plan);
-  if (recovered_count > 0 && std::ranges::none_of(plan.commands, makes_room)) {
+  if (recovered_count > 0 && std::ranges::none_of(plan.commands, reclaims_capacity)) {
     return;
   }
   StateData data = state.get_data();

@@ -91,7 +91,7 @@ class LossEvaluator {
     }
   }
 
-  std::optional<KeptHosts> solve_loss(const std::set<HostId>& failed_hosts) {
+  std::optional<HostAssignments> solve_loss(const std::set<HostId>& failed_hosts) {
     PlacementAssumptions assumptions;
     HeadroomShortfall shortfall;
     const Problem problem = build_loss_problem(failed_hosts, assumptions, shortfall);
@@ -99,7 +99,7 @@ class LossEvaluator {
       return std::nullopt;
     }
     const Solution solution = solve_problem(problem);
-    KeptHosts destinations;
+    HostAssignments destinations;
     for (std::size_t index = 0; index < solution.size(); ++index) {
       const Demand& demand = problem.demands[index];
       if (solution[index] != kNoHost) {
@@ -223,8 +223,8 @@ HostHealth get_headroom_inputs(const HostHealth& health) {
           .unlisted_disk_fault_count = health.unlisted_disk_fault_count};
 }
 
-std::optional<KeptHosts> solve_loss(const ClusterState& state, const HostHealth& health,
-                                    const std::set<HostId>& failed_hosts) {
+std::optional<HostAssignments> solve_loss(const ClusterState& state, const HostHealth& health,
+                                          const std::set<HostId>& failed_hosts) {
   const HostHealth inputs = get_headroom_inputs(health);
   const PlanContext context{state, inputs, state.get_cluster_time_ms()};
   return LossEvaluator(context).solve_loss(failed_hosts);

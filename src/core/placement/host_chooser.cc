@@ -35,7 +35,7 @@ HostChooser::HostChooser(const Packing& packing, const StrandingModel& stranding
   }
 }
 
-HostIndex HostChooser::choose_host(GroupIndex group, std::span<const Resources> kept) {
+HostIndex HostChooser::choose_host(GroupIndex group, std::span<const Resources> reserved) {
   if (const HostIndex home = packing_.get_problem().groups[group].home;
       home != kNoHost && packing_.can_place(group, home)) {
     return home;
@@ -56,7 +56,7 @@ HostIndex HostChooser::choose_host(GroupIndex group, std::span<const Resources> 
       continue;
     }
     const int tier =
-        2 * packing_.get_penalty(group, host) + (kept[host].fits_in(free - size) ? 0 : 1);
+        2 * packing_.get_penalty(group, host) + (reserved[host].fits_in(free - size) ? 0 : 1);
     if (tier <= best_cost.first) {
       candidate_count += tier == 0 ? 1 : 0;
       if (const std::pair cost(tier, compute_cost(size, memory_share, value, host));

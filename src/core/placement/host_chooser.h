@@ -12,8 +12,8 @@ class HostChooser {
   HostChooser(const Packing& packing, const StrandingModel& stranding);
 
   // The best host for the unplaced `group`, or kNoHost. If possible, it leaves each host's element
-  // of `kept` free.
-  HostIndex choose_host(GroupIndex group, std::span<const Resources> kept);
+  // of `reserved` free.
+  HostIndex choose_host(GroupIndex group, std::span<const Resources> reserved);
 
  private:
   double compute_cost(const Resources& size, double memory_share, double value,

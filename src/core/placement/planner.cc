@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "core/placement/capacity_reclaimer.h"
 #include "core/placement/demands.h"
 #include "core/placement/dependencies.h"
 #include "core/placement/drain_suspension.h"
 #include "core/placement/rack_recovery.h"
 #include "core/placement/rebalancer.h"
 #include "core/placement/restart_barrier.h"
-#include "core/placement/room_making.h"
 #include "core/placement/service_order.h"
 #include "core/placement/solver.h"
 #include "core/placement/start_balancer.h"
@@ -30,7 +30,7 @@ struct StartCandidate {
 struct Placement {
   Problem problem;
   Solution solution;
-  Solution claims;  // `solution`, and the hosts on which room is being made.
+  Solution claims;  // `solution`, and the hosts on which capacity is being reclaimed.
 
   VmIdSet collect_placed_vms(const Solution& hosts) const {
     VmIdSet ids;
@@ -42,32 +42,32 @@ struct Placement {
   }
 };
 
-Solution make_hint(const Problem& problem, const KeptHosts& kept_hosts) {
-  Solution hint(kept_hosts.empty() ? 0 : problem.demands.size(), kNoHost);
+Solution make_hint(const Problem& problem, const HostAssignments& reserved_hosts) {
+  Solution hint(reserved_hosts.empty() ? 0 : problem.demands.size(), kNoHost);
   for (std::size_t index = 0; index < hint.size(); ++index) {
-    if (const auto entry = kept_hosts.find(problem.demands[index].vm->id);
-        entry != kept_hosts.end()) {
+    if (const auto entry = reserved_hosts.find(problem.demands[index].vm->id);
+        entry != reserved_hosts.end()) {
       hint[index] = problem.find_host(entry->second);
     }
   }
   return hint;
 }
 
-// Empty unless capacity is kept for a VM whose host is not fenced yet.
-KeptHosts collect_kept_hosts(const Placement& placement) {
-  KeptHosts kept_hosts;
+// Empty unless capacity is reserved for a VM whose host is not fenced yet.
+HostAssignments collect_reserved_hosts(const Placement& placement) {
+  HostAssignments reserved_hosts;
   for (std::size_t index = 0; index < placement.solution.size(); ++index) {
     const Demand& demand = placement.problem.demands[index];
     if (const HostIndex host = placement.claims[index];
         host != kNoHost && demand.kind == DemandKind::kExpected) {
-      kept_hosts[demand.vm->id] = placement.problem.hosts[host].record->id;
+      reserved_hosts[demand.vm->id] = placement.problem.hosts[host].record->id;
     }
   }
-  return kept_hosts;
+  return reserved_hosts;
 }
 
-KeptHosts collect_claimed_hosts(const Placement& placement) {
-  KeptHosts claimed_hosts;
+HostAssignments collect_claimed_hosts(const Placement& placement) {
+  HostAssignments claimed_hosts;
   for (std::size_t index = 0; index < placement.solution.size(); ++index) {
     const Demand& demand = placement.problem.demands[index];
     if (const HostIndex host = placement.claims[index]; host != kNoHost &&
@@ -81,15 +81,17 @@ KeptHosts collect_claimed_hosts(const Placement& placement) {
 
 // A VM whose dependency gets no host must hold no capacity, so the problem is solved again.
 Placement place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mover,
-                        std::vector<Demand> demands, const KeptHosts& kept_hosts) {
+                        std::vector<Demand> demands, const HostAssignments& reserved_hosts) {
   std::vector<ProblemHost> hosts = collect_usable_hosts(context);
   count_starts(context, demands, hosts);
   const std::tuple initial_values(context.result, context.handled_vms, mover);
   while (true) {
     Placement placement{builder.build_problem(hosts, demands)};
     set_launch_times(context.result.hints.launch_intervals, placement.problem);
-    placement.solution = solve_problem(placement.problem, make_hint(placement.problem, kept_hosts));
-    placement.claims = make_room(context, builder, mover, placement.problem, placement.solution);
+    placement.solution =
+        solve_problem(placement.problem, make_hint(placement.problem, reserved_hosts));
+    placement.claims =
+        reclaim_capacity(context, builder, mover, placement.problem, placement.solution);
     if (!remove_blocked_demands(context, placement.collect_placed_vms(placement.claims), demands)) {
       return placement;
     }
@@ -97,11 +99,11 @@ Placement place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mo
   }
 }
 
-// A silent host may return, and release the capacity that is kept for its VMs. A queued VM that
+// A silent host may return, and release the capacity that is reserved for its VMs. A queued VM that
 // would then fit must not find a VM of lower priority there. That includes a VM deferred here.
 void defer_lower_priority_demands(Placement& placement) {
   const Problem& problem = placement.problem;
-  std::vector<Resources> available(problem.hosts.size());  // As if no capacity were kept.
+  std::vector<Resources> available(problem.hosts.size());  // As if no capacity were reserved.
   std::ranges::transform(problem.hosts, available.begin(), &ProblemHost::free);
   std::vector<std::uint32_t> minimum_priorities(problem.hosts.size());
   for (std::size_t index = 0; index < problem.demands.size(); ++index) {
@@ -191,7 +193,7 @@ void start_candidates(PlanContext& context, std::vector<StartCandidate> candidat
 Plan plan_placements(const ClusterState& state, const HostHealth& health,
                      std::int64_t cluster_time_ms, const PlanHints& hints) {
   PlanContext context{state, health, cluster_time_ms, {.hints = hints}};
-  KeptHosts& kept_hosts = context.result.hints.kept_hosts;
+  HostAssignments& reserved_hosts = context.result.hints.reserved_hosts;
   abort_overdue_migrations(context);
   const std::vector<Departure> departures = collect_departures(context);
   std::vector<Demand> demands = collect_demands(context, departures);
@@ -199,9 +201,10 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
   mover.continue_group_migrations();
   VmIdSet placed_vms;
   VmIdSet claiming_vms;
-  KeptHosts claimed_hosts;
+  HostAssignments claimed_hosts;
   std::vector<StartCandidate> candidates;
-  if (const std::optional<KeptHosts> ready_claims = continue_restart_round(context, demands)) {
+  if (const std::optional<HostAssignments> ready_claims =
+          continue_restart_round(context, demands)) {
     claimed_hosts = hints.claimed_hosts;
     for (const auto& [id, host] : *ready_claims) {
       const Vm& vm = *state.find_vm(id);
@@ -210,17 +213,18 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
     }
   } else if (!demands.empty()) {
     ProblemBuilder builder(context);
-    Placement placement = place_demands(context, builder, mover, std::move(demands), kept_hosts);
-    kept_hosts = collect_kept_hosts(placement);
+    Placement placement =
+        place_demands(context, builder, mover, std::move(demands), reserved_hosts);
+    reserved_hosts = collect_reserved_hosts(placement);
     claimed_hosts = collect_claimed_hosts(placement);
-    if (!kept_hosts.empty()) {
+    if (!reserved_hosts.empty()) {
       defer_lower_priority_demands(placement);
     }
     candidates = apply_placement(context, mover, placement);
     placed_vms = placement.collect_placed_vms(placement.solution);
     claiming_vms = placement.collect_placed_vms(placement.claims);
   } else if (!context.is_any_fence_expected()) {
-    kept_hosts.clear();
+    reserved_hosts.clear();
   }
   context.result.hints.claimed_hosts = std::move(claimed_hosts);
   if (!departures.empty()) {
@@ -269,11 +273,11 @@ Plan compute_plan(const ClusterState& state, const HostHealth& health, std::int6
     return compute_plan(state, without_handover, cluster_time_ms, hints);
   }
   Plan result = plan_placements(state, health, cluster_time_ms, hints);
-  if (std::optional<KeptHosts> solution =
+  if (std::optional<HostAssignments> solution =
           find_needed_rack_solution(state, health, cluster_time_ms, result)) {
     QFENCE_PROBE("rack_solution_followed");
     PlanHints rack_hints = hints;
-    rack_hints.kept_hosts = std::move(*solution);
+    rack_hints.reserved_hosts = std::move(*solution);
     result = plan_placements(state, health, cluster_time_ms, rack_hints);
   }
   suspend_needed_drains(

@@ -17,7 +17,7 @@ inline constexpr Duration kAbsenceTimeout = 40s;
 
 // What the lease layer knows beyond the committed state. A silent or lagging host gets no VM.
 struct HostHealth {
-  std::set<HostId> unreachable_hosts;  // Capacity is kept for their VMs, by priority.
+  std::set<HostId> unreachable_hosts;  // Capacity is reserved for their VMs, by priority.
   std::set<HostId> lagging_hosts;
   // They get a queued VM only if no other host has room.
   std::set<HostId> hosts_without_service_link;
@@ -42,16 +42,16 @@ struct HostHealth {
   bool operator==(const HostHealth&) const = default;
 };
 
-using KeptHosts = std::unordered_map<VmId, HostId>;
+using HostAssignments = std::unordered_map<VmId, HostId>;
 // Each host's time for one launch, as far as it is known.
 using LaunchIntervals = std::vector<std::pair<HostId, Duration>>;
 
 // What one plan passes to the next. Any value is safe, so a new leader starts with the default.
 struct PlanHints {
-  // Where capacity was kept for the VMs of hosts that were about to be fenced. The hosts of one
-  // failure so recover by one solution, although they are fenced in waves.
-  KeptHosts kept_hosts;
-  KeptHosts claimed_hosts;             // Where room is being made for a VM.
+  // Where capacity was reserved for the VMs of hosts that were about to be fenced. The hosts of one
+  // failure so recover by one solution, although they are fenced in batches.
+  HostAssignments reserved_hosts;
+  HostAssignments claimed_hosts;       // Where capacity is being reclaimed for a VM.
   std::int64_t next_rebalance_ms = 0;  // Until then, auto_rebalance looks for no move.
   HostId leader;                       // It gets fewer starts in a recovery.
   LaunchIntervals launch_intervals;    // A slower host gets fewer starts in a recovery.
@@ -72,7 +72,7 @@ struct Plan {
   std::size_t oversized_vm_count = 0;
   PlanHints hints;
   std::vector<VmId> blocked_vms;      // They should leave their host, and have no destination.
-  bool has_evacuation_claim = false;  // Room is being made for one of blocked_vms.
+  bool has_evacuation_claim = false;  // Capacity is being reclaimed for one of blocked_vms.
   // The next move of auto_rebalance, as a request. It is made only if admission control accepts it.
   std::optional<cluster_pb::Command> unchecked_move;
 };

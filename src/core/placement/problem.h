@@ -23,7 +23,7 @@ struct ProblemHost {
   std::uint32_t rack = 0;
   Resources capacity;
   Resources free;
-  Resources kept;  // The part of `free` that should remain for a large VM.
+  Resources reserved;  // The part of `free` that should remain for a large VM.
   std::uint32_t start_count = 0;
   double launch_seconds = 0;  // For each start. It is 0 for all hosts, or for none.
 };

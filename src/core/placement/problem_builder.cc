@@ -7,7 +7,7 @@
 
 #include "core/placement/departures.h"
 #include "core/placement/home_hosts.h"
-#include "core/placement/kept_capacity.h"
+#include "core/placement/reserved_capacity.h"
 #include "core/placement/start_withdrawal.h"
 #include "core/state/vm_lifecycle.h"
 
@@ -255,7 +255,7 @@ Problem ProblemBuilder::build_problem(std::vector<ProblemHost> hosts, std::vecto
   build_groups(problem, assumptions);
   add_separations(context_.state, problem);
   assign_home_hosts(context_, problem);
-  keep_capacity_for_large_vms(context_.state, problem);
+  reserve_capacity_for_large_vms(context_.state, problem);
   return problem;
 }
 

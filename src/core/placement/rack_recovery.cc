@@ -59,9 +59,9 @@ std::set<HostId> find_recovering_rack(const ClusterState& state, const Plan& pla
 }
 
 // The VMs that lost a host of `rack`, by the revision of that fence, latest first. The queued ones
-// form the first wave.
-using Waves = std::map<LogIndex, std::vector<VmId>, std::greater<>>;
-constexpr LogIndex kQueuedWave{UINT64_MAX};
+// form the first batch.
+using FenceBatches = std::map<LogIndex, std::vector<VmId>, std::greater<>>;
+constexpr LogIndex kQueuedBatch{UINT64_MAX};
 
 // After an early Fenced, the VMs of one host leave it in several entries.
 LogIndex get_release_revision(const Vm& vm, const Host& host) {
@@ -73,17 +73,18 @@ LogIndex get_release_revision(const Vm& vm, const Host& host) {
              : host.fences->back().fenced_revision;
 }
 
-Waves collect_waves(const ClusterState& state, const std::set<HostId>& rack) {
-  Waves waves;
+FenceBatches collect_fence_batches(const ClusterState& state, const std::set<HostId>& rack) {
+  FenceBatches batches;
   for (const Vm& vm : state.get_vms()) {
     if (vm.cause != VmCause::kHostFenced || !vm.is_active() || !rack.contains(vm.previous_host)) {
       continue;
     }
     if (const Host& host = *state.find_host(vm.previous_host); !host.fences->empty()) {
-      waves[is_queued_by_fence(vm) ? kQueuedWave : get_release_revision(vm, host)].push_back(vm.id);
+      batches[is_queued_by_fence(vm) ? kQueuedBatch : get_release_revision(vm, host)].push_back(
+          vm.id);
     }
   }
-  return waves;
+  return batches;
 }
 
 bool keeps_rack_survivable(ClusterState state, const HostHealth& health,
@@ -93,20 +94,22 @@ bool keeps_rack_survivable(ClusterState state, const HostHealth& health,
   entry.set_cluster_time_ms(cluster_time_ms);
   entry.mutable_commands()->Assign(plan.commands.begin(), plan.commands.end());
   state.apply(state.get_revision().get_next(), entry);
-  return !collect_waves(state, rack).contains(kQueuedWave) && solve_loss(state, health, rack);
+  return !collect_fence_batches(state, rack).contains(kQueuedBatch) &&
+         solve_loss(state, health, rack);
 }
 
-// The result of solve_loss() before the latest waves, if it agrees with them.
-std::optional<KeptHosts> find_earlier_solution(const ClusterState& state, const HostHealth& health,
-                                               const std::set<HostId>& rack) {
+// The result of solve_loss() before the latest batches, if it agrees with them.
+std::optional<HostAssignments> find_earlier_solution(const ClusterState& state,
+                                                     const HostHealth& health,
+                                                     const std::set<HostId>& rack) {
   std::size_t vm_count = count_vms(state, rack);
-  const auto agrees_with_state = [&](const KeptHosts::value_type& destination) {
+  const auto agrees_with_state = [&](const HostAssignments::value_type& destination) {
     const HostId host = state.find_vm(destination.first)->get_final_host();
     return !host.is_set() || rack.contains(host) || host == destination.second;
   };
   StateData earlier = state.get_data();  // solve_loss() reads the placement from the VMs alone.
   std::size_t packed_count = 0;
-  for (const auto& [revision, ids] : collect_waves(state, rack)) {
+  for (const auto& [revision, ids] : collect_fence_batches(state, rack)) {
     vm_count += ids.size();
     packed_count += vm_count;
     if (packed_count > kMaxPackedVmCount) {
@@ -118,7 +121,7 @@ std::optional<KeptHosts> find_earlier_solution(const ClusterState& state, const 
       vm.host = vm.previous_host;
       vm.target_host = {};
     }
-    if (std::optional<KeptHosts> solution = solve_loss(ClusterState(earlier), health, rack);
+    if (std::optional<HostAssignments> solution = solve_loss(ClusterState(earlier), health, rack);
         solution && std::ranges::all_of(*solution, agrees_with_state)) {
       return solution;
     }
@@ -128,12 +131,13 @@ std::optional<KeptHosts> find_earlier_solution(const ClusterState& state, const 
 
 }  // namespace
 
-// Invariant: each wave either leaves a state for which solve_loss() succeeds, or follows the result
-// for an earlier such state. That function is deterministic, so undoing the waves one by one finds
-// this result again.
-std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
-                                                   const HostHealth& health,
-                                                   std::int64_t cluster_time_ms, const Plan& plan) {
+// Invariant: each batch either leaves a state for which solve_loss() succeeds, or follows the
+// result for an earlier such state. That function is deterministic, so undoing the batches one by
+// one finds this result again.
+std::optional<HostAssignments> find_needed_rack_solution(const ClusterState& state,
+                                                         const HostHealth& health,
+                                                         std::int64_t cluster_time_ms,
+                                                         const Plan& plan) {
   const std::set<HostId> rack = find_recovering_rack(state, plan);
   const auto is_other_loss = [&](HostId id) {
     return !rack.contains(id) && !state.get_vm_ids(id).empty();
@@ -148,7 +152,7 @@ std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
 }
 
 bool may_move_starts(const ClusterState& state, const HostHealth& health,
-                     const KeptHosts& destinations) {
+                     const HostAssignments& destinations) {
   StateData moved = state.get_data();
   std::set<std::string_view> racks;
   for (const auto& [id, destination] : destinations) {

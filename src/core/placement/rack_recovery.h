@@ -11,14 +11,15 @@ namespace qfence {
 
 // Empty unless `plan` recovers VMs of one rack, and either leaves some of them queued or makes the
 // loss of that rack's other hosts unsurvivable. Then it returns destinations for the whole rack
-// that agree with the earlier waves, if it finds any.
-std::optional<KeptHosts> find_needed_rack_solution(const ClusterState& state,
-                                                   const HostHealth& health,
-                                                   std::int64_t cluster_time_ms, const Plan& plan);
+// that agree with the earlier batches, if it finds any.
+std::optional<HostAssignments> find_needed_rack_solution(const ClusterState& state,
+                                                         const HostHealth& health,
+                                                         std::int64_t cluster_time_ms,
+                                                         const Plan& plan);
 
 // Whether the starts of `destinations` can move there without taking capacity that the VMs of
 // failing hosts need, or that keeps the loss of the rest of a recovering rack survivable.
 bool may_move_starts(const ClusterState& state, const HostHealth& health,
-                     const KeptHosts& destinations);
+                     const HostAssignments& destinations);
 
 }  // namespace qfence

@@ -36,7 +36,7 @@ Problem build_resident_problem(PlanContext& context, bool allows_restart,
     return host.record->is_quarantined(context.now_ms) || !Resources{1, 1}.fits_in(host.capacity) ||
            !context.check_or_await_time(host.record->state_since_ms + min_uptime_ms);
   });
-  hosts = builder.build_problem(std::move(hosts), {}).hosts;  // Sets `kept`.
+  hosts = builder.build_problem(std::move(hosts), {}).hosts;  // Sets `reserved`.
   std::vector<Demand> demands;
   for (ProblemHost& host : hosts) {
     for (const VmId id : *host.record->vm_ids) {
@@ -70,7 +70,7 @@ class Rebalancer {
   };
 
   Rebalancer(const ClusterState& state, const Problem& problem)
-      : may_use_kept_capacity_(!state.get_settings().admission_control()),
+      : may_use_reserved_capacity_(!state.get_settings().admission_control()),
         problem_(problem),
         packing_(problem),
         demands_(problem.groups.size()),
@@ -99,7 +99,7 @@ class Rebalancer {
         is_exhausted_[*source] = !move;
       }
     }
-    if (!move && may_use_kept_capacity_ && !std::exchange(uses_kept_capacity_, true)) {
+    if (!move && may_use_reserved_capacity_ && !std::exchange(uses_reserved_capacity_, true)) {
       is_exhausted_.assign(is_exhausted_.size(), false);
       return take_move();
     }
@@ -157,9 +157,9 @@ class Rebalancer {
       const double relief = compute_excess(utilizations_[source]) - compute_excess(remaining);
       const int penalty = packing_.get_penalty(group, source);
       const auto is_permitted = [&](HostIndex host) {
-        const bool ignores_kept =
-            uses_kept_capacity_ && demands_[group]->vm->spec->live_migration();
-        return (ignores_kept ? size : size + problem_.hosts[host].kept)
+        const bool ignores_reserved =
+            uses_reserved_capacity_ && demands_[group]->vm->spec->live_migration();
+        return (ignores_reserved ? size : size + problem_.hosts[host].reserved)
                    .fits_in(packing_.get_host(host).free) &&
                packing_.get_penalty(group, host) <= penalty && packing_.permits_host(group, host);
       };
@@ -182,9 +182,9 @@ class Rebalancer {
     return best;
   }
 
-  // The last moves may put migratable VMs into the capacity that is kept for large VMs.
-  bool may_use_kept_capacity_;
-  bool uses_kept_capacity_ = false;
+  // The last moves may put migratable VMs into the capacity that is reserved for large VMs.
+  bool may_use_reserved_capacity_;
+  bool uses_reserved_capacity_ = false;
   const Problem& problem_;
   Packing packing_;
   std::vector<const Demand*> demands_;  // By group; null once it has moved.

@@ -69,7 +69,7 @@ void add_unfinished_restarts(const ClusterState& state, std::set<LogIndex>& revi
 std::set<LogIndex> collect_open_rounds(PlanContext& context) {
   const ClusterState& state = context.state;
   std::set<LogIndex> revisions;
-  bool is_making_room = false;
+  bool is_reclaiming = false;
   for (const VmState vm_state :
        {VmState::kStopping, VmState::kMigrating, VmState::kWaiting, VmState::kStarting}) {
     for (const VmId id : state.list_vm_ids(vm_state)) {
@@ -77,21 +77,22 @@ std::set<LogIndex> collect_open_rounds(PlanContext& context) {
       if (vm.cause == VmCause::kRestarted && is_advancing(context, vm)) {
         revisions.insert(find_restart_revision(vm));
       }
-      is_making_room |= (vm.cause == VmCause::kDefragmented || vm.cause == VmCause::kPreempted) &&
-                        is_advancing(context, vm);
+      is_reclaiming |= (vm.cause == VmCause::kDefragmented || vm.cause == VmCause::kPreempted) &&
+                       is_advancing(context, vm);
     }
   }
-  if (is_making_room) {
+  if (is_reclaiming) {
     add_unfinished_restarts(state, revisions);
   }
   revisions.erase(LogIndex());
   return revisions;
 }
 
-KeptHosts collect_ready_claims(const PlanContext& context, const std::vector<Demand>& demands) {
+HostAssignments collect_ready_claims(const PlanContext& context,
+                                     const std::vector<Demand>& demands) {
   const ClusterState& state = context.state;
-  const KeptHosts& claims = context.result.hints.claimed_hosts;
-  KeptHosts ready_claims;
+  const HostAssignments& claims = context.result.hints.claimed_hosts;
+  HostAssignments ready_claims;
   std::set<HostId> taken_hosts;  // The next plan serves a second claim on one host.
   for (const Demand& demand : demands) {
     const Vm& vm = *demand.vm;
@@ -114,15 +115,15 @@ bool awaits_restart_round(PlanContext& context, const Vm& vm) {
          collect_open_rounds(context).contains(find_restart_revision(vm));
 }
 
-std::optional<KeptHosts> continue_restart_round(PlanContext& context,
-                                                const std::vector<Demand>& demands) {
+std::optional<HostAssignments> continue_restart_round(PlanContext& context,
+                                                      const std::vector<Demand>& demands) {
   if (std::ranges::none_of(demands, [](const Demand& demand) {
         return is_queued_by(*demand.vm, VmCause::kRestarted) ||
                is_queued_by(*demand.vm, VmCause::kPreempted);
       })) {
     return std::nullopt;
   }
-  KeptHosts ready_claims = collect_ready_claims(context, demands);
+  HostAssignments ready_claims = collect_ready_claims(context, demands);
   std::set<LogIndex> rounds = collect_open_rounds(context);
   for (const auto& [id, host] : ready_claims) {
     rounds.insert(find_restart_revision(*context.state.find_vm(id)));

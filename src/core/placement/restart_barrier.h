@@ -17,7 +17,7 @@ bool awaits_restart_round(PlanContext& context, const Vm& vm);
 
 // During a round, `demands` must be postponed, and this returns only the VMs whose claimed host has
 // become free. Returns nullopt between rounds, and whenever an urgent or newer demand is waiting.
-std::optional<KeptHosts> continue_restart_round(PlanContext& context,
-                                                const std::vector<Demand>& demands);
+std::optional<HostAssignments> continue_restart_round(PlanContext& context,
+                                                      const std::vector<Demand>& demands);
 
 }  // namespace qfence

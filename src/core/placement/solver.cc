@@ -28,7 +28,7 @@ class Pass {
         stranding_(problem.stranding),
         chooser_(packing_, stranding_),
         is_admitted_(problem.demands.size()),
-        kept_(problem.hosts.size()),
+        reserved_(problem.hosts.size()),
         step_budget_(may_search
                          ? std::max(kMinStepsPerPass, kStepsPerGroup * std::ssize(problem.groups))
                          : 0) {}
@@ -36,7 +36,7 @@ class Pass {
   // Selects the demands that would fit if they were divisible, and places their groups: first
   // those with a home, then the heaviest.
   void spread_groups() {
-    std::ranges::transform(problem_.hosts, kept_.begin(), &ProblemHost::kept);
+    std::ranges::transform(problem_.hosts, reserved_.begin(), &ProblemHost::reserved);
     for (std::size_t index = 0; index < problem_.demands.size(); ++index) {
       if (const Demand& demand = problem_.demands[index];
           demand.fits_alone && stranding_.has_slack_for(demand.size)) {
@@ -65,13 +65,13 @@ class Pass {
   void admit_demands(const Solution& previous) {
     for (std::size_t index = 0; index < previous.size(); ++index) {
       if (previous[index] != kNoHost) {
-        kept_[previous[index]] += problem_.demands[index].size;
+        reserved_[previous[index]] += problem_.demands[index].size;
       }
     }
     for (std::size_t index = 0; index < previous.size(); ++index) {
       const Demand& demand = problem_.demands[index];
       if (previous[index] != kNoHost) {
-        kept_[previous[index]] -= demand.size;
+        reserved_[previous[index]] -= demand.size;
       }
       if (demand.fits_alone && stranding_.has_slack_for(demand.size) &&
           admit_demand(demand, previous[index])) {
@@ -90,7 +90,7 @@ class Pass {
       if (has_searched_ && host != home &&
           (home != kNoHost || packing_.get_penalty(group, host) > 0)) {
         packing_.move_group(group, kNoHost);
-        packing_.move_group(group, chooser_.choose_host(group, kept_));
+        packing_.move_group(group, chooser_.choose_host(group, reserved_));
       }
     }
     if (problem_.is_recovery) {
@@ -132,7 +132,7 @@ class Pass {
   }
 
   bool insert_group(GroupIndex group) {
-    if (try_host(group, chooser_.choose_host(group, kept_))) {
+    if (try_host(group, chooser_.choose_host(group, reserved_))) {
       return true;
     }
     const Group& definition = problem_.groups[group];
@@ -213,8 +213,8 @@ class Pass {
   Packing packing_;
   StrandingModel stranding_;
   HostChooser chooser_;
-  std::vector<bool> is_admitted_;  // For each demand: whether its group includes it.
-  std::vector<Resources> kept_;    // For each host.
+  std::vector<bool> is_admitted_;    // For each demand: whether its group includes it.
+  std::vector<Resources> reserved_;  // For each host.
   std::int64_t step_budget_;
   // A search for a group with these penalties and at least this size has no prospect.
   std::vector<std::pair<const HostPenalties*, Resources>> failures_;

@@ -9,7 +9,7 @@ namespace qfence {
 namespace {
 
 constexpr std::int64_t kBalancingStepsPerGroup = 500;
-// Relieving a host with so few starts is not worth the capacity that is kept for large VMs.
+// Relieving a host with so few starts is not worth the capacity that is reserved for large VMs.
 constexpr std::uint32_t kNegligibleStartCount = 2;
 // Shorter launches differ mostly by noise, and a smaller delay is not worth an uneven load.
 constexpr Duration kMinSlowLaunchTime = 400ms;
@@ -87,7 +87,7 @@ class StartBalancer {
     const Packing::HostUsage& from = packing_.get_host(source);
     Resources available = packing_.get_host(destination).free;
     if (from.start_count <= kNegligibleStartCount) {
-      available -= packing_.get_problem().hosts[destination].kept;
+      available -= packing_.get_problem().hosts[destination].reserved;
     }
     Resources moved;  // Both are net amounts.
     std::int64_t moved_count = 0;

@@ -210,7 +210,7 @@ class WithdrawalChooser {
     }
   }
 
-  // A waiting start cannot overtake an active launch, whatever its priority.
+  // A waiting start cannot precede an active launch, whatever its priority.
   void separate_active_launches(const LaunchStatus& status, StartQueue& queue) const {
     std::size_t count = 0;
     for (const VmId id : *queue.host->vm_ids) {
@@ -338,7 +338,7 @@ Withdrawals choose_withdrawals(const PlanContext& context, const LaunchStatuses&
   if (chosen.empty()) {
     return chosen;
   }
-  KeptHosts destinations;
+  HostAssignments destinations;
   for (const Withdrawals* withdrawals : {&pending, &std::as_const(chosen)}) {
     for (const auto& [id, withdrawal] : *withdrawals) {
       destinations[id] = withdrawal.destination;

@@ -55,8 +55,8 @@ struct Headroom {
 Headroom compute_headroom(const ClusterState& state, const HostHealth& health = {});
 // The destinations by which compute_headroom() calls the loss of `failed_hosts` survivable, if it
 // does. Precondition: no other host is failing.
-std::optional<KeptHosts> solve_loss(const ClusterState& state, const HostHealth& health,
-                                    const std::set<HostId>& failed_hosts);
+std::optional<HostAssignments> solve_loss(const ClusterState& state, const HostHealth& health,
+                                          const std::set<HostId>& failed_hosts);
 // The part of `health` on which the headroom depends.
 HostHealth get_headroom_inputs(const HostHealth& health);
 

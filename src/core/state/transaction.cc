@@ -171,7 +171,7 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   }
   data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
   if (!vm.is_enabled) {
-    vm.forget_drains();
+    vm.clear_drain_sources();
   } else if (state_.has_feature_version(2) && has_return_ended(previous.state, previous.host, vm)) {
     vm.drained_from = {};
   }

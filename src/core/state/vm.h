@@ -150,7 +150,7 @@ struct Vm {
     history.push_back(transition);
   }
 
-  void forget_drains() {
+  void clear_drain_sources() {
     drained_from = {};
     if (!earlier_drain_sources->empty()) {
       earlier_drain_sources = {};

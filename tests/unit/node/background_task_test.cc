@@ -45,7 +45,7 @@ Duration measure_revocation(std::optional<Duration> request_delay) {
   return duration;
 }
 
-TEST(BackgroundTaskTest, RevocationOvertakesALargeRequestThatIsBeingPrepared) {
+TEST(BackgroundTaskTest, RevocationPrecedesALargeRequestThatIsBeingPrepared) {
   const Duration expected = measure_revocation(std::nullopt);
   EXPECT_LT(measure_revocation(expected - 1s), expected + 300ms);
 }

@@ -171,7 +171,7 @@ TEST(ShortLeaseRulesTest, LostSlotIsNotCreatedAgainWhileItsGenerationIsEnabled) 
   });
 }
 
-TEST(ShortLeaseRulesTest, LogRefusesAnEnableThatItsDisableHasOvertaken) {
+TEST(ShortLeaseRulesTest, LogRefusesAnEnableThatArrivesAfterItsDisable) {
   expect_mutant_caught("short_lease_accepts_late_enable", [] {
     ShortLeaseCluster cluster;
     const HostId host = cluster.find_follower();

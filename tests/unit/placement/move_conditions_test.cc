@@ -25,7 +25,7 @@ TEST_F(MoveConditionsTest, DisarmedClusterMovesNoVmForALostLinkOrLostStorage) {
   EXPECT_EQ(run_planner().commands.size(), 2U);
 }
 
-TEST_F(MoveConditionsTest, DrainDoesNotDelayAMigrationThatMakesRoom) {
+TEST_F(MoveConditionsTest, DrainDoesNotDelayAMigrationThatReclaimsCapacity) {
   update_settings("max_migrations_per_cluster: 1");
   start_vm("drained", "r1-h1", 128, "live_migration: true");
   for (const std::string host : {"r2-h1", "r3-h1", "r4-h1"}) {
@@ -186,7 +186,7 @@ TEST_F(ColdReturnTest, EndsIfTheStartFails) {
   EXPECT_FALSE(get_vm("a").drained_from.is_set());
 }
 
-TEST_F(MoveConditionsTest, RebalancingUsesKeptCapacityLast) {
+TEST_F(MoveConditionsTest, RebalancingUsesReservedCapacityLast) {
   start_vm("large", "r1-h1", 8192);
   for (int index = 8; index < 48; ++index) {
     start_vm(fmt::format("vm-{}", index), fmt::format("r{}-h1", 1 + index / 16), 1024,

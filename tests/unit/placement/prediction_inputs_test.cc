@@ -33,7 +33,7 @@ TEST_F(PredictionInputsTest, DrainIsJudgedAfterItsLastMigration) {
   EXPECT_THAT(check_request("drain_host { host: 'r1-h1' }"), HasSubstr("the loss of"));
 }
 
-TEST_F(PredictionInputsTest, PlanIncludesTheMigrationsThatMakeRoom) {
+TEST_F(PredictionInputsTest, PlanIncludesTheMigrationsThatReclaimCapacity) {
   start_vm("db", "r1-h1", 8192);
   for (const std::string host : {"r2-h1", "r3-h1", "r4-h1", "r5-h1"}) {
     start_vm("on-" + host, host, 4096, "live_migration: true");

@@ -1,4 +1,4 @@
-// One plan for a whole loss: waves, priorities, even starts, restarts of the cluster, and room.
+// One plan for a whole loss: batches, priorities, even starts, restarts of the cluster, and room.
 
 #include <random>
 
@@ -61,7 +61,7 @@ class SizedCluster : public ClusterModel {
   }
 };
 
-TEST(RecoveryTest, SurvivableRackRecoversInAnyOrderOfWaves) {
+TEST(RecoveryTest, SurvivableRackRecoversInAnyOrderOfBatches) {
   int tight_count = 0;
   for (std::uint64_t seed = 1; seed <= 60; ++seed) {
     std::mt19937_64 random(seed);
@@ -175,7 +175,7 @@ TEST(RecoveryTest, DisabledVmDoesNotHideTheLargestEnabledOne) {
   EXPECT_EQ(cluster.count_queued(), 0U);
 }
 
-TEST(RecoveryTest, FewestMigrationsMakeRoomAndNothingIsPreempted) {
+TEST(RecoveryTest, FewestMigrationsReclaimCapacityAndNothingIsPreempted) {
   SizedCluster cluster(std::vector<Resources>(4, {256, 64}));
   cluster.execute("update_settings { settings { preemption: true } }");
   cluster.start_vms("db", 1, {256, 32}, "h1", 900);
@@ -192,7 +192,7 @@ TEST(RecoveryTest, FewestMigrationsMakeRoomAndNothingIsPreempted) {
   EXPECT_EQ(cluster.count_queued(), 0U);
 }
 
-TEST(RecoveryTest, MakingRoomKeepsTheClusterLimitAndNeverStopsAVm) {
+TEST(RecoveryTest, ReclamationKeepsTheClusterLimitAndNeverStopsAVm) {
   for (const bool is_live : {true, false}) {
     SizedCluster cluster(std::vector<Resources>(3, {64, 64}));
     cluster.execute("update_settings { settings { max_migrations_per_cluster: 1 } }");
@@ -328,7 +328,7 @@ TEST_F(ClusterRestartTest, VmThatIsEnabledAgainReturnsToItsLastHost) {
   EXPECT_EQ(locate_vm("low-1"), "h4");
 }
 
-// Each wave has a new leader, which has no hints.
+// Each batch has a new leader, which has no hints.
 TEST(RecoveryTest, VmsReturnToTheFirstHostOfARackThatJoinsLast) {
   ClusterModel cluster(make_uniform_hosts(3, 2, {8192, 8}));
   for (const char* host : {"r1-h1", "r1-h2"}) {
@@ -346,7 +346,7 @@ TEST(RecoveryTest, VmsReturnToTheFirstHostOfARackThatJoinsLast) {
   EXPECT_EQ(cluster.locate_vm("on-r1-h2"), "r1-h2");
 }
 
-TEST(RecoveryTest, SurvivableRackRecoversInDistantWavesAndAcrossElections) {
+TEST(RecoveryTest, SurvivableRackRecoversInDistantBatchesAndAcrossElections) {
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
     std::mt19937_64 random(seed);
     SizedCluster full_cluster(std::vector<Resources>(12, {256, 96}), 3);

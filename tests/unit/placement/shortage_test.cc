@@ -49,7 +49,7 @@ TEST_F(ShortageTest, KeepsCapacityForHigherPriorityOnAHostThatIsFencedLater) {
   EXPECT_THAT(explain_vm("dev"), HasSubstr("memory_mib=8192"));
 }
 
-TEST_F(ShortageTest, ReleasesKeptCapacityWhenTheSilentHostReturns) {
+TEST_F(ShortageTest, ReleasesReservedCapacityWhenTheSilentHostReturns) {
   start_vm("dev", "r1-h1", 8192, "priority: 100");
   start_vm("db", "r1-h2", 8192, "priority: 900");
   start_vm("resident", "r2-h1", 8192);
@@ -72,7 +72,7 @@ TEST_F(ShortageTest, HigherPriorityDoesNotWaitForFurtherFences) {
   EXPECT_EQ(locate_vm("db"), "r2-h2");
 }
 
-TEST_F(ShortageTest, LowerPriorityDoesNotOvertakeAVmThatWaitsForKeptCapacity) {
+TEST_F(ShortageTest, LowerPriorityDoesNotPrecedeAVmThatWaitsForReservedCapacity) {
   start_vm("dev", "r1-h1", 1024, "priority: 100");
   start_vm("app", "r1-h1", 4096, "priority: 500");
   start_vm("db", "r1-h2", 6144, "priority: 900");
@@ -124,39 +124,39 @@ TEST_F(ShortageTest, SpreadingKeepsCapacityForTheLargestVm) {
 }
 
 // No VM starts in capacity that a queued VM of higher priority fits, also not while capacity is
-// kept for the second wave.
-TEST(WaveTest, FirstWaveStartsInPriorityOrder) {
+// kept for the second batch.
+TEST(BatchTest, FirstBatchStartsInPriorityOrder) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     ClusterModel cluster =
         start_fleet(generate_fleet({.seed = seed, .utilization_after_loss = 1.15}));
     const ClusterState initial_state = cluster.get_state();
-    std::vector<std::string> first_wave;
+    std::vector<std::string> first_batch;
     for (const Host& host : initial_state.get_hosts()) {
       if (host.spec->rack() == "r1") {
         cluster.mark_host_unreachable(host.get_name());
         if (host.id.get_value() % 2 == 0) {
-          first_wave.push_back(host.get_name());
+          first_batch.push_back(host.get_name());
         }
       }
     }
-    for (const std::string& name : first_wave) {
+    for (const std::string& name : first_batch) {
       cluster.fence_host(name);
     }
     cluster.run_planner();
     const ClusterState& state = cluster.get_state();
     ASSERT_GT(state.count_vms(VmState::kQueued), 0U);
-    std::size_t overtaken_count = 0;
+    std::size_t inversion_count = 0;
     for (const VmId started_id : state.list_vm_ids(VmState::kStarting)) {
       const Vm& started = *state.find_vm(started_id);
       const Resources free =
           state.find_host(started.host)->get_free_resources() + started.get_size();
-      overtaken_count += std::ranges::count_if(state.list_vm_ids(VmState::kQueued), [&](VmId id) {
+      inversion_count += std::ranges::count_if(state.list_vm_ids(VmState::kQueued), [&](VmId id) {
         const Vm& queued = *state.find_vm(id);
         return queued.spec->priority() > started.spec->priority() &&
                queued.get_size().fits_in(free);
       });
     }
-    EXPECT_EQ(overtaken_count, 0U) << "seed=" << seed;
+    EXPECT_EQ(inversion_count, 0U) << "seed=" << seed;
   }
 }
 

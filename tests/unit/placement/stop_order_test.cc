@@ -115,7 +115,7 @@ TEST_F(StopOrderTest, VictimOfALaterVmSparesThatOfAnEarlierOne) {
   EXPECT_EQ(get_vm("batch").epoch, Epoch(1));
 }
 
-TEST_F(StopOrderTest, VmDoesNotWaitForItsVictimIfAnotherHostHasRoom) {
+TEST_F(StopOrderTest, VmDoesNotWaitForItsVictimIfAnotherHostHasCapacity) {
   update_settings("preemption: true");
   start_sized_vm("db", "r1-h1", 8, 900);
   start_sized_vm("batch", "r2-h1", 16, 100);

@@ -58,7 +58,7 @@ class ShortLeaseTest : public ShortLeaseFixture {
   }
 };
 
-TEST_F(ShortLeaseTest, GenerationsOnlyIncreaseAndADisableBarsAnOvertakenEnable) {
+TEST_F(ShortLeaseTest, GenerationsOnlyIncreaseAndADisableBarsADelayedEnable) {
   EXPECT_TRUE(disable(2));
   EXPECT_FALSE(enable(2));
   EXPECT_TRUE(enable(3));

@@ -7,7 +7,7 @@ from ...evidence import NS_PER_S, PlacementRow
 from ...schema import Table
 from ...writer_log import Instance
 from ..history import History
-from .room_making import RoomMaking
+from .capacity_reclamation import CapacityReclamation
 from .timeline import Timeline
 
 LEASE_END_EVENTS = ("lease_lost", "reset", "revoked", "fenced")
@@ -104,18 +104,18 @@ def check_stop_causes(history: History, timeline: Timeline) -> Iterator[str]:
     """An instance ends only by a request, a fault of its own, the end of its host's lease, or to
     make room for another VM."""
     evidence = history.evidence
-    room_making = RoomMaking(history, timeline)
+    reclamation = CapacityReclamation(history, timeline)
     for instance in evidence.writer_log.iterate_instances():
         order = history.find_stop_order(instance)
         if order and not (is_stop_order_explained(history, timeline, instance, order)
-                          or room_making.explains_preemption(order)):
+                          or reclamation.explains_preemption(order)):
             yield (f"no request or fault explains revision={order.revision} at "
                    f"{evidence.format_time(order.time_ns)}, which stops {instance}")
         if order or instance.close_ns >= evidence.end_ns - history.clock_skew_ns:
             continue
         migration = history.find_migration_order(instance)
         if (migration and history.find_migration_target(instance)
-                and room_making.explains_migration(migration)):
+                and reclamation.explains_migration(migration)):
             continue
         if (latest_end_ns := find_latest_end_ns(history, timeline, instance)) is None:
             continue

@@ -56,7 +56,7 @@ void count_fence(Host& host, std::int64_t now_ms) {
 }
 
 // No host is to blame once more than half of them were revoked within kOutageWindowMs.
-void forgive_cluster_wide_outage(Transaction& transaction) {
+void reset_fence_counts_after_outage(Transaction& transaction) {
   const ClusterState& state = transaction.get_state();
   std::vector<HostId> revoked_hosts;
   std::size_t host_count = 0;
@@ -137,7 +137,7 @@ void revoke_host(Transaction& transaction, HostId host_id, std::string_view reas
   close_attachments(transaction, host_id);
   release_reservations(transaction, host_id);
   if (state.has_feature_version(1)) {
-    forgive_cluster_wide_outage(transaction);
+    reset_fence_counts_after_outage(transaction);
   }
 }
 

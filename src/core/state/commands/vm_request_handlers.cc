@@ -191,7 +191,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RelocateVm& com
   for (const VmId id : move->vms) {
     transaction.update_vm(id, [&](Vm& vm) {
       set_cause(vm, VmCause::kRelocated);
-      vm.forget_drains();
+      vm.clear_drain_sources();
       vm.avoids_previous_host = true;
       // The planner serves the queue by priority, unless the operator names the destination.
       if (vm.state != VmState::kQueued || !command.to().empty()) {
@@ -213,7 +213,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::MigrateVm& comm
   for (const VmId id : move->vms) {
     transaction.update_vm(id, [&](Vm& vm) {
       set_cause(vm, VmCause::kMigrated);
-      vm.forget_drains();
+      vm.clear_drain_sources();
       begin_migration(vm, move->destination, bandwidth_mib_s);
       if (hints.is_queued()) {
         vm.migration_phase = MigrationPhase::kQueued;

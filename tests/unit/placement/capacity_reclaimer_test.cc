@@ -5,9 +5,9 @@ namespace {
 
 // Hosts r1-h1 to r5-h1 with 16 GiB each. r2-h1 and r3-h1 have 4 GiB free, and one migration between
 // them frees 8 GiB.
-class RoomMakingTest : public ClusterFixture {
+class CapacityReclaimerTest : public ClusterFixture {
  protected:
-  RoomMakingTest() : ClusterFixture(5, 1, {16384, 16}) {
+  CapacityReclaimerTest() : ClusterFixture(5, 1, {16384, 16}) {
     for (const std::string host : {"r2-h1", "r3-h1"}) {
       limit_free_memory(host, 8192);
       start_vm("on-" + host, host, 4096, "priority: 500 live_migration: true");
@@ -26,7 +26,7 @@ class RoomMakingTest : public ClusterFixture {
   bool is_running(const std::string& name) const { return get_vm(name).state == VmState::kRunning; }
 };
 
-TEST_F(RoomMakingTest, LowerPrioritiesYieldTheDestinationOfAMigration) {
+TEST_F(CapacityReclaimerTest, LowerPrioritiesYieldTheDestinationOfAMigration) {
   fill_spare_hosts();
   start_vm("db", "r1-h1", 8192, "priority: 1000");
   start_vm("test-1", "r1-h1", 3072, "priority: 0");
@@ -38,7 +38,7 @@ TEST_F(RoomMakingTest, LowerPrioritiesYieldTheDestinationOfAMigration) {
   EXPECT_TRUE(is_running("db"));
 }
 
-TEST_F(RoomMakingTest, QueuedLowerPrioritiesCauseNoPreemption) {
+TEST_F(CapacityReclaimerTest, QueuedLowerPrioritiesCauseNoPreemption) {
   update_settings("preemption: true");
   fill_spare_hosts();
   start_vm("db", "r1-h1", 8192, "priority: 1000");
@@ -51,7 +51,7 @@ TEST_F(RoomMakingTest, QueuedLowerPrioritiesCauseNoPreemption) {
   EXPECT_TRUE(is_running("db"));
 }
 
-TEST_F(RoomMakingTest, KeepsFragmentedCapacityForAHostThatIsFencedLater) {
+TEST_F(CapacityReclaimerTest, KeepsFragmentedCapacityForAHostThatIsFencedLater) {
   limit_free_memory("r5-h1", 0);
   start_vm("db", "r1-h1", 8192, "priority: 1000");
   start_vm("test", "r4-h1", 3072, "priority: 0");
@@ -63,7 +63,7 @@ TEST_F(RoomMakingTest, KeepsFragmentedCapacityForAHostThatIsFencedLater) {
   EXPECT_TRUE(is_running("db"));
 }
 
-TEST_F(RoomMakingTest, DisplacedVmTakesTheHostOfALowerPriority) {
+TEST_F(CapacityReclaimerTest, DisplacedVmTakesTheHostOfALowerPriority) {
   fill_spare_hosts(3072);
   start_vm("db", "r1-h1", 8192, "priority: 1000");
   start_vm("app", "r1-h1", 3072, "priority: 900");
@@ -75,7 +75,7 @@ TEST_F(RoomMakingTest, DisplacedVmTakesTheHostOfALowerPriority) {
   EXPECT_EQ(locate_vm("app"), "r4-h1");
 }
 
-TEST_F(RoomMakingTest, DependentKeepsItsCapacityWhileRoomIsMadeForItsDependency) {
+TEST_F(CapacityReclaimerTest, DependentKeepsItsCapacityWhileCapacityIsReclaimedForItsDependency) {
   fill_spare_hosts(3072);
   start_vm("db", "r1-h1", 8192, "priority: 1000");
   start_vm("app", "r1-h1", 3072, "priority: 900");
@@ -88,7 +88,7 @@ TEST_F(RoomMakingTest, DependentKeepsItsCapacityWhileRoomIsMadeForItsDependency)
   EXPECT_EQ(locate_vm("app"), "r4-h1");
 }
 
-TEST_F(RoomMakingTest, AffinityGroupStartsWhereAllOfItCanFit) {
+TEST_F(CapacityReclaimerTest, AffinityGroupStartsWhereAllOfItCanFit) {
   fill_spare_hosts(5000);
   start_vm("db", "r1-h1", 5000, "priority: 1000");
   start_vm("app", "r1-h1", 3000, "priority: 900");
@@ -99,7 +99,7 @@ TEST_F(RoomMakingTest, AffinityGroupStartsWhereAllOfItCanFit) {
   EXPECT_EQ(locate_vm("app"), locate_vm("db"));
 }
 
-TEST_F(RoomMakingTest, MakesRoomForAVmWhoseHostHasLostItsServiceLink) {
+TEST_F(CapacityReclaimerTest, ReclaimsCapacityForAVmWhoseHostHasLostItsServiceLink) {
   fill_spare_hosts();
   start_vm("db", "r1-h1", 8192, "priority: 1000");
   get_health().hosts_without_service_link = {get_host("r1-h1").id};
@@ -108,7 +108,7 @@ TEST_F(RoomMakingTest, MakesRoomForAVmWhoseHostHasLostItsServiceLink) {
   EXPECT_THAT(locate_vm("db"), testing::AnyOf("r2-h1", "r3-h1"));
 }
 
-TEST_F(RoomMakingTest, CapacityKeptForASilentHostCausesNoPreemption) {
+TEST_F(CapacityReclaimerTest, CapacityReservedForASilentHostCausesNoPreemption) {
   update_settings("preemption: true");
   start_vm("high", "r1-h1", 16384, "priority: 900");
   start_vm("low", "r4-h1", 16384, "priority: 100");
@@ -120,7 +120,7 @@ TEST_F(RoomMakingTest, CapacityKeptForASilentHostCausesNoPreemption) {
   EXPECT_TRUE(is_running("middle"));
 }
 
-TEST_F(RoomMakingTest, LiveHandoverAwaitsASilentDestination) {
+TEST_F(CapacityReclaimerTest, LiveHandoverAwaitsASilentDestination) {
   limit_free_memory("r5-h1", 0);
   start_vm("db", "r1-h1", 16384, "live_migration: true");
   ASSERT_TRUE(submit_for_host("leave", "r1-h1").status);

@@ -1,4 +1,4 @@
-#include "core/placement/room_making.h"
+#include "core/placement/capacity_reclaimer.h"
 
 #include <algorithm>
 #include <map>
@@ -71,7 +71,7 @@ Resources sum_prompt_stops(const Residents& victims) {
 }
 
 // A VM that has failed on its reserved host can still start there.
-bool needs_room(const PlanContext& context, const Demand& demand) {
+bool needs_host(const PlanContext& context, const Demand& demand) {
   if (const Vm& vm = *demand.vm;
       demand.kind == DemandKind::kEvacuation && vm.state == VmState::kWaiting) {
     return !context.is_usable(*context.state.find_host(vm.target_host)) ||
@@ -86,10 +86,10 @@ bool is_on_silent_host(const PlanContext& context, const Demand& demand) {
   return host != nullptr && host->state == HostState::kOnline && !context.is_reachable(*host);
 }
 
-class RoomMaker {
+class CapacityReclaimer {
  public:
-  RoomMaker(PlanContext& context, ProblemBuilder& builder, Mover& mover, const Problem& problem,
-            const Solution& solution)
+  CapacityReclaimer(PlanContext& context, ProblemBuilder& builder, Mover& mover,
+                    const Problem& problem, const Solution& solution)
       : context_(context),
         state_(context.state),
         builder_(builder),
@@ -154,7 +154,7 @@ class RoomMaker {
     }
     if (host != kNoHost) {
       unreserved_[host] -= demand.size;
-    } else if (needs_room(context_, demand)) {
+    } else if (needs_host(context_, demand)) {
       host = claim != kNoHost ? claim : claim_host(demand);
     }
     if (host != kNoHost) {
@@ -219,7 +219,7 @@ class RoomMaker {
 
   // Without preemption, an exchange of two claims stops no VM.
   HostIndex find_earlier_claim(const Demand& demand) const {
-    const KeptHosts& hosts = context_.result.hints.claimed_hosts;
+    const HostAssignments& hosts = context_.result.hints.claimed_hosts;
     const auto entry = hosts.find(demand.vm->id);
     return entry != hosts.end() && state_.get_settings().preemption()
                ? problem_.find_host(entry->second)
@@ -315,7 +315,7 @@ class RoomMaker {
       std::erase_if(hosts,
                     [&](HostIndex host) { return !permits_host(problem_.demands[index], host); });
     }
-    RoomMaker trial = *this;
+    CapacityReclaimer trial = *this;
     trial.is_dry_run_ = true;
     // The demands between the members keep their hosts.
     for (std::size_t index = group.mapped().front(); index < group.mapped().back(); ++index) {
@@ -378,7 +378,7 @@ class RoomMaker {
     std::vector<ProblemHost> hosts = problem_.hosts;
     for (HostIndex host = 0; host < hosts.size(); ++host) {
       hosts[host].free = get_available(host);
-      hosts[host].kept +=
+      hosts[host].reserved +=
           hosts[host].free - get_componentwise_minimum(unplanned_[host], hosts[host].free);
     }
     return hosts;
@@ -600,16 +600,16 @@ class RoomMaker {
 
 }  // namespace
 
-Solution make_room(PlanContext& context, ProblemBuilder& builder, Mover& mover,
-                   const Problem& problem, Solution& solution) {
-  const bool is_room_needed =
+Solution reclaim_capacity(PlanContext& context, ProblemBuilder& builder, Mover& mover,
+                          const Problem& problem, Solution& solution) {
+  const bool is_capacity_missing =
       (context.state.get_settings().preemption() && !context.result.hints.claimed_hosts.empty()) ||
       !std::ranges::equal(problem.demands, solution, [&](const Demand& demand, HostIndex host) {
-        return host != kNoHost || !needs_room(context, demand);
+        return host != kNoHost || !needs_host(context, demand);
       });
   Solution claims = solution;
-  if (is_room_needed) {
-    RoomMaker maker(context, builder, mover, problem, solution);
+  if (is_capacity_missing) {
+    CapacityReclaimer maker(context, builder, mover, problem, solution);
     for (std::size_t index = 0; index < solution.size(); ++index) {
       claims[index] = maker.serve_demand(index);
     }

@@ -1,4 +1,4 @@
-#include "core/placement/kept_capacity.h"
+#include "core/placement/reserved_capacity.h"
 
 #include <algorithm>
 #include <optional>
@@ -22,7 +22,7 @@ ProblemHost* find_host_with_most_slots(std::vector<ProblemHost>& hosts, const Re
   ProblemHost* best = nullptr;
   std::pair<bool, double> best_score;
   for (ProblemHost& host : hosts) {
-    if (host.kept == Resources{} && size.fits_in(host.free)) {
+    if (host.reserved == Resources{} && size.fits_in(host.free)) {
       const std::pair score(host.rack != avoided_rack, get_slot_count(host.free, size));
       if (score > best_score) {
         best = &host;
@@ -37,7 +37,7 @@ ProblemHost* find_host_with_most_slots(std::vector<ProblemHost>& hosts, const Re
 
 // Each large size gets slots for half of its VMs, and at least two in different racks, because one
 // slot can fail together with the VM.
-void keep_capacity_for_large_vms(const ClusterState& state, Problem& problem) {
+void reserve_capacity_for_large_vms(const ClusterState& state, Problem& problem) {
   Resources total_capacity;
   Resources spare;
   for (const ProblemHost& host : problem.hosts) {
@@ -61,7 +61,7 @@ void keep_capacity_for_large_vms(const ClusterState& state, Problem& problem) {
       if (host == nullptr) {
         break;
       }
-      host->kept = size;
+      host->reserved = size;
       spare -= size;
       previous_rack = host->rack;
       --remaining_count;

@@ -9,7 +9,7 @@ from ..history import History
 from .timeline import SETTLE_NS, Timeline
 
 
-class RoomMaking:
+class CapacityReclamation:
     def __init__(self, history: History, timeline: Timeline) -> None:
         self._history = history
         self._timeline = timeline

@@ -10,7 +10,7 @@ namespace qfence {
 // lower priority. Later demands of `solution` yield that capacity and the migrations' destinations.
 // Returns for each demand its host in `solution`, or else the one that it has claimed, on which a
 // later plan places it.
-Solution make_room(PlanContext& context, ProblemBuilder& builder, Mover& mover,
-                   const Problem& problem, Solution& solution);
+Solution reclaim_capacity(PlanContext& context, ProblemBuilder& builder, Mover& mover,
+                          const Problem& problem, Solution& solution);
 
 }  // namespace qfence
