@@ -136,6 +136,9 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.plan_action());
     case Command::kRaiseFeatureVersion:
       return apply_command(transaction, command.raise_feature_version());
+    case Command::kClaimImages:
+    case Command::kReleaseImages:
+    case Command::kConfirmDisks:
     case Command::kChangeVms:  // apply_request() expands it.
     case Command::KIND_NOT_SET:
       break;

@@ -58,9 +58,10 @@ QFENCE_DEFINE_FIELDS(Host, cluster_pb::StoredHost, id, state, incarnation, join_
                      hold_end_ms);
 QFENCE_DEFINE_FIELDS(ShortLeaseRecord, cluster_pb::StoredShortLease, generation, phase, length_ms,
                      failover_delay_ms);
-QFENCE_DEFINE_FIELDS(ClusterMetadata, cluster_pb::StoredMetadata, cluster_id, cluster_name,
-                     longest_lease_ms, rebalance_mode, feature_version, arm_generation, is_disarmed,
-                     credentials, credentials_version);
+QFENCE_DEFINE_FIELDS(ClusterMetadata, cluster_pb::StoredMetadata, restored_cluster_id,
+                     restored_revision, cluster_id, cluster_name, longest_lease_ms, rebalance_mode,
+                     feature_version, arm_generation, is_disarmed, credentials,
+                     credentials_version);
 QFENCE_DEFINE_FIELDS(AuditRecord, cluster_pb::StoredAuditRecord, revision, wall_time_ms, actor,
                      operation, subject, error, changes);
 QFENCE_DEFINE_FIELDS(IdempotencyRecord, cluster_pb::StoredOutcome, scoped_key, command_hash,

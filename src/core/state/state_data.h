@@ -14,6 +14,7 @@
 #include "core/state/containers/vm_id_set.h"
 #include "core/state/datastores/datastore_table.h"
 #include "core/state/disk_claims.h"
+#include "core/state/disks/disk_table.h"
 #include "core/state/guests/definition_index.h"
 #include "core/state/host.h"
 #include "core/state/incidents.h"
@@ -43,6 +44,9 @@ struct ClusterMetadata {
   std::uint32_t feature_version = 0;
   cluster_pb::Webhook webhook;
   std::map<std::string, cluster_pb::RackSettings> racks;  // By name. Only those with a setting.
+  // Of the backup from which this cluster was restored; empty and 0 if it was not.
+  std::string restored_cluster_id;
+  std::uint64_t restored_revision = 0;
 };
 
 inline constexpr std::size_t kAuditCapacity = 4096;
@@ -88,6 +92,7 @@ struct StateData {
   VmId last_vm_id;
   CopyOnWrite<RuleSet> rule_set;
   DatastoreTable datastore_table;
+  DiskTable disk_table;
   DefinitionIndex definition_index;
 
   // A VM may reuse a disk that another released, so it inherits these maxima over all releases.
