@@ -18,7 +18,7 @@ ADAPTERS = """
     cli/client cli/inventory cli/setup""".split()
 # Nothing includes a program.
 PROGRAMS = """
-    daemon watchdog libvirt cli blockd storage_helper/block storage_helper/kernel
+    daemon watchdog libvirt ready cli blockd storage_helper/block storage_helper/kernel
     storage_helper/rbd""".split()
 LIBRARIES = PURE_LIBRARIES + ADAPTERS + PROGRAMS
 # Add a header only if it gives no access to sockets, threads or files.

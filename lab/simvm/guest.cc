@@ -88,6 +88,9 @@ void Guest::write_if_due() {
   if (!is_writing() || read_monotonic_time() < write_time_) {
     return;
   }
+  if (options_.boot_time > 0s && !std::exchange(has_booted_, true)) {
+    print_event("set booted 1");
+  }
   const Duration interval = write_next_record() ? options_.write_interval : kRetryInterval;
   write_time_ += interval;
   // Writes that were missed during a stall are skipped, not issued in a burst.

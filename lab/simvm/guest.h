@@ -51,6 +51,7 @@ class Guest {
   Phase phase_ = Phase::kRunning;
   bool is_verified_ = false;  // The current connection has read the ring.
   bool is_frozen_ = false;
+  bool has_booted_ = false;
   std::uint64_t last_sequence_ = 0;
   MonotonicTime write_time_;
   std::optional<MigrationChannel> migration_;

@@ -40,7 +40,8 @@ std::map<std::string, std::string> find_restarted_migrations(const Json& events,
   std::map<std::string, std::string> reasons_by_stopped_vm;
   std::map<std::string, std::string> reasons_by_restarted_vm;
   for (const Json& event : events) {
-    if (!event.value("vm", Json()).is_string() || !is_subject(event.at("vm"))) {
+    if (event.value("type", "") == "readiness" || !event.value("vm", Json()).is_string() ||
+        !is_subject(event.at("vm"))) {
       continue;
     }
     const std::string name = event.at("vm");

@@ -133,7 +133,8 @@ std::vector<Command> get_rule_commands() {
        {"--hosts", Arity::kZeroOrMore, "The hosts of a location rule"},
        {"--racks", Arity::kZeroOrMore, "The racks of a location rule"},
        {"--labels", Arity::kZeroOrMore, "A location rule matches only hosts with all of these"},
-       {"--after", Arity::kZeroOrMore, "The VMs that a start-after rule waits for"}});
+       {"--after", Arity::kZeroOrMore, "The VMs that a start-after rule waits for"},
+       {"--after-tags", Arity::kZeroOrMore, "It also waits for each VM with one of these tags"}});
   return {{"rule", "list", "List rules", make_read_parameters(), list_rules, {"config"}},
           {"rule", "add", "Define a rule", definition, add_rule},
           {"rule", "set", "Change the given lists of a rule, or define it", definition, set_rule},

@@ -104,6 +104,7 @@ Daemon::Daemon(const DaemonConfig& config, const KeyringPointer& keyring, Opened
                          : std::optional(open_boot_mark_file(config.mark_directory))),
       cpu_sampler_(runs_libvirt_guests(config) ? std::optional(CpuSampler()) : std::nullopt),
       storage_helpers_(config.runtime.value_or(HostRuntimeOptions())),
+      ready_checks_(config.runtime.value_or(HostRuntimeOptions())),
       block_service_claimer_(config.runtime ? config.runtime->storage_addresses
                                             : std::vector<std::string>()),
       node_(make_node_options(config, keyring->get_self()), store.state,
@@ -130,8 +131,10 @@ Daemon::~Daemon() {
 bool Daemon::run_until_signal(int signal_descriptor) {
   const MainLoopMonitor monitor(tasks_,
                                 std::bind_front(&NodeBackend::publish_main_loop_stall, &backend_));
-  const std::vector<int> descriptors{tasks_.get_descriptor(), transport_.get_poll_descriptor(),
+  const std::vector<int> descriptors{tasks_.get_descriptor(),
+                                     transport_.get_poll_descriptor(),
                                      storage_helpers_.get_poll_descriptor(),
+                                     ready_checks_.get_poll_descriptor(),
                                      runtime_ ? runtime_->get_poll_descriptor() : -1,
                                      signal_descriptor};
   while (true) {
@@ -151,6 +154,10 @@ bool Daemon::run_until_signal(int signal_descriptor) {
       } else if (descriptor == storage_helpers_.get_poll_descriptor()) {
         for (storage_pb::Reply& reply : storage_helpers_.take_replies()) {
           node_.handle_storage_reply(std::move(reply));
+        }
+      } else if (descriptor == ready_checks_.get_poll_descriptor()) {
+        for (const ready_pb::Verdict& verdict : ready_checks_.take_verdicts()) {
+          node_.handle_ready_verdict(verdict);
         }
       } else if (descriptor == signal_descriptor) {
         return true;
@@ -363,6 +370,9 @@ void Daemon::apply_node_output() {
     }
     for (const storage_pb::Request& request : output.storage_requests) {
       storage_helpers_.send_request(request);
+    }
+    for (const ready_pb::Request& request : output.ready_requests) {
+      ready_checks_.send_request(request);
     }
   }
 

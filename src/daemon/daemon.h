@@ -8,6 +8,7 @@
 #include "daemon/event_log.h"
 #include "daemon/host/cpu_sampler.h"
 #include "daemon/host/host_runtime.h"
+#include "daemon/host/ready_check_runner.h"
 #include "daemon/key_manager.h"
 #include "daemon/lease_thread.h"
 #include "daemon/node_backend.h"
@@ -65,6 +66,7 @@ class Daemon {
   std::optional<MarkFile> own_mark_;       // Set if runtime_ is null.
   std::optional<CpuSampler> cpu_sampler_;  // Stand-in VMs share their machine with other hosts.
   StorageHelpers storage_helpers_;
+  ReadyCheckRunner ready_checks_;
   BlockServiceClaimer block_service_claimer_;
   Node node_;
   NodeBackend backend_;

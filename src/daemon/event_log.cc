@@ -123,7 +123,7 @@ void EventLog::flush_rows() {
 }
 
 void EventLog::record_event(const ClusterEvent& event, Duration time, bool is_repeated) {
-  if (!event.vm.empty() && path_.empty()) {
+  if ((!event.vm.empty() && path_.empty()) || is_readiness_event(event)) {
     return;
   }
   const std::string reason = describe_reason(event);

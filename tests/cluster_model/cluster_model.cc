@@ -8,6 +8,7 @@
 #include "core/placement/speculation.h"
 #include "core/state/commands.h"
 #include "core/state/founding.h"
+#include "core/state/readiness/readiness.h"
 
 namespace qfence {
 namespace {
@@ -160,6 +161,13 @@ std::size_t ClusterModel::run_agents() {
       if (desired && state_.is_report_needed(host.id, make_successful_report(vm, *desired))) {
         *entry.add_commands() =
             make_report_command(host.id, host.incarnation, make_successful_report(vm, *desired));
+      }
+      if (const Vm& record = *state_.find_vm(vm);
+          record.is_boot_timed && record.host == host.id && record.spec->ready_check().empty() &&
+          now_ms_ >= record.running_since_ms + record.spec->boot_ms() &&
+          is_readiness_report_needed(state_,
+                                     make_readiness_report(record, "").report_readiness())) {
+        *entry.add_commands() = make_readiness_report(record, "");
       }
     }
   }

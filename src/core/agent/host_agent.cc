@@ -43,6 +43,12 @@ void HostAgent::handle_watchdog_status(const WatchdogStatus& status) {
 
 void HostAgent::handle_instance_report(const InstanceReport& report) {
   vm_agent_.handle_report(report);
+  readiness_agent_.handle_instance_report(report);
+  schedule_update();
+}
+
+void HostAgent::handle_ready_verdict(const ready_pb::Verdict& verdict) {
+  readiness_agent_.handle_verdict(verdict);
   schedule_update();
 }
 
@@ -132,8 +138,9 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
   }
   // Stops that follow a lost lease are not reported: those VMs wait for Fenced, so that they start
   // elsewhere only after this host's deadline.
-  if (is_bound_to(*host) && host->state == HostState::kOnline &&
-      watchdog_.phase != WatchdogPhase::kFrozen) {
+  const bool runs_guests = is_bound_to(*host) && host->state == HostState::kOnline &&
+                           watchdog_.phase != WatchdogPhase::kFrozen;
+  if (runs_guests) {
     vm_agent_.set_lost_claims(datastore_agent_.list_lost_claims());
     short_lease.deferred_vms.merge(list_vms_behind_nfs_fence(state, *host));
     vm_agent_.set_deferred_vms(std::move(short_lease.deferred_vms));
@@ -150,6 +157,11 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
     std::ranges::move(storage_output.reports, std::back_inserter(output.leader_commands));
     next_wakeup_ = std::min({next_wakeup_, agent_output.next_wakeup, storage_output.next_wakeup});
   }
+  ReadinessOutput readiness =
+      readiness_agent_.take_output(state, runs_guests ? host : nullptr, now);
+  output.ready_requests = std::move(readiness.requests);
+  std::ranges::move(readiness.reports, std::back_inserter(output.leader_commands));
+  next_wakeup_ = std::min(next_wakeup_, readiness.next_wakeup);
   remove_recently_sent(output.leader_commands, round_trip, now);
   return output;
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/agent/readiness_agent.h"
 #include "core/agent/short_lease_agent.h"
 #include "core/agent/vm_agent.h"
 #include "core/state/cluster_state.h"
@@ -23,6 +24,7 @@ struct HostAgentOutput {
   std::vector<InstanceCommand> instance_commands;
   std::vector<cluster_pb::Command> leader_commands;
   std::vector<storage_pb::Request> storage_requests;
+  std::vector<ready_pb::Request> ready_requests;
 };
 
 // Represents this host in the cluster: joins, passes the committed membership to the watchdog, runs
@@ -38,6 +40,7 @@ class HostAgent {
   void handle_instance_report(const InstanceReport& report);
   void handle_storage_health(bool is_reachable);
   void handle_storage_reply(storage_pb::Reply reply);
+  void handle_ready_verdict(const ready_pb::Verdict& verdict);
   void handle_hypervisor_status(const HypervisorStatus& status);
   void handle_cpu_sample(const CpuSample& sample, MonotonicTime now);
   void request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch);
@@ -73,6 +76,7 @@ class HostAgent {
   std::optional<WatchdogPolicy> sent_policy_;
   VmAgent vm_agent_;
   DatastoreAgent datastore_agent_;
+  ReadinessAgent readiness_agent_;
   ShortLeaseAgent short_lease_agent_;
   bool has_storage_ = true;
   bool is_shutting_down_ = false;

@@ -7,6 +7,7 @@
 #include "core/placement/rebalancer.h"
 #include "core/state/commands.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/readiness/readiness.h"
 #include "core/state/short_lease.h"
 
 namespace qfence {
@@ -29,6 +30,9 @@ bool is_new_report(const ClusterState& state, HostId origin, const cluster_pb::C
   }
   if (command.has_report_guest()) {
     return is_guest_report_needed(state, command.report_guest());
+  }
+  if (command.has_report_readiness()) {
+    return is_readiness_report_needed(state, command.report_readiness());
   }
   return (command.has_report_storage() || command.has_report_datastore() ||
           command.has_report_hypervisor() || command.has_leave() ||

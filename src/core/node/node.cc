@@ -310,6 +310,7 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   output.watchdog_policy = std::move(agent_output.watchdog_policy);
   output.instance_commands = std::move(agent_output.instance_commands);
   std::ranges::move(agent_output.storage_requests, std::back_inserter(output.storage_requests));
+  output.ready_requests = std::move(agent_output.ready_requests);
   guard_frozen_guests(now, output);
   // A host that can take no lease must not count as capacity.
   if (agent_.get_watchdog_status().min_lease >

@@ -51,6 +51,7 @@ struct [[nodiscard]] NodeOutput {
   std::optional<WatchdogPolicy> watchdog_policy;
   std::vector<InstanceCommand> instance_commands;
   std::vector<storage_pb::Request> storage_requests;
+  std::vector<ready_pb::Request> ready_requests;
   std::vector<RequestOutcome> outcomes;
   // If set, compute its verdict on another thread, then call handle_admission_verdict.
   std::shared_ptr<const AdmissionCheck> admission_check;
@@ -119,6 +120,9 @@ class Node {
       claim_guard_.handle_storage_reply(reply);
       agent_.handle_storage_reply(std::move(reply));
     }
+  }
+  void handle_ready_verdict(const ready_pb::Verdict& verdict) {
+    agent_.handle_ready_verdict(verdict);
   }
   // Call before the first watchdog status, if the hypervisor detects a capacity.
   void handle_hypervisor_status(const HypervisorStatus& status) {

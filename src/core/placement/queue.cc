@@ -4,9 +4,9 @@
 
 #include "core/placement/cluster_restart.h"
 #include "core/placement/dependencies.h"
+#include "core/placement/dependency_wait.h"
 #include "core/placement/restart_barrier.h"
 #include "core/placement/service_order.h"
-#include "core/placement/start_gate.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/rules/destinations.h"
@@ -101,8 +101,10 @@ std::string explain_waiting(const PlanContext& context, const Vm& vm) {
   }
   for (const VmId id : context.state.get_rule_set().list_dependencies(vm.id)) {
     if (const Vm& dependency = *context.state.find_vm(id);
-        context.now_ms < get_boot_end_ms(context.state, dependency)) {
-      return fmt::format("it starts after VM {}, which is still booting", dependency.get_name());
+        context.now_ms < get_longest_wait_end_ms(context.state, dependency)) {
+      return fmt::format(
+          "it starts after VM {}, which is {}", dependency.get_name(),
+          dependency.readiness == Readiness::kNotReady ? "not ready" : "still booting");
     }
   }
   const cluster_pb::Settings& settings = context.state.get_settings();

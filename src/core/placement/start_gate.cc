@@ -30,16 +30,7 @@ std::int64_t get_throttle_duration_ms(const ClusterState& state, const Vm& vm) {
       0, kRecoveryDeadlineMs - (counts_downtime ? downtime_ms : lease_ms) - allowance_ms);
 }
 
-std::int64_t get_boot_duration_ms(const ClusterState& state, const Vm& vm) {
-  return std::max(state.get_settings().boot_window_ms(), vm.spec->boot_ms());
-}
-
 }  // namespace
-
-std::int64_t get_boot_end_ms(const ClusterState& state, const Vm& vm) {
-  return (vm.running_since_ms != 0 ? vm.running_since_ms : vm.state_since_ms) +
-         get_boot_duration_ms(state, vm);
-}
 
 bool StartGate::admit_start(const Vm& vm, const Host& host) {
   const std::array throttles{&get_host_throttle(host), &get_cluster_throttle()};
@@ -86,7 +77,8 @@ bool StartGate::have_dependencies_booted(const Vm& vm) {
   return find_unmet_dependency(state, vm, context_.health.unreachable_hosts) == nullptr &&
          std::ranges::all_of(state.get_rule_set().list_dependencies(vm.id), [&](VmId id) {
            // This plan may itself stop the dependency.
-           return !context_.handled_vms.contains(id) && !is_booting(*state.find_vm(id));
+           return !context_.handled_vms.contains(id) &&
+                  context_.check_or_await_time(dependency_wait_.get_end_ms(vm, *state.find_vm(id)));
          });
 }
 
@@ -116,7 +108,7 @@ bool StartGate::is_throttled(const Vm& vm, const Throttle& throttle) {
   const std::int64_t duration_ms =
       std::clamp<std::int64_t>(end_ms - placed_ms, 0, full_duration_ms);
   const std::int64_t boot_ms =
-      std::max(kMinBootDurationMs, get_boot_duration_ms(context_.state, vm));
+      std::max(kMinBootDurationMs, get_expected_boot_ms(context_.state, vm));
   const std::int64_t lead_time_ms = std::min(
       throttle.waiting_count * boot_ms / throttle.booting_count,
       throttle.waiting_count * duration_ms / (throttle.booting_count + throttle.waiting_count));

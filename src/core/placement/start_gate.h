@@ -3,12 +3,10 @@
 #include <cstddef>
 #include <map>
 
+#include "core/placement/dependency_wait.h"
 #include "core/placement/plan_context.h"
 
 namespace qfence {
-
-// The cluster time until which a running VM counts as booting.
-std::int64_t get_boot_end_ms(const ClusterState& state, const Vm& vm);
 
 // Decides whether a VM that has a host may start now: back-off, I/O drain, dependencies, throttles.
 class StartGate {
@@ -36,6 +34,7 @@ class StartGate {
   Throttle& get_cluster_throttle();
 
   PlanContext& context_;
+  DependencyWait dependency_wait_{context_.state, context_.now_ms};
   std::map<HostId, Throttle> host_throttles_;  // Both are computed on first use.
   std::optional<Throttle> cluster_throttle_;
   // While a throttle holds a recovered VM, those of lower priority wait on every host.

@@ -11,6 +11,7 @@
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/readiness/readiness.h"
 #include "core/state/request_log.h"
 #include "core/state/validation.h"
 #include "core/state/vm_selection.h"
@@ -52,6 +53,8 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
       return apply_command(transaction, command.remove_rule());
     case Command::kReportGuest:
       return apply_command(transaction, command.report_guest());
+    case Command::kReportReadiness:
+      return apply_command(transaction, command.report_readiness());
     case Command::kExpectDisk:
       return apply_command(transaction, command.expect_disk());
     case Command::kReleaseVm:

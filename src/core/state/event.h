@@ -43,6 +43,8 @@ enum class ClusterEventKind : std::uint8_t {
   kShortLeaseExpired,  // An early Fenced. kHostFenced follows once the host has no VM.
   kHoldStarted,
   kHoldEnded,
+  kVmReady,
+  kVmNotReady,
 };
 
 // One committed change. Every replica produces the same events in the same order.
@@ -59,6 +61,10 @@ struct ClusterEvent {
   std::string detail;
 };
 using EventList = std::vector<ClusterEvent>;  // In revision order.
+
+inline bool is_readiness_event(const ClusterEvent& event) {
+  return event.kind == ClusterEventKind::kVmReady || event.kind == ClusterEventKind::kVmNotReady;
+}
 
 // "vm_changed", "joined", "revoked", "fenced", "cluster_disarmed" and so on.
 std::string_view get_event_name(ClusterEventKind kind);

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/lease/timers.h"
+#include "core/state/readiness/readiness.h"
 #include "core/state/transaction.h"
 #include "core/state/validation.h"
 
@@ -11,6 +12,31 @@ namespace qfence {
 
 using cluster_pb::AffectedVm;
 using cluster_pb::HostFailure;
+
+namespace {
+
+// Returns the index of `vm` in failure.vms(), or -1.
+int find_row(const HostFailure& failure, VmId vm) {
+  const auto row = std::ranges::lower_bound(failure.vms(), vm.get_value(), {}, &AffectedVm::id);
+  return row != failure.vms().end() && VmId(row->id()) == vm
+             ? static_cast<int>(row - failure.vms().begin())
+             : -1;
+}
+
+AffectedVm::Service classify_service(const Vm& vm) {
+  if (!vm.is_enabled) {
+    return AffectedVm::DISABLED;
+  }
+  if (!has_readiness(*vm.spec)) {
+    return AffectedVm::UNCHECKED;
+  }
+  if (vm.readiness == Readiness::kReady) {
+    return AffectedVm::READY;
+  }
+  return vm.readiness == Readiness::kBooting ? AffectedVm::BOOTING : AffectedVm::NOT_READY;
+}
+
+}  // namespace
 
 std::uint64_t IncidentLog::add_failure(HostFailure failure, std::int64_t grouping_window_ms,
                                        bool compares_faults) {
@@ -84,13 +110,13 @@ std::optional<std::pair<std::size_t, int>> IncidentLog::find_down_row(std::uint6
     return std::nullopt;
   }
   const std::size_t index = id - failures_->front()->id();
-  const auto& rows = (*failures_)[index]->vms();
-  const auto row = std::ranges::lower_bound(rows, vm.get_value(), {}, &AffectedVm::id);
-  if (row == rows.end() || VmId(row->id()) != vm || row->outcome() != AffectedVm::DOWN ||
-      row->previous_failure_id() >= id) {
+  const HostFailure& failure = *(*failures_)[index];
+  const int row_index = find_row(failure, vm);
+  if (row_index < 0 || failure.vms(row_index).outcome() != AffectedVm::DOWN ||
+      failure.vms(row_index).previous_failure_id() >= id) {
     return std::nullopt;
   }
-  return std::pair(index, static_cast<int>(row - rows.begin()));
+  return std::pair(index, row_index);
 }
 
 std::optional<std::int64_t> IncidentLog::find_fault_time_ms(const Vm& vm) const {
@@ -103,8 +129,7 @@ std::optional<std::int64_t> IncidentLog::find_fault_time_ms(const Vm& vm) const 
   return time_ms;
 }
 
-void IncidentLog::record_outcome(const Vm& vm, const Host* recovery_host,
-                                 const ClusterState& state) {
+void IncidentLog::record_outcome(Vm& vm, const Host* recovery_host, const ClusterState& state) {
   for (std::uint64_t id = vm.failure_id; const auto position = find_down_row(id, vm.id);) {
     HostFailure& failure = failures_.get_mutable()[position->first].get_mutable();
     failure.set_is_measured(failure.is_measured() && !has_clock_gap(state, failure));
@@ -112,7 +137,45 @@ void IncidentLog::record_outcome(const Vm& vm, const Host* recovery_host,
     row.set_outcome(recovery_host != nullptr ? AffectedVm::RECOVERED : AffectedVm::WITHDRAWN);
     row.set_end_time_ms(state.get_cluster_time_ms());
     row.set_recovery_host(recovery_host != nullptr ? recovery_host->get_name() : "");
+    if (recovery_host != nullptr && state.has_feature_version(3) && has_readiness(*vm.spec)) {
+      row.set_service(AffectedVm::BOOTING);
+      vm.unready_failure_id = vm.unready_failure_id == 0 ? id : std::min(vm.unready_failure_id, id);
+    }
     id = row.previous_failure_id();
+  }
+}
+
+void IncidentLog::record_progress(const Vm& vm, std::int64_t now_ms) {
+  for (std::uint64_t id = vm.failure_id; const auto position = find_down_row(id, vm.id);) {
+    AffectedVm& row =
+        *failures_.get_mutable()[position->first].get_mutable().mutable_vms(position->second);
+    if (!vm.host.is_set() && !row.has_release_time_ms()) {
+      row.set_release_time_ms(now_ms);
+    } else if (vm.state == VmState::kStarting && row.has_release_time_ms()) {
+      row.set_start_time_ms(vm.state_since_ms);
+    }
+    id = row.previous_failure_id();
+  }
+}
+
+void IncidentLog::record_service(Vm& vm, const ClusterState& state) {
+  const AffectedVm::Service service = classify_service(vm);
+  for (std::size_t index = 0; index < failures_->size(); ++index) {
+    const HostFailure& current = *(*failures_)[index];
+    const int row_index = current.id() >= vm.unready_failure_id ? find_row(current, vm.id) : -1;
+    if (row_index < 0 || !is_service_pending(current.vms(row_index).service()) ||
+        current.vms(row_index).service() == service) {
+      continue;
+    }
+    HostFailure& failure = failures_.get_mutable()[index].get_mutable();
+    failure.mutable_vms(row_index)->set_service(service);
+    if (service == AffectedVm::READY) {
+      failure.set_is_measured(failure.is_measured() && !has_clock_gap(state, failure));
+      failure.mutable_vms(row_index)->set_ready_time_ms(state.get_cluster_time_ms());
+    }
+  }
+  if (!is_service_pending(service)) {
+    vm.unready_failure_id = 0;
   }
 }
 
@@ -161,6 +224,9 @@ void record_host_failure(Transaction& transaction, const Host& host,
       row.set_id(id.get_value());
       row.set_name(vm.get_name());
       row.set_previous_failure_id(vm.failure_id);
+      if (state.has_feature_version(3)) {
+        row.set_priority(vm.spec->priority());
+      }
       affected_ids.push_back(id);
     }
   }
@@ -206,12 +272,18 @@ void record_host_fence(Transaction& transaction, const Host& host,
 }
 
 void update_incidents(Transaction& transaction, Vm& vm) {
-  const Host* host = transaction.get_state().find_host(vm.host);
+  const ClusterState& state = transaction.get_state();
+  IncidentLog& incidents = transaction.get_data().incidents;
+  const Host* host = state.find_host(vm.host);
   const bool is_recovered = vm.state == VmState::kRunning && host->state == HostState::kOnline;
   if (is_recovered || !vm.is_enabled) {
-    transaction.get_data().incidents.record_outcome(vm, is_recovered ? host : nullptr,
-                                                    transaction.get_state());
+    incidents.record_outcome(vm, is_recovered ? host : nullptr, state);
     vm.failure_id = 0;
+  } else if (state.has_feature_version(3)) {
+    incidents.record_progress(vm, transaction.get_time_ms());
+  }
+  if (vm.unready_failure_id != 0) {
+    incidents.record_service(vm, state);
   }
 }
 

@@ -37,7 +37,11 @@ class IncidentLog {
   void mark_host_removed(const Host& host);
   // Ends the VM's downtime in vm.failure_id and in each earlier failure that it was still down
   // from.
-  void record_outcome(const Vm& vm, const Host* recovery_host, const ClusterState& state);
+  void record_outcome(Vm& vm, const Host* recovery_host, const ClusterState& state);
+  // Dates the release and the start of a VM that is still down.
+  void record_progress(const Vm& vm, std::int64_t now_ms);
+  // Updates the service of each failure after which `vm` has run but not been ready.
+  void record_service(Vm& vm, const ClusterState& state);
   // For a snapshot's records, oldest first.
   Status restore_failure(const cluster_pb::HostFailure& failure);
 
@@ -58,6 +62,11 @@ class IncidentLog {
 
 class Transaction;
 
+// Whether the VM has run again, and is still expected to become ready.
+inline bool is_service_pending(cluster_pb::AffectedVm::Service service) {
+  return service == cluster_pb::AffectedVm::BOOTING || service == cluster_pb::AffectedVm::NOT_READY;
+}
+
 // Whether the wall clock has advanced further than cluster time since the fault. Cluster time stops
 // while all hosts are down.
 bool has_clock_gap(const ClusterState& state, const cluster_pb::HostFailure& failure);
@@ -68,7 +77,7 @@ void record_host_failure(Transaction& transaction, const Host& host,
 // Dates the host's fault from its first Fenced.
 void record_host_fence(Transaction& transaction, const Host& host,
                        const cluster_pb::Fenced& command);
-// Call after each change of a VM that has a failure_id.
+// Call after each change of a VM that has a failure_id or an unready_failure_id.
 void update_incidents(Transaction& transaction, Vm& vm);
 
 }  // namespace qfence

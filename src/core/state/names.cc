@@ -144,12 +144,16 @@ std::string_view get_event_name(ClusterEventKind kind) {
       return "hold_started";
     case ClusterEventKind::kHoldEnded:
       return "hold_ended";
+    case ClusterEventKind::kVmReady:
+      return "ready";
+    case ClusterEventKind::kVmNotReady:
+      return "not_ready";
   }
   return "unknown";
 }
 
 std::string describe_reason(const ClusterEvent& event) {
-  if (event.vm.empty()) {
+  if (event.vm.empty() || is_readiness_event(event)) {
     return event.detail;
   }
   constexpr std::array kStartFailures{VmCause::kStartFailed, VmCause::kDiskLocked,

@@ -30,6 +30,9 @@ Status validate_stored_vm(const cluster_pb::StoredVm& stored) {
       validate_range("queued_since_ms", stored.queued_since_ms(), 0, kMaxTimeMs));
   QFENCE_RETURN_IF_ERROR(
       validate_range("running_since_ms", stored.running_since_ms(), 0, kMaxTimeMs));
+  QFENCE_RETURN_IF_ERROR(validate_enum("readiness", stored.readiness(), Readiness::kNotReady));
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("readiness_since_ms", stored.readiness_since_ms(), 0, kMaxTimeMs));
   for (const cluster_pb::StoredTransition& transition : stored.history()) {
     QFENCE_RETURN_IF_ERROR(validate_state_and_cause(transition));
   }
@@ -47,7 +50,8 @@ QFENCE_DEFINE_FIELDS(Vm, cluster_pb::StoredVm, id, version, state, cause, origin
                      queued_since_ms, backoff_end_ms, io_drain_end_ms, restart_count,
                      relocate_count, migration_bandwidth_mib_s, migration_address, failure_detail,
                      is_stop_forced, overdue_detail, failure_id, stays_stopped,
-                     reserves_latest_size, running_since_ms);
+                     reserves_latest_size, running_since_ms, readiness, is_boot_timed,
+                     readiness_since_ms, readiness_detail, unready_failure_id);
 QFENCE_DEFINE_FIELDS(FenceRecord, cluster_pb::StoredFence, incarnation, revocation_reason,
                      revoked_wall_time_ms, fenced_revision, fenced_wall_time_ms, watchdog_reason);
 QFENCE_DEFINE_FIELDS(Host, cluster_pb::StoredHost, id, state, incarnation, join_token,
@@ -119,6 +123,8 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
     *stored.mutable_local_disk() = *vm.local_disk;
   }
   stored.mutable_opened_exports()->Assign(vm.opened_exports->begin(), vm.opened_exports->end());
+  stored.mutable_boot_durations_ms()->Assign(vm.boot_durations_ms->begin(),
+                                             vm.boot_durations_ms->end());
   *stored.mutable_spec() = *vm.spec;
   if (vm.pending_spec) {
     *stored.mutable_pending_spec() = *vm.pending_spec;
@@ -144,6 +150,9 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   }
   for (const std::string& name : stored.opened_exports()) {
     vm.opened_exports.get_mutable().push_back(name);
+  }
+  for (const std::uint32_t duration_ms : stored.boot_durations_ms()) {
+    vm.boot_durations_ms.get_mutable().push_back(duration_ms);
   }
   if (stored.has_guest_status()) {
     vm.guest_status.get_mutable() = stored.guest_status();

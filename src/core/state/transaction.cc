@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "core/state/guests/block_service_disks.h"
+#include "core/state/readiness/readiness.h"
 #include "core/state/rules/resource_pools.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
@@ -127,7 +128,7 @@ void Transaction::emit_host_event(ClusterEventKind kind, HostId id, std::string_
                 .detail = std::string(detail)});
 }
 
-void Transaction::emit_vm_event(ClusterEventKind kind, const Vm& vm) {
+void Transaction::emit_vm_event(ClusterEventKind kind, const Vm& vm, std::string_view detail) {
   const Host* host = state_.find_host(vm.get_assigned_host());
   append_event({.kind = kind,
                 .host = host != nullptr ? host->get_name() : "",
@@ -135,7 +136,7 @@ void Transaction::emit_vm_event(ClusterEventKind kind, const Vm& vm) {
                 .state = vm.get_reported_state(),
                 .cause = vm.cause,
                 .epoch = vm.epoch,
-                .detail = *vm.failure_detail});
+                .detail = std::string(detail)});
 }
 
 void Transaction::append_event(ClusterEvent event) {
@@ -189,7 +190,11 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
       vm.get_assigned_host() != previous_host) {
     record_transition(vm);
   }
-  if (vm.failure_id != 0) {
+  if (state_.has_feature_version(3)) {
+    update_readiness({*previous.spec, previous.running_since_ms, previous.origin}, vm,
+                     data_.cluster_time_ms);
+  }
+  if (vm.failure_id != 0 || vm.unready_failure_id != 0) {
     update_incidents(*this, vm);
   }
   if (vm.is_removed && !vm.get_assigned_host().is_set()) {
@@ -270,11 +275,11 @@ void Transaction::record_transition(Vm& vm) {
   vm.overdue_detail = {};
   vm.append_transition({data_.revision, data_.wall_time_ms, vm.get_assigned_host(), vm.epoch,
                         vm.get_reported_state(), vm.cause});
-  emit_vm_event(ClusterEventKind::kVmChanged, vm);
+  emit_vm_event(ClusterEventKind::kVmChanged, vm, *vm.failure_detail);
 }
 
 void Transaction::delete_vm(const Vm& vm) {
-  emit_vm_event(ClusterEventKind::kVmRemoved, vm);
+  emit_vm_event(ClusterEventKind::kVmRemoved, vm, *vm.failure_detail);
   raise_disk_floors(vm);
   data_.disk_claims.remove_claims(vm.id,
                                   data_.definition_index.get_definitions(vm.id).collect_claims());

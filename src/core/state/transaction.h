@@ -34,7 +34,9 @@ class Transaction {
                               vm.pending_spec,
                               vm.is_enabled,
                               vm.get_reported_state(),
-                              vm.get_reserved_size(vm.target_host)};
+                              vm.get_reserved_size(vm.target_host),
+                              vm.running_since_ms,
+                              vm.origin};
     modify(vm);
     finish_vm_update(previous, vm);
   }
@@ -58,6 +60,7 @@ class Transaction {
   VmId insert_vm(std::shared_ptr<const cluster_pb::VmSpec> spec);
   Host& get_mutable_host(HostId id);
   void emit_host_event(ClusterEventKind kind, HostId id, std::string_view detail = {});
+  void emit_vm_event(ClusterEventKind kind, const Vm& vm, std::string_view detail);
   void emit_event(ClusterEventKind kind, std::string_view detail = {});
 
  private:
@@ -72,6 +75,8 @@ class Transaction {
     bool is_enabled;
     VmState reported_state;
     Resources target_size;
+    std::int64_t running_since_ms;
+    InstanceOrigin origin;
   };
 
   void finish_vm_update(const Assignment& previous, Vm& vm);
@@ -81,7 +86,6 @@ class Transaction {
                           Vm& vm);
   void raise_disk_floors(const Vm& vm);
   void record_transition(Vm& vm);
-  void emit_vm_event(ClusterEventKind kind, const Vm& vm);
   void append_event(ClusterEvent event);
   void delete_vm(const Vm& vm);
 

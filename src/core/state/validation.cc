@@ -7,6 +7,7 @@
 #include "base/links.h"
 #include "base/text.h"
 #include "core/lease/timers.h"
+#include "core/state/readiness/ready_check.h"
 #include "core/state/rules/rule_set.h"
 #include "core/state/service_links.h"
 
@@ -138,7 +139,7 @@ Status validate_vm_fields(const cluster_pb::VmSpec& spec) {
                       24 * kHourMs),
        validate_range("libvirt_xml length", spec.libvirt_xml().size(), 0, kMaxLibvirtXmlBytes),
        validate_names("initial_hosts", spec.initial_hosts(), 0, kMaxHostCount),
-       validate_tags(spec.tags()),
+       validate_tags(spec.tags()), validate_readiness_fields(spec),
        is_adopted ? validate_name("adopt_host", spec.adopt_host()) : Status()});
 }
 
@@ -146,7 +147,8 @@ Status validate_vm_spec(const cluster_pb::VmSpec& spec) {
   QFENCE_RETURN_IF_ERROR(validate_vm_fields(spec));
   return combine_checks("VM", spec.name(),
                         {require(spec.adopt_host().empty() || !spec.libvirt_xml().empty(),
-                                 "adopt_host needs libvirt_xml")});
+                                 "adopt_host needs libvirt_xml"),
+                         validate_check_support(spec)});
 }
 
 Status validate_host_spec(const cluster_pb::HostSpec& spec) {
@@ -180,9 +182,10 @@ Status validate_rule(const Rule& rule) {
                    ? "a location rule needs hosts or racks, and no other kind takes them"
                    : "only a location rule takes labels"),
        validate_names("labels", rule.labels(), 0, kMaxTagCount),
-       require(is_order == (rule.after_size() > 0),
+       require(is_order == (rule.after_size() + rule.after_tags_size() > 0),
                "a start_after rule needs `after`, and no other kind takes it"),
-       validate_tags(rule.tags()), validate_names("hosts", rule.hosts(), 0, kMaxHostCount),
+       validate_names("after_tags", rule.after_tags(), 0, kMaxTagCount), validate_tags(rule.tags()),
+       validate_names("hosts", rule.hosts(), 0, kMaxHostCount),
        validate_names("racks", rule.racks(), 0, kMaxHostCount),
        validate_names("after", rule.after(), 0, kMaxRulePeerCount)});
 }
@@ -226,6 +229,9 @@ cluster_pb::VmSpec fill_vm_defaults(cluster_pb::VmSpec spec) {
     filled.mutable_libvirt_xml()->swap(*spec.mutable_libvirt_xml());
   }
   filled.MergeFrom(spec);
+  if (filled.ready_check().empty()) {
+    filled.clear_ready_check();
+  }
   return filled;
 }
 

@@ -72,6 +72,14 @@ enum class MigrationPhase : std::uint8_t {
 // kAdoption persists without an instance, so that an unadopted domain is never launched again.
 enum class InstanceOrigin : std::uint8_t { kLaunch = 0, kMigration = 1, kAdoption = 2 };
 
+enum class Readiness : std::uint8_t {
+  kUnknown = 0,  // No guest runs, it has no check, or its check has no result yet.
+  kBooting = 1,  // It has not been ready since its launch.
+  kReady = 2,
+  kNotReady = 3,  // Its ready_timeout_ms has passed, or its check has begun to fail.
+};
+inline constexpr std::size_t kReadinessCount = 4;
+
 inline constexpr std::size_t kVmHistoryCapacity = 12;
 
 struct VmTransition {
@@ -140,6 +148,17 @@ struct Vm {
   CopyOnWrite<std::string> overdue_detail;
   std::uint64_t failure_id = 0;  // The latest HostFailure from which it has not recovered, or 0.
   CopyOnWrite<cluster_pb::GuestStatus> guest_status;  // Read it with get_guest_status().
+
+  // See readiness/readiness.h.
+  Readiness readiness = Readiness::kUnknown;
+  bool is_boot_timed = false;                 // The next kReady ends a boot from running_since_ms.
+  std::int64_t readiness_since_ms = 0;        // Since when it has been, or has not been, kReady.
+  CopyOnWrite<std::string> readiness_detail;  // Why it became kNotReady.
+  // From running to ready, for its latest kBootHistoryCapacity boots, oldest first.
+  CopyOnWrite<std::vector<std::uint32_t>> boot_durations_ms;
+  // The earliest HostFailure after which it has run but not been ready, or 0.
+  std::uint64_t unready_failure_id = 0;
+
   std::vector<VmTransition> history;  // The latest kVmHistoryCapacity transitions, oldest first.
 
   void append_transition(const VmTransition& transition) {

@@ -64,10 +64,11 @@ Json encode_host(const ClusterView& view, const Host& host) {
 
 Json encode_named_event(std::string_view name, const ClusterEvent& event) {
   const bool is_vm_event = !event.vm.empty();
+  const char* vm_type = is_readiness_event(event) ? "readiness" : "vm";
   const char* other_type = event.host.empty() ? "cluster" : "host";
   Json fields = Fields{{"revision", event.revision.get_value()},
                        {"time_ms", event.wall_time_ms},
-                       {"type", is_vm_event ? "vm" : other_type},
+                       {"type", is_vm_event ? vm_type : other_type},
                        {"event", name},
                        {"vm", encode_text(event.vm)},
                        {"host", encode_text(event.host)},

@@ -35,7 +35,8 @@ using VmsByTag = std::map<std::string_view, std::vector<VmId>>;
 
 VmsByTag index_tags(const StateData& data, const std::vector<Rule>& rules) {
   VmsByTag vms_by_tag;
-  if (std::ranges::any_of(rules, &Rule::tags_size)) {
+  if (std::ranges::any_of(rules, &Rule::tags_size) ||
+      std::ranges::any_of(rules, &Rule::after_tags_size)) {
     for (const Vm& vm : data.vms) {
       for (const std::string& tag : vm.spec->tags()) {
         vms_by_tag[tag].push_back(vm.id);
@@ -46,8 +47,13 @@ VmsByTag index_tags(const StateData& data, const std::vector<Rule>& rules) {
 }
 
 // Leaves `ids` ascending. A removed VM has no tags.
-Status add_tagged_vms(const VmsByTag& vms_by_tag, const Rule& rule, std::vector<VmId>& ids) {
-  for (const std::string& tag : rule.tags()) {
+Status add_tagged_vms(const VmsByTag& vms_by_tag, const Rule& rule, bool is_after,
+                      std::vector<VmId>& ids) {
+  const auto& tags = is_after ? rule.after_tags() : rule.tags();
+  if (tags.empty()) {
+    return {};
+  }
+  for (const std::string& tag : tags) {
     if (const auto entry = vms_by_tag.find(tag); entry != vms_by_tag.end()) {
       ids.insert(ids.end(), entry->second.begin(), entry->second.end());
     }
@@ -55,9 +61,9 @@ Status add_tagged_vms(const VmsByTag& vms_by_tag, const Rule& rule, std::vector<
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   if (ids.size() > kMaxRulePeerCount &&
-      (is_anti_affinity_rule(rule) || rule.kind() == Rule::AFFINITY)) {
-    return make_error(ErrorCode::kTooLarge, "rule {}: its tags give it {} VMs; the limit is {}",
-                      rule.name(), ids.size(), kMaxRulePeerCount);
+      (is_after || is_anti_affinity_rule(rule) || rule.kind() == Rule::AFFINITY)) {
+    return make_error(ErrorCode::kTooLarge, "rule {}: its {} give it {} VMs; the limit is {}",
+                      rule.name(), is_after ? "after_tags" : "tags", ids.size(), kMaxRulePeerCount);
   }
   return {};
 }
@@ -214,7 +220,8 @@ Result<RuleSet> build_rule_set(const StateData& data, std::vector<Rule> rules) {
     auto after = resolve_names(data, rule, rule.after());
     QFENCE_RETURN_IF_ERROR(vms);
     QFENCE_RETURN_IF_ERROR(after);
-    QFENCE_RETURN_IF_ERROR(rule.tags().empty() ? Status() : add_tagged_vms(vms_by_tag, rule, *vms));
+    QFENCE_RETURN_IF_ERROR(add_tagged_vms(vms_by_tag, rule, false, *vms));
+    QFENCE_RETURN_IF_ERROR(add_tagged_vms(vms_by_tag, rule, true, *after));
     for (const VmId vm : *vms) {
       rule_set.rule_indexes[vm].push_back(rule_set.rules.size());
     }

@@ -1,0 +1,1 @@
+qfence_add_unit_test(readiness qfence_agent qfence_cluster_model)
