@@ -23,8 +23,7 @@ struct LibvirtDriverOptions {
   std::uint32_t vcpus = 0;
   bool storage_enforces_epochs = false;
   bool is_adoption = false;
-  bool refreshes_pools = false;    // See pool_refresh.h.
-  bool awaits_inspection = false;  // See inspection_gate.h.
+  bool refreshes_pools = false;  // See pool_refresh.h.
   std::string standby_uri;  // Set for a migration target: how the source reaches this libvirtd.
 
   DefinitionContext get_context() const {

@@ -60,7 +60,6 @@ struct Environment {
   HostSet outdated_hosts;                    // Their next daemon is of the previous release.
   // By name. A host can be fenced and removed by entries that a daemon applies in one step.
   std::map<std::string, HostId> host_ids;
-  bool numbers_device_reports = false;  // A supervisor of version 0.5.0 does not.
   bool is_tracing = false;
   // Needed once a datastore is declared.
   std::function<void(const storage_pb::Request&, const StorageReplyHandler&)>

@@ -122,7 +122,6 @@ class RandomRun {
     Nemesis nemesis(cluster_);
     if (kind_ == WorkloadKind::kSnapshots) {
       nemesis.prefer_delays();
-      environment_.numbers_device_reports = environment_.random.draw_percent(75);
     }
     storage_.set_fault_percent(environment_.random.draw_element<std::size_t>({0, 0, 5, 30}));
     inject_faults(nemesis);

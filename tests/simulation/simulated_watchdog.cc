@@ -2,11 +2,26 @@
 
 #include "base/instrumentation.h"
 #include "core/lease/timers.h"
-#include "formats/domain_xml/guest_attributes.h"
+#include "core/state/guests/guest_texts.h"
 #include "simulation/violation.h"
 
 namespace qfence {
 namespace {
+
+void update_status(InstanceReport& report, const std::function<void(SupervisorStatus&)>& change) {
+  SupervisorStatus status = decode_supervisor_status(report);
+  change(status);
+  report.attributes[kStatusAttribute] = status.SerializeAsString();
+}
+
+SupervisorDirectives decode_directives(const InstanceRequest& request) {
+  SupervisorDirectives directives;
+  if (const auto entry = request.attributes.find(kDirectivesAttribute);
+      entry != request.attributes.end()) {
+    directives.ParseFromString(entry->second);
+  }
+  return directives;
+}
 
 constexpr Duration kSocketDelay = 50us;
 constexpr std::size_t kStalledStoragePercent = 30;
@@ -121,8 +136,10 @@ void SimulatedWatchdog::hang_guest(VmId vm) {
       process != processes_.end() && process->first.first == vm && process->second.is_writing &&
       environment_.get_time() - process->second.launch_time >= process->second.min_uptime) {
     QFENCE_PROBE("guest_restarted_after_hang");
-    end_process(process->first, StopCause::kCrashed,
-                fmt::format("{}its agent stopped answering", failure_prefix::kGuestHung));
+    update_status(process->second.report, [](SupervisorStatus& status) {
+      status.set_failure_kind(supervisor_pb::Failure::GUEST_HUNG);
+    });
+    end_process(process->first, StopCause::kCrashed, "its agent stopped answering");
   }
 }
 
@@ -138,8 +155,7 @@ void SimulatedWatchdog::snapshot_guest() {
     if (process.follows_devices && process.is_writing && environment_.random.draw_percent(70)) {
       QFENCE_PROBE("guest_devices_reported");
       std::vector<std::string>& chain = process.overlay_paths;
-      const bool is_numbered = environment_.numbers_device_reports;
-      if (is_numbered && chain.size() > 1 && environment_.random.draw_percent(40)) {
+      if (chain.size() > 1 && environment_.random.draw_percent(40)) {
         chain.pop_back();  // A block commit.
       } else {
         chain.push_back(environment_.images.make_overlay_path());
@@ -147,13 +163,13 @@ void SimulatedWatchdog::snapshot_guest() {
       const std::string& path = chain.back();
       environment_.images.record_switch(key.first, path, host_, process.incarnation);
       environment_.trace_event("host {} {} switches to {}", host_, process.spec->name(), path);
-      process.report.attributes[std::string(guest_attribute::kDevices)] = fmt::format(
-          "{}><devices><disk type='block'><source dev='{}'/><target dev='vda'/></disk>"
-          "</devices></domain>",
-          is_numbered ? fmt::format("{}{}\"", guest_attribute::kDeviceSequencePrefix,
-                                    ++process.device_sequence)
-                      : "<domain",
-          path);
+      update_status(process.report, [&](SupervisorStatus& status) {
+        status.set_devices(fmt::format(
+            "<domain><devices><disk type='block'><source dev='{}'/><target dev='vda'/></disk>"
+            "</devices></domain>",
+            path));
+        status.set_device_sequence(++process.device_sequence);
+      });
       return send_report(process.report);
     }
   }
@@ -362,8 +378,8 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
     return;
   }
   Process& process = processes_.at(key);
-  process.follows_devices |=
-      action.request.attributes.contains(std::string(guest_attribute::kFollowsDevices));
+  process.follows_devices |= action.request.attributes.contains(kDirectivesAttribute);
+  const SupervisorDirectives directives = decode_directives(action.request);
   switch (action.operation) {
     case InstanceOperation::kLaunch:
       environment_.images.record_launch(key.first, process.spec->libvirt_xml());
@@ -416,14 +432,12 @@ void SimulatedWatchdog::perform_action(const InstanceAction& action) {
       }
       return;
     case InstanceOperation::kUpdate:
-      if (const auto devices =
-              process.report.attributes.find(std::string(guest_attribute::kDevices));
-          devices != process.report.attributes.end() &&
-          std::ranges::count(action.request.attributes, *devices) > 0) {
+      if (directives.has_stored_device_sequence() &&
+          directives.stored_device_sequence() == process.device_sequence) {
         QFENCE_PROBE("guest_devices_acknowledged");
         environment_.images.record_acknowledgement(key.first, process.overlay_paths.back());
       }
-      return continue_release(key, action.request.attributes);
+      return continue_release(key, directives.release_step());
     case InstanceOperation::kThaw:
       ++process.freeze_count;
       process.is_io_drained = false;
@@ -438,10 +452,7 @@ void SimulatedWatchdog::launch_process(const InstanceRequest& request) {
   environment_.writes.record_launch(spec->name(), request.epoch);
   Process& launched = processes_[{request.vm, request.epoch}] = {spec, request.incarnation,
                                                                  environment_.get_time()};
-  if (const auto entry = request.attributes.find(std::string(guest_attribute::kMinUptime));
-      entry != request.attributes.end()) {
-    launched.min_uptime = from_milliseconds(std::stoll(entry->second));
-  }
+  launched.min_uptime = from_milliseconds(decode_directives(request).min_uptime_ms());
   if (spec->libvirt_xml().find("protocol='rbd'") != std::string::npos) {
     launched.path = StoragePath::kProcessTcp;
   } else if (request.launch.is_guest) {
@@ -461,7 +472,9 @@ void SimulatedWatchdog::launch_process(const InstanceRequest& request) {
 void SimulatedWatchdog::launch_on_processors(ProcessKey key,
                                              const std::function<void(Process&)>& start_executing) {
   const auto report_progress = [this, key] {
-    processes_.at(key).report.attributes[std::string(guest_attribute::kLaunchProgress)] += '.';
+    update_status(processes_.at(key).report, [](SupervisorStatus& status) {
+      status.set_launch_progress(status.launch_progress() + 1);
+    });
     report_phase(key, InstancePhase::kStarting);
   };
   processors_->begin_launch(
@@ -469,12 +482,13 @@ void SimulatedWatchdog::launch_on_processors(ProcessKey key,
        [this, key, start_executing] { start_executing(processes_.at(key)); }});
 }
 
-void SimulatedWatchdog::continue_release(ProcessKey key, InstanceAttributes attributes) {
-  const std::string name(guest_attribute::kRelease);
-  if (attributes[name] == guest_attribute::kDefine && processes_.at(key).is_executing) {
-    processes_.at(key).report.attributes[name] = guest_attribute::kDefined;
+void SimulatedWatchdog::continue_release(ProcessKey key, SupervisorDirectives::ReleaseStep step) {
+  if (step == SupervisorDirectives::DEFINE && processes_.at(key).is_executing) {
+    update_status(processes_.at(key).report, [](SupervisorStatus& status) {
+      status.mutable_condition()->set_release(kReleaseDefined);
+    });
     report_phase(key, InstancePhase::kRunning);
-  } else if (attributes[name] == guest_attribute::kDetach) {
+  } else if (step == SupervisorDirectives::DETACH) {
     QFENCE_PROBE("guest_released");
     environment_.released_vms.insert(key.first);
     end_process(key, StopCause::kMigrated);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "core/agent/instance_command.h"
+#include "core/agent/supervisor_messages.h"
 #include "core/raft/last_persisted_state.h"
 #include "core/state/resources.h"
 #include "core/watchdog/watchdog_core.h"
@@ -95,7 +96,7 @@ class SimulatedWatchdog {
   void perform_action(const InstanceAction& action);
   void launch_process(const InstanceRequest& request);
   void launch_on_processors(ProcessKey key, const std::function<void(Process&)>& start_executing);
-  void continue_release(ProcessKey key, InstanceAttributes attributes);
+  void continue_release(ProcessKey key, SupervisorDirectives::ReleaseStep step);
   void start_transfer(ProcessKey key);
   // Runs `effect` after `delay` if the process still exists.
   void schedule_effect(ProcessKey key, Duration delay, const std::function<void(Process&)>& effect);

@@ -1,19 +1,17 @@
 #pragma once
 
-// Translates between the attributes of a libvirt VM's supervisor and the replicated state.
+// Translates between the messages of a libvirt VM's supervisor and the replicated state.
 
 #include <optional>
 
+#include "core/agent/supervisor_messages.h"
 #include "core/state/cluster_state.h"
 
 namespace qfence {
 
-// Replaces a failure_prefix in the detail of a stop by the StopCause that it stands for.
-InstanceReport classify_stop(InstanceReport report);
-
 struct GuestUpdate {
   std::optional<cluster_pb::Command> command;  // A ReportGuest that the state does not reflect yet.
-  InstanceAttributes attributes;               // For the supervisor.
+  SupervisorDirectives directives;
 };
 
 // `report` is the latest one of the instance of `vm` on `host`, if there is one.

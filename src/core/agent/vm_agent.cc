@@ -13,7 +13,6 @@
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/guests/migration_abort.h"
 #include "core/state/vm_lifecycle.h"
-#include "formats/domain_xml/guest_attributes.h"
 
 namespace qfence {
 namespace {
@@ -54,14 +53,6 @@ InstanceCommand make_command(const ClusterState& state, const Host& host, const 
           .active_disks = may_open_paths ? list_active_disks(state) : std::vector<ActiveDisk>(),
           .opened_exports = *vm.opened_exports,
           .contested_exports = list_foreign_exports(state, vm)};
-}
-
-InstanceAttributes make_attributes(const ClusterState& state, const Vm& vm) {
-  InstanceAttributes attributes;
-  if (!get_required_datastores(state, vm).empty()) {
-    attributes.emplace(guest_attribute::kInspection, awaits_inspection(state, vm) ? "0" : "1");
-  }
-  return attributes;
 }
 
 std::string describe_timeout(bool is_end_requested) {
@@ -112,7 +103,7 @@ class VmAgent::Reconciliation {
   // Returns whether the state has yet to learn something about the guest.
   bool report_guest(const Vm& vm, Instance& instance) {
     GuestUpdate update = reconcile_guest(state_, host_, vm, instance.report);
-    instance.guest_attributes = std::move(update.attributes);
+    instance.directives = std::move(update.directives);
     if (update.command) {
       output_.reports.push_back(std::move(*update.command));
     }
@@ -146,8 +137,7 @@ class VmAgent::Reconciliation {
           desired.goal != InstanceGoal::kStop && !instance.has_lost_claim;
     }
     const bool is_resend = desired.is_confirmation_pending && now_ >= instance.resend_time;
-    InstanceAttributes attributes = make_attributes(state_, vm);
-    attributes.insert(instance.guest_attributes.begin(), instance.guest_attributes.end());
+    const InstanceAttributes attributes = make_attributes(vm, instance);
     if (!instance.is_commanded || is_new_kill || is_resend ||
         attributes != instance.sent_attributes) {
       InstanceCommand command = make_command(state_, host_, vm, desired);
@@ -203,6 +193,17 @@ class VmAgent::Reconciliation {
   }
 
  private:
+  static InstanceAttributes make_attributes(const Vm& vm, const Instance& instance) {
+    if (vm.spec->libvirt_xml().empty()) {
+      return {};
+    }
+    InstanceAttributes attributes = encode_directives(instance.directives);
+    if (instance.is_inherited && !instance.report->attributes.contains(kStatusAttribute)) {
+      attributes.merge(encode_version_2_directives(instance.directives, *instance.report));
+    }
+    return attributes;
+  }
+
   // Returns whether `deadline` has passed, and otherwise schedules a wakeup for it.
   bool check_deadline(MonotonicTime deadline) {
     if (now_ < deadline) {
@@ -275,6 +276,7 @@ void VmAgent::handle_report(const InstanceReport& report) {
   if (instance == nullptr) {
     return;
   }
+  instance->is_inherited |= instance->is_new();
   // The watchdog of 0.6.0 has no cause for a withdrawal. It reports each epoch that it admits, so a
   // requested stop as the first report shows that it has barred this one.
   const bool is_barred = std::exchange(instance->is_withdrawing, false) &&
@@ -370,7 +372,7 @@ std::vector<VmId> VmAgent::list_opened_vms(const ClusterState& state, HostId hos
     if (vm != nullptr && vm->host == host && vm->epoch == instance.epoch && instance.report &&
         (instance.get_phase() == InstancePhase::kRunning ||
          (instance.get_phase() == InstancePhase::kStarting &&
-          instance.report->attributes.contains(std::string(guest_attribute::kInspection))))) {
+          decode_supervisor_status(*instance.report).awaits_inspection()))) {
       ids.push_back(id);
     }
   }
@@ -398,11 +400,12 @@ AgentOutput VmAgent::reconcile_instances(const ClusterState& state, const Host& 
       return std::ranges::binary_search(get_datastores(state).get_vm_datastores(id).current,
                                         datastore);
     });
+    const bool has_guest_report = pass.report_guest(vm, *instance);
     if (instance->has_lost_claim && instance->get_phase() != InstancePhase::kStopped) {
       pass.send_goal(vm, *desired, *instance);  // Also while a report awaits its commit.
     }
     // The next instance must start from the disks that a stopped one had last.
-    if ((pass.report_guest(vm, *instance) && instance->get_phase() == InstancePhase::kStopped) ||
+    if ((has_guest_report && instance->get_phase() == InstancePhase::kStopped) ||
         pass.report_phase(*instance)) {
       continue;
     }

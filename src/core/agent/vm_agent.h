@@ -7,6 +7,7 @@
 
 #include "core/agent/instance_command.h"
 #include "core/agent/launch_pacer.h"
+#include "core/agent/supervisor_messages.h"
 #include "core/state/cluster_state.h"
 
 namespace qfence {
@@ -70,7 +71,8 @@ class VmAgent {
     MonotonicTime goal_time;
     bool is_commanded = false;  // The current goal was sent to the watchdog.
     MonotonicTime resend_time;
-    InstanceAttributes guest_attributes;  // Of the latest GuestUpdate.
+    SupervisorDirectives directives;  // Of the latest GuestUpdate.
+    bool is_inherited = false;        // An earlier daemon has launched it.
     InstanceAttributes sent_attributes;
     // Of the first command or the latest progress report; unset until the next reconciliation.
     std::optional<MonotonicTime> progress_time;

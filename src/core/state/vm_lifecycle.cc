@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "base/instrumentation.h"
 #include "base/text.h"
-#include "formats/domain_xml/guest_attributes.h"
+#include "core/state/guests/guest_texts.h"
 
 namespace qfence {
 namespace {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/state/records.pb.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "formats/nbd/export_name.h"
 
 namespace qfence {
@@ -56,7 +55,6 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
   append_option(launch, "--name", spec.name());
   append_option(launch, "--memory-mib", spec.memory_mib());
   append_option(launch, "--vcpus", spec.vcpus());
-  append_option(launch, "--shutdown-timeout-ms", spec.shutdown_timeout_ms());
   append_option(launch, "--pid-directory", options.libvirt_pid_directory.string());
   for (const std::string& address : options.storage_addresses) {
     append_option(launch, "--storage-address", address);
@@ -79,10 +77,6 @@ LaunchSpec make_libvirt_launch(const HostRuntimeOptions& options, const Instance
     append_option(launch, "--standby", get_migration_uri(options));
   } else if (command.is_adoption) {
     launch.arguments.emplace_back("--adopt");
-  } else if (const auto inspection =
-                 command.attributes.find(std::string(guest_attribute::kInspection));
-             inspection != command.attributes.end() && inspection->second == "0") {
-    launch.arguments.emplace_back("--await-inspection");
   }
   return launch;
 }

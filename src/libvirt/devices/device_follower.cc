@@ -3,7 +3,6 @@
 #include <tuple>
 
 #include "formats/domain_xml/disk_elements.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
 #include "libvirt/devices/alias_monitor.h"
 #include "libvirt/devices/disk_verifier.h"
@@ -56,7 +55,7 @@ class DeviceFollower : public SupervisorModule {
     observe_domain(now);
     ControlChannel& control = domain_.get_control();
     // Without a commit, a guest that has got another VM's disk stays paused.
-    const bool is_stored = control.get_attribute(guest_attribute::kDevices) == report_;
+    const bool is_stored = control.get_directives().stored_device_sequence() == sequence_;
     if (is_stored) {
       aliases_.handle_commit();
     }
@@ -66,7 +65,10 @@ class DeviceFollower : public SupervisorModule {
     // A switch is reported during its check, because a stop can follow it at once.
     if (has_sent_devices_ && !aliases_.has_unchecked_hot_plug() && !aliases_.has_conflict() &&
         !markers_.has_obsolete_marker(now)) {
-      control.send_attribute(guest_attribute::kDevices, report_);
+      control.update_status([&](SupervisorStatus& status) {
+        status.set_devices(devices_);
+        status.set_device_sequence(sequence_);
+      });
     }
     if (!is_committed_ && is_stored && aliases_.can_continue_guest(now)) {
       committed_xml_ = follow_devices(committed_xml_, committed_xml_, devices_);
@@ -117,8 +119,7 @@ class DeviceFollower : public SupervisorModule {
         devices != devices_) {
       devices_ = std::move(devices);
       aliases_.set_devices(devices_, now);
-      report_ = fmt::format("{}{}\"{}", guest_attribute::kDeviceSequencePrefix, ++sequence_,
-                            devices_.substr(std::string_view("<domain").size()));
+      ++sequence_;
       change_time_ = now;
       // An earlier report may be committed, also if this one undoes it.
       has_uncommitted_disks_ |= !list_changed_disks(committed_xml_, devices_).empty();
@@ -210,7 +211,6 @@ class DeviceFollower : public SupervisorModule {
   std::size_t live_xml_hash_ = 0;
   std::string devices_;
   std::uint64_t sequence_ = 0;
-  std::string report_;  // devices_ with sequence_.
   bool has_sent_devices_ = false;
   bool is_committed_ = true;
   bool has_uncommitted_disks_ = false;

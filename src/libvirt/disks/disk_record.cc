@@ -11,7 +11,6 @@
 #include "base/os/files.h"
 #include "formats/domain_xml/device_history.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/writable_disks.h"
 #include "formats/nbd/epoch_generation.h"
 #include "images/image_owner.h"
@@ -242,8 +241,7 @@ class DiskRecorder : public SupervisorModule {
     if (writing_.is_pending() || status.state != "running" || status.live_xml.empty()) {
       return MonotonicTime::max();
     }
-    if (const std::string digest =
-            domain_.get_control().get_attribute(guest_attribute::kPendingImages);
+    if (const std::string digest = domain_.get_control().get_directives().pending_images();
         std::exchange(pending_digest_, digest) != digest) {
       retry_time_ = now;
     }

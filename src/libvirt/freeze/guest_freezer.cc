@@ -9,7 +9,6 @@
 #include "base/os/clock.h"
 #include "base/os/files.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/devices/qemu_disks.h"
 #include "libvirt/disks/image_access.h"
 #include "libvirt/disks/image_locks.h"
@@ -241,8 +240,8 @@ class GuestFreezer : public SupervisorModule {
   // After each thaw, and while the guest is paused by an I/O error.
   MonotonicTime check_locks(bool has_io_error, MonotonicTime now) {
     if (const auto result = lock_check_.take_result(); result && !*result) {
-      exit_with_line(
-          fmt::format("error {}{}", failure_prefix::kStorageUnavailable, result->error().message));
+      domain_.get_control().exit_with_failure(supervisor_pb::Failure::STORAGE_UNAVAILABLE,
+                                              result->error().message);
     }
     if (has_io_error) {
       lock_check_time_ = std::min(lock_check_time_, now + kLockCheckInterval);

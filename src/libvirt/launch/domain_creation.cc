@@ -5,15 +5,17 @@
 #include <thread>
 
 #include "base/os/clock.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/domain_processes.h"
 #include "libvirt/freeze/guest_freezer.h"
+#include "libvirt/launch/start_failure.h"
 #include "libvirt/launch/storage_prediction.h"
 #include "libvirt/supervisor/libvirt_call.h"
 #include "libvirt/supervisor/supervised_domain.h"
 
 namespace qfence {
 namespace {
+
+using supervisor_pb::Failure;
 
 constexpr Duration kCreationPollInterval = 100ms;
 constexpr Duration kCpuSampleInterval = 1s;
@@ -22,20 +24,19 @@ constexpr Duration kMinProgressCpuTime = 20ms;
 
 // Ends the supervisor if QEMU exists, so that the watchdog kills it and verifies its exit.
 void abandon_qemu(const LibvirtDriverOptions& options, ControlChannel& control,
-                  const std::string& uuid, const std::string& message) {
+                  const std::string& uuid, const StartFailure& failure) {
   if (const Result<Process> qemu = find_qemu_process(options, uuid)) {
     control.call_watchdog(fmt::format("attach {}", qemu->get_pid()), "attached");
-    exit_with_line("error " + message);
+    control.exit_with_failure(failure.kind, failure.message);
   }
 }
 
 // libvirtd may have started QEMU before the connection broke, or may still do so.
 void resolve_unknown_outcome(const LibvirtDriverOptions& options, ControlChannel& control,
                              const std::string& uuid, const Error& error) {
-  const std::string message = fmt::format("{}{}", classify_start_failure(error), error.message);
   LibvirtCall removal;
   while (true) {
-    abandon_qemu(options, control, uuid, message);
+    abandon_qemu(options, control, uuid, error);
     if (!removal.is_pending()) {
       std::this_thread::sleep_for(kCreationPollInterval);
       removal.start(options, [](const LibvirtDomain& domain) {
@@ -44,16 +45,10 @@ void resolve_unknown_outcome(const LibvirtDriverOptions& options, ControlChannel
     }
     if (const std::optional<Status> result = removal.take_result(kCreationPollInterval);
         result && (*result || result->error().code == ErrorCode::kNotFound)) {
-      abandon_qemu(options, control, uuid, message);
+      abandon_qemu(options, control, uuid, error);
       return;
     }
   }
-}
-
-bool contains_any(std::string_view text, std::initializer_list<std::string_view> phrases) {
-  return std::ranges::any_of(phrases, [&](std::string_view phrase) {
-    return text.find(phrase) != std::string_view::npos;
-  });
 }
 
 }  // namespace
@@ -67,7 +62,7 @@ Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, Control
                             }));
   const auto path_index = static_cast<std::size_t>(path);
   control.call_watchdog(fmt::format("create {}", kStoragePathNames.at(path_index)), "proceed");
-  control.send_attribute(guest_attribute::kLaunchProgress, "creating the domain");
+  control.report_progress();
   LibvirtDomain domain;
   LibvirtCall creation;
   creation.start([&] {
@@ -76,15 +71,15 @@ Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, Control
     });
   });
   bool is_aborted = false;
-  const MonotonicTime start_time = read_monotonic_time();
-  MonotonicTime sample_time = start_time + kCpuSampleInterval;
+  MonotonicTime sample_time = read_monotonic_time() + kCpuSampleInterval;
   Duration cpu_time{};
   std::set<pid_t> unrelated_pids;
   std::optional<Status> result;
   while (!(result = creation.take_result(kCreationPollInterval))) {
     is_aborted = control.wait_for_line("abort", 0s);
     if (is_aborted) {
-      abandon_qemu(options, control, uuid, "the creation of the domain was aborted");
+      abandon_qemu(options, control, uuid,
+                   {Failure::OTHER, "the creation of the domain was aborted"});
     }
     if (const MonotonicTime now = read_monotonic_time(); now >= sample_time) {
       sample_time = now + kCpuSampleInterval;
@@ -92,9 +87,7 @@ Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, Control
       const Duration previous =
           std::exchange(cpu_time, measure_domain_cpu_time(uuid, unrelated_pids));
       if (std::chrono::abs(cpu_time - previous) >= kMinProgressCpuTime) {
-        control.send_attribute(
-            guest_attribute::kLaunchProgress,
-            fmt::format("creating the domain, last active after {} s", (now - start_time) / 1s));
+        control.report_progress();
       }
     }
   }
@@ -103,31 +96,6 @@ Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, Control
   }
   QFENCE_RETURN_IF_ERROR(*result);
   return domain;
-}
-
-// libvirt passes on QEMU's and swtpm's errors only as text, which both write in the C locale.
-std::string_view classify_start_failure(const Error& error) {
-  if (error.code == ErrorCode::kUnknownOutcome) {
-    return failure_prefix::kHypervisorUnavailable;
-  }
-  if (error.code != ErrorCode::kSystem) {
-    return {};
-  }
-  if (contains_any(error.message, {"\" lock", "Failed to lock byte", "Lockspace resource",
-                                   "Failed to acquire lock", "Could not lock"})) {
-    return failure_prefix::kDiskLocked;
-  }
-  const bool is_disk_error = contains_any(
-      error.message, {"-blockdev", "storage file", "backing file", "unable to set user and group"});
-  return is_disk_error && is_storage_outage(error.message) ? failure_prefix::kStorageUnavailable
-                                                           : std::string_view();
-}
-
-bool is_storage_outage(std::string_view message) {
-  return contains_any(
-      message, {"Input/output error", "Stale file handle", "Connection refused", "timed out",
-                "Connection reset", "No route to host", "Network is unreachable", "Host is down",
-                "endpoint is not connected", "Unexpected end-of-file"});
 }
 
 }  // namespace qfence

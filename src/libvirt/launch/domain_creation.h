@@ -12,9 +12,4 @@ namespace qfence {
 Result<LibvirtDomain> create_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                                     const std::string& xml);
 
-// Returns a failure_prefix, or an empty string if the VM is at fault.
-std::string_view classify_start_failure(const Error& error);
-// Whether the text of a disk's error says that its storage is down.
-bool is_storage_outage(std::string_view message);
-
 }  // namespace qfence

@@ -6,7 +6,6 @@
 #include "base/os/clock.h"
 #include "base/os/threads.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
 #include "libvirt/devices/domain_status.h"
 #include "libvirt/disks/alias_checker.h"
@@ -38,18 +37,11 @@ Result<LibvirtDomain> find_domain_with_retry(const LibvirtDriverOptions& options
   return domain;
 }
 
-// A check that has found a danger makes the refusal final. One that could not be completed is
-// repeated, and the next host must pass it too.
-Status classify_disk_check(Status status) {
-  return std::move(status).map_error([](Error error) {
-    if (error.code != ErrorCode::kSystem) {
-      error.message.insert(0, failure_prefix::kUnsafeStart);
-    } else if (is_storage_outage(error.message)) {
-      error = {ErrorCode::kConflict,
-               std::string(failure_prefix::kStorageUnavailable) + error.message};
-    }
-    return error;
-  });
+void enforce_disk_check(ControlChannel& control, const Status& status) {
+  if (!status) {
+    const StartFailure failure = classify_disk_error(status.error());
+    control.exit_with_failure(failure.kind, failure.message);
+  }
 }
 
 struct DomainProcesses {
@@ -83,7 +75,8 @@ Result<DomainProcesses> check_live_domain(const LibvirtDriverOptions& options,
                                           const AliasChecker& alias_checker) {
   const pugi::xml_document document = parse_xml(live_xml);
   QFENCE_RETURN_IF_ERROR(check_devices(document, options.get_context()));
-  QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(live_xml)));
+  QFENCE_RETURN_IF_ERROR(alias_checker.check_domain(live_xml).map_error(
+      [](Error error) { return Error{ErrorCode::kPermissionDenied, error.message}; }));
   Result<DomainProcesses> processes = find_processes(options, domain, live_xml);
   QFENCE_RETURN_IF_ERROR(processes);
   QFENCE_RETURN_IF_ERROR(check_firmware_state(live_xml, processes->tpm.location));
@@ -165,10 +158,10 @@ Status destroy_leftover_domain(const LibvirtDriverOptions& options, const Libvir
         options.name, options.owner.host);
   }
   if (is_persistent || !get_managed_epoch(xml).is_set()) {
-    return make_error(ErrorCode::kConflict,
-                      "{2}an unmanaged domain {0} runs on host {1}; stop it, or add the VM with "
+    return make_error(ErrorCode::kPermissionDenied,
+                      "an unmanaged domain {0} runs on host {1}; stop it, or add the VM with "
                       "adopt_host = \"{1}\"",
-                      options.name, options.owner.host, failure_prefix::kUnsafeStart);
+                      options.name, options.owner.host);
   }
   virDomainDestroy(domain.get());
   return {};
@@ -176,27 +169,25 @@ Status destroy_leftover_domain(const LibvirtDriverOptions& options, const Libvir
 
 Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChannel& control,
                               const std::string& stored_xml, const std::string& xml) {
-  control.send_attribute(guest_attribute::kLaunchProgress, "waiting for libvirtd");
+  control.report_progress();
   QFENCE_RETURN_IF_ERROR(clear_domain_name(options));
-  control.send_attribute(guest_attribute::kLaunchProgress, "checking the disks");
+  control.report_progress();
   if (options.refreshes_pools) {
-    QFENCE_RETURN_IF_ERROR(classify_disk_check(refresh_incomplete_pools(options, xml)));
+    enforce_disk_check(control, refresh_incomplete_pools(options, xml));
   }
   const Result<std::vector<ActiveDisk>> foreign_disks =
       read_foreign_disks(options.active_disks_path, options.name);
   QFENCE_RETURN_IF_ERROR(foreign_disks);
   const AliasChecker alias_checker(*foreign_disks, make_image_resolver(options));
   // Even a paused QEMU can write an image's metadata.
-  QFENCE_RETURN_IF_ERROR(classify_disk_check(alias_checker.check_domain(xml)));
-  QFENCE_RETURN_IF_ERROR(classify_disk_check(check_template_writes(
-      list_disk_images(xml, "", false), *foreign_disks, options.pid_directory)));
+  enforce_disk_check(control, alias_checker.check_domain(xml));
+  enforce_disk_check(control, check_template_writes(list_disk_images(xml, "", false),
+                                                    *foreign_disks, options.pid_directory));
   // Until the NFS server has expired a dead host, listing a directory can block (image_locks.cc).
   auto open_images = evict_predecessor_with_timeout(xml, options.owner.epoch);
   QFENCE_RETURN_IF_ERROR(open_images);
-  QFENCE_RETURN_IF_ERROR(
-      classify_disk_check(check_top_images(stored_xml, *foreign_disks, options.owner.epoch)));
-  QFENCE_RETURN_IF_ERROR(
-      classify_disk_check(check_disk_records(stored_xml, options.name, options.owner.epoch)));
+  enforce_disk_check(control, check_top_images(stored_xml, *foreign_disks, options.owner.epoch));
+  enforce_disk_check(control, check_disk_records(stored_xml, options.name, options.owner.epoch));
   if (has_persistent_tpm(xml)) {
     const TpmLocation source = find_tpm_source(xml);
     QFENCE_RETURN_IF_ERROR(
@@ -208,10 +199,10 @@ Result<Process> launch_domain(const LibvirtDriverOptions& options, ControlChanne
   const Result<LibvirtDomain> domain = create_domain(options, control, xml);
   open_images->clear();
   QFENCE_RETURN_IF_ERROR(domain);
+  const Result<std::string> live_xml = read_domain_xml(*domain);
   Result<DomainProcesses> processes =
-      read_domain_xml(*domain).and_then([&](const std::string& live_xml) {
-        return check_live_domain(options, *domain, live_xml, alias_checker);
-      });
+      live_xml ? check_live_domain(options, *domain, *live_xml, alias_checker)
+               : tl::unexpected(live_xml.error());
   if (!processes) {
     virDomainDestroy(domain->get());
     return tl::unexpected(processes.error());
@@ -275,9 +266,9 @@ Result<Process> receive_domain(const LibvirtDriverOptions& options, ControlChann
     if (processes) {
       return attach_processes(std::move(*processes), control);
     }
-    if (is_source_gone || (processes.error().code == ErrorCode::kNotFound &&
-                           control.get_attribute(guest_attribute::kCancelledMigration) ==
-                               std::to_string(options.owner.epoch.get_value()))) {
+    if (is_source_gone ||
+        (processes.error().code == ErrorCode::kNotFound &&
+         Epoch(control.get_directives().cancelled_migration_epoch()) == options.owner.epoch)) {
       return make_error(ErrorCode::kNotFound, "the migration did not arrive: {}",
                         processes.error().message);
     }

@@ -6,6 +6,7 @@
 
 #include "base/os/process.h"
 #include "libvirt/connection.h"
+#include "libvirt/launch/start_failure.h"
 #include "libvirt/options.h"
 #include "libvirt/supervisor/control_channel.h"
 

@@ -24,7 +24,7 @@ Result<std::uint32_t> query_shard(const std::string& address_text, const std::st
   if (::connect(socket.get(), &address.generic, address.get_length()) != 0 ||
       ::send(socket.get(), request.data(), request.size(), MSG_NOSIGNAL) != std::ssize(request) ||
       ::recv(socket.get(), response.data(), response.size(), MSG_WAITALL) != std::ssize(response)) {
-    // classify_start_failure() recognizes this text as unavailable storage.
+    // StartFailure recognizes this text as unavailable storage.
     return make_error(
         ErrorCode::kSystem,
         "cannot find the storage file of disk {}: the query of shard {} failed or timed out", disk,

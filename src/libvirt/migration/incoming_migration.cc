@@ -2,7 +2,6 @@
 
 #include "formats/domain_xml/device_comparison.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
 
 namespace qfence {
@@ -16,8 +15,7 @@ class MigrationReceiver : public SupervisorModule {
     if (line != "resume" || !domain_.is_standby()) {
       return;
     }
-    if (const std::string devices =
-            domain_.get_control().get_attribute(guest_attribute::kSourceDevices);
+    if (const std::string devices = domain_.get_control().get_directives().source_devices();
         !devices.empty()) {
       if (const Status status = check_arrived_disks(domain_.get_status().live_xml, devices,
                                                     domain_.get_options().name);

@@ -3,7 +3,6 @@
 #include <sstream>
 
 #include "base/os/clock.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/devices/qemu_disks.h"
 #include "libvirt/launch/domain_start.h"
 
@@ -79,8 +78,9 @@ class MigrationSender : public SupervisorModule {
   }
 
   MonotonicTime update(MonotonicTime now) override {
-    if (is_sending_ && domain_.get_control().get_attribute(guest_attribute::kCancelledMigration) ==
-                           target_epoch_) {
+    if (is_sending_ &&
+        std::to_string(domain_.get_control().get_directives().cancelled_migration_epoch()) ==
+            target_epoch_) {
       arguments_.clear();
       is_cancelled_ = migration_.is_pending();
     }
@@ -211,18 +211,23 @@ class MigrationSender : public SupervisorModule {
     }
   }
 
+  void report_progress(const virDomainJobInfo& job) {
+    domain_.get_control().update_status([&](SupervisorStatus& status) {
+      status.mutable_condition()->set_migration_transferred_mib(job.dataProcessed >> 20U);
+      status.mutable_condition()->set_migration_remaining_mib(job.dataRemaining >> 20U);
+    });
+  }
+
   MonotonicTime sample_progress(MonotonicTime now) {
     const std::optional<Status> sample = sampling_.take_result();
     if (!migration_.is_pending() || is_cancelled_) {
-      domain_.get_control().send_attribute(guest_attribute::kMigrationProgress, "");
+      report_progress({});
       return MonotonicTime::max();
     }
     if (sample && *sample && job_.dataProcessed > processed_bytes_) {
       processed_bytes_ = job_.dataProcessed;
       progress_time_ = now;
-      domain_.get_control().send_attribute(
-          guest_attribute::kMigrationProgress,
-          fmt::format("{} {}", job_.dataProcessed >> 20U, job_.dataRemaining >> 20U));
+      report_progress(job_);
     }
     // The abort may block until the cluster, on this report, has killed the target.
     if (now - progress_time_ >= kMigrationStallTimeout) {
@@ -249,8 +254,8 @@ class MigrationSender : public SupervisorModule {
     const bool is_foreign = has_job && !owns_job_;
     // libvirt ends the job of a completed migration only after QEMU has exited.
     if (!domain_.get_qemu().has_exited()) {
-      domain_.get_control().send_attribute(guest_attribute::kForeignMigration,
-                                           is_foreign ? "1" : "");
+      domain_.get_control().update_status(
+          [&](SupervisorStatus& status) { status.set_has_unmanaged_migration(is_foreign); });
     }
     // Until the migration's job has begun, the abort would hit another one, such as a snapshot.
     if (!has_job || (migration_.is_pending() && !is_cancelled_) || outcome_deadline_) {

@@ -14,23 +14,62 @@ void ControlChannel::send_line(std::string line) {
   send_packet(STDOUT_FILENO, line + "\n");
 }
 
-void ControlChannel::send_attribute(std::string_view key, const std::string& value) {
-  std::string& sent_value = sent_attributes_[std::string(key)];
-  if (sent_value != value && send_packet(STDOUT_FILENO, fmt::format("set {} {}\n", key, value))) {
-    sent_value = value;
+void ControlChannel::wait_until(const std::function<bool()>& predicate) {
+  while (!predicate()) {
+    receive_packet(1h);
   }
 }
 
-std::string ControlChannel::get_attribute(std::string_view key) const {
-  const auto position = received_attributes_.find(std::string(key));
-  return position == received_attributes_.end() ? "" : position->second;
+void ControlChannel::update_status(const std::function<void(SupervisorStatus&)>& change) {
+  change(status_);
+  if (std::string bytes = status_.SerializeAsString();
+      bytes != sent_status_ &&
+      send_packet(STDOUT_FILENO, fmt::format("set {} {}\n", kStatusAttribute, bytes))) {
+    sent_status_ = std::move(bytes);
+  }
+}
+
+void ControlChannel::report_progress() {
+  update_status(
+      [](SupervisorStatus& status) { status.set_launch_progress(status.launch_progress() + 1); });
+}
+
+void ControlChannel::exit_with_failure(FailureKind kind, const std::string& message) {
+  update_status([&](SupervisorStatus& status) { status.set_failure_kind(kind); });
+  send_line("error " + message);
+  std::_Exit(EXIT_FAILURE);
+}
+
+std::uint64_t ControlChannel::submit_request(supervisor_pb::Request request) {
+  request.set_id(++last_request_id_);
+  update_status([&](SupervisorStatus& status) { *status.add_requests() = request; });
+  return request.id();
+}
+
+std::optional<supervisor_pb::Response> ControlChannel::take_response(std::uint64_t request_id) {
+  const auto& responses = directives_.responses();
+  const auto response =
+      std::ranges::find(responses, request_id, &supervisor_pb::Response::request_id);
+  if (response == responses.end()) {
+    return std::nullopt;
+  }
+  cancel_request(request_id);
+  return *response;
+}
+
+void ControlChannel::cancel_request(std::uint64_t request_id) {
+  update_status([&](SupervisorStatus& status) {
+    auto& requests = *status.mutable_requests();
+    if (const auto request = std::ranges::find(requests, request_id, &supervisor_pb::Request::id);
+        request != requests.end()) {
+      requests.erase(request);
+    }
+  });
 }
 
 void ControlChannel::call_watchdog(const std::string& request, const std::string& reply) {
   send_line(request);
-  while (std::erase(lines_, reply) == 0) {
-    receive_packet(1h);
-  }
+  wait_until([&] { return std::erase(lines_, reply) != 0; });
 }
 
 bool ControlChannel::wait_for_line(std::string_view line, Duration timeout) {
@@ -59,7 +98,7 @@ std::optional<std::string> ControlChannel::take_line() {
 }
 
 bool ControlChannel::receive_packet(Duration timeout) {
-  constexpr std::string_view kAttributePrefix = "set ";
+  static const std::string directives_prefix = fmt::format("set {} ", kDirectivesAttribute);
   wait_until_readable({STDIN_FILENO}, read_monotonic_time() + timeout);
   errno = 0;
   std::optional<std::string> packet = qfence::receive_packet(STDIN_FILENO);
@@ -72,11 +111,8 @@ bool ControlChannel::receive_packet(Duration timeout) {
   }
   packet->pop_back();
   // The first packet is the definition, whatever it starts with.
-  if (const std::size_t key_end = packet->find(' ', kAttributePrefix.size());
-      std::exchange(has_received_packet_, true) && packet->starts_with(kAttributePrefix) &&
-      key_end != std::string::npos) {
-    received_attributes_[packet->substr(0, key_end).substr(kAttributePrefix.size())] =
-        packet->substr(key_end + 1);
+  if (std::exchange(has_received_packet_, true) && packet->starts_with(directives_prefix)) {
+    directives_.ParseFromString(packet->substr(directives_prefix.size()));
   } else {
     lines_.push_back(std::move(*packet));
   }

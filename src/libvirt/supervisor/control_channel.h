@@ -1,25 +1,21 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 
-#include "base/host_runtime.h"
 #include "base/time.h"
+#include "core/agent/supervisor_messages.h"
 
 namespace qfence {
 
-// The driver's side of the lines in docs/internals/fencing.md. Ends the process if the watchdog
-// is gone.
+// The driver's side of the lines in docs/internals/fencing.md, and of its messages with qfenced.
+// Ends the process if the watchdog is gone. Not thread-safe.
 class ControlChannel {
  public:
   static void send_line(std::string line);
-  // Sets InstanceReport::attributes[key]. Sends nothing if `value` is the last one for `key`.
-  void send_attribute(std::string_view key, const std::string& value);
-  // Returns the daemon's InstanceCommand::attributes[key], or an empty string.
-  std::string get_attribute(std::string_view key) const;
-
   // Sends `request` and waits for `reply`; other lines stay queued. The watchdog refuses a request
   // by killing the process.
   void call_watchdog(const std::string& request, const std::string& reply);
@@ -30,14 +26,34 @@ class ControlChannel {
   // Returns the oldest line without its final newline. Does not block.
   std::optional<std::string> take_line();
 
+  const SupervisorDirectives& get_directives() const { return directives_; }
+  // Blocks until `predicate` holds, which it evaluates after each packet. Every line stays queued.
+  void wait_until(const std::function<bool()>& predicate);
+  // Sends the status if `change` has changed it.
+  void update_status(const std::function<void(SupervisorStatus&)>& change);
+  // Shows that a launch advances, which restarts its timeout.
+  void report_progress();
+  // Like exit_with_line("error " + message).
+  [[noreturn]] void exit_with_failure(FailureKind kind, const std::string& message);
+
+  // Sets and returns the request's id. It has no timeout, and waits while qfenced or the quorum is
+  // absent. Requests are served in the order of their ids.
+  std::uint64_t submit_request(supervisor_pb::Request request);
+  // Ends the request if it has a response.
+  std::optional<supervisor_pb::Response> take_response(std::uint64_t request_id);
+  // It may still take effect.
+  void cancel_request(std::uint64_t request_id);
+
  private:
   // Returns whether a packet arrived.
   bool receive_packet(Duration timeout);
 
   bool has_received_packet_ = false;
   std::deque<std::string> lines_;
-  InstanceAttributes sent_attributes_;
-  InstanceAttributes received_attributes_;
+  SupervisorDirectives directives_;
+  SupervisorStatus status_;
+  std::string sent_status_;
+  std::uint64_t last_request_id_ = 0;
 };
 
 }  // namespace qfence

@@ -1,7 +1,8 @@
 #include "libvirt/supervisor/domain_releaser.h"
 
+#include "base/text.h"
+#include "core/state/guests/guest_texts.h"
 #include "formats/domain_xml/device_history.h"
-#include "formats/domain_xml/guest_attributes.h"
 
 namespace qfence {
 namespace {
@@ -34,22 +35,25 @@ class DomainReleaser : public SupervisorModule {
 
   MonotonicTime update(MonotonicTime now) override {
     ControlChannel& control = domain_.get_control();
-    const std::string step = control.get_attribute(guest_attribute::kRelease);
+    const SupervisorDirectives::ReleaseStep step = control.get_directives().release_step();
     // Nobody would resume a guest that qfence has paused.
-    if (step == guest_attribute::kDetach && !domain_.is_held() && !domain_.is_resume_due() &&
+    if (step == SupervisorDirectives::DETACH && !domain_.is_held() && !domain_.is_resume_due() &&
         !domain_.is_resuming()) {
       exit_with_line("released");
     }
     if (const std::optional<Status> result = call_.take_result()) {
-      const std::string answer = *result ? guest_attribute::kDefined : result->error().message;
-      control.send_attribute(guest_attribute::kRelease, is_defining_ ? answer : "");
+      const std::string answer = *result ? kReleaseDefined : sanitize_text(result->error().message);
+      control.update_status([&](SupervisorStatus& status) {
+        status.mutable_condition()->set_release(is_defining_ ? answer : "");
+      });
       call_time_ = *result ? MonotonicTime::max() : now + kDefinitionRetryInterval;
     }
     if (call_.is_pending()) {
       return MonotonicTime::max();
     }
     // A stop or a migration has overtaken the release if the step is withdrawn.
-    if (std::exchange(is_defining_, !step.empty()) == step.empty() || now >= call_time_) {
+    if (const bool should_define = step != SupervisorDirectives::NONE;
+        std::exchange(is_defining_, should_define) != should_define || now >= call_time_) {
       call_time_ = MonotonicTime::max();
       call_.start(domain_.get_options(),
                   is_defining_ ? LibvirtCall::DomainFunction(std::bind_front(

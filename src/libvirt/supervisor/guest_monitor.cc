@@ -3,7 +3,6 @@
 #include <pugixml.hpp>
 
 #include "formats/domain_xml/disk_elements.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/supervisor/hang_detector.h"
 #include "libvirt/supervisor/io_stall_detector.h"
 
@@ -58,7 +57,7 @@ class GuestMonitor : public SupervisorModule {
     const std::string state = get_guest_state();
     // An async job is the core dump that on_crash asked for.
     if (state == "panicked" && domain_.get_status().async_job.empty() && !domain_.is_held() &&
-        domain_.get_control().get_attribute(guest_attribute::kRestartsGuest) != "0") {
+        domain_.get_control().get_directives().restarts_guest()) {
       exit_with_line(fmt::format("error the guest panicked (libvirt state {}, reason {})",
                                  domain_.get_status().state, domain_.get_status().reason));
     }
@@ -93,7 +92,8 @@ class GuestMonitor : public SupervisorModule {
     if (state != "io_blocked") {
       io_retry_count_ = 0;
     }
-    domain_.get_control().send_attribute(guest_attribute::kGuestState, state);
+    domain_.get_control().update_status(
+        [&](SupervisorStatus& status) { status.mutable_condition()->set_state(state); });
     return MonotonicTime::max();
   }
 
@@ -102,8 +102,8 @@ class GuestMonitor : public SupervisorModule {
   MonotonicTime retry_io(const std::string& state, MonotonicTime now) {
     if (const std::optional<Status> result = disk_check_.take_result()) {
       if (!*result && result->error().code == ErrorCode::kConflict) {
-        exit_with_line(
-            fmt::format("error {}{}", failure_prefix::kGuestHung, result->error().message));
+        domain_.get_control().exit_with_failure(supervisor_pb::Failure::GUEST_HUNG,
+                                                result->error().message);
       }
       domain_.request_resume();
     }

@@ -5,8 +5,6 @@
 
 #include <cstdlib>
 
-#include "formats/domain_xml/guest_attributes.h"
-
 namespace qfence {
 namespace {
 
@@ -34,13 +32,12 @@ Status ping_agent(const LibvirtDomain& domain) {
 }  // namespace
 
 MonotonicTime HangDetector::update(bool is_shutting_down, MonotonicTime now) {
-  const ControlChannel& control = domain_.get_control();
+  const SupervisorDirectives& directives = domain_.get_control().get_directives();
   const DomainStatus& status = domain_.get_status();
-  const Duration timeout = get_duration(guest_attribute::kGuestTimeout);
+  const Duration timeout = from_milliseconds(directives.guest_timeout_ms());
   start_time_ = std::min(start_time_, now);
   collect_probe(now);
-  const bool has_outage = control.get_attribute(guest_attribute::kLostStorage) == "1" ||
-                          status.reason == "ioerror" ||
+  const bool has_outage = directives.has_lost_storage() || status.reason == "ioerror" ||
                           (io_drain_.is_pending() && now > io_drain_time_ + kHealthyIoDrainTime);
   outage_end_ = has_outage ? MonotonicTime::max() : std::min(outage_end_, now + kOutageGracePeriod);
   if (domain_.take_long_stop()) {
@@ -67,12 +64,9 @@ MonotonicTime HangDetector::update(bool is_shutting_down, MonotonicTime now) {
 }
 
 bool HangDetector::may_restart(MonotonicTime now) const {
-  return domain_.get_control().get_attribute(guest_attribute::kRestartsGuest) != "0" &&
-         now >= start_time_ + get_duration(guest_attribute::kMinUptime);
-}
-
-Duration HangDetector::get_duration(std::string_view attribute) const {
-  return from_milliseconds(std::atoll(domain_.get_control().get_attribute(attribute).c_str()));
+  const SupervisorDirectives& directives = domain_.get_control().get_directives();
+  return directives.restarts_guest() &&
+         now >= start_time_ + from_milliseconds(directives.min_uptime_ms());
 }
 
 bool HangDetector::has_watchdog_expired() const {
@@ -105,9 +99,9 @@ MonotonicTime HangDetector::start_probe(MonotonicTime now) {
 void HangDetector::restart_unless_io_hangs(bool is_due, MonotonicTime now) {
   if (const std::optional<Status> result = io_drain_.take_result()) {
     if (*result && is_due) {
-      exit_with_line(fmt::format(
-          "error {}{}", failure_prefix::kGuestHung,
-          has_watchdog_expired() ? "its watchdog device expired" : "its agent stopped answering"));
+      domain_.get_control().exit_with_failure(
+          supervisor_pb::Failure::GUEST_HUNG,
+          has_watchdog_expired() ? "its watchdog device expired" : "its agent stopped answering");
     }
     answer_time_ = now;
     domain_.request_resume();

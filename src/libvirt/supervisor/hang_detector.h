@@ -18,7 +18,6 @@ class HangDetector {
   bool may_restart(MonotonicTime now) const;
 
  private:
-  Duration get_duration(std::string_view attribute) const;
   bool has_watchdog_expired() const;
   void collect_probe(MonotonicTime now);
   MonotonicTime start_probe(MonotonicTime now);

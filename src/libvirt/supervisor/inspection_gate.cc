@@ -1,7 +1,5 @@
 #include "libvirt/supervisor/inspection_gate.h"
 
-#include "formats/domain_xml/guest_attributes.h"
-
 namespace qfence {
 namespace {
 
@@ -13,13 +11,15 @@ class InspectionGate : public SupervisorModule {
   explicit InspectionGate(SupervisedDomain& domain) : domain_(domain) {}
 
   MonotonicTime update(MonotonicTime now) override {
-    if (!domain_.get_options().awaits_inspection || domain_.has_run()) {
+    if (!domain_.get_control().get_directives().awaits_inspection() || domain_.has_run() ||
+        !domain_.get_options().standby_uri.empty()) {
+      domain_.set_hold("inspection", false);
       return MonotonicTime::max();
     }
-    domain_.get_control().send_attribute(guest_attribute::kInspection, "paused");
+    domain_.get_control().update_status(
+        [](SupervisorStatus& status) { status.set_awaits_inspection(true); });
     deadline_ = std::min(deadline_, now + kInspectionTimeout);
-    const bool is_held =
-        now < deadline_ && domain_.get_control().get_attribute(guest_attribute::kInspection) != "1";
+    const bool is_held = now < deadline_;
     domain_.set_hold("inspection", is_held);
     return is_held ? deadline_ : MonotonicTime::max();
   }

@@ -1,6 +1,6 @@
 #include "libvirt/supervisor/supervised_domain.h"
 
-#include "formats/domain_xml/guest_attributes.h"
+#include "base/text.h"
 
 namespace qfence {
 namespace {
@@ -38,8 +38,10 @@ void SupervisedDomain::set_problem(const std::string& name, const std::string& t
   } else {
     problems_[name] = text;
   }
-  control_.send_attribute(guest_attribute::kProblem,
-                          problems_.empty() ? "" : problems_.begin()->second);
+  control_.update_status([&](SupervisorStatus& status) {
+    status.mutable_condition()->set_problem(
+        problems_.empty() ? "" : sanitize_text(problems_.begin()->second));
+  });
 }
 
 void SupervisedDomain::set_hold(const std::string& name, bool is_held) {

@@ -47,10 +47,10 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
 }
 
 template <typename Value>
-Value get_value_or_exit(Result<Value> result) {
+Value get_value_or_exit(ControlChannel& control, Result<Value> result) {
   if (!result) {
-    exit_with_line(
-        fmt::format("error {}{}", classify_start_failure(result.error()), result.error().message));
+    const StartFailure failure = result.error();
+    control.exit_with_failure(failure.kind, failure.message);
   }
   return std::move(*result);
 }
@@ -122,10 +122,11 @@ void supervise_domain(const LibvirtDriverOptions& options) {
   StatusWatch watch;
   ControlChannel control;
   const FileDescriptor lock =
-      get_value_or_exit(lock_domain(options.lock_directory, options.name, LOCK_EX));
+      get_value_or_exit(control, lock_domain(options.lock_directory, options.name, LOCK_EX));
   const std::string stored_xml = control.take_definition();
-  SupervisedDomain domain(
-      options, control, get_value_or_exit(start_domain(options, control, stored_xml)), stored_xml);
+  SupervisedDomain domain(options, control,
+                          get_value_or_exit(control, start_domain(options, control, stored_xml)),
+                          stored_xml);
   if (const Status status = watch.start(options.pid_directory / (options.name + ".xml")); !status) {
     exit_with_line("error " + status.error().message);
   }

@@ -1,7 +1,6 @@
 #include "libvirt/supervisor/watchdog_action.h"
 
 #include "formats/domain_xml/disk_elements.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/devices/qemu_disks.h"
 
 namespace qfence {
@@ -30,7 +29,7 @@ MonotonicTime WatchdogAction::update(bool has_guest_timeout, MonotonicTime now) 
       configured_action_.get_value(domain_.get_status().live_xml, find_configured_action);
   const bool should_replace =
       !action.empty() && action != "dump" && has_guest_timeout &&
-      domain_.get_control().get_attribute(guest_attribute::kRelease).empty();
+      domain_.get_control().get_directives().release_step() == SupervisorDirectives::NONE;
   if (should_replace != is_replaced_ && !replacement_.is_pending() && domain_.has_run() &&
       !domain_.is_held()) {
     replacement_.start(domain_.get_options(), [new_action = should_replace ? "pause" : action](

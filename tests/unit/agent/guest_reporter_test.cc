@@ -1,7 +1,6 @@
 #include "core/agent/guest_reporter.h"
 
 #include "core/agent/vm_agent.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -26,13 +25,15 @@ class GuestReporterTest : public ClusterFixture {
   GuestUpdate report_devices(int sequence, std::string_view path) {
     const Vm& vm = get_vm("db");
     InstanceReport report{vm.id, vm.epoch, InstancePhase::kRunning};
-    report.attributes[std::string(guest_attribute::kDevices)] =
-        fmt::format("{}{}\"{}", guest_attribute::kDeviceSequencePrefix, sequence, make_body(path));
+    SupervisorStatus status;
+    status.set_devices("<domain" + make_body(path));
+    status.set_device_sequence(sequence);
+    report.attributes[kStatusAttribute] = status.SerializeAsString();
     return reconcile_guest(get_state(), get_host("r1-h1"), vm, report);
   }
 
   static bool is_acknowledged(const GuestUpdate& update) {
-    return update.attributes.contains(std::string(guest_attribute::kDevices));
+    return update.directives.has_stored_device_sequence();
   }
 
   // Begins a migration to r2-h1, and cancels it during the transfer.
@@ -62,10 +63,29 @@ TEST_F(GuestReporterTest, ReturnToTheStoredDisksIsAcknowledgedOnlyAfterEarlierRe
               HasSubstr("stale"));
 }
 
+TEST_F(GuestReporterTest, SupervisorOfThePreviousReleaseIsServedThroughItsAttributes) {
+  const std::string devices = "<domain sequence=\"4\"" + make_body("/overlay");
+  agent_.handle_report({.vm = get_vm("db").id,
+                        .epoch = get_vm("db").epoch,
+                        .phase = InstancePhase::kRunning,
+                        .attributes = {{"devices", devices}, {"guest_state", "paused"}}});
+  const AgentOutput first = reconcile_host("r1-h1", 0s);
+  EXPECT_FALSE(first.instance_commands.at(0).attributes.contains("devices"));
+  EXPECT_EQ(first.reports.at(0).report_guest().condition().state(), "paused");
+  execute(first.reports.at(0));
+  EXPECT_EQ(reconcile_host("r1-h1", 1s).instance_commands.at(0).attributes.at("devices"), devices);
+}
+
 TEST_F(GuestReporterTest, UnsafeStartIsNotRepeated) {
   const Vm& vm = get_vm("db");
-  agent_.handle_report({vm.id, vm.epoch, InstancePhase::kStopped, StopCause::kStartFailed,
-                        fmt::format("{}a copy runs", failure_prefix::kUnsafeStart)});
+  SupervisorStatus status;
+  status.set_failure_kind(supervisor_pb::Failure::UNSAFE);
+  agent_.handle_report({vm.id,
+                        vm.epoch,
+                        InstancePhase::kStopped,
+                        StopCause::kStartFailed,
+                        "a copy runs",
+                        {{kStatusAttribute, status.SerializeAsString()}}});
   for (const Duration time : {0min, 1min, 2min, 3min}) {
     for (const cluster_pb::Command& report : reconcile_host("r1-h1", time).reports) {
       execute(report);
@@ -81,8 +101,7 @@ TEST_F(GuestReporterTest, TargetContinuesAGuestWhoseTransferOutranTheCancellatio
   report_instance("r1-h1", "db", InstancePhase::kStopped, StopCause::kMigrated);
   const InstanceCommand command = reconcile_host("r2-h1", 1s).instance_commands.at(0);
   EXPECT_EQ(command.goal, InstanceGoal::kResume);
-  EXPECT_THAT(command.attributes.at(std::string(guest_attribute::kSourceDevices)),
-              HasSubstr("/base"));
+  EXPECT_THAT(command.attributes.at(kDirectivesAttribute), HasSubstr("/base"));
 }
 
 TEST_F(GuestReporterTest, TargetThatOutlastsTheAbortIsKilled) {

@@ -1,6 +1,5 @@
 #include "core/agent/vm_agent.h"
 
-#include "formats/domain_xml/guest_attributes.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -202,11 +201,10 @@ TEST_F(VmAgentTest, TimedOutStartKeepsTheDiskThatItsGuestSwitchedTo) {
   start_recovery();
   now += kLaunchTimeout;
   ASSERT_TRUE(is_killed("guest"));
-  agent.handle_report(
-      {.vm = get_vm("guest").id,
-       .epoch = get_vm("guest").epoch,
-       .phase = InstancePhase::kStopped,
-       .attributes = {{std::string(guest_attribute::kDevices), make_xml("/overlay")}}});
+  agent.handle_report({.vm = get_vm("guest").id,
+                       .epoch = get_vm("guest").epoch,
+                       .phase = InstancePhase::kStopped,
+                       .attributes = {{"devices", make_xml("/overlay")}}});
   commit_reports();
   EXPECT_THAT(get_vm("guest").spec->libvirt_xml(), HasSubstr("/overlay"));
 }

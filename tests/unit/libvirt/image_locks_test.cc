@@ -6,9 +6,8 @@
 #include <future>
 
 #include "base/os/files.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "libvirt/disks/image_access.h"
-#include "libvirt/launch/domain_creation.h"
+#include "libvirt/launch/start_failure.h"
 
 namespace qfence {
 namespace {
@@ -37,7 +36,7 @@ TEST(ImageLocksTest, OnlyEarlierEpochSeesSuccessor) {
   EXPECT_TRUE(was_seen);
   const auto status = eviction.get();
   ASSERT_FALSE(status);
-  EXPECT_EQ(classify_start_failure(status.error()), failure_prefix::kDiskLocked);
+  EXPECT_EQ(StartFailure(status.error()).kind, supervisor_pb::Failure::DISK_LOCKED);
   EXPECT_FALSE(has_successor(image, Epoch(4)));
   std::filesystem::remove(path);
 }

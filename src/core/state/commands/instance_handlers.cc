@@ -6,12 +6,12 @@
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/guests/guest_texts.h"
 #include "core/state/guests/migration_abort.h"
 #include "core/state/local_disk_pins.h"
 #include "core/state/restart_batch.h"
 #include "core/state/rules/constraints.h"
 #include "core/state/vm_lifecycle.h"
-#include "formats/domain_xml/guest_attributes.h"
 
 namespace qfence {
 namespace {

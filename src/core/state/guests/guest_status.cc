@@ -5,12 +5,12 @@
 #include "core/state/commands/handlers.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/block_service_disks.h"
+#include "core/state/guests/guest_texts.h"
 #include "core/state/local_disk_pins.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/validation.h"
 #include "core/state/vm_lifecycle.h"
 #include "formats/domain_xml/disk_elements.h"
-#include "formats/domain_xml/guest_attributes.h"
 #include "formats/domain_xml/live_devices.h"
 #include "formats/domain_xml/secrets.h"
 
@@ -111,7 +111,7 @@ void reset_migration_failures(Transaction& transaction, HostId host) {
 bool is_being_released(const Vm& vm) {
   const cluster_pb::GuestStatus& status = get_guest_status(vm);
   return vm.is_removed && vm.migration_phase == MigrationPhase::kNone &&
-         status.is_release_requested() && status.condition().release() == guest_attribute::kDefined;
+         status.is_release_requested() && status.condition().release() == kReleaseDefined;
 }
 
 std::string describe_guest(const Vm& vm) {
@@ -244,7 +244,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& co
                              command.devices(), get_device_rules(transaction.get_state())));
   }
   // After a stop has been requested, the guest may already be shutting down.
-  const bool is_defined = command.condition().release() == guest_attribute::kDefined;
+  const bool is_defined = command.condition().release() == kReleaseDefined;
   const Vm& current = *transaction.get_state().find_vm(id);
   const bool is_released = is_defined && current.state == VmState::kRunning &&
                            get_guest_status(current).is_release_requested();
