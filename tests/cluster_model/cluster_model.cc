@@ -9,17 +9,34 @@
 #include "core/state/commands.h"
 #include "core/state/founding.h"
 #include "core/state/readiness/readiness.h"
+#include "core/state/state_delta.h"
 
 namespace qfence {
 namespace {
 
 constexpr std::int64_t kFoundingWallTimeMs = 1'800'000'000'000;
 constexpr int kMaxSettleRoundCount = 1000;
+constexpr std::size_t kMaxVerifiedVmCount = 32;  // The verification reads the whole state.
 
 void require_success(const Status& status) {
   if (!status) {
     throw std::runtime_error(status.error().message);
   }
+}
+
+// Every test that uses the model thereby covers the state delta of its commands.
+void check_delta_is_complete(ClusterState state, const cluster_pb::Entry& entry,
+                             const EvaluatedEntry& evaluated) {
+  const auto get_fields = [](const ApplyResult& result) {
+    return std::tuple(result.status ? "" : result.status.error().message, result.revision,
+                      result.events, result.changed_vms, result.changed_hosts,
+                      result.has_membership_changed, result.have_settings_changed,
+                      result.have_credentials_changed);
+  };
+  const ApplyResult result = state.apply(evaluated.state.get_revision(), entry);
+  QFENCE_CHECK(get_fields(result) == get_fields(evaluated.result) &&
+                   state.encode_snapshot() == evaluated.state.encode_snapshot(),
+               "the state delta lacks an effect of {}", entry.ShortDebugString());
 }
 
 ClusterState found_cluster(const std::vector<cluster_pb::HostSpec>& hosts) {
@@ -45,10 +62,20 @@ ApplyResult ClusterModel::apply_entry(cluster_pb::Entry entry) {
   entry.set_cluster_time_ms(now_ms_);
   entry.set_wall_time_ms(kFoundingWallTimeMs + now_ms_);
   const LogIndex index = state_.get_revision().get_next();
+  entry.clear_state_delta();
   if (entry_observer_) {
     entry_observer_(index, entry);
   }
-  return state_.apply(index, entry);
+  if (!needs_state_delta(state_, entry)) {
+    return state_.apply(index, entry);
+  }
+  Result<EvaluatedEntry> evaluated = evaluate_entry(state_, index, entry);
+  QFENCE_CHECK(evaluated.has_value(), "{}", evaluated.error().message);
+  if (state_.get_vms().size() <= kMaxVerifiedVmCount) {
+    check_delta_is_complete(state_, entry, *evaluated);
+  }
+  state_ = std::move(evaluated->state);
+  return std::move(evaluated->result);
 }
 
 ApplyResult ClusterModel::submit(const cluster_pb::Command& command,

@@ -20,7 +20,7 @@ class ClusterModel {
   explicit ClusterModel(const std::vector<cluster_pb::HostSpec>& hosts);
   explicit ClusterModel(ClusterState founding_state);
 
-  // `observer` receives each entry before it is applied.
+  // `observer` receives each entry before it is applied, with its commands instead of a delta.
   void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
   ApplyResult apply_entry(cluster_pb::Entry entry);
   ApplyResult submit(const cluster_pb::Command& command, const std::string& idempotency_key = {});

@@ -66,6 +66,7 @@ void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
   }
   auto& commands = *proposal.mutable_entry()->mutable_commands();
   if (commands.size() == 1 && is_operator_command(commands[0])) {
+    proposal.mutable_entry()->clear_state_delta();  // Only the leader evaluates.
     requests_.add_request(origin, std::move(proposal), cluster_time_ms);
     return;
   }

@@ -5,10 +5,9 @@
 #include "base/check.h"
 #include "core/log/entry_codec.h"
 #include "core/log/feature_gate.h"
+#include "core/log/work_estimate.h"
 #include "core/routing/entry_check.h"
 #include "core/state/commands.h"
-#include "core/state/request_log.h"
-#include "core/state/vm_selection.h"
 
 namespace qfence {
 namespace {
@@ -18,49 +17,31 @@ void set_times(cluster_pb::Entry& entry, const LeaderTimes& times) {
   entry.set_wall_time_ms(times.wall_time_ms);
 }
 
-// An inventory that is applied again and again would otherwise fill the log with its domain XML.
-void remove_unchanged_vms(ClusterState state, cluster_pb::Entry& entry) {
-  cluster_pb::Command& command = *entry.mutable_commands(0);
-  const auto exists = [&](const cluster_pb::VmSpec& spec) {
-    return state.find_vm(spec.name()) != nullptr;
-  };
-  if (command.apply_vms().vms_size() < 2 ||
-      std::ranges::none_of(command.apply_vms().vms(), exists)) {
-    return;
-  }
-  if (!list_pruned_vms(state, command.apply_vms()).empty()) {
-    return;  // A shortened list would prune the unchanged VMs too.
-  }
-  const ApplyResult result = state.apply(state.get_revision().get_next(), entry);
-  if (!result.status) {
-    return;
-  }
-  command.set_request_hash(hash_command(command));
-  command.mutable_apply_vms()->clear_prune();
-  auto& specs = *command.mutable_apply_vms()->mutable_vms();
-  const auto is_unchanged = [&](const cluster_pb::VmSpec& spec) {
-    const Vm* vm = state.find_vm(spec.name());
-    return vm != nullptr && !std::ranges::binary_search(result.changed_vms, vm->id);
-  };
-  specs.erase(std::remove_if(specs.begin(), specs.end(), is_unchanged), specs.end());
+Result<EvaluatedEntry> evaluate_for_log(const ClusterState& state, LogIndex index,
+                                        cluster_pb::Entry entry, const LeaderTimes& times) {
+  set_times(entry, times);
+  entry.set_state_delta_work_bytes(
+      needs_state_delta(state, entry) ? estimate_entry_work(state, entry) : 0);
+  return evaluate_entry(state, index, std::move(entry));
 }
 
-Status finish_request_entry(const ClusterState& state, cluster_pb::Entry& entry,
-                            const LeaderTimes& times) {
+Result<EvaluatedEntry> evaluate_request(const ClusterState& state, LogIndex index,
+                                        cluster_pb::Entry entry, const LeaderTimes& times) {
   QFENCE_RETURN_IF_ERROR(check_feature_version(state, entry.commands(0)));
-  set_times(entry, times);
-  remove_unchanged_vms(state, entry);
-  return check_decodable(entry);
+  QFENCE_RETURN_IF_ERROR(check_decodable(entry));
+  return evaluate_for_log(state, index, std::move(entry), times);
 }
 
 }  // namespace
 
 Result<PreparedRequest> prepare_request_entry(const ClusterState& state, LogPosition position,
                                               cluster_pb::Entry entry, const LeaderTimes& times) {
-  QFENCE_RETURN_IF_ERROR(finish_request_entry(state, entry, times));
-  std::string payload = encode_entry(entry);
-  return PreparedRequest{std::move(payload),
-                         std::make_shared<const PreparedEntry>(position, std::move(entry), state)};
+  return evaluate_request(state, position.index, std::move(entry), times)
+      .map([&](EvaluatedEntry evaluated) {
+        std::string payload = encode_entry(evaluated.entry);
+        return PreparedRequest{std::move(payload), std::make_shared<const PreparedEntry>(
+                                                       position, std::move(evaluated), state)};
+      });
 }
 
 LeaderLog::LeaderLog(RaftNode& raft, ClusterState applied, MonotonicTime now)
@@ -89,13 +70,15 @@ Configuration LeaderLog::predict_configuration(cluster_pb::Entry entry,
                                                const LeaderTimes& times) const {
   ClusterState changed_state = state_;
   set_times(entry, times);
-  changed_state.apply(raft_.get_last_index().get_next(), entry);
+  changed_state.apply(get_next_index(), entry);
   return make_configuration(changed_state);
 }
 
-Status LeaderLog::append_request(cluster_pb::Entry& entry, const LeaderTimes& times) {
-  QFENCE_RETURN_IF_ERROR(finish_request_entry(state_, entry, times));
-  return append_entry(entry, times);
+Status LeaderLog::append_request(const cluster_pb::Entry& entry, const LeaderTimes& times) {
+  return evaluate_request(state_, get_next_index(), entry, times)
+      .and_then([&](EvaluatedEntry evaluated) {
+        return append_entry(evaluated, is_configuration_command(entry.commands(0)), times.now);
+      });
 }
 
 void LeaderLog::append_prepared_request(PreparedRequest request, MonotonicTime now) {
@@ -111,23 +94,24 @@ void LeaderLog::raise_feature_version_if_supported(const LeaderTimes& times) {
   if (raft_.can_raise_feature_version()) {
     cluster_pb::Entry entry;
     entry.add_commands()->mutable_raise_feature_version()->set_version(kFeatureVersion);
-    std::ignore = append_entry(entry, times);  // Repeated in the next step if Raft refuses it.
+    // Repeated in the next step if Raft refuses it.
+    std::ignore = evaluate_for_log(state_, get_next_index(), std::move(entry), times)
+                      .and_then([&](EvaluatedEntry evaluated) {
+                        return append_entry(evaluated, true, times.now);
+                      });
   }
 }
 
-Status LeaderLog::append_entry(cluster_pb::Entry& entry, const LeaderTimes& times) {
-  set_times(entry, times);
+Status LeaderLog::append_entry(EvaluatedEntry& evaluated, bool may_change_configuration,
+                               MonotonicTime now) {
   // A refused or repeated configuration command changes nothing, and is an ordinary entry.
-  std::optional<Configuration> configuration;
-  if (is_configuration_command(entry.commands(0))) {
-    configuration = predict_configuration(entry, times);
-  }
-  const Result<LogIndex> index =
-      configuration && *configuration != make_configuration(state_)
-          ? raft_.propose_configuration(*configuration, encode_entry(entry), times.now)
-          : raft_.propose(encode_entry(entry), times.now);
-  QFENCE_RETURN_IF_ERROR(index);
-  state_.apply(*index, entry);
+  std::string payload = encode_entry(evaluated.entry);
+  QFENCE_RETURN_IF_ERROR(may_change_configuration &&
+                                 make_configuration(evaluated.state) != make_configuration(state_)
+                             ? raft_.propose_configuration(make_configuration(evaluated.state),
+                                                           std::move(payload), now)
+                             : raft_.propose(std::move(payload), now));
+  state_ = std::move(evaluated.state);
   return {};
 }
 
@@ -139,7 +123,24 @@ ApplyResult LeaderLog::append_commands(std::vector<cluster_pb::Command> commands
   }
   restrict_to_feature_version(state_, entry);
   remove_undecodable_commands(entry);
+  if (needs_state_delta(state_, entry)) {
+    return append_reports(entry, times);
+  }
   return entry.commands().empty() ? ApplyResult() : append_internal_entry(std::move(entry), times);
+}
+
+ApplyResult LeaderLog::append_reports(const cluster_pb::Entry& entry, const LeaderTimes& times) {
+  Result<EvaluatedEntry> evaluated = evaluate_for_log(state_, get_next_index(), entry, times);
+  if (evaluated) {
+    const Status status = append_entry(*evaluated, false, times.now);
+    QFENCE_CHECK(status.has_value(), "cannot append an entry: {}", status.error().message);
+    return std::move(evaluated->result);
+  }
+  // A report whose effect cannot be stored must not block the others.
+  for (int index = 0; entry.commands_size() > 1 && index < entry.commands_size(); ++index) {
+    append_commands({entry.commands(index)}, times);
+  }
+  return {.status = tl::unexpected(evaluated.error())};
 }
 
 ApplyResult LeaderLog::append_internal_entry(cluster_pb::Entry entry, const LeaderTimes& times) {

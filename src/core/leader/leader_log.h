@@ -41,7 +41,7 @@ class LeaderLog {
   void share_records_if_idle(const ClusterState& applied, std::int64_t cluster_time_ms);
   // Precondition: raft.can_propose(), and can_change_configuration() for a configuration command.
   // Fails, and appends nothing, if Raft refuses the resulting voters.
-  Status append_request(cluster_pb::Entry& entry, const LeaderTimes& times);
+  Status append_request(const cluster_pb::Entry& entry, const LeaderTimes& times);
   // Precondition: raft.can_propose(), and the request's position follows the last entry.
   void append_prepared_request(PreparedRequest request, MonotonicTime now);
   // Those of append_prepared_request(), for the applier.
@@ -57,7 +57,10 @@ class LeaderLog {
   std::int64_t get_initial_time_ms() const { return initial_time_ms_; }
 
  private:
-  Status append_entry(cluster_pb::Entry& entry, const LeaderTimes& times);
+  LogIndex get_next_index() const { return raft_.get_last_index().get_next(); }
+  // Takes evaluated.state.
+  Status append_entry(EvaluatedEntry& evaluated, bool may_change_configuration, MonotonicTime now);
+  ApplyResult append_reports(const cluster_pb::Entry& entry, const LeaderTimes& times);
   ApplyResult append_internal_entry(cluster_pb::Entry entry, const LeaderTimes& times);
 
   RaftNode& raft_;

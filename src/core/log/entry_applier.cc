@@ -31,6 +31,14 @@ PreparedEntry::PreparedEntry(LogPosition log_position, cluster_pb::Entry log_ent
       state(previous_state),
       result(state.apply(position.index, entry)) {}
 
+PreparedEntry::PreparedEntry(LogPosition log_position, EvaluatedEntry evaluated,
+                             ClusterState before)
+    : position(log_position),
+      entry(std::move(evaluated.entry)),
+      previous_state(std::move(before)),
+      state(std::move(evaluated.state)),
+      result(std::move(evaluated.result)) {}
+
 void EntryApplier::install_snapshot(LogPosition position, ClusterState state) {
   state_ = std::move(state);
   position_ = position;

@@ -6,7 +6,7 @@
 
 #include "core/log/applied_change.h"
 #include "core/raft/raft_types.h"
-#include "core/state/cluster_state.h"
+#include "core/state/state_delta.h"
 
 namespace qfence {
 
@@ -17,6 +17,7 @@ using EntryVisitor = std::function<void(const LogEntry&, const cluster_pb::Entry
 // An entry that was applied ahead of time, to a copy of the state after the preceding entry.
 struct PreparedEntry {
   PreparedEntry(LogPosition log_position, cluster_pb::Entry log_entry, ClusterState before);
+  PreparedEntry(LogPosition log_position, EvaluatedEntry evaluated, ClusterState before);
 
   LogPosition position;
   cluster_pb::Entry entry;

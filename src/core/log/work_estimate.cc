@@ -54,7 +54,7 @@ bool matches_every_disk(const cluster_pb::Command& command) {
 }
 
 std::size_t estimate_entry_work(const ClusterState& state, const cluster_pb::Entry& entry) {
-  std::size_t work_bytes = 0;
+  std::size_t work_bytes = entry.commands().empty() ? entry.state_delta_work_bytes() : 0;
   for (const cluster_pb::Command& command : entry.commands()) {
     work_bytes += estimate_command_work(state, command);
   }

@@ -61,8 +61,9 @@ void SnapshotManager::install_snapshot(const SnapshotPointer& snapshot) {
 void SnapshotManager::handle_applied_entry(const cluster_pb::Entry& entry,
                                            const ApplyResult& result) {
   replay_work_bytes_ += entry.ByteSizeLong();
-  // A selection is the only short command that edits many definitions.
-  if (entry.commands_size() == 1 && entry.commands(0).has_change_vms()) {
+  // A selection and its delta omit the definitions that they edit.
+  if (entry.state_delta_work_bytes() > kMaxStepWorkBytes ||
+      (entry.commands_size() == 1 && entry.commands(0).has_change_vms())) {
     replay_work_bytes_ += kSnapshotToReplayRatio * kVmWorkBytes * result.changed_vms.size();
   }
 }

@@ -13,6 +13,7 @@
 #include "core/state/guests/guest_status.h"
 #include "core/state/readiness/readiness.h"
 #include "core/state/request_log.h"
+#include "core/state/state_delta.h"
 #include "core/state/validation.h"
 #include "core/state/vm_selection.h"
 
@@ -224,6 +225,13 @@ ClusterState::ClusterState() { data_.metadata.get_mutable().settings = get_defau
 ClusterState::ClusterState(StateData data) : data_(std::move(data)) {}
 
 ApplyResult ClusterState::apply(LogIndex index, const cluster_pb::Entry& entry) {
+  if (!entry.state_delta().empty()) {
+    Result<ApplyResult> result = apply_state_delta(entry, data_);
+    QFENCE_CHECK(result.has_value(), "entry index={}: {}", index, result.error().message);
+    QFENCE_CHECK(data_.revision == index, "entry index={} has the state delta of revision={}",
+                 index, data_.revision);
+    return std::move(*result);
+  }
   data_.revision = index;
   data_.cluster_time_ms =
       std::max(data_.cluster_time_ms, std::min(entry.cluster_time_ms(), kMaxTimeMs));

@@ -56,7 +56,8 @@ class ClusterState {
   ClusterState();
   explicit ClusterState(StateData data);
 
-  // Accepts any content of `entry`. A dry run is apply() on a copy.
+  // Accepts any commands. A state delta must be that of evaluate_entry() for this state and
+  // `index`. A dry run is apply() on a copy.
   ApplyResult apply(LogIndex index, const cluster_pb::Entry& entry);
   // Applies an entry that holds only `command`, at the next revision. For use on a copy.
   ApplyResult apply_speculatively(cluster_pb::Command command, std::int64_t cluster_time_ms);

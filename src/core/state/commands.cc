@@ -100,6 +100,11 @@ bool is_operator_command(const Command& command) {
   return command.kind_case() != Command::KIND_NOT_SET && command.kind_case() < Command::kJoin;
 }
 
+bool is_evaluated_by_leader(const Command& command) {
+  return is_operator_command(command) || command.has_report_guest() || command.has_claim_images() ||
+         command.has_release_images();
+}
+
 bool is_configuration_command(const Command& command) {
   return command.has_add_host() || command.has_remove_host() || command.has_set_lease() ||
          command.update_settings().settings().has_trust_intact_disks() ||

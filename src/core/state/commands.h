@@ -8,6 +8,8 @@
 namespace qfence {
 
 bool is_operator_command(const cluster_pb::Command& command);
+// The commands whose effect travels as a state delta. The others are frequent, and must stay small.
+bool is_evaluated_by_leader(const cluster_pb::Command& command);
 // The commands that must travel in a Raft configuration entry.
 bool is_configuration_command(const cluster_pb::Command& command);
 // The field name in Command, such as "enable_vm"; empty for an unknown command.

@@ -59,6 +59,8 @@ struct ClusterEvent {
   VmCause cause = VmCause::kAdded;
   Epoch epoch;
   std::string detail;
+
+  bool operator==(const ClusterEvent&) const = default;
 };
 using EventList = std::vector<ClusterEvent>;  // In revision order.
 

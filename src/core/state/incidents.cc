@@ -73,8 +73,16 @@ void IncidentLog::evict_old_incidents() {
       ++evicted_count;
     }
   }
-  std::vector<HostFailurePointer>& failures = failures_.get_mutable();
-  failures.erase(failures.begin(), failures.begin() + static_cast<std::ptrdiff_t>(evicted_count));
+  remove_oldest_failures(evicted_count);
+}
+
+void IncidentLog::remove_oldest_failures(std::size_t count) {
+  if (count > 0) {
+    std::vector<HostFailurePointer>& failures = failures_.get_mutable();
+    failures.erase(
+        failures.begin(),
+        std::ranges::next(failures.begin(), static_cast<std::ptrdiff_t>(count), failures.end()));
+  }
 }
 
 const HostFailure* IncidentLog::find_failure(const Host& host, Incarnation incarnation) const {
@@ -180,11 +188,15 @@ void IncidentLog::record_service(Vm& vm, const ClusterState& state) {
 }
 
 Status IncidentLog::restore_failure(const HostFailure& failure) {
-  const std::uint64_t expected_id = failures_->empty() ? failure.id() : failures_->back()->id() + 1;
-  QFENCE_RETURN_IF_ERROR(validate_range("failure id", failure.id(), expected_id, expected_id));
+  const std::uint64_t first_id = failures_->empty() ? failure.id() : failures_->front()->id();
+  QFENCE_RETURN_IF_ERROR(
+      validate_range("failure id", failure.id(), first_id, first_id + failures_->size()));
   QFENCE_RETURN_IF_ERROR(
       validate_range("revoked_time_ms", failure.revoked_time_ms(), 0, kMaxTimeMs));
-  failures_.get_mutable().emplace_back().get_mutable() = failure;
+  std::vector<HostFailurePointer>& failures = failures_.get_mutable();
+  const std::size_t index = failure.id() - first_id;
+  failures.resize(std::max(failures.size(), index + 1));
+  failures[index].get_mutable() = failure;
   return {};
 }
 

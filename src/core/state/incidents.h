@@ -42,8 +42,9 @@ class IncidentLog {
   void record_progress(const Vm& vm, std::int64_t now_ms);
   // Updates the service of each failure after which `vm` has run but not been ready.
   void record_service(Vm& vm, const ClusterState& state);
-  // For a snapshot's records, oldest first.
+  // Replaces the failure with its id, or appends it.
   Status restore_failure(const cluster_pb::HostFailure& failure);
+  void remove_oldest_failures(std::size_t count);
 
   const std::vector<HostFailurePointer>& get_failures() const { return *failures_; }
   // Of the earliest recorded failure from which `vm` has not recovered.

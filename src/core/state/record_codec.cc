@@ -19,8 +19,6 @@ Status validate_state_and_cause(const Stored& stored) {
 }
 
 Status validate_stored_vm(const cluster_pb::StoredVm& stored) {
-  // With a pending definition, `spec` combines the fields of two definitions.
-  QFENCE_RETURN_IF_ERROR(validate_vm_fields(stored.spec()));
   QFENCE_RETURN_IF_ERROR(validate_state_and_cause(stored));
   QFENCE_RETURN_IF_ERROR(validate_enum("origin", stored.origin(), InstanceOrigin::kAdoption));
   QFENCE_RETURN_IF_ERROR(
@@ -36,10 +34,60 @@ Status validate_stored_vm(const cluster_pb::StoredVm& stored) {
   for (const cluster_pb::StoredTransition& transition : stored.history()) {
     QFENCE_RETURN_IF_ERROR(validate_state_and_cause(transition));
   }
-  if (stored.has_pending_spec() && stored.pending_spec().name() != stored.spec().name()) {
-    return make_error(ErrorCode::kCorruptData, "VM {} has two names", stored.spec().name());
+  return {};
+}
+
+using SpecPointer = std::shared_ptr<const cluster_pb::VmSpec>;
+
+SpecPointer find_base_spec(const Vm* previous, cluster_pb::SpecBase base) {
+  if (previous == nullptr || base == cluster_pb::NO_SPEC_BASE) {
+    return nullptr;
   }
-  return stored.has_pending_spec() ? validate_vm_spec(stored.pending_spec()) : Status();
+  return base == cluster_pb::PREVIOUS_SPEC ? previous->spec : previous->pending_spec;
+}
+
+// Calls add_stored_spec() unless `previous` holds `spec` itself.
+cluster_pb::SpecBase encode_spec(const SpecPointer& spec, const Vm* previous,
+                                 const auto& add_stored_spec) {
+  constexpr std::array kBases{cluster_pb::PREVIOUS_SPEC, cluster_pb::PREVIOUS_PENDING_SPEC};
+  for (const cluster_pb::SpecBase base : kBases) {
+    if (find_base_spec(previous, base) == spec) {
+      return base;
+    }
+  }
+  cluster_pb::VmSpec& stored = *add_stored_spec() = *spec;
+  for (const cluster_pb::SpecBase base : kBases) {
+    if (const SpecPointer other = find_base_spec(previous, base);
+        other && other->libvirt_xml() == spec->libvirt_xml()) {
+      stored.clear_libvirt_xml();
+      return base;
+    }
+  }
+  return cluster_pb::NO_SPEC_BASE;
+}
+
+SpecPointer decode_spec(bool is_stored, const cluster_pb::VmSpec& stored, SpecPointer base) {
+  if (!is_stored) {
+    return base;
+  }
+  auto spec = std::make_shared<cluster_pb::VmSpec>(stored);
+  if (base && !base->libvirt_xml().empty()) {
+    spec->set_libvirt_xml(base->libvirt_xml());
+  }
+  return spec;
+}
+
+Status decode_specs(const cluster_pb::StoredVm& stored, const Vm* previous, Vm& vm) {
+  vm.spec =
+      decode_spec(stored.has_spec(), stored.spec(), find_base_spec(previous, stored.spec_base()));
+  vm.pending_spec = decode_spec(stored.has_pending_spec(), stored.pending_spec(),
+                                find_base_spec(previous, stored.pending_spec_base()));
+  // With a pending definition, `spec` combines the fields of two definitions.
+  QFENCE_RETURN_IF_ERROR(validate_vm_fields(vm.spec ? *vm.spec : stored.spec()));
+  if (vm.pending_spec && vm.pending_spec->name() != vm.get_name()) {
+    return make_error(ErrorCode::kCorruptData, "VM {} has two names", vm.get_name());
+  }
+  return vm.pending_spec ? validate_vm_spec(*vm.pending_spec) : Status();
 }
 
 QFENCE_DEFINE_FIELDS(VmTransition, cluster_pb::StoredTransition, revision, wall_time_ms, host,
@@ -66,6 +114,9 @@ QFENCE_DEFINE_FIELDS(ClusterMetadata, cluster_pb::StoredMetadata, restored_clust
                      restored_revision, cluster_id, cluster_name, longest_lease_ms, rebalance_mode,
                      feature_version, arm_generation, is_disarmed, credentials,
                      credentials_version);
+QFENCE_DEFINE_FIELDS(StateData, cluster_pb::Snapshot, revision, cluster_time_ms, wall_time_ms,
+                     last_host_id, last_vm_id, epoch_floor, io_drain_floor_ms, restore_wait_end_ms,
+                     failure_window_start_ms, failure_window_end_ms);
 QFENCE_DEFINE_FIELDS(AuditRecord, cluster_pb::StoredAuditRecord, revision, wall_time_ms, actor,
                      operation, subject, error, changes);
 QFENCE_DEFINE_FIELDS(IdempotencyRecord, cluster_pb::StoredOutcome, scoped_key, command_hash,
@@ -108,7 +159,7 @@ Status decode_short_lease(const cluster_pb::StoredShortLease& stored, ShortLease
 
 }  // namespace
 
-void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
+void encode_record(const Vm& vm, const Vm* previous, cluster_pb::StoredVm& stored) {
   encode_fields(vm, stored);
   if (vm.guest_status->epoch() != 0) {
     *stored.mutable_guest_status() = *vm.guest_status;
@@ -125,20 +176,24 @@ void encode_record(const Vm& vm, cluster_pb::StoredVm& stored) {
   stored.mutable_opened_exports()->Assign(vm.opened_exports->begin(), vm.opened_exports->end());
   stored.mutable_boot_durations_ms()->Assign(vm.boot_durations_ms->begin(),
                                              vm.boot_durations_ms->end());
-  *stored.mutable_spec() = *vm.spec;
+  stored.set_spec_base(encode_spec(vm.spec, previous, [&] { return stored.mutable_spec(); }));
   if (vm.pending_spec) {
-    *stored.mutable_pending_spec() = *vm.pending_spec;
+    stored.set_pending_spec_base(
+        encode_spec(vm.pending_spec, previous, [&] { return stored.mutable_pending_spec(); }));
   }
+  const bool has_history = previous != nullptr && !previous->history.empty();
   for (const VmTransition& transition : vm.history) {
-    encode_fields(transition, *stored.add_history());
+    if (!has_history || transition.revision > previous->history.back().revision) {
+      encode_fields(transition, *stored.add_history());
+    }
   }
 }
 
-Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
+Result<Vm> decode_record(const cluster_pb::StoredVm& stored, const Vm* previous) {
   QFENCE_RETURN_IF_ERROR(validate_stored_vm(stored));
   Vm vm;
   decode_fields(stored, vm);
-  vm.spec = std::make_shared<const cluster_pb::VmSpec>(stored.spec());
+  QFENCE_RETURN_IF_ERROR(decode_specs(stored, previous, vm));
   for (const std::uint64_t host : stored.failed_hosts()) {
     vm.failed_hosts.get_mutable().emplace_back(host);
   }
@@ -157,8 +212,8 @@ Result<Vm> decode_record(const cluster_pb::StoredVm& stored) {
   if (stored.has_guest_status()) {
     vm.guest_status.get_mutable() = stored.guest_status();
   }
-  if (stored.has_pending_spec()) {
-    vm.pending_spec = std::make_shared<const cluster_pb::VmSpec>(stored.pending_spec());
+  if (previous != nullptr) {
+    vm.history = previous->history;
   }
   for (const cluster_pb::StoredTransition& transition : stored.history()) {
     vm.append_transition(decode_plain_record<VmTransition>(transition));
@@ -229,6 +284,14 @@ Result<ClusterMetadata> decode_record(const cluster_pb::StoredMetadata& stored) 
   metadata.removed_credentials.assign(stored.removed_credentials().begin(),
                                       stored.removed_credentials().end());
   return metadata;
+}
+
+void encode_header(const StateData& data, cluster_pb::Snapshot& stored) {
+  encode_fields(data, stored);
+}
+
+void decode_header(const cluster_pb::Snapshot& stored, StateData& data) {
+  decode_fields(stored, data);
 }
 
 void encode_record(const AuditRecord& record, cluster_pb::StoredAuditRecord& stored) {

@@ -1,13 +1,16 @@
+// Decodes a snapshot, or the changes of a state delta.
+
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
 
 #include <limits>
+#include <set>
 #include <utility>
 
 #include "core/state/record_codec.h"
-#include "core/state/record_fields.h"
 #include "core/state/request_log.h"
 #include "core/state/snapshot_segments.h"
+#include "core/state/state_changes.h"
 #include "core/state/stored_message.h"
 #include "core/state/transaction.h"
 #include "core/state/validation.h"
@@ -16,42 +19,6 @@ namespace qfence {
 namespace {
 
 using cluster_pb::Snapshot;
-
-constexpr std::uint32_t kSnapshotFormatVersion = 1;
-// More than a typical record needs, because unused capacity is not resident.
-constexpr std::size_t kReservedBytesPerRecord = 512;
-
-struct SegmentWriter {
-  // Appends one element of a repeated field.
-  void append_field(int field_number, const google::protobuf::MessageLite& element) {
-    using google::protobuf::io::CodedOutputStream;
-    constexpr int kLengthDelimitedWireType = 2;
-    std::array<std::uint8_t, 16> prefix{};
-    std::uint8_t* end = CodedOutputStream::WriteTagToArray(
-        (field_number << 3) | kLengthDelimitedWireType, prefix.data());
-    end = CodedOutputStream::WriteVarint64ToArray(element.ByteSizeLong(), end);
-    bytes.append(prefix.data(), end);
-    element.AppendToString(&bytes);
-    if (consume && bytes.size() >= kSnapshotSegmentBytes) {
-      consume(bytes);
-      bytes.clear();
-    }
-  }
-
-  // Holds one record at a time as a message: all would take several times their encoded size.
-  template <typename Stored>
-  void append_records(int field_number, const auto& records) {
-    Stored stored;
-    for (const auto& record : records) {
-      stored.Clear();
-      encode_record(record, stored);
-      append_field(field_number, stored);
-    }
-  }
-
-  std::function<void(std::string_view)> consume;
-  std::string bytes;
-};
 
 struct DecodedVm {
   Vm vm;
@@ -63,18 +30,23 @@ struct DecodedSegment {
   std::vector<Result<DecodedVm>> vms;
 };
 
-QFENCE_DEFINE_FIELDS(StateData, Snapshot, revision, cluster_time_ms, wall_time_ms, last_host_id,
-                     last_vm_id, epoch_floor, io_drain_floor_ms, restore_wait_end_ms,
-                     failure_window_start_ms, failure_window_end_ms);
-
 Status decode_scalars(const Snapshot& snapshot, StateData& data) {
   QFENCE_RETURN_IF_ERROR(validate_range("last_host_id", snapshot.last_host_id(), 0, kMaxId));
   QFENCE_RETURN_IF_ERROR(validate_range("last_vm_id", snapshot.last_vm_id(), 0, kMaxId));
   QFENCE_RETURN_IF_ERROR(
       validate_range("cluster_time_ms", snapshot.cluster_time_ms(), 0, kMaxTimeMs));
   QFENCE_RETURN_IF_ERROR(validate_range("wall_time_ms", snapshot.wall_time_ms(), 0, kMaxTimeMs));
-  decode_fields(snapshot, data);
+  decode_header(snapshot, data);
   return {};
+}
+
+Status decode_metadata(const Snapshot& snapshot, StateData& data) {
+  if (!snapshot.has_metadata() && data.metadata.find_value() != nullptr) {
+    return {};
+  }
+  return decode_record(snapshot.metadata()).map([&](ClusterMetadata metadata) {
+    data.metadata.get_mutable() = std::move(metadata);
+  });
 }
 
 Status decode_hosts(const Snapshot& snapshot, StateData& data) {
@@ -82,11 +54,44 @@ Status decode_hosts(const Snapshot& snapshot, StateData& data) {
     QFENCE_RETURN_IF_ERROR(validate_range("host id", stored.id(), 1, snapshot.last_host_id()));
     Result<Host> host = decode_record(stored);
     QFENCE_RETURN_IF_ERROR(host);
-    if (data.hosts.find(stored.id()) != nullptr || data.find_host(host->get_name()) != nullptr) {
+    if (data.hosts.find(stored.id()) != data.find_host(host->get_name())) {
       return make_error(ErrorCode::kCorruptData, "host {} is stored twice", host->get_name());
     }
     data.host_ids.get_mutable(host->get_name()) = host->id;
-    data.hosts.get_mutable(stored.id()) = std::move(*host);
+    Host& slot = data.hosts.get_mutable(stored.id());
+    host->reserved = slot.reserved;
+    host->vm_ids = slot.vm_ids;
+    slot = std::move(*host);
+  }
+  return {};
+}
+
+Status decode_disks(const Snapshot& snapshot, StateData& data) {
+  for (const std::uint64_t vm : snapshot.removals().disks()) {
+    data.disk_table.erase_record(VmId(vm));
+  }
+  for (const cluster_pb::VmDisks& disks : snapshot.disks()) {
+    QFENCE_RETURN_IF_ERROR(validate_range("VM id of disks", disks.vm(), 1, snapshot.last_vm_id()));
+    data.disk_table.insert_record(disks);
+  }
+  return {};
+}
+
+Status remove_vms(const Snapshot& snapshot, StateData& data) {
+  for (const std::uint64_t id : snapshot.removals().vms()) {
+    if (const Vm* vm = data.vms.find(id)) {
+      erase_vm(data, *vm);
+    }
+  }
+  return {};
+}
+
+Status remove_hosts(const Snapshot& snapshot, StateData& data) {
+  for (const std::uint64_t id : snapshot.removals().hosts()) {
+    if (const Host* host = data.hosts.find(id)) {
+      data.host_ids.erase(host->get_name());
+      data.hosts.erase(id);
+    }
   }
   return {};
 }
@@ -95,7 +100,8 @@ Status insert_decoded_vm(DecodedVm decoded, StateData& data) {
   Vm& vm = decoded.vm;
   QFENCE_RETURN_IF_ERROR(
       validate_range("VM id", vm.id.get_value(), 1, data.last_vm_id.get_value()));
-  if (data.vms.find(vm.id.get_value()) != nullptr || data.find_vm(vm.get_name()) != nullptr) {
+  const Vm* previous = data.vms.find(vm.id.get_value());
+  if (previous != data.find_vm(vm.get_name())) {
     return make_error(ErrorCode::kCorruptData, "VM {} is stored twice", vm.get_name());
   }
   for (const HostId host : {vm.host, vm.target_host}) {
@@ -103,6 +109,9 @@ Status insert_decoded_vm(DecodedVm decoded, StateData& data) {
       return make_error(ErrorCode::kCorruptData, "VM {} refers to unknown host id {}",
                         vm.get_name(), host);
     }
+  }
+  if (previous != nullptr) {
+    unindex_vm(data, *previous);
   }
   index_vm(data, vm, decoded.summaries);
   Vm& slot = data.vms.get_mutable(vm.id.get_value());
@@ -137,27 +146,28 @@ Status visit_fields(std::string_view bytes, const auto& visit) {
   return {};
 }
 
-Result<DecodedVm> decode_vm(std::string_view bytes, cluster_pb::StoredVm& stored) {
+Result<DecodedVm> decode_vm(std::string_view bytes, const StateData& earlier,
+                            cluster_pb::StoredVm& stored) {
   if (!parse_without_utf8_check(bytes, stored)) {
     return make_malformed_error(bytes);
   }
-  Result<Vm> vm = decode_record(stored);
+  Result<Vm> vm = decode_record(stored, earlier.vms.find(stored.id()));
   QFENCE_RETURN_IF_ERROR(vm);
   DecodedVm decoded{std::move(*vm), {}};
-  decoded.summaries[0] = {decoded.vm.spec, summarize_definition(*decoded.vm.spec)};
+  decoded.summaries[0] = earlier.definition_index.summarize_spec(decoded.vm.id, decoded.vm.spec);
   if (const auto& spec = decoded.vm.pending_spec) {
-    decoded.summaries[1] = {spec, summarize_definition(*spec)};
+    decoded.summaries[1] = earlier.definition_index.summarize_spec(decoded.vm.id, spec);
   }
   return decoded;
 }
 
-Result<DecodedSegment> decode_segment(std::string_view bytes) {
+Result<DecodedSegment> decode_segment(std::string_view bytes, const StateData& earlier) {
   DecodedSegment segment;
   cluster_pb::StoredVm stored;
   QFENCE_RETURN_IF_ERROR(
       visit_fields(bytes, [&](std::string_view field, std::optional<std::string_view> vm_record) {
         if (vm_record) {
-          segment.vms.push_back(decode_vm(*vm_record, stored));
+          segment.vms.push_back(decode_vm(*vm_record, earlier, stored));
         } else {
           segment.other_fields += field;
         }
@@ -176,23 +186,63 @@ Status insert_decoded_vms(std::vector<Result<DecodedSegment>>& segments, StateDa
 }
 
 Status decode_datastores(const Snapshot& snapshot, StateData& data) {
-  return DatastoreTable::decode(snapshot.datastore_table()).map([&](DatastoreTable table) {
-    data.datastore_table = std::move(table);
-  });
+  QFENCE_RETURN_IF_ERROR(data.datastore_table.merge_changes(snapshot));
+  if (snapshot.indexes_datastores()) {
+    for (const Vm& vm : data.vms) {
+      data.datastore_table.index_vm(vm.id, data.definition_index.get_definitions(vm.id));
+    }
+  }
+  return {};
 }
 
 Status decode_rules(const Snapshot& snapshot, StateData& data) {
+  if (snapshot.rules().empty() && snapshot.removals().rules().empty() &&
+      !snapshot.resolves_rules()) {
+    return {};
+  }
+  std::set<std::string_view> replaced_names(snapshot.removals().rules().begin(),
+                                            snapshot.removals().rules().end());
   for (const cluster_pb::Rule& rule : snapshot.rules()) {
     QFENCE_RETURN_IF_ERROR(validate_rule(rule));
+    replaced_names.insert(rule.name());
   }
-  Result<RuleSet> rule_set =
-      build_rule_set(data, {snapshot.rules().begin(), snapshot.rules().end()});
+  std::vector<cluster_pb::Rule> rules(snapshot.rules().begin(), snapshot.rules().end());
+  for (const ResolvedRule& rule : data.rule_set->rules) {
+    if (!replaced_names.contains(rule.definition.name())) {
+      rules.push_back(rule.definition);
+    }
+  }
+  Result<RuleSet> rule_set = build_rule_set(data, std::move(rules));
   QFENCE_RETURN_IF_ERROR(rule_set);
+  data.rule_set = {};  // Avoids a copy of the previous rule set.
   data.rule_set.get_mutable() = std::move(*rule_set);
   return {};
 }
 
-Result<ClusterState> join_segments(std::vector<Result<DecodedSegment>> segments) {
+Status decode_request_records(const Snapshot& snapshot, StateData& data) {
+  for (const cluster_pb::StoredAuditRecord& stored : snapshot.audit_records()) {
+    data.audit_records.append_record(decode_record(stored));
+  }
+  if (snapshot.removals().has_all_outcomes()) {
+    data.idempotency_records = {};
+    data.idempotency_slots = {};
+  }
+  for (const cluster_pb::StoredOutcome& stored : snapshot.outcomes()) {
+    append_idempotency_record(data, decode_record(stored));
+  }
+  return {};
+}
+
+Status decode_incidents(const Snapshot& snapshot, StateData& data) {
+  data.incidents.remove_oldest_failures(snapshot.removals().host_failure_count());
+  for (const cluster_pb::HostFailure& failure : snapshot.host_failures()) {
+    QFENCE_RETURN_IF_ERROR(data.incidents.restore_failure(failure));
+  }
+  return {};
+}
+
+// Returns the fields other than the VMs.
+Result<Snapshot> merge_segments(std::vector<Result<DecodedSegment>> segments, StateData& data) {
   std::string other_fields;
   for (const Result<DecodedSegment>& segment : segments) {
     QFENCE_RETURN_IF_ERROR(segment);
@@ -206,24 +256,21 @@ Result<ClusterState> join_segments(std::vector<Result<DecodedSegment>> segments)
     return make_error(ErrorCode::kCorruptData, "format_version={}; expected {}",
                       snapshot.format_version(), kSnapshotFormatVersion);
   }
-  Result<ClusterMetadata> metadata = decode_record(snapshot.metadata());
-  QFENCE_RETURN_IF_ERROR(metadata);
-  StateData data;
-  data.metadata.get_mutable() = std::move(*metadata);
-  for (const auto decode_part : {decode_scalars, decode_hosts, decode_datastores}) {
+  for (const auto decode_part : {decode_metadata, decode_scalars, decode_hosts, remove_vms,
+                                 decode_disks, decode_datastores}) {
     QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
   }
   QFENCE_RETURN_IF_ERROR(insert_decoded_vms(segments, data));
-  QFENCE_RETURN_IF_ERROR(decode_rules(snapshot, data));
-  for (const cluster_pb::StoredAuditRecord& stored : snapshot.audit_records()) {
-    data.audit_records.append_record(decode_record(stored));
+  for (const auto decode_part :
+       {remove_hosts, decode_rules, decode_request_records, decode_incidents}) {
+    QFENCE_RETURN_IF_ERROR(decode_part(snapshot, data));
   }
-  for (const cluster_pb::StoredOutcome& stored : snapshot.outcomes()) {
-    append_idempotency_record(data, decode_record(stored));
-  }
-  for (const cluster_pb::HostFailure& failure : snapshot.host_failures()) {
-    QFENCE_RETURN_IF_ERROR(data.incidents.restore_failure(failure));
-  }
+  return snapshot;
+}
+
+Result<ClusterState> join_segments(std::vector<Result<DecodedSegment>> segments) {
+  StateData data;
+  QFENCE_RETURN_IF_ERROR(merge_segments(std::move(segments), data));
   ClusterState state(std::move(data));
   QFENCE_RETURN_IF_ERROR(state.check_invariants());
   return state;
@@ -235,34 +282,16 @@ Error describe_snapshot_error(const Error& error) {
 
 }  // namespace
 
-std::string encode_snapshot_segments(const ClusterState& state,
-                                     const std::function<void(std::string_view)>& consume) {
-  const StateData& data = state.get_data();
-  Snapshot header;
-  header.set_format_version(kSnapshotFormatVersion);
-  encode_fields(data, header);
-  encode_record(*data.metadata, *header.mutable_metadata());
-  if (data.datastore_table.last_id.is_set()) {
-    *header.mutable_datastore_table() = data.datastore_table.encode();
+Result<cluster_pb::StoredResult> merge_state_changes(std::string_view bytes, StateData& data) {
+  std::vector<Result<DecodedSegment>> segments;
+  segments.push_back(decode_segment(bytes, data));
+  Result<Snapshot> changes = merge_segments(std::move(segments), data);
+  QFENCE_RETURN_IF_ERROR(changes);
+  if (!Snapshot::GetReflection()->GetUnknownFields(*changes).empty()) {
+    return make_error(ErrorCode::kCorruptData, "qfence {} does not know all of its tables",
+                      QFENCE_VERSION);
   }
-  SegmentWriter writer{consume, header.SerializeAsString()};
-  writer.bytes.reserve(kReservedBytesPerRecord *
-                       (data.hosts.size() + data.vms.size() + data.audit_records.size() +
-                        data.idempotency_records.size()));
-
-  writer.append_records<cluster_pb::StoredHost>(Snapshot::kHostsFieldNumber, data.hosts);
-  writer.append_records<cluster_pb::StoredVm>(Snapshot::kVmsFieldNumber, data.vms);
-  for (const ResolvedRule& rule : data.rule_set->rules) {
-    writer.append_field(Snapshot::kRulesFieldNumber, rule.definition);
-  }
-  writer.append_records<cluster_pb::StoredAuditRecord>(Snapshot::kAuditRecordsFieldNumber,
-                                                       data.audit_records.view_records());
-  writer.append_records<cluster_pb::StoredOutcome>(Snapshot::kOutcomesFieldNumber,
-                                                   data.idempotency_records.view_records());
-  for (const HostFailurePointer& failure : data.incidents.get_failures()) {
-    writer.append_field(Snapshot::kHostFailuresFieldNumber, *failure);
-  }
-  return std::move(writer.bytes);
+  return std::move(*changes->mutable_result());
 }
 
 Result<ClusterState> decode_snapshot_segments(std::size_t segment_count,
@@ -271,7 +300,9 @@ Result<ClusterState> decode_snapshot_segments(std::size_t segment_count,
   std::vector<Result<DecodedSegment>> segments(segment_count);
   run_loop(segment_count, [&](std::size_t index) {
     std::string buffer;
-    segments[index] = read_segment(index, buffer).and_then(decode_segment);
+    segments[index] = read_segment(index, buffer).and_then([](std::string_view bytes) {
+      return decode_segment(bytes, {});
+    });
   });
   return join_segments(std::move(segments)).map_error(describe_snapshot_error);
 }
@@ -289,8 +320,6 @@ Result<ClusterState> decode_whole_snapshot(std::string_view bytes, const LoopRun
   return decode_snapshot_segments(
       segments.size(), [&](std::size_t index, std::string&) { return segments[index]; }, run_loop);
 }
-
-std::string ClusterState::encode_snapshot() const { return encode_snapshot_segments(*this, {}); }
 
 Result<ClusterState> ClusterState::decode_snapshot(std::string_view bytes) {
   return decode_whole_snapshot(bytes, run_loop_serially);

@@ -93,6 +93,28 @@ void index_vm(StateData& data, const Vm& vm, std::span<const SummarizedSpec> sum
   add_reservations(data, vm);
 }
 
+void unindex_vm(StateData& data, const Vm& vm) {
+  data.vm_ids.erase(vm.get_name());
+  data.disk_claims.remove_claims(vm.id,
+                                 data.definition_index.get_definitions(vm.id).collect_claims());
+  set_state_membership(data, vm.state, vm.id, false);
+  data.misplaced_vm_ids.set_membership(vm.id, false);
+  data.drained_vm_ids.set_membership(vm.id, false);
+  count_size(data, vm.get_size(), vm.is_enabled, -1);
+  for (const HostId host : {vm.host, vm.target_host}) {
+    if (host.is_set()) {
+      remove_reservation(data, host, vm.id, vm.get_reserved_size(host));
+    }
+  }
+}
+
+void erase_vm(StateData& data, const Vm& vm) {
+  unindex_vm(data, vm);
+  data.datastore_table.erase_vm(vm.id);
+  data.definition_index.erase_vm(vm.id);
+  data.vms.erase(vm.id.get_value());
+}
+
 const DefinitionSummary& Transaction::summarize_spec(
     VmId id, std::shared_ptr<const cluster_pb::VmSpec> spec) {
   summarized_spec_ = data_.definition_index.summarize_spec(id, std::move(spec));
@@ -281,14 +303,7 @@ void Transaction::record_transition(Vm& vm) {
 void Transaction::delete_vm(const Vm& vm) {
   emit_vm_event(ClusterEventKind::kVmRemoved, vm, *vm.failure_detail);
   raise_disk_floors(vm);
-  data_.disk_claims.remove_claims(vm.id,
-                                  data_.definition_index.get_definitions(vm.id).collect_claims());
-  data_.datastore_table.erase_vm(vm.id);
-  data_.definition_index.erase_vm(vm.id);
-  set_state_membership(data_, vm.state, vm.id, false);
-  count_size(data_, vm.get_size(), vm.is_enabled, -1);
-  data_.vm_ids.erase(vm.get_name());
-  data_.vms.erase(vm.id.get_value());
+  erase_vm(data_, vm);
 }
 
 Result<const Vm*> resolve_vm(const ClusterState& state, std::string_view name) {

@@ -98,6 +98,10 @@ class Transaction {
 // Adds a new record of data.vms to the indexes and to its hosts' reservations. `summaries` may
 // describe its definitions.
 void index_vm(StateData& data, const Vm& vm, std::span<const SummarizedSpec> summaries = {});
+// Reverses index_vm(), but keeps the summaries for the VM's next index_vm().
+void unindex_vm(StateData& data, const Vm& vm);
+// Deletes a record of data.vms, with all that is indexed by its id.
+void erase_vm(StateData& data, const Vm& vm);
 
 // Each returns kNotFound for an unknown name.
 Result<const Vm*> resolve_vm(const ClusterState& state, std::string_view name);

@@ -1,5 +1,6 @@
 #include "cluster_model/command_builders.h"
 #include "core/log/entry_codec.h"
+#include "core/state/snapshot.pb.h"
 #include "unit/node/running_cluster.h"
 
 namespace qfence {
@@ -123,9 +124,10 @@ TEST(InventoryEntryTest, HoldsOnlyChangedVmsAndKeepsItsIdempotencyKey) {
   command.mutable_apply_vms()->mutable_vms(1)->set_priority(7);
   for (const int expected_vm_count : {1, 0}) {  // The second request is a retry.
     ASSERT_TRUE(cluster.wait_for_outcome(cluster.submit_change(leader, command, "key")));
-    EXPECT_EQ(
-        decode_entry(raft.get_entry(raft.get_last_index())).commands(0).apply_vms().vms_size(),
-        expected_vm_count);
+    cluster_pb::Snapshot delta;
+    ASSERT_TRUE(
+        delta.ParseFromString(decode_entry(raft.get_entry(raft.get_last_index())).state_delta()));
+    EXPECT_EQ(delta.vms_size(), expected_vm_count);
   }
   EXPECT_EQ(cluster.get_state().find_vm("b")->spec->priority(), 7U);
 }

@@ -82,9 +82,32 @@ class ChunkedTable {
     }
   }
 
+  // Calls visit(index, previous, current) in index order for each value that this table does not
+  // share with `earlier`. A pointer is null where the value is absent.
+  void for_each_change(const ChunkedTable& earlier, const auto& visit) const {
+    if (root_.find_value() == earlier.root_.find_value()) {
+      return;
+    }
+    const std::size_t end_index = std::max(end_index_, earlier.end_index_);
+    for (std::size_t first = 0; first < end_index; first += kBranchSize) {
+      if (find_branch(first) == earlier.find_branch(first)) {
+        continue;
+      }
+      for (std::size_t index = first; index < first + kBranchSize; ++index) {
+        if (find(index) != earlier.find(index)) {
+          visit(index, earlier.find(index), find(index));
+        }
+      }
+    }
+  }
+
  private:
   static constexpr std::size_t kBranchSize = 64;
   using Branch = std::array<CopyOnWrite<Value>, kBranchSize>;
+
+  const Branch* find_branch(std::size_t index) const {
+    return index < end_index_ ? (*root_)[index / kBranchSize].find_value() : nullptr;
+  }
 
   CopyOnWrite<Value>& get_mutable_slot(std::size_t index) {
     auto& branches = root_.get_mutable();

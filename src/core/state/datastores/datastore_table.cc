@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/snapshot.pb.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -105,10 +106,19 @@ void DatastoreTable::erase_vm(VmId vm) {
   instances.erase(vm.get_value());
 }
 
-cluster_pb::StoredDatastoreTable DatastoreTable::encode() const {
-  cluster_pb::StoredDatastoreTable stored;
+void DatastoreTable::encode_changes(const DatastoreTable& earlier,
+                                    cluster_pb::Snapshot& changes) const {
+  if (!last_id.is_set()) {
+    return;
+  }
+  cluster_pb::StoredDatastoreTable& stored = *changes.mutable_datastore_table();
   stored.set_last_id(last_id.get_value());
-  for (const Datastore& datastore : datastores) {
+  datastores.for_each_change(earlier.datastores, [&](std::size_t id, auto, const auto* current) {
+    if (current == nullptr) {
+      changes.mutable_removals()->add_datastores(id);
+      return;
+    }
+    const Datastore& datastore = *current;
     cluster_pb::StoredDatastore& record = *stored.add_datastores();
     record.set_id(datastore.id.get_value());
     *record.mutable_spec() = datastore.spec;
@@ -119,18 +129,30 @@ cluster_pb::StoredDatastoreTable DatastoreTable::encode() const {
     record.set_failed_fence_count(datastore.failed_fence_count);
     record.set_loss_count(datastore.loss_count);
     record.set_takeover_end_ms(datastore.takeover_end_ms);
-  }
-  stored.mutable_instances()->Assign(instances.begin(), instances.end());
-  return stored;
+  });
+  instances.for_each_change(earlier.instances, [&](std::size_t id, auto, const auto* current) {
+    if (current != nullptr) {
+      *stored.add_instances() = *current;
+    } else {
+      changes.mutable_removals()->add_instances(id);
+    }
+  });
 }
 
-Result<DatastoreTable> DatastoreTable::decode(const cluster_pb::StoredDatastoreTable& stored) {
+Status DatastoreTable::merge_changes(const cluster_pb::Snapshot& changes) {
+  const cluster_pb::StoredDatastoreTable& stored = changes.datastore_table();
   QFENCE_RETURN_IF_ERROR(validate_range("last datastore id", stored.last_id(), 0, kMaxId));
-  DatastoreTable table{.last_id = DatastoreId(stored.last_id())};
+  last_id = DatastoreId(stored.last_id());
+  for (const std::uint64_t id : changes.removals().datastores()) {
+    datastores.erase(id);
+  }
+  for (const std::uint64_t id : changes.removals().instances()) {
+    instances.erase(id);
+  }
   for (const cluster_pb::StoredDatastore& record : stored.datastores()) {
     QFENCE_RETURN_IF_ERROR(validate_range("datastore id", record.id(), 1, stored.last_id()));
     QFENCE_RETURN_IF_ERROR(validate_datastore_spec(record.spec()));
-    Datastore& datastore = table.datastores.get_mutable(record.id());
+    Datastore& datastore = datastores.get_mutable(record.id());
     datastore = {.id = DatastoreId(record.id()),
                  .spec = record.spec(),
                  .claim_token = record.claim_token(),
@@ -146,9 +168,9 @@ Result<DatastoreTable> DatastoreTable::decode(const cluster_pb::StoredDatastoreT
   }
   for (const cluster_pb::InstanceRecord& record : stored.instances()) {
     QFENCE_RETURN_IF_ERROR(validate_range("inspected VM id", record.vm(), 1, kMaxId));
-    table.instances.get_mutable(record.vm()) = record;
+    instances.get_mutable(record.vm()) = record;
   }
-  return table;
+  return {};
 }
 
 }  // namespace qfence

@@ -11,6 +11,10 @@
 
 namespace qfence {
 
+namespace cluster_pb {
+class Snapshot;
+}
+
 // Ids are assigned consecutively from 1 and never reused.
 using DatastoreId = StrongId<struct DatastoreIdTag>;
 
@@ -68,9 +72,9 @@ struct DatastoreTable {
   void index_vm(VmId vm, const VmDefinitions& definitions);
   void erase_vm(VmId vm);
 
-  cluster_pb::StoredDatastoreTable encode() const;
-  // The caller then indexes each VM.
-  static Result<DatastoreTable> decode(const cluster_pb::StoredDatastoreTable& stored);
+  void encode_changes(const DatastoreTable& earlier, cluster_pb::Snapshot& changes) const;
+  // If `changes` has or removes a datastore, the caller then indexes each VM.
+  Status merge_changes(const cluster_pb::Snapshot& changes);
 };
 
 }  // namespace qfence
