@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::int64_t kFoundingWallTimeMs = 1'800'000'000'000;
 constexpr int kMaxSettleRoundCount = 1000;
-constexpr std::size_t kMaxVerifiedVmCount = 32;  // The verification reads the whole state.
+constexpr std::size_t kMaxVerifiedRecordCount = 100;  // The verification reads the whole state.
 
 void require_success(const Status& status) {
   if (!status) {
@@ -71,7 +71,7 @@ ApplyResult ClusterModel::apply_entry(cluster_pb::Entry entry) {
   }
   Result<EvaluatedEntry> evaluated = evaluate_entry(state_, index, entry);
   QFENCE_CHECK(evaluated.has_value(), "{}", evaluated.error().message);
-  if (state_.get_vms().size() <= kMaxVerifiedVmCount) {
+  if (state_.get_vms().size() + state_.get_data().audit_records.size() <= kMaxVerifiedRecordCount) {
     check_delta_is_complete(state_, entry, *evaluated);
   }
   state_ = std::move(evaluated->state);
