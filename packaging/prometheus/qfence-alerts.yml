@@ -12,7 +12,7 @@ groups:
           max without (instance) (
             (
               label_replace(
-                {__name__=~"qfence_vms|qfence_vms_with_problem|qfence_vm_down_seconds|qfence_hosts|qfence_hosts_without_service_link|qfence_host_conditions|qfence_long_lease_hosts|qfence_loss_survivable|qfence_disarmed|qfence_arming_unconfirmed_hosts|qfence_datastore_hosts|qfence_datastore_overdue_fences"},
+                {__name__=~"qfence_vms|qfence_vms_with_problem|qfence_vm_down_seconds|qfence_vm_not_ready_seconds|qfence_hosts|qfence_hosts_without_service_link|qfence_host_conditions|qfence_long_lease_hosts|qfence_loss_survivable|qfence_disarmed|qfence_arming_unconfirmed_hosts|qfence_datastore_hosts|qfence_datastore_overdue_fences"},
                 "metric", "$1", "__name__", "qfence_(.+)")
               or label_replace(
                 increase(qfence_datastore_fence_failures_total[15m]), "metric", "recent_fence_failures", "", "")
@@ -115,6 +115,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "VM {{ $labels.vm }} is still down: {{ $labels.cause }}. Run qfence vm explain."
+
+      - alert: QfenceVmNotReady
+        expr: max by (job, vm) (qfence:leader_view{metric="vm_not_ready_seconds"}) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "VM {{ $labels.vm }} runs but is not ready. Run qfence vm explain."
 
       - alert: QfenceNoHeadroom
         expr: min by (job, domain) (qfence:leader_view{metric="loss_survivable"}) == 0

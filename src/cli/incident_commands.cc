@@ -30,7 +30,7 @@ std::string format_csv(const Json& elements, const std::vector<std::string>& key
   std::string text = fmt::format("{}\n", fmt::join(cells, ","));
   for (const Json& element : elements) {
     std::ranges::transform(keys, cells.begin(), [&](const std::string& key) {
-      return format_csv_field(key, element.at(key));
+      return format_csv_field(key, element.value(key, Json()));
     });
     text += fmt::format("{}\n", fmt::join(cells, ","));
   }
@@ -60,14 +60,29 @@ std::string format_incidents(const Json& incidents) {
                                   {"RECOVERED", "recovered_count"},
                                   {"DOWN", "down_count"},
                                   {"MAX DOWNTIME", "max_downtime_ms", format_duration},
+                                  {"READY AFTER", "ready_ms", format_duration},
                                   {"FIRST HOST", "first_host"},
                                   {"REASON", "reason"}}) +
          describe_estimates(incidents);
 }
 
+std::string format_priorities(const Json& incident) {
+  const Json priorities = incident.value("priorities", Json::array());
+  return priorities.empty()
+             ? ""
+             : format_table(priorities, {{"PRIORITY", "priority"},
+                                         {"VMS", "vm_count"},
+                                         {"RUNNING", "running_count"},
+                                         {"RECOVERED", "recovered_count"},
+                                         {"RUNNING AFTER", "running_ms", format_duration},
+                                         {"READY AFTER", "ready_ms", format_duration}}) +
+                   "\n";
+}
+
 std::string format_incident(const Json& response) {
   return fmt::format(
-      "{}\n{}\n{}", format_incidents(Json::array({response.at("incident")})),
+      "{}\n{}{}\n{}", format_incidents(Json::array({response.at("incident")})),
+      format_priorities(response.at("incident")),
       format_table(response.at("hosts"), {{"HOST", "host"},
                                           {"FAULT", "fault_time_ms", format_time},
                                           {"EARLY FENCE", "early_fence_time_ms", format_time},
@@ -80,6 +95,7 @@ std::string format_incident(const Json& response) {
                                         {"TO", "recovery_host"},
                                         {"OUTCOME", "outcome"},
                                         {"DOWNTIME", "downtime_ms", format_duration},
+                                        {"READY AFTER", "ready_ms", format_duration},
                                         {"REASON", "reason"}}));
 }
 
@@ -108,14 +124,16 @@ Status list_incidents(Invocation& invocation) {
       invocation, "/v1/incidents",
       [](const Json& response) { return format_incidents(response.at("incidents")); }, "incidents",
       {"id", "fault_time_ms", "host_count", "racks", "vm_count", "recovered_count", "down_count",
-       "withdrawn_count", "max_downtime_ms", "first_host", "reason", "is_estimate"});
+       "withdrawn_count", "max_downtime_ms", "first_host", "reason", "is_estimate", "running_ms",
+       "ready_ms"});
 }
 
 Status show_incident(Invocation& invocation) {
   const std::string id = invocation.has_argument("ID") ? invocation.get_string("ID") : "latest";
   return print_incident_resource(
       invocation, "/v1/incidents/" + encode_url_component(id), format_incident, "vms",
-      {"vm", "host", "recovery_host", "outcome", "downtime_ms", "reason", "is_estimate"});
+      {"vm", "host", "recovery_host", "outcome", "downtime_ms", "reason", "is_estimate", "priority",
+       "released_ms", "started_ms", "running_ms", "ready_ms"});
 }
 
 }  // namespace

@@ -281,7 +281,7 @@ std::vector<Command> get_inventory_commands() {
                          "The file to write; default: TOML on standard output"};
   return {
       {"vm", "apply", "Add or replace the VMs and rules of an inventory",
-       make_change_parameters(
+       make_start_parameters(
            {file,
             format,
             {"--prune", Arity::kFlag, "Also stop and remove each VM that the file does not list"}}),

@@ -110,7 +110,7 @@ class PlacementProbe {
     includes_transitions_ = false;
     if (misplaced_vms.empty()) {
       return vm_names_.empty() ? Progress{true, "no VM has to move"}
-                               : assess_vms(list->at("vms"), vm_names_);
+                               : assess_vms(invocation, list->at("vms"), vm_names_);
     }
     const std::string count = format_count(misplaced_vms.size(), "VM");
     if (is_any_moving || !progress_time_) {

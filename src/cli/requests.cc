@@ -88,7 +88,8 @@ Status report_response(Invocation& invocation, const Change& change, const Json&
     print_notice("warning: the host was too busy to check the headroom; see `qfence status`");
   }
   if (const ProgressProbe probe = change.make_probe ? change.make_probe(response) : change.probe;
-      probe && invocation.has_argument("--wait") && !is_dry_run) {
+      probe && (invocation.has_argument("--wait") || invocation.has_argument("--wait-ready")) &&
+      !is_dry_run) {
     QFENCE_RETURN_IF_ERROR(wait_for_completion(invocation, probe));
   }
   // Standard output gets one JSON document: this one, or the error of the wait.
@@ -194,6 +195,12 @@ std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters)
        {"--idempotency-key", Arity::kOptional,
         "A repetition with the same key takes effect once"}});
   return parameters;
+}
+
+std::vector<Parameter> make_start_parameters(std::vector<Parameter> parameters) {
+  parameters.push_back(
+      {"--wait-ready", Arity::kFlag, "Like --wait, and also until each enabled VM is ready"});
+  return make_change_parameters(std::move(parameters));
 }
 
 Result<Json> send_change(Invocation& invocation, const Change& change) {

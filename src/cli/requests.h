@@ -58,6 +58,8 @@ std::string format_differences(bool is_complete, const Json& response);
 
 // Appends --wait, --wait-timeout-s, --dry-run and --idempotency-key.
 std::vector<Parameter> make_change_parameters(std::vector<Parameter> parameters = {});
+// Also appends --wait-ready, for a change that can start VMs.
+std::vector<Parameter> make_start_parameters(std::vector<Parameter> parameters = {});
 // Sends the change and prints nothing.
 Result<Json> send_change(Invocation& invocation, const Change& change);
 // Polls `probe` and prints its progress on standard error. It outlasts a loss of quorum.

@@ -137,6 +137,8 @@ Lines describe_recovery(const Json& recovery) {
   std::string remainder;
   for (const auto& [key, label] : {std::pair{"waiting", "wait for a fence"},
                                    {"starting", "starting"},
+                                   {"booting", "booting"},
+                                   {"not_ready", "not ready"},
                                    {"queued", "queued"},
                                    {"stopped", "need an operator"}}) {
     if (const std::size_t count = recovery.value(key, 0U); count > 0) {

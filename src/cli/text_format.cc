@@ -116,20 +116,21 @@ std::string format_event(const Json& event) {
   std::string text = fmt::format("{}  revision {}  {} ", format_time(event.at("time_ms")),
                                  get_field("revision"), type);
   if (type != "cluster") {
-    text += get_field(type == "vm" ? "vm" : "host") + " ";
+    text += get_field(type == "host" ? "host" : "vm") + " ";
   }
   text += get_field("event");
-  if (type == "vm" && !event.at("host").is_null()) {
+  if (!event.at("vm").is_null() && !event.at("host").is_null()) {
     text += fmt::format(" on {}, epoch {}", get_field("host"), get_field("epoch"));
   }
   return text + (event.at("reason").is_null() ? "" : ": " + get_field("reason")) + "\n";
 }
 
 std::string format_rules(const Json& rules) {
-  const auto make_formatter = [](const std::string& key, const std::string& selector_kind) {
+  const auto make_formatter = [](const std::string& key, const std::string& selector_kind,
+                                 const std::string& selector_key) {
     return [=](const Json& rule) {
       Json members = rule.value(key, Json::array());
-      for (const Json& selector : rule.value(selector_kind + "s", Json::array())) {
+      for (const Json& selector : rule.value(selector_key, Json::array())) {
         members.push_back(selector_kind + ":" + format_value(selector));
       }
       return format_value(members);
@@ -137,11 +138,10 @@ std::string format_rules(const Json& rules) {
   };
   return format_table(rules, {{"RULE", "name"},
                               {"KIND", "kind"},
-                              {"HOSTS", make_formatter("hosts", "label")},
+                              {"HOSTS", make_formatter("hosts", "label", "labels")},
                               {"RACKS", "racks"},
-
-                              {"AFTER", "after"},
-                              {"VMS", make_formatter("vms", "tag")}});
+                              {"AFTER", make_formatter("after", "tag", "after_tags")},
+                              {"VMS", make_formatter("vms", "tag", "tags")}});
 }
 
 }  // namespace qfence::cli

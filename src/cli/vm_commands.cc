@@ -68,7 +68,8 @@ std::string format_vm_detail(const Json& vm) {
 
 Status list_vms(Invocation& invocation) {
   const std::string query = append_vm_names(
-      make_query(invocation, {"state", "host", "rack", "enabled", "tag", "search", "limit"}),
+      make_query(invocation,
+                 {"state", "readiness", "host", "rack", "enabled", "tag", "search", "limit"}),
       invocation);
   return print_resource(invocation, "/v1/vms" + query, [](const Json& response) {
     return format_table(response.at("vms"), {{"NAME", "name"},
@@ -78,6 +79,7 @@ Status list_vms(Invocation& invocation) {
                                              {"MEMORY", "memory_mib", format_memory},
                                              {"VCPUS", "vcpus"},
                                              {"PRIORITY", "priority"},
+                                             {"READINESS", "readiness"},
                                              {"DETAIL", format_vm_detail}});
   });
 }
@@ -100,6 +102,7 @@ Status explain_vm(Invocation& invocation, const std::string& name) {
         {{"VM", fmt::format("{}: {}, {}, priority {}", name, format_memory(vm.at("memory_mib")),
                             format_count(vm.at("vcpus"), "vCPU"), format_value(vm.at("priority")))},
          {"State", format_vm_state(vm)},
+         {"Readiness", format_value(vm.value("readiness", Json()))},
          {"Host", format_value(vm.at("host"))},
          {"Epoch", format_value(vm.at("epoch"))},
          {"Reason", format_vm_detail(vm)},
@@ -114,7 +117,7 @@ Status explain_vm(Invocation& invocation, const std::string& name) {
 
 std::vector<Parameter> make_spec_parameters(Arity size_arity) {
   const Arity optional = Arity::kOptional;
-  return make_change_parameters(
+  return make_start_parameters(
       {{"--memory-mib", size_arity, "Memory that the VM reserves"},
        {"--vcpus", size_arity, "Virtual CPUs that the VM reserves"},
        {"--priority", optional, "0 to 1000, higher first; default 500"},
@@ -132,6 +135,9 @@ std::vector<Parameter> make_spec_parameters(Arity size_arity) {
        {"--guest-timeout-ms", optional, "Restart it if its agent is silent this long; 0 is never"},
        {"--guest-restart-interval-ms", optional,
         "Least time between such restarts; default 600000"},
+       {"--ready-check", optional,
+        "agent, exec:COMMAND, tcp:ADDRESS:PORT or http:URL; '' for none"},
+       {"--ready-timeout-ms", optional, "Time to become ready; default 300000"},
        {"--boot-ms", optional, "A stand-in's delay before its first write"},
        {"--write-interval-ms", optional, "A stand-in's interval between writes"}});
 }
@@ -354,6 +360,7 @@ std::vector<Command> get_vm_commands() {
        make_read_parameters(
            {{"NAME", Arity::kZeroOrMore, "VMs or patterns such as 'web-*'; default: all"},
             {"--state", Arity::kOptional, "Only this state, such as running or queued"},
+            {"--readiness", Arity::kOptional, "booting, ready, not_ready or unknown"},
             {"--host", Arity::kOptional, "Only VMs on this host"},
             {"--rack", Arity::kOptional, "Only VMs in this rack"},
             {"--enabled", Arity::kOptional, "true or false"},
@@ -372,17 +379,17 @@ std::vector<Command> get_vm_commands() {
       make_selection_command("release", "Remove a VM, and leave it running under plain libvirt",
                              make_change_parameters(), std::bind_front(switch_vm, "release")),
       make_selection_command("enable", "Keep a VM running; also ends its error state",
-                             make_change_parameters(), std::bind_front(switch_vm, "enable"),
+                             make_start_parameters(), std::bind_front(switch_vm, "enable"),
                              {"start"}),
       make_selection_command("disable", "Stop a VM and keep it stopped",
                              make_change_parameters({{"--force", Arity::kFlag,
                                                       "Kill it at once, also during a shutdown"}}),
                              std::bind_front(switch_vm, "disable"), {"stop"}),
       make_selection_command("relocate", "Stop a VM and start it on another host",
-                             make_change_parameters({host, to}),
+                             make_start_parameters({host, to}),
                              std::bind_front(move_vm, "relocate")),
       make_selection_command("restart", "Shut a running VM down and start it again",
-                             make_change_parameters(), std::bind_front(switch_vm, "restart")),
+                             make_start_parameters(), std::bind_front(switch_vm, "restart")),
       make_selection_command(
           "cancel-migration", "Stop a live migration; the guest stays on its host",
           make_change_parameters(), std::bind_front(switch_vm, "cancel-migration")),
@@ -394,7 +401,7 @@ std::vector<Command> get_vm_commands() {
                                   {"--cancel", Arity::kFlag, "Remove the disk's record instead"}}),
           expect_disk),
       make_selection_command("migrate", "Move a running VM to another host, live",
-                             make_change_parameters({host, to, bandwidth}),
+                             make_start_parameters({host, to, bandwidth}),
                              std::bind_front(move_vm, "migrate"))};
 }
 

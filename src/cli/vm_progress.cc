@@ -23,6 +23,18 @@ bool is_blocked(const Json& vm) {
          (state == "queued" && vm.at("waiting_ms") > kQueueTimeoutMs);
 }
 
+// With --wait-ready, whether the VM runs and has yet to become ready. One without a check never
+// does.
+bool awaits_readiness(const Invocation& invocation, const Json& vm) {
+  const std::string readiness = vm.value("readiness", "ready");
+  return invocation.has_argument("--wait-ready") && vm.at("enabled") && has_requested_state(vm) &&
+         readiness != "ready" && (readiness != "unknown" || vm.contains("has_ready_check"));
+}
+
+bool has_failed_check(const Invocation& invocation, const Json& vm) {
+  return awaits_readiness(invocation, vm) && vm.at("readiness") == "not_ready";
+}
+
 Result<Json> fetch_vm(Invocation& invocation, const std::string& name) {
   return invocation.fetch_json({.target = get_vm_target(name)}).map([](const Json& response) {
     return response.at("vm");
@@ -37,10 +49,14 @@ Status check_enabled(const Json& vm, std::optional<bool> expected_enabled) {
   return {};
 }
 
-Result<Progress> assess_vm(std::optional<bool> expected_enabled, const Json& vm) {
+Result<Progress> assess_vm(const Invocation& invocation, std::optional<bool> expected_enabled,
+                           const Json& vm) {
   QFENCE_RETURN_IF_ERROR(check_enabled(vm, expected_enabled));
-  if (is_blocked(vm)) {
+  if (is_blocked(vm) || has_failed_check(invocation, vm)) {
     return make_error(ErrorCode::kConflict, "{}", describe_vm(vm));
+  }
+  if (awaits_readiness(invocation, vm)) {
+    return Progress{false, describe_vm(vm) + ", and not ready yet"};
   }
   return Progress{has_requested_state(vm), describe_vm(vm)};
 }
@@ -87,7 +103,8 @@ std::string describe_vm(const Json& vm) {
   return text + (vm.at("reason").is_null() ? "" : ": " + format_value(vm.at("reason")));
 }
 
-Result<Progress> assess_vms(const Json& vms, const EnabledByName& names) {
+Result<Progress> assess_vms(const Invocation& invocation, const Json& vms,
+                            const EnabledByName& names) {
   EnabledByName absent_vms = names;
   std::map<std::string, std::size_t> counts_by_state;
   std::vector<std::string> blocked_vms;
@@ -98,11 +115,14 @@ Result<Progress> assess_vms(const Json& vms, const EnabledByName& names) {
     }
     absent_vms.erase(vm.at("name").get<std::string>());
     QFENCE_RETURN_IF_ERROR(check_enabled(vm, names.at(vm.at("name"))));
-    ++counts_by_state[vm.at("host_failed") ? "on a failed host" : format_value(vm.at("state"))];
-    if (is_blocked(vm)) {
+    const bool is_unready = awaits_readiness(invocation, vm);
+    ++counts_by_state[vm.at("host_failed") ? "on a failed host"
+                      : is_unready         ? "not ready"
+                                           : format_value(vm.at("state"))];
+    if (is_blocked(vm) || has_failed_check(invocation, vm)) {
       blocked_vms.push_back(describe_vm(vm));
     } else {
-      is_complete &= has_requested_state(vm);
+      is_complete &= has_requested_state(vm) && !is_unready;
     }
   }
   for (const auto& [name, expected_enabled] : absent_vms) {
@@ -111,8 +131,10 @@ Result<Progress> assess_vms(const Json& vms, const EnabledByName& names) {
     }
   }
   if (is_complete && !blocked_vms.empty()) {
-    return make_error(ErrorCode::kConflict, "{} cannot start; {}",
-                      format_count(blocked_vms.size(), "VM"), blocked_vms[0]);
+    return make_error(
+        ErrorCode::kConflict, "{} {}; {}", format_count(blocked_vms.size(), "VM"),
+        invocation.has_argument("--wait-ready") ? "did not become ready" : "cannot start",
+        blocked_vms[0]);
   }
   std::string description = format_count(names.size(), "VM");
   for (const auto& [state, count] : counts_by_state) {
@@ -129,14 +151,15 @@ bool is_in_transition(const Json& vm) { return !has_requested_state(vm) && !is_b
 
 ProgressProbe make_vm_probe(std::string name, std::optional<bool> expected_enabled) {
   return [name = std::move(name), expected_enabled](Invocation& invocation) {
-    return fetch_vm(invocation, name).and_then(std::bind_front(assess_vm, expected_enabled));
+    return fetch_vm(invocation, name)
+        .and_then(std::bind_front(assess_vm, std::cref(invocation), expected_enabled));
   };
 }
 
 ProgressProbe make_inventory_probe(EnabledByName vms) {
   return [vms = std::move(vms)](Invocation& invocation) {
     return invocation.fetch_json({.target = "/v1/vms"}).and_then([&](const Json& response) {
-      return assess_vms(response.at("vms"), vms);
+      return assess_vms(invocation, response.at("vms"), vms);
     });
   };
 }
@@ -169,7 +192,7 @@ ProgressProbe make_move_probe(std::string name, std::uint64_t revision, std::str
                                            : "the move did not complete",
                         describe_vm(vm), name);
     }
-    return assess_vm(std::nullopt, vm);
+    return assess_vm(invocation, std::nullopt, vm);
   };
 }
 

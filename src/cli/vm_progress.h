@@ -20,10 +20,11 @@ using VmPredicate = std::function<bool(const Json& vm)>;
 
 std::string describe_vm(const Json& vm);
 // One poll of make_inventory_probe, on the list `vms`.
-Result<Progress> assess_vms(const Json& vms, const EnabledByName& names);
+Result<Progress> assess_vms(const Invocation& invocation, const Json& vms,
+                            const EnabledByName& names);
 
 // Complete when the VM runs if it is enabled, and is stopped if it is not. Fails once `enabled`
-// differs from expected_enabled.
+// differs from expected_enabled. With --wait-ready, this and the next two also wait for readiness.
 ProgressProbe make_vm_probe(std::string name, std::optional<bool> expected_enabled);
 // Like make_vm_probe, for all of `vms`.
 ProgressProbe make_inventory_probe(EnabledByName vms);

@@ -54,6 +54,9 @@ CLUSTER_CASES = {
         "2 VMs are no longer restarted. Run qfence vm list --state error."),
     "QfenceVmsWithProblem": (
         {"vms_with_problem": 2}, {}, "2 VMs cannot be recovered safely. Run qfence doctor."),
+    "QfenceVmNotReady": (
+        {'vm_not_ready_seconds vm="db"': 61}, {"vm": "db"},
+        "VM db runs but is not ready. Run qfence vm explain."),
     "QfenceVmNotRecovered": (
         {'vm_down_seconds vm="db",cause="its start is overdue"': 121},
         {"vm": "db", "cause": "its start is overdue"},

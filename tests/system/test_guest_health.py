@@ -72,9 +72,12 @@ class MockAgent:
             for line in connection.makefile("rb"):
                 request = json.loads(line)
                 if self.is_answering:
-                    self.ping_count += request["execute"] == "guest-ping"
-                    reply = {"return": request.get("arguments", {}).get("id", {})}
+                    reply = {"return": self.execute_request(request)}
                     connection.sendall(json.dumps(reply).encode() + b"\n")
+
+    def execute_request(self, request):
+        self.ping_count += request["execute"] == "guest-ping"
+        return request.get("arguments", {}).get("id", {})
 
 
 def start_guest_with_agent(lab):

@@ -1,12 +1,12 @@
 #include "daemon/api/incident_documents.h"
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 #include <set>
 
 #include "base/text.h"
 #include "daemon/api/json_values.h"
+#include "daemon/api/recovery_times.h"
 #include "daemon/api/status_documents.h"
 #include "daemon/api/vm_formatter.h"
 
@@ -71,14 +71,16 @@ std::set<std::string> collect_racks(Incident incident) {
   return racks;
 }
 
-// Evenly spaced samples that include the first and the last recovered VM.
-Json encode_progress(Incident incident) {
+// Evenly spaced samples of the VMs that run again, or with counts_ready_vms of those that are
+// ready. They include the first and the last VM.
+Json encode_progress(Incident incident, bool counts_ready_vms) {
   const HostFailure& clock = get_first_failure(incident);
   std::vector<std::int64_t> times_ms;
   for (const HostFailurePointer& failure : incident) {
     for (const AffectedVm& row : failure->vms()) {
-      if (row.outcome() == AffectedVm::RECOVERED) {
-        times_ms.push_back(to_wall_time_ms(clock, row.end_time_ms()));
+      if (counts_ready_vms ? row.has_ready_time_ms() : row.outcome() == AffectedVm::RECOVERED) {
+        times_ms.push_back(
+            to_wall_time_ms(clock, counts_ready_vms ? row.ready_time_ms() : row.end_time_ms()));
       }
     }
   }
@@ -87,7 +89,8 @@ Json encode_progress(Incident incident) {
   const std::size_t point_count = std::min(times_ms.size(), kMaxProgressPointCount);
   for (std::size_t point = 0; point < point_count; ++point) {
     const std::size_t index = point == 0 ? 0 : point * (times_ms.size() - 1) / (point_count - 1);
-    points.push_back({{"time_ms", times_ms[index]}, {"recovered", index + 1}});
+    points.push_back(
+        {{"time_ms", times_ms[index]}, {counts_ready_vms ? "ready" : "recovered", index + 1}});
   }
   return points;
 }
@@ -99,30 +102,27 @@ bool is_estimate(const ClusterView& view, const HostFailurePointer& failure) {
 }
 
 Json encode_incident_summary(const ClusterView& view, Incident incident) {
-  std::map<AffectedVm::Outcome, std::size_t> counts;
-  std::size_t vm_count = 0;
+  const IncidentTimes times = compute_incident_times(incident);
   std::optional<std::int64_t> max_downtime_ms;
   for (const HostFailurePointer& failure : incident) {
     for (const AffectedVm& row : failure->vms()) {
-      ++vm_count;
-      ++counts[row.outcome()];
       max_downtime_ms = std::max(max_downtime_ms.value_or(0), get_downtime_ms(view, *failure, row));
     }
   }
   const HostFailure& first = get_first_failure(incident);
-  return {
+  Json fields = {
       {"id", first.incident_id()},
       {"fault_time_ms", first.fault_wall_time_ms()},
       {"first_host", first.host()},
       {"reason", first.reason()},
       {"host_count", incident.size()},
       {"racks", collect_racks(incident)},
-      {"vm_count", vm_count},
-      {"recovered_count", counts[AffectedVm::RECOVERED]},
-      {"down_count", counts[AffectedVm::DOWN]},
-      {"withdrawn_count", counts[AffectedVm::WITHDRAWN]},
+      {"down_count", times.total.count_vms(RecoveryOutcome::kDown)},
+      {"withdrawn_count", times.total.count_vms(RecoveryOutcome::kWithdrawn)},
       {"is_estimate", std::ranges::any_of(incident, std::bind_front(is_estimate, std::cref(view)))},
-      {"max_downtime_ms", max_downtime_ms ? Json(*max_downtime_ms) : Json()}};
+      {"max_downtime_ms", encode_optional(max_downtime_ms)}};
+  fields.update(encode_incident_times(times));
+  return fields;
 }
 
 Json encode_failed_host(const HostFailure& clock, const HostFailure& failure) {
@@ -143,14 +143,22 @@ Json encode_failed_host(const HostFailure& clock, const HostFailure& failure) {
 
 Json encode_affected_vm(const ClusterView& view, const HostFailure& failure,
                         const AffectedVm& row) {
-  const Vm* vm =
-      row.outcome() == AffectedVm::DOWN ? view.get_state().find_vm(VmId(row.id())) : nullptr;
+  const RecoveryOutcome outcome = classify_recovery(row);
+  const Vm* vm = outcome == RecoveryOutcome::kDown || outcome == RecoveryOutcome::kNotReady
+                     ? view.get_state().find_vm(VmId(row.id()))
+                     : nullptr;
+  const auto encode_phase = [&](bool is_reached, std::int64_t time_ms) {
+    return is_reached ? Json(time_ms - failure.fault_time_ms()) : Json();
+  };
   return {{"vm", row.name()},
           {"host", failure.host()},
-          {"outcome", row.outcome() == AffectedVm::DOWN        ? "down"
-                      : row.outcome() == AffectedVm::RECOVERED ? "recovered"
-                                                               : "withdrawn"},
+          {"outcome", get_outcome_name(outcome)},
+          {"priority", row.has_priority() ? Json(row.priority()) : Json()},
           {"downtime_ms", get_downtime_ms(view, failure, row)},
+          {"released_ms", encode_phase(row.has_release_time_ms(), row.release_time_ms())},
+          {"started_ms", encode_phase(row.has_start_time_ms(), row.start_time_ms())},
+          {"running_ms", encode_phase(row.outcome() == AffectedVm::RECOVERED, row.end_time_ms())},
+          {"ready_ms", encode_phase(row.has_ready_time_ms(), row.ready_time_ms())},
           {"recovery_host", encode_text(row.recovery_host())},
           {"reason", vm != nullptr ? Json(explain_vm(view, *vm)) : Json()}};
 }
@@ -158,11 +166,16 @@ Json encode_affected_vm(const ClusterView& view, const HostFailure& failure,
 }  // namespace
 
 Json encode_recovery_counts(const ClusterSummary& summary, const RecoverySummary& recovery) {
-  return {{"waiting", summary.failing_vm_count},
-          {"starting", recovery.starting_count},
-          {"queued", recovery.queued_count},
-          {"stopped", recovery.stopped_count},
-          {"recovered", recovery.recovered_count}};
+  Json counts = {{"waiting", summary.failing_vm_count},
+                 {"starting", recovery.starting_count},
+                 {"queued", recovery.queued_count},
+                 {"stopped", recovery.stopped_count},
+                 {"recovered", recovery.recovered_count}};
+  if (recovery.booting_count + recovery.unready_vms.size() > 0) {
+    counts["booting"] = recovery.booting_count;
+    counts["not_ready"] = recovery.unready_vms.size();
+  }
+  return counts;
 }
 
 Json encode_down_vms(const ClusterView& view, const RecoverySummary& recovery) {
@@ -182,13 +195,15 @@ HttpResponse render_recovery(const ClusterView& view) {
                  {"incident", nullptr},
                  {"counts", encode_recovery_counts(summarize_cluster(view), recovery)},
                  {"racks", Json::array()},
-                 {"progress", Json::array()}};
+                 {"progress", Json::array()},
+                 {"ready_progress", Json::array()}};
   if (const std::optional<Incident>& incident = recovery.current_incident) {
     fields["time_ms"] = to_wall_time_ms(get_first_failure(*incident), view.get_cluster_time_ms());
     fields["incident"] = incident->front()->incident_id();
     fields["racks"] =
         encode_array(collect_racks(*incident), std::bind_front(encode_rack_fences, *incident));
-    fields["progress"] = encode_progress(*incident);
+    fields["progress"] = encode_progress(*incident, false);
+    fields["ready_progress"] = encode_progress(*incident, true);
   }
   return make_read_response(view, std::move(fields));
 }

@@ -19,6 +19,10 @@ inline Json encode_milliseconds(const std::optional<Duration>& duration) {
   return duration ? Json(to_milliseconds(*duration)) : Json();
 }
 
+inline Json encode_optional(const std::optional<std::int64_t>& value) {
+  return value ? Json(*value) : Json();
+}
+
 // Returns an array of encode(element).
 template <typename Range, typename Encoder>
 Json encode_array(Range&& elements, const Encoder& encode) {

@@ -7,17 +7,22 @@
 #include <ranges>
 
 #include "core/state/guests/guest_status.h"
+#include "core/state/readiness/readiness.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/failover_summary.h"
 #include "daemon/api/long_lease_texts.h"
 #include "daemon/api/recovery_summary.h"
+#include "daemon/api/recovery_times.h"
 #include "daemon/api/vm_formatter.h"
+#include "daemon/api/vm_readiness.h"
 
 namespace qfence {
 namespace {
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+constexpr std::size_t kMaxNamedVmCount = 50;
 
 class MetricSet {
  public:
@@ -28,6 +33,16 @@ class MetricSet {
     prometheus::ClientMetric& metric = get_family(name, help).metric.emplace_back();
     metric.label = labels;
     metric.gauge.value = metric.counter.value = static_cast<double>(value);
+  }
+
+  // Declares a family that can be empty. Returns a function that adds a duration, if that is set.
+  auto add_duration_family(const char* name, const char* help, const char* label) {
+    get_family(name, help);
+    return [=, this](const std::string& label_value, std::optional<std::int64_t> duration_ms) {
+      if (duration_ms) {
+        add_sample(name, help, to_seconds(from_milliseconds(*duration_ms)), {{label, label_value}});
+      }
+    };
   }
 
   std::string serialize_text() const { return prometheus::TextSerializer().Serialize(families_); }
@@ -201,7 +216,6 @@ std::string describe_down_cause(const Vm& vm) {
 }
 
 void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
-  constexpr std::size_t kMaxNamedVmCount = 50;
   const RecoverySummary recovery = summarize_recovery(view);
   const auto& failures = view.get_state().get_data().incidents.get_failures();
   metrics.add_sample("incidents_total", "Outages of one or more hosts.",
@@ -220,6 +234,41 @@ void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
     metrics.add_sample("vm_down_seconds", "Downtime of the first 50 VMs of qfence_vms_down.",
                        to_seconds(from_milliseconds(down.downtime_ms)),
                        {{"vm", down.vm->get_name()}, {"cause", describe_down_cause(*down.vm)}});
+  }
+}
+
+void add_readiness_metrics(const ClusterView& view, MetricSet& metrics) {
+  const ReadinessSummary summary = summarize_readiness(view);
+  for (std::size_t index = 0; index < kReadinessCount; ++index) {
+    metrics.add_sample(
+        "vms_by_readiness", "Running VMs by readiness.", summary.counts[index],
+        {{"readiness", std::string(get_readiness_name(static_cast<Readiness>(index)))}});
+  }
+  const auto add_duration = metrics.add_duration_family(
+      "vm_not_ready_seconds", "Time without readiness of the first 50 VMs that are not_ready.",
+      "vm");
+  for (const Vm* vm : summary.unready_vms | std::views::take(kMaxNamedVmCount)) {
+    add_duration(vm->get_name(), view.get_cluster_time_ms() - vm->readiness_since_ms);
+  }
+}
+
+void add_incident_metrics(const ClusterState& state, MetricSet& metrics) {
+  const auto add_running_time = metrics.add_duration_family(
+      "incident_running_seconds", "Time until the last VM of the latest incident ran.", "priority");
+  const auto add_ready_time = metrics.add_duration_family(
+      "incident_ready_seconds", "Time until the last VM of the latest incident was ready.",
+      "priority");
+  const auto add_times = [&](const RecoveryTimes& times, const std::string& priority) {
+    add_running_time(priority, times.get_running_ms());
+    add_ready_time(priority, times.get_ready_ms());
+  };
+  if (const std::vector<Incident> incidents = state.get_data().incidents.list_incidents();
+      !incidents.empty()) {
+    const IncidentTimes times = compute_incident_times(incidents.back());
+    add_times(times.total, "all");
+    for (const auto& [priority, group] : times.by_priority) {
+      add_times(group, std::to_string(priority));
+    }
   }
 }
 
@@ -250,6 +299,8 @@ std::string render_metrics(const ClusterView& view, const HeadroomPointer& headr
   add_failover_metrics(view.get_state(), metrics);
   add_vm_metrics(view, metrics);
   add_recovery_metrics(view, metrics);
+  add_readiness_metrics(view, metrics);
+  add_incident_metrics(view.get_state(), metrics);
   add_datastore_metrics(view.get_state(), metrics);
   if (headroom) {
     add_headroom_metrics("host", headroom->headroom.host_shortfalls, metrics);

@@ -1,13 +1,17 @@
 #include "daemon/api/notification.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "base/text.h"
 #include "core/state/checksum.h"
+#include "core/state/readiness/readiness.h"
 #include "daemon/api/json_values.h"
 #include "daemon/api/recovery_summary.h"
+#include "daemon/api/recovery_times.h"
 #include "daemon/api/vm_formatter.h"
+#include "daemon/api/vm_readiness.h"
 
 namespace qfence {
 namespace {
@@ -46,17 +50,14 @@ void add_fence_events(const ClusterState& state, NotifiedConditions& conditions,
   for (const Incident& incident : state.get_data().incidents.list_incidents()) {
     std::vector<std::string> hosts;
     std::set<std::string> racks;
-    std::size_t vm_count = 0;
-    std::size_t recovered_count = 0;
+    IncidentTimes times;
     std::string reason;
     for (const HostFailurePointer& failure : incident) {
       if (fenced_ids.contains(failure->id())) {
         hosts.push_back(failure->host());
         racks.insert(failure->rack());
         reason = failure->reason();
-        vm_count += failure->vms_size();
-        recovered_count += std::ranges::count(failure->vms(), cluster_pb::AffectedVm::RECOVERED,
-                                              &cluster_pb::AffectedVm::outcome);
+        times.add_failure(*failure);
       }
     }
     if (hosts.empty()) {
@@ -64,24 +65,31 @@ void add_fence_events(const ClusterState& state, NotifiedConditions& conditions,
     }
     racks.erase("");  // Of a witness.
     std::ranges::sort(hosts);
-    events.push_back({{"type", "hosts_fenced"},
-                      {"text", fmt::format("incident {}: fenced {}; {} of {} VMs run again",
-                                           incident.front()->incident_id(), format_names(hosts),
-                                           recovered_count, vm_count)},
-                      {"incident", incident.front()->incident_id()},
-                      {"reason", reason},
-                      {"hosts", hosts},
-                      {"racks", racks},
-                      {"vm_count", vm_count},
-                      {"recovered_count", recovered_count}});
+    const std::size_t unready_count = times.total.count_unready_vms();
+    events.push_back(
+        {{"type", "hosts_fenced"},
+         {"text",
+          fmt::format("incident {}: fenced {}; {} of {} VMs run again{}",
+                      incident.front()->incident_id(), format_names(hosts),
+                      times.total.count_running_vms(), times.total.count_vms(),
+                      unready_count > 0 ? fmt::format(", {} not ready yet", unready_count) : "")},
+         {"incident", incident.front()->incident_id()},
+         {"reason", reason},
+         {"hosts", hosts},
+         {"racks", racks}});
+    events.back().update(encode_incident_times(times));
   }
 }
 
-// A VM that was reported stays unrecovered until it runs or is disabled.
+// A VM that was reported stays unrecovered until it is recovered or disabled.
 std::set<std::uint64_t> collect_unrecovered_vms(const ClusterView& view,
+                                                const RecoverySummary& recovery,
                                                 const NotifiedConditions& notified) {
   std::set<std::uint64_t> ids;
-  for (const DownVm& down : summarize_recovery(view).down_vms) {
+  for (const VmId id : recovery.unready_vms) {
+    ids.insert(id.get_value());
+  }
+  for (const DownVm& down : recovery.down_vms) {
     if (down.needs_operator() || down.vm->state == VmState::kQueued ||
         down.downtime_ms > kRecoveryDeadlineMs) {
       ids.insert(down.vm->id.get_value());
@@ -91,9 +99,9 @@ std::set<std::uint64_t> collect_unrecovered_vms(const ClusterView& view,
     ids.insert(id.get_value());
   }
   for (const std::uint64_t id : notified.unrecovered_vms()) {
-    if (const Vm* vm = view.get_state().find_vm(VmId(id)); vm != nullptr && vm->is_enabled &&
-                                                           vm->state != VmState::kRunning &&
-                                                           vm->state != VmState::kMigrating) {
+    if (const Vm* vm = view.get_state().find_vm(VmId(id));
+        vm != nullptr && vm->is_enabled &&
+        (!is_guest_running(*vm) || vm->unready_failure_id != 0)) {
       ids.insert(id);
     }
   }
@@ -101,18 +109,36 @@ std::set<std::uint64_t> collect_unrecovered_vms(const ClusterView& view,
 }
 
 // The recovery summary omits the VMs of a failing host.
-bool has_vm_awaiting_restart(const ClusterView& view) {
-  return summarize_recovery(view).starting_count > 0 ||
+bool has_recovering_vm(const ClusterView& view, const RecoverySummary& recovery) {
+  return recovery.starting_count + recovery.booting_count > 0 ||
          std::ranges::any_of(view.get_state().get_hosts(), [&](const Host& host) {
            return view.is_failing(host) && !host.vm_ids->empty();
          });
 }
 
+std::string format_vm_names(const ClusterView& view, const std::set<std::uint64_t>& ids) {
+  std::vector<std::string> names;
+  std::ranges::transform(ids, std::back_inserter(names), [&](std::uint64_t id) {
+    return view.get_state().find_vm(VmId(id))->get_name();
+  });
+  return format_names(names);
+}
+
+Json encode_listed_vms(const ClusterView& view, const std::set<std::uint64_t>& ids) {
+  return encode_array(ids | std::views::take(kMaxListedVmCount), [&](std::uint64_t id) {
+    const Vm& vm = *view.get_state().find_vm(VmId(id));
+    return Json{{"vm", vm.get_name()},
+                {"state", get_state_name(vm.state)},
+                {"reason", explain_vm(view, vm)}};
+  });
+}
+
 // `events` has those of the new fences.
 void add_vm_event(const ClusterView& view, NotifiedConditions& conditions, Json& events) {
-  const std::set<std::uint64_t> ids = collect_unrecovered_vms(view, conditions);
+  const RecoverySummary recovery = summarize_recovery(view);
+  const std::set<std::uint64_t> ids = collect_unrecovered_vms(view, recovery, conditions);
   const bool was_pending = conditions.is_recovery_pending();
-  const bool is_recovering = has_vm_awaiting_restart(view);
+  const bool is_recovering = has_recovering_vm(view, recovery);
   conditions.set_is_recovery_pending((was_pending || !events.empty()) && is_recovering);
   const bool has_recovery_ended = was_pending && !conditions.is_recovery_pending();
   if ((is_recovering && ids.empty()) ||
@@ -121,23 +147,44 @@ void add_vm_event(const ClusterView& view, NotifiedConditions& conditions, Json&
   }
   const bool has_new_vm = !std::ranges::includes(conditions.unrecovered_vms(), ids);
   conditions.mutable_unrecovered_vms()->Assign(ids.begin(), ids.end());
-  std::vector<std::string> names;
-  Json vms = Json::array();
-  for (const std::uint64_t id : ids) {
-    const Vm& vm = *view.get_state().find_vm(VmId(id));
-    names.push_back(vm.get_name());
-    if (vms.size() < kMaxListedVmCount) {
-      vms.push_back({{"vm", vm.get_name()},
-                     {"state", get_state_name(vm.state)},
-                     {"reason", explain_vm(view, vm)}});
-    }
-  }
   events.push_back(
       {{"type", has_new_vm ? "vms_unrecovered" : "vms_recovered"},
        {"text", ids.empty() ? "no VM is down any more"
-                            : fmt::format("VMs that are still down: {}", format_names(names))},
+                            : "VMs that are still down: " + format_vm_names(view, ids)},
        {"down_count", ids.size()},
-       {"vms", std::move(vms)}});
+       {"vms", encode_listed_vms(view, ids)}});
+  if (const std::optional<Incident>& incident = recovery.current_incident) {
+    events.back()["incident"] = incident->front()->incident_id();
+    events.back().update(encode_incident_times(compute_incident_times(*incident)));
+  }
+}
+
+// A VM that was reported stays so until it is ready or disabled, or loses its check. The VMs of an
+// incident are reported as unrecovered instead.
+void add_readiness_event(const ClusterView& view, NotifiedConditions& conditions, Json& events) {
+  std::set<std::uint64_t> ids;
+  for (const Vm* vm : summarize_readiness(view).unready_vms) {
+    if (vm->unready_failure_id == 0) {
+      ids.insert(vm->id.get_value());
+    }
+  }
+  for (const std::uint64_t id : conditions.unready_vms()) {
+    if (const Vm* vm = view.get_state().find_vm(VmId(id)); vm != nullptr && vm->is_enabled &&
+                                                           has_readiness(*vm->spec) &&
+                                                           vm->readiness != Readiness::kReady) {
+      ids.insert(id);
+    }
+  }
+  if (std::ranges::equal(ids, conditions.unready_vms())) {
+    return;
+  }
+  const bool has_new_vm = !std::ranges::includes(conditions.unready_vms(), ids);
+  conditions.mutable_unready_vms()->Assign(ids.begin(), ids.end());
+  events.push_back({{"type", has_new_vm ? "vms_not_ready" : "vms_ready"},
+                    {"text", ids.empty() ? "no VM fails its ready check any more"
+                                         : "VMs that are not ready: " + format_vm_names(view, ids)},
+                    {"not_ready_count", ids.size()},
+                    {"vms", encode_listed_vms(view, ids)}});
 }
 
 // Reports the errors that have ended before any message named their VMs.
@@ -177,11 +224,11 @@ bool add_headroom_event(std::string_view domain, const std::vector<HeadroomShort
   return is_lacking;
 }
 
-std::vector<std::uint64_t> list_differing_vms(const NotifiedConditions& left,
-                                              const NotifiedConditions& right) {
+using VmIdList = google::protobuf::RepeatedField<std::uint64_t>;
+
+std::vector<std::uint64_t> list_differing_vms(const VmIdList& left, const VmIdList& right) {
   std::vector<std::uint64_t> ids;
-  std::ranges::set_symmetric_difference(left.unrecovered_vms(), right.unrecovered_vms(),
-                                        std::back_inserter(ids));
+  std::ranges::set_symmetric_difference(left, right, std::back_inserter(ids));
   return ids;
 }
 
@@ -194,11 +241,16 @@ bool omits_undelivered_change(const cluster_pb::Webhook& webhook,
     return (undelivered.*get_flag)() != (notified.*get_flag)() &&
            (current.*get_flag)() == (notified.*get_flag)();
   };
+  const auto omits_vm = [&](const VmIdList& (NotifiedConditions::*get_ids)() const) {
+    return !std::ranges::includes(
+        list_differing_vms((notified.*get_ids)(), (current.*get_ids)()),
+        list_differing_vms((notified.*get_ids)(), (undelivered.*get_ids)()));
+  };
   return !webhook.undelivered_body().empty() &&
          (is_reverted(&NotifiedConditions::lacks_host_headroom) ||
           is_reverted(&NotifiedConditions::lacks_rack_headroom) ||
-          !std::ranges::includes(list_differing_vms(notified, current),
-                                 list_differing_vms(notified, undelivered)));
+          omits_vm(&NotifiedConditions::unrecovered_vms) ||
+          omits_vm(&NotifiedConditions::unready_vms));
 }
 
 }  // namespace
@@ -223,6 +275,7 @@ std::optional<Notification> compose_notification(const ClusterView& view,
   Json events = Json::array();
   add_fence_events(state, conditions, events);
   add_vm_event(view, conditions, events);
+  add_readiness_event(view, conditions, events);
   add_past_error_event(state, webhook.notified(), conditions, events);
   if (headroom != nullptr) {
     conditions.set_lacks_host_headroom(add_headroom_event(

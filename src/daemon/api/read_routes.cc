@@ -6,6 +6,7 @@
 
 #include "core/state/backup.h"
 #include "core/state/preconditions.h"
+#include "core/state/readiness/readiness.h"
 #include "core/state/vm_selection.h"
 #include "daemon/api/api_context.h"
 #include "daemon/api/datastore_documents.h"
@@ -16,6 +17,7 @@
 #include "daemon/api/resource_documents.h"
 #include "daemon/api/routes.h"
 #include "daemon/api/status_documents.h"
+#include "daemon/api/vm_readiness.h"
 
 namespace qfence {
 namespace {
@@ -24,17 +26,17 @@ using Reader = std::function<Result<HttpResponse>(const ClusterView&, const Rout
 
 // A misspelled state must not look like an empty list.
 template <typename State>
-Status validate_state_filter(const Query& query, State last_state) {
+Status validate_state_filter(const Query& query, State last_state, const char* key = "state",
+                             std::string_view (*get_name)(State) = get_state_name) {
   std::vector<std::string_view> names;
   for (int value = 0; value <= static_cast<int>(last_state); ++value) {
-    if (matches_parameter(query, "state",
-                          names.emplace_back(get_state_name(static_cast<State>(value))))) {
+    if (matches_parameter(query, key, names.emplace_back(get_name(static_cast<State>(value))))) {
       return {};
     }
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "query parameter state: expected one of {}, found '{:.64}'",
-                    fmt::join(names, ", "), *find_text(query, "state"));
+                    "query parameter {}: expected one of {}, found '{:.64}'", key,
+                    fmt::join(names, ", "), *find_text(query, key));
 }
 
 Status validate_location_filters(const ClusterState& state, const Query& query) {
@@ -88,6 +90,8 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   const ClusterState& state = view.get_state();
   const Query& query = call.query;
   QFENCE_RETURN_IF_ERROR(validate_state_filter(query, static_cast<VmState>(kVmStateCount - 1)));
+  QFENCE_RETURN_IF_ERROR(
+      validate_state_filter(query, Readiness::kNotReady, "readiness", get_readiness_name));
   QFENCE_RETURN_IF_ERROR(validate_location_filters(state, query));
   if (!matches_parameter(query, "view", "spec")) {
     return make_error(ErrorCode::kInvalidArgument, "query parameter view: expected spec");
@@ -95,6 +99,7 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   const bool lists_specs = query.contains("view");
   const std::optional<bool> enabled = find_flag(query, "enabled");
   const std::optional<std::string_view> tag = find_text(query, "tag");
+  const std::optional<std::string_view> readiness = find_text(query, "readiness");
   const Result<std::vector<VmId>> ids = select_queried_vms(state, query, std::nullopt);
   QFENCE_RETURN_IF_ERROR(ids);
   const ListFilter filter(query);
@@ -103,6 +108,7 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
     if (filter.matches_item(vm.get_name(), get_state_name(vm.get_reported_state()),
                             state.find_host(vm.get_assigned_host())) &&
         (!tag || has_tag(vm, *tag)) && enabled.value_or(vm.is_enabled) == vm.is_enabled &&
+        (!readiness || readiness == get_readiness_name(get_reported_readiness(view, vm))) &&
         !(lists_specs && vm.is_removed) &&
         (ids->empty() || std::ranges::binary_search(*ids, vm.id))) {
       page.add_match(vm.id.get_value(), vm);
@@ -238,7 +244,8 @@ std::vector<Route> make_read_routes(ApiContext& context) {
     };
   };
   add_route("/v1/vms", limit_time(list_vms),
-            {"vm", "state", "host", "rack", "enabled", "tag", "search", "view", "limit", "cursor"});
+            {"vm", "state", "readiness", "host", "rack", "enabled", "tag", "search", "view",
+             "limit", "cursor"});
   add_route("/v1/vms/{name}", make_vm_reader(render_vm));
   add_route("/v1/vms/{name}/explain", make_vm_reader(render_vm_explanation));
   add_route("/v1/hosts", limit_time(list_hosts),

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "daemon/api/recovery_times.h"
+
 namespace qfence {
 namespace {
 
@@ -11,9 +13,11 @@ using cluster_pb::AffectedVm;
 
 constexpr std::int64_t kCurrentIncidentMs = to_milliseconds(10min);
 
-bool has_down_vm(Incident incident) {
+bool has_unrecovered_vm(Incident incident) {
   return std::ranges::any_of(incident, [](const HostFailurePointer& failure) {
-    return std::ranges::count(failure->vms(), AffectedVm::DOWN, &AffectedVm::outcome) > 0;
+    return std::ranges::any_of(failure->vms(), [](const AffectedVm& row) {
+      return row.outcome() == AffectedVm::DOWN || is_service_pending(row.service());
+    });
   });
 }
 
@@ -22,7 +26,7 @@ std::int64_t get_last_change_ms(Incident incident) {
   for (const HostFailurePointer& failure : incident) {
     time_ms = std::max({time_ms, failure->revoked_time_ms(), failure->fenced_time_ms()});
     for (const AffectedVm& row : failure->vms()) {
-      time_ms = std::max(time_ms, row.end_time_ms());
+      time_ms = std::max({time_ms, row.end_time_ms(), row.ready_time_ms()});
     }
   }
   return time_ms;
@@ -43,12 +47,12 @@ bool has_later_outage(const ClusterView& view, Incident incident) {
 void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
   const ClusterState& state = view.get_state();
   const std::vector<Incident> incidents = state.get_data().incidents.list_incidents();
-  std::unordered_set<VmId> recovered_ids;
+  std::unordered_set<VmId> counted_ids;
   // A finished incident counts for as long as a later one that overlaps it does.
   std::int64_t start_time_ms = INT64_MAX;
   for (const Incident& incident : incidents | std::views::reverse) {
     const bool is_latest = &incident == &incidents.back();
-    if (!has_down_vm(incident) && get_last_change_ms(incident) < start_time_ms &&
+    if (!has_unrecovered_vm(incident) && get_last_change_ms(incident) < start_time_ms &&
         !(is_latest && !has_later_outage(view, incident) &&
           view.get_cluster_time_ms() < get_last_change_ms(incident) + kCurrentIncidentMs)) {
       continue;
@@ -63,13 +67,19 @@ void count_recovered_vms(const ClusterView& view, RecoverySummary& summary) {
         const Host* host = vm != nullptr ? state.find_host(vm->host) : nullptr;
         const bool is_down_again =
             (vm != nullptr && vm->failure_id != 0) || (host != nullptr && view.is_failing(*host));
-        if (row.outcome() == AffectedVm::RECOVERED && !is_down_again) {
-          recovered_ids.emplace(row.id());
+        const RecoveryOutcome outcome = classify_recovery(row);
+        if (is_down_again || outcome == RecoveryOutcome::kDown ||
+            outcome == RecoveryOutcome::kWithdrawn || !counted_ids.emplace(row.id()).second) {
+          continue;
+        }
+        summary.recovered_count += outcome == RecoveryOutcome::kRecovered ? 1 : 0;
+        summary.booting_count += outcome == RecoveryOutcome::kBooting ? 1 : 0;
+        if (outcome == RecoveryOutcome::kNotReady) {
+          summary.unready_vms.emplace_back(row.id());
         }
       }
     }
   }
-  summary.recovered_count = recovered_ids.size();
 }
 
 void add_vm(const ClusterView& view, const Vm& vm, RecoverySummary& summary) {

@@ -19,11 +19,14 @@ struct DownVm {
 };
 
 struct RecoverySummary {
-  // The latest incident while it has a VM that is down, and then for 10 minutes or until the next
+  // The latest incident while it has an unrecovered VM, and then for 10 minutes or until the next
   // outage.
   std::optional<Incident> current_incident;
-  // Of the current incident and of each earlier one that has a VM that is down.
+  // These three are of the current incident and of each earlier one that has an unrecovered VM.
   std::size_t recovered_count = 0;
+  std::size_t booting_count = 0;
+  std::vector<VmId>
+      unready_vms;  // They ran again, but timed out or stopped before they were ready.
   // These three count the VMs of fenced hosts that are not back, however long ago the fence was.
   std::size_t starting_count = 0;
   std::size_t queued_count = 0;

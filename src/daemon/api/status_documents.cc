@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/state/guests/guest_status.h"
+#include "core/state/readiness/readiness.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/failover_documents.h"
@@ -10,6 +11,7 @@
 #include "daemon/api/json_values.h"
 #include "daemon/api/log_health.h"
 #include "daemon/api/vm_formatter.h"
+#include "daemon/api/vm_readiness.h"
 
 namespace qfence {
 namespace {
@@ -44,6 +46,14 @@ Json encode_vm_counts(const ClusterState& state) {
   for (std::size_t index = 0; index < kVmStateCount; ++index) {
     const auto vm_state = static_cast<VmState>(index);
     json[std::string(get_state_name(vm_state))] = state.count_vms(vm_state);
+  }
+  return json;
+}
+
+Json encode_readiness_counts(const ReadinessSummary& summary) {
+  Json json;
+  for (std::size_t index = 0; index < kReadinessCount; ++index) {
+    json[std::string(get_readiness_name(static_cast<Readiness>(index)))] = summary.counts[index];
   }
   return json;
 }
@@ -141,6 +151,11 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
   std::vector<std::string> warnings =
       list_warnings(view, summary, headroom ? &headroom->headroom : nullptr);
   std::ranges::move(list_failover_warnings(failover), std::back_inserter(warnings));
+  const ReadinessSummary readiness = summarize_readiness(view);
+  if (const std::vector<const Vm*>& vms = readiness.unready_vms; !vms.empty()) {
+    warnings.push_back(fmt::format("VMs that run but are not ready: {}; VM {}: {}", vms.size(),
+                                   vms.front()->get_name(), explain_unreadiness(*vms.front())));
+  }
   return make_read_response(
       view,
       {{"cluster_name", state.get_cluster_name()},
@@ -162,6 +177,7 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
          {"unconfirmed_hosts", summary.unconfirmed_arming_hosts}}},
        {"host_counts", encode_host_counts(state, summary)},
        {"vm_counts", encode_vm_counts(state)},
+       {"readiness_counts", encode_readiness_counts(readiness)},
        {"guests_not_executing", count_guests_not_executing(view)},
        {"racks", encode_array(summary.racks, encode_rack)},
        {"fences", encode_array(summary.failing_hosts,

@@ -8,10 +8,12 @@
 #include "core/placement/queue.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
+#include "core/state/readiness/readiness.h"
 #include "core/state/restart_batch.h"
 #include "core/state/rules/constraints.h"
 #include "daemon/api/failover_summary.h"
 #include "daemon/api/long_lease_texts.h"
+#include "daemon/api/vm_readiness.h"
 #include "formats/json/json.h"
 
 namespace qfence {
@@ -41,6 +43,10 @@ std::optional<InferredGuestState> infer_guest_state(const ClusterView& view, con
     return InferredGuestState{"unknown", "its host has no lease"};
   }
   return std::nullopt;
+}
+
+bool is_unready(const ClusterView& view, const Vm& vm) {
+  return vm.state == VmState::kRunning && get_reported_readiness(view, vm) == Readiness::kNotReady;
 }
 
 }  // namespace
@@ -81,6 +87,9 @@ std::string explain_vm(const ClusterView& view, const Vm& vm) {
       !text.empty() && !view.is_failing(*view.get_state().find_host(vm.host))) {
     return text;
   }
+  if (is_unready(view, vm)) {
+    return "it is not ready: " + explain_unreadiness(vm);
+  }
   std::string reason = explain_vm_state(view.get_state(), view.get_health(), vm);
   if (const FenceGap gap = find_vm_gap(view.get_state(), vm);
       gap != FenceGap::kNone && view.is_on_failed_host(vm)) {
@@ -101,16 +110,24 @@ std::string VmFormatter::format_vm(const Vm& vm) {
   const cluster_pb::GuestCondition& guest = get_guest_status(vm).condition();
   const std::optional<InferredGuestState> inferred = infer_guest_state(view_, vm);
   const std::string_view guest_state = inferred ? inferred->state : guest.state();
+  const Readiness readiness = get_reported_readiness(view_, vm);
   const bool is_settled = vm.state == VmState::kRunning && has_host && !has_host_failed &&
-                          !vm.is_misplaced && guest_state.empty() && !host->is_evacuating();
+                          !vm.is_misplaced && guest_state.empty() && !host->is_evacuating() &&
+                          readiness != Readiness::kNotReady;
   std::string text = fmt::format(
       R"({{"name":"{}","enabled":{},"state":"{}","host":{},"rack":{},"epoch":{},"host_failed":{},)"
-      R"("reason":{},"memory_mib":{},"vcpus":{},"priority":{},"ha":{})",
+      R"("reason":{},"memory_mib":{},"vcpus":{},"priority":{},"ha":{},"readiness":"{}")",
       vm.get_name(), vm.is_enabled, get_state_name(vm.get_reported_state()),
       has_host ? quote_name(host->get_name()) : "null",
       has_host ? quote_name(host->spec->rack()) : "null", vm.epoch, has_host_failed,
       is_settled ? "null" : quote_json_string(explain_vm(view_, vm)), vm.spec->memory_mib(),
-      vm.spec->vcpus(), vm.spec->priority(), vm.spec->ha());
+      vm.spec->vcpus(), vm.spec->priority(), vm.spec->ha(), get_readiness_name(readiness));
+  if (!vm.spec->ready_check().empty()) {
+    text += R"(,"has_ready_check":true)";
+  }
+  if (!vm.boot_durations_ms->empty()) {
+    text += fmt::format(R"(,"boot_durations_ms":[{}])", fmt::join(*vm.boot_durations_ms, ","));
+  }
   if (vm.state == VmState::kQueued) {
     text += fmt::format(R"(,"queue_position":{},"waiting_ms":{})", get_queue_position(vm.id),
                         view_.get_cluster_time_ms() -

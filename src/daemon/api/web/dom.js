@@ -8,6 +8,7 @@ const SEVERITY_BY_STATE = {
   error: 'bad', revoked: 'bad', 'host failed': 'bad', stopped: 'inactive', fenced: 'inactive',
   fault: 'bad', down: 'bad', recovered: 'good', withdrawn: 'inactive', storage_fence_failed: 'bad',
   paused: 'warning', suspended: 'warning', io_blocked: 'bad', panicked: 'bad', unresponsive: 'bad', unknown: 'warning',
+  ready: 'good', not_ready: 'bad',
 };
 
 export const getElement = (id) => document.getElementById(id);

@@ -23,7 +23,7 @@ async function showEventSearch() {
   const events = await readEvents(STORED_EVENT_COUNT);
   const search = createElement('input', { type: 'search', placeholder: 'VM, host, event or reason', ariaLabel: 'Search events' });
   const type = createElement('select', { ariaLabel: 'Event type' },
-    new Option('any type', ''), ...['host', 'vm', 'cluster'].map((name) => new Option(name)));
+    new Option('any type', ''), ...['host', 'vm', 'readiness', 'cluster'].map((name) => new Option(name)));
   const output = createElement('div', { className: 'scroll short' });
   const showMatches = (rowCount) => {
     const text = search.value.trim().toLowerCase();

@@ -5,20 +5,28 @@ import { showLiveDialog } from './dialogs.js';
 import { createBadge, createButton, createDetail, createElement, createScrollingTable, createTable, createText } from './dom.js';
 import { formatCount, formatDuration, formatQuantity, formatTime } from './format.js';
 
-function describeOutcome({ vm_count: vmCount, recovered_count: recovered, down_count: down, withdrawn_count: withdrawn, is_estimate: isEstimate }) {
+const formatPhase = (durationMs) => (durationMs === null ? '–' : formatDuration(durationMs));
+
+function describeOutcome(incident) {
+  const { vm_count: vmCount, recovered_count: recovered, down_count: down, unready_count: unready, withdrawn_count: withdrawn } = incident;
   return [
     `${formatCount(recovered)} of ${formatQuantity(vmCount, 'VM')} back`,
     down > 0 && `${formatCount(down)} still down`,
+    unready > 0 && `${formatCount(unready)} not ready`,
     withdrawn > 0 && `${formatCount(withdrawn)} disabled or removed`,
-    isEstimate && 'times are estimates, and the outage may have been longer',
+    incident.is_estimate && 'times are estimates, and the outage may have been longer',
   ].filter(Boolean).join(', ');
 }
 
 async function loadIncident(id) {
   const { incident, hosts, vms } = await readLocal(`incidents/${id}`);
-  vms.sort((left, right) => (right.outcome === 'down') - (left.outcome === 'down') || right.downtime_ms - left.downtime_ms);
+  const isPending = ({ outcome }) => outcome !== 'recovered' && outcome !== 'withdrawn';
+  const getOutageMs = (vm) => vm.ready_ms ?? vm.downtime_ms;
+  vms.sort((left, right) => isPending(right) - isPending(left) || getOutageMs(right) - getOutageMs(left));
   return [
-    createElement('p', { className: incident.down_count > 0 ? 'bad' : '' }, describeOutcome(incident)),
+    createElement('p', { className: incident.down_count + incident.unready_count > 0 ? 'bad' : '' }, describeOutcome(incident)),
+    createScrollingTable(['Priority', 'Back', 'Running after', 'Ready after'], incident.priorities.map((group) =>
+      [group.priority, `${formatCount(group.recovered_count)} of ${formatCount(group.vm_count)}`, formatPhase(group.running_ms), formatPhase(group.ready_ms)])),
     createScrollingTable(['Host', 'Fault', 'Fenced after', 'Reason'], hosts.map((host) => [
       host.host,
       formatTime(host.fault_time_ms),
@@ -26,8 +34,8 @@ async function loadIncident(id) {
         host.early_fence_time_ms && createDetail(`short lease ended after ${formatDuration(host.early_fence_time_ms - host.fault_time_ms)}`)],
       [createDetail(host.reason), createDetail(host.watchdog_reason)],
     ])),
-    createScrollingTable(['VM', 'From', 'Outcome', 'Downtime', 'To'], vms.map((vm) =>
-      [vm.vm, vm.host, [createBadge(vm.outcome), createDetail(vm.reason)], formatDuration(vm.downtime_ms), vm.recovery_host])),
+    createScrollingTable(['VM', 'From', 'Outcome', 'Downtime', 'Ready after', 'To'], vms.map((vm) =>
+      [vm.vm, vm.host, [createBadge(vm.outcome), createDetail(vm.reason)], formatDuration(vm.downtime_ms), formatPhase(vm.ready_ms), vm.recovery_host])),
   ];
 }
 
@@ -36,12 +44,13 @@ export async function loadIncidents() {
   if (incidents.length === 0) {
     return [createText('muted', 'No incident is recorded.')];
   }
-  return [createTable(['Fault', 'Longest downtime'], incidents.map((incident) => [
+  return [createTable(['Fault', 'Longest downtime', 'Ready after'], incidents.map((incident) => [
     [
       createButton(formatTime(incident.fault_time_ms), () => showLiveDialog(`Incident ${incident.id}`, () => loadIncident(incident.id)),
         { className: 'link', name: `incident-${incident.id}` }),
       createDetail(incident.host_count === 1 ? incident.first_host : `${incident.host_count} hosts of ${incident.racks.join(', ')}`),
     ],
     [incident.max_downtime_ms === null ? 'none' : formatDuration(incident.max_downtime_ms), createDetail(describeOutcome(incident))],
+    formatPhase(incident.ready_ms),
   ]))];
 }

@@ -39,13 +39,16 @@ function createStatistics(status) {
   const [onlineCount, hostCount] = ['online_count', 'host_count'].map((name) => racks.reduce((sum, rack) => sum + rack[name], 0));
   const unreachedCount = quorum.voter_count - quorum.reached; // This precedes silence by a quarter of the lease.
   const runningCount = Math.max(0, vms.running + vms.migrating - recovery.waiting - status.guests_not_executing);
-  const vmSeverity = recovery.waiting + status.guests_not_executing + status.down_vms.length + vms.queued + vms.error > 0 ? 'warning' : 'good';
+  const vmSeverity = recovery.waiting + status.guests_not_executing + status.down_vms.length + vms.queued + vms.error
+    + status.readiness_counts.not_ready > 0 ? 'warning' : 'good';
   // Only a revocation shows that a host has failed: the serving host may be the only one that cannot reach it.
   const countVms = (state) => fences.reduce((sum, fence) => sum + (fence.state === state ? fence.vm_count : 0), 0);
   const impairedCounts = {
     'on failed hosts': countVms('revoked'),
     [`on hosts that ${status.host} cannot reach`]: countVms('silent'),
     'paused, blocked or unconfirmed': status.guests_not_executing,
+    booting: status.readiness_counts.booting,
+    'not ready': status.readiness_counts.not_ready,
   };
   const vmDetail = describeCounts({ ...vms, ...impairedCounts },
     [...Object.keys(impairedCounts), 'starting', 'waiting', 'queued', 'error', 'stopping', 'stopped'], 'none is down');

@@ -4,7 +4,7 @@ import { createBadge, createElement, createTable, createText } from './dom.js';
 import { formatCount, formatDuration, formatQuantity, formatTime } from './format.js';
 
 const STAGES = [
-  ['recovered', 'good', 'running again'], ['starting', 'active', 'starting'],
+  ['recovered', 'good', 'running again'], ['booting', 'active', 'booting'], ['not_ready', 'bad', 'not ready'], ['starting', 'active', 'starting'],
   ['queued', 'warning', 'queued'], ['waiting', 'bad', 'awaiting a fence'],
   ['stopped', 'bad', 'stopped'],
 ];
@@ -39,7 +39,7 @@ function mergeRacks(racks) {
   };
 }
 
-function listMilestones({ racks, progress }) {
+function listMilestones({ racks, progress, ready_progress: readyProgress }) {
   const milestones = [
     ...(racks.length > MAX_LISTED_RACK_COUNT ? [mergeRacks(racks)] : racks).flatMap((rack) => [
       [rack.first_fault_time_ms, 'fault', `first host of ${rack.name}`, 'bad'],
@@ -50,6 +50,7 @@ function listMilestones({ racks, progress }) {
     ]),
     [progress[0]?.time_ms, 'running', 'first VM'],
     [progress.length > 1 && progress.at(-1).time_ms, 'running', formatQuantity(progress.at(-1)?.recovered ?? 0, 'VM')],
+    [readyProgress.at(-1)?.time_ms, 'ready', formatQuantity(readyProgress.at(-1)?.ready ?? 0, 'VM')],
   ];
   return milestones.map(([timeMs, state, subject, severity]) => ({ timeMs, state, subject, severity }))
     .filter(({ timeMs }) => timeMs).sort((left, right) => left.timeMs - right.timeMs);
@@ -62,24 +63,26 @@ function createShape(tag, attributes, ...children) {
   return shape;
 }
 
-function createChart({ progress, counts, time_ms: nowMs }, milestones, vmCount) {
+function createChart({ progress, ready_progress: readyProgress, counts, time_ms: nowMs }, milestones, vmCount) {
   const { left, right, top, bottom, width, height } = PLOT;
   const startMs = milestones[0].timeMs;
-  const endMs = Math.max(milestones.at(-1).timeMs, counts.waiting + counts.starting > 0 ? nowMs : 0);
+  const endMs = Math.max(milestones.at(-1).timeMs, counts.waiting + counts.starting > 0 || counts.booting > 0 ? nowMs : 0);
   const spanMs = 1.08 * Math.max(endMs - startMs, 1000);
   const getX = (timeMs) => left + ((right - left) * (timeMs - startMs)) / spanMs;
   const getY = (count) => bottom - ((bottom - top) * count) / Math.max(vmCount, 1);
   const createLabel = (x, y, anchor, text) => createShape('text', { x, y, 'text-anchor': anchor }, text);
-  const points = [
+  const formatPoints = (samples, key) => [
     [left, bottom],
-    ...progress.flatMap((point, index) =>
-      [progress[index - 1]?.recovered ?? 0, point.recovered].map((count) => [getX(point.time_ms), getY(count)])),
-    [right, getY(progress.at(-1)?.recovered ?? 0)],
+    ...samples.flatMap((sample, index) =>
+      [samples[index - 1]?.[key] ?? 0, sample[key]].map((count) => [getX(sample.time_ms), getY(count)])),
+    [right, getY(samples.at(-1)?.[key] ?? 0)],
   ].join(' ');
-  return createShape('svg', { class: 'chart', viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'VMs running again over time' },
+  const readyPoints = formatPoints(readyProgress, 'ready');
+  return createShape('svg', { class: 'chart', viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': 'VMs running again, and ready, over time' },
     ...[top, bottom].map((y) => createShape('line', { x1: left, x2: right, y1: y, y2: y })),
-    createShape('polygon', { points: `${points} ${right},${bottom}` }),
-    createShape('polyline', { points }),
+    createShape('polygon', { points: `${readyPoints} ${right},${bottom}` }),
+    createShape('polyline', { points: formatPoints(progress, 'recovered') }),
+    createLabel((left + right) / 2, height - 2, 'middle', 'line: running, area: ready'),
     ...milestones.filter(({ severity }) => severity).map(({ timeMs, severity }) =>
       createShape('line', { class: `marker ${severity}`, x1: getX(timeMs), x2: getX(timeMs), y1: top, y2: bottom })),
     createLabel(left - 6, top + 4, 'end', formatCount(vmCount)),
@@ -109,7 +112,7 @@ function createSummary({ recovered, stopped }, vmCount) {
 
 export function createRecovery(recovery, { fences }) {
   const milestones = listMilestones(recovery);
-  const vmCount = STAGES.reduce((sum, [name]) => sum + recovery.counts[name], 0);
+  const vmCount = STAGES.reduce((sum, [name]) => sum + (recovery.counts[name] ?? 0), 0);
   const content = [];
   if (fences.length > 0) {
     content.push(createElement('p', { className: 'bad' }, describePendingFences(fences)));
@@ -120,7 +123,7 @@ export function createRecovery(recovery, { fences }) {
   if (milestones.length > 0) {
     const rows = milestones.map(({ timeMs, state, subject }) =>
       [`+${((timeMs - milestones[0].timeMs) / 1000).toFixed(2)} s`, createBadge(state), subject]);
-    content.push(createText('muted', `The timeline shows incident ${recovery.incident} only. The counts above include each incident with a VM that is down.`),
+    content.push(createText('muted', `The timeline shows incident ${recovery.incident} only. The counts above include each incident with a VM that is not back.`),
       createChart(recovery, milestones, vmCount), createTable(['Since the fault', 'Event', 'Subject'], rows));
   }
   return content.length > 0 ? content : [createText('muted', 'No host has failed in the last 10 minutes.')];

@@ -6,7 +6,7 @@ import { createChangeButton, isPending } from './changes.js';
 import { reportError, showLiveDialog } from './dialogs.js';
 import { createBadge, createButton, createDetail, createElement, createPropertyList, createRow, getElement, updateChildren } from './dom.js';
 import { createEventTable } from './events.js';
-import { formatCount, formatResources } from './format.js';
+import { formatCount, formatDuration, formatResources } from './format.js';
 import { loadVmReadiness } from './readiness.js';
 import { createUnknownText, view } from './view.js';
 import { PRECONDITIONS_BY_VERB, confirmDisable, confirmEnable, confirmMove } from './vm-changes.js';
@@ -32,6 +32,10 @@ let minRequestNumber = 0; // An earlier request has other filters or older data.
 
 const createStateBadge = (vm) => createBadge(vm.host_failed ? 'host failed' : vm.guest_state ?? vm.state);
 
+// The state tells enough about a VM that does not run, or has no check.
+const createReadinessBadge = (vm) => ['running', 'migrating'].includes(vm.state) && (vm.has_ready_check || vm.readiness === 'booting' || vm.readiness === 'not_ready')
+  && createBadge(vm.readiness);
+
 const createAction = (verb, vm, revision) =>
   createChangeButton(verb, `vms/${vm.name}`, revision, () => CONFIRMATIONS_BY_VERB[verb](vm.name), PRECONDITIONS_BY_VERB[verb]?.(vm));
 
@@ -40,6 +44,7 @@ async function loadExplanation(name) {
   return [
     createPropertyList({
       State: createStateBadge(vm), Host: vm.host, Reason: vm.reason, Problem: vm.problem, 'Waits for the long lease': vm.long_lease_reason,
+      Readiness: vm.readiness, 'Latest boots': vm.boot_durations_ms?.map((durationMs) => formatDuration(durationMs)).join(', '),
       Tags: vm.tags?.join(', '), Rules: rules.join(', '),
       'Other hosts that can start it': readiness,
     }),
@@ -50,10 +55,11 @@ async function loadExplanation(name) {
 
 function createVmRow(vm, revision) {
   const { name } = vm;
+  const readinessBadge = createReadinessBadge(vm);
   return createRow([
     [createButton(name, () => showLiveDialog(name, () => loadExplanation(name)), { className: 'link' }), createDetail(vm.tags?.join(', '))],
     isPending(`vms/${name}`, revision) ? createBadge('pending') : [
-      createStateBadge(vm), vm.queue_position && ` #${vm.queue_position}`,
+      createStateBadge(vm), ...(readinessBadge ? [' ', readinessBadge] : []), vm.queue_position && ` #${vm.queue_position}`,
       createDetail(vm.reason), vm.problem && createDetail(`Cannot be recovered safely: ${vm.problem}`),
     ],
     [vm.host, vm.target_host && ` → ${vm.target_host}`],
@@ -74,7 +80,7 @@ export function renderVms(page, error) {
   getElement('vm-next').disabled = !page?.next_cursor;
 }
 
-const getFilters = () => Object.fromEntries(['search', 'tag', 'state', 'host'].map((name) => [name, getElement(`vm-${name}`).value.trim()]));
+const getFilters = () => Object.fromEntries(['search', 'tag', 'state', 'readiness', 'host'].map((name) => [name, getElement(`vm-${name}`).value.trim()]));
 
 // The API lists VMs in the order of their creation, so the queue is sorted and paged here.
 async function readPage() {
@@ -123,16 +129,19 @@ export function filterVms({ state = '', host = '' }) {
   getElement('vm-search').value = '';
   getElement('vm-tag').value = '';
   getElement('vm-state').value = state;
+  getElement('vm-readiness').value = '';
   getElement('vm-host').value = host;
   getElement('vm-host').scrollIntoView({ block: 'center' });
   showPage([]);
 }
 
 getElement('vm-state').append(...VM_STATES.map((state) => new Option(state)));
+getElement('vm-readiness').append(...['booting', 'ready', 'not_ready', 'unknown'].map((readiness) => new Option(readiness)));
 const showFirstPage = () => showPage([]);
 getElement('vm-search').oninput = showFirstPage;
 getElement('vm-tag').oninput = showFirstPage;
 getElement('vm-state').onchange = showFirstPage;
+getElement('vm-readiness').onchange = showFirstPage;
 getElement('vm-host').onchange = showFirstPage;
 getElement('vm-bulk').onclick = () => readLocal('vms', getFilters()).then(({ vms }) => showBulkActions(vms), reportError);
 getElement('vm-previous').onclick = () => showPage(cursors.slice(0, -1));
