@@ -27,6 +27,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Removing the log's speed work](log-simplification.md)
 - [Rack relays](rack-relays.md)
 - [The node: relays, requests and the leader's state](node.md)
+- [The leader evaluates a request, and replicas apply its effect](state-deltas.md)
 - [Peer transport](peer-transport.md)
 - [Peer authentication](peer-authentication.md)
 

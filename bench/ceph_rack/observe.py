@@ -18,6 +18,7 @@ ZIPF_EXPONENT = 1.1
 @dataclass
 class Writer:
     vm: str
+    address: str  # Of its host.
     first_time: float
     last_time: float
     max_gap_s: float = 0
@@ -36,7 +37,7 @@ def record_writers(address: str, image_count: int, end_time: float) -> list[Writ
         for key, _ in selector.select(0.1):
             name, receiver = key.data
             source, now = receiver.recvfrom(1)[1], time.time()
-            writer = writers.setdefault((name, source), Writer(name, now, now))
+            writer = writers.setdefault((name, source), Writer(name, source[0], now, now))
             if now - writer.last_time > writer.max_gap_s:
                 writer.max_gap_s, writer.max_gap_end_time = now - writer.last_time, now
             writer.last_time = now

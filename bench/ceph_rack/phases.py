@@ -3,7 +3,7 @@
 import argparse
 import json
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -98,20 +98,37 @@ def print_cpu_shares(hosts: list[Survivor], fault_time: float) -> None:
           f"{sum(len(host.write_times) for host in hosts) / sum(rates):.1f} s")
 
 
+def compute_libvirt_limit(observation: Table, floor_time: float, start_count: int) -> float:
+    """Returns the duration of start_count launches that are divided in proportion to each host's
+    rate in the step launch_guests."""
+    write_times = defaultdict(list)
+    for row in observation["writers"]:
+        if row["vm"] not in observation["placement"]:
+            write_times[row["address"]].append(row["first_time"])
+    return start_count / float(sum(
+        len(times) / (max(times) - floor_time) for times in write_times.values()))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("observation", type=Path, help="the output of the step record_writes")
     parser.add_argument("host_directories", type=Path, nargs="+", help="of the survivors")
     parser.add_argument("--fault-time", type=float, required=True)
+    parser.add_argument("--floor-time", type=float, help="--begin-time of the step launch_guests")
     options = parser.parse_args()
-    write_times = {row["vm"]: row["first_time"]
-                   for row in json.loads(options.observation.read_text())["writers"]
+    observation = json.loads(options.observation.read_text())
+    write_times = {row["vm"]: row["first_time"] for row in observation["writers"]
                    if row["first_time"] > options.fault_time}
     survivors = [read_survivor(directory, options.fault_time, write_times)
                  for directory in options.host_directories]
     hosts = [host for host in survivors if host.write_times]
     print_phases(hosts, options.fault_time)
     print_cpu_shares(hosts, options.fault_time)
+    if options.floor_time:
+        limit_s = compute_libvirt_limit(observation, options.floor_time, len(write_times))
+        duration_s = max(write_times.values()) - min(min(host.launch_times) for host in hosts)
+        print(f"The launches took {duration_s:.1f} s: {duration_s / limit_s:.2f} times the limit of "
+              f"{limit_s:.1f} s for libvirt alone")
 
 
 if __name__ == "__main__":

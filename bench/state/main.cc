@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "cluster_model/fleet.h"
 #include "core/log/entry_codec.h"
+#include "core/state/state_delta.h"
 #include "daemon/api/event_buffer.h"
 
 namespace qfence {
@@ -47,8 +48,8 @@ struct Replica {
 
 class ReplicaSet {
  public:
-  ReplicaSet(const ClusterState& state, std::size_t replica_count, bool is_shared)
-      : is_shared_(is_shared) {
+  ReplicaSet(const ClusterState& state, std::size_t replica_count, bool is_shared, bool has_deltas)
+      : is_shared_(is_shared), has_deltas_(has_deltas) {
     const std::string snapshot = state.encode_snapshot();
     const double initial_bytes = measure_heap_bytes();
     while (replicas_.size() < replica_count) {
@@ -64,9 +65,13 @@ class ReplicaSet {
                      const std::function<void(ClusterModel&)>& change_leader) {
     std::vector<LogEntryPointer> entries;
     int command_count = 0;
+    std::size_t payload_bytes = 0;
     leader.set_entry_observer([&](LogIndex index, const cluster_pb::Entry& entry) {
+      std::string payload = encode_entry(
+          has_deltas_ ? evaluate_entry(leader.get_state(), index, entry).value().entry : entry);
+      payload_bytes += payload.size();
       entries.push_back(
-          std::make_shared<LogEntry>(LogEntry{.index = index, .payload = encode_entry(entry)}));
+          std::make_shared<LogEntry>(LogEntry{.index = index, .payload = std::move(payload)}));
       command_count += entry.commands_size();
     });
     change_leader(leader);
@@ -85,9 +90,10 @@ class ReplicaSet {
     }
     const auto replica_count = static_cast<double>(replicas_.size());
     const double cpu_ms = total.cpu_ms / replica_count;
-    fmt::print("{:<10} {:8.2f} ms and {:4.0f} page faults for {} commands, {:.2f} us each\n", name,
-               cpu_ms, total.page_fault_count / replica_count, command_count,
-               1e3 * cpu_ms / command_count);
+    fmt::print(
+        "{:<10} {:8.2f} ms and {:4.0f} page faults for {} commands, {:.2f} us and {} bytes each\n",
+        name, cpu_ms, total.page_fault_count / replica_count, command_count,
+        1e3 * cpu_ms / command_count, payload_bytes / std::max(command_count, 1));
     QFENCE_CHECK(replicas_.back().state.encode_snapshot() == leader.get_state().encode_snapshot(),
                  "a replica differs from the leader after stage {}", name);
   }
@@ -107,6 +113,7 @@ class ReplicaSet {
   }
 
   bool is_shared_;
+  bool has_deltas_;
   std::vector<Replica> replicas_;
 };
 
@@ -144,19 +151,28 @@ void submit_requests(ClusterModel& leader, const Fleet& fleet, std::uint64_t see
   }
 }
 
-void run_benchmark(const FleetOptions& options, std::size_t replica_count, bool is_shared) {
-  const Fleet fleet = generate_fleet(options);
+void edit_definitions(ClusterModel& leader, const Fleet& fleet) {
+  constexpr std::size_t kEditCount = 100;
+  for (std::size_t index = 0; index < kEditCount; ++index) {
+    leader.execute(fmt::format("change_vms {{ action: SET vms: '{}' add_tags: 'edited' }}",
+                               fleet.vms[index].name()));
+  }
+}
+
+void run_benchmark(const Fleet& fleet, std::uint64_t seed, std::size_t replica_count,
+                   bool is_shared, bool has_deltas) {
   ClusterModel leader = start_fleet(fleet);
-  ReplicaSet replicas(leader.get_state(), replica_count, is_shared);
+  ReplicaSet replicas(leader.get_state(), replica_count, is_shared, has_deltas);
   replicas.measure_stage("fences", leader, fence_first_rack);
   replicas.measure_stage("placements", leader, &ClusterModel::run_planner);
   replicas.measure_stage("reports", leader, &ClusterModel::run_agents);
-  replicas.measure_stage("requests", leader, [&](ClusterModel& model) {
-    submit_requests(model, fleet, options.seed, false);
-  });
+  replicas.measure_stage("requests", leader,
+                         [&](ClusterModel& model) { submit_requests(model, fleet, seed, false); });
   replicas.measure_stage("with keys", leader, [&](ClusterModel& model) {
-    submit_requests(model, fleet, options.seed + 1, true);
+    submit_requests(model, fleet, seed + 1, true);
   });
+  replicas.measure_stage("edits", leader,
+                         [&](ClusterModel& model) { edit_definitions(model, fleet); });
 }
 
 }  // namespace
@@ -168,16 +184,24 @@ int main(int argument_count, char** arguments) try {
   int host_count = 1000;
   std::size_t replica_count = 100;
   bool is_shared = false;
+  bool has_commands = false;
+  bool has_rules = false;
   application.add_option("--hosts", host_count)->check(CLI::Range(4, 2048));
   application.add_option("--vms", options.vm_count)->check(CLI::Range(100, 100'000));
   application.add_option("--replicas", replica_count)->check(CLI::Range(1, 1000));
   application.add_option("--seed", options.seed);
   application.add_flag("--shared", is_shared, "Keep a copy of the state during each step");
+  application.add_flag("--commands", has_commands,
+                       "Replicate requests, as below feature version 3, and not their effect");
+  application.add_flag("--rules", has_rules, "Use a mixed fleet with rules; ignores --vms");
   CLI11_PARSE(application, argument_count, arguments);
   // libstdc++ and malloc omit atomic operations until the process has created a thread.
   std::thread([] {}).join();
   options.hosts_per_rack = host_count / 4;
-  qfence::run_benchmark(options, replica_count, is_shared);
+  qfence::run_benchmark(
+      has_rules ? qfence::generate_mixed_fleet(options.seed, options.hosts_per_rack, 0.6)
+                : qfence::generate_fleet(options),
+      options.seed, replica_count, is_shared, !has_commands);
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "qfence-state-bench: %s\n", error.what());
