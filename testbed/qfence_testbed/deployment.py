@@ -30,6 +30,8 @@ def deploy_cluster(testbed: Testbed) -> None:
     disk_directory.mkdir()
     for name in testbed.storage.disk_names:
         guests.create_disk(disk_directory / name, testbed.options.are_guests_busy)
+        if testbed.options.guest == "further-images":
+            guests.create_further_images(disk_directory / name)
     (testbed.work_directory / "records.csv").touch()
     create_networks([machine.index for machine in (*testbed.hosts, SERVER)])
 
@@ -193,7 +195,7 @@ def _add_vms(testbed: Testbed) -> None:
         for name, host in zip(testbed.vm_names, itertools.cycle(testbed.hosts))))
     testbed.run_qfence("vm", "apply", path)
     begin_s = time.monotonic()
-    if testbed.options.guest != "boot-sector":
+    if testbed.options.guest in guests.LINUX_GUESTS:
         testbed.wait_for_writes(timeout_s=600)  # The first boot precedes every fault and check.
         testbed.boot_ms = round(1000 * (time.monotonic() - begin_s))
     testbed.wait_for_vms()

@@ -8,7 +8,9 @@ from .system import RUNTIME_DIRECTORY, SOURCE_DIRECTORY, map_concurrently, run_c
 from .testbed import Testbed
 
 # Under nested emulation, a boot sector writes after 3 s, and Linux after minutes.
-MEMORY_MIB = {"boot-sector": 32, "linux": 256, "uefi": 512}
+MEMORY_MIB = {"boot-sector": 32, "further-images": 32, "linux": 256, "uefi": 512}
+# "further-images" is a boot sector with a flash image of UEFI variables, and on NFS an overlay.
+LINUX_GUESTS = ("linux", "uefi")
 _NAME_OFFSET = 400
 _KERNEL_DIRECTORY = "/var/lib/libvirt/images/linux"
 
@@ -23,9 +25,31 @@ def create_disk(path: Path, is_busy: bool = False) -> None:
         file.truncate(DISK_SIZE)
 
 
+def create_further_images(path: Path) -> None:
+    """Creates the images that a "further-images" guest has beside its disk `path`."""
+    for suffix in ("nvram", "base"):
+        Path(f"{path}-{suffix}").write_bytes(bytes(128 << 10))
+    run_command("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", f"{path.name}-base",
+                f"{path}-overlay")
+
+
+def _format_further_images(testbed: Testbed, name: str) -> tuple[str, str]:
+    """Returns the elements for <os> and for <devices>."""
+    nvram_type, nvram_source = testbed.storage.get_disk_source(f"{name}-nvram")
+    firmware = f"""<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader>
+    <nvram type='{nvram_type}'>{nvram_source}</nvram>"""
+    return firmware, "" if nvram_type != "file" else f"""<disk type='file'>
+      <driver name='qemu' type='qcow2'/><target dev='vdb' bus='virtio'/>
+      {testbed.storage.get_disk_source(f"{name}-overlay")[1]}
+      <backingStore type='file'>
+        <format type='raw'/>{testbed.storage.get_disk_source(f"{name}-base")[1]}<backingStore/>
+      </backingStore>
+    </disk>"""
+
+
 def prepare_hosts(testbed: Testbed) -> None:
     """Gives each host what the guests need besides their disks."""
-    if testbed.options.guest == "boot-sector":
+    if testbed.options.guest not in LINUX_GUESTS:
         return
     directory = RUNTIME_DIRECTORY / "linux"
     directory.mkdir()
@@ -50,7 +74,9 @@ def format_definition(testbed: Testbed, name: str, host_name: str) -> str:
     guest = testbed.options.guest
     disk_type, source = testbed.storage.get_disk_source(name)
     boot = devices = ""
-    if guest != "boot-sector":
+    if guest == "further-images":
+        boot, devices = _format_further_images(testbed, name)
+    if guest in LINUX_GUESTS:
         boot = f"""<kernel>{_KERNEL_DIRECTORY}/vmlinu{"z" if guest == "uefi" else "x"}</kernel>
     <initrd>{_KERNEL_DIRECTORY}/initramfs</initrd>
     <cmdline>console=ttyS0 mitigations=off cryptomgr.notests no_timer_check tsc=reliable \

@@ -8,6 +8,22 @@ namespace qfence {
 namespace {
 
 constexpr Duration kUnreachableTimeout = 2s;
+constexpr std::string_view kExtraSuffix = "-extra";
+
+bool lists_client(const cluster_pb::StorageFence& fence, const std::string& image_id, Epoch epoch) {
+  return std::ranges::any_of(fence.images(), [&](const cluster_pb::RbdImage& image) {
+    return image.id() == image_id && image.clients(0) == std::to_string(epoch.get_value());
+  });
+}
+
+// Whether a fence that rejects the disk's writes leaves that instance an image to write.
+bool has_unfenced_image(const cluster_pb::StorageFence& fence, const Vm& vm, Epoch epoch) {
+  const std::string& xml = vm.spec->libvirt_xml();
+  const std::string extra_image = vm.get_name() + std::string(kExtraSuffix);
+  return xml.find("<nvram>/") != std::string::npos ||
+         (!fence.images().empty() && xml.find(extra_image) != std::string::npos &&
+          !lists_client(fence, extra_image, epoch));
+}
 
 }  // namespace
 
@@ -28,14 +44,23 @@ cluster_pb::DatastoreSpec make_nfs_spec() {
 }
 
 std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm,
-                            bool has_nvram) {
+                            ExtraImage extra_image) {
   // The simulated hosts report no shared directory, so a file would pin its VM to one of them.
   const std::string source = !spec.pool().empty()          ? "protocol='rbd' name='" + spec.pool()
                              : spec.volume_group().empty() ? "dev='" + spec.path()
                                                            : "dev='/dev/" + spec.volume_group();
-  return fmt::format("<domain>{}<devices><disk><source {}/{}'/></disk></devices></domain>",
-                     has_nvram ? fmt::format("<os><nvram>/nvram/{}</nvram></os>", vm) : "", source,
-                     vm);
+  const std::string extra_source = fmt::format("<source {}/{}{}'/>", source, vm, kExtraSuffix);
+  std::string firmware;
+  if (extra_image == ExtraImage::kNvramOnDatastore) {
+    firmware = fmt::format("<os><nvram>{}</nvram></os>", extra_source);
+  } else if (extra_image == ExtraImage::kNvramElsewhere) {
+    firmware = fmt::format("<os><nvram>/nvram/{}</nvram></os>", vm);
+  }
+  return fmt::format("<domain>{}<devices><disk><source {}/{}'/>{}</disk></devices></domain>",
+                     firmware, source, vm,
+                     extra_image == ExtraImage::kBackingImage
+                         ? fmt::format("<backingStore>{}</backingStore>", extra_source)
+                         : "");
 }
 
 void SimulatedStorage::cut_host(HostId host, Duration duration) {
@@ -102,9 +127,11 @@ void SimulatedStorage::execute_request(const storage_pb::Request& request,
       reply.set_error("no client of this host has the image open");
       return;
     }
-    cluster_pb::RbdImage& image = *reply.add_images();
-    image.set_id(vm);
-    image.add_clients(std::to_string(writers.back().epoch.get_value()));
+    for (const std::string& identity : request.inspect().disks()) {
+      cluster_pb::RbdImage& image = *reply.add_images();
+      image.set_id(identity.substr(identity.find('/') + 1));
+      image.add_clients(std::to_string(writers.back().epoch.get_value()));
+    }
   } else if (request.has_fence() && is_scsi && !keys_.contains(key)) {
     reply.set_error("reservation conflict");
   } else if (request.has_fence()) {
@@ -173,11 +200,7 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
   keys_.erase(keys_.lower_bound({victim.first, Incarnation()}), keys_.upper_bound(victim));
   for (const Vm& vm : state.get_vms()) {
     for (const WriterRecord& writer : environment_.writes.get_writers(vm.get_name())) {
-      const bool is_listed =
-          std::ranges::any_of(fence.images(), [&](const cluster_pb::RbdImage& image) {
-            return image.id() == vm.get_name() &&
-                   image.clients(0) == std::to_string(writer.epoch.get_value());
-          });
+      const bool is_listed = lists_client(fence, vm.get_name(), writer.epoch);
       const bool is_preempted = is_scsi && writer.host == victim.first &&
                                 writer.incarnation <= victim.second &&
                                 vm.spec->libvirt_xml() == make_domain_xml(spec_, vm.get_name());
@@ -192,9 +215,9 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
                          environment_.vm_faults[vm.get_name()].has_queued_write,
                      "cascade: a storage fence hits {} on healthy host {}", vm.get_name(),
                      writer.host);
-      if (vm.spec->libvirt_xml().find("<nvram>") != std::string::npos &&
+      if (has_unfenced_image(fence, vm, writer.epoch) &&
           environment_.writes.has_lost_win(writer.host, writer.incarnation)) {
-        continue;  // It can still write that file.
+        continue;  // It can still write that image.
       }
       if (is_listed || loses_lock || (spec_.trust_abort() && reply.is_abort_acknowledged())) {
         environment_.writes.record_exclusion(vm.get_name(), writer.epoch);

@@ -11,9 +11,17 @@ namespace qfence {
 
 cluster_pb::DatastoreSpec make_rbd_spec();
 cluster_pb::DatastoreSpec make_nfs_spec();
-// Of a guest whose one disk is on the datastore `spec`. No storage fence covers an NVRAM file.
+// What a guest writes besides its one disk.
+enum class ExtraImage {
+  kNone,
+  kNvramOnDatastore,
+  kNvramElsewhere,  // No storage fence covers it.
+  kBackingImage,    // On the disk's datastore, and the target of a block commit.
+};
+
+// Of a guest whose one disk is on the datastore `spec`.
 std::string make_domain_xml(const cluster_pb::DatastoreSpec& spec, const std::string& vm,
-                            bool has_nvram = false);
+                            ExtraImage extra_image = ExtraImage::kNone);
 
 // One Ceph pool, NFS server or SCSI logical unit, with the helpers of all hosts. A request that was
 // sent takes effect even if its sender has died or was deposed meanwhile.

@@ -23,8 +23,13 @@ Workload::Workload(SimulatedCluster& cluster, WorkloadKind kind)
     }
     if (const auto& datastore = cluster.get_options().datastore;
         datastore && random_.draw_percent(50)) {
-      spec.set_libvirt_xml(
-          make_domain_xml(*datastore, spec.name(), /*has_nvram=*/random_.draw_percent(30)));
+      // The index selects the kind, so that recorded seeds keep their random sequence.
+      constexpr std::array kExtraImages{ExtraImage::kNvramElsewhere, ExtraImage::kNvramOnDatastore,
+                                        ExtraImage::kBackingImage};
+      spec.set_libvirt_xml(make_domain_xml(*datastore, spec.name(),
+                                           random_.draw_percent(30)
+                                               ? kExtraImages.at(index % kExtraImages.size())
+                                               : ExtraImage::kNone));
       spec.set_storage_enforces_epochs(false);
       spec.set_shutdown_timeout_ms(1000);
     }

@@ -27,15 +27,8 @@ FenceGap find_datastore_gap(const ClusterState& state, const Host& host, const V
                                                               : FenceGap::kUninspected;
 }
 
-}  // namespace
-
-FenceGap find_definition_gap(const ClusterState& state, const Vm& vm) {
-  const StorageProfile profile = state.get_data().definition_index.get_storage_profile(vm);
-  if (profile.gap != FenceGap::kNone || !profile.uses_other_disks) {
-    return profile.gap;
-  }
-  const DatastoreTable& table = get_datastores(state);
-  const VmDatastores& datastores = table.get_vm_datastores(vm.id);
+FenceGap find_top_image_gap(const DatastoreTable& table, const VmDatastores& datastores,
+                            const StorageProfile& profile) {
   if (!std::ranges::all_of(datastores.current, [&](DatastoreId id) {
         return table.find_datastore(id)->spec.fencing();
       })) {
@@ -44,7 +37,48 @@ FenceGap find_definition_gap(const ClusterState& state, const Vm& vm) {
   if (profile.uses_shards && !datastores.current.empty()) {
     return FenceGap::kMixedStorage;
   }
-  return datastores.is_fenceable ? FenceGap::kNone : FenceGap::kUndeclaredStorage;
+  if (datastores.is_fenceable || datastores.nvram_datastore.is_set()) {
+    return FenceGap::kNone;
+  }
+  return profile.nvram_image.empty() || datastores.current.empty() ? FenceGap::kUndeclaredStorage
+                                                                   : FenceGap::kUnfencedNvram;
+}
+
+// Only a block commit writes a backing image. On NFS it needs a lock that excludes the successor's,
+// also after the fence. A logical unit's fence rejects every write of the host. On Ceph the image
+// has a client of its own, which no inspection lists.
+bool is_backing_image_fenced(const DatastoreTable& table, const VmDatastores& datastores,
+                             const std::string& identity) {
+  const Datastore* datastore = table.find_disk_datastore(identity);
+  return datastore != nullptr && datastore->spec.fencing() &&
+         (datastore->spec.type() == cluster_pb::DatastoreSpec::NFS ||
+          (datastore->spec.type() == cluster_pb::DatastoreSpec::SCSI &&
+           std::ranges::binary_search(datastores.current, datastore->id)));
+}
+
+}  // namespace
+
+FenceGap find_definition_gap(const ClusterState& state, const Vm& vm) {
+  const StorageProfile& profile = state.get_data().definition_index.get_storage_profile(vm);
+  if (profile.gap != FenceGap::kNone) {
+    return profile.gap;
+  }
+  const DatastoreTable& table = get_datastores(state);
+  const VmDatastores& datastores = table.get_vm_datastores(vm.id);
+  if (profile.uses_other_disks) {
+    if (const FenceGap gap = find_top_image_gap(table, datastores, profile);
+        gap != FenceGap::kNone) {
+      return gap;
+    }
+  } else if (!profile.nvram_image.empty()) {
+    return FenceGap::kUnfencedNvram;
+  }
+  return std::ranges::all_of(profile.backing_images,
+                             [&](const std::string& image) {
+                               return is_backing_image_fenced(table, datastores, image);
+                             })
+             ? FenceGap::kNone
+             : FenceGap::kUnfencedBackingImage;
 }
 
 FenceGap find_fence_gap(const ClusterState& state, const Host& host, const Vm& vm) {

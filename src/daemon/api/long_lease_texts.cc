@@ -60,14 +60,20 @@ LongLeaseText describe_long_lease(FenceGap gap) {
   switch (gap) {
     case FenceGap::kStateOutsideDisks:
       return {"state_outside_disks",
-              "it writes UEFI variables, TPM state, a shared directory or a host device",
-              "remove that device, or make its state transient"};
+              "it writes TPM state, a shared directory, a host device, or UEFI variables without "
+              "a path",
+              "remove that device, make its state transient, or name the image in <nvram>"};
     case FenceGap::kShareableDisk:
       return {"shareable_disk", "it has a shareable disk",
               "remove <shareable/> if no other VM uses the disk"};
-    case FenceGap::kImageChain:
-      return {"image_chain", "it has a backing image or a block job",
-              "finish the job, or flatten the image"};
+    case FenceGap::kBlockJob:
+      return {"block_job", "it has a block job", "finish or abort the job"};
+    case FenceGap::kUnfencedNvram:
+      return {"unfenced_nvram", "no storage fence covers its UEFI variables",
+              "keep them and all disks on Ceph or NFSv4 datastores, with <nvram> beside a disk"};
+    case FenceGap::kUnfencedBackingImage:
+      return {"unfenced_backing_image", "no storage fence covers one of its backing images",
+              "move that image to an NFSv4 datastore, use an RBD clone, or flatten the disk"};
     case FenceGap::kNamedServer:
       return {"named_server", "a disk names its NBD server",
               "list the server in qfenced.toml, and remove the disk's <host>"};

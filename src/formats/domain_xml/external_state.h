@@ -1,6 +1,7 @@
 #pragma once
 
 #include <pugixml.hpp>
+#include <string>
 
 namespace qfence {
 
@@ -12,5 +13,8 @@ bool has_default_tpm(const pugi::xml_document& document);
 // Whether it writes a data file, a TPM's <source>, a <pstore> or its firmware image, which the
 // above omit too.
 bool has_secondary_storage(const pugi::xml_document& document);
+// The WritableDisk::identity of the UEFI variables, if the domain names their image and writes
+// nothing else outside its disks. Otherwise empty.
+std::string find_sole_nvram_image(const pugi::xml_document& document);
 
 }  // namespace qfence

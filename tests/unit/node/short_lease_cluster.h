@@ -68,7 +68,7 @@ class ShortLeaseCluster : public RunningCluster {
   }
 
   // Gives each host N the guest "guestN" on a Ceph pool.
-  void add_rbd_guests(bool has_nvram = false) {
+  void add_rbd_guests(ExtraImage extra_image = ExtraImage::kNone) {
     cluster_pb::Command command;
     *command.mutable_apply_vms()->add_datastores() = make_rbd_spec();
     commit_change(find_leader(), command);
@@ -77,7 +77,7 @@ class ShortLeaseCluster : public RunningCluster {
       cluster_pb::VmSpec& spec = *command.mutable_apply_vms()->add_vms() =
           make_vm_spec(get_guest_name(host), 1024);
       spec.add_initial_hosts(make_host_spec(host).name());
-      spec.set_libvirt_xml(make_domain_xml(make_rbd_spec(), spec.name(), has_nvram));
+      spec.set_libvirt_xml(make_domain_xml(make_rbd_spec(), spec.name(), extra_image));
     }
     commit_change(find_leader(), command);
     advance_time(8s);

@@ -247,12 +247,30 @@ HostId isolate_host_and_lose_its_wins(ShortLeaseCluster& cluster) {
 TEST(ShortLeaseRulesTest, VmWithoutAStorageFenceWaitsForTheLongLease) {
   expect_mutant_caught("short_lease_releases_uncovered_vm", [] {
     ShortLeaseCluster cluster;
-    cluster.add_rbd_guests(/*has_nvram=*/true);
+    cluster.add_rbd_guests(ExtraImage::kNvramElsewhere);
     const HostId host = isolate_host_and_lose_its_wins(cluster);
     const TrueTime fault_time = cluster.get_time();
     EXPECT_LT(cluster.measure_recovery({cluster.get_vm_name(host)}), 15s);
     cluster.measure_recovery({cluster.get_guest_name(host)});
     EXPECT_GT(cluster.get_time() - fault_time, 45s);
+  });
+}
+
+TEST(ShortLeaseRulesTest, FenceListsTheClientOfTheUefiVariables) {
+  expect_mutant_caught("short_lease_nvram_not_inspected", [] {
+    ShortLeaseCluster cluster;
+    cluster.add_rbd_guests(ExtraImage::kNvramOnDatastore);
+    const HostId host = isolate_host_and_lose_its_wins(cluster);
+    EXPECT_LT(cluster.measure_recovery({cluster.get_guest_name(host)}), 15s);
+  });
+}
+
+TEST(ShortLeaseRulesTest, VmWithAWritableBackingImageOnCephWaitsForTheLongLease) {
+  expect_mutant_caught("short_lease_backing_image_ignored", [] {
+    ShortLeaseCluster cluster;
+    cluster.add_rbd_guests(ExtraImage::kBackingImage);
+    const HostId host = isolate_host_and_lose_its_wins(cluster);
+    EXPECT_GT(cluster.measure_recovery({cluster.get_guest_name(host)}), 44s);
   });
 }
 

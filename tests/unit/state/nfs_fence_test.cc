@@ -1,5 +1,7 @@
 #include "core/state/datastores/nfs_fence.h"
 
+#include <regex>
+
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/fence_coverage.h"
 #include "unit/state/short_lease_fixture.h"
@@ -64,7 +66,7 @@ class NfsFenceTest : public ShortLeaseFixture {
 };
 
 TEST_F(NfsFenceTest, OnlyTheConfirmationOfTheCommittedReplacementReleasesAVmEarly) {
-  start_inspected_vm("uefi", "/srv/uefi", 3, "<os><nvram>/srv/uefi.fd</nvram></os>");
+  start_inspected_vm("uefi", "/srv/uefi", 3, "<os><nvram>/mnt/uefi.fd</nvram></os>");
   start_vm("unlocked", "r1-h1", 512, make_file_domain("/srv/unlocked"));
   fence_early();
   EXPECT_FALSE(report_step(""));
@@ -137,6 +139,61 @@ TEST_F(NfsFenceTest, UnspentReplacementDefersTheFileGuestsOfEachLaterIncarnation
 
   ASSERT_TRUE(report_step("spent_replacement { client_id: 7 } error: 'stale'"));
   EXPECT_TRUE(list_vms_behind_nfs_fence(get_state(), get_host("r1-h1")).empty());
+}
+
+TEST_F(NfsFenceTest, CoversUefiVariablesBesideADiskOnceTheirLockIsInspected) {
+  start_vm("uefi", "r1-h1", 512, make_file_domain("/srv/a", "<os><nvram>/srv/a.fd</nvram></os>"));
+  const auto report_inspection = [&](std::string_view disks) {
+    return is_accepted("report_datastore",
+                       fmt::format("datastore: 3 instance {{ vm: {} epoch: {} disks: [{}] }}",
+                                   get_vm("uefi").id, get_vm("uefi").epoch, disks));
+  };
+  EXPECT_FALSE(report_inspection("'/srv/a'"));
+  EXPECT_EQ(find_fence_gap(get_state(), get_host("r1-h1"), get_vm("uefi")), FenceGap::kUninspected);
+  ASSERT_TRUE(report_inspection("'/srv/a', '/srv/a.fd'"));
+  fence_early();
+  EXPECT_EQ(get_vm("uefi").host, get_host("r1-h1").id);
+  ASSERT_TRUE(report_step("added_replacement { client_id: 7 }"));
+  ASSERT_TRUE(report_step("spent_replacement { client_id: 7 }"));
+  EXPECT_EQ(get_host("r1-h1").state, HostState::kFenced);
+}
+
+TEST_F(NfsFenceTest, CoversOnlyTheFurtherImagesThatALockOrCephProtects) {
+  const auto make_overlay = [](std::string_view source) {
+    return fmt::format(
+        "<devices><disk><source file='/srv/NAME.qcow2'/><backingStore>{}</backingStore></disk>"
+        "</devices>",
+        source);
+  };
+  const std::string nvram = "<os><nvram>/srv/NAME.fd</nvram></os>";
+  const std::pair<std::string, FenceGap> cases[] = {
+      {"<os firmware='efi'><loader secure='yes'/><nvram>/srv/NAME.fd</nvram></os>",
+       FenceGap::kNone},
+      {nvram + "<devices><tpm><backend type='emulator' persistent_state='no'/></tpm></devices>",
+       FenceGap::kNone},
+      {nvram + "<devices><tpm><backend type='emulator'/></tpm></devices>",
+       FenceGap::kStateOutsideDisks},
+      {nvram + "<devices><filesystem/></devices>", FenceGap::kStateOutsideDisks},
+      {"<os><loader type='pflash'>/srv/code.fd</loader><nvram>/srv/NAME.fd</nvram></os>",
+       FenceGap::kStateOutsideDisks},
+      {"<os><nvram template='/vars.fd'/></os>", FenceGap::kStateOutsideDisks},
+      {"<os><nvram>/srv/../mnt/NAME.fd</nvram></os>", FenceGap::kUnfencedNvram},
+      {"<os><nvram><source protocol='rbd' name='fast/NAME'/></nvram></os>",
+       FenceGap::kUnfencedNvram},
+      {make_overlay("<source file='/srv/template'/>"), FenceGap::kNone},
+      {make_overlay("<source file='/mnt/template'/>"), FenceGap::kUnfencedBackingImage},
+      {make_overlay("<source protocol='rbd' name='fast/a'><snapshot name='s'/></source>"),
+       FenceGap::kNone},
+      {make_overlay("<source protocol='rbd' name='fast/a'/>"), FenceGap::kUnfencedBackingImage}};
+  execute("set_host { host: 'r1-h1' vcpus: 16 }");
+  int index = 0;
+  for (const auto& [content, expected_gap] : cases) {
+    const std::string name = fmt::format("vm{}", ++index);
+    start_vm(
+        name, "r1-h1", 512,
+        make_file_domain("/srv/" + name, std::regex_replace(content, std::regex("NAME"), name)));
+    EXPECT_EQ(find_definition_gap(get_state(), get_vm(name)), expected_gap) << content;
+  }
 }
 
 TEST_F(NfsFenceTest, DatastoresOfOneClientShareAFence) {

@@ -198,10 +198,10 @@ TEST_F(ShortLeaseTest, EveryUncoveredVmWaitsForThePlainFence) {
   report_fence();
   EXPECT_FALSE(is_on_failed_host("covered"));
   const std::map<std::string, FenceGap> gaps = {
-      {"uefi", FenceGap::kStateOutsideDisks},    {"tpm", FenceGap::kStateOutsideDisks},
-      {"chain", FenceGap::kImageChain},          {"uninspected", FenceGap::kUninspected},
-      {"shareable", FenceGap::kShareableDisk},   {"undeclared", FenceGap::kUndeclaredStorage},
-      {"shared", FenceGap::kUnfencedDatastore},  {"diskless", FenceGap::kNoDisk},
+      {"uefi", FenceGap::kStateOutsideDisks},     {"tpm", FenceGap::kStateOutsideDisks},
+      {"chain", FenceGap::kUnfencedBackingImage}, {"uninspected", FenceGap::kUninspected},
+      {"shareable", FenceGap::kShareableDisk},    {"undeclared", FenceGap::kUndeclaredStorage},
+      {"shared", FenceGap::kUnfencedDatastore},   {"diskless", FenceGap::kNoDisk},
       {"firmware", FenceGap::kStateOutsideDisks}};
   for (const auto& [name, gap] : gaps) {
     ASSERT_TRUE(is_on_failed_host(name)) << name;

@@ -21,15 +21,22 @@ std::vector<DatastoreId> list_disk_datastores(const DatastoreTable& table,
   return {ids.begin(), ids.end()};
 }
 
-bool is_fenceable(const DatastoreTable& table, const DefinitionSummary& summary,
-                  const WritableDiskSet& disks) {
-  return std::ranges::all_of(
-             disks,
-             [&](const WritableDisk& disk) {
-               const Datastore* datastore = table.find_disk_datastore(disk.identity);
-               return datastore != nullptr && datastore->spec.fencing() && !disk.is_shareable;
-             }) &&
-         !summary.has_state_outside_disks;
+bool are_disks_fenceable(const DatastoreTable& table, const WritableDiskSet& disks) {
+  return !disks.empty() && std::ranges::all_of(disks, [&](const WritableDisk& disk) {
+    const Datastore* datastore = table.find_disk_datastore(disk.identity);
+    return datastore != nullptr && datastore->spec.fencing() && !disk.is_shareable;
+  });
+}
+
+// QEMU writes the variables through the page cache, whose pages an NFS lock covers. On a logical
+// unit they could be written after the host has registered again.
+DatastoreId find_nvram_datastore(const DatastoreTable& table, const std::string& image,
+                                 const std::vector<DatastoreId>& disk_datastores) {
+  const Datastore* datastore = image.empty() ? nullptr : table.find_disk_datastore(image);
+  return datastore != nullptr && datastore->spec.type() != cluster_pb::DatastoreSpec::SCSI &&
+                 std::ranges::binary_search(disk_datastores, datastore->id)
+             ? datastore->id
+             : DatastoreId();
 }
 
 }  // namespace
@@ -87,7 +94,11 @@ void DatastoreTable::index_vm(VmId vm, const VmDefinitions& definitions) {
     const DefinitionSummary& summary = *definitions.current.summary;
     const WritableDiskSet disks = summary.collect_writable_disks();
     entry.current = list_disk_datastores(*this, disks);
-    entry.is_fenceable = !entry.current.empty() && is_fenceable(*this, summary, disks);
+    if (are_disks_fenceable(*this, disks)) {
+      entry.is_fenceable = !summary.has_state_outside_disks;
+      entry.nvram_datastore =
+          find_nvram_datastore(*this, summary.storage_profile.nvram_image, entry.current);
+    }
     entry.has_default_tpm = entry.is_fenceable && summary.has_default_tpm;
     entry.has_secondary_storage = entry.is_fenceable && summary.has_secondary_storage;
     entry.required = definitions.latest.summary != definitions.current.summary

@@ -166,6 +166,12 @@ std::vector<std::string> list_inspected_disks(const ClusterState& state, const V
       disks.push_back(disk.identity);
     }
   }
+  if (const std::string& image =
+          state.get_data().definition_index.get_storage_profile(vm).nvram_image;
+      state.has_feature_version(3) && !image.empty() &&
+      datastore.spec.type() != DatastoreSpec::SCSI && contains_disk(datastore.spec, image)) {
+    disks.push_back(image);
+  }
   return disks;
 }
 
@@ -227,6 +233,15 @@ void discard_rbd_inspection(Transaction& transaction, const Vm& vm) {
   if (record != nullptr &&
       std::ranges::any_of(record->inspections(), &cluster_pb::Inspection::images_size)) {
     transaction.get_data().datastore_table.instances.erase(vm.id.get_value());
+  }
+}
+
+void discard_inspections_without_nvram(Transaction& transaction) {
+  const ClusterState& state = transaction.get_state();
+  for (const Vm& vm : state.get_vms()) {
+    if (!state.get_data().definition_index.get_storage_profile(vm).nvram_image.empty()) {
+      transaction.get_data().datastore_table.instances.erase(vm.id.get_value());
+    }
   }
 }
 
@@ -401,7 +416,9 @@ bool has_storage_barrier(const ClusterState& state, const Vm& vm) {
       (datastores.has_secondary_storage && state.has_feature_version(3))) {
     return false;
   }
-  return datastores.is_fenceable && std::ranges::all_of(datastores.current, [&](DatastoreId id) {
+  const bool is_fenceable = datastores.is_fenceable ||
+                            (datastores.nvram_datastore.is_set() && state.has_feature_version(3));
+  return is_fenceable && std::ranges::all_of(datastores.current, [&](DatastoreId id) {
            const Datastore& datastore = *table.find_datastore(id);
            // An alias registers the same key, and its guests would be rejected by a fence too.
            return table.is_inspected(vm, id) &&

@@ -13,7 +13,8 @@ namespace qfence {
 
 Datastore& get_mutable_datastore(Transaction& transaction, DatastoreId id);
 
-// The unshared disks that the current definition of `vm` writes on `datastore`.
+// The unshared disks, and the UEFI variables, that the current definition of `vm` writes on
+// `datastore`.
 std::vector<std::string> list_inspected_disks(const ClusterState& state, const Vm& vm,
                                               const Datastore& datastore);
 // Whether one of `images` has none of the clients that are recorded for the instance of `vm`.
@@ -24,6 +25,8 @@ Status record_inspection(Transaction& transaction, DatastoreId id, HostId host,
 // Call when the guest has had devices that the state never learned. A disk that was detached and
 // attached again has a new Ceph client, so the instance has no barrier until its next inspection.
 void discard_rbd_inspection(Transaction& transaction, const Vm& vm);
+// Call when the feature version reaches 3, below which no inspection lists the UEFI variables.
+void discard_inspections_without_nvram(Transaction& transaction);
 // Call when `host` is revoked, while its attachments still exist.
 void request_storage_fences(Transaction& transaction, HostId host);
 // A killed QEMU cannot exit while multipath queues its writes. Fences the online `host` on the lost

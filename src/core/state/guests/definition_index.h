@@ -42,7 +42,7 @@ class DefinitionIndex {
   std::string describe_refusal(VmId id) const;
   std::set<std::string> collect_required_offers() const;  // Of all VMs.
   const PoolAmounts& get_pool_needs(VmId id, bool is_latest) const;
-  StorageProfile get_storage_profile(const Vm& vm) const {
+  const StorageProfile& get_storage_profile(const Vm& vm) const {
     return get_current_summary(vm.id).storage_profile;
   }
 

@@ -17,23 +17,36 @@ FenceGap find_disk_gap(pugi::xml_node disk) {
   if (is_shareable(disk)) {
     return FenceGap::kShareableDisk;
   }
-  if (disk.child("mirror") || !list_backing_images(disk).empty()) {
-    return FenceGap::kImageChain;
+  if (disk.child("mirror")) {
+    return FenceGap::kBlockJob;
   }
   return is_nbd_disk(disk) && !is_on_shard(disk) ? FenceGap::kNamedServer : FenceGap::kNone;
 }
 
-StorageProfile derive_storage_profile(const pugi::xml_document& document, bool has_other_state) {
+// Ceph refuses every write to a snapshot.
+void add_backing_images(pugi::xml_node disk, StorageProfile& profile) {
+  for (const pugi::xml_node image : list_backing_images(disk)) {
+    const pugi::xml_node source = image.child("source");
+    if (get_attribute(source, "protocol") != "rbd" ||
+        get_attribute(source.child("snapshot"), "name").empty()) {
+      profile.backing_images.push_back(identify_source(source));
+    }
+  }
+}
+
+StorageProfile derive_storage_profile(const pugi::xml_document& document, bool is_well_formed,
+                                      bool has_other_state) {
   static const pugi::xpath_query tpm_backends(
       "/domain/devices/tpm/backend[not(@persistent_state='no')]");
-  StorageProfile profile;
-  if (has_other_state || document.select_node(tpm_backends)) {
+  StorageProfile profile{.nvram_image = is_well_formed ? find_sole_nvram_image(document) : ""};
+  if (profile.nvram_image.empty() && (has_other_state || document.select_node(tpm_backends))) {
     profile.gap = FenceGap::kStateOutsideDisks;
   }
   for (const pugi::xml_node disk : list_disks(document)) {
     if (is_writable(disk) && disk.child("source")) {
       (is_on_shard(disk) ? profile.uses_shards : profile.uses_other_disks) = true;
       profile.gap = profile.gap == FenceGap::kNone ? find_disk_gap(disk) : profile.gap;
+      add_backing_images(disk, profile);
     }
   }
   if (profile.gap == FenceGap::kNone && !profile.uses_shards && !profile.uses_other_disks) {
@@ -126,7 +139,7 @@ SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec) {
   summary->has_default_tpm = has_default_tpm(document);
   summary->has_secondary_storage = has_secondary_storage(document);
   summary->storage_profile = derive_storage_profile(
-      document, summary->has_state_outside_disks || summary->has_secondary_storage);
+      document, result, summary->has_state_outside_disks || summary->has_secondary_storage);
   return summary;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 namespace qfence {
 
@@ -8,15 +10,17 @@ namespace qfence {
 enum class FenceGap : std::uint8_t {
   kNone,
   // These follow from the definition.
-  kStateOutsideDisks,  // UEFI variables, TPM state, a shared directory or a host device.
+  kStateOutsideDisks,  // TPM state, a shared directory, a host device or unnamed UEFI variables.
   kShareableDisk,
-  kImageChain,   // A block job's target or a backing image, which no inspection lists.
+  kBlockJob,     // No inspection lists its target.
   kNamedServer,  // An NBD server that need not be one of the shards.
   kNoDisk,       // The guest may write to storage that it reaches by itself.
   // These also depend on the datastores.
   kUndeclaredStorage,
   kUnfencedDatastore,
   kMixedStorage,  // Disks on both the block service and datastores.
+  kUnfencedNvram,
+  kUnfencedBackingImage,
   // These also depend on the instance.
   kUninspected,
   kAdoption,
@@ -31,6 +35,9 @@ struct StorageProfile {
   bool uses_shards = false;       // A disk is on a shard of the host's block service.
   bool uses_other_disks = false;  // A disk is not.
   FenceGap gap = FenceGap::kNone;
+  // These are WritableDisk identities.
+  std::string nvram_image;                  // Of find_sole_nvram_image().
+  std::vector<std::string> backing_images;  // Those that a block commit can write.
 };
 
 }  // namespace qfence

@@ -1,4 +1,5 @@
 #include "core/state/commands/handlers.h"
+#include "core/state/datastores/storage_fence.h"
 #include "core/state/migration/version_2.h"
 #include "core/state/validation.h"
 
@@ -24,6 +25,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   cluster_pb::Settings settings = get_default_settings();
   if (command.version() >= 3) {
     settings.set_failover_delay_ms(0);
+    discard_inspections_without_nvram(transaction);
   }
   settings.MergeFrom(metadata.settings);
   metadata.settings = std::move(settings);
