@@ -25,7 +25,7 @@ SUITES = {
         "ceph minority-silences slot-wins total-silence early-isolation early-power-loss",
         "nfs minority-silences slot-wins total-silence early-isolation --stall-s 9",
         "nfs nfs-late-fence nfs-late-writers", "nfs nfs-recovered-locks",
-        "nfs late-image-writes", "ceph late-image-writes",
+        "nfs freeze-hazard late-image-writes", "ceph late-image-writes",
         "ceph minority-silences total-silence early-isolation --vms 18 --busy",
         "iscsi linux-guest", "iscsi guest-clock", "nfs nfs-lock-expiry", "nfs nfs-delegation",
         *(f"{storage} random --seed {seed} --vcpus 2"

@@ -78,9 +78,8 @@ class FileDriver : public StorageDriver {
   Status inspect(const Request& request, Reply& /*reply*/) override {
     const Result<NfsMount> mount = find_nfs_mount(request.spec().path());
     QFENCE_RETURN_IF_ERROR(mount);
-    for (const std::string& disk : request.inspect().disks()) {
-      QFENCE_RETURN_IF_ERROR(check_image_lock(*mount, disk));
-    }
+    const auto& disks = request.inspect().disks();
+    QFENCE_RETURN_IF_ERROR(check_image_locks(*mount, {disks.begin(), disks.end()}));
     return check_lock_options(*mount);
   }
 

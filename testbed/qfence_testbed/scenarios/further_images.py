@@ -9,7 +9,7 @@ from ..system import log_progress, run_command, wait_until
 from ..testbed import Testbed
 from .host_faults import disable_self_fencing
 from .runner import define_scenario
-from .short_lease import expect_early_failover
+from .short_lease import expect_early_failover, wait_for_short_leases
 
 # After the first late request, the others follow on the same connection within this time.
 _OBSERVATION_S = 15
@@ -84,8 +84,8 @@ def _write_images_late(testbed: Testbed) -> None:
             for name in {" ".join(names)}; do virsh suspend $name; done
             for pid in $(pidof qfence-libvirt); do kill -STOP $pid; done""")
         testbed.partition_hosts([host], DATA_NETWORKS)
-        for name in names:
-            host.run_script(f"{_format_nvram_write(name, '1')} &>/run/{name}.log & sleep 3")
+        for name in names:  # On NFS it ends in the page cache, and on Ceph it stays pending.
+            host.run_script(_format_nvram_write(name, "1") + " &>/dev/null & sleep 3" * (not is_nfs))
         host.run_script(f"kill -KILL $(cat /run/libvirt/qemu/{killed_name}.pid)")
     for name in names:
         _store_nvram(testbed, name, "2")
@@ -100,3 +100,20 @@ def _write_images_late(testbed: Testbed) -> None:
             testbed.record_failure(f"{name}-nvram holds {digit}, after its successor wrote 2")
     if is_nfs:
         _check_late_commit(testbed, host, live_name)
+
+
+@define_scenario("freeze-hazard", guest="further-images", storage="nfs")
+def _run_block_job(testbed: Testbed) -> None:
+    """a block job on NFS, which a freeze would kill, keeps only its host on the long lease"""
+    def get_causes() -> dict[str, str]:
+        return {row["name"]: row["failover"]["long_lease"]["cause"]
+                for row in testbed.query_qfence("host", "list")["hosts"]
+                if row["failover"]["long_lease"]}
+
+    wait_for_short_leases(testbed)
+    host = testbed.get_host(testbed.get_vms()["vm1"]["host"])
+    host.run_script("virsh blockcommit vm1 vdb --active")
+    wait_until(lambda: get_causes() == {host.name: "unsafe_freeze"},
+               f"only {host.name} is on the long lease, for unsafe_freeze", 60)
+    host.run_script("virsh blockjob vm1 vdb --abort")
+    wait_for_short_leases(testbed)

@@ -18,7 +18,7 @@ from .runner import define_scenario
 _OBSERVATION_S = 10
 
 
-def _wait_for_short_leases(testbed: Testbed) -> None:
+def wait_for_short_leases(testbed: Testbed) -> None:
     if not testbed.query_qfence("cluster", "settings")["settings"].get("failover_delay_ms"):
         testbed.run_qfence("cluster", "set", "failover_delay_ms=10000")
     wait_until(lambda: all(host["failover"]["lease"] == "short"
@@ -47,7 +47,7 @@ def _list_hosts(events: list[Table], event: str) -> list[str]:
 def _stall_hosts(testbed: Testbed, hosts: Sequence[Machine], networks: Sequence[str],
                  duration_s: float) -> list[Table]:
     """Returns the events from the stall's beginning until the cluster has settled."""
-    _wait_for_short_leases(testbed)
+    wait_for_short_leases(testbed)
     with _collect_events(testbed) as events:
         testbed.black_out_hosts(hosts, networks)
         time.sleep(duration_s)
@@ -62,7 +62,7 @@ def _stall_hosts(testbed: Testbed, hosts: Sequence[Machine], networks: Sequence[
 
 @contextmanager
 def expect_early_failover(testbed: Testbed) -> Iterator[Machine]:
-    _wait_for_short_leases(testbed)
+    wait_for_short_leases(testbed)
     with _collect_events(testbed) as events, testbed.expect_failover(host := testbed.choose_host()):
         yield host
     if host.name not in _list_hosts(events, "short_lease_expired"):

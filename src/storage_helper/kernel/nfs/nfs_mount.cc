@@ -14,7 +14,9 @@
 namespace qfence {
 namespace {
 
-// QEMU holds a read lock on this byte while it refuses to share the permission to write.
+// QEMU holds a read lock on the first byte while it has the permission to write, and on the second
+// while it refuses to share it.
+constexpr std::uint64_t kWriteByte = 101;
 constexpr std::uint64_t kUnsharedWriteByte = 201;
 
 Result<struct statx> read_mount_status(const std::filesystem::path& path) {
@@ -38,6 +40,24 @@ std::string read_first_line(const char* path) {
   std::string line;
   std::getline(std::ifstream(path), line);
   return line;
+}
+
+bool is_byte_locked(const struct statx& file, std::uint64_t byte) {
+  const std::string file_id =
+      fmt::format(" {:02x}:{:02x}:{} ", file.stx_dev_major, file.stx_dev_minor, file.stx_ino);
+  // Unlike F_OFD_GETLK, this needs no permission on the image, which root_squash would deny.
+  std::ifstream locks("/proc/locks");
+  for (std::string line; std::getline(locks, line);) {
+    std::uint64_t first_byte = 0;
+    std::uint64_t last_byte = 0;
+    if (const std::size_t index = line.find(file_id);
+        index != std::string::npos &&
+        std::istringstream(line.substr(index + file_id.size())) >> first_byte >> last_byte &&
+        first_byte <= byte && byte <= last_byte) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -166,28 +186,24 @@ std::uint32_t read_server_lease_ms(const NfsMount& mount) {
   return 0;
 }
 
-Status check_image_lock(const NfsMount& mount, const std::filesystem::path& image) {
-  const Result<struct statx> status = read_mount_status(image);
-  QFENCE_RETURN_IF_ERROR(status);
-  if (status->stx_mnt_id != mount.id) {
-    return make_error(ErrorCode::kConflict, "{} is not on the mount {}", image.string(),
-                      mount.mount_point);
-  }
-  const std::string file_id = fmt::format(" {:02x}:{:02x}:{} ", status->stx_dev_major,
-                                          status->stx_dev_minor, status->stx_ino);
-  // Unlike F_OFD_GETLK, this needs no permission on the image, which root_squash would deny.
-  std::ifstream locks("/proc/locks");
-  for (std::string line; std::getline(locks, line);) {
-    std::uint64_t first_byte = 0;
-    std::uint64_t last_byte = 0;
-    if (const std::size_t index = line.find(file_id);
-        index != std::string::npos &&
-        std::istringstream(line.substr(index + file_id.size())) >> first_byte >> last_byte &&
-        first_byte <= kUnsharedWriteByte && kUnsharedWriteByte <= last_byte) {
-      return {};
+Status check_image_locks(const NfsMount& mount, const std::vector<std::string>& images) {
+  bool excludes_successor = images.empty();
+  for (const std::string& image : images) {
+    const Result<struct statx> status = read_mount_status(image);
+    QFENCE_RETURN_IF_ERROR(status);
+    if (status->stx_mnt_id != mount.id) {
+      return make_error(ErrorCode::kConflict, "{} is not on the mount {}", image,
+                        mount.mount_point);
     }
+    const bool is_exclusive = is_byte_locked(*status, kUnsharedWriteByte);
+    if (!is_exclusive && !is_byte_locked(*status, kWriteByte)) {
+      return make_error(ErrorCode::kConflict, "QEMU holds no lock on {}", image);
+    }
+    excludes_successor |= is_exclusive;
   }
-  return make_error(ErrorCode::kConflict, "QEMU holds no lock on {}", image.string());
+  return excludes_successor ? Status()
+                            : make_error(ErrorCode::kConflict,
+                                         "QEMU's lock on {} admits other writers", images.front());
 }
 
 }  // namespace qfence

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "core/state/datastore.pb.h"
@@ -43,7 +44,9 @@ std::string read_host_client_owner(const NfsMount& mount);
 Status check_lock_options(const NfsMount& mount);
 // Returns 0 if the kernel does not show it.
 std::uint32_t read_server_lease_ms(const NfsMount& mount);
-// Succeeds if `image` lies on `mount`, and a QEMU on this host excludes other writers from it.
-Status check_image_lock(const NfsMount& mount, const std::filesystem::path& image);
+// Succeeds if `images` lie on `mount`, a QEMU on this host has locked each, and it excludes other
+// writers from at least one. A client loses all of its locks at once. QEMU's lock on UEFI variables
+// excludes nobody, but the server rejects their writes once it is lost.
+Status check_image_locks(const NfsMount& mount, const std::vector<std::string>& images);
 
 }  // namespace qfence
