@@ -6,14 +6,13 @@
 #include "base/os/task_queue.h"
 #include "base/os/thread_pool.h"
 #include "base/result.h"
+#include "daemon/raft_store/state_files.h"
 
 namespace qfence {
 
 // Runs blocking writes in order, and retries each until it succeeds.
 class DiskThread {
  public:
-  static constexpr const char* kThreadName = "disk";
-
   explicit DiskThread(TaskQueue& completions) : completions_(completions) {}
   // Finishes the submitted writes, unless they fail.
   ~DiskThread() { may_retry_ = false; }
@@ -26,7 +25,7 @@ class DiskThread {
 
   TaskQueue& completions_;
   std::atomic<bool> may_retry_ = true;
-  ThreadPool thread_{kThreadName, 1, ThreadPool::PendingTasks::kFinish};
+  ThreadPool thread_{kDiskThreadName, 1, ThreadPool::PendingTasks::kFinish};
 };
 
 }  // namespace qfence

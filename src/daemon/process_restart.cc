@@ -9,8 +9,8 @@
 #include "base/os/background_writer.h"
 #include "base/os/files.h"
 #include "base/os/process.h"
-#include "daemon/disk_thread.h"
 #include "daemon/log.h"
+#include "daemon/raft_store/state_files.h"
 
 namespace qfence {
 
@@ -33,7 +33,7 @@ void replace_process(const std::filesystem::path& program) {
 bool is_blocked_on_disk() {
   for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
     const std::string status = read_file(thread.path() / "stat", SIZE_MAX).value_or("");
-    for (const char* name : {DiskThread::kThreadName, BackgroundWriter::kThreadName}) {
+    for (const char* name : {kDiskThreadName, BackgroundWriter::kThreadName}) {
       if (status.find(fmt::format("({}) D ", name)) != std::string::npos) {
         return true;
       }

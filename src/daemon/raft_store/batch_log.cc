@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <future>
+
 #include "base/os/binary_header.h"
 #include "base/os/files.h"
 #include "core/raft/raft_codec.h"
@@ -55,24 +57,41 @@ WriteBatch decode_batch(const storage_pb::Batch& encoded) {
   return batch;
 }
 
-// Returns the body of the record at `offset`, if that record is intact and belongs to `id`.
-std::optional<std::string_view> find_record_body(std::string_view content, BatchLogId id,
+// Returns the body of the record with which `bytes` start, if that record is intact and belongs at
+// `offset` of the log `id`.
+std::optional<std::string_view> find_record_body(std::string_view bytes, BatchLogId id,
                                                  std::size_t offset) {
-  const auto header = decode_header<RecordHeader>(content.substr(offset));
+  const auto header = decode_header<RecordHeader>(bytes);
   if (!header) {
     return std::nullopt;
   }
-  const std::string_view body = content.substr(offset + sizeof(RecordHeader), header->body_size);
+  const std::string_view body = bytes.substr(sizeof(RecordHeader), header->body_size);
   if (encode_header(*header) != encode_header(make_header(id, offset, body))) {
     return std::nullopt;
   }
   return body;
 }
 
-Status check_log_end(const std::filesystem::path& path, LogEnd readable_end) {
-  Result<LogEndFile> end_file = LogEndFile::open_file(path);
-  QFENCE_RETURN_IF_ERROR(end_file);
-  const std::optional<LogEnd> end = end_file->get_end();
+// Writes the record that raft.end holds for `offset` to the log. Returns whether there is one.
+Result<bool> restore_record(const std::filesystem::path& path, const LogEndFile& end_file,
+                            BatchLogId id, std::size_t offset) {
+  const Result<std::vector<std::string>> copies = end_file.read_record_copies();
+  QFENCE_RETURN_IF_ERROR(copies);
+  for (const std::string_view copy : *copies) {
+    if (const std::optional<std::string_view> body = find_record_body(copy, id, offset)) {
+      const Result<FileDescriptor> file = open_private_file(path);
+      QFENCE_RETURN_IF_ERROR(file);
+      QFENCE_RETURN_IF_ERROR(
+          write_durably(*file, path, offset, copy.substr(0, sizeof(RecordHeader) + body->size())));
+      return true;
+    }
+  }
+  return false;
+}
+
+Status check_log_end(const std::filesystem::path& path, const LogEndFile& end_file,
+                     LogEnd readable_end) {
+  const std::optional<LogEnd>& end = end_file.get_end();
   if (!end) {
     return make_error(ErrorCode::kCorruptData, "raft.end is missing or damaged");
   }
@@ -81,10 +100,6 @@ Status check_log_end(const std::filesystem::path& path, LogEnd readable_end) {
     return make_error(ErrorCode::kCorruptData,
                       "{} is damaged: its records end at offset {} instead of {}", path.string(),
                       readable_end.offset, durable_offset);
-  }
-  // This daemon acknowledges the last record without writing it again. A full disk must still open.
-  if (readable_end.offset > durable_offset) {
-    std::ignore = end_file->write_end(readable_end);
   }
   return {};
 }
@@ -128,13 +143,26 @@ bool BatchLogWriter::can_append(const WriteBatch& batch) const {
 Status BatchLogWriter::append_batch(const WriteBatch& batch) {
   std::string record = encode_record(id_, offset_, batch);
   const std::size_t record_offset = std::exchange(offset_, offset_ + record.size());
+  const std::size_t record_size = record.size();
   if (offset_ > file_size_) {
     const std::size_t phase = id_.get_value() * kBlockBytes % kExtentBytes;
     file_size_ = ((offset_ + phase) / kExtentBytes + 1) * kExtentBytes - phase;
     record.resize(file_size_ - record_offset);
   }
-  QFENCE_RETURN_IF_ERROR(write_durably(file_, path_, record_offset, record));
-  return end_file_.write_end({id_.get_value(), offset_});
+  if (record_size > LogEndFile::kMaxRecordBytes) {
+    QFENCE_RETURN_IF_ERROR(write_durably(file_, path_, record_offset, record));
+    return end_file_.write_end({id_.get_value(), offset_});
+  }
+  // An end beyond this record would make its torn write look like damage.
+  const auto end_write = std::make_shared<std::packaged_task<Status()>>([&] {
+    return end_file_.write_end({id_.get_value(), record_offset},
+                               std::string_view(record).substr(0, record_size));
+  });
+  std::future<Status> end_result = end_write->get_future();
+  end_thread_->post_task([end_write] { (*end_write)(); });
+  const Status log_status = write_durably(file_, path_, record_offset, record);
+  const Status end_status = end_result.get();
+  return log_status ? end_status : log_status;
 }
 
 Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path, BatchLogId id,
@@ -146,7 +174,8 @@ Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path
   QFENCE_RETURN_IF_ERROR(content);
   std::vector<WriteBatch> batches;
   std::size_t offset = 0;
-  while (const std::optional<std::string_view> body = find_record_body(*content, id, offset)) {
+  while (const std::optional<std::string_view> body =
+             find_record_body(std::string_view(*content).substr(offset), id, offset)) {
     const auto encoded = parse_stored_message<storage_pb::Batch>(*body);
     QFENCE_RETURN_IF_ERROR(encoded);
     batches.push_back(decode_batch(*encoded));
@@ -158,8 +187,21 @@ Result<std::vector<WriteBatch>> read_batch_log(const std::filesystem::path& path
     return make_error(ErrorCode::kCorruptData, "the record at offset {} of {} is damaged", offset,
                       path.string());
   }
-  if (has_end_file) {
-    QFENCE_RETURN_IF_ERROR(check_log_end(path, {id.get_value(), offset}));
+  if (!has_end_file) {
+    return batches;
+  }
+  Result<LogEndFile> end_file = LogEndFile::open_file(path);
+  QFENCE_RETURN_IF_ERROR(end_file);
+  const LogEnd readable_end{id.get_value(), offset};
+  QFENCE_RETURN_IF_ERROR(check_log_end(path, *end_file, readable_end));
+  const Result<bool> is_restored = restore_record(path, *end_file, id, offset);
+  QFENCE_RETURN_IF_ERROR(is_restored);
+  if (*is_restored) {
+    return read_batch_log(path, id, has_end_file);
+  }
+  // This daemon acknowledges the last record without writing it again. A full disk must still open.
+  if (offset != 0 && end_file->get_end() != readable_end) {
+    std::ignore = end_file->write_end(readable_end);
   }
   return batches;
 }

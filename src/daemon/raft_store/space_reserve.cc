@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <sys/statvfs.h>
 
+#include <memory>
+
 #include "base/os/files.h"
 #include "daemon/raft_store/state_files.h"
 
 namespace qfence {
 
-Status renew_space_reserve(const std::filesystem::path& path, std::size_t reserve_bytes) {
+Result<DiskTest> renew_space_reserve(const std::filesystem::path& path, std::size_t reserve_bytes) {
   constexpr std::size_t kMinFreeBytes = std::size_t{4} << 20;
   struct statvfs file_system{};
   if (::statvfs(path.parent_path().c_str(), &file_system) != 0) {
@@ -19,11 +21,13 @@ Status renew_space_reserve(const std::filesystem::path& path, std::size_t reserv
     return make_error(ErrorCode::kSystem, "the file system of {} is full: {} KiB are free",
                       path.parent_path().string(), free_bytes >> 10);
   }
-  const Result<FileDescriptor> file = open_private_file(path);
+  Result<FileDescriptor> file = open_private_file(path);
   QFENCE_RETURN_IF_ERROR(file);
   // Without fallocate, as on a copy-on-write file system, the write still tests the disk.
   ::fallocate(file->get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(reserve_bytes));
-  return write_durably(*file, path, 0, "\n");
+  return [file = std::make_shared<FileDescriptor>(std::move(*file)), path] {
+    return write_durably(*file, path, 0, "\n");
+  };
 }
 
 }  // namespace qfence

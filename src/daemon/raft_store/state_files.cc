@@ -28,15 +28,20 @@ Result<FileDescriptor> lock_state_directory(const std::filesystem::path& directo
   return lock;
 }
 
-Status write_durably(const FileDescriptor& file, const std::filesystem::path& path,
-                     std::size_t offset, std::string_view bytes) {
+Status write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
+                       std::size_t offset, std::string_view bytes) {
   errno = ENOSPC;  // A short write sets no error.
   if (::pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) !=
-          std::ssize(bytes) ||
-      ::fdatasync(file.get()) != 0) {
+      std::ssize(bytes)) {
     return make_errno_error("write " + path.string());
   }
   return {};
+}
+
+Status write_durably(const FileDescriptor& file, const std::filesystem::path& path,
+                     std::size_t offset, std::string_view bytes) {
+  QFENCE_RETURN_IF_ERROR(write_at_offset(file, path, offset, bytes));
+  return ::fdatasync(file.get()) == 0 ? Status() : make_errno_error("write " + path.string());
 }
 
 // A killed process leaves dirty pages. A failed fsync leaves clean pages that the disk lacks.

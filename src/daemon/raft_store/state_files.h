@@ -7,6 +7,9 @@
 
 namespace qfence {
 
+// Of each thread that can block on the state disk.
+inline constexpr const char* kDiskThreadName = "disk";
+
 // Opens or creates a file that only its owner may read, since the state holds credentials.
 Result<FileDescriptor> open_private_file(const std::filesystem::path& path);
 
@@ -26,5 +29,7 @@ Result<std::string> read_file_identity(const std::filesystem::path& path);
 
 // Renames raft.db, raft.db-wal and raft.log to names with ".corrupt".
 Status rename_corrupt_files(const std::filesystem::path& directory);
+Status write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
+                       std::size_t offset, std::string_view bytes);
 
 }  // namespace qfence

@@ -2,7 +2,6 @@
 
 #include "base/os/files.h"
 #include "daemon/raft_store/checkpoint_marker.h"
-#include "daemon/raft_store/space_reserve.h"
 #include "daemon/raft_store/state_files.h"
 #include "daemon/raft_store/state_tables.h"
 
@@ -95,7 +94,7 @@ Status StateStore::write_batch(const WriteBatch& batch) {
 }
 
 // A checkpoint writes its changes to SQLite's write-ahead log, and then to the database.
-Status StateStore::check_disk() {
+Result<DiskTest> StateStore::renew_reserve() {
   constexpr std::size_t kMinReserveBytes = std::size_t{1} << 20;
   std::size_t changed_bytes = snapshot_bytes_;
   for (const LogEntryPointer& entry : changes_.entries) {

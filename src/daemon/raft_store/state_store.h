@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "core/raft/stored_state.h"
 #include "daemon/raft_store/batch_log.h"
+#include "daemon/raft_store/space_reserve.h"
 
 namespace qfence {
 
@@ -39,9 +40,9 @@ class StateStore {
   // Applies `batch` atomically; it is durable on success. After a failure (a full or failing disk),
   // call it again with the same batch, after a delay.
   Status write_batch(const WriteBatch& batch);
-  // Tests that the disk accepts writes and has space. Reserves the space for one checkpoint, which
-  // a failed write_batch releases.
-  Status check_disk();
+  // Tests that the disk has space. Reserves the space for one checkpoint, which a failed
+  // write_batch releases.
+  Result<DiskTest> renew_reserve();
 
  private:
   StateStore(const std::filesystem::path& directory, const StoreIdentity& identity,

@@ -1,4 +1,6 @@
+#include <condition_variable>
 #include <random>
+#include <set>
 
 #include "unit/raft_store/state_store_fixture.h"
 
@@ -25,17 +27,36 @@ class BatchLogTest : public StateStoreTest {
   }
 };
 
-TEST_F(BatchLogTest, BatchSynchronizesTheLogBeforeItsEndWithoutGrowth) {
+TEST_F(BatchLogTest, BatchSynchronizesTheLogAndItsEndAtOnceWithoutGrowth) {
   write_batch(make_batch(6, 1));
   const auto size_before = fs::file_size(directory / "raft.log");
+  std::set<fs::path> synchronized_names;
+  std::condition_variable_any condition;
+  handle_synchronization = [&](const fs::path& path) {
+    synchronized_names.insert(path.filename());
+    condition.notify_all();
+    EXPECT_TRUE(condition.wait_for(synchronization_mutex, std::chrono::minutes(1),
+                                   [&] { return synchronized_names.size() == 2; }));
+    return 0;
+  };
+  write_batch(make_batch(7, 20));
+  EXPECT_THAT(synchronized_names, testing::ElementsAre("raft.end", "raft.log"));
+  EXPECT_EQ(fs::file_size(directory / "raft.log"), size_before);
+}
+
+TEST_F(BatchLogTest, LargeBatchSynchronizesTheLogBeforeItsEnd) {
   std::vector<fs::path> synchronized_names;
   handle_synchronization = [&](const fs::path& path) {
     synchronized_names.push_back(path.filename());
     return 0;
   };
-  write_batch(make_batch(7, 20));
+  write_batch(make_batch(6, 1, LogEndFile::kMaxRecordBytes));
   EXPECT_THAT(synchronized_names, testing::ElementsAre("raft.log", "raft.end"));
-  EXPECT_EQ(fs::file_size(directory / "raft.log"), size_before);
+  FileContents files = read_files();
+  files["raft.log"].resize(LogEndFile::kMaxRecordBytes);
+  replace_files(files);
+  EXPECT_THAT(StateStore::open_directory(directory, identity).value().corruption,
+              testing::HasSubstr("is damaged"));
 }
 
 TEST_F(BatchLogTest, SizeIsBoundedWithoutSnapshots) {
@@ -108,21 +129,43 @@ TEST_F(BatchLogTest, DamageBeforeLastRecordIsCorruption) {
   }
 }
 
-TEST_F(BatchLogTest, TruncatedOrZeroedEndIsCorruption) {
+TEST_F(BatchLogTest, TruncatedOrZeroedEndIsRestoredOrIsCorruption) {
   write_batch(make_batch(6, 2));
   write_batch(make_batch(8, 1));
   const FileContents original = read_files();
   const std::string& log = original.at("raft.log");
+  const std::size_t last_record_offset = log.rfind(log.substr(0, 8));
   for (std::size_t offset = 0; offset <= log.find_last_not_of('\0'); ++offset) {
     for (const std::size_t size : {offset, log.size()}) {
       FileContents files = original;
       files["raft.log"] = log.substr(0, offset) + std::string(size - offset, '\0');
       replace_files(files);
-      ASSERT_THAT(StateStore::open_directory(directory, identity).value().corruption,
-                  testing::HasSubstr("is damaged"))
-          << "offset=" << offset << ", size=" << size;
+      SCOPED_TRACE(fmt::format("offset={}, size={}", offset, size));
+      if (offset >= last_record_offset) {
+        reopen_and_compare();
+      } else {
+        ASSERT_THAT(StateStore::open_directory(directory, identity).value().corruption,
+                    testing::HasSubstr("is damaged"));
+      }
     }
   }
+}
+
+// The power fails during a write, and the previous record, which was acknowledged, is damaged.
+TEST_F(BatchLogTest, TornWriteLeavesTheCopyOfThePreviousRecord) {
+  write_batch(make_batch(6, 2));
+  const FileContents before = read_files();
+  ASSERT_TRUE(store->write_batch(make_batch(8, 1)));
+  FileContents files = read_files();
+  std::string& end = files["raft.end"];
+  for (std::size_t offset = 0; offset < end.size(); ++offset) {
+    const bool is_written =
+        offset >= before.at("raft.end").size() || end[offset] != before.at("raft.end")[offset];
+    end[offset] = is_written ? '\xff' : end[offset];
+  }
+  files["raft.log"] = "";
+  replace_files(files);
+  reopen_and_compare();
 }
 
 TEST_F(BatchLogTest, TruncationOfBothLogAndEndFileIsCorruption) {

@@ -33,10 +33,10 @@ TEST_F(SpaceReserveTest, FullFileSystemIsReportedAndBlocksNoRecovery) {
   }
   SetUp();
   write_batch(make_batch(2, 1));
-  EXPECT_TRUE(store->check_disk());
+  EXPECT_TRUE(store->renew_reserve().value()());
 
   fill_file_system();
-  EXPECT_THAT(store->check_disk().error().message, testing::HasSubstr("is full"));
+  EXPECT_THAT(store->renew_reserve().error().message, testing::HasSubstr("is full"));
   write_batch(make_batch(3, 4, 60'000));
   fill_file_system();
   write_batch(make_snapshot_batch(5, 7));

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <mutex>
 
 #include "base/os/files.h"
 #include "daemon/raft_store/database.h"
@@ -18,6 +19,7 @@ using FileContents = std::map<std::string, std::string>;
 
 // While set, receives the path of each file that is passed to fdatasync, and returns the result.
 inline std::function<int(const fs::path&)> handle_synchronization;
+inline std::mutex synchronization_mutex;  // Locked during each call of handle_synchronization.
 
 // During its lifetime, writes at or beyond the offset `limit_bytes` fail.
 class FileSizeLimit {
