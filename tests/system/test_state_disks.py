@@ -141,6 +141,25 @@ def test_cold_start_below_its_quorum_waits_for_operator(start_lab):
                            for name, vm in lab.get_vms(via="r1").items()))
 
 
+def test_status_names_the_resolution_as_soon_as_the_majority_is_bare(start_lab):
+    lab = start_lab(make_small_fleet())
+
+    def list_warnings():
+        return [text for text in lab.get_json("/v1/status", "r1")["warnings"] if "bare" in text]
+    lab.inject("crash", hosts=["r5"])
+    wait_until(lambda: lab.get_hosts(via="r1")["r5-h1"]["state"] == "fenced")
+    assert not list_warnings()
+    lab.inject("crash", hosts=["r4"])
+    (warning,) = wait_until(list_warnings)
+    assert "3 of 5 voters" in warning and "`qfence host remove` the others: r4-h1, r5-h1" in warning
+
+    wait_until(lambda: lab.get_hosts(via="r1")["r4-h1"]["state"] == "fenced")
+    for name in ("r4-h1", "r5-h1"):
+        result = lab.run_cli("host", "remove", name)
+        assert result.returncode == 0, result.stderr
+    wait_until(lambda: not list_warnings())
+
+
 @pytest.mark.large_lab
 def test_daemon_restarts_stop_no_vm(run_lab):
     groups = ["leader", "r1-h1", "r2-h1", "leader-rack", "all"]

@@ -14,6 +14,28 @@ std::vector<std::string> list_outdated_hosts(const ClusterView& view) {
   return view.list_host_names(is_leader_outdated ? std::vector{raft.leader} : raft.outdated_voters);
 }
 
+// A voter that has crashed cannot prove that its disk is current, so it completes no bare majority.
+void add_bare_majority_warning(const ClusterView& view, std::vector<std::string>& warnings) {
+  std::vector<std::string> names;
+  for (const Host& host : view.get_state().get_hosts()) {
+    if (view.get_lease_report(host).is_unreachable) {
+      names.push_back(host.get_name());
+    }
+  }
+  const std::size_t voter_count = view.get_state().get_hosts().size();
+  if (names.empty() || voter_count - names.size() != view.get_majority_size()) {
+    return;
+  }
+  warnings.push_back(fmt::format(
+      "the majority is bare: {} of {} voters are reachable, so one more failure stops every VM{}; "
+      "start or `qfence host remove` the others: {}",
+      view.get_majority_size(), voter_count,
+      view.get_state().get_settings().trust_intact_disks()
+          ? ""
+          : ", and a crashed host then counts only after `qfence cluster accept-bare-majority`",
+      format_names(names)));
+}
+
 }  // namespace
 
 Json encode_feature_version(const ClusterView& view) {
@@ -40,6 +62,7 @@ std::vector<std::string> list_log_warnings(const ClusterView& view) {
   const NodeStatus& node = view.get_local().node;
   const DiskFaults& faults = node.raft.disk_faults;
   std::vector<std::string> warnings;
+  add_bare_majority_warning(view, warnings);
   if (faults.count > 0) {
     warnings.push_back(
         fmt::format("full or failing state disks: {} ({}); a recovery needs {} that accept writes",
