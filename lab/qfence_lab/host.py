@@ -155,6 +155,8 @@ class Host:
         pending_log = os.memfd_create("pending-leases")
         arguments = [*self._hypervisor.get_watchdog_arguments(),
                      *list_watchdog_arguments(self.directory)]
+        if self.spec.device_timeout_s:
+            arguments += ["--device-timeout-s", self.spec.device_timeout_s]
         process = self._start_program("qfence-lab-watchdog", arguments, pending_log, {
             "QFENCE_PENDING_LEASE_LOG": "/proc/self/fd/1",
             "QFENCE_LAUNCH_COST_FILE": str(self.launch_cost_path),

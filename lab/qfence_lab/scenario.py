@@ -24,6 +24,7 @@ class HostSpec:
     vcpus: int = 0
     is_spare: bool = False  # Not a founder: it joins with the add_host action.
     launch_ms: int = 0  # The host's time for each launch of a stand-in VM.
+    device_timeout_s: int = 0  # Of the watchdog device that its timer imitates, or 0.
 
     @property
     def is_witness(self) -> bool:

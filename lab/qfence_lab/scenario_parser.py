@@ -43,6 +43,7 @@ HOST_FIELDS = {
     **SIZE_FIELDS,
     "spare": Field(parse_boolean, False),
     "launch_ms": Field(parse_launch_ms, 0),
+    "device_timeout_s": Field(expect_integer(0, 60), 0),
 }
 VM_FIELDS = {
     "name": Field(parse_name),
@@ -151,7 +152,8 @@ def _expand_hosts(tables: list[Table]) -> list[HostSpec]:
         for _ in range(table["count"]):
             rack_sizes[rack] += 1
             hosts.append(HostSpec(f"{rack}-h{rack_sizes[rack]}", rack, table["memory_mib"],
-                                  table["vcpus"], table["spare"], table["launch_ms"]))
+                                  table["vcpus"], table["spare"], table["launch_ms"],
+                                  table["device_timeout_s"]))
     selectors = {"all", *LEADER_SELECTORS, WITNESS_NAME, *(host.name for host in hosts)}
     for index, table in enumerate(tables):
         if table["rack"] in selectors:

@@ -20,6 +20,9 @@ class LabPlatform : public WatchdogPlatform {
     app.add_flag("--stand-in")
         ->description("Use a kernel timer that kills this process and its VMs")
         ->required();
+    app.add_option("--device-timeout-s", device_timeout_s_,
+                   "Use the stop budget and the countdown of a device with this timeout")
+        ->check(CLI::Range(0, 60));
     app.add_flag("--lab-guests", accepts_guests_, "Permit QEMU guests; unsafe outside the lab");
     // It lets a benchmark recover QEMU guests on the short lease without a storage filter. It is
     // off because a stall of a few seconds then kills each guest that cannot drain. See
@@ -53,6 +56,7 @@ class LabPlatform : public WatchdogPlatform {
       lease_log_ = std::move(*log);
     }
     return create_stand_in_timer(
+        std::chrono::seconds(device_timeout_s_),
         std::bind_front(&WatchdogRecorder::append_event, &recorder, "timer_fallback"));
   }
 
@@ -95,6 +99,7 @@ class LabPlatform : public WatchdogPlatform {
   bool waives_storage_filter_ = false;
   std::filesystem::path pending_lease_log_;
   int vm_nice_increment_ = 0;
+  int device_timeout_s_ = 0;
   std::filesystem::path batched_log_path_;
   std::unique_ptr<BatchedLeaseLog> lease_log_;
 };

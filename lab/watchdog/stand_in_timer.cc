@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/os/clock.h"
 #include "base/os/files.h"
+#include "watchdog/device_timer.h"
 #include "watchdog/group_kill_timer.h"
 
 namespace qfence {
@@ -16,8 +17,11 @@ namespace {
 // exit.
 class StandInTimer : public ResetTimer {
  public:
-  StandInTimer(timer_t timer, std::function<void(const std::string&)> report_warning)
-      : timer_(timer), report_warning_(std::move(report_warning)) {}
+  StandInTimer(timer_t timer, Duration device_timeout,
+               std::function<void(const std::string&)> report_warning)
+      : timer_(timer),
+        device_timeout_(device_timeout),
+        report_warning_(std::move(report_warning)) {}
 
   // No timer runs on CLOCK_MONOTONIC_RAW, and NTP can slow CLOCK_BOOTTIME by just over 10%. So the
   // timer covers 89% of the remaining time, and each update brings it closer to reset_time.
@@ -27,7 +31,7 @@ class StandInTimer : public ResetTimer {
     Duration remaining{};
     if (reset_time) {
       const Duration boot_time = read_clock(CLOCK_BOOTTIME);
-      remaining = std::max(*reset_time - read_monotonic_time(), 0ns);
+      remaining = std::max(*reset_time + device_timeout_ - read_monotonic_time(), 0ns);
       expiry = boot_time + remaining / 100 * 89;
     }
     const itimerspec setting{.it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()}};
@@ -42,7 +46,10 @@ class StandInTimer : public ResetTimer {
   }
 
   // The latency is the time that the kernel needs to deliver SIGKILL to the watchdog and its VMs.
-  TimerProperties get_properties() const override { return {.reset_latency = 50ms}; }
+  TimerProperties get_properties() const override {
+    return device_timeout_ == 0s ? TimerProperties{.reset_latency = 50ms}
+                                 : derive_device_properties("IPMI", device_timeout_);
+  }
   void stop_timer() override { set_reset_time(std::nullopt); }
 
  private:
@@ -66,6 +73,7 @@ class StandInTimer : public ResetTimer {
   }
 
   timer_t timer_;
+  Duration device_timeout_;
   std::function<void(const std::string&)> report_warning_;
   GroupKillTimer group_timer_;
   Duration group_expiry_{};  // 0 while the timer is off.
@@ -75,7 +83,7 @@ class StandInTimer : public ResetTimer {
 }  // namespace
 
 Result<std::unique_ptr<ResetTimer>> create_stand_in_timer(
-    std::function<void(const std::string&)> report_warning) {
+    Duration device_timeout, std::function<void(const std::string&)> report_warning) {
   if (::getpgrp() != ::getpid() && ::setpgid(0, 0) != 0) {
     return make_errno_error("create a process group");
   }
@@ -86,7 +94,7 @@ Result<std::unique_ptr<ResetTimer>> create_stand_in_timer(
   if (::timer_create(CLOCK_BOOTTIME, &event, &timer) != 0) {
     return make_errno_error("create the stand-in timer");
   }
-  return std::make_unique<StandInTimer>(timer, std::move(report_warning));
+  return std::make_unique<StandInTimer>(timer, device_timeout, std::move(report_warning));
 }
 
 }  // namespace qfence

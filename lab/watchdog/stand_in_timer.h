@@ -11,7 +11,8 @@ namespace qfence {
 
 // Makes this process the leader of a process group, to which the timer sends SIGKILL.
 // Calls report_warning with the reason if the timer can signal only this process.
+// With a device_timeout, it has the stop budget and the countdown of an i6300ESB or IPMI device.
 Result<std::unique_ptr<ResetTimer>> create_stand_in_timer(
-    std::function<void(const std::string&)> report_warning);
+    Duration device_timeout, std::function<void(const std::string&)> report_warning);
 
 }  // namespace qfence
