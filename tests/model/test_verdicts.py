@@ -80,15 +80,16 @@ VARIANTS = {
         one_mark_suffices revoke_ignores_generation slot_rolled_back""",
     ("slot", "is_goal_reached"): """
         early_revoke_is_reachable split_result_is_reachable late_mark_repair_is_reachable""",
-    ("short_timeline", "holds"): "none ipmi fastest",
+    ("short_timeline", "holds"): "none ipmi fastest decreased_delay overtaken_enable",
     ("short_timeline", "has_needless_pause"): """
-        below_fastest no_slot alive_at_freeze slow_slot_write""",
+        below_fastest no_slot alive_at_freeze slow_slot_write ipmi_wins_at_half_freeze_age""",
     ("short_timeline", "is_start_late"): """
         short_lease_of_12_s generation_after_a_minute timers_restart_on_election ceph_rack_fence""",
     ("short_timeline", "has_needless_restart"): """
         threshold_of_10500_ms renewal_each_second no_retries no_stall_grace no_probe
         revoke_without_mark ineligible_host_enabled storage_grace_of_4500_ms
-        writer_awaits_backoff""",
+        writer_awaits_backoff decreased_delay_applies_at_once
+        overtaken_enable_takes_decreased_delay""",
     ("short_timeline", "is_goal_reached"): "pause_is_reachable restart_after_11_s_is_reachable",
     ("short_composition", "holds"): "none",
     ("short_composition", "has_second_writer"): """

@@ -111,7 +111,13 @@ void SimulatedSlots::send_request(HostId sender, const storage_pb::Request& requ
   };
   const bool has_mark =
       std::ranges::any_of(request.slots().slots(), &storage_pb::Request::Slots::Slot::should_mark);
-  call_store(sender, store, has_mark ? mark_delays_[store] : 0s, execute_request, respond_once);
+  Duration delay = has_mark ? mark_delays_[store] : 0s;
+  for (const storage_pb::Request::Slots::Slot& slot : request.slots().slots()) {
+    if (store.datastore != 0) {
+      delay = std::max(delay, stall_end_times_[HostId(slot.host())] - scheduler_.get_time());
+    }
+  }
+  call_store(sender, store, delay, execute_request, respond_once);
 }
 
 }  // namespace qfence

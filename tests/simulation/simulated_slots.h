@@ -40,6 +40,9 @@ class SimulatedSlots {
   void set_rollback_percent(std::size_t percent) { rollback_percent_ = percent; }
   // Only the requests that mark a slot in `store` take this much longer.
   void set_mark_delay(SlotStoreId store, Duration delay) { mark_delays_[store] = delay; }
+  // As in an inactive placement group: the leader's requests with a datastore's slot of `host`
+  // wait.
+  void stall_slots(HostId host, TrueTime end_time) { stall_end_times_[host] = end_time; }
   // The stores lose every slot of `host`, and its creations that are in flight.
   void erase_slots(HostId host);
 
@@ -66,6 +69,7 @@ class SimulatedSlots {
   HostId witness_;
   std::size_t rollback_percent_ = 0;
   std::map<SlotStoreId, Duration> mark_delays_;
+  std::map<HostId, TrueTime> stall_end_times_;
   std::map<Key, Content> slots_;
   std::map<HostId, std::uint64_t> erasure_counts_;
 };

@@ -1,4 +1,4 @@
-"""A Ceph cluster of one monitor and one OSD in memory, on loopback, with cephx."""
+"""A Ceph cluster of one monitor and OSDs in memory, on loopback, with cephx."""
 
 import json
 import os
@@ -19,13 +19,14 @@ POOL = "vms"
 
 
 class CephCluster:
-    def __init__(self, directory, stack):
+    def __init__(self, directory, stack, osd_count):
         self.directory, self._stack = directory, stack
         self.config_path = directory / "ceph.conf"
         self.keyring_path = directory / "qfence.keyring"
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.monitor_address = f"127.0.0.1:{listener.getsockname()[1]}"
-        self._start_daemons()
+        self._start_monitor()
+        self.osds = [self._start_osd(index) for index in range(osd_count)]
         client = stack.enter_context(rados.Rados(conffile=str(self.config_path)))
         client.create_pool(POOL)
         self._pool = stack.enter_context(client.open_ioctx(POOL))
@@ -84,8 +85,12 @@ class CephCluster:
         rows = map(str.split, self.run_command("ceph", "osd", "blocklist", "ls").splitlines())
         return {client: int(expiry[:4]) for client, expiry in rows}
 
-    def _start_daemons(self):
-        cluster_id, osd_id = uuid.uuid4(), uuid.uuid4()
+    def find_primary_osd(self, object_name):
+        placement = self.run_command("ceph", "osd", "map", "--format=json", POOL, object_name)
+        return self.osds[json.loads(placement)["acting_primary"]]
+
+    def _start_monitor(self):
+        cluster_id = uuid.uuid4()
         self.config_path.write_text(f"""[global]
 fsid = {cluster_id}
 mon_host = [v2:{self.monitor_address}]
@@ -96,20 +101,21 @@ log_file =
 admin_socket =
 ms_bind_msgr1 = false
 osd_pool_default_size = 1
-osd_pool_default_pg_num = 4
+osd_pool_default_pg_num = 8
+osd_crush_chooseleaf_type = 0
 auth_allow_insecure_global_id_reclaim = false
 [mon]
 mon_data = {self.directory}/mon
 mon_cluster_log_to_file = false
 mon_data_avail_crit = 0
 [osd]
-osd_data = {self.directory}/osd
+osd_data = {self.directory}/osd$id
+keyring = {self.directory}/osd$id.keyring
 osd_objectstore = memstore
 osd_class_dir = {next(Path("/usr/lib").glob("*/rados-classes"))}
 public_addr = 127.0.0.1
 cluster_addr = 127.0.0.1
 """)
-        (self.directory / "osd").mkdir()
         # client.qfence has the capabilities that the manual asks for.
         self.run_command("bash", "-ec", f"""
             ceph-authtool -C {self.keyring_path} -g -n client.qfence --cap mon 'profile rbd' \\
@@ -117,14 +123,20 @@ cluster_addr = 127.0.0.1
             ceph-authtool -C keyring --import-keyring {self.keyring_path}
             ceph-authtool keyring -g -n mon. --cap mon 'allow *'
             ceph-authtool keyring -g -n client.admin --cap mon 'allow *' --cap osd 'allow *'
-            ceph-authtool keyring -g -n osd.0 --cap mon 'allow profile osd' --cap osd 'allow *'
             chmod a+r keyring
             monmaptool --create --fsid {cluster_id} --addv a '[v2:{self.monitor_address}]' monmap
             ceph-mon -i a --mkfs --monmap monmap""")
         self.monitor = self._start_daemon("ceph-mon", "a")
-        self.run_command("ceph", "osd", "new", osd_id)
-        self.run_command("ceph-osd", "-i", "0", "--mkfs", "--osd-uuid", osd_id)
-        self.osd = self._start_daemon("ceph-osd", "0")
+
+    def _start_osd(self, index):
+        osd_id = uuid.uuid4()
+        self.run_command("bash", "-ec", f"""
+            mkdir osd{index}
+            ceph osd new {osd_id}
+            ceph auth get-or-create osd.{index} mon 'allow profile osd' osd 'allow *' \\
+              -o osd{index}.keyring
+            ceph-osd -i {index} --mkfs --osd-uuid {osd_id}""")
+        return self._start_daemon("ceph-osd", str(index))
 
     def _start_daemon(self, program, name):
         process = self._stack.enter_context(subprocess.Popen(
@@ -135,9 +147,9 @@ cluster_addr = 127.0.0.1
 
 
 @contextmanager
-def start_ceph_cluster():
+def start_ceph_cluster(osd_count=1):
     # Not below pytest's directory, which the unprivileged QEMU cannot read.
     with tempfile.TemporaryDirectory(prefix="qfence-ceph-", dir="/tmp") as directory:
         os.chmod(directory, 0o755)
         with ExitStack() as stack:
-            yield CephCluster(Path(directory), stack)
+            yield CephCluster(Path(directory), stack, osd_count)

@@ -32,6 +32,20 @@ def test_doctor_names_the_gain_and_a_delay_takes_effect_on_a_running_cluster(sta
     assert "12.0 s after a host falls silent, on 3 hosts" in run_cli(lab, "status")
 
 
+def test_cut_off_host_that_has_won_its_slot_is_reported_on_the_long_lease(start_lab):
+    lab = start_short_lease_lab(start_lab)
+    lab.inject("partition", hosts=["r3-h1"])
+
+    def get_host():
+        return lab.get_hosts(via="r1")["r3-h1"]
+    wait_until(lambda: get_host()["failover"]["lease"] == "long")
+    host = get_host()
+    assert (host["state"], host["failover"]["failover_ms"]) == ("online", 45500)
+    assert host["failover"]["long_lease"]["cause"] == "late_renewals"
+    lab.inject("heal")
+    wait_until(lambda: get_host()["failover"]["lease"] == "short")
+
+
 def test_hold_and_rack_delay_keep_only_their_hosts_on_the_long_lease(start_lab):
     lab = start_short_lease_lab(start_lab)
     run_cli(lab, "host", "hold", "r1", "--wait")

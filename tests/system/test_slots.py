@@ -1,5 +1,6 @@
 """The slots of the block service and of Ceph, through a host's writer and the leader's requests."""
 
+import itertools
 import re
 import selectors
 import signal
@@ -72,14 +73,21 @@ class CephStore:
                           f"--monitor={self.ceph.monitor_address}",
                           **{"cluster_id": self.cluster_id} | names)
 
-    def run_leader_request(self, operations):
+    def send_leader_request(self, operations, request_id=1):
         slots = " ".join(f"slots {{should_mark: {kind == MARK} host: {host} incarnation: "
                          f"{incarnation} generation: {generation}}}"
                          for kind, host, incarnation, generation in operations)
         self._helper.send(encode_request(
-            f'id: 1 cluster_id: "{self.cluster_id}" {format_spec(self.ceph)} slots {{{slots}}}'))
+            f'id: {request_id} cluster_id: "{self.cluster_id}" {format_spec(self.ceph)} '
+            f"slots {{{slots}}}"))
+
+    def receive_reply(self):
+        return decode_reply(self._helper.recv(1 << 20))
+
+    def run_leader_request(self, operations):
+        self.send_leader_request(operations)
         contents = re.findall(r'slots {(?: generation: (\d+) winner: (\w+))?(?: error: "(.*?)")? }',
-                              decode_reply(self._helper.recv(1 << 20)))
+                              self.receive_reply())
         return [f"error {error}" if error else f"ok {generation or 0} {winner.lower() or 'none'}"
                 for generation, winner, error in contents]
 
@@ -191,13 +199,36 @@ def test_ceph_win_outlasts_the_timeouts_of_its_clients(pool):
             return {target for path in sockets.iterdir()
                     if path.name not in "012" and "socket" in (target := str(path.readlink()))}
     first_sockets = list_sockets()
-    pool.ceph.osd.send_signal(signal.SIGSTOP)
+    pool.ceph.osds[0].send_signal(signal.SIGSTOP)
     try:
         win = writer.send_request("win", 1)
         wait_until(lambda: (current := list_sockets()) and not current & first_sockets)
     finally:
-        pool.ceph.osd.send_signal(signal.SIGCONT)
+        pool.ceph.osds[0].send_signal(signal.SIGCONT)
     assert writer.wait_for_answer(win) == "ok 1 alive"
+
+
+@uses_ceph
+def test_ceph_answers_for_other_slots_while_one_placement_group_hangs(stack):
+    ceph = stack.enter_context(start_ceph_cluster(osd_count=2))
+    store = CephStore(stack, ceph)
+    hosts_by_osd, hosts = {}, itertools.count(1)
+    while len(hosts_by_osd) < 2:
+        host = next(hosts)
+        hosts_by_osd[ceph.find_primary_osd(f"qfence_slot.{store.cluster_id}.{host}")] = host
+    (stalled_osd, stalled_host), (_, healthy_host) = hosts_by_osd.items()
+    for host in (stalled_host, healthy_host):
+        create_slot(store, host=host)
+    stalled_osd.send_signal(signal.SIGSTOP)
+    store.send_leader_request([(PROBE, stalled_host, 5, 1)], request_id=2)
+    # The helper replaces its clients several times, until the stalled request times out.
+    answer_count = 0
+    while True:
+        store.send_leader_request([(PROBE, healthy_host, 5, 1)])
+        if (reply := store.receive_reply()) != "id: 1 slots { }":
+            break
+        answer_count += 1
+    assert reply.startswith('id: 2 error: "pool vms: no answer') and answer_count > 1
 
 
 @uses_ceph

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/instrumentation.h"
+#include "core/agent/host_identity.h"
 #include "core/state/short_lease.h"
 
 namespace qfence {
@@ -118,6 +119,7 @@ void SlotMarker::advance_candidates(const ClusterState& state, const LeaseReport
   if (times.now - report.time <= kMaxLeaseReportAge) {
     for (const auto& [host, candidate] : candidates_) {
       add_revocation(host, candidate, report, commands);
+      add_disable(*state.find_host(host), candidate, commands);
     }
     send_marks(state, report, times.now);
   }
@@ -135,6 +137,20 @@ void SlotMarker::add_revocation(HostId host, const Candidate& candidate, const L
         report);
     revoke.set_marked_generation(candidate.generation.get_value());
   }
+}
+
+// No mark can revoke this generation any more, and its host may be unable to commit that itself.
+// Until the entry, every host would report the failover time of the short lease.
+void SlotMarker::add_disable(const Host& host, const Candidate& candidate, CommandList& commands) {
+  if (!candidate.has_won || host.state != HostState::kOnline) {
+    return;
+  }
+  QFENCE_PROBE("leader_disables_won_generation");
+  identify_host(commands.emplace_back().mutable_disable_short_lease(), host)
+      .set_generation(candidate.generation.get_value());
+  identify_host(commands.emplace_back().mutable_report_long_lease(), host)
+      .mutable_cause()
+      ->set_kind(cluster_pb::LongLeaseCause::LATE_RENEWALS);
 }
 
 void SlotMarker::send_marks(const ClusterState& state, const LeaseReport& report,
@@ -182,8 +198,7 @@ void SlotMarker::send_probes(const ClusterState& state, const LeaseReport& repor
       }
     }
   }
-  next_wakeup_ =
-      std::min(next_wakeup_, requester_.send_due_probes(state, report, std::move(batches), now));
+  next_wakeup_ = std::min(next_wakeup_, requester_.send_due_probes(state, report, batches, now));
 }
 
 }  // namespace qfence

@@ -22,7 +22,8 @@ class SlotMarker {
   void handle_report(const ClusterState& state, const LeaseReport& report,
                      const LeaderTimes& times);
   void handle_reply(const node_pb::SlotReply& reply, MonotonicTime now);
-  // Queues the requests that are due, and adds the Revoke commands. `report` is the latest one.
+  // Queues the requests that are due, and adds the Revoke commands, and the Disable of each
+  // generation that its host has won. `report` is the latest one.
   void advance_candidates(const ClusterState& state, const LeaseReport& report,
                           const LeaderTimes& times, CommandList& commands);
 
@@ -54,6 +55,7 @@ class SlotMarker {
   static MonotonicTime get_mark_time(const Candidate& candidate, MonotonicTime now);
   void add_revocation(HostId host, const Candidate& candidate, const LeaseReport& report,
                       CommandList& commands) const;
+  static void add_disable(const Host& host, const Candidate& candidate, CommandList& commands);
   void send_marks(const ClusterState& state, const LeaseReport& report, MonotonicTime now);
   void send_probes(const ClusterState& state, const LeaseReport& report, MonotonicTime now);
 

@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kSlotReplyTimeout = 15s;
 // In a cluster with a failover delay, a healthy host is heard at least this often.
 constexpr Duration kMaxHeartbeatGap = 1s;
+// Bounds the concurrent probes of one pool. It is prime, so the hosts of one rack rarely share a
+// group, whichever stride their ids have.
+constexpr std::uint64_t kMaxPoolGroupCount = 127;
 
 }  // namespace
 
@@ -28,6 +31,14 @@ storage_pb::Request::Slots::Slot& add_slot(storage_pb::Request::Slots& batch, Ho
 
 Duration get_silence(const LeaseReport& report, HostId host) {
   return host.get_value() < report.hosts.size() ? report.hosts[host.get_value()].silence : 0s;
+}
+
+SlotRequester::GroupId SlotRequester::get_group_id(const ClusterState& state, SlotStoreId store,
+                                                   std::uint64_t host) {
+  const Datastore* datastore = get_datastores(state).find_datastore(DatastoreId(store.datastore));
+  const bool is_pool =
+      datastore != nullptr && datastore->spec.type() == cluster_pb::DatastoreSpec::RBD;
+  return {store, is_pool ? host % kMaxPoolGroupCount : 0};
 }
 
 // During an outage of a datastore it is available nowhere, and any host may be the first to reach
@@ -55,61 +66,69 @@ std::vector<HostId> SlotRequester::list_executors(const ClusterState& state,
   return available_hosts.empty() ? attached_hosts : available_hosts;
 }
 
-void SlotRequester::update_executor(Store& store, std::vector<HostId> hosts) {
-  if (std::exchange(store.has_executor_failed, false) && hosts.size() > 1) {
-    std::erase(hosts, store.executor);
+void SlotRequester::update_executor(Group& group, std::vector<HostId> hosts) {
+  if (std::exchange(group.has_executor_failed, false) && hosts.size() > 1) {
+    std::erase(hosts, group.executor);
   }
-  if (const HostId preferred = store.executor.is_set() ? store.executor : self_;
+  if (const HostId preferred = group.executor.is_set() ? group.executor : self_;
       std::ranges::count(hosts, preferred) != 0) {
-    store.executor = preferred;
+    group.executor = preferred;
     return;
   }
   QFENCE_PROBE("slot_request_delegated");
   // Consecutive delegates are far apart, so they are rarely in one rack.
-  store.executor =
+  group.executor =
       hosts.empty() ? HostId() : hosts[get_sample_index(++delegation_count_, hosts.size())];
 }
 
 std::uint64_t SlotRequester::send_request(const ClusterState& state, const LeaseReport& report,
-                                          SlotStoreId store, storage_pb::Request::Slots slots,
+                                          GroupId group, storage_pb::Request::Slots slots,
                                           MonotonicTime now) {
   const std::uint64_t id = ++last_request_id_;
-  update_executor(stores_[store], list_executors(state, report, store));
-  if (const HostId executor = stores_[store].executor; executor.is_set()) {
+  update_executor(groups_[group], list_executors(state, report, group.store));
+  if (const HostId executor = groups_[group].executor; executor.is_set()) {
     node_pb::SlotRequest& request = requests_.emplace_back(executor, node_pb::SlotRequest()).second;
     request.set_term(term_.get_value());
     request.set_id(id);
-    request.mutable_store()->set_datastore(store.datastore);
-    request.mutable_store()->set_shard_index(store.shard_index);
+    request.mutable_store()->set_datastore(group.store.datastore);
+    request.mutable_store()->set_shard_index(group.store.shard_index);
     *request.mutable_slots() = slots;
-    pending_[id] = {store, std::move(slots), now};
+    pending_[id] = {group, std::move(slots), now};
   }
   return id;
 }
 
+// Each of these slots has just answered a probe, so one request serves all groups of a store.
 void SlotRequester::send_marks(const ClusterState& state, const LeaseReport& report,
                                SlotBatches batches, MonotonicTime now) {
   for (auto& [store, slots] : batches) {
-    send_request(state, report, store, std::move(slots), now);
+    const GroupId group = get_group_id(state, store, slots.slots(0).host());
+    send_request(state, report, group, std::move(slots), now);
   }
 }
 
 MonotonicTime SlotRequester::send_due_probes(const ClusterState& state, const LeaseReport& report,
-                                             SlotBatches batches, MonotonicTime now) {
-  std::erase_if(stores_, [&](const auto& entry) { return !batches.contains(entry.first); });
+                                             const SlotBatches& batches, MonotonicTime now) {
+  std::map<GroupId, storage_pb::Request::Slots> slots_by_group;
+  for (const auto& [store, slots] : batches) {
+    for (const storage_pb::Request::Slots::Slot& slot : slots.slots()) {
+      *slots_by_group[get_group_id(state, store, slot.host())].add_slots() = slot;
+    }
+  }
+  std::erase_if(groups_, [&](const auto& entry) { return !slots_by_group.contains(entry.first); });
   std::erase_if(pending_, [&](const auto& entry) {
     return now - entry.second.send_time > kSlotReplyTimeout;
   });
   MonotonicTime next_time = MonotonicTime::max();
-  for (auto& [id, slots] : batches) {
-    Store& store = stores_[id];
+  for (auto& [id, slots] : slots_by_group) {
+    Group& group = groups_[id];
     const auto get_due_time = [&] {
-      return *store.probe_time + (store.probe_id != 0 ? kSlowSlotRequestTime : kSlotProbeInterval);
+      return *group.probe_time + (group.probe_id != 0 ? kSlowSlotRequestTime : kSlotProbeInterval);
     };
-    if (!store.probe_time || now >= get_due_time()) {
-      store.has_executor_failed |= store.probe_id != 0;
-      store.probe_id = send_request(state, report, id, std::move(slots), now);
-      store.probe_time = now;
+    if (!group.probe_time || now >= get_due_time()) {
+      group.has_executor_failed |= group.probe_id != 0;
+      group.probe_id = send_request(state, report, id, std::move(slots), now);
+      group.probe_time = now;
     }
     next_time = std::min(next_time, get_due_time());
   }
@@ -124,13 +143,13 @@ std::vector<SlotResult> SlotRequester::handle_reply(const node_pb::SlotReply& re
   }
   const PendingRequest request = std::move(pending_.extract(reply.id()).mapped());
   const bool has_contents = reply.slots_size() == request.slots.slots_size();
-  if (const auto store = stores_.find(request.store);
-      store != stores_.end() && store->second.probe_id == reply.id()) {
-    store->second.probe_id = 0;
-    store->second.has_executor_failed = !has_contents;
+  if (const auto group = groups_.find(request.group);
+      group != groups_.end() && group->second.probe_id == reply.id()) {
+    group->second.probe_id = 0;
+    group->second.has_executor_failed = !has_contents;
   }
   for (int index = 0; index < request.slots.slots_size(); ++index) {
-    results.push_back({.store = request.store,
+    results.push_back({.store = request.group.store,
                        .slot = request.slots.slots(index),
                        .is_slow = now - request.send_time > kSlowSlotRequestTime});
     if (has_contents && reply.slots(index).error().empty()) {

@@ -20,7 +20,7 @@ ShortLeaseTimers derive_short_lease_timers(Duration failover_delay, Duration sto
       std::max({failover_delay + kRenewalMargin,
                 stop_budget + std::max(failover_delay / 2, kMinAge), reset_latency + kMinAge});
   // The log stores the length in milliseconds.
-  return {std::chrono::ceil<std::chrono::milliseconds>(length), stop_budget};
+  return {std::chrono::ceil<std::chrono::milliseconds>(length), stop_budget, reset_latency};
 }
 
 bool LeaseDeadline::permits_keepalive(MonotonicTime deadline, Duration stop_budget,

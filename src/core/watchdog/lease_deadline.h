@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/host_runtime.h"
@@ -12,14 +13,16 @@ constexpr Duration kDefaultShortStopBudget = 6s;
 struct ShortLeaseTimers {
   Duration length{};
   Duration stop_budget{};
+  Duration reset_latency{};  // Of WatchdogCoreConfig.
 
   // Both ages count from the send time of the newest granted renewal.
   Duration get_freeze_age() const { return length - stop_budget; }
-  Duration get_late_age() const { return get_freeze_age() / 2; }
+  // With a slow device, a grant that arrives at half of the freeze age permits no keepalive. Only
+  // a win then prevents the freeze, so it begins at the last keepalive.
+  Duration get_late_age() const { return std::min(get_freeze_age() / 2, length - reset_latency); }
   bool operator==(const ShortLeaseTimers&) const = default;
 };
 
-// reset_latency is that of WatchdogCoreConfig.
 ShortLeaseTimers derive_short_lease_timers(Duration failover_delay, Duration stop_budget,
                                            Duration reset_latency);
 

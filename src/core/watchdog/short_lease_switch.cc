@@ -106,7 +106,8 @@ std::optional<ShortLeaseTimers> ShortLeaseSwitch::get_policy_timers(
 
 DeadlineMode ShortLeaseSwitch::get_deadline_mode(const LeaseDeadline& lease) const {
   if (status_.is_in_force) {
-    return {ShortLeaseTimers{status_.length, stop_budget_}, /*is_short_lease_in_force=*/true};
+    return {ShortLeaseTimers{status_.length, stop_budget_, reset_latency_},
+            /*is_short_lease_in_force=*/true};
   }
   return {get_policy_timers(lease)};
 }

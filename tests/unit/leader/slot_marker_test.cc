@@ -24,9 +24,10 @@ class SlotMarkerTest : public ShortLeaseFixture {
  protected:
   struct Store {
     std::map<HostId, SlotContent> slots;
-    Duration stall_end{};      // Requests are answered from this time on.
-    Duration failure_end{};    // Until then, they fail at once.
-    HostId disconnected_host;  // Its requests get no reply.
+    Duration stall_end{};                        // Requests are answered from this time on.
+    Duration failure_end{};                      // Until then, they fail at once.
+    HostId disconnected_host;                    // Its requests get no reply.
+    std::map<HostId, Duration> slot_stall_ends;  // As stall_end, for requests with that slot.
     int mark_request_count = 0;
   };
 
@@ -96,7 +97,9 @@ class SlotMarkerTest : public ShortLeaseFixture {
     EXPECT_GT(marker.get_next_wakeup(), times.now);
     for (const cluster_pb::Command& command : commands) {
       execute(command);
-      revocation_times[HostId(command.revoke().host())] = time;
+      if (command.has_revoke()) {
+        revocation_times[HostId(command.revoke().host())] = time;
+      }
     }
     for (const auto& [host, request] : marker.take_requests()) {
       SlotExecutor& executor =
@@ -113,7 +116,10 @@ class SlotMarkerTest : public ShortLeaseFixture {
     std::erase_if(requests_, [&](const auto& entry) {
       const auto& [host, request] = entry;
       Store& store = stores[{request.datastore(), request.shard_index()}];
-      return time >= store.stall_end && host != store.disconnected_host &&
+      const bool has_stalled_slot = std::ranges::any_of(
+          request.slots().slots(),
+          [&](const auto& slot) { return time < store.slot_stall_ends[HostId(slot.host())]; });
+      return time >= store.stall_end && !has_stalled_slot && host != store.disconnected_host &&
              executors_.at(host).handle_storage_reply(execute_request(store, request));
     });
     bool has_reply = false;
@@ -189,6 +195,24 @@ TEST_F(SlotMarkerTest, StalledStoreDelaysOnlyItsHostsUntilFiveSecondsAfterItsRet
   stores[kPool].stall_end = 26s;
   expect_revocation_at(kFirstHost, 31s);
   expect_revocation_at(kSecondHost, 11s);
+}
+
+TEST_F(SlotMarkerTest, InactivePlacementGroupDelaysOnlyTheHostWhoseSlotItHolds) {
+  enable_host("r1-h2", "stores { datastore: 1 }");
+  silence_start_times[kSecondHost] = 0s;
+  stores[kPool].slot_stall_ends[kFirstHost] = 26s;
+  expect_revocation_at(kFirstHost, 31s);
+  expect_revocation_at(kSecondHost, 11s);
+}
+
+TEST_F(SlotMarkerTest, DisablesTheGenerationOfAHostThatHasWon) {
+  run_until(2750ms);
+  set_slot(kPool, 2, SlotContent::ALIVE);
+  EXPECT_EQ(get_host("r1-h1").short_lease.phase, ShortLeasePhase::kEnabled);
+  run_until(3500ms);
+  EXPECT_EQ(get_host("r1-h1").short_lease.phase, ShortLeasePhase::kDisabled);
+  EXPECT_EQ(get_host("r1-h1").short_lease.reported_cause->kind(),
+            cluster_pb::LongLeaseCause::LATE_RENEWALS);
 }
 
 TEST_F(SlotMarkerTest, FailureRestartsProbePeriod) {

@@ -1,5 +1,7 @@
 // Sequences that random seeds reach too rarely. Each needs one rule of the short lease.
 
+#include "core/state/short_lease.h"
+#include "core/watchdog/lease_deadline.h"
 #include "simulation/stability_checker.h"
 #include "unit/node/short_lease_cluster.h"
 
@@ -98,6 +100,78 @@ TEST(ShortLeaseRulesTest, GenerationKeepsItsLengthWhenTheDelayRises) {
     const Duration recovery_time = cluster.measure_recovery({cluster.get_vm_name(host)});
     EXPECT_GT(recovery_time, 20s);
     EXPECT_LT(recovery_time, 22s);
+  });
+}
+
+// At 30 s, the watchdog writes its slot after 12.75 s. The new delay would mark it after 5.5 s.
+TEST(ShortLeaseRulesTest, GenerationKeepsItsDelayWhenTheSettingFalls) {
+  expect_mutant_caught("short_lease_decreased_delay_applies_at_once", [] {
+    SimulationOptions options = make_short_lease_options();
+    options.failover_delay = 30s;
+    ShortLeaseCluster cluster(options);
+    const HostId host = cluster.find_follower();
+    drop_proposals(cluster, host);
+    set_failover_delay(cluster, 4500);
+    cluster.advance_time(2s);
+    cluster.partition_hosts({host}, 25s);
+    require_no_restart(cluster, 30s);
+  });
+}
+
+TEST(ShortLeaseRulesTest, EnableThatADecreaseOvertakesLeavesTimeForTheWin) {
+  expect_mutant_caught("short_lease_overtaken_enable_takes_decreased_delay", [] {
+    SimulationOptions options = make_short_lease_options();
+    options.failover_delay = 30s;
+    ShortLeaseCluster cluster(options);
+    const Host host = cluster.get_host_record(cluster.find_follower());
+    set_failover_delay(cluster, 4500);
+    cluster_pb::Entry entry;
+    entry.set_cluster_time_ms(cluster.get_state().get_cluster_time_ms());
+    cluster_pb::EnableShortLease& enable = *entry.add_commands()->mutable_enable_short_lease();
+    enable.set_host(host.id.get_value());
+    enable.set_incarnation(host.incarnation.get_value());
+    enable.set_generation(host.short_lease.generation.get_value() + 2);
+    enable.set_length_ms(host.short_lease.length_ms);
+    enable.add_stores();
+    ClusterState state = cluster.get_state();
+    state.apply(state.get_revision().get_next(), entry);
+    const Duration win_age = derive_short_lease_timers(30s, 6s, 6500ms).get_late_age();
+    QFENCE_REQUIRE(get_failover_delay(state, *state.find_host(host.id)) >= win_age + 2750ms,
+                   "cascade: the leader would mark host {} before its win", host.id);
+  });
+}
+
+TEST(ShortLeaseRulesTest, HostWithIpmiWinsBeforeItsFreezeUnderDelayOnBothNetworks) {
+  expect_mutant_caught("short_lease_win_ignores_last_keepalive", [] {
+    SimulationOptions options = make_short_lease_options();
+    options.device_countdown = 6s;
+    ShortLeaseCluster cluster(options);
+    const NetworkFault fault{
+        .hosts = make_host_set({cluster.find_follower()}), .loss_percent = 0, .delay = 1500ms};
+    StabilityChecker checker(cluster);
+    cluster.get_environment().network.add_fault(fault);
+    cluster.get_environment().slots.get_network().add_fault(fault);
+    cluster.advance_time(20s);
+    checker.require_stability("the delay");
+  });
+}
+
+TEST(ShortLeaseRulesTest, StalledSlotOnCephDelaysOnlyItsHost) {
+  expect_mutant_caught("short_lease_pool_slots_share_probes", [] {
+    SimulationOptions options = make_short_lease_options();
+    options.host_count = 12;
+    ShortLeaseCluster cluster(options);
+    cluster.add_rbd_guests();
+    std::vector<HostId> hosts = cluster.select_hosts(FaultScope::kLeaderRack);
+    const HostId stalled_host = hosts.back();
+    hosts.pop_back();
+    const TrueTime stall_end = cluster.get_time() + 26s;
+    cluster.get_environment().slots.stall_slots(stalled_host, stall_end);
+    cluster.get_host(stalled_host).cut_power();
+    const std::int64_t failover_ms = cluster.measure_failover_ms(hosts);
+    QFENCE_REQUIRE(failover_ms <= 13000, "progress: failover_ms={}", failover_ms);
+    cluster.measure_recovery({cluster.get_guest_name(stalled_host)});
+    EXPECT_LT(cluster.get_time(), stall_end + 7s);
   });
 }
 

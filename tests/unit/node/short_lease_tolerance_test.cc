@@ -90,9 +90,11 @@ void expect_tolerance(ShortLeaseCluster& cluster, const Hosts& hosts, Fault faul
 class ShortLeaseToleranceTest : public testing::TestWithParam<ShortLeaseLayout> {
  protected:
   // Afterwards a host fails for good: for odd seeds one that the fault affected, else another one.
-  static void run_local_fault(Fault fault, Duration duration, Tolerance tolerance) {
-    for (const SimulationOptions& options : list_layout_options(GetParam())) {
+  static void run_local_fault(Fault fault, Duration duration, Tolerance tolerance,
+                              Duration device_countdown = 3s) {
+    for (SimulationOptions options : list_layout_options(GetParam())) {
       SCOPED_TRACE(fmt::format("seed={}", options.seed));
+      options.device_countdown = device_countdown;
       ShortLeaseCluster cluster(options);
       const Hosts hosts = cluster.select_hosts(std::get<FaultScope>(GetParam()));
       expect_tolerance(cluster, hosts, fault, duration, tolerance);
@@ -100,7 +102,7 @@ class ShortLeaseToleranceTest : public testing::TestWithParam<ShortLeaseLayout> 
       const HostId victim = *std::ranges::find_if(hypervisors, [&](HostId host) {
         return std::ranges::binary_search(hosts, host) == (options.seed % 2 == 1);
       });
-      EXPECT_LE(cluster.measure_failover_ms({victim}), 12500);
+      EXPECT_LE(cluster.measure_failover_ms({victim}), 9500 + to_milliseconds(device_countdown));
     }
   }
 };
@@ -131,6 +133,10 @@ TEST_P(ShortLeaseToleranceTest, CongestedClusterNetworkPausesNothing) {
 
 TEST_P(ShortLeaseToleranceTest, DelayOnBothNetworksPausesNothing) {
   run_local_fault(congest_both_networks, 15s, Tolerance::kNoRestartOrPause);
+}
+
+TEST_P(ShortLeaseToleranceTest, DelayOnBothNetworksPausesNothingWithIpmi) {
+  run_local_fault(congest_both_networks, 15s, Tolerance::kNoRestartOrPause, 6s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Layouts, ShortLeaseToleranceTest, combine_layouts(), get_layout_name);
