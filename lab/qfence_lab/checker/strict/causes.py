@@ -16,6 +16,7 @@ STORAGE_REPORT_NS = 10 * NS_PER_S
 # The storage timeout is 30 s. A probe that was already late when the cut began shortens it.
 MIN_STORAGE_LOSS_NS = 25 * NS_PER_S
 ELECTION_NS = 8 * NS_PER_S  # From the end of a fault to the last election that it explains.
+OVERDUE_STOP_NS = 20 * NS_PER_S  # After this, unconfirmed stops can revoke a host that renews.
 
 
 def is_obsolete_join(history: History, timeline: Timeline, join: Table) -> bool:
@@ -29,6 +30,19 @@ def is_obsolete_join(history: History, timeline: Timeline, join: Table) -> bool:
         condition.action in ("crash", "reset") and condition.target != "daemon"
         and 0 < append_ns < condition.row["applied_ns"]
         for condition in timeline.select_conditions(join["host"], append_ns, election_ns))
+
+
+def has_overdue_stop(history: History, timeline: Timeline, host: str, time_ns: int) -> bool:
+    """Whether the watchdog of `host` was paused at time_ns, with a stop that is overdue. A device
+    would have reset such a host, but the lab's timer runs until the end of the lease."""
+    return any(
+        condition.action == "pause" and condition.target == "watchdog"
+        for condition in timeline.select_conditions(host, time_ns, time_ns)
+    ) and any(
+        instance.host == host and instance.close_ns > time_ns
+        and (order := history.find_stop_order(instance))
+        and order.time_ns + OVERDUE_STOP_NS <= time_ns + history.clock_skew_ns
+        for instance in history.evidence.writer_log.iterate_instances())
 
 
 def check_fence_causes(history: History, timeline: Timeline) -> Iterator[str]:
@@ -51,7 +65,9 @@ def check_fence_causes(history: History, timeline: Timeline) -> Iterator[str]:
                     lease = history.find_lease(host, time_ns)
                     renewal_ns = lease.deadline_ns - history.longest_lease_ns if lease else 0
                     is_explained = join_ns is None or timeline.may_lose_lease(
-                        host, min(max(renewal_ns, join_ns), interval[0]), interval[1])
+                        host, min(max(renewal_ns, join_ns), interval[0]), interval[1]
+                    ) or (row["event"] == "revoked"
+                          and has_overdue_stop(history, timeline, host, time_ns))
                 if not is_explained:
                     yield (f"no fault explains {row['event']} of {host} at "
                            f"{evidence.format_time(time_ns)}: {row['reason']}")
