@@ -60,8 +60,8 @@ LongLeaseText describe_long_lease(FenceGap gap) {
   switch (gap) {
     case FenceGap::kStateOutsideDisks:
       return {"state_outside_disks",
-              "it writes TPM state, a shared directory, a host device, or UEFI variables without "
-              "a path",
+              "it writes UEFI variables without a path, TPM state, a shared directory or a host "
+              "device",
               "remove that device, make its state transient, or name the image in <nvram>"};
     case FenceGap::kShareableDisk:
       return {"shareable_disk", "it has a shareable disk",

@@ -10,6 +10,7 @@ TEST(FreezeHazardTest, NamesGuestsWhoseLocksNoSuccessorCanRequest) {
   const std::string image = "<disk type='file'><source file='/nfs/a'/></disk>";
   const std::string shareable = "<disk type='file'><source file='/nfs/a'/><shareable/></disk>";
   const std::string rbd = "<disk type='network'><source protocol='rbd' name='p/a'/></disk>";
+  const std::string volume = "<disk type='volume'><source pool='p' volume='a'/></disk>";
   const std::string tpm = "<tpm><backend type='emulator' persistent_state='yes'/></tpm>";
   const std::string nvram = "<nvram>/nfs/a.fd</nvram>";
   struct Case {
@@ -18,9 +19,10 @@ TEST(FreezeHazardTest, NamesGuestsWhoseLocksNoSuccessorCanRequest) {
     bool has_shared_locks;
     bool has_hazard;
   };
-  const Case cases[] = {
-      {nvram, image + tpm, true, false}, {"", rbd, false, false},    {"", rbd + tpm, false, true},
-      {nvram, rbd, true, true},          {nvram, rbd, false, false}, {"", shareable, true, false}};
+  const Case cases[] = {{nvram, image + tpm, true, false}, {"", rbd, false, false},
+                        {"", rbd + tpm, false, true},      {nvram, rbd + tpm, true, false},
+                        {"", volume, true, true},          {"", volume, false, false},
+                        {"", shareable, true, false}};
   for (const Case& test_case : cases) {
     const std::string xml = "<domain><os>" + test_case.firmware + "</os><devices>" +
                             test_case.devices + "</devices></domain>";
