@@ -24,6 +24,7 @@ RARELY_CAUGHT_MUTANTS = {
     "raft_cold_start_with_bare_majority",
     "raft_commit_old_term_by_count",
     "raft_count_empty_disk",
+    "raft_election_ignores_pending_vote",
     "raft_ignore_boot_id",
     "raft_recover_without_barrier",
     "raft_trust_disk_behind_mark",

@@ -35,6 +35,7 @@ struct RaftContext {
   bool is_vote_durable() const {
     return durable_hard_state.term == hard_state.term && durable_hard_state.vote == hard_state.vote;
   }
+  bool is_vote_pending() const { return hard_state.vote.is_set() && !is_vote_durable(); }
   bool has_only_founding_state() const { return log.get_last_position().term == kFoundingTerm; }
   bool accepts_bare_majority() const { return now < override_expiry; }
   QuorumCounter make_quorum_counter() const;

@@ -220,6 +220,10 @@ void RoleCoordinator::run_timers() {
   }
   context_.round_trips.update_estimate(context_.now);
   context_.backoff.expire_term_changes(context_.now);
+  // An election that needs this vote waits for its write, however slow. Another one would too.
+  if (std::exchange(was_vote_pending_, context_.is_vote_pending()) || was_vote_pending_) {
+    timer_.wait_for_leader();
+  }
   grantor_.send_durable_grant();
   if (!leader_) {
     run_candidate();

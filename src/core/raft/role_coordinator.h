@@ -61,6 +61,7 @@ class RoleCoordinator {
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   std::optional<ShutdownNotifier> notifier_;  // If set, it is the only role that runs.
+  bool was_vote_pending_ = false;             // In the previous run_timers().
   MonotonicTime shutdown_deadline_ = MonotonicTime::max();
   MonotonicTime next_ping_time_ = MonotonicTime::min();
 };

@@ -50,6 +50,7 @@ bool VoteGrantor::expects_leader() const {
   const Duration interval = context_.get_election_timeout() - context_.get_heartbeat_interval();
   return context_.has_leader_contact_within(
              std::min(interval, context_.get_leader_timeout() - 100ms)) ||
+         context_.is_vote_pending() ||
          (has_current_grant() && (!grant_->is_durable || context_.now < grant_->time + interval));
 }
 

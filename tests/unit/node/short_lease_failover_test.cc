@@ -56,6 +56,21 @@ TEST_P(ShortLeaseFailoverTest, RecoversWithinSevenSecondsAtTheFastestSetting) {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, ShortLeaseFailoverTest, combine_layouts(), get_layout_name);
 
+// The destination loses power 3 s into the launch. The guest's boot has the rest of two minutes.
+TEST(ShortLeaseSecondFailureTest, TwoFailuresInARowLeaveNinetySeconds) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    ShortLeaseCluster cluster(make_short_lease_options(seed));
+    cluster.add_rbd_guests();
+    const HostId first_host = cluster.find_leader();
+    const std::string vm = cluster.get_guest_name(first_host);
+    const TrueTime fault_time = cluster.get_time();
+    cluster.measure_failover_ms({first_host});
+    cluster.advance_time(3s);
+    cluster.measure_failover_ms({cluster.get_state().find_vm(vm)->host});
+    EXPECT_LE(to_milliseconds(cluster.get_time() - fault_time), 30'000) << "seed=" << seed;
+  }
+}
+
 TEST(ShortLeaseWitnessTest, RecoversASiteAlsoIfTheWitnessWinsTheElection) {
   std::size_t witness_win_count = 0;
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {

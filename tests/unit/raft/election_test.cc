@@ -1,4 +1,5 @@
 #include "unit/raft/raft_fixture.h"
+#include "unit/raft/scoped_mutant.h"
 
 namespace qfence {
 namespace {
@@ -119,6 +120,29 @@ TEST(ElectionTest, ElectsWhenEveryFsyncExceedsElectionTimeout) {
   }
   cluster.crash_hosts({cluster.leader});
   EXPECT_TRUE(cluster.wait_for_convergence(cluster.followers, 15s).is_set());
+}
+
+// Only a bare majority survives, without the leader. Each write of one survivor takes 2 s.
+std::int64_t measure_election_with_slow_disk_ms(std::size_t voter_count, std::uint64_t seed) {
+  ElectedCluster cluster({.voter_count = voter_count, .seed = seed});
+  HostList survivors = cluster.followers;
+  survivors.resize(voter_count / 2 + 1);
+  cluster.get_host(survivors[seed % survivors.size()]).fsync_time = 2s;
+  cluster.crash_hosts(cluster.list_voters_except(survivors));
+  const MonotonicTime crash_time = cluster.get_time();
+  cluster.run_until([&] { return cluster.find_leader(survivors).is_set(); }, 1min);
+  return to_milliseconds(cluster.get_time() - crash_time);
+}
+
+TEST(ElectionTest, BareMajorityWithOneSlowDiskElectsAfterOneOfItsWrites) {
+  for (const std::size_t voter_count : {3, 5, 21}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      EXPECT_LT(measure_election_with_slow_disk_ms(voter_count, seed), 3500)
+          << "voter_count=" << voter_count << " seed=" << seed;
+    }
+  }
+  const ScopedMutant mutant("raft_election_ignores_pending_vote");
+  EXPECT_GE(measure_election_with_slow_disk_ms(5, 1), 60'000);
 }
 
 TEST(ElectionTest, TransfersLeadershipWithoutTimeout) {
