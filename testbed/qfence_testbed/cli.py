@@ -76,6 +76,8 @@ def _parse_arguments(words: list[str]) -> argparse.Namespace:
         command.add_argument("--links", dest="link_count", type=int, choices=(1, 2), default=1,
                              help="the second link is on the storage network")
         command.add_argument("--watchdog", choices=WATCHDOG_DEVICES, default="i6300esb")
+        command.add_argument("--device-timeout-s", type=int, default=Options.device_timeout_s,
+                             help="of the watchdog device; default: that of qfence-watchdog")
         command.add_argument("--no-apparmor", dest="has_apparmor", action="store_false",
                              help="start the guests unconfined, which is several times faster")
         command.add_argument("--no-datastores", dest="has_datastores", action="store_false",

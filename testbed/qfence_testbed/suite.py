@@ -25,6 +25,8 @@ SUITES = {
         "ceph minority-silences slot-wins total-silence early-isolation early-power-loss",
         "nfs minority-silences slot-wins total-silence early-isolation --stall-s 9",
         "nfs nfs-late-fence nfs-late-writers", "nfs nfs-recovered-locks",
+        "ceph minority-silences early-power-loss --watchdog ipmi",
+        "ceph slot-wins early-power-loss --device-timeout-s 1 --set failover_delay_ms=4500",
         "nfs freeze-hazard late-image-writes", "ceph late-image-writes",
         "ceph minority-silences total-silence early-isolation --vms 18 --busy",
         "iscsi linux-guest", "iscsi guest-clock", "nfs nfs-lock-expiry", "nfs nfs-delegation",
