@@ -19,6 +19,7 @@ std::vector<Command> get_host_commands();
 std::vector<Command> get_maintenance_commands();
 std::vector<Command> get_failover_commands();
 std::vector<Command> get_rule_commands();
+std::vector<Command> get_disk_commands();
 std::vector<Command> get_datastore_commands();
 std::vector<Command> get_cluster_commands();
 std::vector<Command> get_backup_commands();

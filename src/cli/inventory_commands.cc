@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "cli/command_table.h"
+#include "cli/disk_text.h"
 #include "cli/domain_discovery.h"
 #include "cli/inventory/csv_inventory.h"
 #include "cli/inventory/inventory_file.h"
@@ -284,6 +285,7 @@ std::vector<Command> get_inventory_commands() {
        make_start_parameters(
            {file,
             format,
+            {"--replace-disk", Arity::kFlag, kReplaceDiskHelp},
             {"--prune", Arity::kFlag, "Also stop and remove each VM that the file does not list"}}),
        apply_inventory},
       {"vm",

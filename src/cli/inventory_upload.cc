@@ -56,8 +56,11 @@ std::size_t count_json_values(const Json& value) {
   return count;
 }
 
-Json make_apply_body(const Inventory& inventory) {
+Json make_apply_body(const Invocation& invocation, const Inventory& inventory) {
   Json body = convert_inventory_to_json(inventory);
+  if (invocation.has_argument("--replace-disk")) {
+    body["replace_disks"] = true;
+  }
   if (!inventory.webhook_url.empty()) {
     body["webhook"]["url"] = inventory.webhook_url;
   }
@@ -65,7 +68,8 @@ Json make_apply_body(const Inventory& inventory) {
 }
 
 // Returns nothing if the API would refuse the body for its size.
-std::optional<std::string> make_single_body(const Inventory& inventory, bool prunes) {
+std::optional<std::string> make_single_body(const Invocation& invocation,
+                                            const Inventory& inventory) {
   std::size_t xml_bytes = 0;
   for (const cluster_pb::VmSpec& vm : inventory.vms) {
     xml_bytes += vm.libvirt_xml().size();
@@ -73,8 +77,8 @@ std::optional<std::string> make_single_body(const Inventory& inventory, bool pru
   if (xml_bytes > kMaxRequestBytes) {
     return std::nullopt;
   }
-  Json body = make_apply_body(inventory);
-  if (prunes) {
+  Json body = make_apply_body(invocation, inventory);
+  if (invocation.has_argument("--prune")) {
     body["prune"] = true;
   }
   std::string text = dump_json(body);
@@ -172,7 +176,7 @@ class BatchUpload {
   }
 
   Status send_part(const Inventory& part) {
-    return send_request(kApplyTarget, make_apply_body(part))
+    return send_request(kApplyTarget, make_apply_body(invocation_, part))
         .map([&](const Json& response) { merge_response(response, total_); })
         .map_error([&](const Error& error) { return locate_errors(invocation_, part, error); });
   }
@@ -230,7 +234,7 @@ class BatchUpload {
       const Result<Json> response =
           invocation_.fetch_json({.method = "POST",
                                   .target = append_query(kApplyTarget, "dry_run", "true"),
-                                  .body = dump_json(make_apply_body(part)),
+                                  .body = dump_json(make_apply_body(invocation_, part)),
                                   .is_read_only = true});
       if (!response) {
         return tl::unexpected(locate_errors(invocation_, part, response.error()));
@@ -304,7 +308,7 @@ class BatchUpload {
 }  // namespace
 
 Result<Json> upload_inventory(Invocation& invocation, const Inventory& inventory) {
-  std::optional<std::string> body = make_single_body(inventory, invocation.has_argument("--prune"));
+  std::optional<std::string> body = make_single_body(invocation, inventory);
   if (!body) {
     return BatchUpload(invocation, inventory).run();
   }

@@ -14,6 +14,7 @@
 #include "cli/setup/join.h"
 #include "cli/setup/key_rotation.h"
 #include "config/daemon_config.h"
+#include "core/state/disks/restored_disks.h"
 #include "core/state/restore.h"
 
 namespace qfence::cli {
@@ -81,6 +82,15 @@ Status restore_cluster(Invocation& invocation) {
       return make_error(ErrorCode::kInvalidArgument, "--disable: the backup has no VM {}", name);
     }
     spec->set_enabled(false);
+  }
+  if (!invocation.has_argument("--trust-backup-disks")) {
+    if (const std::vector<std::string> names = disable_unverifiable_vms(*backup); !names.empty()) {
+      print_notice(fmt::format(
+          "warning: these VMs are restored as disabled, because their storage cannot show whether "
+          "their disks changed after the backup: {}; check each with `qfence disk list` and run "
+          "`qfence vm enable`, or restore with --trust-backup-disks",
+          format_names(names, names.size())));
+    }
   }
   const Result<std::uint64_t> epoch_floor = read_epoch_floor(invocation.get_string("--backup"));
   QFENCE_RETURN_IF_ERROR(epoch_floor);
@@ -212,6 +222,8 @@ std::vector<Command> get_setup_commands() {
         output,
         {"--backup", Arity::kRequired, "The output of `cluster backup`"},
         {"--disable", Arity::kZeroOrMore, "Do not start these VMs, whose disks may have changed"},
+        {"--trust-backup-disks", Arity::kFlag,
+         "Also start the VMs whose storage cannot show that their disks are current"},
         {"--old-hosts-are-stopped", Arity::kFlag, "Confirm that no host of the old cluster runs"},
         {"--old-state-is-erased", Arity::kFlag,
          "Confirm that the old hosts have no state directory; needed for disks outside "

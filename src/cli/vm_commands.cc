@@ -3,6 +3,7 @@
 
 #include "base/text.h"
 #include "cli/command_table.h"
+#include "cli/disk_text.h"
 #include "cli/inventory/field_text.h"
 #include "cli/inventory/inventory_file.h"
 #include "cli/move_outcomes.h"
@@ -91,7 +92,8 @@ Status show_vm(Invocation& invocation, const std::string& name) {
     if (fields.contains("libvirt_xml")) {
       fields["libvirt_xml"] = "shown by --json";
     }
-    return format_fields(fields);
+    const Json disks = response.value("disks", Json::array());
+    return format_fields(fields) + (disks.empty() ? "" : "\n" + format_disk_table(disks));
   });
 }
 
@@ -128,6 +130,7 @@ std::vector<Parameter> make_spec_parameters(Arity size_arity) {
        {"--initial-hosts", Arity::kZeroOrMore, "Hosts or racks for the first placement"},
        {"--tags", Arity::kZeroOrMore, "All of its tags, by which commands and rules select it"},
        {"--libvirt-xml-file", optional, "Domain XML; required on libvirt hosts"},
+       {"--replace-disk", Arity::kFlag, kReplaceDiskHelp},
        {"--adopt-host", optional, "The host on which the domain already runs"},
        {"--storage-enforces-epochs", optional, "true if its storage rejects stale epochs"},
        {"--live-migration", optional, "true if a drain migrates it live, or false"},
@@ -165,9 +168,13 @@ Status add_vm(Invocation& invocation, const std::string& name) {
   spec.set_name(name);
   QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, spec));
   QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
+  cluster_pb::ApplyVms request;
+  *request.add_vms() = spec;
+  request.set_create_only(true);
+  request.set_replace_disks(invocation.has_argument("--replace-disk"));
   return execute_change(invocation,
-                        {.target = "/v1/vms",
-                         .body = format_body(spec),
+                        {.target = request.replace_disks() ? "/v1/vms/apply" : "/v1/vms",
+                         .body = request.replace_disks() ? format_body(request) : format_body(spec),
                          .description = "add VM " + name,
                          .probe = make_vm_probe(name, get_expected_enabled("add", spec))});
 }
@@ -186,6 +193,7 @@ Status try_set_vm(Invocation& invocation, const std::string& name, Change change
   fields.update(patch);
   QFENCE_RETURN_IF_ERROR(convert_from_json(fields, spec));
   QFENCE_RETURN_IF_ERROR(validate_vm_spec(spec));
+  request.set_replace_disks(invocation.has_argument("--replace-disk"));
   change.body = format_body(request);
   change.if_match = current->value("etag", "");
   return execute_change(invocation, change);
@@ -260,21 +268,6 @@ Status move_vm(const std::string& verb, Invocation& invocation, const std::strin
                                      .make_probe = make_probe});
 }
 
-Status expect_disk(Invocation& invocation, const std::string& name) {
-  if (invocation.has_argument("PATH") == invocation.has_argument("--cancel")) {
-    return make_error(ErrorCode::kInvalidArgument, "specify either PATH or --cancel");
-  }
-  cluster_pb::ExpectDisk request;
-  request.set_target(invocation.get_string("TARGET"));
-  request.set_path(invocation.get_string("PATH"));
-  return execute_change(invocation,
-                        {.target = get_vm_target(name) + "/expect-disk",
-                         .body = format_body(request),
-                         .description = fmt::format("{} the next image of disk {} of VM {}",
-                                                    request.path().empty() ? "forget" : "record",
-                                                    request.target(), name)});
-}
-
 std::string format_selection(bool is_dry_run, bool has_fields, const Json& response) {
   if (has_fields || response.contains("replayed")) {
     return format_differences(is_dry_run, response);
@@ -294,6 +287,9 @@ Status change_vms(const std::string& verb, Invocation& invocation,
     // A request cannot tell false from an absent value of this field.
     if (invocation.has_argument("--storage-enforces-epochs")) {
       return make_error(ErrorCode::kInvalidArgument, "--storage-enforces-epochs takes one VM");
+    }
+    if (invocation.has_argument("--replace-disk")) {
+      return make_error(ErrorCode::kInvalidArgument, "--replace-disk takes one VM");
     }
     QFENCE_RETURN_IF_ERROR(apply_spec_options(invocation, *request.mutable_fields()));
   }
@@ -393,13 +389,6 @@ std::vector<Command> get_vm_commands() {
       make_selection_command(
           "cancel-migration", "Stop a live migration; the guest stays on its host",
           make_change_parameters(), std::bind_front(switch_vm, "cancel-migration")),
-      make_vm_command(
-          "expect-disk",
-          "Record the image to which a snapshot or block job is about to switch a disk",
-          make_change_parameters({{"TARGET", Arity::kRequired, "The disk, such as vda"},
-                                  {"PATH", Arity::kOptional, "The new image's absolute path"},
-                                  {"--cancel", Arity::kFlag, "Remove the disk's record instead"}}),
-          expect_disk),
       make_selection_command("migrate", "Move a running VM to another host, live",
                              make_start_parameters({host, to, bandwidth}),
                              std::bind_front(move_vm, "migrate"))};

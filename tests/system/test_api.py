@@ -150,7 +150,7 @@ def test_responses_match_the_openapi_document(start_lab, tmp_path):
     # tests of their own.
     for (method, path), operation in client.unused_operations.items():
         assert "tags" in operation or path.rpartition("/")[2] in (
-            "accept-bare-majority", "expect-disk", "cancel-migration", "release", "domains")
+            "accept-bare-majority", "confirm-disks", "cancel-migration", "release", "domains")
         assert lab.send_request(method, path + "/absent").status == 404
         assert lab.send_request(method, path + "?absent=1").status == 400
 

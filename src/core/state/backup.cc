@@ -106,6 +106,12 @@ std::string encode_backup(const ClusterState& state,
       backup.add_last_hosts(host != nullptr ? host->get_name() : "");
     }
   }
+  for (const cluster_pb::VmDisks& stored : state.get_data().disk_table.get_records()) {
+    cluster_pb::VmDisks& disks = *backup.add_disks() = stored;
+    if (const Vm* vm = state.find_vm(VmId(stored.vm())); vm == nullptr || vm->is_removed) {
+      disks.clear_vm();
+    }
+  }
   backup.set_highest_epoch(highest_epoch.get_value());
   for (const ResolvedRule& rule : state.get_rule_set().rules) {
     *backup.add_rules() = rule.definition;

@@ -10,6 +10,8 @@
 #include "core/state/commands/short_lease_handlers.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
+#include "core/state/disks/disk_replacement.h"
+#include "core/state/disks/image_claims.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/readiness/readiness.h"
 #include "core/state/request_log.h"
@@ -141,8 +143,11 @@ Status dispatch_command(Transaction& transaction, const Command& command) {
     case Command::kRaiseFeatureVersion:
       return apply_command(transaction, command.raise_feature_version());
     case Command::kClaimImages:
+      return apply_command(transaction, command.claim_images());
     case Command::kReleaseImages:
+      return apply_command(transaction, command.release_images());
     case Command::kConfirmDisks:
+      return apply_command(transaction, command.confirm_disks());
     case Command::kChangeVms:  // apply_request() expands it.
     case Command::KIND_NOT_SET:
       break;

@@ -46,6 +46,8 @@ std::string get_raw_subject(const Command& command) {
     case Command::kExpectDisk:
       return fmt::format("{} {} {}", command.expect_disk().vm(), command.expect_disk().target(),
                          command.expect_disk().path());
+    case Command::kConfirmDisks:
+      return command.confirm_disks().vm();
     case Command::kReleaseVm:
       return command.release_vm().vm();
     case Command::kCancelMigration:

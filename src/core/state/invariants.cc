@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "core/state/cluster_state.h"
+#include "core/state/disks/disk_records.h"
 
 namespace qfence {
 namespace {
@@ -36,7 +37,7 @@ std::string_view find_violation(const ClusterState& state, const Vm& vm) {
       return "its host has no reservation for it";
     }
   }
-  return {};
+  return find_disk_violation(state, vm);
 }
 
 std::string_view find_short_lease_violation(const Host& host) {

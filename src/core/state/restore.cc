@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/disks/restored_disks.h"
 #include "core/state/founding.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/local_disk_pins.h"
@@ -170,11 +171,7 @@ cluster_pb::LocalDisk restore_local_disk(const ClusterState& state,
                                state.find_host(infer_last_host(backup, vm_index)));
   }
   cluster_pb::LocalDisk disk = backup.local_disks(vm_index);
-  const int host_index = static_cast<int>(std::ranges::find(backup.host_ids(), disk.host_id()) -
-                                          backup.host_ids().begin());
-  const Host* host =
-      host_index < backup.hosts_size() ? state.find_host(backup.hosts(host_index).name()) : nullptr;
-  disk.set_host_id(host != nullptr ? host->id.get_value() : 0);
+  disk.set_host_id(find_restored_host(state, backup, disk.host_id()).get_value());
   return disk;
 }
 
@@ -295,6 +292,8 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
   StateData data = founded->get_data();
   restore_racks_and_holds(backup, data);
   data.epoch_floor = epoch_floor;
+  data.metadata.get_mutable().restored_cluster_id = backup.cluster_id();
+  data.metadata.get_mutable().restored_revision = backup.revision();
   data.restore_wait_end_ms =
       std::max(backup.longest_lease_ms(), merged.settings().lease_ms()) + kRestoreMarginMs +
       (std::ranges::any_of(backup.vms(), needs_io_drain) ? merged.settings().io_drain_ms() : 0);
@@ -311,7 +310,10 @@ Result<ClusterState> make_restored_state(const cluster_pb::Founding& founding,
     rules.push_back(drop_unknown_locations(state, rule, report_warning));
   }
   restore_rules(state, rules, report_warning);
-  return restore_placement(state, backup, report_warning);
+  state = restore_placement(state, backup, report_warning);
+  QFENCE_RETURN_IF_ERROR(
+      state.apply_founding_change(std::bind_front(restore_disks, std::cref(backup))));
+  return state;
 }
 
 }  // namespace qfence

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "core/state/disks/disk_records.h"
 #include "core/state/guests/block_service_disks.h"
 #include "core/state/readiness/readiness.h"
 #include "core/state/rules/resource_pools.h"
@@ -192,6 +193,20 @@ void Transaction::finish_vm_update(const Assignment& previous, Vm& vm) {
   if (previous_definitions) {
     update_disk_claims(previous, *previous_definitions, vm);
   }
+  if (state_.has_feature_version(3)) {
+    const bool is_same_instance =
+        vm.host.is_set() && vm.host == previous.host && vm.epoch == previous.epoch;
+    // Only a report of the guest changes the XML of an instance.
+    const bool has_followed_guest = is_same_instance && previous_definitions &&
+                                    previous_definitions->current.summary.get() !=
+                                        &data_.definition_index.get_current_summary(vm.id);
+    update_disk_records(
+        data_, vm,
+        {.has_new_definition = is_new || previous_definitions,
+         .has_instance_ended = previous.host.is_set() && !is_same_instance,
+         .has_followed_guest = has_followed_guest,
+         .has_begun_running = vm.state == VmState::kRunning && previous.state != vm.state});
+  }
   data_.misplaced_vm_ids.set_membership(vm.id, vm.is_misplaced);
   if (!vm.is_enabled) {
     vm.clear_drain_sources();
@@ -302,6 +317,7 @@ void Transaction::record_transition(Vm& vm) {
 
 void Transaction::delete_vm(const Vm& vm) {
   emit_vm_event(ClusterEventKind::kVmRemoved, vm, *vm.failure_detail);
+  store_retired_disks(data_, data_.disk_table.get_disks(vm.id));
   raise_disk_floors(vm);
   erase_vm(data_, vm);
 }

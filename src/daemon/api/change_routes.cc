@@ -195,7 +195,7 @@ std::vector<Route> make_change_routes(ApiContext& context, ChangeSubmitter& chan
   add_route("POST", "/v1/vms/{name}/cancel-migration",
             make_parser(Command::kCancelMigrationFieldNumber));
   add_route("POST", "/v1/vms/{name}/release", make_parser(Command::kReleaseVmFieldNumber));
-  add_route("POST", "/v1/vms/{name}/expect-disk", make_parser(Command::kExpectDiskFieldNumber));
+  add_route("POST", "/v1/vms/{name}/confirm-disks", make_parser(Command::kConfirmDisksFieldNumber));
   add_route("PATCH", "/v1/hosts/{name}", make_parser(Command::kSetHostFieldNumber));
   add_route("DELETE", "/v1/hosts/{name}", make_parser(Command::kRemoveHostFieldNumber));
   const CommandParser parse_drain = make_drain_parser(context, Command::kDrainHostFieldNumber);

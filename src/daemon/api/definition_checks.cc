@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/state/disks/disk_replacement.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/guests/uuid_checker.h"
 #include "formats/domain_xml/host_offers.h"
@@ -20,14 +21,20 @@ bool keeps_definition(const Vm* vm, const cluster_pb::VmSpec& spec) {
 
 Result<CheckedDefinition> check_vm_definition(const ClusterState& state, const Vm* vm,
                                               const cluster_pb::VmSpec& spec,
-                                              const UuidChecker& uuid_checker) {
+                                              const UuidChecker& uuid_checker, bool replace_disks) {
   Result<CheckedDefinition> checked =
       check_definition(spec.libvirt_xml(), get_definition_context(spec));
   QFENCE_RETURN_IF_ERROR(checked);
   if (vm == nullptr || vm->get_latest_spec().libvirt_xml() != spec.libvirt_xml()) {
     QFENCE_RETURN_IF_ERROR(check_name_spelling(spec.libvirt_xml()));
   }
-  if (vm != nullptr && !awaits_adoption(state, *vm)) {
+  if (vm != nullptr && state.has_feature_version(3)) {
+    // The state checks this too, but names only the first VM.
+    cluster_pb::VmSpec corrected = spec;
+    corrected.set_libvirt_xml(checked->xml);
+    QFENCE_RETURN_IF_ERROR(check_disk_replacement(state, vm, corrected,
+                                                  *summarize_definition(corrected), replace_disks));
+  } else if (vm != nullptr && !awaits_adoption(state, *vm)) {
     QFENCE_RETURN_IF_ERROR(
         check_replacement(vm->get_latest_spec().libvirt_xml(), checked->xml, spec.name()));
   }
@@ -56,7 +63,8 @@ DefinitionFindings correct_definitions(const ClusterState& state, bool requires_
         (spec.libvirt_xml().empty() && (!requires_libvirt_xml || vm != nullptr))) {
       continue;
     }
-    const Result<CheckedDefinition> checked = check_vm_definition(state, vm, spec, uuid_checker);
+    const Result<CheckedDefinition> checked =
+        check_vm_definition(state, vm, spec, uuid_checker, command.replace_disks());
     if (!checked) {
       findings.errors.push_back({static_cast<std::size_t>(index),
                                  fmt::format("VM {}: {}", spec.name(), checked.error().message)});

@@ -46,7 +46,7 @@ InventoryDifference compare_inventory(const ClusterState& state,
       stored = vm->get_latest_spec();
       stored.set_enabled(vm->is_enabled);
       applied.set_enabled(spec.has_enabled() ? spec.enabled() : vm->is_enabled);
-      std::ignore = keep_device_revision(*vm, applied);
+      std::ignore = keep_device_revision(state, *vm, applied);
       if (stored.libvirt_xml() == applied.libvirt_xml()) {  // It would dominate the comparison.
         stored.clear_libvirt_xml();
         applied.clear_libvirt_xml();

@@ -117,6 +117,29 @@ Result<HttpResponse> list_vms(const ClusterView& view, const RouteCall& call) {
   return lists_specs ? render_vm_specs(view, page, call.is_admin) : render_vm_list(view, page);
 }
 
+Result<HttpResponse> list_images(const ClusterView& view, const RouteCall& call) {
+  const ClusterState& state = view.get_state();
+  const Result<std::vector<VmId>> selected_ids =
+      select_queried_vms(state, call.query, std::nullopt);
+  QFENCE_RETURN_IF_ERROR(selected_ids);
+  std::set<VmId> ids(selected_ids->begin(), selected_ids->end());
+  if (!call.query.contains("vm")) {
+    std::ranges::transform(state.get_vms(), std::inserter(ids, ids.end()), &Vm::id);
+    for (const cluster_pb::VmDisks& disks : state.get_data().disk_table.get_records()) {
+      ids.emplace(disks.vm());
+    }
+  }
+  std::vector<ImageRow> rows;
+  for (const VmId id : ids) {
+    append_image_rows(state, id, find_flag(call.query, "all").value_or(false), rows);
+  }
+  Page<ImageRow> page(call.query);
+  for (const ImageRow& row : rows) {
+    page.add_match(get_page_key(row), row);
+  }
+  return render_disk_list(view, page);
+}
+
 Result<HttpResponse> list_hosts(const ClusterView& view, const RouteCall& call) {
   const Query& query = call.query;
   QFENCE_RETURN_IF_ERROR(validate_state_filter(query, HostState::kFenced));
@@ -248,6 +271,7 @@ std::vector<Route> make_read_routes(ApiContext& context) {
              "limit", "cursor"});
   add_route("/v1/vms/{name}", make_vm_reader(render_vm));
   add_route("/v1/vms/{name}/explain", make_vm_reader(render_vm_explanation));
+  add_route("/v1/disks", limit_time(list_images), {"vm", "all", "limit", "cursor"});
   add_route("/v1/hosts", limit_time(list_hosts),
             {"state", "silent", "rack", "search", "limit", "cursor"});
   add_route("/v1/hosts/{name}", get_host);

@@ -138,8 +138,12 @@ Vm redact_vm(Vm vm) {
 }
 
 HttpResponse render_vm(const ClusterView& view, const Vm& vm) {
+  std::vector<ImageRow> rows;
+  append_image_rows(view.get_state(), vm.id, false, rows);
+  const auto encode_row = std::bind_front(encode_image_row, std::cref(view.get_state()));
   return make_read_response(view, Fields{{"vm", Json::parse(VmFormatter(view).format_vm(vm))},
                                          {"spec", encode_vm_spec(vm)},
+                                         {"disks", encode_array(rows, encode_row)},
                                          {"etag", compute_vm_tag(vm)}});
 }
 
@@ -165,6 +169,12 @@ HttpResponse render_vm_list(const ClusterView& view, const Page<Vm>& page) {
 HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page, bool shows_secrets) {
   return render_page(view, "vms", page, [&](const Vm& vm) {
     return dump_json(encode_vm_spec(shows_secrets ? vm : redact_vm(vm)));
+  });
+}
+
+HttpResponse render_disk_list(const ClusterView& view, const Page<ImageRow>& page) {
+  return render_page(view, "disks", page, [&](const ImageRow& row) {
+    return dump_json(encode_image_row(view.get_state(), row));
   });
 }
 

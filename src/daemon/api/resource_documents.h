@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "daemon/api/cluster_view.h"
+#include "daemon/api/disk_documents.h"
 #include "daemon/api/event_buffer.h"
 #include "daemon/api/http/http_message.h"
 #include "daemon/api/page.h"
@@ -19,6 +20,7 @@ HttpResponse render_vm(const ClusterView& view, const Vm& vm);
 HttpResponse render_vm_explanation(const ClusterView& view, const Vm& vm);
 HttpResponse render_vm_list(const ClusterView& view, const Page<Vm>& page);
 HttpResponse render_vm_specs(const ClusterView& view, const Page<Vm>& page, bool shows_secrets);
+HttpResponse render_disk_list(const ClusterView& view, const Page<ImageRow>& page);
 HttpResponse render_host(const ClusterView& view, const Host& host);
 HttpResponse render_host_list(const ClusterView& view, const Page<Host>& page);
 HttpResponse render_audit_trail(const ClusterView& view, const Page<AuditRecord>& page);

@@ -89,7 +89,8 @@ Status check_same_images(const pugi::xml_document& stored, const DeviceMap& new_
 }
 
 Status check_same_devices(const DeviceMap& stored_devices, const DeviceMap& new_devices,
-                          const std::string& vm_name, bool has_interface_changed) {
+                          const std::string& vm_name, bool has_interface_changed,
+                          bool compares_images) {
   DeviceMap all_devices = stored_devices;
   all_devices.insert(new_devices.begin(), new_devices.end());
   for (const auto& [key, device] : all_devices) {
@@ -99,8 +100,9 @@ Status check_same_devices(const DeviceMap& stored_devices, const DeviceMap& new_
         (!has_interface_changed || !key.starts_with("interface") ||
          has_same_interface_settings(new_device, device)) &&
         (!key.starts_with("disk") ||
-         (has_same_source(new_device, device, vm_name) &&
-          !contradicts_backing_chain(new_device, device, vm_name) &&
+         (((!compares_images && is_writable(device)) ||
+           (has_same_source(new_device, device, vm_name) &&
+            !contradicts_backing_chain(new_device, device, vm_name))) &&
           (has_same_attachment(new_device, device) || has_same_attachment(device, new_device))));
     // An empty drive neither boots an installer again, nor needs a file that may be gone.
     const bool is_emptied = stored_devices.contains(key) &&
@@ -272,12 +274,37 @@ Status check_replacement(const std::string& stored_xml, const std::string& new_x
                       "output of `qfence vm export`");
   }
   QFENCE_RETURN_IF_ERROR(status);
-  return get_revision(replacement) < get_hot_plug_revision(stored)
-             ? check_same_devices(
-                   index_devices(stored), new_devices, vm_name,
-                   get_revision(replacement) <
-                       find_history(stored).attribute(kInterfaceRevisionAttribute).as_uint())
-             : Status();
+  return check_hot_plugs(stored_xml, new_xml, vm_name, true);
+}
+
+Status check_hot_plugs(const std::string& stored_xml, const std::string& new_xml,
+                       const std::string& vm_name, bool compares_images) {
+  const pugi::xml_document stored = parse_xml(stored_xml);
+  pugi::xml_document replacement;
+  if (get_revision(stored) == 0 || !replacement.load_string(new_xml.c_str()) ||
+      get_revision(replacement) == get_revision(stored) ||
+      get_revision(replacement) >= get_hot_plug_revision(stored)) {
+    return {};
+  }
+  return check_same_devices(
+      index_devices(stored), index_devices(replacement), vm_name,
+      get_revision(replacement) <
+          find_history(stored).attribute(kInterfaceRevisionAttribute).as_uint(),
+      compares_images);
+}
+
+std::string remove_switch_records(const std::string& xml) {
+  pugi::xml_document document;
+  bool has_changed = false;
+  if (parse_domain(xml, document)) {
+    for (pugi::xml_node disk : list_disks(document)) {
+      has_changed |= disk.remove_child("mirror");
+    }
+    while (find_history(document).remove_child(kObsoleteImageElement)) {
+      has_changed = true;
+    }
+  }
+  return has_changed ? format_node(document.child("domain")) : xml;
 }
 
 }  // namespace qfence

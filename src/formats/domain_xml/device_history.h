@@ -58,5 +58,12 @@ std::string compute_image_digest(const std::string& xml, const std::string& vm_n
 Status check_replacement(const std::string& stored_xml, const std::string& new_xml,
                          const std::string& vm_name = "",
                          DeviceRules rules = DeviceRules::kCurrent);
+// The part of that check which concerns the set of devices, media and interface settings.
+// Without compares_images, it ignores the images of writable disks.
+Status check_hot_plugs(const std::string& stored_xml, const std::string& new_xml,
+                       const std::string& vm_name, bool compares_images);
+
+// Returns `xml` without each <mirror> and obsolete image.
+std::string remove_switch_records(const std::string& xml);
 
 }  // namespace qfence

@@ -170,4 +170,21 @@ bool is_block_service_disk(pugi::xml_node disk, bool storage_enforces_epochs) {
                                !disk.child("source").child("host") || get_export_name(disk));
 }
 
+std::string identify_image(pugi::xml_node image, const std::string& vm_name,
+                           bool storage_enforces_epochs) {
+  return is_block_service_disk(image, storage_enforces_epochs)
+             ? "nbd:" + get_nbd_disk_name(image, vm_name)
+             : identify_source(image.child("source"));
+}
+
+std::string describe_disk_layout(pugi::xml_node disk) {
+  const pugi::xml_node source = disk.child("source");
+  const pugi::xml_node mirror = disk.child("mirror");
+  return fmt::format(
+      "{} {:d} {} {}", get_disk_format(disk),
+      !disk.child("encryption").empty() || !source.child("encryption").empty(),
+      source.child("slices").child("slice").attribute("offset").as_ullong(),
+      mirror.attribute(kUnreadyEpochAttribute) ? "" : identify_source(mirror.child("source")));
+}
+
 }  // namespace qfence

@@ -60,6 +60,12 @@ std::optional<nbd::ExportName> get_export_name(pugi::xml_node disk);
 std::string get_nbd_disk_name(pugi::xml_node disk, const std::string& vm_name);
 // Whether `disk` belongs to the block service, whatever storage addresses a host has.
 bool is_block_service_disk(pugi::xml_node disk, bool storage_enforces_epochs);
+// Returns the WritableDisk::identity of a <disk>, <backingStore> or <mirror>, or an empty string.
+std::string identify_image(pugi::xml_node image, const std::string& vm_name,
+                           bool storage_enforces_epochs);
+// Returns a text that differs if two disks would interpret one source differently, or if only one
+// has a <mirror> to which the guest may have switched.
+std::string describe_disk_layout(pugi::xml_node disk);
 // Returns "HOST:PORT" for the <source> of an NBD disk.
 std::string get_server_address(pugi::xml_node source);
 

@@ -98,6 +98,18 @@ std::string make_directory_offer(const std::string& directory) {
 
 }  // namespace
 
+std::string describe_image_directory(const std::string& identity) {
+  constexpr std::string_view kVolumePrefix = "volume:";
+  if (identity.starts_with(kVolumePrefix)) {
+    const std::string volume = identity.substr(kVolumePrefix.size());
+    return make_directory_offer(std::string(kPoolDirectoryPrefix) +
+                                volume.substr(0, volume.find('/')));
+  }
+  return identity.starts_with('/') && !identity.starts_with("/dev/")
+             ? make_directory_offer(std::filesystem::path(identity).parent_path())
+             : "";
+}
+
 std::string describe_device(const pugi::xml_node& device) {
   const pugi::xml_node source = device.child("source");
   if (std::string_view(source.attribute("startupPolicy").as_string("mandatory")) != "mandatory") {

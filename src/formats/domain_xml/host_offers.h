@@ -70,6 +70,9 @@ struct BackingOffer {
 };
 // The directory offers that the backing images of its writable disks would have as top images.
 std::vector<BackingOffer> list_backing_offers(const pugi::xml_document& document);
+// The directory offer of the image with this WritableDisk::identity. Empty unless it is a file or a
+// pool's volume.
+std::string describe_image_directory(const std::string& identity);
 // The offer that a child of <devices> cannot start without, or an empty string.
 std::string describe_device(const pugi::xml_node& device);
 

@@ -49,10 +49,10 @@ std::vector<WritableDisk> list_disk_images(const pugi::xml_document& document,
                                            bool storage_enforces_epochs) {
   std::vector<WritableDisk> disks;
   const auto add_image = [&](pugi::xml_node image, bool is_shared, ImageRole role) {
-    if (is_block_service_disk(image, storage_enforces_epochs)) {
-      disks.push_back({"nbd:" + get_nbd_disk_name(image, vm_name), false, role});
-    } else if (std::string identity = identify_source(image.child("source")); !identity.empty()) {
-      disks.push_back({std::move(identity), is_shared, role});
+    if (std::string identity = identify_image(image, vm_name, storage_enforces_epochs);
+        !identity.empty()) {
+      disks.push_back({std::move(identity),
+                       is_shared && !is_block_service_disk(image, storage_enforces_epochs), role});
     }
     const bool is_written = WritableDisk{.role = role}.is_written();
     add_secondary_storage(disks, identify_source(get_data_store(image).child("source")), is_shared,

@@ -37,7 +37,7 @@ Status check_mirror(pugi::xml_node disk) {
   return make_disk_error(
       disk, fmt::format("its top image is uncertain: the VM stopped while it could switch from {} "
                         "to {}; make the current one the disk's source, without <backingStore>, "
-                        "and remove the <mirror> with `qfence vm expect-disk --cancel`",
+                        "and run `qfence disk confirm`",
                         identify_source(disk.child("source")), identity));
 }
 

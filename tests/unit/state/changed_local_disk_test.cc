@@ -48,9 +48,10 @@ class ChangedLocalDiskTest : public ClusterFixture,
     report_offers();
   }
   void replace_xml(const std::string& xml) {
-    execute(fmt::format(
-        R"(apply_vms {{ vms {{ name: 'db' memory_mib: 1024 vcpus: 1 libvirt_xml: "{}" }} }})",
-        xml));
+    execute(
+        fmt::format("apply_vms {{ replace_disks: true "
+                    R"(vms {{ name: 'db' memory_mib: 1024 vcpus: 1 libvirt_xml: "{}" }} }})",
+                    xml));
   }
   bool can_fail_over() {
     fence_host("r2-h1");

@@ -141,7 +141,8 @@ TEST_F(DiskClaimsTest, ActiveDisksOmitPendingDefinitionsStoppedVmsAndNetworkDisk
   execute(make_command("a", kFile));
   execute(make_command("b", "<source protocol='nbd'/>"));
   settle();
-  execute(make_command("a", "<source file='/srv/next.img'/>"));
+  execute("apply_vms { replace_disks: true " +
+          make_definition("a", "<source file='/srv/next.img'/>") + "}");
   EXPECT_THAT(list_active_disks(get_state()),
               testing::ElementsAre(ActiveDisk{"a", {"/srv/a.img"}}));
   execute("disable_vm { vm: 'a' }");

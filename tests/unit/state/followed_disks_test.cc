@@ -1,5 +1,4 @@
 #include "core/placement/planner.h"
-#include "unit/known_issues/known_issue.h"
 #include "unit/state/cluster_fixture.h"
 
 namespace qfence {
@@ -17,6 +16,10 @@ class FollowedDisksTest : public ClusterFixture {
     return fmt::format(
         R"(apply_vms {{ vms {{ name: '{}' memory_mib: 1 vcpus: 1 libvirt_xml: "{}" }} }})", name,
         xml);
+  }
+  static std::string make_replacement(const std::string& name, const std::string& xml) {
+    std::string command = make_inventory(name, xml);
+    return command.insert(command.size() - 1, "replace_disks: true ");
   }
   std::string make_report(const std::string& xml) {
     const Vm& vm = get_vm("db");
@@ -53,22 +56,19 @@ TEST_F(FollowedDisksTest, CorrectionOfAnUncertainTopImageOutdatesOtherInventorie
                        revision, xml.substr(std::string_view("<domain>").size()));
   };
   fail_start("VM web writes the same storage");
-  execute(make_inventory("db", make_xml("/base")));
+  execute(make_replacement("db", make_xml("/base")));
   settle();
   fail_start("its top image is uncertain");
-  execute(make_inventory("db", make_xml("/copy")));
+  execute(make_replacement("db", make_xml("/copy")));
   EXPECT_THAT(submit(make_inventory("db", make_xml("/copy"))).changed_vms, testing::IsEmpty());
-  EXPECT_THAT(get_refusal(make_inventory("db", make_xml("/base"))),
-              HasSubstr("writes would be lost"));
+  EXPECT_THAT(get_refusal(make_inventory("db", make_xml("/base"))), HasSubstr("lacks the writes"));
   settle();
   execute(make_report(make_xml("/second-copy")));
   // The exports of the cluster that a restore has replaced.
-  for (const int revision : {1, 2, 3}) {
+  for (const int revision : {1, 2, 3, 1'000'000}) {
     EXPECT_THAT(get_refusal(make_inventory("db", add_revision(make_xml("/copy"), revision))),
                 HasSubstr("writes would be lost"));
   }
-  EXPECT_THAT(get_refusal(make_inventory("db", add_revision(make_xml("/copy"), 1'000'000))),
-              HasSubstr("does not record"));
 }
 
 TEST_F(FollowedDisksTest, ClaimsJobTargetAndBackingImageUntilTheDomainLeavesThem) {
@@ -79,7 +79,8 @@ TEST_F(FollowedDisksTest, ClaimsJobTargetAndBackingImageUntilTheDomainLeavesThem
   }
   EXPECT_TRUE(submit(make_inventory("web", make_xml("/clone", backing))).status);
   execute(make_report(make_xml("/new")));
-  EXPECT_TRUE(submit(make_inventory("web", make_xml("/old"))).status);
+  EXPECT_THAT(get_refusal(make_inventory("web", make_xml("/old"))), HasSubstr("lacks the writes"));
+  EXPECT_TRUE(submit(make_replacement("web", make_xml("/old"))).status);
 }
 
 TEST_F(FollowedDisksTest, TemplateVmBlocksNeitherTheSnapshotOfItsCloneNorItsOwnInventory) {
@@ -151,17 +152,14 @@ TEST_F(FollowedDisksTest, RefusesUefiVariablesOfAnotherVm) {
   EXPECT_THAT(get_refusal(make_inventory("second", xml)), HasSubstr("by VM first"));
 }
 
-using FollowedDisksKnownIssueTest = FollowedDisksTest;
-
-TEST_F(FollowedDisksKnownIssueTest, CorrectionOfADisabledVmOutdatesOtherInventories) {
+TEST_F(FollowedDisksTest, CorrectionOfADisabledVmOutdatesOtherInventories) {
   execute("disable_vm { vm: 'db' }");
   settle();
-  execute(make_inventory("db", make_xml("/copy")));
-  CHECK_KNOWN_ISSUE(!submit(make_inventory("db", make_xml("/old"))).status,
-                    "an edit of a disabled VM's disks does not raise their revision");
+  execute(make_replacement("db", make_xml("/copy")));
+  EXPECT_THAT(get_refusal(make_inventory("db", make_xml("/old"))), HasSubstr("lacks the writes"));
 }
 
-TEST_F(FollowedDisksKnownIssueTest, ExportFromBeforeASecondAdditionIsRefused) {
+TEST_F(FollowedDisksTest, ExportFromBeforeASecondAdditionIsRefused) {
   execute(make_report(make_xml("/copy")));
   std::string exported_xml = get_vm("db").spec->libvirt_xml();
   std::ranges::replace(exported_xml, '"', '\'');
@@ -171,15 +169,13 @@ TEST_F(FollowedDisksKnownIssueTest, ExportFromBeforeASecondAdditionIsRefused) {
   execute(make_inventory("db", make_xml("/copy")));
   settle();
   execute(make_report(make_xml("/second-copy")));
-  CHECK_KNOWN_ISSUE(!submit(make_inventory("db", exported_xml)).status,
-                    "the revision of a VM that is added again starts at 0");
+  EXPECT_THAT(get_refusal(make_inventory("db", exported_xml)), HasSubstr("writes would be lost"));
 }
 
-TEST_F(FollowedDisksKnownIssueTest, SecondCorrectionInTheOperatorsFileIsAccepted) {
+TEST_F(FollowedDisksTest, SecondCorrectionInTheOperatorsFileIsAccepted) {
   fail_start("its top image is uncertain");
-  execute(make_inventory("db", make_xml("/misspelled")));
-  CHECK_KNOWN_ISSUE(submit(make_inventory("db", make_xml("/copy"))).status,
-                    "the first correction has outdated that file");
+  execute(make_replacement("db", make_xml("/misspelled")));
+  EXPECT_TRUE(submit(make_inventory("db", make_xml("/copy"))).status);
 }
 
 }  // namespace

@@ -48,8 +48,8 @@ const std::vector<std::string>& get_alternatives(const std::string& symbol) {
         "SET fields { $HYPERVISOR $FIELD }"}},
       {"VMREQUEST",
        {"apply_vms { $SPEC }", "apply_vms { $SPEC }", "$VERB { vm: $VM }", "$VERB { vm: $VM }",
-        "change_vms { vms: '?$N' action: $ACTION }",
-        "expect_disk { vm: $VM target: 'vd$N' path: '$PATH' }"}},
+        "change_vms { vms: '?$N' action: $ACTION }", "apply_vms { $SPEC replace_disks: true }",
+        "confirm_disks { vm: $VM }", "expect_disk { vm: $VM target: 'vd$N' path: '$PATH' }"}},
       {"CLUSTERREQUEST",
        {"apply_vms { $SPEC $SPEC rules $RULE prune: $BOOL }", "apply_vms { datastores $DATASTORE }",
         "remove_datastore { name: 'd$N' }", "set_rule { rule $RULE }", "set_rule { rule $RULE }",
@@ -62,6 +62,9 @@ const std::vector<std::string>& get_alternatives(const std::string& symbol) {
         "remove_api_token { name: 't$TEXT' }", "set_webhook { url: 'http://localhost/$TEXT' }",
         "record_notification { error: '$TEXT' }"}},
       {"REQUEST", {"$VMREQUEST", "$VMREQUEST", "$CLUSTERREQUEST"}},
+      {"ROLE", {"TOP", "AUXILIARY", "BACKING", "BACKING parent_source: '$PATH'"}},
+      {"IMAGE",
+       {"images { source: '$PATH' storage_key: 'key$N$N' is_stable_key: $BOOL role: $ROLE }"}},
       {"GUESTREPORT",
        {"devices: $DOMAIN", "devices: $DOMAIN", "condition { problem: '$TEXT' }",
         "condition { release: 'defined' }", "has_escaped: true"}}};
@@ -115,7 +118,11 @@ void RandomRequests::apply_vm_event() {
   if (vm == nullptr || !vm->host.is_set()) {
     return;
   }
-  if (draw_index(2) == 0) {
+  if (draw_index(3) == 0) {
+    cluster_.submit(expand_symbols(
+        fmt::format("claim_images {{ host: {} vm: {} epoch: {} is_open: $BOOL $IMAGE $IMAGE }}",
+                    vm->host, vm->id, vm->epoch)));
+  } else if (draw_index(2) == 0) {
     cluster_.submit(expand_symbols(fmt::format(
         "report_guest {{ host: {} vm: {} epoch: {} $GUESTREPORT }}", vm->host, vm->id, vm->epoch)));
   } else {

@@ -10,6 +10,7 @@
 #include "core/state/commands/handlers.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
+#include "core/state/disks/disk_replacement.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/local_disk_pins.h"
 #include "core/state/validation.h"
@@ -63,8 +64,8 @@ Status check_definition(const ClusterState& state, const VmSpec& spec, bool is_c
                       "the VM and add it again",
                       spec.name());
   }
-  // The API checks this too, but a snapshot can commit between its check and this entry.
-  if (existing != nullptr && state.has_feature_version(1) && !awaits_adoption(state, *existing) &&
+  if (existing != nullptr && state.has_feature_version(1) && !state.has_feature_version(3) &&
+      !awaits_adoption(state, *existing) &&
       spec.libvirt_xml() != existing->get_latest_spec().libvirt_xml()) {
     if (const Status status =
             check_replacement(existing->get_latest_spec().libvirt_xml(), spec.libvirt_xml(),
@@ -115,11 +116,11 @@ Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& 
   return {};
 }
 
-Status check_disk_claims(Transaction& transaction, VmId id, const SpecPointer& spec) {
-  const ClusterState& state = transaction.get_state();
-  for (const WritableDisk& disk : transaction.summarize_spec(id, spec).claims) {
-    if (const Vm* other = find_conflicting_vm(state, id, disk)) {
-      return make_error(ErrorCode::kConflict, "VM {}: {}", spec->name(),
+Status check_disk_claims(const ClusterState& state, const Vm* vm, const VmSpec& spec,
+                         const DefinitionSummary& summary) {
+  for (const WritableDisk& disk : summary.claims) {
+    if (const Vm* other = find_conflicting_vm(state, vm != nullptr ? vm->id : VmId(), disk)) {
+      return make_error(ErrorCode::kConflict, "VM {}: {}", spec.name(),
                         make_disk_conflict(disk, other->get_name()).value().message);
     }
   }
@@ -151,7 +152,7 @@ Status change_vm(Transaction& transaction, const Vm& existing, SpecPointer store
   if (transaction.get_state().has_feature_version(2) &&
       stored->libvirt_xml() != existing.get_latest_spec().libvirt_xml()) {
     auto revised = std::make_shared<VmSpec>(*stored);
-    QFENCE_RETURN_IF_ERROR(keep_device_revision(existing, *revised));
+    QFENCE_RETURN_IF_ERROR(keep_device_revision(transaction.get_state(), existing, *revised));
     stored = std::move(revised);
   }
   const VmSpec& spec = *stored;
@@ -196,15 +197,26 @@ Status create_vm(Transaction& transaction, SpecPointer stored, bool is_enabled) 
 }
 
 // Moves libvirt_xml from `spec` into the state.
-Status store_vm(Transaction& transaction, VmSpec spec) {
+Status store_vm(Transaction& transaction, VmSpec spec, bool replace_disks) {
   const auto enabled = spec.has_enabled() ? std::optional(spec.enabled()) : std::nullopt;
   spec.clear_enabled();
   const auto stored = std::make_shared<const VmSpec>(fill_vm_defaults(std::move(spec)));
   const Vm* existing = transaction.get_state().find_vm(stored->name());
-  QFENCE_RETURN_IF_ERROR(
-      check_disk_claims(transaction, existing != nullptr ? existing->id : VmId(), stored));
-  return existing != nullptr ? change_vm(transaction, *existing, stored, enabled)
-                             : create_vm(transaction, stored, enabled.value_or(true));
+  const ClusterState& state = transaction.get_state();
+  const DefinitionSummary& summary =
+      transaction.summarize_spec(existing != nullptr ? existing->id : VmId(), stored);
+  QFENCE_RETURN_IF_ERROR(check_disk_claims(state, existing, *stored, summary));
+  const Result<std::set<std::string>> confirmed_sources =
+      check_disk_replacement(state, existing, *stored, summary, replace_disks);
+  if (!confirmed_sources) {
+    return make_error(ErrorCode::kConflict, "VM {}: {}", stored->name(),
+                      confirmed_sources.error().message);
+  }
+  QFENCE_RETURN_IF_ERROR(existing != nullptr
+                             ? change_vm(transaction, *existing, stored, enabled)
+                             : create_vm(transaction, stored, enabled.value_or(true)));
+  confirm_images(transaction.get_data(), state.find_vm(stored->name())->id, *confirmed_sources);
+  return {};
 }
 
 Status replace_labels(Transaction& transaction, const cluster_pb::HostLabels& labels) {
@@ -238,7 +250,7 @@ Status apply_definitions(Transaction& transaction, cluster_pb::ApplyVms& command
     QFENCE_RETURN_IF_ERROR(define_datastore(transaction, spec, command.create_only()));
   }
   for (VmSpec& spec : *command.mutable_vms()) {
-    QFENCE_RETURN_IF_ERROR(store_vm(transaction, std::move(spec)));
+    QFENCE_RETURN_IF_ERROR(store_vm(transaction, std::move(spec), command.replace_disks()));
   }
   QFENCE_RETURN_IF_ERROR(merge_rules(transaction, {command.rules().begin(), command.rules().end()},
                                      command.create_only()));

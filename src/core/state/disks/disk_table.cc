@@ -37,7 +37,7 @@ std::vector<Use> list_uses(const Image& image) {
   } else if (image.role() == Image::TRANSIENT || image.role() == Image::BACKING) {
     uses.push_back(Use::kRead);
   }
-  if (image.role() == Image::FORMER || !image.superseded_by().empty()) {
+  if (image.role() == Image::FORMER || is_superseded(image)) {
     uses.push_back(Use::kFormer);
   }
   return uses;
@@ -62,9 +62,33 @@ const Image* find_image(const VmDisks& disks, std::string_view source) {
   return image != disks.images().end() ? &*image : nullptr;
 }
 
-const cluster_pb::Disk* find_disk(const VmDisks& disks, std::string_view target) {
-  const auto disk = std::ranges::find(disks.disks(), target, &cluster_pb::Disk::target);
-  return disk != disks.disks().end() ? &*disk : nullptr;
+bool has_top_image(const VmDisks& disks, std::string_view source) {
+  return std::ranges::count(disks.disks(), source, &cluster_pb::Disk::top_image) != 0;
+}
+
+Image& ensure_image(VmDisks& disks, const std::string& source) {
+  const auto stored = std::ranges::find(*disks.mutable_images(), source, &Image::source);
+  if (stored != disks.mutable_images()->end()) {
+    return *stored;
+  }
+  Image& image = *disks.add_images();
+  image.set_source(source);
+  image.set_role(Image::UNNAMED);
+  return image;
+}
+
+void erase_images(VmDisks& disks, const std::function<bool(const Image&)>& is_erased) {
+  for (int index = disks.images_size() - 1; index >= 0; --index) {
+    if (is_erased(disks.images(index))) {
+      disks.mutable_images()->DeleteSubrange(index, 1);
+    }
+  }
+}
+
+// Each host can have UEFI variables of its own.
+bool is_pinning(const Image& image) {
+  return image.is_local() && image.role() <= Image::BACKING &&
+         (image.role() != Image::AUXILIARY || image.is_discovered());
 }
 
 bool is_written(const Image& image) {

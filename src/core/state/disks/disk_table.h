@@ -14,10 +14,17 @@
 
 namespace qfence {
 
-// Each returns null if `disks` has no such record.
+// Returns null if `disks` has no such record.
 const cluster_pb::Image* find_image(const cluster_pb::VmDisks& disks, std::string_view source);
-const cluster_pb::Disk* find_disk(const cluster_pb::VmDisks& disks, std::string_view target);
+bool has_top_image(const cluster_pb::VmDisks& disks, std::string_view source);
+// Inserts an image with the role UNNAMED if `disks` lacks `source`.
+cluster_pb::Image& ensure_image(cluster_pb::VmDisks& disks, const std::string& source);
+void erase_images(cluster_pb::VmDisks& disks,
+                  const std::function<bool(const cluster_pb::Image&)>& is_erased);
 
+inline bool is_superseded(const cluster_pb::Image& image) { return !image.superseded_by().empty(); }
+// Whether the VM can start only where it reaches the local storage that has `image`.
+bool is_pinning(const cluster_pb::Image& image);
 // Whether an instance of the VM may write `image`.
 bool is_written(const cluster_pb::Image& image);
 // Whether the two have one source, or overlap as ResolvedImage describes.

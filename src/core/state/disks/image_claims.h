@@ -17,9 +17,15 @@ enum class ClaimNeed : std::uint8_t {
 Result<ClaimNeed> check_image_claim(const ClusterState& state,
                                     const cluster_pb::ClaimImages& claim);
 
-// Fails if the VM of `disks` must not have `image`, because of another VM's record.
-Status check_other_users(const ClusterState& state, const cluster_pb::VmDisks& disks,
-                         const cluster_pb::Image& image);
+// Fails if another VM writes `image`, or has read it as a backing image.
+Status check_new_writer(const ClusterState& state, VmId vm, const cluster_pb::Image& image);
+// Fails if `image`, as a top image of `disks`, would lack writes that went to its successor.
+Status check_current_image(const ClusterState& state, const cluster_pb::VmDisks& disks,
+                           const cluster_pb::Image& image);
+
+// Whether `host` runs on the machine that has the local `image`.
+bool is_on_local_machine(const ClusterState& state, const cluster_pb::Image& image,
+                         const Host& host);
 
 Status apply_command(Transaction& transaction, const cluster_pb::ClaimImages& command);
 Status apply_command(Transaction& transaction, const cluster_pb::ReleaseImages& command);

@@ -16,6 +16,12 @@ bool has_foreign_claim(const ClusterState& state, const Vm& vm, const std::strin
 
 }  // namespace
 
+std::string get_shard_export(const std::string& identity) {
+  return identity.starts_with(kExportPrefix) && identity.find('@') == std::string::npos
+             ? identity.substr(kExportPrefix.size())
+             : "";
+}
+
 // A stand-in VM has one disk, with the VM's name.
 std::vector<std::string> list_shard_exports(const DefinitionIndex& index, const Vm& vm) {
   return vm.spec->libvirt_xml().empty() ? std::vector{vm.get_name()}

@@ -14,6 +14,8 @@ class ClusterState;
 
 inline constexpr std::string_view kExportPrefix = "nbd:";  // Of a WritableDisk::identity.
 
+// Returns an empty string unless `identity` is an export whose shard each start selects.
+std::string get_shard_export(const std::string& identity);
 std::vector<std::string> list_shard_exports(const DefinitionIndex& index, const Vm& vm);
 // Sets Vm::opened_exports to the disks of Vm::spec. A shard creates any image that it lacks, so
 // only this record tells a new disk from one whose shard a host no longer lists.

@@ -69,8 +69,33 @@ WritableDiskSet collect_claims(const std::vector<WritableDisk>& images) {
   return claims;
 }
 
+std::vector<DiskSummary> list_disk_summaries(const cluster_pb::VmSpec& spec,
+                                             const pugi::xml_document& document) {
+  std::vector<DiskSummary> disks;
+  for (const pugi::xml_node element : list_disks(document)) {
+    DiskSummary disk{.target = sanitize_text(get_attribute(element.child("target"), "dev")),
+                     .is_shareable = is_shareable(element),
+                     .is_transient = !element.child("transient").empty(),
+                     .format = sanitize_text(get_disk_format(element)),
+                     .layout = describe_disk_layout(element)};
+    for (const pugi::xml_node image : list_chain_images(element)) {
+      std::string source = identify_image(image, spec.name(), spec.storage_enforces_epochs());
+      if (source.empty()) {
+        break;
+      }
+      disk.chain.push_back(std::move(source));
+      disk.is_chain_complete = !image.child("backingStore").empty();
+    }
+    if (is_writable(element) && !disk.chain.empty()) {
+      disks.push_back(std::move(disk));
+    }
+  }
+  return disks;
+}
+
 void summarize_disks(const cluster_pb::VmSpec& spec, const pugi::xml_document& document,
                      DefinitionSummary& summary) {
+  summary.disks = list_disk_summaries(spec, document);
   summary.images = list_disk_images(document, spec.name(), false);
   summary.claims =
       collect_claims(spec.storage_enforces_epochs() ? list_disk_images(document, spec.name(), true)
@@ -109,6 +134,15 @@ WritableDiskSet DefinitionSummary::collect_writable_disks() const {
     }
   }
   return disks;
+}
+
+const DiskSummary* DefinitionSummary::find_disk(std::string_view top_image) const {
+  const auto disk = std::ranges::find(disks, top_image, &DiskSummary::get_top_image);
+  return disk != disks.end() ? &*disk : nullptr;
+}
+
+bool is_server_export_claim(const WritableDisk& claim) {
+  return claim.is_shareable && !get_shard_export(claim.identity).empty();
 }
 
 SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec) {

@@ -22,6 +22,19 @@ inline DefinitionContext get_definition_context(const cluster_pb::VmSpec& spec) 
   return {spec.name(), spec.memory_mib(), spec.vcpus(), spec.storage_enforces_epochs()};
 }
 
+// A writable <disk> with a source.
+struct DiskSummary {
+  std::string target;
+  std::vector<std::string> chain;  // Each WritableDisk::identity that it names, from the top down.
+  bool is_chain_complete = false;  // An empty <backingStore> ends it.
+  bool is_shareable = false;
+  bool is_transient = false;
+  std::string format;
+  std::string layout;  // Of describe_disk_layout().
+
+  const std::string& get_top_image() const { return chain.front(); }
+};
+
 // What follows from a libvirt_xml and its DefinitionContext.
 struct DefinitionSummary {
   std::string uuid;     // Of get_start_uuid().
@@ -32,6 +45,7 @@ struct DefinitionSummary {
   // What the domain claims: its top images, job targets, backing images, UEFI variables and
   // secondary storage.
   WritableDiskSet claims;
+  std::vector<DiskSummary> disks;
   // Of list_disk_images() without storage_enforces_epochs, except backing images.
   std::vector<WritableDisk> images;
   std::vector<std::string> shard_exports;
@@ -45,8 +59,13 @@ struct DefinitionSummary {
 
   // The top images of `claims`, each with ImageRole::kSource.
   WritableDiskSet collect_writable_disks() const;
+  // Returns null if no disk has that top image.
+  const DiskSummary* find_disk(std::string_view top_image) const;
 };
 using SummaryPointer = std::shared_ptr<const DefinitionSummary>;
+
+// Whether `claim` only reserves the name of an export that the VM writes on a named server.
+bool is_server_export_claim(const WritableDisk& claim);
 
 // Parses libvirt_xml once. All stand-in VMs share one summary.
 SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec);

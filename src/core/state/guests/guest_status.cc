@@ -141,6 +141,10 @@ std::string describe_problem(const ClusterState& state, const Vm& vm) {
   if (vm.spec->libvirt_xml().empty() && !vm.spec->adopt_host().empty()) {
     return "adopt_host has no effect on a VM that already runs; its next start launches the domain";
   }
+  if (const std::string& conflict = state.get_data().disk_table.get_disks(vm.id).problem();
+      !conflict.empty()) {
+    return conflict;
+  }
   if (const auto names = list_contested_exports(state, vm); !names.empty()) {
     return fmt::format(
         "another VM has the block service disk {}, so this VM cannot start if its server is a "
@@ -173,11 +177,11 @@ bool awaits_adoption(const ClusterState& state, const Vm& vm) {
          !vm.host.is_set();
 }
 
-Status keep_device_revision(const Vm& vm, cluster_pb::VmSpec& spec) {
+Status keep_device_revision(const ClusterState& state, const Vm& vm, cluster_pb::VmSpec& spec) {
   if (const std::string& stored_xml = vm.get_latest_spec().libvirt_xml();
       stored_xml != spec.libvirt_xml()) {
     spec.set_libvirt_xml(inherit_revision(stored_xml, spec.libvirt_xml()));
-    if (vm.state == VmState::kError &&
+    if (!state.has_feature_version(3) && vm.state == VmState::kError &&
         vm.failure_detail->find(failure_prefix::kUncertainTopImage) != std::string::npos) {
       spec.set_libvirt_xml(record_corrected_images(stored_xml, spec.libvirt_xml(), spec.name()));
     }
@@ -196,7 +200,13 @@ Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm
   QFENCE_RETURN_IF_ERROR(check_xml_size(xml));
   QFENCE_RETURN_IF_ERROR(check_xml_size(
       follow_devices(vm.get_latest_spec().libvirt_xml(), stored_xml, devices, rules)));
+  const cluster_pb::VmDisks& disks = state.get_data().disk_table.get_disks(vm.id);
   for (const WritableDisk& disk : collect_disk_images(*replace_xml(*vm.spec, xml))) {
+    // The guest may already be paused on an image that the VM has claimed.
+    if (const cluster_pb::Image* image = find_image(disks, disk.identity);
+        image != nullptr && image->is_job_target()) {
+      continue;
+    }
     if (const Vm* other = find_conflicting_vm(state, vm.id, disk)) {
       return make_error(ErrorCode::kConflict,
                         "its new disk {} is also writable by VM {}; detach it", disk.identity,

@@ -31,7 +31,7 @@ DeviceRules get_device_rules(const ClusterState& state);
 bool awaits_adoption(const ClusterState& state, const Vm& vm);
 // Gives `spec`, which replaces the VM's definition, the result of inherit_revision(), and of
 // record_corrected_images() if the VM's start was refused for an uncertain top image.
-Status keep_device_revision(const Vm& vm, cluster_pb::VmSpec& spec);
+Status keep_device_revision(const ClusterState& state, const Vm& vm, cluster_pb::VmSpec& spec);
 // Returns the libvirt_xml of the VM's instance after it has followed `devices`.
 Result<std::string> compute_followed_xml(const ClusterState& state, const Vm& vm,
                                          const std::string& devices);

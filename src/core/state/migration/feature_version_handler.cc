@@ -1,6 +1,7 @@
 #include "core/state/commands/handlers.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/migration/version_2.h"
+#include "core/state/migration/version_3.h"
 #include "core/state/validation.h"
 
 namespace qfence {
@@ -18,6 +19,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   if (reaches_version_2) {
     infer_opened_exports(transaction);
   }
+  const bool reaches_version_3 =
+      !transaction.get_state().has_feature_version(3) && command.version() >= 3;
   ClusterMetadata& metadata = transaction.get_data().metadata.get_mutable();
   metadata.feature_version = command.version();
   // The settings that the previous version lacked get their defaults, except the short lease, which
@@ -35,6 +38,9 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   }
   if (reaches_version_2) {
     pin_all_local_disks(transaction);
+  }
+  if (reaches_version_3) {
+    derive_all_disks(transaction);
   }
   transaction.get_result().have_settings_changed = true;
   transaction.emit_event(ClusterEventKind::kSettingsChanged,

@@ -13,15 +13,35 @@ namespace {
 
 constexpr std::string_view kLacksPredicate = "lacks";
 
+void set_machine(const ClusterState& state, HostId id, const std::string& recorded_boot_id,
+                 HostRequirements& requirements) {
+  // The machine may have rebooted.
+  const Host* host = state.find_host(id);
+  const std::string boot_id =
+      host != nullptr ? find_offer_name(*host->offers, offer_kind::kBootId) : "";
+  requirements.boot_id = boot_id.empty() ? recorded_boot_id : boot_id;
+  requirements.disk_host = id;
+}
+
 void add_local_disk(const ClusterState& state, const Vm& vm, HostRequirements& requirements) {
   if (const std::optional<cluster_pb::LocalDisk> disk = find_local_disk(state, vm)) {
-    // The machine may have rebooted.
-    const Host* host = state.find_host(HostId(disk->host_id()));
-    const std::string boot_id =
-        host != nullptr ? find_offer_name(*host->offers, offer_kind::kBootId) : "";
     requirements.local_directory = disk->directory();
-    requirements.boot_id = boot_id.empty() ? disk->boot_id() : boot_id;
-    requirements.disk_host = HostId(disk->host_id());
+    set_machine(state, HostId(disk->host_id()), disk->boot_id(), requirements);
+  }
+  for (const cluster_pb::Image& image : state.get_data().disk_table.get_disks(vm.id).images()) {
+    if (!is_pinning(image)) {
+      continue;
+    }
+    set_machine(state, HostId(image.local_host()), image.boot_id(), requirements);
+    const std::string directory = describe_image_directory(image.source());
+    requirements.has_local_device |= directory.empty();
+    if (directory.empty() || !requirements.has_local_device) {
+      requirements.local_directory = directory.empty() ? "a block device" : directory;
+    }
+    // The offers of a definition cover only its top images.
+    if (!directory.empty() && image.role() > cluster_pb::Image::TRANSIENT) {
+      requirements.offers.push_back(directory);
+    }
   }
 }
 
@@ -38,9 +58,10 @@ bool may_have_other_copy(const ClusterState& state, const HostRequirements& requ
     return !requirements.boot_id.empty() &&
            has_offer_entry(*host.offers, kLocalOfferPrefix, requirements.local_directory);
   }
-  return std::ranges::any_of(requirements.offers, [&](const std::string& offer) {
-    return may_be_local_directory(host, offer);
-  });
+  return requirements.has_local_device ||
+         std::ranges::any_of(requirements.offers, [&](const std::string& offer) {
+           return may_be_local_directory(host, offer);
+         });
 }
 
 }  // namespace
@@ -168,7 +189,13 @@ OfferQueries collect_offer_queries(const ClusterState& state) {
     if (has_pinned_backing_image(state, vm)) {
       offers.insert(vm.local_disk->directory());
     }
+    for (const cluster_pb::Image& image : state.get_data().disk_table.get_disks(vm.id).images()) {
+      if (is_pinning(image) && image.role() > cluster_pb::Image::TRANSIENT) {
+        offers.insert(describe_image_directory(image.source()));
+      }
+    }
   }
+  offers.erase("");
   if (!state.has_feature_version(2)) {  // A replica of 0.5.0 would ignore the answers.
     std::erase_if(offers, [](const std::string& offer) { return unescape_path(offer) != offer; });
   }

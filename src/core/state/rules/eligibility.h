@@ -28,7 +28,8 @@ struct HostRequirements {
   // on another machine holds no disk, or an outdated copy.
   std::string local_directory;
   std::string boot_id;
-  HostId disk_host;  // Identifies the machine while boot_id is unknown, and so empty.
+  HostId disk_host;               // Identifies the machine while boot_id is unknown, and so empty.
+  bool has_local_device = false;  // No other machine can share it.
 
   auto operator<=>(const HostRequirements&) const = default;
 };
