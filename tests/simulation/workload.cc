@@ -54,6 +54,9 @@ cluster_pb::Command Workload::make_inventory_command() const {
   for (cluster_pb::VmSpec& spec : *command.mutable_apply_vms()->mutable_vms()) {
     if (const Vm* vm = cluster_.get_state().find_vm(spec.name())) {
       spec.set_libvirt_xml(vm->get_latest_spec().libvirt_xml());
+    } else if (cluster_.get_state().has_feature_version(3)) {
+      // A removed VM returns with its first image, which a snapshot may have superseded.
+      command.mutable_apply_vms()->set_replace_disks(true);
     }
   }
   return command;
@@ -73,6 +76,7 @@ void Workload::submit_random_request() {
   }
   if (kind_ == WorkloadKind::kSnapshots) {
     schedule_snapshots(via);
+    submit_earlier_definition(via);
   }
   if (is_fleet_step && random_.draw_percent(5)) {
     HypervisorStatus status{
@@ -91,6 +95,18 @@ void Workload::submit_random_request() {
       keyed_command_ = make_vm_command();
     }
     cluster_.submit_change(via, keyed_command_, fmt::format("key{}", key_count_));
+  }
+}
+
+// The state must refuse it if a snapshot has followed. ImageChecker finds the loss otherwise.
+void Workload::submit_earlier_definition(HostId via) {
+  if (const Vm* vm = cluster_.get_state().find_vm(random_.draw_element(specs_).name())) {
+    exported_specs_.push_back(vm->get_latest_spec());
+  }
+  if (!exported_specs_.empty() && random_.draw_percent(30)) {
+    cluster_pb::Command command;
+    *command.mutable_apply_vms()->add_vms() = random_.draw_element(exported_specs_);
+    cluster_.submit_change(via, command);
   }
 }
 

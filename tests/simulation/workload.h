@@ -22,6 +22,7 @@ class Workload {
   void submit_random_request();
 
  private:
+  void submit_earlier_definition(HostId via);
   void schedule_snapshots(HostId host);
   cluster_pb::Command make_vm_command();
   cluster_pb::Command make_fleet_command();
@@ -30,6 +31,7 @@ class Workload {
   Random& random_;
   WorkloadKind kind_;
   std::vector<cluster_pb::VmSpec> specs_;
+  std::vector<cluster_pb::VmSpec> exported_specs_;
   std::size_t key_count_ = 0;
   cluster_pb::Command keyed_command_;  // Of the latest idempotency key.
 };
