@@ -127,8 +127,8 @@ def main() -> None:
     if options.floor_time:
         limit_s = compute_libvirt_limit(observation, options.floor_time, len(write_times))
         duration_s = max(write_times.values()) - min(min(host.launch_times) for host in hosts)
-        print(f"The launches took {duration_s:.1f} s: {duration_s / limit_s:.2f} times the limit of "
-              f"{limit_s:.1f} s for libvirt alone")
+        print(f"The launches took {duration_s:.1f} s: {duration_s / limit_s:.2f} times the limit "
+              f"of {limit_s:.1f} s for libvirt alone")
 
 
 if __name__ == "__main__":
