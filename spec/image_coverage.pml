@@ -3,15 +3,16 @@
  * The old instance never stops: the storage has lost its host's win. It has a disk and one further
  * image, of any kind. On NFS the fence frees its locks and rejects each write under a lost lock,
  * but it can take new locks. On Ceph the fence rejects the clients that an inspection has listed.
+ * A marked shard rejects a lower epoch than the successor's; another NBD server need not.
  *
  * Property: once the successor has opened the image, no write of the old instance changes it.
  */
 
 mtype = { none, nvram_not_inspected, inspection_of_version_2_counts, tpm_state_counts,
-          rbd_backing_image_counts, commit_without_lock, successor_ignores_lock,
+          rbd_backing_image_counts, unlisted_server_counts, commit_without_lock, successor_ignores_lock,
           nfs_nvram_start_is_reachable, rbd_nvram_start_is_reachable,
           nfs_backing_start_is_reachable };
-mtype = { nfs_nvram, rbd_nvram, tpm_state, nfs_backing, rbd_backing };
+mtype = { nfs_nvram, rbd_nvram, tpm_state, nfs_backing, rbd_backing, shard_export, foreign_export };
 mtype = { unlocked, locked, lost };
 
 mtype kind, old_lock;
@@ -20,10 +21,12 @@ bool has_version_3, is_inspected, is_client_listed, is_fenced, has_successor;
 bool has_second_writer, is_goal_reached;
 
 #define IS_COVERED (kind == nfs_nvram || kind == rbd_nvram || kind == nfs_backing || \
+                    kind == shard_export || (kind == foreign_export && BUG == unlisted_server_counts) || \
                     (kind == tpm_state && BUG == tpm_state_counts) || \
                     (kind == rbd_backing && BUG == rbd_backing_image_counts))
 /* swtpm opens its state by name for each write, and takes no lock on it. */
 #define IS_WRITE_ACCEPTED (old_lock == locked || kind == tpm_state || kind == rbd_backing || \
+                           kind == foreign_export || (kind == shard_export && !has_successor) || \
                            (kind == rbd_nvram && !(is_fenced && is_client_listed)) || \
                            (kind == nfs_backing && BUG == commit_without_lock))
 
@@ -70,6 +73,8 @@ init {
     :: kind = tpm_state
     :: kind = nfs_backing
     :: kind = rbd_backing
+    :: kind = shard_export
+    :: kind = foreign_export
     fi;
     old_lock = (kind == nfs_nvram -> locked : unlocked);
     run OldInstance();

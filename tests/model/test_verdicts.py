@@ -42,7 +42,7 @@ VARIANTS = {
     ("image_coverage", "holds"): "none",
     ("image_coverage", "has_second_writer"): """
         nvram_not_inspected inspection_of_version_2_counts tpm_state_counts
-        rbd_backing_image_counts commit_without_lock successor_ignores_lock""",
+        rbd_backing_image_counts unlisted_server_counts commit_without_lock successor_ignores_lock""",
     ("image_coverage", "is_goal_reached"): """
         nfs_nvram_start_is_reachable rbd_nvram_start_is_reachable nfs_backing_start_is_reachable""",
     ("symlink", "holds"): "none",

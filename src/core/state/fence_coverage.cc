@@ -10,7 +10,12 @@ namespace qfence {
 namespace {
 
 // A shard accepts a mark only if it enforces epochs, and every successor has a higher one.
-FenceGap find_shard_gap(const Host& host) {
+FenceGap find_shard_gap(const Host& host, const StorageProfile& profile) {
+  if (!std::ranges::all_of(profile.named_servers, [&](const std::string& address) {
+        return has_offer_entry(*host.offers, fmt::format("{} ", offer_kind::kShard), address);
+      })) {
+    return FenceGap::kNamedServer;
+  }
   const std::vector<SlotStoreId>& stores = *host.short_lease.stores;
   return !stores.empty() && stores.front().datastore == 0 ? FenceGap::kNone
                                                           : FenceGap::kNoShardSlots;
@@ -96,9 +101,8 @@ FenceGap find_fence_gap(const ClusterState& state, const Host& host, const Vm& v
   if (!get_guest_status(vm).condition().problem().empty()) {
     return FenceGap::kGuestProblem;
   }
-  return state.get_data().definition_index.get_storage_profile(vm).uses_shards
-             ? find_shard_gap(host)
-             : find_datastore_gap(state, host, vm);
+  const StorageProfile& profile = state.get_data().definition_index.get_storage_profile(vm);
+  return profile.uses_shards ? find_shard_gap(host, profile) : find_datastore_gap(state, host, vm);
 }
 
 }  // namespace qfence

@@ -75,8 +75,8 @@ LongLeaseText describe_long_lease(FenceGap gap) {
       return {"unfenced_backing_image", "no storage fence covers one of its backing images",
               "move that image to an NFSv4 datastore, use an RBD clone, or flatten the disk"};
     case FenceGap::kNamedServer:
-      return {"named_server", "a disk names its NBD server",
-              "list the server in qfenced.toml, and remove the disk's <host>"};
+      return {"named_server", "a disk names an NBD server that is not known to enforce epochs",
+              "list that address under `storage` in qfenced.toml, and set storage_enforces_epochs"};
     case FenceGap::kNoDisk:
       return {"no_disk",
               "it has no writable disk, so it may use storage that qfence does not know"};

@@ -52,6 +52,9 @@ void HypervisorProbe::run_round(MonotonicTime now) {
   if (has_result) {
     offers_ = migration_probe_.list_offers();
     offers_.insert(offers_.end(), listed_offers_.begin(), listed_offers_.end());
+    for (const std::string& address : options_.storage_addresses) {
+      offers_.push_back(fmt::format("{} {}", offer_kind::kShard, address));
+    }
     offers_ = normalize_offers(std::move(offers_));
   }
 }

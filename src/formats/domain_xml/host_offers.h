@@ -27,6 +27,7 @@ inline constexpr std::string_view kSecret = "secret";  // Named by its UUID, and
 // Hosts with the same boot id run on one kernel, and so share their local directories.
 inline constexpr std::string_view kBootId = "boot-id";
 inline constexpr std::string_view kMigrationUri = "migration-uri";  // Probed by the other hosts.
+inline constexpr std::string_view kShard = "shard";  // The address of one of the block service's.
 // The default huge page size in KiB. A host that reports it also reports "capacity POOL MIB" for
 // each limited pool of memory (resource_pools.h).
 inline constexpr std::string_view kPageSize = "page-size";

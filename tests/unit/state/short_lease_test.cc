@@ -129,6 +129,7 @@ TEST_F(ShortLeaseTest, NewMonitorsDisableTheGenerationsOfTheirDatastore) {
 }
 
 TEST_F(ShortLeaseTest, BlockServiceCoversOnlyExportsOnItsMarkedShards) {
+  execute("set_host { host: 'r1-h1' vcpus: 16 }");
   start_vm("stand-in", "r1-h1", 512);
   start_vm("guest", "r1-h1", 512,
            make_domain("<devices><disk><source protocol='nbd'/></disk></devices>"));
@@ -136,13 +137,26 @@ TEST_F(ShortLeaseTest, BlockServiceCoversOnlyExportsOnItsMarkedShards) {
            make_domain("<devices><disk><source protocol='nbd'><host name='a'/></source></disk>"
                        "</devices>") +
                " storage_enforces_epochs: true");
+  const auto make_listed_domain = [](std::string_view server_attributes) {
+    return make_domain(fmt::format(
+        "<devices><disk><source protocol='nbd'><host name='b' {}/></source></disk></devices>",
+        server_attributes));
+  };
+  start_vm("listed", "r1-h1", 512, make_listed_domain("") + " storage_enforces_epochs: true");
+  start_vm("no-epochs", "r1-h1", 512, make_listed_domain(""));
+  start_vm("socket", "r1-h1", 512,
+           make_listed_domain("socket='/s'") + " storage_enforces_epochs: true");
+  ASSERT_TRUE(is_accepted("report_hypervisor", "is_responsive: true offers: 'shard b:10809'"));
   start_vm("other", "r1-h2", 512);
   fence_early(kShards);
   fence_early(kPool, "r1-h2");
   EXPECT_FALSE(is_on_failed_host("stand-in"));
   EXPECT_FALSE(is_on_failed_host("guest"));
-  EXPECT_EQ(get_gap("named"), FenceGap::kNamedServer);
-  EXPECT_TRUE(is_on_failed_host("named"));
+  EXPECT_FALSE(is_on_failed_host("listed"));
+  for (const char* name : {"named", "no-epochs", "socket"}) {
+    EXPECT_EQ(get_gap(name), FenceGap::kNamedServer) << name;
+    EXPECT_TRUE(is_on_failed_host(name)) << name;
+  }
   EXPECT_EQ(get_vm("other").host, get_host("r1-h2").id);
 }
 

@@ -8,19 +8,22 @@
 namespace qfence {
 namespace {
 
-// Each start gives such a disk a shard's address, and an export name with the instance's epoch.
-bool is_on_shard(pugi::xml_node disk) {
-  return is_nbd_disk(disk) && !disk.child("source").child("host");
+// Each start gives such a disk an export name with the instance's epoch, and a shard's address
+// unless it names a server.
+bool is_on_shard(pugi::xml_node disk, const cluster_pb::VmSpec& spec) {
+  const pugi::xml_node server = disk.child("source").child("host");
+  return is_nbd_disk(disk) &&
+         (!server || (spec.storage_enforces_epochs() && !server.attribute("socket")));
 }
 
-FenceGap find_disk_gap(pugi::xml_node disk) {
+FenceGap find_disk_gap(pugi::xml_node disk, const cluster_pb::VmSpec& spec) {
   if (is_shareable(disk)) {
     return FenceGap::kShareableDisk;
   }
   if (disk.child("mirror")) {
     return FenceGap::kBlockJob;
   }
-  return is_nbd_disk(disk) && !is_on_shard(disk) ? FenceGap::kNamedServer : FenceGap::kNone;
+  return is_nbd_disk(disk) && !is_on_shard(disk, spec) ? FenceGap::kNamedServer : FenceGap::kNone;
 }
 
 // Ceph refuses every write to a snapshot.
@@ -34,7 +37,8 @@ void add_backing_images(pugi::xml_node disk, StorageProfile& profile) {
   }
 }
 
-StorageProfile derive_storage_profile(const pugi::xml_document& document, bool is_well_formed,
+StorageProfile derive_storage_profile(const cluster_pb::VmSpec& spec,
+                                      const pugi::xml_document& document, bool is_well_formed,
                                       bool has_other_state) {
   static const pugi::xpath_query tpm_backends(
       "/domain/devices/tpm/backend[not(@persistent_state='no')]");
@@ -44,8 +48,11 @@ StorageProfile derive_storage_profile(const pugi::xml_document& document, bool i
   }
   for (const pugi::xml_node disk : list_disks(document)) {
     if (is_writable(disk) && disk.child("source")) {
-      (is_on_shard(disk) ? profile.uses_shards : profile.uses_other_disks) = true;
-      profile.gap = profile.gap == FenceGap::kNone ? find_disk_gap(disk) : profile.gap;
+      (is_on_shard(disk, spec) ? profile.uses_shards : profile.uses_other_disks) = true;
+      profile.gap = profile.gap == FenceGap::kNone ? find_disk_gap(disk, spec) : profile.gap;
+      if (is_nbd_disk(disk) && disk.child("source").child("host")) {
+        profile.named_servers.push_back(get_server_address(disk.child("source")));
+      }
       add_backing_images(disk, profile);
     }
   }
@@ -173,7 +180,7 @@ SummaryPointer summarize_definition(const cluster_pb::VmSpec& spec) {
   summary->has_default_tpm = has_default_tpm(document);
   summary->has_secondary_storage = has_secondary_storage(document);
   summary->storage_profile = derive_storage_profile(
-      document, result, summary->has_state_outside_disks || summary->has_secondary_storage);
+      spec, document, result, summary->has_state_outside_disks || summary->has_secondary_storage);
   return summary;
 }
 

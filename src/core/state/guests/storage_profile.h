@@ -13,7 +13,7 @@ enum class FenceGap : std::uint8_t {
   kStateOutsideDisks,  // TPM state, a shared directory, a host device or unnamed UEFI variables.
   kShareableDisk,
   kBlockJob,     // No inspection lists its target.
-  kNamedServer,  // An NBD server that need not be one of the shards.
+  kNamedServer,  // An NBD server that gets no epoch, or is none of its host's shards.
   kNoDisk,       // The guest may write to storage that it reaches by itself.
   // These also depend on the datastores.
   kUndeclaredStorage,
@@ -32,9 +32,10 @@ enum class FenceGap : std::uint8_t {
 
 // What one definition of a VM writes.
 struct StorageProfile {
-  bool uses_shards = false;       // A disk is on a shard of the host's block service.
+  bool uses_shards = false;       // A disk is on a shard, if each of named_servers is one.
   bool uses_other_disks = false;  // A disk is not.
   FenceGap gap = FenceGap::kNone;
+  std::vector<std::string> named_servers;  // The addresses in the <host> of its NBD disks.
   // These are WritableDisk identities.
   std::string nvram_image;                  // Of find_sole_nvram_image().
   std::vector<std::string> backing_images;  // Those that a block commit can write.
