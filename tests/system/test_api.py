@@ -142,6 +142,7 @@ def test_responses_match_the_openapi_document(start_lab, tmp_path):
     exercise_datastore_routes(client.send_request, tmp_path)
     exercise_host_routes(client.send_request, lab)
     for target in ["/v1/vms", "/v1/vms?view=spec&limit=1", "/v1/vms/{name}/explain", "/v1/hosts",
+                   "/v1/disks?all=true&limit=2",
                    "/v1/events", "/v1/audit", "/v1/backup", "/v1/keys", "/metrics", "/healthz",
                    "/readyz", "/openapi.json"]:
         client.send_request("GET", target, "vm-1")

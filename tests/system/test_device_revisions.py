@@ -13,8 +13,9 @@ def lab(start_lab):
     return start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
 
 
-def apply_definition(lab, xml):
+def apply_definition(lab, xml, **fields):
     return lab.send_request("POST", "/v1/vms/apply", {
+        **fields,
         "vms": [{"name": "db", "memory_mib": 16, "vcpus": 1, "libvirt_xml": xml}]}).parse_body()
 
 
@@ -38,7 +39,7 @@ def test_stale_inventory_is_refused_after_release_and_import(lab):
 
 
 @pytest.mark.parametrize("operation", ["copy", "snapshot", "none"])
-def test_import_outdates_an_inventory_only_after_an_unmanaged_switch(lab, operation):
+def test_import_outdates_an_inventory_with_another_image(lab, operation):
     xml, path = create_file_guest(lab, "db")
     xml = xml.replace("</devices>", """<controller type='scsi' model='virtio-scsi'/>
         <disk device='cdrom'><target dev='sda' bus='scsi'/></disk></devices>""")
@@ -50,8 +51,5 @@ def test_import_outdates_an_inventory_only_after_an_unmanaged_switch(lab, operat
     else:
         xml = xml.replace(str(path), f"{path}.new")
     assert lab.run_cli("import", "libvirt", "--wait").returncode == 0
-    outcome = apply_definition(lab, xml)
-    if operation == "none":
-        assert outcome["updated"] == ["db"]
-    else:
-        assert "writes would be lost" in outcome["error"]["message"]
+    assert "writes would be lost" in apply_definition(lab, xml)["error"]["message"]
+    assert apply_definition(lab, xml, replace_disks=True)["updated"] == ["db"]
