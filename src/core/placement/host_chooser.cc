@@ -9,6 +9,8 @@ namespace {
 
 // A choice compares this many ideal hosts, so that its cost does not grow with the cluster.
 constexpr std::size_t kCandidateCount = 64;
+// Of this many hosts that differ only in the VMs of a host_spread rule, it takes the best one.
+constexpr std::size_t kSpreadCandidateCount = 256;
 // One more start on a host of average size counts like this much more utilization.
 constexpr double kUtilizationPerStart = 0.005;
 // So does stranding as much capacity as the group needs.
@@ -19,6 +21,13 @@ double compute_ratio(std::int64_t numerator, std::int64_t denominator) {
 }
 
 double compute_fourth_power(double value) { return value * value * value * value; }
+
+// Consecutive hosts tend to share a rack, so a part of them is no sample of the racks.
+bool is_spread_by_rack(const Problem& problem, GroupIndex group) {
+  return std::ranges::any_of(problem.groups[group].separation_indexes, [&](std::uint32_t index) {
+    return problem.separations[index].is_by_rack && !problem.separations[index].is_hard;
+  });
+}
 
 }  // namespace
 
@@ -49,7 +58,14 @@ HostIndex HostChooser::choose_host(GroupIndex group, std::span<const Resources> 
   HostIndex best_host = kNoHost;
   std::pair<int, double> best_cost{2 * kForbidden - 1, 0};
   std::size_t candidate_count = 0;
-  for (HostIndex step = 0; step < host_count && candidate_count < candidate_limit_; ++step) {
+  std::size_t spread_candidate_count = 0;
+  const std::size_t spread_candidate_limit =
+      is_spread_by_rack(packing_.get_problem(), group)
+          ? host_count
+          : std::max(kSpreadCandidateCount, candidate_limit_);
+  for (HostIndex step = 0; step < host_count && candidate_count < candidate_limit_ &&
+                           spread_candidate_count < spread_candidate_limit;
+       ++step) {
     const HostIndex host = std::exchange(cursor_, cursor_ + 1 < host_count ? cursor_ + 1 : 0);
     const Resources& free = packing_.get_host(host).free;
     if (!size.fits_in(free)) {
@@ -57,6 +73,7 @@ HostIndex HostChooser::choose_host(GroupIndex group, std::span<const Resources> 
     }
     const int tier =
         2 * packing_.get_penalty(group, host) + (reserved[host].fits_in(free - size) ? 0 : 1);
+    spread_candidate_count += tier < 2 * kUnmetPreferencePenalty ? 1 : 0;
     if (tier <= best_cost.first) {
       candidate_count += tier == 0 ? 1 : 0;
       if (const std::pair cost(tier, compute_cost(size, memory_share, value, host));

@@ -70,7 +70,12 @@ void Packing::count_constraints(GroupIndex group, int change) {
   }
   for (const std::uint32_t index : problem_->groups[group].separation_indexes) {
     Separation& separation = separations_[index];
-    separation.vm_counts[separation.get_domain(problem_->hosts[groups_[group].host])] += change;
+    const std::uint32_t domain = separation.get_domain(problem_->hosts[groups_[group].host]);
+    if (change > 0) {
+      separation.vm_counts.add_domain(domain);
+    } else {
+      separation.vm_counts.remove_domain(domain);
+    }
   }
 }
 
@@ -84,7 +89,7 @@ int Packing::add_separation_penalty(GroupIndex group, HostIndex host, int penalt
     const std::uint32_t domain = separation.get_domain(problem_->hosts[host]);
     const bool is_counted =
         current != kNoHost && separation.get_domain(problem_->hosts[current]) == domain;
-    const int peer_count = separation.vm_counts[domain] - (is_counted ? 1 : 0);
+    const int peer_count = separation.vm_counts.get_count(domain) - (is_counted ? 1 : 0);
     if (separation.is_hard && peer_count > 0) {
       return kForbidden;
     }

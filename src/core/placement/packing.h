@@ -51,7 +51,7 @@ class Packing {
         !has_free_pools(pool_needs_[group], host)) {
       return kForbidden;
     }
-    const int penalty = (*definition.penalties)[problem_->hosts[host].id];
+    const int penalty = definition.penalties.get_penalty(problem_->hosts[host]);
     return definition.separation_indexes.empty() ? penalty
                                                  : add_separation_penalty(group, host, penalty);
   }

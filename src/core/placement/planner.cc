@@ -117,10 +117,9 @@ void defer_lower_priority_demands(Placement& placement) {
       host = kNoHost;
     }
     if (host == kNoHost) {
-      const HostPenalties& penalties = *problem.groups[demand.group_index].penalties;
+      const HostPenalties& penalties = problem.groups[demand.group_index].penalties;
       for (HostIndex other = 0; other < problem.hosts.size(); ++other) {
-        if (demand.size.fits_in(available[other]) &&
-            penalties[problem.hosts[other].id] != kForbidden) {
+        if (demand.size.fits_in(available[other]) && penalties.permits_host(problem.hosts[other])) {
           minimum_priorities[other] = std::max(minimum_priorities[other], demand.priority);
         }
       }

@@ -5,10 +5,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <limits>
-#include <memory>
 #include <vector>
 
 #include "core/placement/departures.h"
+#include "core/placement/domain_counts.h"
+#include "core/placement/host_penalties.h"
 #include "core/placement/pool_supply.h"
 #include "core/placement/stranding.h"
 
@@ -17,30 +18,12 @@ namespace qfence {
 using HostIndex = std::uint32_t;  // Of Problem::hosts.
 inline constexpr HostIndex kNoHost = std::numeric_limits<HostIndex>::max();
 
-struct ProblemHost {
-  const Host* record = nullptr;
-  std::uint32_t id = 0;  // The value of record->id.
-  std::uint32_t rack = 0;
-  Resources capacity;
-  Resources free;
-  Resources reserved;  // The part of `free` that should remain for a large VM.
-  std::uint32_t start_count = 0;
-  double launch_seconds = 0;  // For each start. It is 0 for all hosts, or for none.
-};
-
-// By host id. 0 is an ideal host, and a lower penalty outweighs load and starts.
-using HostPenalties = std::vector<int>;
-inline constexpr int kUnmetPreferencePenalty = 1 << 10;
-inline constexpr int kAvoidedHostPenalty = 1 << 24;
-inline constexpr int kQuarantinePenalty = 1 << 25;
-inline constexpr int kForbidden = 1 << 26;
-
 // An anti-affinity or spread rule.
 struct Separation {
   bool is_by_rack = false;
   bool is_hard = false;
   // For a soft rule, the VMs that stay in each domain. HostPenalties covers those of a hard rule.
-  std::vector<int> vm_counts;
+  DomainCounts vm_counts;
 
   std::uint32_t get_domain(const ProblemHost& host) const {
     return is_by_rack ? host.rack : host.id;
@@ -49,7 +32,7 @@ struct Separation {
 
 // What needs one host: a VM, or the members of an affinity group.
 struct Group {
-  std::shared_ptr<const HostPenalties> penalties;
+  HostPenalties penalties;
   std::vector<std::uint32_t> separation_indexes;
   HostIndex home = kNoHost;  // An initial or last host. It outranks every penalty but kForbidden.
 };
@@ -107,6 +90,10 @@ struct Problem {
   bool is_tight = false;     // The demands need nearly all free resources, or more.
   bool is_recovery = false;  // Even starts then matter more than even load.
 
+  bool has_hard_separation(const Group& group) const {
+    return std::ranges::any_of(group.separation_indexes,
+                               [&](std::uint32_t index) { return separations[index].is_hard; });
+  }
   // kNoHost unless `hosts` has it.
   HostIndex find_host(HostId id) const {
     const auto host = std::ranges::lower_bound(hosts, id.get_value(), {}, &ProblemHost::id);

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <map>
-#include <tuple>
 #include <vector>
 
+#include "core/placement/penalty_builder.h"
 #include "core/placement/pool_supply_builder.h"
 #include "core/placement/problem.h"
-#include "core/state/rules/constraints.h"
+#include "core/placement/separation_builder.h"
 
 namespace qfence {
 
@@ -14,7 +13,7 @@ namespace qfence {
 std::vector<ProblemHost> collect_usable_hosts(const PlanContext& context);
 
 // Builds the problems of recovery, headroom, admission, drains and single moves. It refers to
-// `context`, and evaluates the eligibility of the hosts once for equal HostRequirements.
+// `context`, and computes once what the problems of one state share.
 class ProblemBuilder {
  public:
   explicit ProblemBuilder(const PlanContext& context, Occupancy occupancy = Occupancy::kCurrent)
@@ -26,17 +25,12 @@ class ProblemBuilder {
                         const PlacementAssumptions& assumptions = {});
 
  private:
-  using SharedPenalties = std::shared_ptr<const HostPenalties>;
-
-  SharedPenalties get_eligibility(const Demand& demand);
-  SharedPenalties compute_penalties(const Problem& problem, const Demand& demand,
-                                    const PlacementAssumptions& assumptions);
   void build_groups(Problem& problem, const PlacementAssumptions& assumptions);
 
   const PlanContext& context_;
   PoolSupplyBuilder pool_builder_;
-  // The flags are Demand::needs_stable_storage, and whether the demand is voluntary.
-  std::map<std::tuple<HostRequirements, bool, bool>, SharedPenalties> eligibilities_;
+  PenaltyBuilder penalty_builder_{context_};
+  SeparationBuilder separation_builder_{context_.state};
 };
 
 }  // namespace qfence

@@ -1,6 +1,7 @@
 #include "core/placement/reserved_capacity.h"
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <ranges>
 
@@ -15,23 +16,41 @@ double get_slot_count(const Resources& free, const Resources& size) {
                   static_cast<double>(free.vcpus) / static_cast<double>(size.vcpus));
 }
 
-// The host with the most slots for `size` that keeps nothing yet, if possible outside
-// `avoided_rack`.
-ProblemHost* find_host_with_most_slots(std::vector<ProblemHost>& hosts, const Resources& size,
-                                       std::optional<std::uint32_t> avoided_rack) {
-  ProblemHost* best = nullptr;
-  std::pair<bool, double> best_score;
-  for (ProblemHost& host : hosts) {
-    if (host.reserved == Resources{} && size.fits_in(host.free)) {
-      const std::pair score(host.rack != avoided_rack, get_slot_count(host.free, size));
-      if (score > best_score) {
-        best = &host;
-        best_score = score;
+// The hosts that can hold `size` and reserve nothing yet. It refers to `hosts`.
+class SlotCandidates {
+ public:
+  SlotCandidates(std::vector<ProblemHost>& hosts, const Resources& size) {
+    for (ProblemHost& host : hosts) {
+      if (host.reserved == Resources{} && size.fits_in(host.free)) {
+        heap_.emplace_back(-get_slot_count(host.free, size), &host);
       }
     }
+    std::ranges::make_heap(heap_, std::greater());
   }
-  return best;
-}
+
+  // The one with the most slots, if possible outside avoided_rack; null if none is left.
+  ProblemHost* take_host(std::optional<std::uint32_t> avoided_rack) {
+    while (!heap_.empty() && (skipped_.empty() || skipped_.front()->rack == avoided_rack)) {
+      std::ranges::pop_heap(heap_, std::greater());
+      ProblemHost* host = heap_.back().second;
+      heap_.pop_back();
+      if (host->rack != avoided_rack) {
+        return host;
+      }
+      skipped_.push_back(host);
+    }
+    if (skipped_.empty()) {
+      return nullptr;
+    }
+    ProblemHost* host = skipped_.front();
+    skipped_.pop_front();
+    return host;
+  }
+
+ private:
+  std::vector<std::pair<double, ProblemHost*>> heap_;  // With the negated slot count.
+  std::deque<ProblemHost*> skipped_;                   // All of one rack, and ahead of heap_.
+};
 
 }  // namespace
 
@@ -51,13 +70,15 @@ void reserve_capacity_for_large_vms(const ClusterState& state, Problem& problem)
   std::size_t remaining_count = (problem.hosts.size() + 1) / 2;
   std::optional<std::uint32_t> previous_rack;
   for (const auto& [size, vm_count] : *state.get_data().vm_counts_by_size | std::views::reverse) {
-    if (Resources{factor * size.memory_mib, factor * size.vcpus}.fits_in(total_capacity)) {
+    if (Resources{factor * size.memory_mib, factor * size.vcpus}.fits_in(total_capacity) ||
+        remaining_count == 0 || !size.fits_in(spare)) {
       continue;
     }
+    SlotCandidates candidates(problem.hosts, size);
     for (std::size_t slot = 0; slot < std::max<std::size_t>(2, (vm_count + 1) / 2) &&
                                remaining_count > 0 && size.fits_in(spare);
          ++slot) {
-      ProblemHost* host = find_host_with_most_slots(problem.hosts, size, previous_rack);
+      ProblemHost* host = candidates.take_host(previous_rack);
       if (host == nullptr) {
         break;
       }

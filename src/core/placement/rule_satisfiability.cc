@@ -105,16 +105,16 @@ std::optional<Problem> build_separation_problem(const ClusterState& state, RuleA
       return std::nullopt;
     }
     problem.separations.push_back(
-        {rule.definition.kind() == Rule::RACK_ANTI_AFFINITY, true, std::vector<int>(id_count)});
+        {rule.definition.kind() == Rule::RACK_ANTI_AFFINITY, true, {id_count, rule.vms.size()}});
   }
   step_budget -= std::ssize(groups) * (std::ssize(groups) + static_cast<std::int64_t>(id_count));
   remove_unconstrained_groups(problem.separations, analyzer, groups);
   for (auto& [vm, group] : groups) {
-    HostPenalties penalties(id_count, kForbidden);
+    PenaltyTable penalties(id_count, kForbidden);
     for (const Host* host : analyzer.get_permitted_hosts(vm)) {
       penalties[host->id.get_value()] = 0;
     }
-    group.penalties = std::make_shared<const HostPenalties>(std::move(penalties));
+    group.penalties.table = std::make_shared<const PenaltyTable>(std::move(penalties));
     problem.groups.push_back(std::move(group));
   }
   problem.groups = sort_breadth_first(std::move(problem.groups));
@@ -127,7 +127,7 @@ std::optional<Problem> build_separation_problem(const ClusterState& state, RuleA
     const std::uint32_t rack = racks.try_emplace(host.spec->rack(), racks.size()).first->second;
     std::vector<int> host_class = {static_cast<int>(is_by_rack ? rack : id)};
     for (const Group& group : problem.groups) {
-      host_class.push_back((*group.penalties)[id]);
+      host_class.push_back((*group.penalties.table)[id]);
     }
     if (host_classes.insert(host_class).second) {
       problem.hosts.push_back({.record = &host, .id = id, .rack = rack});

@@ -69,7 +69,7 @@ class SeparationSearch {
   }
 
   void move_to_cheapest_host(GroupIndex group) {
-    const HostPenalties& penalties = *problem_.groups[group].penalties;
+    const PenaltyTable& penalties = *problem_.groups[group].penalties.table;
     // There are no more racks than host ids.
     std::vector<int> host_costs(penalties.size());
     std::vector<int> rack_costs(penalties.size());

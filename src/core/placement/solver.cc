@@ -137,10 +137,7 @@ class Pass {
     }
     const Group& definition = problem_.groups[group];
     const Resources size = packing_.get_group(group).size;
-    const bool is_dominated = std::ranges::any_of(failures_, [&](const auto& failure) {
-      return failure.first == definition.penalties.get() && failure.second.fits_in(size);
-    });
-    if (step_budget_ <= 0 || is_dominated) {
+    if (step_budget_ <= 0 || failures_.implies_failure(definition.penalties, size)) {
       return false;
     }
     if (has_slot(size) && search_for_host(group)) {
@@ -148,8 +145,8 @@ class Pass {
       has_searched_ = true;
       return true;
     }
-    if (definition.separation_indexes.empty()) {
-      failures_.emplace_back(definition.penalties.get(), size);
+    if (!problem_.has_hard_separation(definition)) {
+      failures_.add_failure(definition.penalties, size);
     }
     return false;
   }
@@ -195,16 +192,24 @@ class Pass {
   // Includes `group`.
   std::vector<GroupIndex> list_competitors(GroupIndex group) const {
     const Group& definition = problem_.groups[group];
-    std::vector<GroupIndex> groups = packing_.list_placed_groups();
-    std::ranges::stable_sort(groups, std::greater(), [&](GroupIndex other) {
-      const ProblemHost& host = problem_.hosts[packing_.get_group(other).host];
-      return std::pair(std::ranges::find_first_of(definition.separation_indexes,
-                                                  problem_.groups[other].separation_indexes) !=
-                           definition.separation_indexes.end(),
-                       (*definition.penalties)[host.id] != kForbidden &&
-                           packing_.get_group(group).size.fits_in(host.free));
-    });
-    groups.resize(std::min(groups.size(), kExactGroupCount - 1));
+    std::vector<std::tuple<bool, bool, double, std::int64_t, GroupIndex>> keys;
+    for (HostIndex index = 0; index < packing_.get_host_count(); ++index) {
+      const ProblemHost& host = problem_.hosts[index];
+      const bool is_usable = definition.penalties.permits_host(host) &&
+                             packing_.get_group(group).size.fits_in(host.free);
+      for (const GroupIndex other : packing_.get_host(index).group_indexes) {
+        const bool is_peer =
+            std::ranges::find_first_of(definition.separation_indexes,
+                                       problem_.groups[other].separation_indexes) !=
+            definition.separation_indexes.end();
+        keys.emplace_back(is_peer, is_usable, packing_.get_group(other).weight, -std::ssize(keys),
+                          other);
+      }
+    }
+    std::vector<GroupIndex> groups(std::min(keys.size(), kExactGroupCount - 1));
+    std::ranges::partial_sort(keys, keys.begin() + std::ssize(groups), std::greater());
+    std::transform(keys.begin(), keys.begin() + std::ssize(groups), groups.begin(),
+                   [](const auto& key) { return std::get<4>(key); });
     groups.push_back(group);
     return groups;
   }
@@ -216,8 +221,7 @@ class Pass {
   std::vector<bool> is_admitted_;    // For each demand: whether its group includes it.
   std::vector<Resources> reserved_;  // For each host.
   std::int64_t step_budget_;
-  // A search for a group with these penalties and at least this size has no prospect.
-  std::vector<std::pair<const HostPenalties*, Resources>> failures_;
+  FailedSizes failures_;  // Of the searches.
   bool has_searched_ = false;
 };
 

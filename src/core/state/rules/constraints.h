@@ -23,6 +23,13 @@ struct PlacementAssumptions {
 // It refers to `state`, which must not change during its lifetime.
 class RuleFilter {
  public:
+  struct PeerLocation {
+    const cluster_pb::Rule* rule;
+    const Host* host;
+
+    bool forbids_host(const Host& candidate) const;
+  };
+
   RuleFilter(const ClusterState& state, const Vm& vm, const PlacementAssumptions& assumptions = {});
 
   // A hard rule that forbids `host`, or nullptr.
@@ -31,15 +38,13 @@ class RuleFilter {
   std::set<std::string> list_violated_rules(const Host& host) const;
   // The number of PREFERRED_LOCATION rules that `host` does not satisfy.
   int count_unmet_preferences(const Host& host) const;
+  const std::vector<const cluster_pb::Rule*>& get_preferred_locations() const {
+    return preferred_locations_;
+  }
+  // The hosts of the VMs that an affinity or anti-affinity rule relates it to.
+  const std::vector<PeerLocation>& get_peer_locations() const { return peer_locations_; }
 
  private:
-  struct PeerLocation {
-    const cluster_pb::Rule* rule;
-    const Host* host;
-
-    bool forbids_host(const Host& candidate) const;
-  };
-
   void add_rule(const ClusterState& state, const ResolvedRule& rule, VmId member, const Vm& vm,
                 const PlacementAssumptions& assumptions);
   void add_peer(const ClusterState& state, const cluster_pb::Rule& rule, const Vm& peer,
