@@ -396,7 +396,7 @@ void Daemon::start_admission_check(std::shared_ptr<const AdmissionCheck> check) 
 }
 
 void Daemon::start_background_task(TaskPointer task) {
-  ThreadPool& worker = task->kind == TaskKind::kEntry ? entry_worker_ : snapshot_worker_;
+  ThreadPool& worker = task_workers_.at(static_cast<std::size_t>(task->kind));
   worker.post_task([this, task = std::move(task)] {
     task->run();
     tasks_.post_task([task] { Node::handle_completed_task(*task); });

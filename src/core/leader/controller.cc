@@ -4,7 +4,6 @@
 
 #include "base/instrumentation.h"
 #include "core/leader/revocation_policy.h"
-#include "core/placement/rebalancer.h"
 #include "core/state/commands.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/readiness/readiness.h"
@@ -13,10 +12,8 @@
 namespace qfence {
 namespace {
 
-// Bounds the leader's share of time in the planner under a stream of requests.
-constexpr Duration kPlanIntervalPerItem = 25us;
-constexpr Duration kMoveCheckRetryInterval = 1s;
-constexpr std::size_t kOversizedVmsPerItem = 16;
+// Reports accumulate while they wait for a large request or an exclusive plan.
+constexpr std::ptrdiff_t kMaxReportsPerStep = 2048;
 constexpr std::int64_t kTimeRecordIntervalMs = 10'000;
 
 // A host repeats a report until it commits. Appending the repetitions would lengthen the log
@@ -56,8 +53,9 @@ Controller::Controller(HostId self, RaftNode& raft, BackgroundTasks& tasks,
                  return raft.get_last_follower_contact(host) >
                         now - 2 * raft.get_election_timeout();
                }),
+      launch_monitor_(term_, tasks),
       slot_marker_(self, term_),
-      self_(self) {}
+      planner_(self, raft, tasks, log_, health_, launch_monitor_, requests_) {}
 
 void Controller::handle_proposal(HostId origin, node_pb::Proposal proposal,
                                  std::int64_t cluster_time_ms) {
@@ -98,25 +96,27 @@ void Controller::append_entries(const ClusterState& applied,
   if (is_report_new) {
     const HostHealth previous_health = health_.get_health();
     const bool was_waiting = health_.awaits_service_link_reports();
+    const std::set<HostId> testing_hosts = health_.get_hosts_testing_service_link();
     health_.handle_report(applied, *report);
-    const std::set<HostId>& testing_hosts = health_.get_hosts_testing_service_link();
-    if (std::exchange(plan_hints_.hosts_testing_service_link, testing_hosts) != testing_hosts ||
+    if (health_.get_hosts_testing_service_link() != testing_hosts ||
         health_.get_health() != previous_health || was_waiting) {
-      plan_time_ = std::min(plan_time_, earliest_plan_time_);
+      planner_.schedule_plan();
     }
   }
-  if (!reports_.empty() && !requests_.is_preparing()) {
-    log_.append_commands(std::exchange(reports_, {}), times);
+  if (!reports_.empty() && !requests_.is_preparing() && !planner_.is_exclusive()) {
+    const auto end = reports_.begin() + std::min(std::ssize(reports_), kMaxReportsPerStep);
+    log_.append_commands({std::move_iterator(reports_.begin()), std::move_iterator(end)}, times);
+    reports_.erase(reports_.begin(), end);
     if (CommandList reservations = launch_monitor_.reserve_destinations(log_.get_state());
         !reservations.empty()) {
       log_.append_commands(std::move(reservations), times);
     }
   }
-  if (const auto verdict = requests_.take_move_verdict()) {
-    record_move_verdict(verdict->first, verdict->second, times.cluster_time_ms, plan_hints_);
-    append_plan(times);
+  planner_.append_checked_move(times);
+  const bool was_exclusive = planner_.is_exclusive();
+  if (!was_exclusive) {
+    requests_.append_requests(log_, health_.get_health(), times);
   }
-  requests_.append_requests(log_, health_.get_health(), times);
   CommandList commands;
   if (is_report_new) {
     add_lease_decisions(applied, *report, times, commands);
@@ -124,10 +124,14 @@ void Controller::append_entries(const ClusterState& applied,
     fence_append_time_ = times.now;
   }
   slot_marker_.advance_candidates(log_.get_state(), *report, times, commands);
+  bool has_deferred_fence = false;
   if (times.now >= fence_append_time_) {
     const std::size_t previous_count = commands.size();
     fence_append_time_ = add_fences(log_.get_state(), *report, times, commands);
-    plan_time_ = commands.size() > previous_count ? times.now : plan_time_;
+    has_deferred_fence = defer_excess_fences(log_.get_state(), commands);
+    if (commands.size() > previous_count) {
+      planner_.handle_fence();
+    }
   }
   if (!commands.empty()) {
     log_.append_commands(std::move(commands), times);
@@ -137,14 +141,18 @@ void Controller::append_entries(const ClusterState& applied,
   }
 
   if (raft_.get_last_index() != initial_index) {
-    plan_time_ = std::min(plan_time_, earliest_plan_time_);
+    planner_.schedule_plan();
   }
-  if (times.now >= plan_time_ && !requests_.is_preparing()) {
-    append_plan(times);
+  if (!has_deferred_fence) {
+    planner_.append_due_commands(times);
   }
+  is_step_due_ = !planner_.is_exclusive() &&
+                 (was_exclusive || (!reports_.empty() && !requests_.is_preparing()));
   launch_monitor_.request_withdrawals(log_.get_state(), health_.get_health(), times);
   record_time_if_due(times);
-  requests_.start_due_preparation(log_, health_.get_health(), times);
+  if (!planner_.is_planning() && !was_exclusive) {
+    requests_.start_due_preparation(log_, health_.get_health(), times);
+  }
 }
 
 // If every daemon restarts at once, the cluster time continues from the last entry. That would
@@ -182,51 +190,12 @@ void Controller::add_lease_decisions(const ClusterState& applied, const LeaseRep
 }
 
 MonotonicTime Controller::get_next_wakeup() const {
-  return raft_.can_propose()
-             ? std::min({requests_.is_preparing() ? MonotonicTime::max() : plan_time_,
-                         fence_append_time_, requests_.get_next_wakeup(),
-                         slot_marker_.get_next_wakeup()})
-             : MonotonicTime::max();
-}
-
-void Controller::append_plan(const LeaderTimes& times) {
-  if (health_.awaits_service_link_reports()) {
-    plan_time_ = MonotonicTime::max();  // Until the next lease report.
-    return;
+  if (!raft_.can_propose()) {
+    return MonotonicTime::max();
   }
-  const ClusterState& state = log_.get_state();
-  // No prediction can know a leader that was elected after the failure, so it gets a full share.
-  const bool is_elected_after_failure =
-      std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
-        return host.state == HostState::kFenced &&
-               host.state_since_ms + state.get_settings().lease_ms() / 2 >= times.cluster_time_ms &&
-               host.id != self_ && !raft_.get_last_follower_contact(host.id);
-      });
-  plan_hints_.leader = is_elected_after_failure ? HostId() : self_;
-  plan_hints_.launch_intervals = state.count_vms(VmState::kQueued) > 0
-                                     ? launch_monitor_.get_launch_intervals()
-                                     : LaunchIntervals();
-  Plan result = compute_plan(state, health_.get_health(), times.cluster_time_ms, plan_hints_);
-  plan_hints_ = std::move(result.hints);
-  const bool has_changed_vms =
-      !result.commands.empty() &&
-      !log_.append_commands(std::move(result.commands), times).changed_vms.empty();
-  const auto item_count = static_cast<std::int64_t>(
-      state.get_hosts().size() + state.count_vms(VmState::kQueued) - result.oversized_vm_count +
-      result.oversized_vm_count / kOversizedVmsPerItem);
-  earliest_plan_time_ = times.now + item_count * kPlanIntervalPerItem;
-  plan_time_ = MonotonicTime::max();
-  if (has_changed_vms) {
-    plan_time_ = earliest_plan_time_;
-  } else if (result.replan_time_ms) {
-    plan_time_ =
-        std::max(earliest_plan_time_,
-                 times.now + from_milliseconds(*result.replan_time_ms - times.cluster_time_ms));
-  }
-  if (result.unchecked_move) {
-    requests_.check_move_if_idle(state, health_.get_health(), *result.unchecked_move);
-    plan_time_ = std::min(plan_time_, times.now + kMoveCheckRetryInterval);
-  }
+  return std::min({is_step_due_ ? MonotonicTime() : planner_.get_next_wakeup(), fence_append_time_,
+                   planner_.is_exclusive() ? MonotonicTime::max() : requests_.get_next_wakeup(),
+                   slot_marker_.get_next_wakeup()});
 }
 
 }  // namespace qfence

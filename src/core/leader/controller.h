@@ -9,6 +9,7 @@
 #include "core/leader/incarnation_commands.h"
 #include "core/leader/launch_monitor.h"
 #include "core/leader/leader_log.h"
+#include "core/leader/plan_scheduler.h"
 #include "core/leader/progress_monitor.h"
 #include "core/leader/request_queue.h"
 #include "core/leader/slot_marker.h"
@@ -16,10 +17,10 @@
 namespace qfence {
 
 // Orders the entries of one term's leader: reports, requests, revocations, fences, joins and plans.
-// It keeps no plan, so a new leader continues from the log alone.
+// A new leader continues from the log alone.
 //
-// Invariant: each decision is taken on the state at the end of the log, and appended before any
-// other entry. It therefore applies to exactly that state, or never.
+// Invariant: each decision is taken or validated on the state at the end of the log, and appended
+// before any other entry. It therefore applies to exactly that state, or never.
 class Controller {
  public:
   // `applied` is the state at raft.get_commit_index().
@@ -42,7 +43,6 @@ class Controller {
  private:
   void add_lease_decisions(const ClusterState& applied, const LeaseReport& report,
                            const LeaderTimes& times, CommandList& commands);
-  void append_plan(const LeaderTimes& times);
   void record_time_if_due(const LeaderTimes& times);
 
   RaftNode& raft_;
@@ -51,17 +51,15 @@ class Controller {
   RequestQueue requests_;
   HealthMonitor health_;
   ProgressMonitor monitor_;
-  LaunchMonitor launch_monitor_{term_};
+  LaunchMonitor launch_monitor_;
   SlotMarker slot_marker_;
+  PlanScheduler planner_;
   std::shared_ptr<const LeaseReport> handled_report_;
   std::vector<cluster_pb::Command> reports_;
   std::map<std::pair<HostId, std::uint64_t>, std::int64_t> report_send_times_ns_;  // By join token.
   JoinQueue joins_;
   MonotonicTime fence_append_time_ = MonotonicTime::max();
-  HostId self_;
-  PlanHints plan_hints_;
-  MonotonicTime plan_time_;
-  MonotonicTime earliest_plan_time_;
+  bool is_step_due_ = false;        // Reports or requests have waited, and need not any more.
   std::int64_t time_check_ms_ = 0;  // When record_time_if_due() last looked for a VM that is down.
 };
 

@@ -7,6 +7,8 @@ namespace {
 
 // Fences within this interval share one entry and one plan, which then sees all priorities at once.
 constexpr Duration kFenceBatchWindow = 20ms;
+// Releasing this many VMs takes about 15 ms.
+constexpr std::size_t kMaxFencedVmsPerStep = 4096;
 
 const Host* find_incarnation(const ClusterState& state, HostId id, Incarnation incarnation) {
   const Host* host = state.find_host(id);
@@ -78,6 +80,18 @@ MonotonicTime add_fences(const ClusterState& state, const LeaseReport& report,
     }
   }
   return times.now;  // The report may hold later fences.
+}
+
+bool defer_excess_fences(const ClusterState& state, CommandList& commands) {
+  std::size_t vm_count = 0;
+  return std::erase_if(commands, [&](const cluster_pb::Command& command) {
+           if (!command.has_fenced()) {
+             return false;
+           }
+           const std::size_t previous_count = vm_count;
+           vm_count += state.get_vm_ids(HostId(command.fenced().host())).size();
+           return previous_count >= kMaxFencedVmsPerStep;
+         }) > 0;
 }
 
 CommandList JoinQueue::take_due_joins(const ClusterState& state, const LeaseReport& report,

@@ -23,6 +23,9 @@ void add_revocations(const ClusterState& state, const std::vector<RevocableIncar
 // added before its fence_time, so none can commit within the fence margin.
 MonotonicTime add_fences(const ClusterState& state, const LeaseReport& report,
                          const LeaderTimes& times, CommandList& commands);
+// Removes the fences that would make one step too long, and returns whether there was one. The next
+// call of add_fences() adds them again.
+bool defer_excess_fences(const ClusterState& state, CommandList& commands);
 
 // A Join waits here until the previous incarnation is fenced, and then precedes the plan. After a
 // power loss of every host, the plan therefore sees all hosts that are back.

@@ -69,31 +69,47 @@ std::vector<cluster_pb::Command> LaunchMonitor::reserve_destinations(const Clust
 
 void LaunchMonitor::request_withdrawals(const ClusterState& state, const HostHealth& health,
                                         const LeaderTimes& times) {
-  if (times.now < round_time_ || !(has_waiting_starts_ || has_stalled_launches_) ||
-      !state.has_feature_version(3)) {
-    return;
-  }
-  const auto start_count = static_cast<std::int64_t>(state.count_vms(VmState::kStarting));
-  round_time_ = times.now + std::max(kMinRoundInterval, start_count * kRoundIntervalPerStart);
-  const PlanContext context{state, health, times.cluster_time_ms};
-  if (std::exchange(has_waiting_starts_, false)) {
-    Withdrawals pending;
-    for (const auto& [id, sent] : sent_) {
-      if (times.now < sent.expiry && is_withdrawal_pending(state, id, sent.withdrawal)) {
-        pending[id] = sent.withdrawal;
+  if (const Round* round = round_.find_value()) {
+    for (const auto& [id, withdrawal] : round->waiting_starts) {
+      if (is_withdrawal_pending(state, id, withdrawal)) {
+        QFENCE_PROBE("withdrawal_requested");
+        sent_[id] = {withdrawal, times.now + kRequestTimeout};
+        add_request(id, withdrawal, false);
       }
     }
-    for (const auto& [id, withdrawal] : choose_withdrawals(context, statuses_, pending)) {
-      QFENCE_PROBE("withdrawal_requested");
-      sent_[id] = {withdrawal, times.now + kRequestTimeout};
-      add_request(id, withdrawal, false);
+    for (const auto& [id, withdrawal] : round->stalled_launches) {
+      if (is_withdrawal_pending(state, id, withdrawal)) {
+        add_request(id, withdrawal, true);
+      }
+    }
+    round_ = {};
+  }
+  if (!round_.task && times.now >= round_time_ && (has_waiting_starts_ || has_stalled_launches_) &&
+      state.has_feature_version(3)) {
+    start_round(state, health, times);
+  }
+}
+
+void LaunchMonitor::start_round(const ClusterState& state, const HostHealth& health,
+                                const LeaderTimes& times) {
+  const auto start_count = static_cast<std::int64_t>(state.count_vms(VmState::kStarting));
+  round_time_ = times.now + std::max(kMinRoundInterval, start_count * kRoundIntervalPerStart);
+  Withdrawals pending;
+  for (const auto& [id, sent] : sent_) {
+    if (times.now < sent.expiry && is_withdrawal_pending(state, id, sent.withdrawal)) {
+      pending[id] = sent.withdrawal;
     }
   }
-  if (std::exchange(has_stalled_launches_, false)) {
-    for (const auto& [id, withdrawal] : choose_ended_launches(context, statuses_)) {
-      add_request(id, withdrawal, true);
-    }
-  }
+  round_ = tasks_.start_task(
+      TaskKind::kWithdrawal,
+      [state, health, time_ms = times.cluster_time_ms, statuses = statuses_,
+       pending = std::move(pending), has_waiting_starts = std::exchange(has_waiting_starts_, false),
+       has_stalled_launches = std::exchange(has_stalled_launches_, false)] {
+        const PlanContext context{state, health, time_ms};
+        return Round{
+            has_waiting_starts ? choose_withdrawals(context, statuses, pending) : Withdrawals(),
+            has_stalled_launches ? choose_ended_launches(context, statuses) : Withdrawals()};
+      });
 }
 
 void LaunchMonitor::add_request(VmId vm, const Withdrawal& withdrawal, bool ends_launch) {

@@ -15,8 +15,9 @@ namespace qfence {
 // Work is estimated in bytes of domain XML that take as long to store. This much takes about 10 ms.
 inline constexpr std::size_t kMaxStepWorkBytes = std::size_t{1} << 20;
 
-// A task must not wait behind one of the other kind.
-enum class TaskKind { kEntry, kSnapshot };
+// A task must not wait behind one of another kind.
+enum class TaskKind { kEntry, kSnapshot, kPlan, kWithdrawal };
+inline constexpr std::size_t kTaskKindCount = 4;
 
 struct BackgroundTask {
   TaskKind kind = TaskKind::kEntry;
@@ -42,6 +43,7 @@ class BackgroundTasks {
   explicit BackgroundTasks(std::size_t max_step_work_bytes = kMaxStepWorkBytes)
       : max_step_work_bytes_(max_step_work_bytes) {}
 
+  std::size_t get_max_step_work_bytes() const { return max_step_work_bytes_; }
   bool fits_in_step(std::size_t work_bytes) const { return work_bytes <= max_step_work_bytes_; }
 
   // `compute` must refer to nothing that the node modifies.

@@ -19,7 +19,10 @@ constexpr std::size_t kVmVisitWorkBytes = 128;
 std::size_t estimate_command_work(const ClusterState& state, const cluster_pb::Command& command) {
   const std::size_t vm_count = state.get_vms().size();
   const cluster_pb::ApplyVms& inventory = command.apply_vms();
-  std::size_t work_bytes = kCommandWorkBytes;
+  std::size_t work_bytes = command.has_plan_action() ? kVmTransitionWorkBytes : kCommandWorkBytes;
+  if (command.has_fenced()) {
+    work_bytes += kVmTransitionWorkBytes * state.get_vm_ids(HostId(command.fenced().host())).size();
+  }
   for (const cluster_pb::VmSpec& spec : inventory.vms()) {
     work_bytes += kVmWorkBytes + spec.libvirt_xml().size();
   }

@@ -9,6 +9,8 @@ namespace qfence {
 namespace {
 
 constexpr int kMaxTrialsPerDemand = 16;
+// A search compares this many hosts that have enough movable residents.
+constexpr std::size_t kMaxOptionCount = 128;
 
 // The Pareto frontier and the sum of the hosts' free resources.
 class FreeResources {
@@ -91,15 +93,17 @@ std::optional<Defragmenter::Migrations> Defragmenter::find_migrations(
       options[{compute_resident_cost(*selected), host}] = {std::move(candidates), *selected};
     }
   };
-  for (HostIndex host = 0; host < destinations.size(); ++host) {
-    if (is_permitted(host)) {
-      Residents candidates = get_movable_residents(host);
-      budget.resident_count -= std::ssize(candidates);
-      std::erase_if(candidates, [&](const Resident& resident) {
-        return !free.has_host_for(resident.size) || ledger_.taken_vms.contains(resident.vm->id);
-      });
-      add_option(host, std::move(candidates));
+  for (HostIndex host = 0; host < destinations.size() && options.size() < kMaxOptionCount; ++host) {
+    if (!is_permitted(host)) {
+      continue;
     }
+    const Residents& residents = get_movable_residents(host);
+    budget.resident_count -= std::ssize(residents);
+    Residents candidates;
+    std::ranges::copy_if(residents, std::back_inserter(candidates), [&](const Resident& resident) {
+      return free.has_host_for(resident.size) && !ledger_.taken_vms.contains(resident.vm->id);
+    });
+    add_option(host, std::move(candidates));
   }
   for (int trial = 0; trial < kMaxTrialsPerDemand && !options.empty();
        ++trial, --budget.trial_count) {

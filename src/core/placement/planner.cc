@@ -80,16 +80,22 @@ HostAssignments collect_claimed_hosts(const Placement& placement) {
 }
 
 // A VM whose dependency gets no host must hold no capacity, so the problem is solved again.
-Placement place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mover,
-                        std::vector<Demand> demands, const HostAssignments& reserved_hosts) {
+// Empty if PlanHints::avoids_search prevents the result.
+std::optional<Placement> place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mover,
+                                       std::vector<Demand> demands,
+                                       const HostAssignments& reserved_hosts) {
   std::vector<ProblemHost> hosts = collect_usable_hosts(context);
   count_starts(context, demands, hosts);
   const std::tuple initial_values(context.result, context.handled_vms, mover);
   while (true) {
     Placement placement{builder.build_problem(hosts, demands)};
     set_launch_times(context.result.hints.launch_intervals, placement.problem);
-    placement.solution =
-        solve_problem(placement.problem, make_hint(placement.problem, reserved_hosts));
+    const bool avoids_search = context.result.hints.avoids_search;
+    placement.solution = solve_problem(
+        placement.problem, make_hint(placement.problem, reserved_hosts), !avoids_search);
+    if (avoids_search && std::ranges::count(placement.solution, kNoHost) != 0) {
+      return std::nullopt;
+    }
     placement.claims =
         reclaim_capacity(context, builder, mover, placement.problem, placement.solution);
     if (!remove_blocked_demands(context, placement.collect_placed_vms(placement.claims), demands)) {
@@ -212,8 +218,12 @@ Plan plan_placements(const ClusterState& state, const HostHealth& health,
     }
   } else if (!demands.empty()) {
     ProblemBuilder builder(context);
-    Placement placement =
+    std::optional<Placement> result =
         place_demands(context, builder, mover, std::move(demands), reserved_hosts);
+    if (!result) {
+      return {.needs_search = true};
+    }
+    Placement& placement = *result;
     reserved_hosts = collect_reserved_hosts(placement);
     claimed_hosts = collect_claimed_hosts(placement);
     if (!reserved_hosts.empty()) {
@@ -250,6 +260,7 @@ void add_starts_without_service_link(const ClusterState& state, HostHealth healt
   health.hosts_without_service_link.clear();
   health.service_handover_hosts.clear();
   Plan fallback = plan_placements(state, health, cluster_time_ms, result.hints);
+  result.needs_search = fallback.needs_search;
   for (cluster_pb::Command& command : fallback.commands) {
     const PlanAction& action = command.plan_action();
     if (action.kind() == PlanAction::START || action.kind() == PlanAction::RESERVE) {
@@ -272,12 +283,21 @@ Plan compute_plan(const ClusterState& state, const HostHealth& health, std::int6
     return compute_plan(state, without_handover, cluster_time_ms, hints);
   }
   Plan result = plan_placements(state, health, cluster_time_ms, hints);
-  if (std::optional<HostAssignments> solution =
-          find_needed_rack_solution(state, health, cluster_time_ms, result)) {
+  if (result.needs_search) {
+    return result;
+  }
+  const std::set<HostId> rack = find_unsurvivable_rack(state, health, cluster_time_ms, result);
+  if (!rack.empty() && hints.avoids_search) {
+    return {.needs_search = true};
+  }
+  if (auto solution = rack.empty() ? std::nullopt : find_earlier_solution(state, health, rack)) {
     QFENCE_PROBE("rack_solution_followed");
     PlanHints rack_hints = hints;
     rack_hints.reserved_hosts = std::move(*solution);
     result = plan_placements(state, health, cluster_time_ms, rack_hints);
+  }
+  if (hints.avoids_search && may_need_draining_host(state)) {
+    return {.needs_search = true};
   }
   suspend_needed_drains(
       state,

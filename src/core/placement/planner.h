@@ -58,6 +58,7 @@ struct PlanHints {
   // They are about to report whether they have a service link. A move to one waits for that.
   std::set<HostId> hosts_testing_service_link;
   bool ignores_migration_limits = false;  // Only for a prediction.
+  bool avoids_search = false;             // Instead of any search, the plan ends with needs_search.
   // The verdicts on Plan::unchecked_move. An admission holds for one plan, and a refusal until
   // auto_rebalance has no other move left.
   cluster_pb::MigrateVm admitted_move;
@@ -75,6 +76,8 @@ struct Plan {
   bool has_evacuation_claim = false;  // Capacity is being reclaimed for one of blocked_vms.
   // The next move of auto_rebalance, as a request. It is made only if admission control accepts it.
   std::optional<cluster_pb::Command> unchecked_move;
+  // If set, the other fields are invalid. Otherwise PlanHints::avoids_search has changed nothing.
+  bool needs_search = false;
 };
 
 // A deterministic, level-triggered function. Call it when the state or `health` has changed and at

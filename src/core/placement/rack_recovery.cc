@@ -11,7 +11,7 @@
 namespace qfence {
 namespace {
 
-// The leader sends no heartbeat while it plans. It packs about 100 VMs in a millisecond.
+// These bound the delay of a recovery. About 200 VMs are packed in a millisecond.
 constexpr std::size_t kMaxRackVmCount = 4000;
 constexpr std::size_t kMaxPackedVmCount = 20'000;
 
@@ -87,18 +87,55 @@ FenceBatches collect_fence_batches(const ClusterState& state, const std::set<Hos
   return batches;
 }
 
+bool places_queued_vms(const ClusterState& state, const Plan& plan, const std::set<HostId>& rack) {
+  VmIdSet placed_vms;
+  for (const cluster_pb::Command& command : plan.commands) {
+    if (command.plan_action().host() != 0) {
+      placed_vms.set_membership(VmId(command.plan_action().vm()), true);
+    }
+  }
+  return std::ranges::all_of(state.list_vm_ids(VmState::kQueued), [&](VmId id) {
+    const Vm& vm = *state.find_vm(id);
+    return placed_vms.contains(id) || !is_queued_by_fence(vm) || !rack.contains(vm.previous_host);
+  });
+}
+
 bool keeps_rack_survivable(ClusterState state, const HostHealth& health,
                            std::int64_t cluster_time_ms, const Plan& plan,
                            const std::set<HostId>& rack) {
+  if (!places_queued_vms(state, plan, rack)) {
+    return false;
+  }
+  if (const std::size_t vm_count = count_vms(state, rack);
+      vm_count == 0 || vm_count > kMaxRackVmCount) {
+    return true;
+  }
   cluster_pb::Entry entry;
   entry.set_cluster_time_ms(cluster_time_ms);
   entry.mutable_commands()->Assign(plan.commands.begin(), plan.commands.end());
   state.apply(state.get_revision().get_next(), entry);
-  return !collect_fence_batches(state, rack).contains(kQueuedBatch) &&
-         solve_loss(state, health, rack);
+  return solve_loss(state, health, rack).has_value();
 }
 
-// The result of solve_loss() before the latest batches, if it agrees with them.
+}  // namespace
+
+std::set<HostId> find_unsurvivable_rack(const ClusterState& state, const HostHealth& health,
+                                        std::int64_t cluster_time_ms, const Plan& plan) {
+  std::set<HostId> rack = find_recovering_rack(state, plan);
+  const auto is_other_loss = [&](HostId id) {
+    return !rack.contains(id) && !state.get_vm_ids(id).empty();
+  };
+  if (rack.empty() || !has_quorum_without(state, health, rack) ||
+      std::ranges::any_of(collect_failing_hosts(state, health), is_other_loss) ||
+      keeps_rack_survivable(state, health, cluster_time_ms, plan, rack)) {
+    return {};
+  }
+  return rack;
+}
+
+// Invariant: each batch either leaves a state for which solve_loss() succeeds, or follows the
+// result for an earlier such state. That function is deterministic, so undoing the batches one by
+// one finds this result again.
 std::optional<HostAssignments> find_earlier_solution(const ClusterState& state,
                                                      const HostHealth& health,
                                                      const std::set<HostId>& rack) {
@@ -110,11 +147,11 @@ std::optional<HostAssignments> find_earlier_solution(const ClusterState& state,
   StateData earlier = state.get_data();  // solve_loss() reads the placement from the VMs alone.
   std::size_t packed_count = 0;
   for (const auto& [revision, ids] : collect_fence_batches(state, rack)) {
-    vm_count += ids.size();
-    packed_count += vm_count;
     if (packed_count > kMaxPackedVmCount) {
       break;
     }
+    vm_count += ids.size();
+    packed_count += vm_count;
     for (const VmId id : ids) {
       Vm& vm = earlier.vms.get_mutable(id.get_value());
       vm.state = VmState::kRunning;
@@ -127,28 +164,6 @@ std::optional<HostAssignments> find_earlier_solution(const ClusterState& state,
     }
   }
   return std::nullopt;
-}
-
-}  // namespace
-
-// Invariant: each batch either leaves a state for which solve_loss() succeeds, or follows the
-// result for an earlier such state. That function is deterministic, so undoing the batches one by
-// one finds this result again.
-std::optional<HostAssignments> find_needed_rack_solution(const ClusterState& state,
-                                                         const HostHealth& health,
-                                                         std::int64_t cluster_time_ms,
-                                                         const Plan& plan) {
-  const std::set<HostId> rack = find_recovering_rack(state, plan);
-  const auto is_other_loss = [&](HostId id) {
-    return !rack.contains(id) && !state.get_vm_ids(id).empty();
-  };
-  if (rack.empty() || count_vms(state, rack) > kMaxRackVmCount ||
-      !has_quorum_without(state, health, rack) ||
-      std::ranges::any_of(collect_failing_hosts(state, health), is_other_loss) ||
-      keeps_rack_survivable(state, health, cluster_time_ms, plan, rack)) {
-    return std::nullopt;
-  }
-  return find_earlier_solution(state, health, rack);
 }
 
 bool may_move_starts(const ClusterState& state, const HostHealth& health,

@@ -238,11 +238,14 @@ Solution complete_solution(const Problem& problem, const Solution& previous) {
   return pass.get_solution();
 }
 
-Solution solve_without_hint(const Problem& problem) {
-  Pass spreading(problem, true);
+Solution solve_without_hint(const Problem& problem, bool may_search) {
+  Pass spreading(problem, may_search);
   spreading.spread_groups();
   if (is_complete(problem, spreading.get_solution())) {
     spreading.improve_hosts(/*is_shortage=*/false);
+    return spreading.get_solution();
+  }
+  if (!may_search) {
     return spreading.get_solution();
   }
   QFENCE_PROBE("placement_shortage");
@@ -254,19 +257,19 @@ Solution solve_without_hint(const Problem& problem) {
 
 }  // namespace
 
-Solution solve_problem(const Problem& problem, const Solution& hint) {
+Solution solve_problem(const Problem& problem, const Solution& hint, bool may_search) {
   if (hint.empty()) {
-    return solve_without_hint(problem);
+    return solve_without_hint(problem, may_search);
   }
   Solution hinted = complete_solution(problem, hint);
   if (hinted == hint && is_complete(problem, hinted)) {
     return hinted;
   }
-  const Solution solution = solve_without_hint(problem);
+  const Solution solution = solve_without_hint(problem, may_search);
   const bool is_hint_better = std::ranges::lexicographical_compare(
       hinted, solution, {}, [](HostIndex host) { return host == kNoHost; },
       [](HostIndex host) { return host == kNoHost; });
-  return is_hint_better ? hinted : solution;
+  return is_hint_better && may_search ? hinted : solution;
 }
 
 }  // namespace qfence

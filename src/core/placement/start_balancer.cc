@@ -9,6 +9,8 @@ namespace qfence {
 namespace {
 
 constexpr std::int64_t kBalancingStepsPerGroup = 500;
+// About 100 ms. With spread rules, most steps find no move.
+constexpr std::int64_t kMaxBalancingSteps = 3'000'000;
 // Relieving a host with so few starts is not worth the capacity that is reserved for large VMs.
 constexpr std::uint32_t kNegligibleStartCount = 2;
 // Shorter launches differ mostly by noise, and a smaller delay is not worth an uneven load.
@@ -23,8 +25,9 @@ class StartBalancer {
             uses_launch_times &&
             std::ranges::any_of(packing.get_problem().hosts,
                                 [](const ProblemHost& host) { return host.launch_seconds > 0; })),
-        step_budget_(kBalancingStepsPerGroup *
-                     static_cast<std::int64_t>(packing.get_placed_count())) {
+        step_budget_(std::min(
+            kMaxBalancingSteps,
+            kBalancingStepsPerGroup * static_cast<std::int64_t>(packing.get_placed_count()))) {
     for (HostIndex host = 0; host < packing.get_host_count(); ++host) {
       hosts_by_density_.emplace(get_density(host), host);
     }
@@ -59,9 +62,10 @@ class StartBalancer {
         (packing_.get_host(source).start_count <= 1 && !uses_launch_times_)) {
       return false;
     }
+    const double source_density = get_density(source);
     const auto entry = std::ranges::find_if(hosts_by_density_, [&](const auto& candidate) {
       const HostIndex destination = candidate.second;
-      if (--step_budget_ <= 0 || get_density(destination, 1) >= get_density(source)) {
+      if (--step_budget_ <= 0 || get_density(destination, 1) >= source_density) {
         return false;
       }
       if (!is_exchange) {
@@ -69,6 +73,7 @@ class StartBalancer {
       }
       return std::ranges::any_of(
           std::vector(packing_.get_host(destination).group_indexes), [&](GroupIndex group) {
+            --step_budget_;
             return may_move(group, source) && move_groups(source, destination, group);
           });
     });

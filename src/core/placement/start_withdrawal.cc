@@ -30,7 +30,7 @@ constexpr std::size_t kMaxWithdrawalsPerStart = 3;
 constexpr std::int64_t kStallRatio = 3;
 constexpr std::int64_t kMaxPeerStartMs = 8000;  // The start may have waited for most of its time.
 constexpr double kMaxRepetitionSeconds = 10;
-// Of one call, which runs on the node's thread. A step compares sizes, and a check evaluates rules.
+// Of one call. A step compares sizes, and a check evaluates rules.
 constexpr std::int64_t kStepBudget = 400'000;
 constexpr std::int64_t kStepsPerCheck = 50;
 

@@ -1,0 +1,346 @@
+#include "core/placement/pending_plan.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/instrumentation.h"
+#include "core/placement/departures.h"
+#include "core/state/datastores/storage_access.h"
+#include "core/state/rules/constraints.h"
+
+namespace qfence {
+namespace {
+
+using cluster_pb::PlanAction;
+
+// Of one validation, which runs on the node's thread. A step compares sizes, and a check evaluates
+// rules. A VM that the budget does not reach counts as having no host.
+constexpr std::int64_t kValidationSteps = 1'000'000;
+constexpr std::int64_t kStepsPerValidationCheck = 250;
+
+// What the planner reads of a host, apart from its free capacity.
+auto get_host_condition(const PlanContext& context, const Host& host) {
+  return std::tuple(host.state, host.incarnation, host.is_drained, host.is_drain_suspended,
+                    host.is_leaving, host.has_storage, host.quarantine_end_ms,
+                    context.is_reachable(host), context.is_usable(host),
+                    context.health.service_handover_hosts.contains(host.id));
+}
+
+// The queued VMs, and those for which a plan reserves capacity until their host is fenced.
+void visit_vms_without_host(const PlanContext& context, const auto& visit) {
+  const ClusterState& state = context.state;
+  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
+    visit(*state.find_vm(id));
+  }
+  for (const Host& host : state.get_hosts()) {
+    for (const VmId id :
+         context.is_fence_expected(host) ? std::span(*host.vm_ids) : std::span<const VmId>()) {
+      if (const Vm& vm = *state.find_vm(id); vm.is_enabled && vm.spec->ha()) {
+        visit(vm);
+      }
+    }
+  }
+}
+
+bool has_same_version(const ClusterState& earlier, const ClusterState& state, VmId id) {
+  const Vm* earlier_vm = earlier.find_vm(id);
+  const Vm* vm = state.find_vm(id);
+  return earlier_vm != nullptr && vm != nullptr && earlier_vm->version == vm->version;
+}
+
+}  // namespace
+
+// Since base_. A shared record is unchanged, since the plan's copy prevents its modification.
+struct PendingPlan::Changes {
+  bool has_policy_changed = false;  // The settings or the rules.
+  bool has_host_improved = false;   // One may hold a VM that it could not.
+  bool have_claims_changed = false;
+  std::vector<bool> has_condition_changed;  // By host id.
+  std::vector<Resources> spare;             // By host id: what the valid actions leave free.
+};
+
+PendingPlan::PendingPlan(ClusterState state, HostHealth health, Plan plan)
+    : planned_state_(std::move(state)),
+      base_(planned_state_),
+      health_(std::move(health)),
+      plan_(std::move(plan)),
+      claimed_(base_.get_next_host_id().get_value()) {
+  const RuleSet& rule_set = base_.get_rule_set();
+  for (cluster_pb::Command& command : std::exchange(plan_.commands, {})) {
+    Action& action = actions_.emplace_back(Action{std::move(command)});
+    if (const Vm* vm = base_.find_vm(VmId(action.command.plan_action().vm()))) {
+      const HostId host(action.command.plan_action().host());
+      action.vm = vm->id;
+      action.destination = host != vm->target_host ? host : HostId();
+      action.size = get_componentwise_maximum(vm->get_size(), vm->get_latest_size());
+      action.rank = vm->awaits_start() ? std::int64_t{rule_set.get_effective_priority(*vm)} : -1;
+      considered_vms_.set_membership(vm->id, true);
+    }
+  }
+  for (const auto* hosts : {&plan_.hints.reserved_hosts, &plan_.hints.claimed_hosts}) {
+    for (const auto& [id, host] : *hosts) {
+      if (const Vm* vm = base_.find_vm(id);
+          vm != nullptr && base_.find_host(host) != nullptr && !considered_vms_.contains(id)) {
+        claimed_[host.get_value()] += vm->get_latest_size();
+        considered_vms_.set_membership(id, hosts == &plan_.hints.reserved_hosts);
+      }
+    }
+  }
+  std::vector<UnplacedVm> unplaced_vms;
+  visit_vms_without_host({base_, health_}, [&](const Vm& vm) {
+    if (!considered_vms_.contains(vm.id)) {
+      unplaced_vms.push_back({rule_set.get_effective_priority(vm), vm.get_latest_size()});
+      considered_vms_.set_membership(vm.id, true);
+    }
+  });
+  std::ranges::sort(unplaced_vms, {}, [](const UnplacedVm& vm) {
+    return std::pair(-std::int64_t{vm.priority}, vm.size);
+  });
+  for (const UnplacedVm& vm : unplaced_vms) {
+    if (std::ranges::none_of(
+            unplaced_vms_, [&](const UnplacedVm& other) { return other.size.fits_in(vm.size); })) {
+      unplaced_vms_.push_back(vm);
+    }
+  }
+}
+
+std::vector<cluster_pb::Command> PendingPlan::take_commands(const PlanContext& current,
+                                                            std::size_t max_count) {
+  if (!actions_.empty() &&
+      (current.state.get_revision() != base_.get_revision() || current.health != health_)) {
+    QFENCE_PROBE("stale_plan_validated");
+    const std::size_t initial_count = actions_.size();
+    Changes changes = collect_changes(current);
+    remove_invalid_actions(current, changes, max_count);
+    std::optional<std::uint32_t> priority =
+        find_unconsidered_priority(current, std::move(changes.spare));
+    if (changes.has_host_improved || changes.has_policy_changed) {
+      priority = std::max(priority, find_unplaced_priority(current));
+    }
+    if (priority && std::erase_if(actions_, [&](const Action& action) {
+                      return action.destination.is_set() && action.rank < *priority;
+                    }) > 0) {
+      QFENCE_PROBE("stale_placement_yielded");
+    }
+    has_lost_action_ |= actions_.size() < initial_count;
+    health_ = current.health;
+  }
+  // The moves of an affinity group are consecutive, and stay in one entry.
+  const RuleSet& rule_set = current.state.get_rule_set();
+  std::vector<cluster_pb::Command> commands;
+  for (VmId group; !actions_.empty(); actions_.pop_front()) {
+    const VmId next_group = rule_set.get_group_representative(actions_.front().vm);
+    if (std::exchange(group, next_group) != next_group && commands.size() >= max_count) {
+      break;
+    }
+    commands.push_back(std::move(actions_.front().command));
+  }
+  return commands;
+}
+
+PendingPlan::Changes PendingPlan::collect_changes(const PlanContext& current) const {
+  const ClusterState& state = current.state;
+  const PlanContext base{base_, health_};
+  const std::size_t id_count = state.get_next_host_id().get_value();
+  Changes changes{.has_policy_changed = &state.get_settings() != &base_.get_settings() ||
+                                        &state.get_rule_set() != &base_.get_rule_set(),
+                  .has_condition_changed = std::vector<bool>(id_count, true),
+                  .spare = std::vector<Resources>(id_count)};
+  for (const Host& host : state.get_hosts()) {
+    const Host* earlier = base_.find_host(host.id);
+    const bool is_same = earlier != nullptr &&
+                         get_host_condition(base, *earlier) == get_host_condition(current, host);
+    changes.has_condition_changed[host.id.get_value()] = !is_same;
+    changes.spare[host.id.get_value()] = host.get_free_resources();
+    changes.has_host_improved |=
+        current.is_usable(host) &&
+        (!is_same || !host.get_free_resources().fits_in(earlier->get_free_resources()) ||
+         host.spec != earlier->spec || &*host.offers != &*earlier->offers);
+    // The capacity that is reserved for the VMs of a silent host is free once it is heard again.
+    changes.has_host_improved |= !is_same && earlier != nullptr &&
+                                 base.is_fence_expected(*earlier) && current.is_reachable(host);
+  }
+  for (const Datastore& datastore : get_datastores(state).datastores) {
+    changes.has_host_improved |= &datastore != get_datastores(base_).find_datastore(datastore.id);
+  }
+  changes.have_claims_changed = std::ranges::any_of(
+      plan_.hints.claimed_hosts,
+      [&](const auto& claim) { return !has_same_version(base_, state, claim.first); });
+  return changes;
+}
+
+bool PendingPlan::is_action_valid(const PlanContext& current, const Changes& changes,
+                                  const Action& action) const {
+  const auto has_changed = [&](std::uint64_t host) {
+    return host != 0 && changes.has_condition_changed[host];
+  };
+  if (!action.vm.is_set()) {
+    return !changes.has_policy_changed && !has_changed(action.command.suspend_drain().host());
+  }
+  const PlanAction& planned = action.command.plan_action();
+  const Vm* vm = current.state.find_vm(action.vm);
+  if (vm == nullptr || vm->version != planned.vm_version() || has_changed(planned.host()) ||
+      has_changed(vm->get_assigned_host().get_value()) ||
+      has_changed(vm->target_host.get_value())) {
+    return false;
+  }
+  if (planned.kind() == PlanAction::START &&
+      find_unmet_dependency(current.state, *vm, current.health.unreachable_hosts) != nullptr) {
+    return false;
+  }
+  return planned.kind() == PlanAction::START || planned.kind() == PlanAction::RESERVE ||
+         is_disruption_needed(current, changes, planned);
+}
+
+// False unless every input that can have caused the stop or the migration is unchanged.
+bool PendingPlan::is_disruption_needed(const PlanContext& current, const Changes& changes,
+                                       const PlanAction& action) const {
+  const ClusterState& state = current.state;
+  const Vm& vm = *state.find_vm(VmId(action.vm()));
+  const bool frees_capacity =
+      action.kind() == PlanAction::PREEMPT || action.purpose() == PlanAction::DEFRAGMENTATION;
+  if (changes.has_policy_changed || (frees_capacity && changes.have_claims_changed) ||
+      (changes.has_host_improved && (frees_capacity || action.kind() == PlanAction::REQUEUE))) {
+    return false;
+  }
+  const HostId source = vm.get_assigned_host();
+  const Host* destination = state.find_host(HostId(action.host()));
+  const auto is_unchanged = [&](VmId id) {
+    if (!has_same_version(base_, state, id)) {
+      return false;
+    }
+    const Vm& member = *state.find_vm(id);
+    const bool lacks_storage = has_lost_storage(state, member, *state.find_host(source));
+    return lacks_storage == has_lost_storage(base_, member, *base_.find_host(source)) &&
+           !(lacks_storage && destination != nullptr &&
+             !has_stable_storage(current, member, *destination));
+  };
+  // A VM that is stopped must be able to start again.
+  const RuleSet& rule_set = state.get_rule_set();
+  return std::ranges::all_of(rule_set.list_colocated_vms(vm.id), is_unchanged) &&
+         std::ranges::all_of(rule_set.list_dependencies(vm.id),
+                             [&](VmId id) { return has_same_version(base_, state, id); });
+}
+
+// A check can also fail in base_, since an earlier action of the plan may be its precondition.
+bool PendingPlan::is_newly_forbidden(const ClusterState& state, const Action& action) const {
+  const auto is_permitted = [&](const ClusterState& checked) {
+    return check_destination(checked, {&action.vm, 1}, *checked.find_host(action.destination),
+                             RuleFilter(checked, *checked.find_vm(action.vm)))
+        .has_value();
+  };
+  return !is_permitted(state) && is_permitted(base_);
+}
+
+// Only the next max_count actions are checked against the rules. The later ones have lower
+// priorities, and a later call checks them.
+void PendingPlan::remove_invalid_actions(const PlanContext& current, Changes& changes,
+                                         std::size_t max_count) {
+  const RuleSet& rule_set = current.state.get_rule_set();
+  VmIdSet unmoved_groups;
+  std::vector<bool> is_valid;
+  for (const Action& action : actions_) {
+    Resources& spare = changes.spare[action.destination.get_value()];
+    is_valid.push_back(
+        is_action_valid(current, changes, action) &&
+        (!action.destination.is_set() ||
+         (action.size.fits_in(spare) &&
+          (is_valid.size() >= max_count || !is_newly_forbidden(current.state, action)))));
+    if (is_valid.back()) {
+      spare -= action.size;
+    } else if (!action.vm.is_set()) {
+      actions_.clear();  // They can depend on the suspension of a drain.
+      return;
+    } else {
+      QFENCE_PROBE("stale_action_removed");
+      considered_vms_.set_membership(action.vm, false);
+      unmoved_groups.set_membership(rule_set.get_group_representative(action.vm), true);
+    }
+  }
+  std::size_t index = 0;
+  std::erase_if(actions_, [&](const Action& action) {
+    return !is_valid[index++] ||
+           (action.rank < 0 &&
+            unmoved_groups.contains(rule_set.get_group_representative(action.vm)));
+  });
+}
+
+// By descending priority.
+std::vector<const Vm*> PendingPlan::list_unconsidered_vms(const PlanContext& current) const {
+  const auto get_demand = [](const ClusterState& state, const Vm& vm) {
+    return std::pair(state.get_rule_set().get_effective_priority(vm), vm.get_latest_size());
+  };
+  const bool has_same_rules = &current.state.get_rule_set() == &planned_state_.get_rule_set();
+  std::vector<std::pair<std::int64_t, const Vm*>> ranked_vms;
+  visit_vms_without_host(current, [&](const Vm& vm) {
+    const Vm* planned = planned_state_.find_vm(vm.id);
+    if (!considered_vms_.contains(vm.id) ||
+        !((planned == &vm && has_same_rules) ||
+          get_demand(planned_state_, *planned) == get_demand(current.state, vm))) {
+      ranked_vms.emplace_back(get_demand(current.state, vm).first, &vm);
+    }
+  });
+  std::ranges::stable_sort(ranked_vms, std::greater(), [](const auto& vm) { return vm.first; });
+  std::vector<const Vm*> vms(ranked_vms.size());
+  std::ranges::transform(ranked_vms, vms.begin(), [](const auto& vm) { return vm.second; });
+  return vms;
+}
+
+// The highest priority of a VM that the plan has not seen, and that its remainder cannot hold.
+std::optional<std::uint32_t> PendingPlan::find_unconsidered_priority(
+    const PlanContext& current, std::vector<Resources> spare) const {
+  const ClusterState& state = current.state;
+  const std::vector<const Vm*> vms = list_unconsidered_vms(current);
+  if (vms.empty()) {
+    return std::nullopt;
+  }
+  std::ranges::transform(spare, claimed_, spare.begin(), std::minus());
+  PlacementAssumptions assumptions;
+  for (const Action& action : actions_) {
+    if (action.destination.is_set() && state.get_rule_set().has_rules(action.vm)) {
+      assumptions.arriving_vms[action.vm] = action.destination;
+    }
+  }
+  std::int64_t step_budget = kValidationSteps;
+  std::size_t cursor = 0;
+  const auto place_vm = [&](const Vm& vm) {
+    const RuleFilter filter(state, vm, assumptions);
+    const Resources size = vm.get_latest_size();
+    for (std::size_t step = 0; step < spare.size() && --step_budget > 0; ++step) {
+      cursor = cursor + 1 < spare.size() ? cursor + 1 : 0;
+      const Host* host = size.fits_in(spare[cursor]) ? state.find_host(HostId(cursor)) : nullptr;
+      step_budget -= host != nullptr ? kStepsPerValidationCheck : 0;
+      if (host != nullptr && current.is_usable(*host) &&
+          check_destination(state, {&vm.id, 1}, *host, filter, true)) {
+        spare[cursor] -= size;
+        assumptions.arriving_vms[vm.id] = host->id;
+        return true;
+      }
+    }
+    return false;
+  };
+  for (const Vm* vm : vms) {
+    if (!place_vm(*vm)) {
+      return state.get_rule_set().get_effective_priority(*vm);
+    }
+  }
+  return std::nullopt;
+}
+
+// The highest priority of a VM that got no host, and that one could hold without the plan.
+std::optional<std::uint32_t> PendingPlan::find_unplaced_priority(const PlanContext& current) const {
+  std::vector<Resources> free;
+  for (const Host& host : current.state.get_hosts()) {
+    if (current.is_usable(host)) {
+      free.push_back(host.get_free_resources());
+    }
+  }
+  for (const UnplacedVm& vm : unplaced_vms_) {
+    if (std::ranges::any_of(free, [&](const Resources& other) { return vm.size.fits_in(other); })) {
+      return vm.priority;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace qfence
