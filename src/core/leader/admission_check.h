@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "core/placement/admission.h"
 
 namespace qfence {
@@ -11,12 +13,13 @@ struct AdmissionCheck {
   ClusterState state;
   HostHealth health;
   cluster_pb::Command command;
+  std::shared_ptr<VmConstraintCache> cache;  // The checks of a term run one at a time.
   // Set by compute_verdict(). If `state` refuses the command, the verdict says nothing about it.
   mutable Status predicted_status;
 
   Status compute_verdict() const {
     predicted_status = predict_status(state, health, command);
-    return predicted_status ? check_admission(state, health, command) : Status();
+    return predicted_status ? check_admission(state, health, command, *cache) : Status();
   }
 };
 

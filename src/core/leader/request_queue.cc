@@ -4,6 +4,7 @@
 
 #include "core/leader/voter_change.h"
 #include "core/log/work_estimate.h"
+#include "core/placement/vm_constraint_cache.h"
 #include "core/state/commands.h"
 #include "core/state/preconditions.h"
 #include "core/state/request_log.h"
@@ -39,6 +40,12 @@ Status confirm_verdict(const AdmissionCheck& check, const ClusterState& state,
 }
 
 }  // namespace
+
+RequestQueue::RequestQueue(HostId self, RaftNode& raft, BackgroundTasks& tasks)
+    : self_(self),
+      raft_(raft),
+      tasks_(tasks),
+      admission_cache_(std::make_shared<VmConstraintCache>()) {}
 
 void RequestQueue::add_request(HostId origin, node_pb::Proposal proposal,
                                std::int64_t cluster_time_ms) {
@@ -201,8 +208,8 @@ std::optional<Status> RequestQueue::obtain_verdict(Request& request, const Clust
       return std::nullopt;
     }
     request.has_check_started = true;
-    due_check_ =
-        std::make_shared<AdmissionCheck>(AdmissionCheck{raft_.get_term(), state, health, command});
+    due_check_ = std::make_shared<AdmissionCheck>(
+        AdmissionCheck{raft_.get_term(), state, health, command, admission_cache_});
     request.check = due_check_;
   }
   return std::nullopt;
@@ -220,8 +227,8 @@ void RequestQueue::check_move_if_idle(const ClusterState& state, const HostHealt
 }
 
 void RequestQueue::start_move_check(const ClusterState& state, const HostHealth& health) {
-  due_check_ = move_check_ = std::make_shared<AdmissionCheck>(
-      AdmissionCheck{raft_.get_term(), state, health, *std::exchange(waiting_move_, {})});
+  due_check_ = move_check_ = std::make_shared<AdmissionCheck>(AdmissionCheck{
+      raft_.get_term(), state, health, *std::exchange(waiting_move_, {}), admission_cache_});
 }
 
 void RequestQueue::handle_admission_verdict(Status verdict) {

@@ -24,8 +24,7 @@ namespace qfence {
 // controller's own entries, never wait for a check.
 class RequestQueue {
  public:
-  RequestQueue(HostId self, RaftNode& raft, BackgroundTasks& tasks)
-      : self_(self), raft_(raft), tasks_(tasks) {}
+  RequestQueue(HostId self, RaftNode& raft, BackgroundTasks& tasks);
 
   void add_request(HostId origin, node_pb::Proposal proposal, std::int64_t cluster_time_ms);
   // Precondition: raft.can_propose().
@@ -96,6 +95,7 @@ class RequestQueue {
   HostId self_;
   RaftNode& raft_;
   BackgroundTasks& tasks_;
+  std::shared_ptr<VmConstraintCache> admission_cache_;
   RequestPreparer preparer_{raft_, tasks_};
   std::size_t step_work_bytes_ = 0;
   bool is_step_due_ = false;

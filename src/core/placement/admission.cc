@@ -8,6 +8,7 @@
 #include "core/placement/queue.h"
 #include "core/placement/rule_satisfiability.h"
 #include "core/placement/speculation.h"
+#include "core/placement/vm_constraint_cache.h"
 #include "core/state/rules/eligibility.h"
 
 namespace qfence {
@@ -19,9 +20,21 @@ constexpr std::size_t kMaxBlockedVmWarningCount = 10;
 
 // The states without and with a command, once the planner has acted.
 struct Outcome {
-  ClusterState before;
+  ClusterState before;  // Read it with settle_before().
   ClusterState after;
   std::vector<VmId> changed_vms;
+  bool is_before_settled = false;
+
+  const ClusterState& settle_before(const HostHealth& health) {
+    if (!std::exchange(is_before_settled, true)) {
+      settle_placements(before, health);
+    }
+    return before;
+  }
+  std::optional<std::string> describe_loss(const HostHealth& health, VmConstraintCache& cache) {
+    return describe_lost_headroom(std::bind_front(&Outcome::settle_before, this, std::cref(health)),
+                                  after, health, cache);
+  }
 };
 
 bool is_dependency(const ClusterState& state, VmId id) {
@@ -52,7 +65,6 @@ std::optional<Outcome> predict_outcome(const ClusterState& state, const HostHeal
     return std::nullopt;
   }
   outcome.changed_vms = std::exchange(result, {}).changed_vms;  // Also frees the events.
-  settle_placements(outcome.before, health);
   settle_placements(outcome.after, health);
   return outcome;
 }
@@ -83,7 +95,7 @@ std::vector<VmId> list_blocked_vms(const ClusterState& state, const HostHealth& 
 
 // One warning for the command's VMs that get no host, and one for each of the first VMs that it
 // tells to leave their host although they cannot.
-void add_placement_warnings(const Outcome& outcome, const HostHealth& health, Warnings& warnings) {
+void add_placement_warnings(Outcome& outcome, const HostHealth& health, Warnings& warnings) {
   const ClusterState& state = outcome.after;
   std::vector<VmId> ids = outcome.changed_vms;
   std::erase_if(ids, [&](VmId id) {
@@ -97,7 +109,7 @@ void add_placement_warnings(const Outcome& outcome, const HostHealth& health, Wa
   }
   std::vector<VmId> blocked_vms;
   std::ranges::set_difference(list_blocked_vms(state, health),
-                              list_blocked_vms(outcome.before, health),
+                              list_blocked_vms(outcome.settle_before(health), health),
                               std::back_inserter(blocked_vms));
   for (const VmId id : blocked_vms | std::views::take(kMaxBlockedVmWarningCount)) {
     warnings.push_back(describe_missing_host(state, health, *state.find_vm(id)));
@@ -257,8 +269,9 @@ Status predict_status(ClusterState state, const HostHealth& health, Command comm
 Warnings list_request_warnings(const ClusterState& state, const HostHealth& health,
                                const Command& command) {
   Warnings warnings;
-  if (const std::optional<Outcome> outcome = predict_outcome(state, health, command)) {
-    if (const auto warning = describe_lost_headroom(outcome->before, outcome->after, health)) {
+  if (std::optional<Outcome> outcome = predict_outcome(state, health, command)) {
+    VmConstraintCache cache;
+    if (const auto warning = outcome->describe_loss(health, cache)) {
       warnings.push_back(*warning);
     }
     add_placement_warnings(*outcome, health, warnings);
@@ -268,17 +281,23 @@ Warnings list_request_warnings(const ClusterState& state, const HostHealth& heal
 
 Status check_admission(const ClusterState& state, const HostHealth& health,
                        const Command& command) {
+  VmConstraintCache cache;
+  return check_admission(state, health, command, cache);
+}
+
+Status check_admission(const ClusterState& state, const HostHealth& health, const Command& command,
+                       VmConstraintCache& cache) {
   QFENCE_RETURN_IF_ERROR(check_rules(state, command));
   const cluster_pb::Settings& settings = command.update_settings().settings();
   if (!state.get_settings().admission_control() ||
       (settings.has_admission_control() && !settings.admission_control())) {
     return {};
   }
-  const std::optional<Outcome> outcome = predict_outcome(state, health, command);
+  std::optional<Outcome> outcome = predict_outcome(state, health, command);
   if (!outcome) {
     return {};
   }
-  if (const auto text = describe_lost_headroom(outcome->before, outcome->after, health)) {
+  if (const auto text = outcome->describe_loss(health, cache)) {
     return make_error(
         ErrorCode::kNoCapacity,
         "refused by admission control: {}; add capacity or set admission_control=false", *text);

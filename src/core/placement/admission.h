@@ -34,5 +34,8 @@ Warnings list_request_warnings(const ClusterState& state, const HostHealth& heal
 // that gives a queued VM a host.
 Status check_admission(const ClusterState& state, const HostHealth& health,
                        const cluster_pb::Command& command);
+// The same verdict. `cache` saves the work for the VMs that are unchanged since its previous use.
+Status check_admission(const ClusterState& state, const HostHealth& health,
+                       const cluster_pb::Command& command, VmConstraintCache& cache);
 
 }  // namespace qfence

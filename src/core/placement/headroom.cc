@@ -4,6 +4,7 @@
 #include <map>
 
 #include "core/placement/demands.h"
+#include "core/placement/greedy_packer.h"
 #include "core/placement/problem_builder.h"
 #include "core/placement/quorum.h"
 #include "core/placement/solver.h"
@@ -215,6 +216,51 @@ class LossEvaluator {
   std::vector<Demand> queued_demands_;
 };
 
+using Racks = std::map<std::string, std::set<HostId>>;
+
+Racks collect_racks(const ClusterState& state) {
+  Racks racks;
+  for (const Host& host : state.get_hosts()) {
+    if (is_presumed_voting(host) && !host.spec->rack().empty()) {
+      racks[host.spec->rack()].insert(host.id);
+    }
+  }
+  return racks;
+}
+
+// A recovery that would leave a VM queued follows solve_loss() for the failed host's rack
+// (rack_recovery.h). So the packing of a rack also covers each of its hosts.
+Headroom evaluate_losses(const PlanContext& context, Racks racks, VmConstraintCache& cache) {
+  GreedyPacker packer(context, cache);
+  std::erase_if(racks, [&](const Racks::value_type& rack) {
+    return has_quorum_without(context.state, context.health, rack.second) &&
+           packer.pack_loss(rack.second);
+  });
+  Headroom headroom;
+  std::optional<LossEvaluator> evaluator;
+  const auto get_evaluator = [&]() -> LossEvaluator& {
+    return evaluator ? *evaluator : evaluator.emplace(context);
+  };
+  for (const Host& host : context.state.get_hosts()) {
+    const std::string& rack = host.spec->rack();
+    if (!is_presumed_voting(host) || !(rack.empty() || racks.contains(rack))) {
+      continue;
+    }
+    if (!host.vm_ids->empty() || !has_quorum_without(context.state, context.health, {host.id})) {
+      get_evaluator().evaluate_loss(host.get_name(), {host.id}, headroom.host_shortfalls);
+    }
+  }
+  for (const auto& [rack, hosts] : racks) {
+    get_evaluator().evaluate_loss(rack, hosts, headroom.rack_shortfalls);
+  }
+  for (auto* shortfalls : {&headroom.host_shortfalls, &headroom.rack_shortfalls}) {
+    std::ranges::stable_sort(*shortfalls, std::greater(), [](const HeadroomShortfall& shortfall) {
+      return std::tuple(!shortfall.has_quorum, shortfall.queued_vm_count, shortfall.missing);
+    });
+  }
+  return headroom;
+}
+
 }  // namespace
 
 HostHealth get_headroom_inputs(const HostHealth& health) {
@@ -227,10 +273,22 @@ std::optional<HostAssignments> solve_loss(const ClusterState& state, const HostH
                                           const std::set<HostId>& failed_hosts) {
   const HostHealth inputs = get_headroom_inputs(health);
   const PlanContext context{state, inputs, state.get_cluster_time_ms()};
-  return LossEvaluator(context).solve_loss(failed_hosts);
+  if (auto solution = LossEvaluator(context).solve_loss(failed_hosts)) {
+    return solution;
+  }
+  VmConstraintCache cache;
+  GreedyPacker packer(context, cache);
+  return packer.pack_loss(failed_hosts) ? std::optional(packer.collect_destinations())
+                                        : std::nullopt;
 }
 
-Headroom compute_headroom(const ClusterState& current_state, const HostHealth& health) {
+Headroom compute_headroom(const ClusterState& state, const HostHealth& health) {
+  VmConstraintCache cache;
+  return compute_headroom(state, health, cache);
+}
+
+Headroom compute_headroom(const ClusterState& current_state, const HostHealth& health,
+                          VmConstraintCache& cache) {
   const HostHealth inputs = get_headroom_inputs(health);
   // The queued VMs and those of failed hosts take their capacity before any further loss.
   const std::set<HostId> failed_hosts = collect_failing_hosts(current_state, inputs);
@@ -239,30 +297,13 @@ Headroom compute_headroom(const ClusterState& current_state, const HostHealth& h
   if (state.count_vms(VmState::kQueued) > 0) {
     settle_placements(state, inputs);
   }
-  const PlanContext context{state, inputs, state.get_cluster_time_ms()};
-  LossEvaluator evaluator(context);
-  Headroom headroom;
-  std::map<std::string, std::set<HostId>> racks;
-  for (const Host& host : state.get_hosts()) {
-    if (is_presumed_voting(host)) {
-      evaluator.evaluate_loss(host.get_name(), {host.id}, headroom.host_shortfalls);
-      racks[host.spec->rack()].insert(host.id);
-    }
-  }
-  racks.erase("");
-  for (const auto& [rack, hosts] : racks) {
-    evaluator.evaluate_loss(rack, hosts, headroom.rack_shortfalls);
-  }
-  for (auto* shortfalls : {&headroom.host_shortfalls, &headroom.rack_shortfalls}) {
-    std::ranges::stable_sort(*shortfalls, std::greater(), [](const HeadroomShortfall& shortfall) {
-      return std::tuple(!shortfall.has_quorum, shortfall.queued_vm_count, shortfall.missing);
-    });
-  }
+  const Racks racks = collect_racks(state);
+  Headroom headroom = evaluate_losses({state, inputs, state.get_cluster_time_ms()}, racks, cache);
   // The losses in progress come first.
   if (std::ranges::any_of(failed_hosts, [&](HostId id) {
         return current_state.find_host(id)->state == HostState::kOnline;
       })) {
-    Headroom earlier = compute_headroom(current_state);
+    Headroom earlier = compute_headroom(current_state, {}, cache);
     std::erase_if(earlier.host_shortfalls, [&](const HeadroomShortfall& shortfall) {
       return !failed_hosts.contains(state.find_host(shortfall.name)->id);
     });

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "core/placement/what_if.h"
 #include "core/state/rules/eligibility.h"
 
 namespace qfence {
@@ -54,8 +53,9 @@ bool is_more_constrained(const ClusterState& before, const ClusterState& after) 
     return std::tuple(rule.definition.SerializeAsString(), rule.vms, rule.after);
   };
   return !totals.ha_demand.fits_in(previous.ha_demand) || !previous.free.fits_in(totals.free) ||
-         !std::ranges::equal(before.get_rule_set().rules, after.get_rule_set().rules, {},
-                             encode_rule, encode_rule) ||
+         (&before.get_rule_set() != &after.get_rule_set() &&
+          !std::ranges::equal(before.get_rule_set().rules, after.get_rule_set().rules, {},
+                              encode_rule, encode_rule)) ||
          has_lost_dependency(before, after) || has_lost_eligible_host(before, after);
 }
 
@@ -83,13 +83,15 @@ std::optional<std::string> describe_worse_shortfall(std::string_view domain,
   return std::nullopt;
 }
 
-std::optional<std::string> compare_headroom(const ClusterState& before, const ClusterState& after,
-                                            const HostHealth& health) {
-  const Headroom headroom = compute_headroom(after, health);
+std::optional<std::string> compare_headroom(const std::function<const ClusterState&()>& get_before,
+                                            const ClusterState& after, const HostHealth& health,
+                                            VmConstraintCache& cache) {
+  const Headroom headroom = compute_headroom(after, health, cache);
   if (headroom.host_shortfalls.empty() && headroom.rack_shortfalls.empty()) {
     return std::nullopt;
   }
-  const Headroom previous = compute_headroom(before, health);
+  const ClusterState& before = get_before();
+  const Headroom previous = compute_headroom(before, health, cache);
   const bool reports_growth = is_more_constrained(before, after);
   const auto text = describe_worse_shortfall("host", previous.host_shortfalls,
                                              headroom.host_shortfalls, reports_growth);
@@ -115,11 +117,13 @@ bool has_lost_dependency(const ClusterState& before, const ClusterState& after) 
   });
 }
 
-std::optional<std::string> describe_lost_headroom(const ClusterState& before,
-                                                  const ClusterState& after,
-                                                  const HostHealth& health) {
-  const auto text = compare_headroom(before, after, {});
-  return text || health.unreachable_hosts.empty() ? text : compare_headroom(before, after, health);
+std::optional<std::string> describe_lost_headroom(
+    const std::function<const ClusterState&()>& get_before, const ClusterState& after,
+    const HostHealth& health, VmConstraintCache& cache) {
+  const auto text = compare_headroom(get_before, after, {}, cache);
+  return text || health.unreachable_hosts.empty()
+             ? text
+             : compare_headroom(get_before, after, health, cache);
 }
 
 }  // namespace qfence

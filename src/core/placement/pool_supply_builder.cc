@@ -53,9 +53,7 @@ void PoolSupplyBuilder::append_needs(const PoolAmounts& amounts, std::vector<Poo
 }
 
 std::optional<std::uint32_t> PoolSupplyBuilder::add_pool(const std::string& pool) {
-  if (std::ranges::all_of(state_.get_hosts(), [&](const Host& host) {
-        return get_pool_capacity(host, pool) == kUnlimitedPool;
-      })) {
+  if (!is_limited_on_any_host(state_, pool)) {
     return std::nullopt;
   }
   auto& slots = supply_.slots.emplace_back(state_.get_next_host_id().get_value());

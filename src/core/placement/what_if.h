@@ -11,6 +11,8 @@
 
 namespace qfence {
 
+class VmConstraintCache;
+
 struct PredictedPlacement {
   VmId vm;
   HostId source;                       // Unset for a VM that is queued now.
@@ -53,6 +55,9 @@ struct Headroom {
 // Packs the VMs of each host and each rack once. Call it off the node's thread, and cache it for
 // status and metrics. A silent or revoked host counts as lost already.
 Headroom compute_headroom(const ClusterState& state, const HostHealth& health = {});
+// The same result. `cache` saves the work for the VMs that are unchanged since its previous use.
+Headroom compute_headroom(const ClusterState& state, const HostHealth& health,
+                          VmConstraintCache& cache);
 // The destinations by which compute_headroom() calls the loss of `failed_hosts` survivable, if it
 // does. Precondition: no other host is failing.
 std::optional<HostAssignments> solve_loss(const ClusterState& state, const HostHealth& health,

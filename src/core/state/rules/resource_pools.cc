@@ -1,5 +1,7 @@
 #include "core/state/rules/resource_pools.h"
 
+#include <algorithm>
+
 #include "base/integer_parser.h"
 #include "formats/domain_xml/host_offers.h"
 
@@ -25,6 +27,12 @@ std::int64_t get_pool_capacity(const Host& host, const std::string& pool) {
   const std::string kind = fmt::format("{} {}", offer_kind::kCapacity, resolve_pool(host, pool));
   return parse_unsigned<std::uint32_t>(find_offer_name(*host.offers, kind))
       .value_or(is_page_pool ? 0 : kUnlimitedPool);
+}
+
+bool is_limited_on_any_host(const ClusterState& state, const std::string& pool) {
+  return std::ranges::any_of(state.get_hosts(), [&](const Host& host) {
+    return get_pool_capacity(host, pool) != kUnlimitedPool;
+  });
 }
 
 PoolAmounts sum_pool_needs(const ClusterState& state, const Host& host,

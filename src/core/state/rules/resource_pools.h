@@ -13,6 +13,7 @@ namespace qfence {
 std::string resolve_pool(const Host& host, const std::string& pool);
 // kUnlimitedPool if the host has reported no limit.
 std::int64_t get_pool_capacity(const Host& host, const std::string& pool);
+bool is_limited_on_any_host(const ClusterState& state, const std::string& pool);
 
 // What the VMs of `host` need, apart from excluded_vms, by resolved key.
 PoolAmounts sum_pool_needs(const ClusterState& state, const Host& host,
