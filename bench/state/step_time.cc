@@ -1,31 +1,14 @@
-// Measures the longest step of a node's thread, which also fences, while a cluster of three stores
-// and edits many definitions. Time is virtual, and each figure is CPU time of the calling thread.
+// Measures the longest step of a node's thread, which also fences, while a cluster stores and edits
+// many definitions, and while it recovers a rack.
 
 #include <CLI/CLI.hpp>
-#include <ctime>
-#include <deque>
 #include <thread>
 
-#include "base/check.h"
-#include "cluster_model/cluster_model.h"
-#include "core/log/state_configuration.h"
-#include "core/node/node.h"
+#include "cluster_model/fleet.h"
+#include "measured_cluster.h"
 
 namespace qfence {
 namespace {
-
-constexpr std::size_t kHostCount = 3;
-
-double measure_cpu_ms(const auto& function) {
-  const auto read_cpu_ms = [] {
-    timespec time{};
-    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return 1e3 * static_cast<double>(time.tv_sec) + 1e-6 * static_cast<double>(time.tv_nsec);
-  };
-  const double start_ms = read_cpu_ms();
-  function();
-  return read_cpu_ms() - start_ms;
-}
 
 // A q35 guest with two disks and an interface, extended by PCIe ports to `size` bytes.
 std::string make_sized_domain(const std::string& name, std::size_t index, std::size_t size) {
@@ -53,160 +36,36 @@ std::string make_sized_domain(const std::string& name, std::size_t index, std::s
   return xml + "  </devices>\n</domain>\n";
 }
 
-struct StepCosts {
-  double longest_step_ms = 0;
-  double step_ms = 0;
-  double entry_task_ms = 0;
-  double snapshot_task_ms = 0;
-};
-
-struct MeasuredHost {
-  StoredState disk;
-  std::optional<Node> node;
-  std::deque<std::pair<HostId, std::string>> inbox;
-  StepCosts costs;
-};
-
-class MeasuredCluster {
- public:
-  MeasuredCluster() {
-    ClusterModel model(make_uniform_hosts(1, kHostCount, {1024, 1}));
-    for (const Host& host : ChunkedTable(model.get_state().get_hosts())) {
-      model.fence_host(host.get_name());  // No host has a watchdog.
-    }
-    const ClusterState& state = model.get_state();
-    for (std::size_t index = 0; index < kHostCount; ++index) {
-      hosts_[index].disk = make_founding_state(make_configuration(state), state.encode_snapshot(),
-                                               state.get_revision());
-      start_node(index);
-    }
-    wait_for_replicas();
-  }
-
-  void commit_change(cluster_pb::Command command) {
-    MeasuredHost& host = hosts_[find_follower()];
-    ChangeRequest request{std::move(command)};
-    run_step(host, [&] {
-      host.node->submit_change(RequestId(++request_count_), std::move(request), now_);
-    });
-    for (outcome_.reset(); !outcome_;) {
-      run_round();
-    }
-    QFENCE_CHECK(outcome_->has_value(), "the change failed: {}", outcome_->error().message);
-    wait_for_replicas();
-  }
-
-  // Returns the time for loading the stored state, during which a daemon has no role yet.
-  double restart_follower(bool erases_disk) {
-    const std::size_t index = find_follower();
-    hosts_[index].node.reset();
-    if (erases_disk) {
-      hosts_[index].disk = {};
-    }
-    const double load_ms = measure_cpu_ms([&] {
-      start_node(index);
-      apply_output(index, hosts_[index].node->take_output(now_, 0));
-    });
-    wait_for_replicas();
-    return load_ms;
-  }
-
-  // Returns the highest costs of any host since the previous call.
-  StepCosts take_costs() {
-    StepCosts highest;
-    for (MeasuredHost& host : hosts_) {
-      const StepCosts costs = std::exchange(host.costs, {});
-      highest = {std::max(highest.longest_step_ms, costs.longest_step_ms),
-                 std::max(highest.step_ms, costs.step_ms),
-                 std::max(highest.entry_task_ms, costs.entry_task_ms),
-                 std::max(highest.snapshot_task_ms, costs.snapshot_task_ms)};
-    }
-    return highest;
-  }
-
-  void check_replicas_agree() const {
-    const std::string snapshot = hosts_.front().node->get_state().encode_snapshot();
-    for (const MeasuredHost& host : hosts_) {
-      QFENCE_CHECK(host.node->get_state().encode_snapshot() == snapshot, "the replicas differ");
-    }
-  }
-
- private:
-  void start_node(std::size_t index) {
-    hosts_[index].node.emplace(NodeOptions{.self = HostId(index + 1), .random_seed = ++seed_},
-                               hosts_[index].disk, std::nullopt, now_);
-  }
-
-  std::size_t find_follower() const { return hosts_.front().node->get_raft().is_leader() ? 1 : 0; }
-
-  static void run_step(MeasuredHost& host, const auto& step) {
-    const double cpu_ms = measure_cpu_ms(step);
-    host.costs.longest_step_ms = std::max(host.costs.longest_step_ms, cpu_ms);
-    host.costs.step_ms += cpu_ms;
-  }
-
-  void run_round() {
-    now_ += 1ms;
-    for (std::size_t index = 0; index < kHostCount; ++index) {
-      MeasuredHost& host = hosts_[index];
-      NodeOutput output;
-      run_step(host, [&] {
-        for (const auto& [sender, bytes] : std::exchange(host.inbox, {})) {
-          host.node->handle_message(sender, bytes, now_);
-        }
-        output = host.node->take_output(now_, 0);
-      });
-      apply_output(index, std::move(output));
-    }
-  }
-
-  void apply_output(std::size_t index, NodeOutput output) {
-    MeasuredHost& host = hosts_[index];
-    if (output.write) {
-      apply_write_batch(host.disk, *output.write);
-      host.node->handle_persisted(output.write->sequence, now_);
-    }
-    for (PeerMessage& message : output.messages) {
-      hosts_.at(message.to.get_value() - 1)
-          .inbox.emplace_back(HostId(index + 1), std::move(message.bytes));
-    }
-    for (const TaskPointer& task : output.tasks) {
-      (task->kind == TaskKind::kEntry ? host.costs.entry_task_ms : host.costs.snapshot_task_ms) +=
-          measure_cpu_ms([&] { task->run(); });
-      Node::handle_completed_task(*task);
-    }
-    for (const RequestOutcome& outcome : output.outcomes) {
-      outcome_ = outcome.status;
-    }
-  }
-
-  void wait_for_replicas() {
-    const auto is_current = [&](const MeasuredHost& host) {
-      return host.node->get_status().is_synchronized &&
-             std::ranges::all_of(hosts_, [&](const MeasuredHost& other) {
-               return other.node->get_raft().get_last_index() ==
-                      host.node->get_state().get_revision();
-             });
-    };
-    // The later rounds finish a compaction.
-    for (int round_count = 0; round_count < 3;) {
-      run_round();
-      round_count += std::ranges::all_of(hosts_, is_current) ? 1 : 0;
-    }
-  }
-
-  std::array<MeasuredHost, kHostCount> hosts_;
-  MonotonicTime now_{1s};
-  std::uint64_t seed_ = 0;
-  std::uint64_t request_count_ = 0;
-  std::optional<Status> outcome_;
-};
-
 struct StepOptions {
   std::size_t vm_count = 100'000;
   std::size_t xml_bytes = 10'240;
   std::size_t request_mib = 4;
+  int host_count = 2000;
   double max_step_ms = 50;
+  std::vector<std::string> parts = {"definitions", "plans"};
+};
+
+class StageTable {
+ public:
+  explicit StageTable(double max_step_ms) : max_step_ms_(max_step_ms) {
+    fmt::print(
+        "{:<26}  longest step  all steps  entry tasks  snapshot tasks  plans  longest plan\n",
+        "CPU time, ms");
+  }
+
+  void report_stage(std::string_view name, MeasuredCluster& cluster) {
+    const StepCosts costs = cluster.take_costs();
+    fmt::print("{:<26}{:14.1f}{:11.0f}{:13.0f}{:16.0f}{:7.0f}{:14.0f}\n", name,
+               costs.longest_step_ms, costs.step_ms, costs.entry_task_ms, costs.snapshot_task_ms,
+               costs.plan_task_ms, costs.longest_plan_ms);
+    std::fflush(stdout);
+    is_within_limit_ &= costs.longest_step_ms <= max_step_ms_;
+  }
+  bool is_within_limit() const { return is_within_limit_; }
+
+ private:
+  double max_step_ms_;
+  bool is_within_limit_ = true;
 };
 
 void add_vms(MeasuredCluster& cluster, const StepOptions& options) {
@@ -227,17 +86,13 @@ void add_vms(MeasuredCluster& cluster, const StepOptions& options) {
   }
 }
 
-bool run_step_benchmark(const StepOptions& options) {
-  MeasuredCluster cluster;
-  bool is_within_limit = true;
-  const auto report_stage = [&](std::string_view name) {
-    const StepCosts costs = cluster.take_costs();
-    fmt::print("{:<22}{:14.1f}{:11.0f}{:13.0f}{:16.0f}\n", name, costs.longest_step_ms,
-               costs.step_ms, costs.entry_task_ms, costs.snapshot_task_ms);
-    std::fflush(stdout);
-    is_within_limit &= costs.longest_step_ms <= options.max_step_ms;
-  };
-  fmt::print("{:<22}  longest step  all steps  entry tasks  snapshot tasks\n", "CPU time, ms");
+void measure_definitions(const StepOptions& options, StageTable& table) {
+  ClusterModel model(make_uniform_hosts(1, 3, {1024, 1}));
+  for (const Host& host : ChunkedTable(model.get_state().get_hosts())) {
+    model.fence_host(host.get_name());  // No host has a watchdog.
+  }
+  MeasuredCluster cluster(model.get_state());
+  const auto report_stage = [&](std::string_view name) { table.report_stage(name, cluster); };
   add_vms(cluster, options);
   report_stage("add the VMs");
   for (const auto& [name, text] :
@@ -252,13 +107,53 @@ bool run_step_benchmark(const StepOptions& options) {
   }
   const double load_ms = cluster.restart_follower(false);
   report_stage("restart");
-  fmt::print("{:<22} {:.0f} ms before the first step\n", "", load_ms);
+  fmt::print("{:<26} {:.0f} ms before the first step\n", "", load_ms);
   cluster.restart_follower(true);
   report_stage("catch up, empty disk");
   cluster.check_replicas_agree();
   cluster.commit_change(parse_command("change_vms { action: REMOVE tag: 'production' }"));
   report_stage("remove every VM");
-  return is_within_limit;
+}
+
+// No agent reports, so each VM remains in the state that its plan gives it.
+void measure_plans(const StepOptions& options, double utilization, StageTable& table) {
+  Fleet fleet = generate_fleet({.hosts_per_rack = options.host_count / 4,
+                                .utilization_after_loss = utilization,
+                                .vm_count = options.vm_count});
+  add_application_rules(fleet);
+  MeasuredCluster cluster(start_fleet(fleet).get_state());
+  cluster.take_costs();
+  const auto finish_stage = [&](std::string_view name) {
+    cluster.run_with_requests(300ms);
+    table.report_stage(fmt::format("{}, {:.0f}% full", name, 100 * utilization), cluster);
+  };
+  cluster.commit_change(parse_command("rebalance { mode: LIVE }"));
+  finish_stage("rebalance");
+  cluster.commit_change(parse_command("rebalance { mode: OFF }"));
+  cluster.fence_rack("r2");
+  finish_stage("lose a rack");
+  const ClusterState& state = cluster.get_state();
+  fmt::print("{:<26} {} VMs start, {} wait for a dependency, {} stay queued\n", "",
+             state.count_vms(VmState::kStarting), state.count_vms(VmState::kWaiting),
+             state.count_vms(VmState::kQueued));
+  QFENCE_CHECK(state.count_vms(VmState::kStarting) > 0 && state.check_invariants(),
+               "the recovery has failed");
+  cluster.commit_change(parse_command("drain_host { selectors: 'r3' }"));
+  finish_stage("drain another");
+  cluster.check_replicas_agree();
+}
+
+bool run_step_benchmark(const StepOptions& options) {
+  StageTable table(options.max_step_ms);
+  if (std::ranges::count(options.parts, "definitions") != 0) {
+    measure_definitions(options, table);
+  }
+  if (std::ranges::count(options.parts, "plans") != 0) {
+    for (const double utilization : {0.9, 1.15}) {
+      measure_plans(options, utilization, table);
+    }
+  }
+  return table.is_within_limit();
 }
 
 }  // namespace
@@ -270,6 +165,9 @@ int main(int argument_count, char** arguments) try {
   application.add_option("--vms", options.vm_count)->check(CLI::Range(2, 100'000));
   application.add_option("--xml-bytes", options.xml_bytes)->check(CLI::Range(1000, 65'000));
   application.add_option("--request-mib", options.request_mib)->check(CLI::Range(1, 48));
+  application.add_option("--hosts", options.host_count, "Of the plans")
+      ->check(CLI::Range(12, 2000));
+  application.add_option("--parts", options.parts)->check(CLI::IsMember({"definitions", "plans"}));
   application.add_option("--max-step-ms", options.max_step_ms);
   CLI11_PARSE(application, argument_count, arguments);
   // libstdc++ and malloc omit atomic operations until the process has created a thread.

@@ -6,6 +6,8 @@
 #include <random>
 #include <span>
 
+#include "core/state/validation.h"
+
 namespace qfence {
 namespace {
 
@@ -119,6 +121,40 @@ Fleet generate_mixed_fleet(std::uint64_t seed, int hosts_per_rack, double utiliz
                                      draw_element(random, kFleetPriorities)));
     if (fleet.vms.size() % kVmsPerRule == 0) {
       add_random_rule(random, fleet);
+    }
+  }
+}
+
+void add_application_rules(Fleet& fleet) {
+  using cluster_pb::Rule;
+  constexpr std::size_t kApplicationSize = 16;
+  constexpr std::size_t kTierCount = 4;
+  const auto add_rule = [&](std::size_t last_index, Rule::Kind kind) -> Rule& {
+    Rule& rule = fleet.rules.emplace(last_index, Rule())->second;
+    rule.set_name(fmt::format("application-{}", fleet.rules.size()));
+    rule.set_kind(kind);
+    return rule;
+  };
+  for (std::size_t tier = 0; tier < kTierCount; ++tier) {
+    add_rule(fleet.vms.size() - 1, Rule::HOST_SPREAD).add_tags(fmt::format("tier-{}", tier));
+  }
+  for (std::size_t index = 0; index < fleet.vms.size(); ++index) {
+    fleet.vms[index].add_tags(fmt::format("tier-{}", index % kTierCount));
+    fleet.vms[index].set_live_migration(true);
+  }
+  for (std::size_t first = 0;
+       first + kApplicationSize <= fleet.vms.size() && fleet.rules.size() + 4 <= kMaxRuleCount;
+       first += kApplicationSize) {
+    for (const auto& [kind, begin, end] :
+         {std::tuple(Rule::RACK_ANTI_AFFINITY, 0, 3), std::tuple(Rule::HOST_ANTI_AFFINITY, 3, 9),
+          std::tuple(Rule::AFFINITY, 9, 11), std::tuple(Rule::START_AFTER, 3, 11)}) {
+      Rule& rule = add_rule(first + kApplicationSize - 1, kind);
+      for (int offset = begin; offset < end; ++offset) {
+        rule.add_vms(fleet.vms[first + offset].name());
+      }
+      if (kind == Rule::START_AFTER) {
+        rule.add_after(fleet.vms[first].name());
+      }
     }
   }
 }

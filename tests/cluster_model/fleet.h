@@ -36,6 +36,10 @@ Fleet generate_fleet(const FleetOptions& options);
 // 1 to 512 GiB. About a sixth of the VMs is in a rule, of any kind but spread, and in at most one.
 Fleet generate_mixed_fleet(std::uint64_t seed, int hosts_per_rack, double utilization);
 
+// Gives each 16 VMs four rules, up to the limit of rules: both anti-affinities, an affinity and a
+// START_AFTER. Also spreads each quarter of the VMs over the hosts, and permits live migration.
+void add_application_rules(Fleet& fleet);
+
 // Adds the VMs in 20 batches and starts each batch, as in a cluster that has grown.
 ClusterModel start_fleet(const Fleet& fleet);
 

@@ -117,8 +117,11 @@ void RandomOperations::apply_instance_event() {
   }
 }
 
-void RandomOperations::apply_next_operation() {
-  const std::int64_t choice = draw_number(0, 11);
+void RandomOperations::apply_next_operation() { apply_operation(draw_number(0, 11)); }
+
+void RandomOperations::apply_external_event() { apply_operation(draw_number(0, 8)); }
+
+void RandomOperations::apply_operation(std::int64_t choice) {
   if (choice <= 3) {
     cluster_.submit(draw_request());
   } else if (choice <= 5) {

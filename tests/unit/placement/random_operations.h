@@ -14,8 +14,11 @@ class RandomOperations {
   explicit RandomOperations(std::uint64_t seed);
 
   void apply_next_operation();
+  // Runs no planner.
+  void apply_external_event();
   // Ends every fault, and runs the cluster until each back-off and throttle has ended.
   void heal_and_settle();
+  std::string draw_request();
   ClusterModel& get_cluster() { return cluster_; }
 
  private:
@@ -24,7 +27,7 @@ class RandomOperations {
   std::string draw_host();
   std::vector<cluster_pb::HostSpec> draw_hosts();
   std::string draw_rule();
-  std::string draw_request();
+  void apply_operation(std::int64_t choice);
   void apply_host_event();
   void apply_instance_event();
 
