@@ -147,7 +147,14 @@ ApplyResult LeaderLog::append_internal_entry(cluster_pb::Entry entry, const Lead
   set_times(entry, times);
   const Result<LogIndex> index = raft_.propose(encode_entry(entry), times.now);
   QFENCE_CHECK(index.has_value(), "cannot append an entry: {}", index.error().message);
-  return state_.apply(*index, entry);
+  if (estimate_entry_work(state_, entry) < kMaxStepWorkBytes / 2) {
+    return state_.apply(*index, entry);
+  }
+  // Many entries can commit in one step, which then takes over their states.
+  prepared_.push_back(std::make_shared<const PreparedEntry>(LogPosition{raft_.get_term(), *index},
+                                                            std::move(entry), state_));
+  state_ = prepared_.back()->state;
+  return prepared_.back()->result;
 }
 
 }  // namespace qfence

@@ -44,7 +44,7 @@ class LeaderLog {
   Status append_request(const cluster_pb::Entry& entry, const LeaderTimes& times);
   // Precondition: raft.can_propose(), and the request's position follows the last entry.
   void append_prepared_request(PreparedRequest request, MonotonicTime now);
-  // Those of append_prepared_request(), for the applier.
+  // Those of append_prepared_request() and of large commands, for the applier.
   std::vector<PreparedEntryPointer> take_prepared_entries() { return std::exchange(prepared_, {}); }
   // Omits what the feature version does not permit.
   ApplyResult append_commands(std::vector<cluster_pb::Command> commands, const LeaderTimes& times);

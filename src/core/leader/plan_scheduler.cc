@@ -106,8 +106,9 @@ void PlanScheduler::start_plan(const LeaderTimes& times) {
 }
 
 void PlanScheduler::append_pending_commands(PendingPlan& pending, const LeaderTimes& times) {
+  // Validating a command costs as much as applying it.
   const std::size_t max_count =
-      std::max<std::size_t>(1, tasks_.get_max_step_work_bytes() / kVmTransitionWorkBytes);
+      std::max<std::size_t>(1, tasks_.get_max_step_work_bytes() / (2 * kVmTransitionWorkBytes));
   append_commands(pending.take_commands(
                       {log_.get_state(), health_.get_health(), times.cluster_time_ms}, max_count),
                   times);

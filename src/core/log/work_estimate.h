@@ -11,7 +11,7 @@ namespace qfence {
 // The work for a VM record, without its domain XML.
 inline constexpr std::size_t kVmWorkBytes = 1024;
 // To start, move or release one VM.
-inline constexpr std::size_t kVmTransitionWorkBytes = 384;
+inline constexpr std::size_t kVmTransitionWorkBytes = 512;
 
 // Whether `command` selects its VMs by a tag, a pattern or their absence from an inventory.
 bool may_edit_every_vm(const cluster_pb::Command& command);

@@ -26,43 +26,35 @@ auto get_host_condition(const PlanContext& context, const Host& host) {
                     context.health.service_handover_hosts.contains(host.id));
 }
 
-// The queued VMs, and those for which a plan reserves capacity until their host is fenced.
-void visit_vms_without_host(const PlanContext& context, const auto& visit) {
-  const ClusterState& state = context.state;
-  for (const VmId id : state.list_vm_ids(VmState::kQueued)) {
-    visit(*state.find_vm(id));
-  }
-  for (const Host& host : state.get_hosts()) {
-    for (const VmId id :
-         context.is_fence_expected(host) ? std::span(*host.vm_ids) : std::span<const VmId>()) {
-      if (const Vm& vm = *state.find_vm(id); vm.is_enabled && vm.spec->ha()) {
-        visit(vm);
-      }
+// The queued VMs, and those of the hosts that are about to be fenced.
+std::vector<VmId> list_vms_without_host(const PlanContext& context) {
+  std::vector<VmId> ids = context.state.list_vm_ids(VmState::kQueued);
+  for (const Host& host : context.state.get_hosts()) {
+    if (context.is_fence_expected(host)) {
+      ids.insert(ids.end(), host.vm_ids->begin(), host.vm_ids->end());
     }
   }
+  return ids;
+}
+
+bool is_host_needed(const Vm& vm) {
+  return vm.state == VmState::kQueued || (vm.is_enabled && vm.spec->ha());
 }
 
 bool has_same_version(const ClusterState& earlier, const ClusterState& state, VmId id) {
   const Vm* earlier_vm = earlier.find_vm(id);
   const Vm* vm = state.find_vm(id);
-  return earlier_vm != nullptr && vm != nullptr && earlier_vm->version == vm->version;
+  return earlier_vm == vm ||
+         (earlier_vm != nullptr && vm != nullptr && earlier_vm->version == vm->version);
 }
 
 }  // namespace
-
-// Since base_. A shared record is unchanged, since the plan's copy prevents its modification.
-struct PendingPlan::Changes {
-  bool has_policy_changed = false;  // The settings or the rules.
-  bool has_host_improved = false;   // One may hold a VM that it could not.
-  bool have_claims_changed = false;
-  std::vector<bool> has_condition_changed;  // By host id.
-  std::vector<Resources> spare;             // By host id: what the valid actions leave free.
-};
 
 PendingPlan::PendingPlan(ClusterState state, HostHealth health, Plan plan)
     : planned_state_(std::move(state)),
       base_(planned_state_),
       health_(std::move(health)),
+      changes_{.has_condition_changed = std::vector<bool>(base_.get_next_host_id().get_value())},
       plan_(std::move(plan)),
       claimed_(base_.get_next_host_id().get_value()) {
   const RuleSet& rule_set = base_.get_rule_set();
@@ -72,9 +64,12 @@ PendingPlan::PendingPlan(ClusterState state, HostHealth health, Plan plan)
       const HostId host(action.command.plan_action().host());
       action.vm = vm->id;
       action.destination = host != vm->target_host ? host : HostId();
-      action.size = get_componentwise_maximum(vm->get_size(), vm->get_latest_size());
+      const bool is_restart = action.command.plan_action().kind() == PlanAction::RELOCATE &&
+                              !vm->spec->live_migration();
+      action.size = is_restart ? vm->get_latest_size() : vm->get_size();
       action.rank = vm->awaits_start() ? std::int64_t{rule_set.get_effective_priority(*vm)} : -1;
       considered_vms_.set_membership(vm->id, true);
+      claimed_[action.destination.get_value()] += action.size;
     }
   }
   for (const auto* hosts : {&plan_.hints.reserved_hosts, &plan_.hints.claimed_hosts}) {
@@ -87,12 +82,12 @@ PendingPlan::PendingPlan(ClusterState state, HostHealth health, Plan plan)
     }
   }
   std::vector<UnplacedVm> unplaced_vms;
-  visit_vms_without_host({base_, health_}, [&](const Vm& vm) {
-    if (!considered_vms_.contains(vm.id)) {
+  for (const VmId id : list_vms_without_host({base_, health_})) {
+    if (const Vm& vm = *base_.find_vm(id); !considered_vms_.contains(id) && is_host_needed(vm)) {
       unplaced_vms.push_back({rule_set.get_effective_priority(vm), vm.get_latest_size()});
-      considered_vms_.set_membership(vm.id, true);
+      considered_vms_.set_membership(id, true);
     }
-  });
+  }
   std::ranges::sort(unplaced_vms, {}, [](const UnplacedVm& vm) {
     return std::pair(-std::int64_t{vm.priority}, vm.size);
   });
@@ -106,76 +101,76 @@ PendingPlan::PendingPlan(ClusterState state, HostHealth health, Plan plan)
 
 std::vector<cluster_pb::Command> PendingPlan::take_commands(const PlanContext& current,
                                                             std::size_t max_count) {
-  if (!actions_.empty() &&
-      (current.state.get_revision() != base_.get_revision() || current.health != health_)) {
+  std::size_t count = count_next_actions(current.state.get_rule_set(), max_count);
+  is_stale_ |= current.state.get_revision() != base_.get_revision() || current.health != health_;
+  if (count > 0 && is_stale_) {
     QFENCE_PROBE("stale_plan_validated");
     const std::size_t initial_count = actions_.size();
-    Changes changes = collect_changes(current);
-    remove_invalid_actions(current, changes, max_count);
-    std::optional<std::uint32_t> priority =
-        find_unconsidered_priority(current, std::move(changes.spare));
-    if (changes.has_host_improved || changes.has_policy_changed) {
-      priority = std::max(priority, find_unplaced_priority(current));
-    }
-    if (priority && std::erase_if(actions_, [&](const Action& action) {
-                      return action.destination.is_set() && action.rank < *priority;
-                    }) > 0) {
-      QFENCE_PROBE("stale_placement_yielded");
-    }
+    record_changes(current);
+    count = remove_outranked_actions(current, remove_invalid_actions(current, count));
     has_lost_action_ |= actions_.size() < initial_count;
-    health_ = current.health;
   }
-  // The moves of an affinity group are consecutive, and stay in one entry.
-  const RuleSet& rule_set = current.state.get_rule_set();
   std::vector<cluster_pb::Command> commands;
-  for (VmId group; !actions_.empty(); actions_.pop_front()) {
-    const VmId next_group = rule_set.get_group_representative(actions_.front().vm);
-    if (std::exchange(group, next_group) != next_group && commands.size() >= max_count) {
-      break;
-    }
+  for (; commands.size() < count; actions_.pop_front()) {
+    subtract_action(actions_.front());
     commands.push_back(std::move(actions_.front().command));
   }
   return commands;
 }
 
-PendingPlan::Changes PendingPlan::collect_changes(const PlanContext& current) const {
+// The moves of an affinity group are consecutive, and stay in one entry.
+std::size_t PendingPlan::count_next_actions(const RuleSet& rule_set, std::size_t max_count) const {
+  std::size_t count = std::min(max_count, actions_.size());
+  while (count < actions_.size() && rule_set.get_group_representative(actions_[count].vm) ==
+                                        rule_set.get_group_representative(actions_[count - 1].vm)) {
+    ++count;
+  }
+  return count;
+}
+
+void PendingPlan::subtract_action(const Action& action) {
+  claimed_[action.destination.get_value()] -= action.size;
+}
+
+// A shared record is unchanged, since base_ prevents its modification.
+void PendingPlan::record_changes(const PlanContext& current) {
   const ClusterState& state = current.state;
   const PlanContext base{base_, health_};
-  const std::size_t id_count = state.get_next_host_id().get_value();
-  Changes changes{.has_policy_changed = &state.get_settings() != &base_.get_settings() ||
-                                        &state.get_rule_set() != &base_.get_rule_set(),
-                  .has_condition_changed = std::vector<bool>(id_count, true),
-                  .spare = std::vector<Resources>(id_count)};
+  changes_.has_policy_changed |= &state.get_settings() != &base_.get_settings() ||
+                                 &state.get_rule_set() != &base_.get_rule_set();
+  changes_.has_condition_changed.resize(state.get_next_host_id().get_value(), true);
+  claimed_.resize(changes_.has_condition_changed.size());
   for (const Host& host : state.get_hosts()) {
     const Host* earlier = base_.find_host(host.id);
     const bool is_same = earlier != nullptr &&
                          get_host_condition(base, *earlier) == get_host_condition(current, host);
-    changes.has_condition_changed[host.id.get_value()] = !is_same;
-    changes.spare[host.id.get_value()] = host.get_free_resources();
-    changes.has_host_improved |=
+    if (!is_same) {
+      changes_.has_condition_changed[host.id.get_value()] = true;
+    }
+    changes_.has_host_improved |=
         current.is_usable(host) &&
         (!is_same || !host.get_free_resources().fits_in(earlier->get_free_resources()) ||
          host.spec != earlier->spec || &*host.offers != &*earlier->offers);
     // The capacity that is reserved for the VMs of a silent host is free once it is heard again.
-    changes.has_host_improved |= !is_same && earlier != nullptr &&
-                                 base.is_fence_expected(*earlier) && current.is_reachable(host);
+    changes_.has_host_improved |= !is_same && earlier != nullptr &&
+                                  base.is_fence_expected(*earlier) && current.is_reachable(host);
   }
   for (const Datastore& datastore : get_datastores(state).datastores) {
-    changes.has_host_improved |= &datastore != get_datastores(base_).find_datastore(datastore.id);
+    changes_.has_host_improved |= &datastore != get_datastores(base_).find_datastore(datastore.id);
   }
-  changes.have_claims_changed = std::ranges::any_of(
-      plan_.hints.claimed_hosts,
-      [&](const auto& claim) { return !has_same_version(base_, state, claim.first); });
-  return changes;
+  have_claims_changed_ = std::ranges::any_of(plan_.hints.claimed_hosts, [&](const auto& claim) {
+    return !has_same_version(planned_state_, state, claim.first);
+  });
+  health_ = current.health;
 }
 
-bool PendingPlan::is_action_valid(const PlanContext& current, const Changes& changes,
-                                  const Action& action) const {
+bool PendingPlan::is_action_valid(const PlanContext& current, const Action& action) const {
   const auto has_changed = [&](std::uint64_t host) {
-    return host != 0 && changes.has_condition_changed[host];
+    return host != 0 && (changes_.has_condition_changed[host] ||
+                         current.state.find_host(HostId(host)) == nullptr);
   };
   if (!action.vm.is_set()) {
-    return !changes.has_policy_changed && !has_changed(action.command.suspend_drain().host());
+    return !changes_.has_policy_changed && !has_changed(action.command.suspend_drain().host());
   }
   const PlanAction& planned = action.command.plan_action();
   const Vm* vm = current.state.find_vm(action.vm);
@@ -189,29 +184,29 @@ bool PendingPlan::is_action_valid(const PlanContext& current, const Changes& cha
     return false;
   }
   return planned.kind() == PlanAction::START || planned.kind() == PlanAction::RESERVE ||
-         is_disruption_needed(current, changes, planned);
+         is_disruption_needed(current, planned);
 }
 
 // False unless every input that can have caused the stop or the migration is unchanged.
-bool PendingPlan::is_disruption_needed(const PlanContext& current, const Changes& changes,
-                                       const PlanAction& action) const {
+bool PendingPlan::is_disruption_needed(const PlanContext& current, const PlanAction& action) const {
   const ClusterState& state = current.state;
   const Vm& vm = *state.find_vm(VmId(action.vm()));
   const bool frees_capacity =
       action.kind() == PlanAction::PREEMPT || action.purpose() == PlanAction::DEFRAGMENTATION;
-  if (changes.has_policy_changed || (frees_capacity && changes.have_claims_changed) ||
-      (changes.has_host_improved && (frees_capacity || action.kind() == PlanAction::REQUEUE))) {
+  if (changes_.has_policy_changed || (frees_capacity && have_claims_changed_) ||
+      (changes_.has_host_improved && (frees_capacity || action.kind() == PlanAction::REQUEUE))) {
     return false;
   }
   const HostId source = vm.get_assigned_host();
   const Host* destination = state.find_host(HostId(action.host()));
   const auto is_unchanged = [&](VmId id) {
-    if (!has_same_version(base_, state, id)) {
+    if (!has_same_version(planned_state_, state, id)) {
       return false;
     }
     const Vm& member = *state.find_vm(id);
     const bool lacks_storage = has_lost_storage(state, member, *state.find_host(source));
-    return lacks_storage == has_lost_storage(base_, member, *base_.find_host(source)) &&
+    return lacks_storage ==
+               has_lost_storage(planned_state_, member, *planned_state_.find_host(source)) &&
            !(lacks_storage && destination != nullptr &&
              !has_stable_storage(current, member, *destination));
   };
@@ -219,50 +214,81 @@ bool PendingPlan::is_disruption_needed(const PlanContext& current, const Changes
   const RuleSet& rule_set = state.get_rule_set();
   return std::ranges::all_of(rule_set.list_colocated_vms(vm.id), is_unchanged) &&
          std::ranges::all_of(rule_set.list_dependencies(vm.id),
-                             [&](VmId id) { return has_same_version(base_, state, id); });
+                             [&](VmId id) { return has_same_version(planned_state_, state, id); });
 }
 
-// A check can also fail in base_, since an earlier action of the plan may be its precondition.
+// A check can also fail in planned_state_, since an earlier action of the plan may be its
+// precondition.
 bool PendingPlan::is_newly_forbidden(const ClusterState& state, const Action& action) const {
   const auto is_permitted = [&](const ClusterState& checked) {
     return check_destination(checked, {&action.vm, 1}, *checked.find_host(action.destination),
                              RuleFilter(checked, *checked.find_vm(action.vm)))
         .has_value();
   };
-  return !is_permitted(state) && is_permitted(base_);
+  return !is_permitted(state) && is_permitted(planned_state_);
 }
 
-// Only the next max_count actions are checked against the rules. The later ones have lower
-// priorities, and a later call checks them.
-void PendingPlan::remove_invalid_actions(const PlanContext& current, Changes& changes,
-                                         std::size_t max_count) {
+// Checks the next `count` actions, and returns how many of them remain.
+std::size_t PendingPlan::remove_invalid_actions(const PlanContext& current, std::size_t count) {
   const RuleSet& rule_set = current.state.get_rule_set();
+  std::vector<Resources> taken(claimed_.size());
   VmIdSet unmoved_groups;
-  std::vector<bool> is_valid;
-  for (const Action& action : actions_) {
-    Resources& spare = changes.spare[action.destination.get_value()];
-    is_valid.push_back(
-        is_action_valid(current, changes, action) &&
-        (!action.destination.is_set() ||
-         (action.size.fits_in(spare) &&
-          (is_valid.size() >= max_count || !is_newly_forbidden(current.state, action)))));
-    if (is_valid.back()) {
-      spare -= action.size;
+  const auto end = actions_.begin() + static_cast<std::ptrdiff_t>(count);
+  for (Action& action : std::ranges::subrange(actions_.begin(), end)) {
+    const Host* host = current.state.find_host(action.destination);
+    Resources& host_taken = taken[action.destination.get_value()];
+    action.is_valid =
+        is_action_valid(current, action) &&
+        (host == nullptr || ((host_taken + action.size).fits_in(host->get_free_resources()) &&
+                             !is_newly_forbidden(current.state, action)));
+    if (action.is_valid) {
+      host_taken += action.size;
     } else if (!action.vm.is_set()) {
       actions_.clear();  // They can depend on the suspension of a drain.
-      return;
+      return 0;
     } else {
       QFENCE_PROBE("stale_action_removed");
       considered_vms_.set_membership(action.vm, false);
       unmoved_groups.set_membership(rule_set.get_group_representative(action.vm), true);
     }
   }
-  std::size_t index = 0;
-  std::erase_if(actions_, [&](const Action& action) {
-    return !is_valid[index++] ||
+  return remove_actions(count, count, [&](const Action& action) {
+    return !action.is_valid ||
            (action.rank < 0 &&
             unmoved_groups.contains(rule_set.get_group_representative(action.vm)));
   });
+}
+
+// Checks all actions, and returns how many of the next `count` remain.
+std::size_t PendingPlan::remove_outranked_actions(const PlanContext& current, std::size_t count) {
+  std::optional<std::uint32_t> priority = find_unconsidered_priority(current);
+  if (changes_.has_host_improved || changes_.has_policy_changed) {
+    priority = std::max(priority, find_unplaced_priority(current));
+  }
+  if (!priority) {
+    return count;
+  }
+  QFENCE_PROBE("stale_plan_outranked");
+  return remove_actions(actions_.size(), count, [&](const Action& action) {
+    return action.destination.is_set() && action.rank < *priority;
+  });
+}
+
+// Tests the next tested_count actions, and returns how many of the next `count` remain.
+std::size_t PendingPlan::remove_actions(std::size_t tested_count, std::size_t count,
+                                        const std::function<bool(const Action&)>& is_removed) {
+  std::size_t remaining_count = count;
+  std::size_t next_index = tested_count;
+  for (std::size_t index = tested_count; index-- > 0;) {
+    if (is_removed(actions_[index])) {
+      subtract_action(actions_[index]);
+      remaining_count -= index < count ? 1 : 0;
+    } else if (--next_index != index) {
+      actions_[next_index] = std::move(actions_[index]);
+    }
+  }
+  actions_.erase(actions_.begin(), actions_.begin() + static_cast<std::ptrdiff_t>(next_index));
+  return remaining_count;
 }
 
 // By descending priority.
@@ -272,14 +298,17 @@ std::vector<const Vm*> PendingPlan::list_unconsidered_vms(const PlanContext& cur
   };
   const bool has_same_rules = &current.state.get_rule_set() == &planned_state_.get_rule_set();
   std::vector<std::pair<std::int64_t, const Vm*>> ranked_vms;
-  visit_vms_without_host(current, [&](const Vm& vm) {
-    const Vm* planned = planned_state_.find_vm(vm.id);
-    if (!considered_vms_.contains(vm.id) ||
-        !((planned == &vm && has_same_rules) ||
-          get_demand(planned_state_, *planned) == get_demand(current.state, vm))) {
+  for (const VmId id : list_vms_without_host(current)) {
+    const Vm& vm = *current.state.find_vm(id);
+    const Vm* planned = planned_state_.find_vm(id);
+    const bool is_considered =
+        considered_vms_.contains(id) &&
+        ((planned == &vm && has_same_rules) ||
+         get_demand(planned_state_, *planned) == get_demand(current.state, vm));
+    if (!is_considered && is_host_needed(vm)) {
       ranked_vms.emplace_back(get_demand(current.state, vm).first, &vm);
     }
-  });
+  }
   std::ranges::stable_sort(ranked_vms, std::greater(), [](const auto& vm) { return vm.first; });
   std::vector<const Vm*> vms(ranked_vms.size());
   std::ranges::transform(ranked_vms, vms.begin(), [](const auto& vm) { return vm.second; });
@@ -288,13 +317,16 @@ std::vector<const Vm*> PendingPlan::list_unconsidered_vms(const PlanContext& cur
 
 // The highest priority of a VM that the plan has not seen, and that its remainder cannot hold.
 std::optional<std::uint32_t> PendingPlan::find_unconsidered_priority(
-    const PlanContext& current, std::vector<Resources> spare) const {
+    const PlanContext& current) const {
   const ClusterState& state = current.state;
   const std::vector<const Vm*> vms = list_unconsidered_vms(current);
   if (vms.empty()) {
     return std::nullopt;
   }
-  std::ranges::transform(spare, claimed_, spare.begin(), std::minus());
+  std::vector<Resources> spare(claimed_.size());
+  for (const Host& host : state.get_hosts()) {
+    spare[host.id.get_value()] = host.get_free_resources() - claimed_[host.id.get_value()];
+  }
   PlacementAssumptions assumptions;
   for (const Action& action : actions_) {
     if (action.destination.is_set() && state.get_rule_set().has_rules(action.vm)) {

@@ -53,6 +53,16 @@ Solution make_hint(const Problem& problem, const HostAssignments& reserved_hosts
   return hint;
 }
 
+HostAssignments collect_hosts(const Problem& problem, const Solution& solution) {
+  HostAssignments hosts;
+  for (std::size_t index = 0; index < solution.size(); ++index) {
+    if (solution[index] != kNoHost) {
+      hosts[problem.demands[index].vm->id] = problem.hosts[solution[index]].record->id;
+    }
+  }
+  return hosts;
+}
+
 // Empty unless capacity is reserved for a VM whose host is not fenced yet.
 HostAssignments collect_reserved_hosts(const Placement& placement) {
   HostAssignments reserved_hosts;
@@ -79,7 +89,8 @@ HostAssignments collect_claimed_hosts(const Placement& placement) {
   return claimed_hosts;
 }
 
-// A VM whose dependency gets no host must hold no capacity, so the problem is solved again.
+// A VM whose dependency gets no host must hold no capacity, so the solution is then repaired.
+// A new solution would leave other dependencies without a host, and need further rounds.
 // Empty if PlanHints::avoids_search prevents the result.
 std::optional<Placement> place_demands(PlanContext& context, ProblemBuilder& builder, Mover& mover,
                                        std::vector<Demand> demands,
@@ -87,12 +98,16 @@ std::optional<Placement> place_demands(PlanContext& context, ProblemBuilder& bui
   std::vector<ProblemHost> hosts = collect_usable_hosts(context);
   count_starts(context, demands, hosts);
   const std::tuple initial_values(context.result, context.handled_vms, mover);
+  std::optional<HostAssignments> previous_hosts;
   while (true) {
     Placement placement{builder.build_problem(hosts, demands)};
     set_launch_times(context.result.hints.launch_intervals, placement.problem);
     const bool avoids_search = context.result.hints.avoids_search;
-    placement.solution = solve_problem(
-        placement.problem, make_hint(placement.problem, reserved_hosts), !avoids_search);
+    placement.solution =
+        previous_hosts
+            ? repair_solution(placement.problem, make_hint(placement.problem, *previous_hosts))
+            : solve_problem(placement.problem, make_hint(placement.problem, reserved_hosts),
+                            !avoids_search);
     if (avoids_search && std::ranges::count(placement.solution, kNoHost) != 0) {
       return std::nullopt;
     }
@@ -102,6 +117,7 @@ std::optional<Placement> place_demands(PlanContext& context, ProblemBuilder& bui
       return placement;
     }
     std::tie(context.result, context.handled_vms, mover) = initial_values;
+    previous_hosts = collect_hosts(placement.problem, placement.solution);
   }
 }
 

@@ -249,13 +249,18 @@ Solution solve_without_hint(const Problem& problem, bool may_search) {
     return spreading.get_solution();
   }
   QFENCE_PROBE("placement_shortage");
-  Pass admission(problem, true);
-  admission.admit_demands(spreading.get_solution());
-  admission.improve_hosts(/*is_shortage=*/true);
-  return complete_solution(problem, admission.get_solution());
+  return repair_solution(problem, spreading.get_solution());
 }
 
 }  // namespace
+
+Solution repair_solution(const Problem& problem, Solution previous) {
+  previous.resize(problem.demands.size(), kNoHost);
+  Pass admission(problem, true);
+  admission.admit_demands(previous);
+  admission.improve_hosts(/*is_shortage=*/true);
+  return complete_solution(problem, admission.get_solution());
+}
 
 Solution solve_problem(const Problem& problem, const Solution& hint, bool may_search) {
   if (hint.empty()) {

@@ -10,12 +10,13 @@ namespace qfence {
 // Those of one VM. The indexes of its definitions change only together with `vm`.
 struct RequirementInputs {
   const Vm* vm = nullptr;
+  const cluster_pb::VmDisks* disks = nullptr;
 
   bool operator==(const RequirementInputs&) const = default;
 };
 
-inline RequirementInputs get_requirement_inputs(const ClusterState& /*state*/, const Vm& vm) {
-  return {&vm};
+inline RequirementInputs get_requirement_inputs(const ClusterState& state, const Vm& vm) {
+  return {&vm, &state.get_data().disk_table.get_disks(vm.id)};
 }
 
 // Whether the two states share those that concern all VMs.
