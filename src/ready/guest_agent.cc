@@ -19,6 +19,8 @@ constexpr Duration kExitTimeout = 10s;
 constexpr Duration kExitPollInterval = 200ms;
 // Another process starts beside one that has run for this long.
 constexpr Duration kMaxProcessTime = 60s;
+// After a timeout, another silent agent gets the permit.
+constexpr Duration kSilentAgentPause = 1s;
 // The supervisor counts a ping towards guest_timeout_ms only if no other request has delayed it.
 constexpr Duration kHangDetectionMargin = 15s;
 
@@ -79,20 +81,33 @@ Status GuestAgent::run_command(const std::string& command, const std::stop_token
 }
 
 Result<Json> GuestAgent::call_agent(const Json& request, const std::stop_token& stop_token) {
-  if (silence_time_ && guest_timeout_ > 0s &&
-      read_monotonic_time() < *silence_time_ + guest_timeout_ + kHangDetectionMargin) {
-    return make_error(ErrorCode::kConflict, "the guest's agent does not answer");
-  }
+  const std::string text = dump_json(request);
+  return (silence_time_ ? call_silent_agent(text) : call_responsive_agent(text, stop_token))
+      .and_then(parse_json)
+      .map([](const Json& document) { return get_member(document, "return"); });
+}
+
+Result<std::string> GuestAgent::call_responsive_agent(const std::string& request,
+                                                      const std::stop_token& stop_token) {
   const auto task = std::make_shared<std::packaged_task<Result<std::string>()>>([&] {
     return stop_token.stop_requested()
                ? make_error(ErrorCode::kUnknownOutcome, "the check was cancelled")
-               : send_request(dump_json(request));
+               : send_request(request);
   });
   std::future<Result<std::string>> reply = task->get_future();
-  (silence_time_ ? pools_.silent : pools_.responsive).post_task([task] { (*task)(); });
-  return reply.get().and_then(parse_json).map([](const Json& document) {
-    return get_member(document, "return");
-  });
+  limits_.responsive_pool.post_task([task] { (*task)(); });
+  return reply.get();
+}
+
+Result<std::string> GuestAgent::call_silent_agent(const std::string& request) {
+  const Duration pause =
+      guest_timeout_ > 0s ? guest_timeout_ + kHangDetectionMargin : kSilentAgentPause;
+  if (read_monotonic_time() < *silence_time_ + pause || !limits_.silent_permits.try_acquire()) {
+    return make_error(ErrorCode::kConflict, "the guest's agent does not answer");
+  }
+  Result<std::string> reply = send_request(request);
+  limits_.silent_permits.release();
+  return reply;
 }
 
 Result<std::string> GuestAgent::send_request(const std::string& request) {

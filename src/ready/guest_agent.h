@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <optional>
+#include <semaphore>
 #include <stop_token>
 #include <string>
 
@@ -14,19 +15,20 @@
 
 namespace qfence {
 
-// Each command to an agent occupies one of libvirtd's 20 workers until its reply or timeout. These
-// pools leave most of them for launches, and keep silent agents from delaying the others.
-struct AgentPools {
-  ThreadPool responsive{"agent-call", 6};
-  ThreadPool silent{"silent-agent", 2};
+// Each request to an agent occupies one of libvirtd's 20 workers until its reply or timeout. These
+// limits leave most of them for launches, and keep silent agents from delaying the others.
+struct AgentLimits {
+  ThreadPool responsive_pool{"agent-call", 6};
+  // For agents whose latest request timed out. An attempt that gets no permit fails at once.
+  std::counting_semaphore<> silent_permits{2};
 };
 
 // The checks `agent` and `exec:` of one domain. Each method is a Probe.
 class GuestAgent {
  public:
   // guest_timeout: VmSpec.guest_timeout_ms.
-  GuestAgent(AgentPools& pools, std::string uri, std::string domain_name, Duration guest_timeout)
-      : pools_(pools),
+  GuestAgent(AgentLimits& limits, std::string uri, std::string domain_name, Duration guest_timeout)
+      : limits_(limits),
         uri_(std::move(uri)),
         domain_name_(std::move(domain_name)),
         guest_timeout_(guest_timeout) {}
@@ -38,10 +40,13 @@ class GuestAgent {
  private:
   // Returns the reply's `return` value.
   Result<Json> call_agent(const Json& request, const std::stop_token& stop_token);
+  Result<std::string> call_responsive_agent(const std::string& request,
+                                            const std::stop_token& stop_token);
+  Result<std::string> call_silent_agent(const std::string& request);
   Result<std::string> send_request(const std::string& request);
   Status open_domain();
 
-  AgentPools& pools_;
+  AgentLimits& limits_;
   std::string uri_;
   std::string domain_name_;
   Duration guest_timeout_;

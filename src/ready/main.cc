@@ -18,9 +18,9 @@
 namespace qfence {
 namespace {
 
-Probe make_probe(const ready_pb::Request& request, AgentPools& pools, const std::string& uri) {
+Probe make_probe(const ready_pb::Request& request, AgentLimits& limits, const std::string& uri) {
   const Result<ReadyCheck> check = parse_ready_check(request.ready_check());
-  const auto agent = std::make_shared<GuestAgent>(pools, uri, request.domain(),
+  const auto agent = std::make_shared<GuestAgent>(limits, uri, request.domain(),
                                                   from_milliseconds(request.guest_timeout_ms()));
   return [check, agent](const std::stop_token& stop_token) -> Status {
     QFENCE_RETURN_IF_ERROR(check);
@@ -49,7 +49,7 @@ void send_verdict(std::uint64_t id, const std::string& failure) {
 
 // Each check has a thread. Nothing joins one, because its probe may be blocked in libvirt.
 [[noreturn]] void serve_requests(const std::string& uri) {
-  AgentPools pools;
+  AgentLimits limits;
   std::map<std::uint64_t, std::stop_source> stop_sources;
   while (true) {
     wait_until_readable({STDIN_FILENO}, MonotonicTime::max());
@@ -66,7 +66,7 @@ void send_verdict(std::uint64_t id, const std::string& failure) {
     }
     if (!request.ready_check().empty()) {
       std::jthread thread = start_thread(
-          "ready-check", ThreadBody(std::bind_front(repeat_probe, make_probe(request, pools, uri),
+          "ready-check", ThreadBody(std::bind_front(repeat_probe, make_probe(request, limits, uri),
                                                     std::bind_front(send_verdict, request.id()))));
       stop_sources.emplace(request.id(), thread.get_stop_source());
       thread.detach();

@@ -52,20 +52,21 @@ def run_monitor_command(lab, command):
 class MockAgent:
     """A guest agent. libvirtd restarts from a status file that names its socket."""
 
-    def __init__(self, lab):
+    def __init__(self, lab, name="db", restarts_libvirtd=True):
         self.is_answering, self.ping_count = True, 0
         hypervisor, host = lab.cluster.hypervisor, lab.hosts["r1-h1"]
-        path = hypervisor.get_home(host) / "agent.sock"
+        path = hypervisor.get_home(host) / f"{name}-agent.sock"
         self.server = socket.create_server(str(path), family=socket.AF_UNIX)
         path.chmod(0o666)
         threading.Thread(target=self.serve_connection, daemon=True).start()
-        status_path = hypervisor.get_home(host) / "run/libvirt/qemu/run/db.xml"
+        status_path = hypervisor.get_home(host) / f"run/libvirt/qemu/run/{name}.xml"
         status_path.write_text(re.sub(
             "<channel .*?</channel>",
             f"""<channel type='unix'><source mode='bind' path='{path}'/><alias name='mock'/>
             <target type='virtio' name='org.qemu.guest_agent.0' state='connected'/></channel>""",
             status_path.read_text(), flags=re.DOTALL))
-        os.kill(hypervisor.get_libvirtd_pid(host), signal.SIGKILL)
+        if restarts_libvirtd:
+            os.kill(hypervisor.get_libvirtd_pid(host), signal.SIGKILL)
 
     def serve_connection(self):
         with self.server, self.server.accept()[0] as connection, suppress(OSError):

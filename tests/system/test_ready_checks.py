@@ -10,6 +10,8 @@ import pytest
 
 from dashboard import open_lab_dashboard
 from health_server import HealthServer
+from known_issue import mark_slow
+from libvirt_guests import add_vm, create_file_guest, wait_for_state
 from placement_helpers import make_vm_group
 from qfence_lab.fleet import make_small_fleet
 from qfence_lab.live import wait_until
@@ -129,6 +131,7 @@ def test_misbehaving_servers_affect_only_their_own_vms(start_lab, server, receiv
             assert reason in wait_for_readiness(lab, name, "not_ready")["reason"]
     assert "/redirected" not in server.requested_paths
     assert "VMs that run but are not ready: 5" in run_cli(lab, "status")
+    assert "VMs that run but are not ready: silent" in lab.run_cli("doctor").stdout
     assert 'qfence_vms_by_readiness{readiness="not_ready"} 5' in read_metrics(lab)
     wait_until(lambda: any(event["not_ready_count"] == 5
                            for event in receiver.list_events("vms_not_ready")))
@@ -230,3 +233,28 @@ def test_command_runs_through_the_agent_and_does_not_hide_a_hung_guest(start_lab
     wait_until(lambda: agent.ping_count > ping_count)
     agent.is_answering = False
     assert wait_for_restart(lab, epoch)["readiness"] == "booting"
+
+
+@mark_slow
+def test_more_silent_agents_than_libvirtd_has_workers_delay_no_other_guest(start_lab):
+    lab = start_lab(make_small_fleet(3, vm_count=0, hypervisor="libvirt", io_drain_ms=500))
+    names = [f"silent-{number}" for number in range(24)] + ["healthy"]
+    for name in names:
+        xml = create_file_guest(lab, name)[0].replace("<devices>", "<devices>" + AGENT_CHANNEL)
+        add_vm(lab, name, xml, initial_hosts=["r1"], shutdown_timeout_ms=0)
+    for name in names:
+        wait_for_state(lab, name, "running")
+    *silent_agents, healthy_agent = (MockAgent(lab, name, name == "healthy") for name in names)
+    run_cli(lab, "vm", "set", "*", "--ready-check", "agent", "--wait-ready")
+    for agent in silent_agents:
+        agent.is_answering = False
+    add_vm(lab, "new", create_file_guest(lab, "new")[0], initial_hosts=["r1"])
+    wait_until(lambda: lab.get_json("/v1/status")["unready_vms"] == names[:-1])
+    ping_count = healthy_agent.ping_count
+    wait_until(lambda: healthy_agent.ping_count > ping_count)
+    vms = lab.get_vms()
+    assert vms["healthy"]["readiness"] == "ready"
+    assert (vms["new"]["state"], vms["new"]["host"], vms["new"]["epoch"]) == ("running", "r1-h1", 1)
+    for agent in silent_agents:
+        agent.is_answering = True
+    wait_until(lambda: not lab.get_json("/v1/status")["unready_vms"])

@@ -137,6 +137,9 @@ std::vector<HostCheck> check_cluster(const Json& status, const Json& hosts) {
   checks.push_back(check_none("definitions", "VMs that cannot be recovered safely",
                               status.value("problem_vms", std::vector<std::string>()),
                               "`qfence vm show NAME` names the problem and its resolution"));
+  checks.push_back(check_none("services", "VMs that run but are not ready",
+                              status.value("unready_vms", std::vector<std::string>()),
+                              "`qfence vm explain NAME` tells why its check fails"));
   if (const Json blackout_ms = status.value("tolerated_blackout_ms", Json());
       !blackout_ms.is_null()) {
     const Json network_ms = status.value("tolerated_network_blackout_ms", blackout_ms);

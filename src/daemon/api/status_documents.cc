@@ -178,6 +178,8 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
        {"host_counts", encode_host_counts(state, summary)},
        {"vm_counts", encode_vm_counts(state)},
        {"readiness_counts", encode_readiness_counts(readiness)},
+       {"unready_vms",
+        encode_array(readiness.unready_vms, [](const Vm* vm) { return vm->get_name(); })},
        {"guests_not_executing", count_guests_not_executing(view)},
        {"racks", encode_array(summary.racks, encode_rack)},
        {"fences", encode_array(summary.failing_hosts,
