@@ -74,6 +74,7 @@ An entry describes the code of its time; [the manual](../README.md#manual) descr
 - [Accepting only definitions that can be recovered](accepting-definitions.md)
 - [Following the running domain](following-the-domain.md)
 - [Restarting hung guests](guest-health.md)
+- [Ready, not only running](readiness.md)
 - [Releasing and importing running guests](releasing-guests.md)
 
 ## Operation

@@ -81,7 +81,7 @@ def add_guests(lab: LiveLab, guest_directory: Path, observers: dict[str, CommitO
     rule = {"name": "order", "kind": "start_after", "tags": ["app"], "after_tags": ["db"]}
     exchange = lab.send_request("POST", "/v1/vms/apply", {"vms": vms, "rules": [rule]})
     if not exchange.is_ok:
-        sys.exit(exchange.get_outcome())
+        sys.exit(str(exchange.get_outcome()))
 
 
 def measure_failover(lab: LiveLab, observers: dict[str, CommitObserver]) -> bool:
@@ -102,7 +102,7 @@ def measure_failover(lab: LiveLab, observers: dict[str, CommitObserver]) -> bool
     rows = {row["vm"]: row for row in incident["vms"]}
     print(f"Seconds after the crash. The incident dates the fault at {fault_s:.2f}.")
     print("VM    started  running    ready  first commit  error")
-    errors_s = []
+    errors_s: list[float] = []
     for role, observer in observers.items():
         started_s, running_s, ready_s = (fault_s + rows[role][key] / 1000
                                          for key in ("started_ms", "running_ms", "ready_ms"))
@@ -112,7 +112,7 @@ def measure_failover(lab: LiveLab, observers: dict[str, CommitObserver]) -> bool
               f"{errors_s[-1]:+7.2f}")
     print(lab.run_cli("incident", "show").stdout)
     is_ordered: bool = rows["app"]["started_ms"] >= rows["db"]["ready_ms"]
-    return is_ordered and max(map(abs, errors_s)) <= MAX_ERROR_S
+    return is_ordered and all(abs(error_s) <= MAX_ERROR_S for error_s in errors_s)
 
 
 def main() -> int:

@@ -82,9 +82,9 @@ function createChart({ progress, ready_progress: readyProgress, counts, time_ms:
     ...[top, bottom].map((y) => createShape('line', { x1: left, x2: right, y1: y, y2: y })),
     createShape('polygon', { points: `${readyPoints} ${right},${bottom}` }),
     createShape('polyline', { points: formatPoints(progress, 'recovered') }),
-    createLabel((left + right) / 2, height - 2, 'middle', 'line: running, area: ready'),
     ...milestones.filter(({ severity }) => severity).map(({ timeMs, severity }) =>
       createShape('line', { class: `marker ${severity}`, x1: getX(timeMs), x2: getX(timeMs), y1: top, y2: bottom })),
+    createLabel(left + 6, top + 14, 'start', 'line: running; area: ready'),
     createLabel(left - 6, top + 4, 'end', formatCount(vmCount)),
     createLabel(left - 6, (top + bottom) / 2 + 4, 'end', 'VMs'),
     createLabel(left - 6, bottom + 4, 'end', '0'),
