@@ -12,6 +12,14 @@ namespace {
 // Wakeups lie in the future, and are finite so that callers can convert them between clocks.
 constexpr Duration kMinWakeupDelay = 50us;
 constexpr Duration kMaxWakeupDelay = 1h;
+constexpr Duration kSlowWriteTime = 200ms;
+constexpr Duration kMaxGroupCommitDelay = 250ms;
+
+// A commit causes further entries within a few round trips. They would just miss a write that began
+// at once, and so wait for two. Only on a slow disk is that worth a delay.
+Duration get_group_commit_delay(Duration write_time) {
+  return write_time < kSlowWriteTime ? 0s : std::min(write_time / 8, kMaxGroupCommitDelay);
+}
 
 WriteBatch make_write_batch(RaftContext& context) {
   HardState& hard_state = context.hard_state;
@@ -66,6 +74,8 @@ struct RaftNode::Components {
   RoleCoordinator roles{context, reads};
   bool has_skipped_recovery = context.get_trust() == DiskTrust::kVerified;
   std::optional<HardState> outstanding_hard_state;  // Of the batch that is being written.
+  MonotonicTime write_start_time;
+  MonotonicTime earliest_write_time = MonotonicTime::min();
 };
 
 RaftNode::RaftNode(const RaftOptions& options, const StoredState& stored,
@@ -98,6 +108,8 @@ void RaftNode::handle_persisted(std::uint64_t sequence, MonotonicTime now) {
   }
   context.durable_hard_state = *std::exchange(outstanding, std::nullopt);
   context.log.mark_batch_durable();
+  components_->earliest_write_time =
+      now + get_group_commit_delay(now - components_->write_start_time);
   if (std::optional<Leader>& leader = components_->roles.get_leader_role()) {
     leader->handle_persisted();
   }
@@ -109,8 +121,9 @@ RaftOutput RaftNode::take_output(MonotonicTime now) {
   components_->roles.run_timers();
   RaftOutput output{.messages = std::exchange(context.outbox, {}),
                     .reads = components_->reads.take_results()};
-  if (components_->is_write_due()) {
+  if (components_->is_write_due() && now >= components_->earliest_write_time) {
     output.write = make_write_batch(context);
+    components_->write_start_time = now;
     components_->outstanding_hard_state = context.hard_state;
   }
   context.log.deliver_committed(output);
@@ -122,8 +135,10 @@ RaftOutput RaftNode::take_output(MonotonicTime now) {
 
 MonotonicTime RaftNode::get_next_wakeup() const {
   const MonotonicTime now = components_->context.now;
-  return std::clamp(components_->roles.get_next_wakeup(), now + kMinWakeupDelay,
-                    now + kMaxWakeupDelay);
+  const MonotonicTime write_time =
+      components_->is_write_due() ? components_->earliest_write_time : MonotonicTime::max();
+  return std::clamp(std::min(components_->roles.get_next_wakeup(), write_time),
+                    now + kMinWakeupDelay, now + kMaxWakeupDelay);
 }
 
 Result<LogIndex> RaftNode::propose(std::string payload, MonotonicTime now) {

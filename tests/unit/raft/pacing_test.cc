@@ -52,6 +52,19 @@ TEST_F(PacingTest, ExpeditedFollowerLearnsOfTheCommitAtOnce) {
   }
 }
 
+TEST(SlowDiskTest, EntryThatACommitCausesWaitsForOneWrite) {
+  ElectedCluster cluster({.voter_count = 3});
+  cluster.crash_hosts({cluster.followers[0]});
+  cluster.get_host(cluster.followers[1]).fsync_time = 2s;
+  const LogIndex first_index = cluster.propose_entry(cluster.leader).value();
+  cluster.advance_time(500ms);
+  ASSERT_TRUE(cluster.propose_entry(cluster.leader));
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_node(cluster.leader).get_commit_index() >= first_index; }, 2s));
+  cluster.advance_time(100ms);
+  EXPECT_TRUE(cluster.commit_entry(cluster.leader, 2200ms));
+}
+
 TEST_F(PacingTest, DistantVotersDelayNoCommit) {
   cluster.get_network().filter = [&](HostId from, const RaftMessage& /*message*/) {
     return from != cluster.leader && from <= cluster.followers[20] ? 300ms : Duration();
