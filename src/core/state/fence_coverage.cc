@@ -49,16 +49,26 @@ FenceGap find_top_image_gap(const DatastoreTable& table, const VmDatastores& dat
                                                                    : FenceGap::kUnfencedNvram;
 }
 
-// Only a block commit writes a backing image. On NFS it needs a lock that excludes the successor's,
-// also after the fence. A logical unit's fence rejects every write of the host. On Ceph the image
-// has a client of its own, which no inspection lists.
-bool is_backing_image_fenced(const DatastoreTable& table, const VmDatastores& datastores,
-                             const std::string& identity) {
+// Whether a block job's late writes to a backing image or to its target are excluded. On NFS it
+// needs a lock that excludes the successor's, also after the fence. A logical unit's fence rejects
+// every write of the host. On Ceph the image has a client of its own, which no inspection lists.
+bool is_job_image_fenced(const DatastoreTable& table, const VmDatastores& datastores,
+                         const std::string& identity) {
   const Datastore* datastore = table.find_disk_datastore(identity);
   return datastore != nullptr && datastore->spec.fencing() &&
          (datastore->spec.type() == cluster_pb::DatastoreSpec::NFS ||
           (datastore->spec.type() == cluster_pb::DatastoreSpec::SCSI &&
            std::ranges::binary_search(datastores.current, datastore->id)));
+}
+
+// The definition shows neither the target of a backup nor the base of an inactive commit.
+bool has_unfenced_job_target(const ClusterState& state, const Vm& vm) {
+  const DatastoreTable& table = get_datastores(state);
+  return std::ranges::any_of(
+      state.get_data().disk_table.get_disks(vm.id).images(), [&](const cluster_pb::Image& image) {
+        return image.is_job_target() &&
+               !is_job_image_fenced(table, table.get_vm_datastores(vm.id), image.source());
+      });
 }
 
 }  // namespace
@@ -80,7 +90,7 @@ FenceGap find_definition_gap(const ClusterState& state, const Vm& vm) {
   }
   return std::ranges::all_of(profile.backing_images,
                              [&](const std::string& image) {
-                               return is_backing_image_fenced(table, datastores, image);
+                               return is_job_image_fenced(table, datastores, image);
                              })
              ? FenceGap::kNone
              : FenceGap::kUnfencedBackingImage;
@@ -97,6 +107,9 @@ FenceGap find_fence_gap(const ClusterState& state, const Host& host, const Vm& v
   }
   if (const FenceGap gap = find_definition_gap(state, vm); gap != FenceGap::kNone) {
     return gap;
+  }
+  if (has_unfenced_job_target(state, vm)) {
+    return FenceGap::kBlockJob;
   }
   if (!get_guest_status(vm).condition().problem().empty()) {
     return FenceGap::kGuestProblem;

@@ -1,6 +1,7 @@
 #include "core/state/backup.h"
 #include "core/state/fence_coverage.h"
 #include "core/state/restore.h"
+#include "unit/state/disk_fixture.h"
 #include "unit/state/short_lease_fixture.h"
 
 namespace qfence {
@@ -225,6 +226,15 @@ TEST_F(ShortLeaseTest, EveryUncoveredVmWaitsForThePlainFence) {
   advance_time(33'500);
   fence_host("r1-h1");
   EXPECT_TRUE(get_host("r1-h1").vm_ids->empty());
+}
+
+TEST_F(ShortLeaseTest, ClaimedJobTargetIsAGapUntilItsRelease) {
+  start_inspected_vm("db");
+  ASSERT_TRUE(enable(1, kPool));
+  execute(make_claim_command(get_vm("db"), format_image("rbd:fast/copy", "rbd:fast/copy")));
+  EXPECT_EQ(get_gap("db"), FenceGap::kBlockJob);
+  execute(make_release_command(get_vm("db"), "rbd:fast/copy"));
+  EXPECT_EQ(get_gap("db"), FenceGap::kNone);
 }
 
 TEST_F(ShortLeaseTest, MigrationTargetIsReleasedEarlyOnlyOnceItsSourceIs) {
