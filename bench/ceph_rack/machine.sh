@@ -100,6 +100,8 @@ launch_guests() {
 
 sample_machine() { run_module sample "$@" >"$work_directory/samples.jsonl"; }
 
+probe_reads() { run_module probe "$@"; }
+
 record_writes() { # VERSION OPTION...
   select_version "$1"
   run_module observe --monitor "$monitor_address" "${@:2}"

@@ -23,6 +23,7 @@ class Writer:
     last_time: float
     max_gap_s: float = 0
     max_gap_end_time: float = 0
+    ready_time: float = 0  # Of a guest that replays a boot.
 
 
 def record_writers(address: str, image_count: int, end_time: float) -> list[Writer]:
@@ -36,11 +37,12 @@ def record_writers(address: str, image_count: int, end_time: float) -> list[Writ
     while time.time() < end_time:
         for key, _ in selector.select(0.1):
             name, receiver = key.data
-            source, now = receiver.recvfrom(1)[1], time.time()
+            (report, source), now = receiver.recvfrom(1), time.time()
             writer = writers.setdefault((name, source), Writer(name, source[0], now, now))
             if now - writer.last_time > writer.max_gap_s:
                 writer.max_gap_s, writer.max_gap_end_time = now - writer.last_time, now
             writer.last_time = now
+            writer.ready_time = writer.ready_time or (now if report == b"R" else 0)
     return list(writers.values())
 
 

@@ -7,6 +7,8 @@ import subprocess
 import uuid
 from pathlib import Path
 
+from qfence_lab.boot_load import BOOT_LOADS, BootLoad, build_replay_image
+
 from .domain import DOMAIN_KINDS, POOL, REALISTIC_VCPUS, make_domain_xml
 
 RACK_COUNT = 4
@@ -67,13 +69,22 @@ def main() -> None:
     parser.add_argument("--vm-count", type=int, default=3200)
     parser.add_argument("--domain-kind", choices=DOMAIN_KINDS, default="minimal",
                         help="realistic: q35, 2 vCPUs, 2 GiB, and a server's usual devices")
+    parser.add_argument("--boot-load", choices=BOOT_LOADS,
+                        help="each restart of a minimal guest replays this boot")
+    parser.add_argument("--boot-load-stride", type=int, default=1, choices=range(1, 101),
+                        metavar="N", help="replay only every N-th request")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
+    if options.boot_load and options.domain_kind != "minimal":
+        parser.error(f"--boot-load needs --domain-kind minimal, not {options.domain_kind}")
     directory = options.directory.resolve()
     directory.mkdir(parents=True)
     write_ceph_files(directory, options.monitor)
     subprocess.run(["nasm", "-o", directory / "guest.bin", Path(__file__).with_name("guest.asm")],
                    check=True)
+    if options.boot_load:
+        (directory / "guest.bin").write_bytes(
+            build_replay_image(BootLoad(options.boot_load, options.boot_load_stride)))
     (directory / "monitor_address").write_text(options.monitor)
     (directory / "domain_kind").write_text(options.domain_kind)
     (directory / "cluster.toml").write_text(format_cluster(options.hosts))

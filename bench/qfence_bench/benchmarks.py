@@ -13,6 +13,7 @@ from qfence_lab.processes import get_program_path
 from qfence_lab.scenario import DEFAULT_LEASE_MS
 from qfence_lab.schema import Table
 
+from .boot_storm import measure_boot_storm, measure_mixed_boot_storm, measure_qemu_boot_storm
 from .failover import measure_failover, measure_fault_mix
 from .stages import measure_stages
 from .trial import FAST_LEASE_MS, Measurement, PromiseViolation, Trial
@@ -186,5 +187,8 @@ BENCHMARKS: dict[str, Callable[[Trial], Iterator[Measurement]]] = {
     "recovery-delay": measure_delayed_recovery,
     "recovery": measure_recovery,
     "fault-mix": measure_fault_mix,
+    "boot-storm": measure_boot_storm,
+    "boot-storm-mixed": measure_mixed_boot_storm,
+    "boot-storm-qemu": measure_qemu_boot_storm,
     "failover": measure_failover,
 }

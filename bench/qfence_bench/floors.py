@@ -61,7 +61,7 @@ def measure_launch_ms(directory: Path, vm_count: int, shard_count: int,
     async def launch_once() -> float:
         subnet = Subnet()
         with tempfile.TemporaryDirectory(dir=directory) as storage_directory:
-            service = BlockService(Path(storage_directory), "audit",
+            service = BlockService(Path(storage_directory), {"mode": "audit"},
                                    list(map(subnet.get_shard_address, range(shard_count))))
             try:
                 await service.start_shards(range(shard_count))

@@ -3,14 +3,15 @@
 import os
 import random
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from qfence_lab.console import Console
 from qfence_lab.evidence import Evidence
 from qfence_lab.fleet import make_fleet
+from qfence_lab.lab import Lab
 from qfence_lab.runner import run_scenario
 from qfence_lab.scenario_parser import parse_scenario
 from qfence_lab.schema import Table
@@ -59,12 +60,15 @@ class Trial:
             self.make_document(lease_ms) | {"events": events, "duration_s": duration_s})
 
     @contextmanager
-    def run_document(self, document: Table) -> Iterator[Evidence]:
+    def run_document(self, document: Table,
+                     observe: Callable[[Lab], Coroutine[Any, Any, None]] | None = None
+                     ) -> Iterator[Evidence]:
         """Yields checked evidence. After an error, it is kept."""
         self._run_count += 1
         directory = self.directory / str(self._run_count)
         os.sync()  # Writeback of a build or an earlier run would compete with the hosts' fsyncs.
-        evidence = run_scenario(parse_scenario(document), directory, Console(is_quiet=True))
+        evidence = run_scenario(parse_scenario(document), directory, Console(is_quiet=True),
+                                observe)
         if not evidence.summary["all_held"] or evidence.summary["unexpected_exits"]:
             Console().report_summary(evidence.summary)
             raise PromiseViolation(f"the run failed its check; see {directory}")

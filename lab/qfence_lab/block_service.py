@@ -6,17 +6,19 @@ from contextlib import suppress
 from pathlib import Path
 
 from .processes import get_program_path, wait_for_state
+from .schema import Table
 from .service import Service
 
 IDLE_TIMEOUT_S = 1  # An overloaded shard never sleeps.
 
 
 class BlockService:
-    def __init__(self, directory: Path, mode: str, addresses: list[str]) -> None:
+    def __init__(self, directory: Path, options: Table, addresses: list[str]) -> None:
         self.addresses = addresses
         self.shards: dict[int, Service] = {}
         self._directory = directory
-        self._mode = mode
+        self._arguments = [f"--{key.replace('_', '-')}={value}" for key, value in options.items()
+                           if key != "shard_count"]
 
     async def start_shards(self, indexes: Iterable[int]) -> None:
         """Skips the shards that are running."""
@@ -25,7 +27,7 @@ class BlockService:
             directory = self._directory / f"shard-{index}"
             directory.mkdir(parents=True, exist_ok=True)
             self.shards[index] = Service(
-                [get_program_path("qfence-blockd"), "--directory", directory, "--mode", self._mode,
+                [get_program_path("qfence-blockd"), "--directory", directory, *self._arguments,
                  "--listen", self.addresses[index], "--disk-size-mib", 1, "--log-max-mib", 0,
                  "--slots-in-audit-mode"],
                 directory / "blockd.log")

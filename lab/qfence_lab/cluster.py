@@ -46,7 +46,7 @@ class Cluster:
             for index, spec in enumerate(scenario.voters)}
         self.network = Network(self.work_directory / "network", scenario.seed)
         self.block_service = BlockService(
-            self.work_directory / "storage", scenario.storage["mode"],
+            self.work_directory / "storage", scenario.storage,
             [self._subnet.get_shard_address(index) for index in range(scenario.shard_count)])
         self.load_pool = LoadPool(self.cluster_directory, self.work_directory)
         self.leader_tracker = LeaderTracker(self.hosts.values())

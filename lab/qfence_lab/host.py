@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from .addresses import API_PORT
+from .boot_load import BOOT_LOAD_DIRECTORY_NAME
 from .hypervisor import Hypervisor
 from .pending_leases import restore_pending_leases
 from .processes import Process, get_program_path, send_signal, wait_for_state
@@ -160,6 +161,7 @@ class Host:
         process = self._start_program("qfence-lab-watchdog", arguments, pending_log, {
             "QFENCE_PENDING_LEASE_LOG": "/proc/self/fd/1",
             "QFENCE_LAUNCH_COST_FILE": str(self.launch_cost_path),
+            "QFENCE_BOOT_LOAD_DIRECTORY": str(self.directory.parents[1] / BOOT_LOAD_DIRECTORY_NAME),
             "QFENCE_VM_NICE_INCREMENT": str(vm_nice_increment)})
         process.exit_status.add_done_callback(
             lambda _: restore_pending_leases(pending_log, self.lease_log_path))

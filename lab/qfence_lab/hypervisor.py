@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from .boot_load import encode_boot_load
 from .processes import read_proc_file
 from .scenario import VmSpec
 from .schema import Table
@@ -19,8 +20,13 @@ class Hypervisor:
     def get_daemon_options(self, host: "Host") -> Table:
         return {"hypervisor": "simvm"}
 
-    def prepare_vm(self, vm: VmSpec, image_path: Path) -> Table:
+    def prepare_vm(self, vm: VmSpec, image_path: Path, boot_load_directory: Path) -> Table:
         """Provisions the VM's disk if necessary, and returns its specification for the API."""
+        if vm.boot_load:
+            boot_load_directory.mkdir(exist_ok=True)
+            (boot_load_directory / vm.name).write_bytes(encode_boot_load(vm.boot_load))
+            # A stand-in without boot_ms is ready as soon as it runs.
+            return {"name": vm.name, **vm.fields, "boot_ms": max(1, vm.fields["boot_ms"])}
         return {"name": vm.name, **vm.fields}
 
     async def start_host(self, host: "Host") -> None:

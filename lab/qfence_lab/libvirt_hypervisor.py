@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 
+from .boot_load import build_replay_image
 from .errors import LabError
 from .host import Host
 from .hypervisor import Hypervisor
@@ -81,10 +82,12 @@ class LibvirtHypervisor(Hypervisor):
                 "libvirt_migration_uri": self.get_uri(host),
                 "libvirt_pid_directory": self._get_run_directory(host) / "qemu" / "run"}
 
-    def prepare_vm(self, vm: VmSpec, image_path: Path) -> Table:
+    def prepare_vm(self, vm: VmSpec, image_path: Path, boot_load_directory: Path) -> Table:
         write_guest_image(image_path)
+        if vm.boot_load:
+            image_path.write_bytes(build_replay_image(vm.boot_load))
         return {"libvirt_xml": make_domain_xml(vm.name), "storage_enforces_epochs": True,
-                "shutdown_timeout_ms": 0} | super().prepare_vm(vm, image_path)
+                "shutdown_timeout_ms": 0, "name": vm.name, **vm.fields}
 
     async def start_host(self, host: Host) -> None:
         if host.spec.is_witness:

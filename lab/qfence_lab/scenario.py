@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 
+from .boot_load import BootLoad
 from .schema import Table
 
 WITNESS_NAME = "witness"
@@ -44,6 +45,7 @@ class VmSpec:
     group: str
     initial_hosts: list[str]
     fields: Table  # The VM's specification in the API's terms, without its name.
+    boot_load: BootLoad | None = None
 
 
 @dataclass(frozen=True)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from .actions import load_actions
 from .actions.launch_faults import check_launch_time
+from .boot_load import BOOT_LOADS, BootLoad
 from .errors import FieldError
 from .scenario import LEADER_SELECTORS, WITNESS_NAME, Event, HostSpec, Scenario, VmSpec
 from .schema import (MAX_DURATION_S, Field, Table, expect_array, expect_choice, expect_integer,
@@ -24,12 +25,12 @@ SETTING_FIELDS = {
     "failover_delay_ms": Field(expect_integer(0, 100_000), None),
     "on_lease_loss": Field(expect_choice("kill", "pause"), None),
     "renewal_mode": Field(expect_choice("automatic", "all_to_all", "aggregated"), None),
-    **dict.fromkeys(["admission_control", "preemption", "auto_rebalance"],
+    **dict.fromkeys(["admission_control", "preemption", "auto_rebalance", "boot_admission"],
                     Field(parse_boolean, None)),
     **dict.fromkeys(["max_starts_per_host", "max_starts_per_cluster", "boot_window_ms",
                      "io_drain_ms", "migration_bandwidth_mib_s", "migration_timeout_ms",
                      "max_migrations_per_host", "max_migrations_per_cluster",
-                     "service_link_timeout_ms"],
+                     "service_link_timeout_ms", "max_boots_per_datastore"],
                     Field(_parse_count, None)),
     "service_links": Field(expect_array(expect_integer(0, 3), allow_empty=False), None),
 }
@@ -51,6 +52,8 @@ VM_FIELDS = {
     **SIZE_FIELDS,
     "priority": Field(expect_integer(0, 1000), 500),
     "boot_ms": Field(expect_integer(0, 3_600_000), 0),
+    "boot_load": Field(expect_choice(*BOOT_LOADS), None),
+    "boot_load_stride": Field(expect_integer(1, 100), 1),
     "write_interval_ms": Field(expect_integer(1, 3_600_000), 250),
     "initial_hosts": Field(expect_array(parse_string), [], "selector"),
     **dict.fromkeys(["enabled", "ha", "storage_enforces_epochs", "live_migration"],
@@ -68,6 +71,10 @@ SECTION_FIELDS = {
     "storage": {
         "mode": Field(expect_choice("enforce", "audit"), "enforce"),
         "shard_count": Field(expect_integer(1, 64), None),
+        "max_bytes_per_s": Field(expect_integer(0, 2**50), None),
+        "max_requests_per_s": Field(expect_integer(0, 2**30), None),
+        "queue_order": Field(expect_choice("fair", "fifo"), None),
+        "added_latency_us": Field(expect_integer(0, 1_000_000), None),
     },
 }
 DOCUMENT_FIELDS = {
@@ -170,11 +177,13 @@ def _expand_vms(tables: list[Table]) -> list[VmSpec]:
     for index, table in enumerate(tables):
         fields = dict(table)
         group, initial_hosts = fields.pop("name"), fields.pop("initial_hosts")
+        load_name, stride = fields.pop("boot_load", None), fields.pop("boot_load_stride")
+        boot_load = BootLoad(load_name, stride) if load_name else None
         for number in range(1, fields.pop("count") + 1):
             name = f"{group}-{number}"
             if name in vms:
                 raise FieldError(f"duplicate VM group name '{group}'", "vms", index, "name")
-            vms[name] = VmSpec(name, group, initial_hosts, fields)
+            vms[name] = VmSpec(name, group, initial_hosts, fields, boot_load)
     return list(vms.values())
 
 

@@ -5,6 +5,7 @@ import time
 import uuid
 from collections.abc import Callable
 
+from .boot_load import BOOT_LOAD_DIRECTORY_NAME
 from .cluster import Cluster
 from .errors import LabError
 from .founding import found_cluster
@@ -61,7 +62,8 @@ def check_processes(cluster: Cluster, includes_hosts: bool) -> None:
 async def _register_vms(cluster: Cluster) -> None:
     scenario = cluster.scenario
     initial_hosts = assign_initial_hosts(scenario, cluster.resolve_selectors)
-    specs = [cluster.hypervisor.prepare_vm(vm, cluster.block_service.get_image_path(vm.name))
+    specs = [cluster.hypervisor.prepare_vm(vm, cluster.block_service.get_image_path(vm.name),
+                                           cluster.cluster_directory / BOOT_LOAD_DIRECTORY_NAME)
              for vm in scenario.vms]
     pinned = [{**spec, "initial_hosts": [initial_hosts[spec["name"]]]}
               for spec in specs if spec["name"] in initial_hosts]

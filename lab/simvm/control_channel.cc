@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdlib>
@@ -9,6 +10,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/os/clock.h"
 #include "base/os/descriptor_passing.h"
 
 namespace qfence::simvm {
@@ -26,6 +28,12 @@ bool share_storage_socket(int socket) {
 void exit_with_error(ExitStatus status, const std::string& message) {
   print_event("error " + message);
   std::_Exit(static_cast<int>(status));
+}
+
+void wait_for_descriptors(std::span<pollfd> descriptors, MonotonicTime deadline) {
+  const Duration remaining = std::max(deadline - read_monotonic_time(), 0ns);
+  const timespec timeout{.tv_sec = remaining / 1s, .tv_nsec = (remaining % 1s).count()};
+  ::ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
 }
 
 std::vector<Command> CommandReader::read_commands() {

@@ -66,7 +66,8 @@ void Guest::run_until_exit() {
     start_standby();
   } else {
     print_event("running");
-    write_time_ = read_monotonic_time() + options_.boot_time;
+    write_time_ = boot_end_ = read_monotonic_time() + options_.boot_time;
+    start_boot_load();
   }
   while (true) {
     write_if_due();
@@ -84,14 +85,36 @@ void Guest::open_disk() {
   }
 }
 
+// A guest whose disk has no record is new, and has nothing to load.
+void Guest::start_boot_load() {
+  BootTrace trace = read_boot_load(options_.export_name.disk);
+  if (!trace.requests.empty() && verify_disk() && last_sequence_ != 0) {
+    handle_pending_commands();
+    boot_player_.emplace(options_, std::move(trace), boot_order_);
+    is_loading_ = true;
+    write_time_ = MonotonicTime::max();
+  }
+}
+
+// One record marks the load's first write, and the next one its end.
+void Guest::handle_boot_progress() {
+  is_loading_ = boot_player_->take_progress() != BootPlayer::Progress::kFinished;
+  write_time_ = std::max(boot_end_, read_monotonic_time());
+}
+
 void Guest::write_if_due() {
   if (!is_writing() || read_monotonic_time() < write_time_) {
     return;
   }
-  if (options_.boot_time > 0s && !std::exchange(has_booted_, true)) {
+  if (options_.boot_time > 0s && !is_loading_ && !std::exchange(has_booted_, true)) {
     print_event("set booted 1");
   }
-  const Duration interval = write_next_record() ? options_.write_interval : kRetryInterval;
+  const bool is_answered = write_next_record();
+  const Duration interval = is_answered ? options_.write_interval : kRetryInterval;
+  if (is_loading_ && is_answered) {
+    write_time_ = MonotonicTime::max();
+    return;
+  }
   write_time_ += interval;
   // Writes that were missed during a stall are skipped, not issued in a burst.
   if (const MonotonicTime now = read_monotonic_time(); write_time_ < now) {
@@ -111,9 +134,7 @@ bool Guest::write_next_record() {
       return false;
     }
     // The watchdog may have sent "freeze" and reset the previous connection.
-    if (pollfd input{.fd = STDIN_FILENO, .events = POLLIN}; ::poll(&input, 1, 0) != 0) {
-      handle_commands();
-    }
+    handle_pending_commands();
     if (!is_writing()) {
       return false;
     }
@@ -152,15 +173,24 @@ void Guest::wait_for_input() {
   const MonotonicTime wakeup_time =
       std::min(is_writing() ? write_time_ : MonotonicTime::max(),
                is_sending() ? state_send_time_ : MonotonicTime::max());
-  const Duration remaining = std::max(wakeup_time - read_monotonic_time(), 0ns);
-  const timespec timeout{.tv_sec = remaining / 1s, .tv_nsec = (remaining % 1s).count()};
-  std::array inputs{pollfd{.fd = STDIN_FILENO, .events = POLLIN},
-                    pollfd{.fd = migration_ ? migration_->get_descriptor() : -1, .events = POLLIN}};
-  ::ppoll(inputs.data(), inputs.size(), &timeout, nullptr);
+  std::array inputs{
+      pollfd{.fd = STDIN_FILENO, .events = POLLIN},
+      pollfd{.fd = migration_ ? migration_->get_descriptor() : -1, .events = POLLIN},
+      pollfd{.fd = is_loading_ ? boot_player_->get_descriptor() : -1, .events = POLLIN}};
+  wait_for_descriptors(inputs, wakeup_time);
+  if (inputs[2].revents != 0) {
+    handle_boot_progress();
+  }
   if (inputs[1].revents != 0) {
     receive_migration_state();
   }
   if (inputs[0].revents != 0) {
+    handle_commands();
+  }
+}
+
+void Guest::handle_pending_commands() {
+  for (pollfd input{.fd = STDIN_FILENO, .events = POLLIN}; ::poll(&input, 1, 0) > 0;) {
     handle_commands();
   }
 }
@@ -177,6 +207,11 @@ void Guest::handle_command(const Command& command) {
     print_event("frozen " + command[1] + " drained");  // Each request has been answered.
   } else if (command[0] == "thaw") {
     is_frozen_ = false;
+  } else if (command[0] == "set" && command.size() == 3 && command[1] == kBootOrderAttribute) {
+    boot_order_ = decode_boot_order(command[2]).value_or(boot_order_);
+    if (boot_player_) {
+      boot_player_->set_order(boot_order_);
+    }
   } else if (command[0] == "resume") {
     if (phase_ == Phase::kAwaitingState) {
       exit_with_error(ExitStatus::kMigrationFailed, "resumed before the source sent its state");

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "simvm/boot_player.h"
 #include "simvm/control_channel.h"
 #include "simvm/migration.h"
 #include "simvm/nbd_client.h"
@@ -27,6 +28,8 @@ class Guest {
   };
 
   void open_disk();
+  void start_boot_load();
+  void handle_boot_progress();
   void write_if_due();
   // Returns false if the disk could not be reached, which the caller retries early.
   bool write_next_record();
@@ -34,6 +37,7 @@ class Guest {
 
   // Handles the input that arrives first, or returns at the next timer.
   void wait_for_input();
+  void handle_pending_commands();
   void handle_commands();
   void handle_command(const Command& command);
   void start_standby();
@@ -54,6 +58,10 @@ class Guest {
   bool has_booted_ = false;
   std::uint64_t last_sequence_ = 0;
   MonotonicTime write_time_;
+  MonotonicTime boot_end_;  // Of boot_ms.
+  BootOrder boot_order_;
+  std::optional<BootPlayer> boot_player_;
+  bool is_loading_ = false;  // The boot load has not ended.
   std::optional<MigrationChannel> migration_;
   MonotonicTime state_send_time_;
   MonotonicTime migration_deadline_;

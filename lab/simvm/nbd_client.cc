@@ -9,13 +9,14 @@ namespace qfence::simvm {
 
 using nbd::take_integer;
 
-Reply NbdClient::open_export(const SocketAddress& server, std::string_view export_name) {
+Reply NbdClient::open_export(const SocketAddress& server, std::string_view export_name,
+                             bool is_shared) {
   socket_.reset(::socket(server.generic.sa_family, SOCK_STREAM, 0));
   // Otherwise the kernel would deliver a killed VM's buffered write whenever the path heals.
   enable_reset_on_close(socket_.get());
   Reply reply;
   if (::connect(socket_.get(), &server.generic, server.get_length()) == 0 &&
-      share_storage_socket(socket_.get())) {
+      (!is_shared || share_storage_socket(socket_.get()))) {
     reply = negotiate_export(export_name);
   }
   if (reply.outcome != Outcome::kAccepted) {
@@ -25,8 +26,12 @@ Reply NbdClient::open_export(const SocketAddress& server, std::string_view expor
 }
 
 Reply NbdClient::read_range(std::uint64_t offset, std::uint32_t length) {
-  return execute_request(
-      nbd::encode_request({.type = nbd::kCommandRead, .offset = offset, .length = length}), length);
+  return send_read(offset, length) ? receive_reply(length) : Reply();
+}
+
+bool NbdClient::send_read(std::uint64_t offset, std::uint32_t length) {
+  return send_request(
+      nbd::encode_request({.type = nbd::kCommandRead, .offset = offset, .length = length}));
 }
 
 Reply NbdClient::write_range(std::uint64_t offset, std::string_view data, bool uses_fua) {
@@ -34,7 +39,7 @@ Reply NbdClient::write_range(std::uint64_t offset, std::string_view data, bool u
                              .type = nbd::kCommandWrite,
                              .offset = offset,
                              .length = static_cast<std::uint32_t>(data.size())};
-  return execute_request(nbd::encode_request(request).append(data), 0);
+  return send_request(nbd::encode_request(request).append(data)) ? receive_reply(0) : Reply();
 }
 
 Reply NbdClient::negotiate_export(std::string_view export_name) {
@@ -71,15 +76,22 @@ Reply NbdClient::negotiate_export(std::string_view export_name) {
   return {};
 }
 
-Reply NbdClient::execute_request(std::string_view request, std::size_t reply_length) {
+bool NbdClient::send_request(std::string_view request) {
+  if (!send_bytes(request)) {
+    socket_.reset();
+  }
+  return is_connected();
+}
+
+Reply NbdClient::receive_reply(std::size_t length) {
   std::string header;
-  if (send_bytes(request) && receive_bytes(header, nbd::kSimpleReplyHeaderBytes)) {
+  if (receive_bytes(header, nbd::kSimpleReplyHeaderBytes)) {
     std::string_view fields = header;
     if (take_integer<std::uint32_t>(fields) == nbd::kSimpleReplyMagic) {
       if (take_integer<std::uint32_t>(fields) != nbd::kSuccess) {
         return {Outcome::kRefused};
       }
-      if (Reply reply{Outcome::kAccepted}; receive_bytes(reply.payload, reply_length)) {
+      if (Reply reply{Outcome::kAccepted}; receive_bytes(reply.payload, length)) {
         return reply;
       }
     }

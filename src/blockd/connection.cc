@@ -11,12 +11,12 @@ namespace qfence::blockd {
 
 Connection::Connection(FileDescriptor socket, EventPoller& poller,
                        std::unique_ptr<ExportBackend> backend, TlsContext tls_context,
-                       std::function<void()> on_progress)
+                       RateLimiter* limiter, std::function<void()> on_progress)
     : socket_(std::move(socket)),
       poller_(poller),
       backend_(std::move(backend)),
       tls_context_(std::move(tls_context)),
-      session_(*backend_, tls_context_ != nullptr, std::move(on_progress)),
+      session_(*backend_, tls_context_ != nullptr, std::move(on_progress), limiter),
       last_input_time_(read_monotonic_time()) {
   poller_.add_descriptor(socket_.get(), polled_events_);
 }
@@ -71,7 +71,7 @@ bool Connection::send_output() {
   std::uint32_t events = 0;
   if (!output_.empty() || has_deferred_input_) {
     events = EPOLLOUT;
-  } else if (!session_.is_waiting()) {
+  } else if (session_.accepts_input()) {
     events = EPOLLIN;
   }
   if (std::exchange(polled_events_, events) != events) {

@@ -16,9 +16,10 @@ namespace qfence::blockd {
 // idle and all output is sent, which bounds the memory of a client that does not read its replies.
 class Connection {
  public:
-  // `tls_context` may be null. After `on_progress`, the caller runs process_input and send_output.
+  // `tls_context` and `limiter` may be null. After `on_progress`, the caller runs process_input and
+  // send_output.
   Connection(FileDescriptor socket, EventPoller& poller, std::unique_ptr<ExportBackend> backend,
-             TlsContext tls_context, std::function<void()> on_progress);
+             TlsContext tls_context, RateLimiter* limiter, std::function<void()> on_progress);
 
   // Those that return a bool return false if the connection must be destroyed.
   bool receive_input(MonotonicTime now);

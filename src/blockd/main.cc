@@ -21,6 +21,10 @@ struct Arguments {
   std::string log_path;
   std::uint64_t log_max_mib = 64;
   std::uint64_t disk_size_mib = 1024;
+  std::uint64_t max_bytes_per_s = 0;
+  std::uint64_t max_requests_per_s = 0;
+  std::string queue_order = "fair";
+  std::uint32_t added_latency_us = 0;
   std::vector<std::string> allowed_networks;
   std::string tls_directory;
 };
@@ -47,6 +51,22 @@ void define_options(CLI::App& parser, Arguments& arguments) {
   parser.add_option("--disk-size-mib", arguments.disk_size_mib, "Size of a new disk")
       ->check(CLI::Range(1, 1 << 30))
       ->capture_default_str();
+  parser
+      .add_option("--max-bytes-per-s", arguments.max_bytes_per_s, "Limit of all clients; 0: none")
+      ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 50));
+  parser
+      .add_option("--max-requests-per-s", arguments.max_requests_per_s,
+                  "Limit of all clients; 0: none")
+      ->check(CLI::Range(0, 1 << 30));
+  parser
+      .add_option("--queue-order", arguments.queue_order,
+                  "At a limit: clients take turns, or the oldest request is next")
+      ->check(CLI::IsMember({"fair", "fifo"}))
+      ->capture_default_str();
+  parser
+      .add_option("--added-latency-us", arguments.added_latency_us,
+                  "For tests: delay of each request")
+      ->check(CLI::Range(0, 1'000'000));
   parser.add_option("--allow", arguments.allowed_networks, "Address or CIDR network of clients")
       ->delimiter(',');
   parser.add_option("--tls-directory", arguments.tls_directory,
@@ -59,14 +79,19 @@ Result<ServerOptions> make_server_options(const Arguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument, "--listen '{}': expected a numeric IP:PORT",
                       arguments.listen_address);
   }
-  ServerOptions options{.listen_address = *address,
-                        .directory = arguments.directory,
-                        .log_path = arguments.log_path,
-                        .log_max_bytes = arguments.log_max_mib << 20,
-                        .mode = arguments.mode == "audit" ? Mode::kAudit : Mode::kEnforce,
-                        .has_slots_in_audit_mode = arguments.has_slots_in_audit_mode,
-                        .default_disk_size = arguments.disk_size_mib << 20,
-                        .tls_directory = arguments.tls_directory};
+  ServerOptions options{
+      .listen_address = *address,
+      .directory = arguments.directory,
+      .log_path = arguments.log_path,
+      .log_max_bytes = arguments.log_max_mib << 20,
+      .mode = arguments.mode == "audit" ? Mode::kAudit : Mode::kEnforce,
+      .has_slots_in_audit_mode = arguments.has_slots_in_audit_mode,
+      .default_disk_size = arguments.disk_size_mib << 20,
+      .rate_limit = {.byte_rate = static_cast<double>(arguments.max_bytes_per_s),
+                     .request_rate = static_cast<double>(arguments.max_requests_per_s),
+                     .is_fair = arguments.queue_order == "fair",
+                     .added_latency = std::chrono::microseconds(arguments.added_latency_us)},
+      .tls_directory = arguments.tls_directory};
   if (const char* state_directory = std::getenv("STATE_DIRECTORY")) {
     const std::string_view paths = state_directory;
     options.state_directory = paths.substr(0, paths.find(':'));

@@ -36,12 +36,16 @@ std::optional<std::string_view> decode_export_selection(std::string_view data) {
 
 }  // namespace
 
-NbdSession::NbdSession(ExportBackend& backend, bool requires_tls, std::function<void()> on_progress)
+NbdSession::NbdSession(ExportBackend& backend, bool requires_tls, std::function<void()> on_progress,
+                       RateLimiter* limiter)
     : backend_(backend),
       requires_tls_(requires_tls),
       on_progress_(std::move(on_progress)),
       output_(nbd::kGreetingMagic) {
   append_integers(output_, kHandshakeFlags);
+  if (limiter != nullptr) {
+    gate_.emplace(*limiter, on_progress_);
+  }
 }
 
 bool NbdSession::process_input() {
@@ -111,7 +115,8 @@ std::size_t NbdSession::handle_request(std::string_view input) {
     phase_ = Phase::kClosed;
     return 0;
   }
-  if (input.size() < nbd::kRequestHeaderBytes + payload_length) {
+  const std::size_t request_bytes = nbd::kRequestHeaderBytes + payload_length;
+  if (input.size() < request_bytes || (gate_ && !gate_->admit_request(input, request_bytes))) {
     return 0;
   }
   if (const std::uint32_t error = validate_request(request); error != nbd::kSuccess) {
@@ -123,7 +128,7 @@ std::size_t NbdSession::handle_request(std::string_view input) {
   } else {
     execute_flush(request.cookie);
   }
-  return nbd::kRequestHeaderBytes + payload_length;
+  return request_bytes;
 }
 
 void NbdSession::execute_option(std::uint32_t option, std::string_view data) {

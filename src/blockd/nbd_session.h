@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "blockd/export_backend.h"
+#include "blockd/request_gate.h"
 #include "formats/nbd/protocol.h"
 
 namespace qfence::blockd {
@@ -17,8 +19,9 @@ class NbdSession {
   enum class Phase { kClientFlags, kOptions, kTransmission, kClosed };
 
   // `on_progress` runs when an operation of `backend` completes after the call that began it has
-  // returned. The caller must then call process_input.
-  NbdSession(ExportBackend& backend, bool requires_tls, std::function<void()> on_progress);
+  // returned. The caller must then call process_input. `limiter` may be null.
+  NbdSession(ExportBackend& backend, bool requires_tls, std::function<void()> on_progress,
+             RateLimiter* limiter = nullptr);
 
   void append_input(std::string_view bytes) { input_ += bytes; }
   // Handles buffered messages until one is incomplete or has to wait. Returns false if it stopped
@@ -28,7 +31,8 @@ class NbdSession {
 
   // In kClosed, the caller sends the remaining output and closes the connection.
   Phase get_phase() const { return phase_; }
-  bool is_waiting() const { return is_waiting_; }
+  bool is_waiting() const { return is_waiting_ || (gate_ && gate_->is_blocked()); }
+  bool accepts_input() const { return !is_waiting_ && (!gate_ || gate_->accepts_input()); }
   // True once NBD_OPT_STARTTLS is acknowledged. That acknowledgement ends the unencrypted output.
   bool is_tls_started() const { return is_tls_started_; }
 
@@ -56,6 +60,7 @@ class NbdSession {
   ExportBackend& backend_;
   bool requires_tls_;
   std::function<void()> on_progress_;
+  std::optional<RequestGate> gate_;
   Phase phase_ = Phase::kClientFlags;
   bool omits_padding_ = false;
   bool is_tls_started_ = false;

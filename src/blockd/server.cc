@@ -90,8 +90,10 @@ Status Server::serve_clients(int stop_descriptor) {
   poller_.add_descriptor(stop_descriptor, EPOLLIN);
   while (true) {
     const MonotonicTime wait_time = read_monotonic_time();
-    const std::span<const epoll_event> events = poller_.wait_for_events(
-        std::min(kMaintenanceInterval, store_.get_slots().start_due_commit(wait_time) - wait_time));
+    const MonotonicTime wakeup_time =
+        std::min(store_.get_slots().start_due_commit(wait_time), limiter_.get_next_wakeup());
+    const std::span<const epoll_event> events =
+        poller_.wait_for_events(std::min(kMaintenanceInterval, wakeup_time - wait_time));
     const MonotonicTime now = read_monotonic_time();
     for (const epoll_event& event : events) {
       if (event.data.fd == stop_descriptor) {
@@ -101,6 +103,7 @@ Status Server::serve_clients(int stop_descriptor) {
       QFENCE_RETURN_IF_ERROR(handle_event(event, now));
     }
     QFENCE_RETURN_IF_ERROR(run_maintenance(now));
+    limiter_.grant_due_requests(now);
     QFENCE_RETURN_IF_ERROR(serve_ready_connections());
   }
 }
@@ -144,7 +147,8 @@ void Server::accept_clients() {
       const auto mark_ready = [this, descriptor] { ready_descriptors_.push_back(descriptor); };
       connections_.try_emplace(descriptor, std::move(socket), poller_,
                                std::make_unique<DiskHandle>(store_, log_, options_.mode),
-                               tls_context_, mark_ready);
+                               tls_context_, options_.rate_limit.is_set() ? &limiter_ : nullptr,
+                               mark_ready);
       mark_ready();
     }
   }

@@ -18,6 +18,7 @@ struct ServerOptions {
   Mode mode = Mode::kEnforce;
   bool has_slots_in_audit_mode = false;
   std::uint64_t default_disk_size = 0;
+  RateLimit rate_limit;
   std::vector<IpNetwork> allowed_networks;  // Empty admits every client address.
   std::filesystem::path tls_directory;      // Empty disables TLS.
   std::filesystem::path state_directory;    // systemd's StateDirectory; empty without systemd.
@@ -47,6 +48,7 @@ class Server {
   TlsContext tls_context_;
   DiskStore store_;
   WriterLog log_;
+  RateLimiter limiter_{options_.rate_limit};
   EventPoller poller_;
   FileDescriptor listener_;
   std::unordered_map<int, Connection> connections_;

@@ -6,6 +6,7 @@ import os
 import random
 import resource
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -279,3 +280,19 @@ def test_log_is_rotated_at_its_size_limit(start_service):
     markers = [int(row["marker"]) for path in paths
                for row in csv.DictReader(path.read_text().splitlines())]
     assert markers[0] > 0 and markers == list(range(markers[0], write_count))
+
+
+@pytest.mark.parametrize("queue_order", ["fair", "fifo"])
+def test_rate_limit_delays_deep_queues_and_loses_no_data(start_service, tmp_path, queue_order):
+    service = start_service("--max-bytes-per-s", "8000000", "--max-requests-per-s", "2000",
+                            "--queue-order", queue_order)
+    start_time = time.monotonic()
+    result = run_command("fio", "--name=test", "--ioengine=nbd", "--rw=randwrite", "--size=4m",
+                         "--bsrange=512-256k", "--iodepth=300", "--verify=crc32c",
+                         f"--uri=nbd://{service.address}/db/epoch=1/host=h", cwd=tmp_path)
+    assert result.returncode == 0, result.stdout
+    assert time.monotonic() - start_time > 0.9
+
+
+def test_negative_rate_limit_is_refused(tmp_path):
+    assert "--max-bytes-per-s" in start_and_fail(tmp_path, "--max-bytes-per-s", "-1")

@@ -1,2 +1,2 @@
 qfence_add_proto_library(agent qfence_state_proto)
-qfence_add_library(agent qfence_agent_proto qfence_storage)
+qfence_add_library(agent qfence_agent_proto qfence_boot qfence_storage)

@@ -52,12 +52,13 @@ SupervisorDirectives make_directives(const ClusterState& state, const Host& host
 }  // namespace
 
 GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const Vm& vm,
-                            const std::optional<InstanceReport>& report) {
+                            const std::optional<InstanceReport>& report, bool is_boot_throttled) {
   GuestUpdate update;
-  if (vm.spec->libvirt_xml().empty()) {
+  if (!vm.spec->libvirt_xml().empty()) {
+    update.directives = make_directives(state, host, vm);
+  } else if (is_boot_throttled == get_guest_status(vm).condition().is_boot_throttled()) {
     return update;
   }
-  update.directives = make_directives(state, host, vm);
   if (!report || vm.host != host.id || vm.epoch != report->epoch) {
     return update;
   }
@@ -67,6 +68,7 @@ GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const V
   cluster_pb::ReportGuest guest;
   *guest.mutable_condition() = is_stopped ? stored_condition : status.condition();
   guest.mutable_condition()->set_device_sequence(stored_condition.device_sequence());
+  guest.mutable_condition()->set_is_boot_throttled(is_boot_throttled);
   guest.set_has_escaped(is_stopped && status.has_unmanaged_migration());
   if (const std::string& devices = status.devices(); !devices.empty()) {
     const Result<std::string> xml = compute_followed_xml(state, vm, devices);

@@ -16,6 +16,7 @@ struct GuestUpdate {
 
 // `report` is the latest one of the instance of `vm` on `host`, if there is one.
 GuestUpdate reconcile_guest(const ClusterState& state, const Host& host, const Vm& vm,
-                            const std::optional<InstanceReport>& report);
+                            const std::optional<InstanceReport>& report,
+                            bool is_boot_throttled = false);
 
 }  // namespace qfence

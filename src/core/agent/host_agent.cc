@@ -44,6 +44,12 @@ void HostAgent::handle_watchdog_status(const WatchdogStatus& status) {
 void HostAgent::handle_instance_report(const InstanceReport& report) {
   vm_agent_.handle_report(report);
   readiness_agent_.handle_instance_report(report);
+  boot_agent_.handle_instance_report(report);
+  schedule_update();
+}
+
+void HostAgent::handle_boot_decision(const boot_pb::Decision& decision, MonotonicTime now) {
+  boot_agent_.handle_decision(decision, now);
   schedule_update();
 }
 
@@ -94,6 +100,7 @@ void HostAgent::handle_applied_entry(const ClusterState& state, const ApplyResul
 
 void HostAgent::handle_leader_change() {
   send_times_.clear();
+  boot_agent_.handle_leader_change();
   vm_agent_.restart_launch_timeouts();
   schedule_update();
 }
@@ -144,6 +151,9 @@ HostAgentOutput HostAgent::take_output(const ClusterState& state, HostId leader,
     vm_agent_.set_lost_claims(datastore_agent_.list_lost_claims());
     short_lease.deferred_vms.merge(list_vms_behind_nfs_fence(state, *host));
     vm_agent_.set_deferred_vms(std::move(short_lease.deferred_vms));
+    vm_agent_.set_boot_directives(boot_agent_.update_boots(state, *host, now));
+    output.boot_report = boot_agent_.take_report(now);
+    next_wakeup_ = std::min(next_wakeup_, boot_agent_.get_next_wakeup());
     AgentOutput agent_output =
         vm_agent_.reconcile_instances(state, *host, get_launch_limit(hypervisor_.core_count), now);
     output.instance_commands = std::move(agent_output.instance_commands);

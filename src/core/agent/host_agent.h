@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/agent/boot_agent.h"
 #include "core/agent/readiness_agent.h"
 #include "core/agent/short_lease_agent.h"
 #include "core/agent/vm_agent.h"
@@ -25,6 +26,7 @@ struct HostAgentOutput {
   std::vector<cluster_pb::Command> leader_commands;
   std::vector<storage_pb::Request> storage_requests;
   std::vector<ready_pb::Request> ready_requests;
+  std::optional<boot_pb::Report> boot_report;  // For the leader.
 };
 
 // Represents this host in the cluster: joins, passes the committed membership to the watchdog, runs
@@ -41,6 +43,7 @@ class HostAgent {
   void handle_storage_health(bool is_reachable);
   void handle_storage_reply(storage_pb::Reply reply);
   void handle_ready_verdict(const ready_pb::Verdict& verdict);
+  void handle_boot_decision(const boot_pb::Decision& decision, MonotonicTime now);
   void handle_hypervisor_status(const HypervisorStatus& status);
   void handle_cpu_sample(const CpuSample& sample, MonotonicTime now);
   void request_withdrawal(VmId vm, Epoch epoch, bool ends_stalled_launch);
@@ -77,6 +80,7 @@ class HostAgent {
   VmAgent vm_agent_;
   DatastoreAgent datastore_agent_;
   ReadinessAgent readiness_agent_;
+  BootAgent boot_agent_;
   ShortLeaseAgent short_lease_agent_;
   bool has_storage_ = true;
   bool is_shutting_down_ = false;

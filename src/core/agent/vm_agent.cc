@@ -102,7 +102,8 @@ class VmAgent::Reconciliation {
 
   // Returns whether the state has yet to learn something about the guest.
   bool report_guest(const Vm& vm, Instance& instance) {
-    GuestUpdate update = reconcile_guest(state_, host_, vm, instance.report);
+    GuestUpdate update = reconcile_guest(state_, host_, vm, instance.report,
+                                         instance.boot && instance.boot->is_reported_as_throttled);
     instance.directives = std::move(update.directives);
     if (update.command) {
       output_.reports.push_back(std::move(*update.command));
@@ -137,7 +138,10 @@ class VmAgent::Reconciliation {
           desired.goal != InstanceGoal::kStop && !instance.has_lost_claim;
     }
     const bool is_resend = desired.is_confirmation_pending && now_ >= instance.resend_time;
-    const InstanceAttributes attributes = make_attributes(vm, instance);
+    InstanceAttributes attributes = make_attributes(vm, instance);
+    if (instance.boot) {
+      attributes[kBootOrderAttribute] = encode_boot_order(instance.boot->order);
+    }
     if (!instance.is_commanded || is_new_kill || is_resend ||
         attributes != instance.sent_attributes) {
       InstanceCommand command = make_command(state_, host_, vm, desired);
@@ -269,6 +273,14 @@ VmAgent::Instance* VmAgent::find_or_add_instance(VmId vm, Epoch epoch) {
     instance = {.epoch = epoch};
   }
   return instance.epoch == epoch ? &instance : nullptr;
+}
+
+void VmAgent::set_boot_directives(const BootDirectives& directives) {
+  for (const auto& [id, directive] : directives) {
+    if (Instance* instance = find_or_add_instance(id, directive.epoch)) {
+      instance->boot = directive;
+    }
+  }
 }
 
 void VmAgent::handle_report(const InstanceReport& report) {

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "core/agent/boot_agent.h"
 #include "core/agent/instance_command.h"
 #include "core/agent/launch_pacer.h"
 #include "core/agent/supervisor_messages.h"
@@ -56,6 +57,7 @@ class VmAgent {
   }
   // No launch or migration target of these VMs begins.
   void set_deferred_vms(std::set<VmId> ids) { deferred_vms_ = std::move(ids); }
+  void set_boot_directives(const BootDirectives& directives);
   bool has_instance(VmId vm) const { return instances_.contains(vm); }
   // The VMs whose current instance runs on `host`, or is paused before its first instruction.
   std::vector<VmId> list_opened_vms(const ClusterState& state, HostId host) const;
@@ -71,6 +73,7 @@ class VmAgent {
     MonotonicTime goal_time;
     bool is_commanded = false;  // The current goal was sent to the watchdog.
     MonotonicTime resend_time;
+    std::optional<BootDirective> boot;
     SupervisorDirectives directives;  // Of the latest GuestUpdate.
     bool is_inherited = false;        // An earlier daemon has launched it.
     InstanceAttributes sent_attributes;

@@ -96,6 +96,11 @@ void Node::handle_envelope(HostId origin, node_pb::Envelope& envelope, Monotonic
     slot_executor_.handle_request(origin, envelope.slot_request(), get_state());
   } else if (envelope.has_slot_reply() && controller_) {
     controller_->get_slot_marker().handle_reply(envelope.slot_reply(), now);
+  } else if (envelope.has_boot_report() && controller_) {
+    boot_monitor_->handle_report(origin, envelope.boot_report(), now);
+  } else if (envelope.has_boot_decision() &&
+             Term(envelope.boot_decision().term()) == raft_.get_term()) {
+    agent_.handle_boot_decision(envelope.boot_decision(), now);
   } else if (envelope.has_withdrawal_request() &&
              Term(envelope.withdrawal_request().term()) == raft_.get_term()) {
     for (const auto& start : envelope.withdrawal_request().starts()) {
@@ -250,6 +255,7 @@ void Node::update_leadership(MonotonicTime now, NodeOutput& output) {
   }
   if (!controller_ && raft_.is_leader()) {
     controller_.emplace(options_.self, raft_, tasks_, get_state(), now);
+    boot_monitor_.emplace(raft_.get_term(), now);
     clock_.start_term(raft_.get_term(), find_inherited_term(),
                       controller_->get_log().get_initial_time_ms(), now);
     rack_router_.group_followers(get_state(), now);
@@ -311,6 +317,11 @@ void Node::run_agent(MonotonicTime now, NodeOutput& output) {
   output.instance_commands = std::move(agent_output.instance_commands);
   std::ranges::move(agent_output.storage_requests, std::back_inserter(output.storage_requests));
   output.ready_requests = std::move(agent_output.ready_requests);
+  if (agent_output.boot_report && raft_.get_leader().is_set()) {
+    node_pb::Envelope envelope;
+    *envelope.mutable_boot_report() = std::move(*agent_output.boot_report);
+    send_envelope(raft_.get_leader(), std::move(envelope), now);
+  }
   guard_frozen_guests(now, output);
   // A host that can take no lease must not count as capacity.
   if (agent_.get_watchdog_status().min_lease >
@@ -366,6 +377,12 @@ void Node::run_controller(const LeaderTimes& times) {
   for (auto& [host, request] : controller_->get_launch_monitor().take_requests()) {
     node_pb::Envelope envelope;
     *envelope.mutable_withdrawal_request() = std::move(request);
+    send_envelope(host, std::move(envelope), times.now);
+  }
+  for (auto& [host, decision] :
+       boot_monitor_->take_decisions(get_state(), times.cluster_time_ms, times.now)) {
+    node_pb::Envelope envelope;
+    *envelope.mutable_boot_decision() = std::move(decision);
     send_envelope(host, std::move(envelope), times.now);
   }
   for (PreparedEntryPointer& prepared : controller_->get_log().take_prepared_entries()) {
@@ -467,7 +484,8 @@ MonotonicTime Node::get_next_wakeup() const {
        commit_pacer_.is_step_due() ? MonotonicTime() : MonotonicTime::max(),
        can_run_agent() ? agent_.get_next_wakeup() : MonotonicTime::max(),
        can_run_agent() || !has_run_agent_ ? claim_guard_.get_next_wakeup() : MonotonicTime::max(),
-       controller_ ? controller_->get_next_wakeup() : MonotonicTime::max()});
+       controller_ ? controller_->get_next_wakeup() : MonotonicTime::max(),
+       controller_ ? boot_monitor_->get_next_wakeup() : MonotonicTime::max()});
 }
 
 UncommittedState Node::compute_uncommitted_state() const {

@@ -9,6 +9,7 @@
 
 #include "core/agent/claim_guard.h"
 #include "core/agent/host_agent.h"
+#include "core/leader/boot_monitor.h"
 #include "core/leader/controller.h"
 #include "core/lease/lease_engine.h"
 #include "core/log/cluster_clock.h"
@@ -213,8 +214,9 @@ class Node {
   LeaseViewBuilder view_builder_;
   std::shared_ptr<const LeaseReport> report_ = std::make_shared<LeaseReport>();
   std::pair<Term, HostId> leadership_;
-  std::optional<Controller> controller_;  // From this host's election to the end of that term.
-  MonotonicTime majority_time_;           // When this leader last reached a majority directly.
+  std::optional<Controller> controller_;     // From this host's election to the end of that term.
+  std::optional<BootMonitor> boot_monitor_;  // In use while controller_ is set.
+  MonotonicTime majority_time_;              // When this leader last reached a majority directly.
   LeadershipTransfer leadership_transfer_;
   MonotonicTime leader_time_;  // When this host last knew of a leader, or started.
   std::optional<MonotonicTime> departure_time_;  // Since when has_left_cluster() holds.

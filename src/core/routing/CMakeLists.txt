@@ -1,2 +1,2 @@
-qfence_add_proto_library(routing qfence_state_proto qfence_raft_proto qfence_storage_proto)
+qfence_add_proto_library(routing qfence_state_proto qfence_raft_proto qfence_storage_proto qfence_boot_proto)
 qfence_add_library(routing qfence_routing_proto qfence_agent qfence_log)

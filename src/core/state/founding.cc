@@ -23,7 +23,7 @@ Result<ClusterState> make_founding_state(const cluster_pb::Founding& founding,
                                  .settings = get_default_settings(),
                                  .credentials = founding.cluster_credentials(),
                                  .feature_version = kFeatureVersion};
-  data.metadata.get_mutable().settings.set_failover_delay_ms(0);
+  set_version_3_defaults(data.metadata.get_mutable().settings);
   ClusterState state(std::move(data));
   cluster_pb::Command command;
   *command.mutable_update_settings()->mutable_settings() = founding.settings();

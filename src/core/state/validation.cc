@@ -200,6 +200,7 @@ Status validate_settings(const Settings& settings) {
        validate_range("renewal_mode", merged.renewal_mode(), 0, Settings::RenewalMode_MAX),
        validate_range("max_starts_per_host", merged.max_starts_per_host(), 0, kMaxVmCount),
        validate_range("max_starts_per_cluster", merged.max_starts_per_cluster(), 0, kMaxVmCount),
+       validate_range("max_boots_per_datastore", merged.max_boots_per_datastore(), 0, kMaxVmCount),
        validate_range("boot_window_ms", merged.boot_window_ms(), 0, kHourMs),
        validate_range("io_drain_ms", merged.io_drain_ms(), 0, kHourMs),
        validate_range("migration_timeout_ms", merged.migration_timeout_ms(), 1000, 24UL * kHourMs),
@@ -233,6 +234,12 @@ cluster_pb::VmSpec fill_vm_defaults(cluster_pb::VmSpec spec) {
     filled.clear_ready_check();
   }
   return filled;
+}
+
+void set_version_3_defaults(Settings& settings) {
+  settings.set_failover_delay_ms(0);
+  settings.set_boot_admission(true);
+  settings.set_max_boots_per_datastore(0);
 }
 
 Settings get_default_settings() {

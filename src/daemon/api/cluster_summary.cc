@@ -7,6 +7,7 @@
 #include "core/state/guests/guest_status.h"
 #include "core/state/rules/eligibility.h"
 #include "core/state/service_links.h"
+#include "daemon/api/boot_documents.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/log_health.h"
 #include "daemon/api/recovery_summary.h"
@@ -193,6 +194,9 @@ std::vector<std::string> list_warnings(const ClusterView& view, const ClusterSum
     warnings.push_back(fmt::format("VMs that cannot be recovered safely: {}; VM {}: {}", vms.size(),
                                    vms.front()->get_name(),
                                    describe_problem(view.get_state(), *vms.front())));
+  }
+  if (std::optional<std::string> warning = describe_boot_limit(view.get_state())) {
+    warnings.push_back(std::move(*warning));
   }
   add_partition_warning(view, summary, warnings);
   add_slow_device_warning(view, warnings);

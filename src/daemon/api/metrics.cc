@@ -8,6 +8,7 @@
 
 #include "core/state/guests/guest_status.h"
 #include "core/state/readiness/readiness.h"
+#include "daemon/api/boot_documents.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/failover_summary.h"
@@ -229,6 +230,8 @@ void add_recovery_metrics(const ClusterView& view, MetricSet& metrics) {
       "guests_not_executing",
       "Running VMs whose guest is paused, suspended, panicked or blocked by an I/O error.",
       count_guests_not_executing(view));
+  metrics.add_sample("throttled_boots", "Running VMs whose disks boot admission throttles.",
+                     count_throttled_boots(view.get_state()));
   metrics.add_sample("vms_overdue", "VMs whose start or stop is overdue.", recovery.overdue_count);
   for (const DownVm& down : recovery.down_vms | std::views::take(kMaxNamedVmCount)) {
     metrics.add_sample("vm_down_seconds", "Downtime of the first 50 VMs of qfence_vms_down.",

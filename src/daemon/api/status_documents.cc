@@ -4,6 +4,7 @@
 
 #include "core/state/guests/guest_status.h"
 #include "core/state/readiness/readiness.h"
+#include "daemon/api/boot_documents.h"
 #include "daemon/api/cluster_summary.h"
 #include "daemon/api/datastore_documents.h"
 #include "daemon/api/failover_documents.h"
@@ -181,6 +182,7 @@ HttpResponse render_status(const ClusterView& view, const HeadroomPointer& headr
        {"unready_vms",
         encode_array(readiness.unready_vms, [](const Vm* vm) { return vm->get_name(); })},
        {"guests_not_executing", count_guests_not_executing(view)},
+       {"throttled_boot_count", count_throttled_boots(state)},
        {"racks", encode_array(summary.racks, encode_rack)},
        {"fences", encode_array(summary.failing_hosts,
                                [&](const Host* host) { return encode_fence(view, *host); })},

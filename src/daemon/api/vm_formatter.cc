@@ -113,7 +113,7 @@ std::string VmFormatter::format_vm(const Vm& vm) {
   const Readiness readiness = get_reported_readiness(view_, vm);
   const bool is_settled = vm.state == VmState::kRunning && has_host && !has_host_failed &&
                           !vm.is_misplaced && guest_state.empty() && !host->is_evacuating() &&
-                          readiness != Readiness::kNotReady;
+                          readiness != Readiness::kNotReady && !guest.is_boot_throttled();
   std::string text = fmt::format(
       R"({{"name":"{}","enabled":{},"state":"{}","host":{},"rack":{},"epoch":{},"host_failed":{},)"
       R"("reason":{},"memory_mib":{},"vcpus":{},"priority":{},"ha":{},"readiness":"{}")",

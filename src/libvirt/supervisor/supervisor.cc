@@ -18,6 +18,7 @@
 #include "libvirt/launch/domain_start.h"
 #include "libvirt/migration/incoming_migration.h"
 #include "libvirt/migration/outgoing_migration.h"
+#include "libvirt/supervisor/boot_throttle.h"
 #include "libvirt/supervisor/domain_releaser.h"
 #include "libvirt/supervisor/firmware_writeback.h"
 #include "libvirt/supervisor/guest_monitor.h"
@@ -37,6 +38,7 @@ SupervisorModules make_modules(SupervisedDomain& domain) {
   modules.push_back(make_migration_sender(domain));
   modules.push_back(make_migration_receiver(domain));
   modules.push_back(make_inspection_gate(domain));
+  modules.push_back(make_boot_throttle(domain));
   modules.push_back(make_guest_monitor(domain));
   modules.push_back(make_domain_releaser(domain));
   modules.push_back(make_disk_recorder(domain));

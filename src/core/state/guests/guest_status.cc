@@ -125,6 +125,10 @@ std::string describe_guest(const Vm& vm) {
     return "its release waits for its host to define the domain" +
            (condition.release().empty() ? "" : ": " + condition.release());
   }
+  if (vm.state == VmState::kRunning && condition.state().empty() && condition.is_boot_throttled()) {
+    return "boot admission throttles its disks until the boots ahead of it on its storage have "
+           "ended";
+  }
   if (vm.state != VmState::kRunning || condition.state().empty()) {
     return {};
   }
@@ -267,6 +271,8 @@ Status apply_command(Transaction& transaction, const cluster_pb::ReportGuest& co
     }
     cluster_pb::GuestStatus& status = get_mutable_guest_status(changed);
     *status.mutable_condition() = command.condition();
+    status.set_was_boot_throttled(status.was_boot_throttled() ||
+                                  command.condition().is_boot_throttled());
     if (command.has_device_report_count()) {
       status.set_device_report_count(command.device_report_count() + 1);
     }

@@ -27,7 +27,7 @@ Status apply_command(Transaction& transaction, const cluster_pb::RaiseFeatureVer
   // stays off in an upgraded cluster until the operator sets a delay.
   cluster_pb::Settings settings = get_default_settings();
   if (command.version() >= 3) {
-    settings.set_failover_delay_ms(0);
+    set_version_3_defaults(settings);
     discard_inspections_without_nvram(transaction);
   }
   settings.MergeFrom(metadata.settings);

@@ -1,6 +1,7 @@
 #include "core/state/readiness/readiness.h"
 
 #include "base/text.h"
+#include "core/state/guests/guest_status.h"
 #include "core/state/readiness/ready_check.h"
 #include "core/state/transaction.h"
 
@@ -55,7 +56,8 @@ std::string_view get_readiness_name(Readiness readiness) {
 }
 
 std::int64_t get_ready_deadline_ms(const Vm& vm) {
-  return vm.readiness_since_ms + get_ready_timeout_ms(*vm.spec);
+  return vm.readiness_since_ms + get_ready_timeout_ms(*vm.spec) +
+         (get_guest_status(vm).was_boot_throttled() ? kBootAdmissionDeadlineMs : 0);
 }
 
 Readiness get_readiness(const Vm& vm, std::int64_t now_ms) {

@@ -10,6 +10,8 @@ namespace qfence {
 
 class Transaction;
 
+// Boot admission ends this long after a fault, which leaves 10 s of promise P3.
+inline constexpr std::int64_t kBootAdmissionDeadlineMs = 110'000;
 inline constexpr std::size_t kBootHistoryCapacity = 5;
 
 // Whether a VM of this definition becomes ready: it has a ready_check, or is a stand-in.

@@ -1,0 +1,2 @@
+qfence_add_proto_library(boot)
+qfence_add_library(boot qfence_base qfence_boot_proto)

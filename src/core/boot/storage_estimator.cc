@@ -1,0 +1,127 @@
+#include "core/boot/storage_estimator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+#include <vector>
+
+namespace qfence {
+namespace {
+
+constexpr std::size_t kRoundCount = 25;
+// After this many rounds, every guest that was running in the first one has been sampled.
+constexpr std::size_t kSamplingRoundCount = 4;
+// A higher base latency needs evidence, since the first reads of a storm may already be queued.
+constexpr double kAssumedBaseLatencyS = 0.0005;
+// A storage that delivers less than this part of its highest throughput is not saturated.
+constexpr double kUnsaturatedUtilization = 0.6;
+constexpr double kIdleLatencyFactor = 1.1;
+constexpr double kLatencyTolerance = 1.3;
+// The consecutive rounds that refute an assumed base latency while boots are throttled, and a
+// measured one. A single round can pair the latency before a decision with the throughput after it.
+constexpr int kAssumptionRefutationCount = 2;
+constexpr int kMeasurementRefutationCount = 8;
+
+}  // namespace
+
+void StorageEstimator::handle_loads(std::span<const BootLoad> loads) {
+  Round round{.reported_count = static_cast<double>(loads.size()),
+              .has_throttled_boots = std::ranges::any_of(loads, &BootLoad::is_throttled)};
+  double boot_count = 0;
+  std::vector<double> latencies_s;
+  for (const BootLoad& load : loads) {
+    round.request_rate += load.request_rate;
+    round.byte_rate += load.byte_rate;
+    boot_count += load.is_busy && load.request_rate > 0 ? 1 : 0;
+    if (load.is_busy && load.read_rate > 0 && load.read_depth > 0) {
+      latencies_s.push_back(load.read_depth / load.read_rate);
+    }
+  }
+  estimate_.peak_count = std::max(
+      estimate_.peak_count, static_cast<double>(std::ranges::count_if(loads, &BootLoad::is_busy)));
+  if (latencies_s.empty()) {
+    return;
+  }
+  // The median disregards a slow host, and a guest that reads from a cache.
+  const auto median = latencies_s.begin() + (std::ssize(latencies_s) - 1) / 2;
+  std::ranges::nth_element(latencies_s, median);
+  round.latency_s = *median;
+  rounds_.push_back(round);
+  if (rounds_.size() > kRoundCount) {
+    rounds_.pop_front();
+  }
+  count_started_boots(loads);
+  const double headroom = max_request_rate_ / round.request_rate;
+  const bool is_refuted = update_base_latency();
+  const double count = boot_count * get_base_latency_s() / round.latency_s;
+  double& average = estimate_.saturating_count;
+  if (is_refuted) {
+    average = count * headroom;
+  } else if (average > 0 && round.has_throttled_boots) {
+    // Without a queue, the count is only a lower bound.
+    average = round.latency_s <= kIdleLatencyFactor * get_base_latency_s()
+                  ? std::max(average, count)
+                  : std::sqrt(average * count);
+  } else if (rounds_.size() >= kSamplingRoundCount || estimate_.base_latency_s > 0 ||
+             round.latency_s > 2 * rounds_.front().latency_s) {
+    average = count;  // Earlier rounds only show whether the latency rises with the load.
+  }
+}
+
+void StorageEstimator::count_started_boots(std::span<const BootLoad> loads) {
+  Duration elapsed_time{};
+  for (Round& round : rounds_ | std::views::reverse | std::views::take(kSamplingRoundCount)) {
+    const auto count = std::ranges::count_if(
+        loads, [&](const BootLoad& load) { return load.age >= elapsed_time; });
+    round.started_count = std::max(round.started_count, static_cast<double>(count));
+    elapsed_time += kBootRoundInterval;
+  }
+}
+
+// The base latency falls with any lower measurement. It rises to the latency of rounds that left
+// throughput unused, because no queue can then have caused it.
+bool StorageEstimator::update_base_latency() {
+  max_request_rate_ = std::max(max_request_rate_, rounds_.back().request_rate);
+  max_byte_rate_ = std::max(max_byte_rate_, rounds_.back().byte_rate);
+  const auto is_unsaturated = [&](const Round& round) {
+    const double limit = kUnsaturatedUtilization * round.reported_count / round.started_count;
+    return round.request_rate < limit * max_request_rate_ &&
+           round.byte_rate < limit * max_byte_rate_;
+  };
+  const auto latest =
+      std::ranges::find_if_not(rounds_ | std::views::reverse, [&](const Round& round) {
+        return round.has_throttled_boots && is_unsaturated(round);
+      }).base();
+  const bool is_assumed = estimate_.base_latency_s == 0;
+  const bool is_refuted = rounds_.end() - latest >=
+                          (is_assumed ? kAssumptionRefutationCount : kMeasurementRefutationCount);
+  if (is_refuted) {
+    // The storage may have become slower, so its earlier throughput is evidence only once.
+    rounds_.erase(rounds_.begin(), latest);
+    max_request_rate_ = max_byte_rate_ = 0;
+  }
+  const double min_latency_s = std::ranges::min(rounds_, {}, &Round::latency_s).latency_s;
+  const bool has_seen_idle_storage =
+      is_assumed && std::ranges::any_of(rounds_, [&](const Round& round) {
+        return !round.has_throttled_boots && is_unsaturated(round) &&
+               round.latency_s <= kLatencyTolerance * min_latency_s;
+      });
+  if (is_refuted || has_seen_idle_storage || min_latency_s < get_base_latency_s()) {
+    estimate_.base_latency_s = min_latency_s;
+  }
+  return is_refuted;
+}
+
+double StorageEstimator::get_base_latency_s() const {
+  return estimate_.base_latency_s > 0 ? estimate_.base_latency_s : kAssumedBaseLatencyS;
+}
+
+double StorageEstimator::get_request_rate() const {
+  double rate = 0;
+  for (const Round& round : rounds_) {
+    rate += round.request_rate / static_cast<double>(rounds_.size());
+  }
+  return rate;
+}
+
+}  // namespace qfence

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "base/time.h"
+#include "core/boot/boot_load.h"
+
+namespace qfence {
+
+inline constexpr Duration kBootRoundInterval = 200ms;
+
+// What is known of one storage. Zero is unknown. Hosts keep a copy for the next leader.
+struct StorageEstimate {
+  double base_latency_s = 0;    // Of a read that waits in no queue.
+  double saturating_count = 0;  // The number of boots that just keep the storage busy.
+  double peak_count = 0;        // The most busy boots that the storm has had, throttled or not.
+};
+
+// Estimates how many concurrent boots a storage sustains. If the reads of n boots take k times the
+// base latency, then n / k boots would keep it as busy without a queue.
+class StorageEstimator {
+ public:
+  explicit StorageEstimator(const StorageEstimate& estimate = {}) : estimate_(estimate) {}
+
+  // Call it once in each kBootRoundInterval, with every boot of the storage.
+  void handle_loads(std::span<const BootLoad> loads);
+  const StorageEstimate& get_estimate() const { return estimate_; }
+  // An assumption, until the estimate has one.
+  double get_base_latency_s() const;
+  // The mean of the recent rounds.
+  double get_request_rate() const;
+
+ private:
+  struct Round {
+    double latency_s = 0;
+    double request_rate = 0;
+    double byte_rate = 0;
+    double reported_count = 0;
+    double started_count = 0;  // Also those whose first sample came in a later round.
+    bool has_throttled_boots = false;
+  };
+
+  void count_started_boots(std::span<const BootLoad> loads);
+  // Returns whether the throttles have proved to leave the storage unused.
+  bool update_base_latency();
+
+  StorageEstimate estimate_;
+  std::deque<Round> rounds_;  // The recent ones that had reads, oldest first.
+  double max_request_rate_ = 0;
+  double max_byte_rate_ = 0;
+};
+
+}  // namespace qfence

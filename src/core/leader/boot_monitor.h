@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "core/boot/boot_messages.h"
+#include "core/boot/boot_scheduler.h"
+#include "core/state/cluster_state.h"
+
+namespace qfence {
+
+// The leader's part of boot admission: groups the boots that the hosts report by storage, and tells
+// each host which ones to throttle. It appends nothing to the log.
+class BootMonitor {
+ public:
+  BootMonitor(Term term, MonotonicTime now);
+
+  void handle_report(HostId host, const boot_pb::Report& report, MonotonicTime now);
+  // Runs a round if one is due.
+  std::map<HostId, boot_pb::Decision> take_decisions(const ClusterState& state,
+                                                     std::int64_t cluster_time_ms,
+                                                     MonotonicTime now);
+  MonotonicTime get_next_wakeup() const;
+
+ private:
+  // A datastore's id, or a negative value for the block service and for undeclared storage.
+  using StorageKey = std::int64_t;
+  struct HostBoots {
+    std::vector<BootLoad> loads;
+    MonotonicTime report_time;
+    boot_pb::Decision sent_decision;
+    MonotonicTime send_time = MonotonicTime::min();
+  };
+  struct Deadline {
+    Epoch epoch;
+    std::int64_t time_ms = 0;
+  };
+
+  std::map<StorageKey, std::vector<Boot>> group_boots(const ClusterState& state,
+                                                      std::int64_t cluster_time_ms);
+  std::vector<VmId> choose_throttled_vms(const ClusterState& state, std::int64_t cluster_time_ms);
+
+  Term term_;
+  MonotonicTime round_time_;
+  std::map<HostId, HostBoots> hosts_;
+  std::map<VmId, Deadline> deadlines_;
+  std::map<StorageKey, BootScheduler> schedulers_;           // Of the storms in progress.
+  std::map<StorageKey, StorageEstimate> initial_estimates_;  // For the next storm of each storage.
+};
+
+}  // namespace qfence
