@@ -178,3 +178,10 @@ About 1,800 running guests logged the stage `disk_opened` again in set 2, althou
 | 0, as in 0.6.0 | 3.0 | 6.1 | 9.1 | 15.1 | 30.1 | 75.4 | 75.4 | 214 |
 
 The short lease saves 33 s for each failure that outlasts the long lease, and loses up to 31 s for one between 11 and 42 s. The mix is assumed: it wins unless silences of about 15 s are more frequent than lasting failures.
+
+# After boot admission, the disk records and the QMP proxy
+
+**The third question for separate machines:** does boot admission find the capacity of a real Ceph cluster without tuning? Its latency is spread over many OSDs, and its clients and servers cannot
+share one machine's cores without the hosts becoming the bottleneck. Half the hosts and a quarter of the VMs answer that.
+
+**The fourth:** do the labels, the claims and the proxy lengthen a rack's recovery, and how do the launches compare with libvirt alone in the same run, with minimal and with realistic XML?
