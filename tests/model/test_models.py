@@ -16,6 +16,11 @@ VARIANTS = {
                fence_ignores_registration preempt_before_commit preemption_skips_drain
                keys_not_read report_after_closure absent_key_skips_drain abort_trusted_by_default
                confirmation_is_reachable""",
+    "iscsi_fence": """sessions_not_compared compared_after_preemption reinstated_before_preemption
+                      spare_not_reinstated refused_login_counts any_target_trusted
+                      live_host_reinstated early_start_is_reachable""",
+    "sectors": """blocks_reused one_block_for_both read_only_before_write read_before_completion
+                  cached_read probe_reports_own_side no_winner_is_reachable winner_is_reachable""",
     "grant_record": """send_before_record unrecorded_grant_counts missing_record_means_no_grant
                        first_daemon_by_empty_tmpfs inherited_bound_not_recorded
                        inherited_expiry_recorded record_trusted_without_feature
