@@ -5,6 +5,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -20,6 +21,13 @@ struct SlotValue {
   auto operator<=>(const SlotValue&) const = default;
 };
 
+// On a SCSI slot volume, one extent serves a range of this many generations.
+inline constexpr std::uint64_t kSlotRangeSize = 15;
+constexpr std::uint64_t get_slot_range(std::uint64_t generation) {
+  return (generation - 1) / kSlotRangeSize;
+}
+using SlotExtentIndexes = std::map<std::uint64_t, std::uint64_t>;  // By range.
+
 // A store keeps one slot for each host of a cluster: that of the highest incarnation that created
 // one. So old slots do not accumulate, and a delayed kCreate cannot reopen one.
 struct SlotOperation {
@@ -34,6 +42,7 @@ struct SlotOperation {
   std::uint64_t host = 0;
   std::uint64_t incarnation = 0;
   std::uint64_t generation = 0;
+  SlotExtentIndexes extents{};  // SCSI.
 
   // The value that a compare-and-write stores. Empty for the other kinds.
   std::optional<SlotValue> get_new_value() const {

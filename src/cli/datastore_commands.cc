@@ -138,6 +138,17 @@ Status identify_drained_host(Invocation& invocation, const Json& datastore,
   return {};
 }
 
+Status disable_fast_fence(Invocation& invocation, const std::string& reason) {
+  const Result<Json> response = invocation.fetch_json({.method = "PATCH",
+                                                       .target = get_datastore_target(invocation),
+                                                       .body = R"({"fast_fence": false})"});
+  return make_error(ErrorCode::kConflict, "the fast fence of datastore {} failed its test: {}; {}",
+                    invocation.get_string("NAME"), reason,
+                    response ? "it now has fast_fence=false, so io_drain_ms follows each fence"
+                             : "set `--fast-fence false`, which this command could not: " +
+                                   response.error().message);
+}
+
 Status test_datastore(Invocation& invocation) {
   constexpr Duration kTestTimeout = 300s;
   const Result<Json> response = invocation.fetch_json({.target = get_datastore_target(invocation)});
@@ -163,6 +174,9 @@ Status test_datastore(Invocation& invocation) {
     return make_error(ErrorCode::kConflict, "the test of datastore {} failed: {}",
                       request.spec().name(), reply.error().message);
   }
+  if (!reply->reinstatement_error().empty()) {
+    return disable_fast_fence(invocation, reply->reinstatement_error());
+  }
   const std::vector<std::string> findings(reply->findings().begin(), reply->findings().end());
   invocation.print_result({{"findings", findings}},
                           fmt::format("datastore {} passed:\n  {}\n", request.spec().name(),
@@ -184,6 +198,8 @@ std::vector<Command> get_datastore_commands() {
        {"--fencing", optional, "false to rely on self-fencing and the drain time alone"},
        {"--trust-abort", optional,
         "scsi: true skips the drain time; only if the array implements PREEMPT AND ABORT fully"},
+       {"--slot-volume", optional, "scsi: a zeroed device of about 1 GiB, for the short lease"},
+       {"--fast-fence", optional, "scsi: false keeps the drain time on a LIO target too"},
        {"--failure-timeout-ms", optional,
         "How long a host lacks it before its VMs move; default 30000"},
        {"--take-over-from", optional,

@@ -203,14 +203,15 @@ class BlockSlotSession final : public SlotSession {
 std::unique_ptr<SlotStore> make_block_slot_store(BlockSlotStoreOptions options) {
   std::string name =
       fmt::format("shard {} at {}", options.shard_index, format_socket_address(options.address));
-  return std::make_unique<HedgingSlotStore>(HedgingOptions{
-      .store_name = std::move(name),
-      .write_interval = kBlockWriteInterval,
-      .probe_interval = kBlockProbeInterval,
-      .max_session_count = kMaxBlockSessionCount,
-      .open_session = [options = std::move(options), tls_context = TlsContext()]() mutable {
-        return std::make_unique<BlockSlotSession>(options, tls_context);
-      }});
+  return std::make_unique<HedgingSlotStore>(
+      HedgingOptions{.store_name = std::move(name),
+                     .write_interval = kBlockWriteInterval,
+                     .probe_interval = kBlockProbeInterval,
+                     .max_session_count = kMaxBlockSessionCount,
+                     .open_session = [options = std::move(options),
+                                      tls_context = TlsContext()](std::size_t) mutable {
+                       return std::make_unique<BlockSlotSession>(options, tls_context);
+                     }});
 }
 
 }  // namespace qfence

@@ -130,7 +130,11 @@ void HedgingSlotStore::add_session(MonotonicTime now) {
     sessions_.erase(sessions_.begin() + 1);
   }
   last_open_time_ = now;
-  sessions_.push_back({.connection = options_.open_session()});
+  std::size_t index = 0;
+  while (std::ranges::count(sessions_, index, &Session::index) != 0) {
+    ++index;
+  }
+  sessions_.push_back({.connection = options_.open_session(index), .index = index});
   if (const int descriptor = sessions_.back().connection->get_descriptor(); descriptor >= 0) {
     poller_.add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLET);
   }

@@ -32,7 +32,8 @@ struct HedgingOptions {
   Duration write_interval{};  // While a win or a mark is pending.
   Duration probe_interval{};
   std::size_t max_session_count = 0;  // At least 2.
-  std::function<std::unique_ptr<SlotSession>()> open_session;
+  // `index` is below max_session_count, and differs from that of each other open session.
+  std::function<std::unique_ptr<SlotSession>(std::size_t index)> open_session;
 };
 
 // Sends each request on every open session, and takes the first reply. TCP's retransmissions back
@@ -55,6 +56,7 @@ class HedgingSlotStore final : public SlotStore {
   };
   struct Session {
     std::unique_ptr<SlotSession> connection;
+    std::size_t index = 0;
     std::uint64_t last_sent_id = 0;
     std::map<std::uint64_t, MonotonicTime> send_times;  // Of the requests without a reply.
     MonotonicTime reply_time = MonotonicTime::min();    // Of the latest reply.

@@ -81,7 +81,7 @@ int run_storage_helper(const DriverFactory& make_driver) {
       slot_store = driver->open_slot_store(request.cluster_id());
     }
     if (request.has_slots() && slot_store) {
-      slot_store->start_operations(list_slot_operations(request.slots()),
+      slot_store->start_operations(list_slot_operations(request),
                                    [id = request.id()](const Result<SlotValues>& values) {
                                      send_reply(make_slots_reply(id, values));
                                    });

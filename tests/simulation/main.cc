@@ -95,6 +95,7 @@ int main(int argc, char** argv) try {
   const std::map<std::string, qfence::RunSelection> selections{
       {"snapshots", qfence::RunSelection::kSnapshots},
       {"service-links", qfence::RunSelection::kServiceLinks},
+      {"fast-fences", qfence::RunSelection::kFastFences},
       {"short-lease", qfence::RunSelection::kShortLease},
       {"background-tasks", qfence::RunSelection::kBackgroundTasks}};
   app.add_option_function<std::string>(

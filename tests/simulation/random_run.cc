@@ -4,6 +4,7 @@
 
 #include "base/instrumentation.h"
 #include "simulation/datastore_run.h"
+#include "simulation/fast_fence_run.h"
 #include "simulation/local_fault_run.h"
 #include "simulation/nemesis.h"
 #include "simulation/progress_checker.h"
@@ -329,6 +330,10 @@ RunResult run_seed(std::uint64_t seed, std::size_t host_count, RunSelection sele
       return {options.host_count, "",
               selection == RunSelection::kSnapshots ? run_snapshots(options)
                                                     : run_service_link_faults(options)};
+    }
+    if (selection == RunSelection::kFastFences) {
+      const std::size_t count = std::min(options.host_count, kMaxSmallHostCount);
+      return {count, "", run_fast_fence_faults(seed, count, is_tracing)};
     }
     const bool has_short_lease = selection == RunSelection::kShortLease || seed % 5 < 3;
     const SimulationOptions main_options = has_short_lease ? add_short_lease(options) : options;

@@ -11,7 +11,14 @@ struct RunResult {
   std::uint64_t fingerprint = 0;  // Equal for two runs of one seed.
 };
 
-enum class RunSelection { kAll, kSnapshots, kServiceLinks, kShortLease, kBackgroundTasks };
+enum class RunSelection {
+  kAll,
+  kSnapshots,
+  kServiceLinks,
+  kShortLease,
+  kBackgroundTasks,
+  kFastFences
+};
 
 // Runs one seed: random faults under load, a heal after which the cluster must settle, and the
 // permanent loss of a minority, from which it must recover with no other host fenced.

@@ -72,11 +72,18 @@ void SimulatedStorage::handle_request(const storage_pb::Request& request,
   if (!request.has_spec()) {
     return;  // It only ends a helper.
   }
+  if (iscsi_target_ != nullptr) {
+    iscsi_target_->check_request(request);
+  }
   Random& random = environment_.random;
   const bool is_late = random.draw_percent(fault_percent_);
-  const bool is_reply_lost = random.draw_percent(fault_percent_);
-  const Duration delay = std::max(random.draw_duration(1ms, is_late ? 60s : 100ms),
-                                  cut_end_times_[HostId(request.host())] - environment_.get_time());
+  const bool is_reply_lost = random.draw_percent(fault_percent_) ||
+                             (request.has_fence() && std::exchange(loses_next_fence_reply_, false));
+  const bool is_last_step = request.has_fence() && request.fence().has_nfs_client() ==
+                                                       request.fence().has_nfs_replacement();
+  const Duration delay = std::max({random.draw_duration(1ms, is_late ? 60s : 100ms),
+                                   cut_end_times_[HostId(request.host())] - environment_.get_time(),
+                                   is_last_step ? fence_delay_ : 0s});
   storage_pb::Reply timeout;
   timeout.set_id(request.id());
   timeout.set_error("timed out");
@@ -119,6 +126,9 @@ void SimulatedStorage::execute_request(const storage_pb::Request& request,
     }
     reply.set_needs_registration(needs_registration());
     reply.set_has_unregistered_path(needs_registration());
+    if (iscsi_target_ != nullptr) {
+      iscsi_target_->answer_probe(request, reply);
+    }
   } else if (request.has_inspect() && !is_scsi) {
     const std::string& disk = request.inspect().disks(0);
     const std::string vm = disk.substr(disk.find('/') + 1);
@@ -197,6 +207,9 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
   // A preemption that times out has removed the key, and is still aborting commands.
   reply.set_is_abort_acknowledged(is_scsi && keys_.contains(victim) &&
                                   !environment_.random.draw_percent(fault_percent_));
+  const bool have_commands_ended =
+      iscsi_target_ != nullptr &&
+      iscsi_target_->reinstate_sessions(fence, keys_.contains(victim), reply);
   keys_.erase(keys_.lower_bound({victim.first, Incarnation()}), keys_.upper_bound(victim));
   for (const Vm& vm : state.get_vms()) {
     for (const WriterRecord& writer : environment_.writes.get_writers(vm.get_name())) {
@@ -219,7 +232,8 @@ void SimulatedStorage::fence_host(const cluster_pb::StorageFence& fence, storage
           environment_.writes.has_lost_win(writer.host, writer.incarnation)) {
         continue;  // It can still write that image.
       }
-      if (is_listed || loses_lock || (spec_.trust_abort() && reply.is_abort_acknowledged())) {
+      if (is_listed || loses_lock || have_commands_ended ||
+          (spec_.trust_abort() && reply.is_abort_acknowledged())) {
         environment_.writes.record_exclusion(vm.get_name(), writer.epoch);
         continue;
       }

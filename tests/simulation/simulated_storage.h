@@ -6,6 +6,7 @@
 
 #include "core/storage/storage_helper.pb.h"
 #include "simulation/simulated_cluster.h"
+#include "simulation/simulated_iscsi_target.h"
 
 namespace qfence {
 
@@ -41,6 +42,11 @@ class SimulatedStorage {
   void set_fault_percent(std::size_t percent) { fault_percent_ = percent; }
   // Every fence times out without an effect.
   void set_ignores_fences(bool ignores_fences) { ignores_fences_ = ignores_fences; }
+  // The last step of every fence takes at least this long to reach the storage.
+  void set_fence_delay(Duration delay) { fence_delay_ = delay; }
+  void lose_next_fence_reply() { loses_next_fence_reply_ = true; }
+  // SCSI: the unit is on `target`, and has a slot volume.
+  void set_iscsi_target(SimulatedIscsiTarget& target) { iscsi_target_ = &target; }
 
  private:
   using Key = std::pair<HostId, Incarnation>;
@@ -56,6 +62,9 @@ class SimulatedStorage {
   std::map<HostId, TrueTime> cut_end_times_;
   std::size_t fault_percent_ = 0;
   bool ignores_fences_ = false;
+  Duration fence_delay_{};
+  bool loses_next_fence_reply_ = false;
+  SimulatedIscsiTarget* iscsi_target_ = nullptr;
   std::set<Key> keys_;
   std::set<HostId> hosts_with_new_path_;
   std::uint64_t last_client_id_ = 0;

@@ -71,9 +71,15 @@ REPORTS_BY_MUTANT = {
 # Each lost an overlay in an earlier version.
 SNAPSHOT_MUTANTS = ["guest_devices_acknowledged_by_value", "guest_devices_dropped_after_timeout",
                     "guest_devices_reordered"]
+# The report that each must cause in the runs of `--only fast-fences`.
+FAST_FENCE_MUTANTS = {name: "P[12]:" for name in MUTANTS if name.startswith("fast_fence_")} | {
+    "fast_fence_launches_before_nfs_replacement": "cascade: a storage fence hits",
+    "fast_fence_reinstates_live_host": "cascade: a fence reinstates",
+    "fast_fence_reinstates_rejoined_host": "cascade: a fence reinstates",
+}
 HARMLESS_MUTANT = "leader_fences_disarmed_host"
 SAFETY_MUTANTS = set(MUTANTS) - {*RARELY_CAUGHT_MUTANTS, *REPORTS_BY_MUTANT, *SNAPSHOT_MUTANTS,
-                                 HARMLESS_MUTANT}
+                                 *FAST_FENCE_MUTANTS, HARMLESS_MUTANT}
 
 
 def run_simulator(*arguments):
@@ -84,7 +90,7 @@ def run_simulator(*arguments):
 @pytest.mark.long
 @pytest.mark.parametrize("size_arguments", [
     ("--count", 2000), ("--count", 100, "--hosts", 13), ("--count", 2, "--hosts", 80),
-    ("--count", 300, "--only", "background-tasks")])
+    ("--count", 300, "--only", "background-tasks"), ("--count", 300, "--only", "fast-fences")])
 def test_fixed_seeds_keep_every_promise(size_arguments):
     result = run_simulator("--seed", 1, "--jobs", 4, *size_arguments)
     assert result.returncode == 0, result.stdout
@@ -131,6 +137,13 @@ def test_snapshot_runs_detect_the_loss_of_an_overlay(mutant):
     result = run_simulator("--mutant", mutant, "--only", "snapshots", "--hosts", 3,
                            "--count", 2000, "--jobs", 4, "--max-failures", 1)
     assert "without its overlay" in result.stdout
+
+
+@pytest.mark.parametrize("mutant", FAST_FENCE_MUTANTS)
+def test_fast_fence_runs_detect_the_deliberate_bug(mutant):
+    result = run_simulator("--mutant", mutant, "--only", "fast-fences", "--hosts", 3,
+                           "--count", 2000, "--jobs", 4, "--max-failures", 1)
+    assert re.search(FAST_FENCE_MUTANTS[mutant], result.stdout), result.stdout
 
 
 def test_state_machine_alone_refuses_the_fence_of_a_disarmed_host():

@@ -13,6 +13,19 @@ namespace {
 // Promise P3, less an allowance for the launch and the guest's boot.
 constexpr std::int64_t kMaxLockTimeoutMs = 90'000;
 
+std::string describe_scsi_fence(const Json& datastore, const Json& unfenced_hosts) {
+  if (datastore.at("spec").value("trust_abort", false)) {
+    return "trust_abort=true: the array must abort the pending writes of a fenced host";
+  }
+  if (unfenced_hosts.is_array() &&
+      unfenced_hosts.size() < datastore.at("/host_counts/available"_json_pointer)) {
+    return "a fence logs in as the revoked host, and so skips io_drain_ms; with CHAP, `qfence "
+           "datastore test` shows whether a host has the secrets for that";
+  }
+  return "io_drain_ms follows each fence; if the array's vendor confirms that PREEMPT AND ABORT "
+         "ends pending writes, `datastore set --trust-abort true` skips it";
+}
+
 void check_datastore(const Json& datastore, std::int64_t lease_ms, std::vector<HostCheck>& checks) {
   const std::string name = datastore.at("name");
   const std::string resolution = fmt::format("`qfence datastore show {}` has the details", name);
@@ -36,17 +49,20 @@ void check_datastore(const Json& datastore, std::int64_t lease_ms, std::vector<H
                     count, resolution),
         "");
   }
+  // A daemon of version 0.6.0 has no fast fence, and does not list the hosts that lack it.
+  const Json unfenced_hosts = datastore.value("unfenced_hosts", Json());
   if (const Json& spec = datastore.at("spec");
       spec.at("type") == "scsi" && spec.value("fencing", false)) {
-    add_check(true,
-              spec.value("trust_abort", false)
-                  ? "trust_abort=true: the array must abort the pending writes of a fenced host"
-                  : "io_drain_ms follows each fence; if the array's vendor confirms that PREEMPT "
-                    "AND ABORT ends pending writes, `datastore set --trust-abort true` skips it",
-              "");
+    add_check(true, describe_scsi_fence(datastore, unfenced_hosts), "");
+    if (spec.value("slot_volume", "").empty()) {
+      add_check(
+          true,
+          fmt::format("its VMs keep their hosts on the long lease; on iSCSI, create a zeroed "
+                      "volume of 1 GiB, and run `qfence datastore set {} --slot-volume DEVICE`",
+                      name),
+          "");
+    }
   }
-  // A daemon of version 0.6.0 has no fence on NFS, and does not list the hosts that lack it.
-  const Json unfenced_hosts = datastore.value("unfenced_hosts", Json());
   if (unfenced_hosts.is_array() && !unfenced_hosts.empty()) {
     add_check(true,
               fmt::format("{} hosts have no fast fence, among them {}: {}", unfenced_hosts.size(),

@@ -43,6 +43,7 @@ SlotWriterSpec make_writer_spec(const ClusterState& state, const Host& host, Slo
   storage_pb::Request request;
   if (datastore != nullptr) {
     request = make_storage_request(state, host, *datastore);
+    add_slot_extents(state, host.id, host.incarnation, request);
   } else {
     identify_host(&request, host).set_cluster_id(state.get_cluster_id());
     request.set_shard_index(store.shard_index);

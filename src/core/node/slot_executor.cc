@@ -32,6 +32,9 @@ void SlotExecutor::handle_request(HostId leader, const node_pb::SlotRequest& req
   storage_request.set_cluster_id(state.get_cluster_id());
   storage_request.set_shard_index(store.shard_index());
   *storage_request.mutable_slots() = request.slots();
+  for (const storage_pb::Request::Slots::Slot& slot : request.slots().slots()) {
+    add_slot_extents(state, HostId(slot.host()), Incarnation(slot.incarnation()), storage_request);
+  }
   pending_[storage_request.id()] = {leader, std::move(reply)};
   if (pending_.size() > kMaxPendingRequestCount) {
     pending_.erase(pending_.begin());

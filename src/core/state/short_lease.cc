@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/state/datastores/nfs_fence.h"
+#include "core/state/datastores/slot_volume.h"
 #include "core/state/datastores/storage_access.h"
 
 namespace qfence {
@@ -44,6 +45,14 @@ LongLeaseCause::Kind find_cause_in_host(const ClusterState& state, const Host& h
     return LongLeaseCause::HELD;
   }
   return host.is_leaving ? LongLeaseCause::LEAVING : LongLeaseCause::NONE;
+}
+
+std::string explain_missing_slots(const Datastore& datastore, HostId host) {
+  if (datastore.spec.type() != cluster_pb::DatastoreSpec::SCSI) {
+    return datastore.get_attachment(host).nfs_client().error();
+  }
+  const Status status = check_slot_volume(datastore, host);
+  return status ? "" : status.error().message;
 }
 
 }  // namespace
@@ -94,7 +103,9 @@ bool may_mark_slots(const ClusterState& state, const Host& host, std::int64_t cl
 bool has_slots(const Datastore& datastore, HostId host) {
   // On NFS, slots need the same kind of connection as the fence, and gain nothing without it.
   return datastore.spec.type() == cluster_pb::DatastoreSpec::RBD ||
-         find_nfs_client(datastore, host) != nullptr;
+         find_nfs_client(datastore, host) != nullptr ||
+         (datastore.spec.type() == cluster_pb::DatastoreSpec::SCSI &&
+          check_slot_volume(datastore, host));
 }
 
 // A host that reaches a guest's storage, but no slot, would be paused and replaced while it works.
@@ -106,7 +117,7 @@ LongLeaseCause find_long_lease_cause(const ClusterState& state, const Host& host
         datastore.get_attachment(host.id).health() != cluster_pb::Attachment::AVAILABLE) {
       cause.set_kind(has_slots(datastore, host.id) ? LongLeaseCause::DATASTORE_UNAVAILABLE
                                                    : LongLeaseCause::DATASTORE_WITHOUT_SLOT);
-      const std::string& error = datastore.get_attachment(host.id).nfs_client().error();
+      const std::string error = explain_missing_slots(datastore, host.id);
       cause.set_detail(
           fmt::format("datastore {}{}{}", datastore.get_name(), error.empty() ? "" : ": ", error));
       break;

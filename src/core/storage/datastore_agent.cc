@@ -6,6 +6,8 @@
 
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/iscsi_fence.h"
+#include "core/state/datastores/slot_volume.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/guests/guest_status.h"
@@ -30,10 +32,21 @@ constexpr Duration kMinRetryInterval = 100ms;
 constexpr Duration kFenceTimeout = 8s;
 constexpr std::size_t kBackupFencerCount = 2;
 constexpr Duration kNfsFencerDelay = 500ms;
+constexpr Duration kIscsiFencerDelay = 2s;
 constexpr int kSampleDiskCount = 64;
 
 bool is_available(const Datastore& datastore, HostId host) {
   return datastore.get_attachment(host).health() == Attachment::AVAILABLE;
+}
+
+// Counts from 1 among the first hosts that reach `datastore`.
+std::optional<std::size_t> find_backup_index(const ClusterState& state, const Datastore& datastore,
+                                             HostId host) {
+  std::size_t preceding_count = 0;
+  for (const Host& other : state.get_hosts()) {
+    preceding_count += other.id < host && is_available(datastore, other.id) ? 1 : 0;
+  }
+  return preceding_count < kBackupFencerCount ? std::optional(preceding_count + 1) : std::nullopt;
 }
 
 // A reservation rejects the writes of every host that has not registered. A host without a VM
@@ -64,6 +77,33 @@ void set_unit_permissions(const ClusterState& state, const Datastore& datastore,
   probe.set_keeps_reservation(
       std::ranges::any_of(get_datastores(state).list_unit_aliases(datastore),
                           [](const Datastore* alias) { return alias->spec.fencing(); }));
+}
+
+void set_iscsi_fields(const ClusterState& state, const Datastore& datastore, HostId host,
+                      storage_pb::Request::Probe& probe) {
+  const Attachment& committed = datastore.get_attachment(host);
+  probe.set_lists_iscsi_sessions(datastore.spec.fencing() && state.has_feature_version(3) &&
+                                 committed.iscsi_sessions_size() < kMaxIscsiSessionCount);
+  *probe.mutable_committed_sessions() = committed.iscsi_sessions();
+  // Labelling reads the whole volume, so only the first hosts do it.
+  if (!datastore.spec.slot_volume().empty() && committed.slot_volume().location().empty() &&
+      is_available(datastore, host) && find_backup_index(state, datastore, host)) {
+    probe.set_may_label_slot_volume(true);
+    const std::set<std::string> devices = list_possible_volume_aliases(state, datastore);
+    probe.mutable_disk_devices()->Assign(devices.begin(), devices.end());
+  }
+}
+
+void merge_iscsi_access(const storage_pb::Reply& reply, Attachment& attachment) {
+  merge_iscsi_sessions(reply.iscsi_sessions(), *attachment.mutable_iscsi_sessions());
+  attachment.set_iscsi_error(sanitize_text(reply.iscsi_error()));
+  if (reply.has_slot_volume()) {
+    cluster_pb::SlotVolumeAccess& access = *attachment.mutable_slot_volume();
+    access.set_location(sanitize_text(reply.slot_volume().location()));
+    access.set_extent_count(reply.slot_volume().extent_count());
+    access.set_is_ready(reply.slot_volume().is_ready());
+    access.set_error(sanitize_text(reply.slot_volume().error()));
+  }
 }
 
 void set_takeover_fields(const ClusterState& state, const Datastore& datastore,
@@ -105,6 +145,7 @@ std::optional<Attachment> derive_attachment(const Attachment& committed,
   if (reply->has_nfs_client()) {
     *attachment.mutable_nfs_client() = reply->nfs_client();
   }
+  merge_iscsi_access(*reply, attachment);
   if (!reply->has_unregistered_path()) {
     attachment.set_health(Attachment::AVAILABLE);
     attachment.clear_error();
@@ -119,18 +160,15 @@ std::optional<std::size_t> find_fencer_index(const ClusterState& state, const Da
   if (!is_available(datastore, host) || (!is_leader && !is_overdue)) {
     return std::nullopt;
   }
-  if (is_leader) {
-    return 0;
-  }
-  std::size_t preceding_count = 0;
-  for (const Host& other : state.get_hosts()) {
-    preceding_count += other.id < host && is_available(datastore, other.id) ? 1 : 0;
-  }
-  return preceding_count < kBackupFencerCount ? std::optional(preceding_count + 1) : std::nullopt;
+  return is_leader ? 0 : find_backup_index(state, datastore, host);
 }
 
-// An NFS server keeps only the newest replacement, so the fencers must not add theirs at once.
+// An NFS server keeps only the newest replacement, so the fencers must not add theirs at once. On
+// iSCSI, only the first fencer finds the registrations that permit it to skip the drain time.
 Duration get_fence_step_delay(const cluster_pb::StorageFence& fence, std::size_t fencer_index) {
+  if (!fence.iscsi_sessions().empty()) {
+    return fencer_index > 1 ? kIscsiFencerDelay : 0s;
+  }
   return fence.has_nfs_client() && !fence.has_nfs_replacement()
              ? fencer_index * kNfsFencerDelay + fence.spent_replacement_count() * kMinRetryInterval
              : 0s;
@@ -146,7 +184,15 @@ storage_pb::Request make_storage_request(const ClusterState& state, const Host& 
   request.set_cluster_id(state.get_cluster_id());
   request.set_host(host.id.get_value());
   request.set_incarnation(host.incarnation.get_value());
+  request.set_slot_volume(datastore.get_attachment(host.id).slot_volume().volume());
   return request;
+}
+
+void add_slot_extents(const ClusterState& state, HostId host, Incarnation incarnation,
+                      storage_pb::Request& request) {
+  if (const auto* volume = get_datastores(state).slot_volumes.find(request.slot_volume())) {
+    request.mutable_slot_extents()->MergeFrom(list_slot_extents(*volume, host, incarnation));
+  }
 }
 
 void set_claim_fields(const ClusterState& state, const Datastore& datastore,
@@ -279,6 +325,7 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
     probe.set_identifies_nfs_client(datastore.spec.fencing() && round.state.has_feature_version(3));
     if (is_scsi) {
       set_unit_permissions(round.state, datastore, round.host.id, probe);
+      set_iscsi_fields(round.state, datastore, round.host.id, probe);
     }
     if (!datastore.spec.take_over_from().empty()) {
       set_takeover_fields(round.state, datastore, probe);
@@ -291,6 +338,9 @@ void DatastoreAgent::run_probe(Round& round, const Datastore& datastore) {
     attachment->set_confirmed_loss_count(task.reply_loss_count);
     attachment->set_is_released(is_scsi && !datastore.spec.fencing() && task.reply &&
                                 (committed.is_released() || !task.reply->has_unregistered_path()));
+  }
+  if (attachment && attachment->has_slot_volume()) {
+    attachment->mutable_slot_volume()->set_required_range(get_required_slot_range(round.host));
   }
   if (attachment && task.has_inherited_registration &&
       round.now < task.first_time + kMaxCommandLifetime) {
@@ -348,13 +398,16 @@ void DatastoreAgent::run_fence(Round& round, const Datastore& datastore,
       get_task({TaskKind::kFence, datastore.id, fence.host(), step_hash}, round.now + delay);
   const bool is_confirmed = task.reply && task.reply->error().empty();
   const bool is_final = is_confirmed || (task.reply && task.reply->has_spent_replacement());
+  const Host* host = round.state.find_host(HostId(fence.host()));
+  const bool is_obsolete = host == nullptr || host->incarnation != Incarnation(fence.incarnation());
   if (storage_pb::Request* request =
           is_final ? nullptr : start_request(round, datastore, task, kFenceInterval)) {
     *request->mutable_fence() = fence;
+    if (is_obsolete) {
+      request->mutable_fence()->clear_iscsi_sessions();  // The next incarnation uses them.
+    }
   }
   // The state keeps the first error, and drops a failed fence once its host has joined again.
-  const Host* host = round.state.find_host(HostId(fence.host()));
-  const bool is_obsolete = host == nullptr || host->incarnation != Incarnation(fence.incarnation());
   const bool needs_error = fence.error().empty() || (is_obsolete && !fence.has_nfs_replacement());
   if (is_final || (needs_error && (task.reply || round.now >= task.first_time + kFenceTimeout))) {
     auto& result = *round.add_report(datastore).mutable_fence_result();
@@ -363,6 +416,9 @@ void DatastoreAgent::run_fence(Round& round, const Datastore& datastore,
     result.set_error(task.reply ? sanitize_text(task.reply->error())
                                 : "the storage does not answer");
     result.set_is_abort_acknowledged(is_confirmed && task.reply->is_abort_acknowledged());
+    result.set_are_sessions_reinstated(is_confirmed && task.reply->are_sessions_reinstated());
+    result.set_reinstatement_error(is_confirmed ? sanitize_text(task.reply->reinstatement_error())
+                                                : "");
     if (is_final && task.reply->has_added_replacement()) {
       *result.mutable_added_replacement() = task.reply->added_replacement();
     } else if (is_final && task.reply->has_spent_replacement()) {

@@ -21,6 +21,9 @@ struct [[nodiscard]] DatastoreAgentOutput {
 // Returns a request without an id or a kind.
 storage_pb::Request make_storage_request(const ClusterState& state, const Host& host,
                                          const Datastore& datastore);
+// Adds the extents of an incarnation on the slot volume that request.host() reaches.
+void add_slot_extents(const ClusterState& state, HostId host, Incarnation incarnation,
+                      storage_pb::Request& request);
 // Sets the fields by which a probe recognizes this cluster's claim, and its loss.
 void set_claim_fields(const ClusterState& state, const Datastore& datastore,
                       storage_pb::Request::Probe& probe);

@@ -2,14 +2,19 @@
 
 namespace qfence {
 
-std::vector<SlotOperation> list_slot_operations(const storage_pb::Request::Slots& request) {
+std::vector<SlotOperation> list_slot_operations(const storage_pb::Request& request) {
   std::vector<SlotOperation> operations;
-  for (const storage_pb::Request::Slots::Slot& slot : request.slots()) {
+  for (const storage_pb::Request::Slots::Slot& slot : request.slots().slots()) {
     operations.push_back(
         {.kind = slot.should_mark() ? SlotOperation::Kind::kMark : SlotOperation::Kind::kProbe,
          .host = slot.host(),
          .incarnation = slot.incarnation(),
          .generation = slot.generation()});
+    for (const cluster_pb::SlotExtent& extent : request.slot_extents()) {
+      if (extent.host() == slot.host() && extent.incarnation() == slot.incarnation()) {
+        operations.back().extents[extent.range()] = extent.index();
+      }
+    }
   }
   return operations;
 }

@@ -10,7 +10,7 @@
 
 namespace qfence {
 
-std::vector<SlotOperation> list_slot_operations(const storage_pb::Request::Slots& request);
+std::vector<SlotOperation> list_slot_operations(const storage_pb::Request& request);
 storage_pb::Reply make_slots_reply(std::uint64_t request_id, const Result<SlotValues>& values);
 
 }  // namespace qfence

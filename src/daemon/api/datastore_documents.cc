@@ -4,7 +4,9 @@
 
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/iscsi_fence.h"
 #include "core/state/datastores/nfs_fence.h"
+#include "core/state/datastores/slot_volume.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/vm_lifecycle.h"
@@ -64,6 +66,36 @@ std::string explain_missing_nfs_client(const ClusterState& state, const Datastor
                                      : "the server has not verified its client yet";
 }
 
+// Why the fence of a host would not be the fast one. Empty if it would, or if the type has no
+// other.
+std::string explain_slow_fence(const ClusterState& state, const Datastore& datastore, HostId host) {
+  if (datastore.spec.type() == cluster_pb::DatastoreSpec::NFS &&
+      find_nfs_client(datastore, host) == nullptr) {
+    return explain_missing_nfs_client(state, datastore, datastore.get_attachment(host));
+  }
+  if (datastore.spec.type() != cluster_pb::DatastoreSpec::SCSI || is_abort_trusted(datastore)) {
+    return "";
+  }
+  const Status status = check_fast_fence(datastore, host);
+  return status ? "" : status.error().message;
+}
+
+void list_slot_volume_problems(const DatastoreSummary& summary, Json& problems) {
+  std::map<std::string, std::vector<const Host*>> hosts_by_error;
+  for (const Host* host : summary.hosts_by_health.at("available")) {
+    const auto& access = summary.datastore->get_attachment(host->id).slot_volume();
+    if (const Status status = check_slot_volume(*summary.datastore, host->id);
+        !status && summary.datastore->spec.fencing() &&
+        (access.is_full() || !access.error().empty())) {
+      hosts_by_error[status.error().message].push_back(host);
+    }
+  }
+  for (const auto& [error, hosts] : hosts_by_error) {
+    problems.push_back(
+        fmt::format("no slot on {}: {}", format_names(list_record_names(hosts)), error));
+  }
+}
+
 Json encode_datastore(const ClusterState& state, const DatastoreSummary& summary) {
   const Datastore& datastore = *summary.datastore;
   Json host_counts;
@@ -96,17 +128,16 @@ Json encode_datastore(const ClusterState& state, const DatastoreSummary& summary
   if (is_release_pending(state, datastore)) {
     problems.push_back(kPendingReleaseProblem);
   }
+  list_slot_volume_problems(summary, problems);
   std::uint32_t lock_timeout_ms = 0;
   Json unfenced_hosts = Json::array();
   for (const cluster_pb::Attachment& attachment : datastore.attachments) {
     lock_timeout_ms = std::max(lock_timeout_ms, attachment.lock_timeout_ms());
+    const std::string reason = explain_slow_fence(state, datastore, HostId(attachment.host()));
     if (const Host* host = state.find_host(HostId(attachment.host()));
-        host != nullptr && datastore.spec.type() == cluster_pb::DatastoreSpec::NFS &&
-        attachment.health() == cluster_pb::Attachment::AVAILABLE &&
-        find_nfs_client(datastore, host->id) == nullptr) {
-      unfenced_hosts.push_back(
-          {{"host", host->get_name()},
-           {"reason", explain_missing_nfs_client(state, datastore, attachment)}});
+        host != nullptr && attachment.health() == cluster_pb::Attachment::AVAILABLE &&
+        !reason.empty()) {
+      unfenced_hosts.push_back({{"host", host->get_name()}, {"reason", reason}});
     }
   }
   return {{"name", datastore.get_name()},

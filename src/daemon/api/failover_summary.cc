@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "core/lease/timers.h"
+#include "core/state/datastores/iscsi_fence.h"
 #include "core/state/short_lease.h"
 #include "daemon/api/long_lease_texts.h"
 
@@ -12,13 +13,18 @@ namespace {
 
 using cluster_pb::LongLeaseCause;
 
-std::optional<Duration> get_release_time(const ClusterState& state, const Host& host,
-                                         bool is_early) {
+std::optional<Duration> get_release_time(const ClusterState& state, const Host& host, bool is_early,
+                                         bool has_drain = false) {
   if (host.state != HostState::kOnline || host.may_be_disarmed || state.is_disarmed()) {
     return std::nullopt;
   }
-  return is_early ? from_milliseconds(host.short_lease.length_ms) + kFenceMargin
-                  : get_long_failover_time(state);
+  if (!is_early) {
+    return get_long_failover_time(state);
+  }
+  // The storage fence begins just before the end of the short lease.
+  return from_milliseconds(host.short_lease.length_ms) +
+         std::max(kFenceMargin,
+                  from_milliseconds(has_drain ? state.get_settings().io_drain_ms() : 0));
 }
 
 std::size_t count_eligible_vms(const ClusterState& state, const Host& host) {
@@ -64,7 +70,8 @@ std::optional<Duration> get_failover_time(const ClusterState& state, const Vm& v
     return std::nullopt;
   }
   return get_release_time(
-      state, *host, is_on_short_lease(state, *host) && find_vm_gap(state, vm) == FenceGap::kNone);
+      state, *host, is_on_short_lease(state, *host) && find_vm_gap(state, vm) == FenceGap::kNone,
+      has_drain_after_fence(state, vm));
 }
 
 LongLeaseCause get_long_lease_cause(const ClusterState& state, const Host& host) {
@@ -100,6 +107,7 @@ HostFailover summarize_host_failover(const ClusterState& state, const Host& host
   }
   HostFailover failover{.is_on_short_lease = true};
   bool has_covered_vm = false;
+  bool has_drain = false;
   for (const VmId id : *host.vm_ids) {
     const Vm& vm = *state.find_vm(id);
     if (vm.host != host.id) {
@@ -109,10 +117,11 @@ HostFailover summarize_host_failover(const ClusterState& state, const Host& host
       failover.uncovered_vms.emplace_back(&vm, gap);
     } else {
       has_covered_vm = true;
+      has_drain = has_drain || has_drain_after_fence(state, vm);
     }
   }
   failover.failover_time =
-      get_release_time(state, host, has_covered_vm || failover.uncovered_vms.empty());
+      get_release_time(state, host, has_covered_vm || failover.uncovered_vms.empty(), has_drain);
   return failover;
 }
 
@@ -133,7 +142,9 @@ FailoverSummary summarize_failover(const ClusterState& state) {
     }
     ++summary.short_lease_host_count;
     summary.max_short_failover_time =
-        std::max(summary.max_short_failover_time, get_release_time(state, host, true));
+        std::max(summary.max_short_failover_time, failover.uncovered_vms.empty()
+                                                      ? failover.failover_time
+                                                      : get_release_time(state, host, true));
     summary.long_lease_vm_count += failover.uncovered_vms.size();
     for (const auto& [vm, gap] : failover.uncovered_vms) {
       summary.uncovered_vms[gap].push_back(vm);

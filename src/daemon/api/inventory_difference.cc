@@ -62,8 +62,9 @@ InventoryDifference compare_inventory(const ClusterState& state,
   }
   for (const cluster_pb::DatastoreSpec& spec : command.datastores()) {
     const Datastore* stored = get_datastores(state).find_datastore(spec.name());
-    compare_definition("datastore", stored != nullptr ? &stored->spec : nullptr,
-                       fill_datastore_defaults(spec), difference.datastores, difference.fields);
+    const cluster_pb::DatastoreSpec* stored_spec = stored != nullptr ? &stored->spec : nullptr;
+    compare_definition("datastore", stored_spec, fill_datastore_defaults(spec, stored_spec),
+                       difference.datastores, difference.fields);
   }
   for (const cluster_pb::HostLabels& applied : command.hosts()) {
     if (const Host* host = state.find_host(applied.name());

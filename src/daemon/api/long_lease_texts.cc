@@ -21,7 +21,8 @@ LongLeaseText describe_long_lease(cluster_pb::LongLeaseCause::Kind cause) {
       return {"leaving", "it is shutting down"};
     case LongLeaseCause::DATASTORE_WITHOUT_SLOT:
       return {"datastore_without_slot", "a guest writes a datastore that has no slots",
-              "keep the VMs of such datastores on hosts of their own"};
+              "give an iSCSI datastore a zeroed volume with `qfence datastore set --slot-volume`, "
+              "or keep the VMs of such datastores on hosts of their own"};
     case LongLeaseCause::DATASTORE_UNAVAILABLE:
       return {"datastore_unavailable", "a guest's datastore is unavailable",
               "`qfence datastore show` has the error"};
@@ -31,9 +32,8 @@ LongLeaseText describe_long_lease(cluster_pb::LongLeaseCause::Kind cause) {
       return {"lease_too_short", "the short lease would not be shorter than lease_ms"};
     case LongLeaseCause::NO_SLOT_STORE:
       return {"no_slot_store", "it has no storage with slots",
-              "declare the Ceph pool or NFSv4 mount with `qfence datastore add`, or list the block "
-              "service in "
-              "qfenced.toml"};
+              "declare the Ceph pool, NFSv4 mount or iSCSI unit with `qfence datastore add`, the "
+              "last with --slot-volume, or list the block service in qfenced.toml"};
     case LongLeaseCause::LATE_RENEWALS:
       return {"late_renewals", "its renewals are late, or its last long lease has not run down",
               "if this lasts for longer than lease_ms, check the cluster links for loss and delay"};

@@ -34,6 +34,15 @@ std::vector<std::string> make_slot_writer_command(const storage_pb::Request& req
     append_option("tls-directory", options.storage_tls_directory.string());
     return command;
   }
+  // Datastores that share a slot volume have the same command, and so one writer.
+  if (request.spec().type() == cluster_pb::DatastoreSpec::SCSI) {
+    append_option("slot-volume", request.spec().slot_volume());
+    append_option("volume-id", request.slot_volume());
+    for (const cluster_pb::SlotExtent& extent : request.slot_extents()) {
+      append_option("extent", fmt::format("{},{}", extent.range(), extent.index()));
+    }
+    return command;
+  }
   append_option("path", request.spec().path());
   append_option("pool", request.spec().pool());
   append_option("user", request.spec().user());

@@ -84,7 +84,7 @@ void StorageHelpers::send_shard_request(const storage_pb::Request& request) {
         {request.cluster_id(), index, *address, options_.storage_tls_directory});
     poller_.add_descriptor(store->get_descriptor(), EPOLLIN);
   }
-  store->start_operations(list_slot_operations(request.slots()), completion);
+  store->start_operations(list_slot_operations(request), completion);
 }
 
 void StorageHelpers::post_reply(storage_pb::Reply reply) {

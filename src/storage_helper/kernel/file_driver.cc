@@ -13,14 +13,13 @@
 #include "storage_helper/kernel/nfs/nfs_lock_expiry.h"
 #include "storage_helper/kernel/nfs/nfs_mount.h"
 #include "storage_helper/kernel/nfs/nfs_slot_store.h"
+#include "storage_helper/kernel/scsi/block_device.h"
 
 namespace qfence {
 namespace {
 
 using storage_pb::Reply;
 using storage_pb::Request;
-
-constexpr std::size_t kBlockBytes = 4096;
 
 // Hosts write at once, so each has its own temporary file.
 Status write_claim_file(const std::filesystem::path& path, std::uint64_t host,

@@ -44,7 +44,7 @@ std::unique_ptr<SlotStore> make_rbd_slot_store(cluster_pb::DatastoreSpec spec,
       .write_interval = kRbdWriteInterval,
       .probe_interval = kRbdProbeInterval,
       .max_session_count = kMaxRbdSessionCount,
-      .open_session = [spec = std::move(spec), cluster_id = std::move(cluster_id)] {
+      .open_session = [spec = std::move(spec), cluster_id = std::move(cluster_id)](std::size_t) {
         return make_threaded_slot_session(std::bind_front(connect_client, spec, cluster_id),
                                           /*retries_connection=*/true);
       }});

@@ -1,4 +1,4 @@
-#include "storage_helper/kernel/scsi_path.h"
+#include "storage_helper/kernel/scsi/scsi_path.h"
 
 #include <endian.h>
 #include <gtest/gtest.h>

@@ -10,6 +10,7 @@
 #include "core/state/commands/handlers.h"
 #include "core/state/commands/webhook_handlers.h"
 #include "core/state/datastores/datastore_handlers.h"
+#include "core/state/datastores/slot_volume.h"
 #include "core/state/disks/disk_replacement.h"
 #include "core/state/guests/guest_status.h"
 #include "core/state/local_disk_pins.h"
@@ -119,6 +120,7 @@ Status check_definitions(const ClusterState& state, const cluster_pb::ApplyVms& 
 Status check_disk_claims(const ClusterState& state, const Vm* vm, const VmSpec& spec,
                          const DefinitionSummary& summary) {
   for (const WritableDisk& disk : summary.claims) {
+    QFENCE_RETURN_IF_ERROR(check_disk_is_no_slot_volume(state, disk.identity));
     if (const Vm* other = find_conflicting_vm(state, vm != nullptr ? vm->id : VmId(), disk)) {
       return make_error(ErrorCode::kConflict, "VM {}: {}", spec.name(),
                         make_disk_conflict(disk, other->get_name()).value().message);

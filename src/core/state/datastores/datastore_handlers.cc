@@ -6,6 +6,8 @@
 #include "core/state/commands/handlers.h"
 #include "core/state/commands/short_lease_handlers.h"
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/iscsi_fence.h"
+#include "core/state/datastores/slot_volume.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/datastores/storage_fence.h"
 #include "core/state/validation.h"
@@ -74,6 +76,7 @@ Status check_definition(const ClusterState& state, const DatastoreSpec& spec) {
                         other.get_name());
     }
   }
+  QFENCE_RETURN_IF_ERROR(check_slot_volume_is_unused(state, spec));
   if (existing == nullptr) {
     return validate_range("datastore count", get_datastores(state).datastores.size() + 1, 1,
                           kMaxDatastoreCount);
@@ -135,6 +138,29 @@ Attachment check_claim_token(const ClusterState& state, Datastore& datastore,
   return attachment;
 }
 
+void record_iscsi_access(Transaction& transaction, const Datastore& datastore, HostId host,
+                         Attachment& attachment) {
+  IscsiSessions sessions = datastore.get_attachment(host).iscsi_sessions();
+  merge_iscsi_sessions(attachment.iscsi_sessions(), sessions);
+  *attachment.mutable_iscsi_sessions() = std::move(sessions);
+  attachment.set_iscsi_error(sanitize_text(attachment.iscsi_error()));
+  if (datastore.spec.slot_volume().empty()) {
+    attachment.clear_slot_volume();
+  } else if (attachment.has_slot_volume()) {
+    allocate_slot_extents(transaction, *transaction.get_state().find_host(host),
+                          *attachment.mutable_slot_volume());
+  }
+}
+
+// The new version makes each report on the previous volume stale.
+void discard_slot_volume_access(Datastore& datastore) {
+  for (const Attachment& previous : ChunkedTable(datastore.attachments)) {
+    Attachment& attachment = datastore.attachments.get_mutable(previous.host());
+    attachment.clear_slot_volume();
+    attachment.set_version(previous.version() + 1);
+  }
+}
+
 Status apply_health(Transaction& transaction, DatastoreId id, HostId host,
                     const cluster_pb::ReportDatastore::Health& report) {
   if (!Attachment::Health_IsValid(report.attachment().health())) {
@@ -154,6 +180,7 @@ Status apply_health(Transaction& transaction, DatastoreId id, HostId host,
   if (!state.has_feature_version(3) || !datastore.spec.fencing()) {
     attachment.clear_nfs_client();
   }
+  record_iscsi_access(transaction, datastore, host, attachment);
   const auto has_become = [&](Attachment::Health health) {
     return attachment.health() == health && previous.health() != health;
   };
@@ -185,10 +212,11 @@ Status apply_health(Transaction& transaction, DatastoreId id, HostId host,
 
 Status define_datastore(Transaction& transaction, const DatastoreSpec& spec, bool is_create_only) {
   const ClusterState& state = transaction.get_state();
-  DatastoreSpec stored = fill_datastore_defaults(spec);
-  QFENCE_RETURN_IF_ERROR(check_definition(state, stored));
   DatastoreTable& table = transaction.get_data().datastore_table;
   const Datastore* existing = table.find_datastore(spec.name());
+  DatastoreSpec stored =
+      fill_datastore_defaults(spec, existing != nullptr ? &existing->spec : nullptr);
+  QFENCE_RETURN_IF_ERROR(check_definition(state, stored));
   if (existing != nullptr && is_create_only) {
     return make_error(ErrorCode::kConflict, "datastore {} exists", spec.name());
   }
@@ -204,7 +232,11 @@ Status define_datastore(Transaction& transaction, const DatastoreSpec& spec, boo
     return {};
   }
   const DatastoreId id = existing != nullptr ? existing->id : table.last_id.get_next();
-  if (existing != nullptr && !std::ranges::equal(existing->spec.monitors(), stored.monitors())) {
+  if (existing != nullptr && existing->spec.slot_volume() != stored.slot_volume()) {
+    disable_short_leases(transaction, id);
+    discard_slot_volume_access(get_mutable_datastore(transaction, id));
+  } else if (existing != nullptr &&
+             !std::ranges::equal(existing->spec.monitors(), stored.monitors())) {
     disable_short_leases(transaction, id);
   }
   table.last_id = std::max(table.last_id, id);

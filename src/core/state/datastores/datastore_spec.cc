@@ -72,6 +72,19 @@ Status validate_path_fields(const DatastoreSpec& spec) {
              : validate_name("volume_group", spec.volume_group());
 }
 
+Status validate_slot_volume(const DatastoreSpec& spec) {
+  if (spec.slot_volume().empty()) {
+    return {};
+  }
+  QFENCE_RETURN_IF_ERROR(validate_path("slot_volume", spec.slot_volume()));
+  return spec.slot_volume() != spec.path()
+             ? Status()
+             : make_error(
+                   ErrorCode::kInvalidArgument,
+                   "slot_volume={} is the datastore's own path; expected a volume of its own",
+                   spec.slot_volume());
+}
+
 Status validate_datastore_fields(const DatastoreSpec& spec) {
   if (spec.type() == DatastoreSpec::TYPE_UNSPECIFIED || !DatastoreSpec::Type_IsValid(spec.type())) {
     return make_error(ErrorCode::kInvalidArgument, "type must be rbd, scsi, nfs or shared");
@@ -88,6 +101,11 @@ Status validate_datastore_fields(const DatastoreSpec& spec) {
   if (spec.trust_abort() && spec.type() != DatastoreSpec::SCSI) {
     return make_error(ErrorCode::kInvalidArgument, "only type scsi supports trust_abort=true");
   }
+  if ((!spec.slot_volume().empty() || spec.has_fast_fence()) &&
+      spec.type() != DatastoreSpec::SCSI) {
+    return make_error(ErrorCode::kInvalidArgument, "only type scsi has slot_volume and fast_fence");
+  }
+  QFENCE_RETURN_IF_ERROR(validate_slot_volume(spec));
   return spec.type() == DatastoreSpec::RBD ? validate_rbd_fields(spec) : validate_path_fields(spec);
 }
 
@@ -97,13 +115,27 @@ bool is_at_or_below(const std::string& path, const std::string& directory) {
 }
 
 // The device mapper names a volume GROUP-VOLUME, with each hyphen inside the two names doubled.
-bool is_mapper_volume(const std::string& path, const std::string& volume_group) {
-  std::string prefix = "/dev/mapper/";
-  for (const char character : volume_group) {
-    prefix.append(character == '-' ? 2 : 1, character);
+std::string double_hyphens(const std::string& name) {
+  std::string result;
+  for (const char character : name) {
+    result.append(character == '-' ? 2 : 1, character);
   }
-  prefix += '-';
+  return result;
+}
+
+std::string get_mapper_prefix(const std::string& volume_group) {
+  return "/dev/mapper/" + double_hyphens(volume_group) + '-';
+}
+
+bool is_mapper_volume(const std::string& path, const std::string& volume_group) {
+  const std::string prefix = get_mapper_prefix(volume_group);
   return path.size() > prefix.size() && path.starts_with(prefix) && path[prefix.size()] != '-';
+}
+
+std::string normalize_path(const std::string& path) {
+  return path.starts_with('/')
+             ? std::filesystem::path(path + "/").lexically_normal().parent_path().string()
+             : path;
 }
 
 }  // namespace
@@ -115,7 +147,10 @@ Status validate_datastore_spec(const DatastoreSpec& spec) {
   });
 }
 
-DatastoreSpec fill_datastore_defaults(DatastoreSpec spec) {
+DatastoreSpec fill_datastore_defaults(DatastoreSpec spec, const DatastoreSpec* stored) {
+  if (!spec.has_fast_fence() && stored != nullptr && stored->has_fast_fence()) {
+    spec.set_fast_fence(stored->fast_fence());
+  }
   if (!spec.has_failure_timeout_ms()) {
     spec.set_failure_timeout_ms(kDefaultFailureTimeoutMs);
   }
@@ -125,8 +160,11 @@ DatastoreSpec fill_datastore_defaults(DatastoreSpec spec) {
   if (spec.type() == DatastoreSpec::RBD && spec.user().empty()) {
     spec.set_user("qfence");
   }
-  if (spec.path().starts_with('/')) {
-    spec.set_path(std::filesystem::path(spec.path() + "/").lexically_normal().parent_path());
+  spec.set_path(normalize_path(spec.path()));
+  if (spec.slot_volume().empty()) {
+    spec.clear_slot_volume();
+  } else {
+    spec.set_slot_volume(normalize_path(spec.slot_volume()));
   }
   return spec;
 }
@@ -141,11 +179,34 @@ bool contains_disk(const DatastoreSpec& spec, const std::string& identity) {
            is_mapper_volume(identity, spec.volume_group())));
 }
 
+std::string get_group_volume_name(const DatastoreSpec& spec, const std::string& path) {
+  const std::string& group = spec.volume_group();
+  if (const std::string prefix = "/dev/" + group + "/";
+      !group.empty() && path.starts_with(prefix)) {
+    return double_hyphens(path.substr(prefix.size()));
+  }
+  return !group.empty() && is_mapper_volume(path, group)
+             ? path.substr(get_mapper_prefix(group).size())
+             : "";
+}
+
+bool is_slot_volume(const DatastoreSpec& spec, const std::string& path) {
+  if (spec.slot_volume().empty()) {
+    return false;
+  }
+  const std::string name = get_group_volume_name(spec, spec.slot_volume());
+  return path == spec.slot_volume() || (!name.empty() && name == get_group_volume_name(spec, path));
+}
+
 bool are_overlapping(const DatastoreSpec& first, const DatastoreSpec& second) {
   if (first.type() == DatastoreSpec::RBD || second.type() == DatastoreSpec::RBD) {
     return first.pool() == second.pool();
   }
   return contains_disk(first, second.path()) || contains_disk(second, first.path());
+}
+
+bool is_lio_unit_id(const std::string& id) {
+  return id.starts_with("naa.6001405") || id.starts_with("t10.LIO-ORG");
 }
 
 std::string describe_shared_unit(const std::string& owner_name) {

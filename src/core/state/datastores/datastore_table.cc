@@ -141,6 +141,9 @@ void DatastoreTable::encode_changes(const DatastoreTable& earlier,
     record.set_loss_count(datastore.loss_count);
     record.set_takeover_end_ms(datastore.takeover_end_ms);
   });
+  slot_volumes.for_each_change(earlier.slot_volumes, [&](auto, auto, const auto* current) {
+    *stored.add_slot_volumes() = *current;  // None is ever removed.
+  });
   instances.for_each_change(earlier.instances, [&](std::size_t id, auto, const auto* current) {
     if (current != nullptr) {
       *stored.add_instances() = *current;
@@ -176,6 +179,11 @@ Status DatastoreTable::merge_changes(const cluster_pb::Snapshot& changes) {
       QFENCE_RETURN_IF_ERROR(validate_range("changed_ms", attachment.changed_ms(), 0, kMaxTimeMs));
       datastore.attachments.get_mutable(attachment.host()) = attachment;
     }
+  }
+  for (const cluster_pb::SlotVolume& volume : stored.slot_volumes()) {
+    QFENCE_RETURN_IF_ERROR(
+        validate_range("slot volume id", volume.id(), 1, slot_volumes.size() + 1));
+    slot_volumes.get_mutable(volume.id()) = volume;
   }
   for (const cluster_pb::InstanceRecord& record : stored.instances()) {
     QFENCE_RETURN_IF_ERROR(validate_range("inspected VM id", record.vm(), 1, kMaxId));

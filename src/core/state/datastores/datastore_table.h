@@ -58,6 +58,7 @@ struct DatastoreTable {
   // By VM id; derived from the definitions. A VM that uses no datastore has no entry.
   ChunkedTable<VmDatastores> vm_datastores;
   ChunkedTable<cluster_pb::InstanceRecord> instances;  // By VM id.
+  ChunkedTable<cluster_pb::SlotVolume> slot_volumes;   // By id.
 
   // Each returns nullptr for an unknown datastore.
   const Datastore* find_datastore(DatastoreId id) const { return datastores.find(id.get_value()); }

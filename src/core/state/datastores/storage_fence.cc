@@ -6,6 +6,7 @@
 #include "base/instrumentation.h"
 #include "base/text.h"
 #include "core/state/datastores/datastore_spec.h"
+#include "core/state/datastores/iscsi_fence.h"
 #include "core/state/datastores/nfs_fence.h"
 #include "core/state/datastores/storage_access.h"
 #include "core/state/guests/guest_status.h"
@@ -59,6 +60,10 @@ StorageFence make_fence(const ClusterState& state, const Datastore& datastore, c
       }
     }
   }
+  // A reinstatement interrupts every unit of the target, which a host without guests is spared.
+  if (!fence.vms().empty() && check_fast_fence(datastore, host.id)) {
+    *fence.mutable_iscsi_sessions() = datastore.get_attachment(host.id).iscsi_sessions();
+  }
   return fence;
 }
 
@@ -84,12 +89,24 @@ const InstanceRecord* find_excluded_instance(const ClusterState& state, const Vm
 // How long a write may still take effect after the confirmed fence `result`. A preemption alone
 // rejects only later commands.
 std::int64_t get_exclusion_delay_ms(const ClusterState& state, const Datastore& datastore,
+                                    const StorageFence& fence,
                                     const cluster_pb::ReportDatastore::FenceResult& result) {
-  const bool is_aborted =
-      result.is_abort_acknowledged() && datastore.spec.trust_abort() && !is_lio_unit(datastore);
+  const bool is_aborted = (result.is_abort_acknowledged() && is_abort_trusted(datastore)) ||
+                          (result.are_sessions_reinstated() && !fence.iscsi_sessions().empty());
   return datastore.spec.type() != DatastoreSpec::SCSI || is_aborted
              ? 0
              : state.get_settings().io_drain_ms();
+}
+
+std::string describe_fence_result(const Datastore& datastore,
+                                  const cluster_pb::ReportDatastore::FenceResult& result) {
+  if (!result.error().empty()) {
+    return datastore.get_name() + ": " + sanitize_text(result.error());
+  }
+  return result.reinstatement_error().empty()
+             ? datastore.get_name()
+             : fmt::format("{}: io_drain_ms follows, because {}", datastore.get_name(),
+                           sanitize_text(result.reinstatement_error()));
 }
 
 void confirm_instance(Transaction& transaction, const Vm& vm, DatastoreId id,
@@ -349,13 +366,13 @@ Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId repor
     datastore.failed_fence_count += is_confirmed ? 0 : 1;
     transaction.emit_host_event(
         is_confirmed ? ClusterEventKind::kStorageFenced : ClusterEventKind::kStorageFenceFailed,
-        host->id, datastore.get_name() + (is_confirmed ? "" : ": " + match->error()));
+        host->id, describe_fence_result(datastore, result));
   }
   if (is_finished) {
     datastore.fences.erase(match);
   }
   const std::int64_t excluded_ms =
-      transaction.get_time_ms() + get_exclusion_delay_ms(state, datastore, result);
+      transaction.get_time_ms() + get_exclusion_delay_ms(state, datastore, fence, result);
   for (int index = 0; is_confirmed && index < std::min(fence.vms_size(), fence.epochs_size());
        ++index) {
     const Vm* vm = state.find_vm(VmId(fence.vms(index)));
@@ -376,9 +393,10 @@ Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId repor
   return {};
 }
 
-bool is_lio_unit(const Datastore& datastore) {
-  return datastore.claim_token.starts_with("naa.6001405") ||
-         datastore.claim_token.starts_with("t10.LIO-ORG");
+bool is_lio_unit(const Datastore& datastore) { return is_lio_unit_id(datastore.claim_token); }
+
+bool is_abort_trusted(const Datastore& datastore) {
+  return datastore.spec.trust_abort() && !is_lio_unit(datastore);
 }
 
 bool has_storage_fences(const ClusterState& state) {

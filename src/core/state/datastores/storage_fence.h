@@ -39,6 +39,7 @@ Status apply_fence_result(Transaction& transaction, DatastoreId id, HostId repor
 // Whether the logical unit's id is one of Linux's LIO target, which answers PREEMPT AND ABORT with
 // GOOD and still executes the commands that it has accepted. spec.trust_abort is then ignored.
 bool is_lio_unit(const Datastore& datastore);
+bool is_abort_trusted(const Datastore& datastore);
 bool has_storage_fences(const ClusterState& state);
 bool has_closed_attachment(const ClusterState& state, HostId host);
 // Whether the host of `vm` is being fenced on a datastore of `vm`, and no attempt has failed.

@@ -141,7 +141,7 @@ std::unique_ptr<SlotStore> make_nfs_slot_store(const std::filesystem::path& path
                      .write_interval = kNfsWriteInterval,
                      .probe_interval = kNfsProbeInterval,
                      .max_session_count = kMaxNfsSessionCount,
-                     .open_session = [connect] {
+                     .open_session = [connect](std::size_t) {
                        return make_threaded_slot_session(connect, /*retries_connection=*/false);
                      }});
 }

@@ -1,4 +1,4 @@
-#include "storage_helper/kernel/scsi_path.h"
+#include "storage_helper/kernel/scsi/scsi_path.h"
 
 #include <endian.h>
 #include <fcntl.h>
@@ -10,8 +10,10 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <span>
 
+#include "base/integer_parser.h"
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
 
@@ -21,17 +23,18 @@ namespace {
 using CommandBlock = std::array<std::uint8_t, 10>;
 
 constexpr unsigned kCommandTimeoutMs = 10'000;
-constexpr int kMaxUnitAttentionCount = 8;
 constexpr std::uint8_t kReservationConflictStatus = 0x18;
 constexpr std::uint8_t kReadKeysAction = 0;
 constexpr std::uint8_t kReadReservationAction = 1;
+constexpr std::uint8_t kReadFullStatusAction = 3;
+// LIO writes up to 32 bytes past a full buffer, which must stay within its last page.
+constexpr std::size_t kFullStatusBytes = 0xfe00;
 constexpr std::size_t kUsualResponseWordCount = 512;
 constexpr std::size_t kMaxResponseWordCount = 8191;  // The allocation length has 16 bits.
 
 std::string read_attribute(const std::string& disk, const char* attribute) {
-  std::string text =
-      read_file(fmt::format("/sys/class/block/{}/{}", disk, attribute), 4096).value_or("");
-  text.erase(text.find_last_not_of("\n ") + 1);
+  std::string text = read_sysfs_attribute(fmt::format("/sys/class/block/{}/{}", disk, attribute));
+  text.erase(text.find_last_not_of(' ') + 1);
   return text;
 }
 
@@ -96,17 +99,34 @@ Status send_command(const std::string& disk, CommandBlock command, int direction
   }
 }
 
+Status send_reservation_query(const std::string& disk, std::uint8_t action,
+                              std::span<std::uint64_t> response) {
+  CommandBlock command{PERSISTENT_RESERVE_IN, action};
+  boost::endian::store_big_u16(&command[7], response.size_bytes());
+  return send_command(disk, command, SG_DXFER_FROM_DEV, response);
+}
+
+// An iSCSI TransportID has a header of 4 bytes, and then NAME or NAME,i,0xISID.
+void parse_transport_id(std::span<const std::uint8_t> id, ScsiRegistration& registration) {
+  constexpr std::uint8_t kIscsiProtocol = 5;
+  constexpr std::string_view kSeparator = ",i,0x";
+  if (id.size() < 4 || (id[0] & 0x0fU) != kIscsiProtocol) {
+    return;
+  }
+  const std::string text(id.begin() + 4, std::find(id.begin() + 4, id.end(), 0));
+  const std::size_t position = text.rfind(kSeparator);
+  registration.initiator = text.substr(0, position);
+  if (position != std::string::npos) {
+    registration.isid = parse_unsigned(text.substr(position + kSeparator.size()), 16);
+  }
+}
+
 // Returns the big-endian words that follow the header of a PERSISTENT RESERVE IN response.
 Result<std::vector<std::uint64_t>> read_reservation_data(
     const std::string& disk, std::uint8_t action,
     std::size_t buffer_word_count = kUsualResponseWordCount) {
   std::vector<std::uint64_t> words(buffer_word_count);
-  const std::size_t length = buffer_word_count * sizeof(std::uint64_t);
-  QFENCE_RETURN_IF_ERROR(
-      send_command(disk,
-                   {PERSISTENT_RESERVE_IN, action, 0, 0, 0, 0, 0,
-                    static_cast<std::uint8_t>(length >> 8U), static_cast<std::uint8_t>(length), 0},
-                   SG_DXFER_FROM_DEV, words));
+  QFENCE_RETURN_IF_ERROR(send_reservation_query(disk, action, words));
   std::ranges::transform(words, words.begin(), [](std::uint64_t word) { return be64toh(word); });
   const std::size_t word_count = static_cast<std::uint32_t>(words[0]) / sizeof(std::uint64_t);
   // Older LIO targets report the truncated length, so a full buffer may be incomplete.
@@ -125,12 +145,45 @@ Result<std::vector<std::uint64_t>> read_reservation_data(
 
 }  // namespace
 
+ReservationCommand make_reservation_command(ReservationAction action, std::uint64_t own_key,
+                                            std::uint64_t action_key) {
+  constexpr std::uint64_t kPersistThroughPowerLoss = 1ULL << 24U;
+  const bool is_registration =
+      action == ReservationAction::kRegister || action == ReservationAction::kRegisterAndIgnoreKey;
+  return {{PERSISTENT_RESERVE_OUT, static_cast<std::uint8_t>(action),
+           is_registration ? std::uint8_t{0} : kAllRegistrantsType, 0, 0, 0, 0, 0,
+           sizeof(ReservationCommand::parameters), 0},
+          {htobe64(own_key), htobe64(action_key),
+           htobe64(is_registration ? kPersistThroughPowerLoss : 0)}};
+}
+
 std::string ScsiPath::read_unit_id() const { return read_attribute(name, "device/wwid"); }
 
 bool ScsiPath::is_running() const { return read_attribute(name, "device/state") == "running"; }
 
 Result<std::vector<std::uint64_t>> ScsiPath::read_keys() const {
   return read_reservation_data(name, kReadKeysAction);
+}
+
+Result<std::vector<ScsiRegistration>> ScsiPath::read_registrations() const {
+  constexpr std::size_t kHeaderBytes = 8;
+  constexpr std::size_t kDescriptorBytes = 24;  // Its last four are the length of its TransportID.
+  std::vector<std::uint64_t> words(kFullStatusBytes / sizeof(std::uint64_t));
+  QFENCE_RETURN_IF_ERROR(send_reservation_query(name, kReadFullStatusAction, words));
+  std::span bytes(reinterpret_cast<const std::uint8_t*>(words.data()), kFullStatusBytes);
+  bytes = bytes.subspan(kHeaderBytes, std::min<std::size_t>(boost::endian::load_big_u32(&bytes[4]),
+                                                            kFullStatusBytes - kHeaderBytes));
+  std::vector<ScsiRegistration> registrations;
+  while (bytes.size() >= kDescriptorBytes) {
+    const std::size_t id_size = boost::endian::load_big_u32(&bytes[kDescriptorBytes - 4]);
+    if (id_size > bytes.size() - kDescriptorBytes) {
+      break;
+    }
+    registrations.push_back({.key = boost::endian::load_big_u64(bytes.data())});
+    parse_transport_id(bytes.subspan(kDescriptorBytes, id_size), registrations.back());
+    bytes = bytes.subspan(kDescriptorBytes + id_size);
+  }
+  return registrations;
 }
 
 Result<std::uint8_t> ScsiPath::read_reservation_type() const {
@@ -141,8 +194,6 @@ Result<std::uint8_t> ScsiPath::read_reservation_type() const {
 
 Status ScsiPath::send_action(ReservationAction action, std::uint64_t own_key,
                              std::uint64_t action_key) const {
-  const bool is_registration =
-      action == ReservationAction::kRegister || action == ReservationAction::kRegisterAndIgnoreKey;
   // SG_IO waits uninterruptibly, so this lock outlasts a kill until the command has ended.
   const FileDescriptor device = open_device(name);
   if (struct flock lock = make_registration_lock(F_RDLCK);
@@ -150,14 +201,8 @@ Status ScsiPath::send_action(ReservationAction action, std::uint64_t own_key,
       ::fcntl(device.get(), F_OFD_SETLK, &lock) != 0) {
     return make_errno_error("lock " + name);
   }
-  constexpr std::uint64_t kPersistThroughPowerLoss = 1ULL << 24U;
-  std::array<std::uint64_t, 3> parameters{htobe64(own_key), htobe64(action_key),
-                                          htobe64(is_registration ? kPersistThroughPowerLoss : 0)};
-  return send_command(name,
-                      {PERSISTENT_RESERVE_OUT, static_cast<std::uint8_t>(action),
-                       is_registration ? std::uint8_t{0} : kAllRegistrantsType, 0, 0, 0, 0, 0,
-                       sizeof(parameters), 0},
-                      SG_DXFER_TO_DEV, parameters);
+  ReservationCommand command = make_reservation_command(action, own_key, action_key);
+  return send_command(name, command.block, SG_DXFER_TO_DEV, command.parameters);
 }
 
 bool ScsiPath::has_pending_registration() const {
@@ -177,6 +222,16 @@ Status ScsiPath::send_neutral_write() const {
 }
 
 Result<std::set<ScsiPath>> list_scsi_paths(const std::filesystem::path& device) {
+  return find_sysfs_entry(device).map(list_paths_of_entry);
+}
+
+std::set<ScsiPath> list_paths_of_entry(const std::filesystem::path& entry) {
+  std::set<ScsiPath> paths;
+  collect_paths(entry, paths);
+  return paths;
+}
+
+Result<std::filesystem::path> find_sysfs_entry(const std::filesystem::path& device) {
   struct stat status{};
   if (::stat(device.c_str(), &status) != 0) {
     return make_errno_error("access " + device.string());
@@ -184,10 +239,13 @@ Result<std::set<ScsiPath>> list_scsi_paths(const std::filesystem::path& device) 
   if (!S_ISBLK(status.st_mode)) {
     return make_error(ErrorCode::kInvalidArgument, "{} is not a block device", device.string());
   }
-  std::set<ScsiPath> paths;
-  collect_paths(fmt::format("/sys/dev/block/{}:{}", major(status.st_rdev), minor(status.st_rdev)),
-                paths);
-  return paths;
+  return fmt::format("/sys/dev/block/{}:{}", major(status.st_rdev), minor(status.st_rdev));
+}
+
+std::string read_sysfs_attribute(const std::filesystem::path& path) {
+  std::string text = read_file(path, 4096).value_or("");
+  text.erase(text.find_last_not_of('\n') + 1);
+  return text;
 }
 
 }  // namespace qfence

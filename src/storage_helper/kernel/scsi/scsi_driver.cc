@@ -1,4 +1,4 @@
-#include "storage_helper/kernel/scsi_driver.h"
+#include "storage_helper/kernel/scsi/scsi_driver.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -6,13 +6,15 @@
 #include <algorithm>
 #include <array>
 #include <boost/crc.hpp>
+#include <mutex>
 
 #include "base/os/file_descriptor.h"
 #include "base/os/files.h"
 #include "core/state/datastores/datastore_spec.h"
 #include "storage_helper/claim.h"
 #include "storage_helper/kernel/file_driver.h"
-#include "storage_helper/kernel/scsi_path.h"
+#include "storage_helper/kernel/scsi/session_reinstatement.h"
+#include "storage_helper/kernel/scsi/slot_volume_preparer.h"
 
 namespace qfence {
 namespace {
@@ -169,8 +171,75 @@ Status check_scratch_write(const Request& request, bool is_registered, Reply& re
   return *is_written == is_registered ? Status() : make_error(ErrorCode::kConflict, "{}", finding);
 }
 
+Result<std::vector<IscsiPath>> list_datastore_sessions(const Request& request) {
+  return list_scsi_paths(request.spec().path()).and_then(list_iscsi_paths);
+}
+
+// The keys of a host's incarnations from first_incarnation through last_incarnation, ascending.
+KeyList select_host_keys(KeyList keys, const Request& request, std::uint64_t first_incarnation,
+                         std::uint64_t last_incarnation) {
+  std::erase_if(keys, [&](std::uint64_t key) {
+    return key < make_key(request.cluster_id(), request.fence().host(), first_incarnation) ||
+           key > make_key(request.cluster_id(), request.fence().host(), last_incarnation);
+  });
+  std::ranges::sort(keys);
+  return keys;
+}
+
+// closed_keys has one element for each registration that the fence is about to remove.
+Status compare_registrations(const std::vector<ScsiPath>& paths, const KeyList& closed_keys,
+                             const Request& request) {
+  auto registrations = try_each_path(paths, &ScsiPath::read_registrations);
+  QFENCE_RETURN_IF_ERROR(registrations);
+  std::erase_if(*registrations, [&](const ScsiRegistration& registration) {
+    return !std::ranges::binary_search(closed_keys, registration.key);
+  });
+  if (closed_keys.empty() || registrations->size() != closed_keys.size()) {
+    return make_error(ErrorCode::kConflict, "{}",
+                      closed_keys.empty()
+                          ? "the host was preempted before its sessions were compared"
+                          : "the unit does not list all of the host's sessions");
+  }
+  return compare_iscsi_sessions(request.fence().iscsi_sessions(), *registrations);
+}
+
+// Even without a comparison, a login that does not complete shows that a write may be pending for
+// longer than the drain time, so the fence stays unconfirmed.
+Status reinstate_fenced_sessions(const Request& request, const KeyList& keys,
+                                 const Status& comparison, Reply& reply) {
+  if (!select_host_keys(keys, request, request.fence().incarnation() + 1, UINT64_MAX).empty()) {
+    reply.set_reinstatement_error("the host has joined again");
+    return {};
+  }
+  const auto paths = list_datastore_sessions(request);
+  Status status = paths
+                      ? reinstate_sessions(request.fence().iscsi_sessions(), *paths, kChapFilePath)
+                      : tl::unexpected(paths.error());
+  if (!status && status.error().code == ErrorCode::kSystem) {
+    return status;
+  }
+  status = status.and_then([&] { return comparison; });
+  reply.set_are_sessions_reinstated(status.has_value());
+  reply.set_reinstatement_error(status ? "" : status.error().message);
+  return {};
+}
+
+Status test_fast_fence(const std::vector<ScsiPath>& paths, const Request& request, Reply& reply) {
+  const auto iscsi_paths = list_datastore_sessions(request);
+  if (!iscsi_paths || !is_lio_unit_id(paths.front().read_unit_id())) {
+    reply.add_findings("not tested: the fast fence, which needs LIO and software iSCSI");
+    return {};
+  }
+  const auto registrations = try_each_path(paths, &ScsiPath::read_registrations);
+  QFENCE_RETURN_IF_ERROR(registrations);
+  return test_reinstatement(*iscsi_paths, *registrations, get_own_key(request), kChapFilePath,
+                            reply);
+}
+
 class ScsiDriver : public StorageDriver {
  public:
+  explicit ScsiDriver(std::string slot_volume) : slot_volume_(std::move(slot_volume)) {}
+
   Status probe(const Request& request, Reply& reply) override {
     QFENCE_RETURN_IF_ERROR(read_first_block(request.spec().path()));
     const Result<std::vector<ScsiPath>> paths = list_running_paths(request);
@@ -198,16 +267,24 @@ class ScsiDriver : public StorageDriver {
     if (request.probe().is_read_only()) {
       return {};
     }
-    if (std::cmp_less(std::ranges::count(*keys, get_own_key(request)), registered_paths_.size())) {
+    if (std::cmp_less(std::ranges::count(*keys, get_own_key(request)),
+                      registered_paths_.size() + slot_preparer_.count_registrations())) {
       registered_paths_.clear();
+      slot_preparer_.forget_registrations();
+    }
+    if (request.probe().lists_iscsi_sessions()) {
+      list_sessions(request, reply);
     }
     for (const ScsiPath& path : *paths) {
       QFENCE_RETURN_IF_ERROR(
           registered_paths_.contains(path) ? Status() : register_path(path, request, reply));
     }
+    if (!slot_volume_.empty() && request.spec().fencing() && !reply.has_unregistered_path()) {
+      slot_preparer_.update_reply(request, get_own_key(request), reply);
+    }
     has_earlier_registration_ = has_earlier_registration_ && has_pending_registration(request);
     reply.set_needs_registration(reply.has_unregistered_path() || !unanswered_paths_.empty() ||
-                                 has_earlier_registration_);
+                                 has_earlier_registration_ || slot_preparer_.is_registering());
     return reply.has_unregistered_path() ? Status() : update_reservation(*paths, *keys, request);
   }
 
@@ -225,32 +302,35 @@ class ScsiDriver : public StorageDriver {
     const cluster_pb::StorageFence& fence = request.fence();
     const std::uint64_t last_key =
         make_key(request.cluster_id(), fence.host(), fence.incarnation());
-    const auto read_closed_keys = [&] {
-      return try_each_path(*paths, &ScsiPath::read_keys).map([&](const KeyList& keys) {
-        const std::set<std::uint64_t> sorted_keys(keys.begin(), keys.end());
-        return KeyList(sorted_keys.lower_bound(make_key(request.cluster_id(), fence.host(), 0)),
-                       sorted_keys.upper_bound(last_key));
-      });
-    };
-    const Result<KeyList> closed_keys = read_closed_keys();
-    QFENCE_RETURN_IF_ERROR(closed_keys);
+    Result<KeyList> keys = try_each_path(*paths, &ScsiPath::read_keys);
+    QFENCE_RETURN_IF_ERROR(keys);
+    const KeyList closed_keys = select_host_keys(*keys, request, 0, fence.incarnation());
+    const bool is_fast = !fence.iscsi_sessions().empty();
+    const Status comparison =
+        is_fast ? compare_sessions_once(*paths, closed_keys, request) : Status();
     Status preemption;
-    for (const std::uint64_t key : *closed_keys) {
+    for (const std::uint64_t key : std::set(closed_keys.begin(), closed_keys.end())) {
       if (Status status = send_on_any_path(*paths, ReservationAction::kPreemptAndAbort,
                                            get_own_key(request), key);
           !status) {
         preemption = std::move(status);
       }
     }
-    const Result<KeyList> remaining_keys = read_closed_keys();
-    QFENCE_RETURN_IF_ERROR(remaining_keys);
-    if (!remaining_keys->empty()) {
+    keys = try_each_path(*paths, &ScsiPath::read_keys);
+    QFENCE_RETURN_IF_ERROR(keys);
+    if (const KeyList remaining_keys = select_host_keys(*keys, request, 0, fence.incarnation());
+        !remaining_keys.empty()) {
       return make_error(ErrorCode::kConflict, "key {:#x} is still registered{}",
-                        remaining_keys->back(),
-                        preemption ? "" : ": " + preemption.error().message);
+                        remaining_keys.back(), preemption ? "" : ": " + preemption.error().message);
     }
-    reply.set_is_abort_acknowledged(preemption && std::ranges::count(*closed_keys, last_key) != 0);
-    return check_reservation(*paths);
+    reply.set_is_abort_acknowledged(preemption && std::ranges::count(closed_keys, last_key) != 0);
+    QFENCE_RETURN_IF_ERROR(check_reservation(*paths));
+    return is_fast ? reinstate_fenced_sessions(request, *keys, comparison, reply) : Status();
+  }
+
+  std::unique_ptr<SlotStore> open_slot_store(const std::string& cluster_id) override {
+    return make_device_slot_store(slot_volume_, std::bind_front(locate_volume, slot_volume_),
+                                  cluster_id);
   }
 
   // Precondition: this host runs no guest on the datastore. Its daemon registers the paths again.
@@ -258,7 +338,11 @@ class ScsiDriver : public StorageDriver {
     const Result<std::vector<ScsiPath>> paths = list_running_paths(request);
     QFENCE_RETURN_IF_ERROR(paths);
     QFENCE_RETURN_IF_ERROR(check_reservation(*paths));
+    QFENCE_RETURN_IF_ERROR(test_fast_fence(*paths, request, reply));
     QFENCE_RETURN_IF_ERROR(check_scratch_write(request, true, reply));
+    const Result<KeyList> keys = try_each_path(*paths, &ScsiPath::read_keys);
+    QFENCE_RETURN_IF_ERROR(keys);
+    const bool has_further_session = std::ranges::count(*keys, get_own_key(request)) > 1;
     const ScsiPath& path = paths->front();
     const std::uint64_t scratch_key = make_key(request.cluster_id(), request.host(), 0);
     QFENCE_RETURN_IF_ERROR(
@@ -267,13 +351,13 @@ class ScsiDriver : public StorageDriver {
     reply.add_findings(
         fmt::format("path {} may write under the scratch key {:#x}", path.name, scratch_key));
     // LIO admits a write if any path of its initiator is registered, so no key of this host stays.
-    if (paths->size() > 1) {
+    if (has_further_session) {
       QFENCE_RETURN_IF_ERROR(
           path.send_action(ReservationAction::kPreemptAndAbort, scratch_key, get_own_key(request)));
     }
     QFENCE_RETURN_IF_ERROR(path.send_action(ReservationAction::kRegister, scratch_key, 0));
     reply.add_findings(
-        paths->size() > 1
+        has_further_session
             ? "it preempted this host's other paths, and removed its own key"
             : "it removed that key; not tested: PREEMPT AND ABORT, which needs a second path");
     const Status write = path.send_neutral_write();
@@ -286,9 +370,35 @@ class ScsiDriver : public StorageDriver {
   }
 
  private:
+  // A repeated attempt finds no registration, so it uses the result of the first one.
+  Status compare_sessions_once(const std::vector<ScsiPath>& paths, const KeyList& closed_keys,
+                               const Request& request) {
+    const cluster_pb::StorageFence& fence = request.fence();
+    Status status = compare_registrations(paths, closed_keys, request);
+    const std::scoped_lock lock(comparison_mutex_);
+    std::uint64_t& incarnation = compared_incarnations_[fence.host()];
+    if (!closed_keys.empty()) {
+      incarnation = status ? fence.incarnation() : 0;
+    }
+    return incarnation == fence.incarnation() ? Status() : status;
+  }
+
+  void list_sessions(const Request& request, Reply& reply) {
+    const Result<std::vector<IscsiPath>> paths = list_datastore_sessions(request);
+    if (!paths) {
+      reply.set_iscsi_error(paths.error().message);
+      return;
+    }
+    highest_isid_ = std::max(highest_isid_, read_highest_isid());
+    *reply.mutable_iscsi_sessions() = list_path_sessions(*paths, highest_isid_);
+  }
+
   // Without may_register, REGISTER replaces the key by itself, which fails on an unregistered path.
   Status register_path(const ScsiPath& path, const Request& request, Reply& reply) {
-    const bool may_register = request.probe().may_register();
+    const Result<IscsiPath> iscsi_path = read_iscsi_path(path);
+    const bool may_register = iscsi_path && reply.iscsi_error().empty()
+                                  ? may_register_session(request.probe(), iscsi_path->session)
+                                  : request.probe().may_register();
     const std::uint64_t key = get_own_key(request);
     const Status status = may_register
                               ? path.send_action(ReservationAction::kRegisterAndIgnoreKey, 0, key)
@@ -305,7 +415,12 @@ class ScsiDriver : public StorageDriver {
     return may_register && status.error().code != ErrorCode::kSystem ? status : Status();
   }
 
+  std::string slot_volume_;
+  std::mutex comparison_mutex_;
+  std::map<std::uint64_t, std::uint64_t> compared_incarnations_;  // By host id.
   // Only probe() uses these.
+  SlotVolumePreparer slot_preparer_;
+  std::uint64_t highest_isid_ = 0;
   std::set<ScsiPath> registered_paths_;
   std::set<std::string> unanswered_paths_;
   bool has_earlier_registration_ = true;
@@ -313,6 +428,8 @@ class ScsiDriver : public StorageDriver {
 
 }  // namespace
 
-std::unique_ptr<StorageDriver> make_scsi_driver() { return std::make_unique<ScsiDriver>(); }
+std::unique_ptr<StorageDriver> make_scsi_driver(const cluster_pb::DatastoreSpec& spec) {
+  return std::make_unique<ScsiDriver>(spec.slot_volume());
+}
 
 }  // namespace qfence

@@ -1,0 +1,1 @@
+qfence_add_unit_test(iscsi qfence_kernel_storage_helper qfence_host)
